@@ -1,0 +1,1 @@
+//! Demand bounds, the link ledger, route search and dimensioning, without I/O.

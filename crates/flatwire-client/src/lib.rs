@@ -1,0 +1,1 @@
+//! The gRPC API definition and the client library.

@@ -1,0 +1,1 @@
+//! The signed network file, key files and per-node configuration files.

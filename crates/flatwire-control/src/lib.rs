@@ -1,0 +1,1 @@
+//! Control messages, their transport, link state and the planner agent, without I/O.

@@ -1,0 +1,1 @@
+//! The ingress and egress of a relay, without I/O.

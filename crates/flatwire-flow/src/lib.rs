@@ -1,0 +1,1 @@
+//! The endpoint protocol: policing, resequencing and outcomes, without I/O.

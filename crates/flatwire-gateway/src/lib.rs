@@ -1,0 +1,1 @@
+//! Adapters that carry GOOSE, UDP and TCP devices over flows.

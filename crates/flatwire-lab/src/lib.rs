@@ -1,0 +1,1 @@
+//! A cluster of real processes with emulated links, load and faults.

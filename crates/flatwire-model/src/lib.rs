@@ -1,0 +1,1 @@
+//! Identifiers, units, the network description, flow specifications and grants.

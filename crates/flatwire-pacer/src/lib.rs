@@ -1,0 +1,1 @@
+//! The real-time thread that sends and receives cells on schedule.

@@ -1,0 +1,1 @@
+//! Cells, records, link sessions and the deadline scheduler, without I/O.

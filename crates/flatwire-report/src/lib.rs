@@ -1,0 +1,1 @@
+//! Verdicts, figures and plots for the output directory of a run.

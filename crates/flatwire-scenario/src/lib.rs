@@ -1,0 +1,1 @@
+//! Scenario files, the grid generator and offline planning.

@@ -1,0 +1,1 @@
+//! System calls for batched UDP, timers and thread set-up.

@@ -1,0 +1,30 @@
+//! Dispatch of the `flatwire bench` subcommands.
+
+mod admission;
+mod capacity;
+mod leak;
+mod relay;
+
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "one value exists per process")]
+pub enum Command {
+    #[command(flatten)]
+    Relay(relay::Command),
+    #[command(flatten)]
+    Leak(leak::Command),
+    #[command(flatten)]
+    Capacity(capacity::Command),
+    #[command(flatten)]
+    Admission(admission::Command),
+}
+
+pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Relay(command) => relay::run_command(command),
+        Command::Leak(command) => leak::run_command(command),
+        Command::Capacity(command) => capacity::run_command(command),
+        Command::Admission(command) => admission::run_command(command),
+    }
+}

@@ -1,0 +1,26 @@
+//! Dispatch of the `flatwire lab` subcommands.
+
+mod cluster;
+mod generate;
+mod simulate;
+
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "one value exists per process")]
+pub enum Command {
+    #[command(flatten)]
+    Generate(generate::Command),
+    #[command(flatten)]
+    Cluster(cluster::Command),
+    #[command(flatten)]
+    Simulate(simulate::Command),
+}
+
+pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Generate(command) => generate::run_command(command),
+        Command::Cluster(command) => cluster::run_command(command),
+        Command::Simulate(command) => simulate::run_command(command),
+    }
+}

@@ -1,0 +1,64 @@
+//! Dispatch of the `flatwire` subcommands.
+
+mod audit;
+mod bench;
+mod console;
+mod demo;
+mod endpoint;
+mod gateway;
+mod lab;
+mod operate;
+mod plan;
+mod planner;
+mod relay;
+mod setup;
+
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "one value exists per process")]
+pub enum Command {
+    #[command(flatten)]
+    Demo(demo::Command),
+    #[command(flatten)]
+    Relay(relay::Command),
+    #[command(flatten)]
+    Planner(planner::Command),
+    #[command(flatten)]
+    Endpoint(endpoint::Command),
+    #[command(flatten)]
+    Gateway(gateway::Command),
+    #[command(flatten)]
+    Console(console::Command),
+    #[command(flatten)]
+    Setup(setup::Command),
+    #[command(flatten)]
+    Operate(operate::Command),
+    #[command(flatten)]
+    Plan(plan::Command),
+    #[command(flatten)]
+    Audit(audit::Command),
+    /// Generate scenarios and run them on real processes or in virtual time
+    #[command(subcommand)]
+    Lab(lab::Command),
+    /// Run a benchmark
+    #[command(subcommand)]
+    Bench(bench::Command),
+}
+
+pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Demo(command) => demo::run_command(command),
+        Command::Relay(command) => relay::run_command(command),
+        Command::Planner(command) => planner::run_command(command),
+        Command::Endpoint(command) => endpoint::run_command(command),
+        Command::Gateway(command) => gateway::run_command(command),
+        Command::Console(command) => console::run_command(command),
+        Command::Setup(command) => setup::run_command(command),
+        Command::Operate(command) => operate::run_command(command),
+        Command::Plan(command) => plan::run_command(command),
+        Command::Audit(command) => audit::run_command(command),
+        Command::Lab(command) => lab::run_command(command),
+        Command::Bench(command) => bench::run_command(command),
+    }
+}
