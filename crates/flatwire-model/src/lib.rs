@@ -1,1 +1,25 @@
 //! Identifiers, units, the network description, flow specifications and grants.
+
+pub mod budget;
+pub mod datagram;
+pub mod envelope;
+pub mod flow;
+pub mod grant;
+pub mod ids;
+pub mod network;
+pub mod record;
+pub mod refusal;
+pub mod schedule;
+pub mod timing;
+pub mod units;
+
+pub use budget::BudgetIndex;
+pub use datagram::*;
+pub use flow::*;
+pub use grant::*;
+pub use ids::*;
+pub use network::*;
+pub use record::*;
+pub use refusal::*;
+pub use schedule::*;
+pub use units::*;

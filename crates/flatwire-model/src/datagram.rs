@@ -1,0 +1,45 @@
+//! Control datagrams between relays and planners.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::NodeId;
+use crate::record::MAX_RECORD_BODY_BYTES;
+
+/// Largest [`ControlDatagram::payload`]: a record body less the addresses.
+pub const MAX_DATAGRAM_BYTES: usize = MAX_RECORD_BODY_BYTES - 6;
+
+/// The queue of a control record. The first three each have a reserved part of the control share;
+/// the others are served in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[repr(u8)]
+pub enum ControlPriority {
+    LinkState,
+    Receipt,
+    Consensus,
+    Restoration,
+    Setup,
+    Telemetry,
+}
+
+impl ControlPriority {
+    /// All priorities, indexed by their discriminant.
+    pub const ALL: [Self; 6] = [
+        Self::LinkState,
+        Self::Receipt,
+        Self::Consensus,
+        Self::Restoration,
+        Self::Setup,
+        Self::Telemetry,
+    ];
+}
+
+/// An unreliable datagram that travels in one control record. The payload is sealed end to end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlDatagram {
+    pub source: NodeId,
+    pub destination: NodeId,
+    pub priority: ControlPriority,
+    /// Selects among alternative routes, so that a retry avoids a failure not yet in the link state.
+    pub route_variant: u8,
+    pub payload: Vec<u8>,
+}

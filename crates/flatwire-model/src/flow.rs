@@ -1,0 +1,93 @@
+//! What a sender requests, and the states that it is told about.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::EndpointId;
+
+/// Largest `max_message_bytes` of a flow.
+pub const MAX_MESSAGE_BYTES: u32 = 16_384;
+/// Most destinations of a flow.
+pub const MAX_DESTINATION_COUNT: usize = 16;
+
+/// The kind of traffic, in decreasing order of admission and restoration priority.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumString,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case", ascii_case_insensitive)]
+pub enum FlowClass {
+    Trip,
+    Alarm,
+    Control,
+    Telemetry,
+    /// Any other label.
+    Other,
+}
+
+/// What the two routes of a flow must not have in common, in increasing order of strength.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumString,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case", ascii_case_insensitive)]
+pub enum Protection {
+    /// One route.
+    None,
+    /// Two routes with no transit relay or link in common.
+    Relay,
+    /// Two routes with no transit relay, link or shared-risk group in common.
+    #[default]
+    Full,
+}
+
+/// The traffic contract and guarantees that a sender requests. `E` identifies an endpoint: its
+/// name in the client API, an [`EndpointId`] inside the overlay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowSpec<E = EndpointId> {
+    pub source: E,
+    pub destinations: Vec<E>,
+    pub class: FlowClass,
+    pub deadline_ns: u64,
+    pub max_message_bytes: u32,
+    /// Depth of the policer's token bucket.
+    pub burst_messages: u32,
+    /// Refill interval of one token: the reciprocal of `peak_messages_per_second`, rounded down.
+    pub message_interval_ns: u64,
+    pub protection: Protection,
+}
+
+/// The health of a flow's routes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum FlowState {
+    /// Every requested route is in service.
+    Protected,
+    /// Each destination has a route in service, but at least one has fewer than requested.
+    Degraded,
+    /// A destination has no route in service.
+    Down,
+}

@@ -1,0 +1,351 @@
+//! The network description that every relay and planner shares.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{
+    DirectedLinkId, EndpointId, LinkId, NodeId, PlannerId, PortIndex, RelayId, SiteId,
+};
+use crate::schedule::Schedule;
+
+/// Most relays, and most sites, in a network.
+pub const MAX_RELAY_COUNT: usize = 4_096;
+/// Most links of one relay, removed links included.
+pub const MAX_PORT_COUNT: usize = 64;
+/// Most endpoints in a network.
+pub const MAX_ENDPOINT_COUNT: usize = 1_000_000;
+/// Most planners in a network, removed planners included.
+pub const MAX_PLANNER_COUNT: usize = 64;
+/// Longest name of a site, relay, endpoint, planner or flow.
+pub const MAX_NAME_BYTES: usize = 128;
+
+/// An X25519 public key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
+
+/// The operator's intent for a relay, link, endpoint or planner.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AdminState {
+    #[default]
+    Active,
+    /// Keeps running, but receives no new route.
+    Draining,
+    /// Kept only so that later identifiers and ports keep their indices.
+    Removed,
+}
+
+/// A substation or control center.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Site {
+    pub name: String,
+    pub is_control_center: bool,
+    pub x_km: f64,
+    pub y_km: f64,
+}
+
+/// A relay process.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relay {
+    pub name: String,
+    pub site: SiteId,
+    /// Whether routes may pass through this relay, as opposed to starting or ending at it.
+    pub transit: bool,
+    pub public_key: PublicKey,
+    pub state: AdminState,
+    /// Outgoing link directions, indexed by [`PortIndex`].
+    pub ports: Vec<DirectedLinkId>,
+}
+
+/// A bidirectional link. The arrays are indexed by [`DirectedLinkId::to_side`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Link {
+    pub relays: [RelayId; 2],
+    /// The UDP address of each end; absent in a network that is only planned or simulated.
+    pub addresses: Option<[SocketAddr; 2]>,
+    /// The schedule on which each end sends.
+    pub schedules: [Schedule; 2],
+    /// Declared upper limit of the one-way latency, without serialization.
+    pub latency_ns: u64,
+    /// Capacity of each direction, all headers included.
+    pub capacity_bps: u64,
+    /// Links that have a group in common can fail together.
+    pub shared_risk_groups: Vec<String>,
+    pub state: AdminState,
+}
+
+impl Link {
+    /// Creates an active link with default schedules, no addresses and no shared risk.
+    pub fn new(relays: [RelayId; 2], latency_ns: u64, capacity_bps: u64) -> Self {
+        Self {
+            relays,
+            addresses: None,
+            schedules: [Schedule::default(); 2],
+            latency_ns,
+            capacity_bps,
+            shared_risk_groups: Vec::new(),
+            state: AdminState::Active,
+        }
+    }
+}
+
+/// An application that attaches to one or two relays.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Endpoint {
+    pub name: String,
+    pub home_relays: Vec<RelayId>,
+    pub state: AdminState,
+}
+
+/// A planner replica, which reaches the network through `relay`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Planner {
+    pub name: String,
+    pub relay: RelayId,
+    pub public_key: PublicKey,
+    pub state: AdminState,
+}
+
+/// The reason why an element cannot be added to a [`Network`].
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NetworkError {
+    #[error("{kind} name {name:?} is already defined")]
+    DuplicateName { kind: &'static str, name: String },
+    #[error(
+        "{kind} name {name:?} must have 1 to {MAX_NAME_BYTES} bytes and no control character, ';', '>' or '|'"
+    )]
+    InvalidName { kind: &'static str, name: String },
+    #[error("{kind} count exceeds the limit of {limit}")]
+    LimitExceeded { kind: &'static str, limit: usize },
+    #[error("link connects relay {0:?} to itself")]
+    SelfLink(String),
+    #[error("relays {0:?} and {1:?} already have a link")]
+    DuplicateLink(String, String),
+    #[error("relay {0:?} exceeds the limit of {MAX_PORT_COUNT} links")]
+    TooManyPorts(String),
+    #[error("endpoint {0:?} must have one home relay or two different ones")]
+    InvalidHomeRelays(String),
+}
+
+/// Checks that `name` can be written unambiguously in lists and paths.
+pub fn validate_name(kind: &'static str, name: &str) -> Result<(), NetworkError> {
+    let is_reserved = |character: char| character.is_control() || ";>|".contains(character);
+    if name.is_empty() || name.len() > MAX_NAME_BYTES || name.contains(is_reserved) {
+        return Err(NetworkError::InvalidName { kind, name: name.to_owned() });
+    }
+    Ok(())
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct NameIndex(BTreeMap<String, usize>);
+
+impl NameIndex {
+    fn insert(
+        &mut self,
+        kind: &'static str,
+        name: &str,
+        limit: usize,
+    ) -> Result<usize, NetworkError> {
+        validate_name(kind, name)?;
+        let index = self.0.len();
+        if index >= limit {
+            return Err(NetworkError::LimitExceeded { kind, limit });
+        }
+        if self.0.contains_key(name) {
+            return Err(NetworkError::DuplicateName { kind, name: name.to_owned() });
+        }
+        self.0.insert(name.to_owned(), index);
+        Ok(index)
+    }
+
+    fn get(&self, name: &str) -> Option<usize> {
+        self.0.get(name).copied()
+    }
+}
+
+/// Topology, schedules and public keys. Elements are appended with the `add_*` methods, which
+/// maintain the port tables and name indices. The `get_*` methods panic on an identifier that is
+/// out of range, so identifiers from a peer are checked against the vectors first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Network {
+    /// Increases with each published change.
+    pub version: u64,
+    pub sites: Vec<Site>,
+    pub relays: Vec<Relay>,
+    pub links: Vec<Link>,
+    pub endpoints: Vec<Endpoint>,
+    pub planners: Vec<Planner>,
+    site_names: NameIndex,
+    relay_names: NameIndex,
+    endpoint_names: NameIndex,
+    planner_names: NameIndex,
+}
+
+impl Network {
+    /// Appends a site.
+    pub fn add_site(&mut self, site: Site) -> Result<SiteId, NetworkError> {
+        let index = self.site_names.insert("site", &site.name, MAX_RELAY_COUNT)?;
+        self.sites.push(site);
+        Ok(SiteId::from_index(index))
+    }
+
+    /// Appends a transit relay with an all-zero public key.
+    pub fn add_relay(&mut self, name: &str, site: SiteId) -> Result<RelayId, NetworkError> {
+        let index = self.relay_names.insert("relay", name, MAX_RELAY_COUNT)?;
+        self.relays.push(Relay {
+            name: name.to_owned(),
+            site,
+            transit: true,
+            public_key: PublicKey::default(),
+            state: AdminState::Active,
+            ports: Vec::new(),
+        });
+        Ok(RelayId::from_index(index))
+    }
+
+    /// Appends a link and gives it the next port of each of its relays.
+    pub fn add_link(&mut self, link: Link) -> Result<LinkId, NetworkError> {
+        let [a, b] = link.relays;
+        let get_name = |relay| self.get_relay(relay).name.clone();
+        if a == b {
+            return Err(NetworkError::SelfLink(get_name(a)));
+        }
+        if self.find_direction(a, b).is_some() {
+            return Err(NetworkError::DuplicateLink(get_name(a), get_name(b)));
+        }
+        let is_full = |relay: &RelayId| self.get_relay(*relay).ports.len() >= MAX_PORT_COUNT;
+        if let Some(relay) = link.relays.into_iter().find(is_full) {
+            return Err(NetworkError::TooManyPorts(get_name(relay)));
+        }
+        let id = LinkId::from_index(self.links.len());
+        for (relay, direction) in link.relays.into_iter().zip(id.to_directions()) {
+            self.relays[relay.to_index()].ports.push(direction);
+        }
+        self.links.push(link);
+        Ok(id)
+    }
+
+    /// Appends an endpoint.
+    pub fn add_endpoint(
+        &mut self,
+        name: &str,
+        home_relays: &[RelayId],
+    ) -> Result<EndpointId, NetworkError> {
+        match home_relays {
+            [_] => {}
+            [first, second] if first != second => {}
+            _ => return Err(NetworkError::InvalidHomeRelays(name.to_owned())),
+        }
+        let index = self.endpoint_names.insert("endpoint", name, MAX_ENDPOINT_COUNT)?;
+        self.endpoints.push(Endpoint {
+            name: name.to_owned(),
+            home_relays: home_relays.to_vec(),
+            state: AdminState::Active,
+        });
+        Ok(EndpointId::from_index(index))
+    }
+
+    /// Appends a planner with an all-zero public key.
+    pub fn add_planner(&mut self, name: &str, relay: RelayId) -> Result<PlannerId, NetworkError> {
+        let index = self.planner_names.insert("planner", name, MAX_PLANNER_COUNT)?;
+        self.planners.push(Planner {
+            name: name.to_owned(),
+            relay,
+            public_key: PublicKey::default(),
+            state: AdminState::Active,
+        });
+        Ok(PlannerId::from_index(index))
+    }
+
+    /// Returns the relay with this identifier.
+    pub fn get_relay(&self, id: RelayId) -> &Relay {
+        &self.relays[id.to_index()]
+    }
+
+    /// Returns the endpoint with this identifier.
+    pub fn get_endpoint(&self, id: EndpointId) -> &Endpoint {
+        &self.endpoints[id.to_index()]
+    }
+
+    /// Returns the link that `direction` belongs to.
+    pub fn get_link(&self, direction: DirectedLinkId) -> &Link {
+        &self.links[direction.to_link().to_index()]
+    }
+
+    /// Returns the schedule of `direction`.
+    pub fn get_schedule(&self, direction: DirectedLinkId) -> Schedule {
+        self.get_link(direction).schedules[direction.to_side()]
+    }
+
+    /// Replaces the schedule of `direction`.
+    pub fn set_schedule(&mut self, direction: DirectedLinkId, schedule: Schedule) {
+        self.links[direction.to_link().to_index()].schedules[direction.to_side()] = schedule;
+    }
+
+    /// Returns the relay that sends on `direction`.
+    pub fn get_sender(&self, direction: DirectedLinkId) -> RelayId {
+        self.get_link(direction).relays[direction.to_side()]
+    }
+
+    /// Returns the relay that receives on `direction`.
+    pub fn get_receiver(&self, direction: DirectedLinkId) -> RelayId {
+        self.get_sender(direction.to_reverse())
+    }
+
+    /// Returns the port of `direction` at its sender.
+    pub fn get_port(&self, direction: DirectedLinkId) -> PortIndex {
+        let ports = &self.get_relay(self.get_sender(direction)).ports;
+        let index = ports.iter().position(|port| *port == direction);
+        PortIndex::from_index(index.expect("add_link gives each direction a port"))
+    }
+
+    /// Returns the relay through which `node` reaches the network.
+    pub fn get_host_relay(&self, node: NodeId) -> RelayId {
+        match node {
+            NodeId::Relay(relay) => relay,
+            NodeId::Planner(planner) => self.planners[planner.to_index()].relay,
+        }
+    }
+
+    /// Iterates over both directions of every link, removed links included.
+    pub fn iter_directions(&self) -> impl ExactSizeIterator<Item = DirectedLinkId> + use<> {
+        (0..self.links.len() * 2).map(DirectedLinkId::from_index)
+    }
+
+    /// Formats `direction` as `sender>receiver`.
+    pub fn format_direction(&self, direction: DirectedLinkId) -> String {
+        let sender = self.get_relay(self.get_sender(direction));
+        let receiver = self.get_relay(self.get_receiver(direction));
+        format!("{}>{}", sender.name, receiver.name)
+    }
+
+    /// Finds the direction from `sender` to `receiver` among the links that are not removed.
+    pub fn find_direction(&self, sender: RelayId, receiver: RelayId) -> Option<DirectedLinkId> {
+        self.get_relay(sender).ports.iter().copied().find(|&direction| {
+            self.get_receiver(direction) == receiver
+                && self.get_link(direction).state != AdminState::Removed
+        })
+    }
+
+    /// Finds a site by name.
+    pub fn find_site(&self, name: &str) -> Option<SiteId> {
+        self.site_names.get(name).map(SiteId::from_index)
+    }
+
+    /// Finds a relay by name.
+    pub fn find_relay(&self, name: &str) -> Option<RelayId> {
+        self.relay_names.get(name).map(RelayId::from_index)
+    }
+
+    /// Finds an endpoint by name.
+    pub fn find_endpoint(&self, name: &str) -> Option<EndpointId> {
+        self.endpoint_names.get(name).map(EndpointId::from_index)
+    }
+
+    /// Finds a planner by name.
+    pub fn find_planner(&self, name: &str) -> Option<PlannerId> {
+        self.planner_names.get(name).map(PlannerId::from_index)
+    }
+}

@@ -1,0 +1,90 @@
+//! Records as they pass between the forwarder and the rest of a relay, and their sizes in cells.
+
+use arrayvec::ArrayVec;
+
+use crate::budget::BudgetIndex;
+use crate::datagram::ControlPriority;
+use crate::ids::PortIndex;
+use crate::schedule::Schedule;
+
+/// Most hops of a guaranteed path.
+pub const MAX_HOP_COUNT: usize = 16;
+/// Most hops of a control path.
+pub const MAX_CONTROL_HOP_COUNT: usize = 32;
+/// Largest record body.
+pub const MAX_RECORD_BODY_BYTES: usize = 304;
+/// Size of a guaranteed record's header, without its path.
+pub const RECORD_HEADER_BYTES: usize = 9;
+/// Size of one hop in a guaranteed record's path.
+pub const HOP_ENTRY_BYTES: usize = 2;
+/// Largest encoded record of any kind.
+pub const MAX_RECORD_BYTES: usize = compute_record_bytes(MAX_RECORD_BODY_BYTES, MAX_HOP_COUNT);
+/// Bytes of a cell that carry no record: cell index, sealed header and authentication tag.
+pub const CELL_OVERHEAD_BYTES: usize = 28;
+
+/// Returns an upper limit of a guaranteed record's size on a link, where `remaining_hop_count`
+/// includes that link.
+pub const fn compute_record_bytes(body_bytes: usize, remaining_hop_count: usize) -> usize {
+    RECORD_HEADER_BYTES + HOP_ENTRY_BYTES * remaining_hop_count + body_bytes
+}
+
+impl Schedule {
+    /// Returns the record bytes that one slot carries.
+    pub fn slot_payload_bytes(&self) -> u64 {
+        (u64::from(self.cell_bytes) - CELL_OVERHEAD_BYTES as u64) * u64::from(self.cells_per_slot)
+    }
+
+    /// Returns the mean bytes per slot in which control records precede guaranteed records.
+    pub fn slot_control_bytes(&self) -> u64 {
+        self.slot_payload_bytes().div_ceil(16)
+    }
+
+    /// Returns the mean bytes per slot that the ledger may reserve.
+    pub fn slot_guaranteed_bytes(&self) -> u64 {
+        self.slot_payload_bytes() - self.slot_control_bytes()
+    }
+}
+
+/// The content of a record, which the forwarder does not interpret.
+pub type RecordBody = ArrayVec<u8, MAX_RECORD_BODY_BYTES>;
+
+/// One hop of a guaranteed path, as records carry it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HopEntry {
+    pub port: PortIndex,
+    pub budget: BudgetIndex,
+}
+
+/// A record that originates at this relay. The path is not empty and starts with a local port.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum OutboundRecord {
+    Guaranteed {
+        path: ArrayVec<HopEntry, MAX_HOP_COUNT>,
+        /// The local time at which the message's age was zero.
+        origin_ns: u64,
+        /// The spaced start time on the first hop.
+        nominal_start_ns: u64,
+        body: RecordBody,
+    },
+    Control {
+        path: ArrayVec<PortIndex, MAX_CONTROL_HOP_COUNT>,
+        priority: ControlPriority,
+        body: RecordBody,
+    },
+}
+
+/// A record whose path ends at this relay.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum InboundRecord {
+    Guaranteed {
+        /// A local time no later than the one at which the message's age was zero.
+        origin_ns: u64,
+        body: RecordBody,
+    },
+    Control {
+        /// The port on which the record arrived.
+        port: PortIndex,
+        priority: ControlPriority,
+        body: RecordBody,
+    },
+}
