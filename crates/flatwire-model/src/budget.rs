@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// Number of grid points.
-pub const BUDGET_COUNT: usize = 86;
+pub const BUDGET_COUNT: usize = 114;
 
 /// The grid points in increasing order, from 0.25 ms to just over 2 s.
 pub const BUDGET_GRID_NS: [u64; BUDGET_COUNT] = build_grid();
@@ -14,10 +14,10 @@ const fn build_grid() -> [u64; BUDGET_COUNT] {
     let mut index = 0;
     while index < BUDGET_COUNT {
         budget_us += match budget_us {
-            0..4_000 => 250,
-            4_000..16_000 => 500,
-            16_000..40_000 => 1_000,
-            _ => budget_us / 5,
+            0..8_000 => 250,
+            8_000..24_000 => 500,
+            24_000..40_000 => 1_000,
+            _ => budget_us / 8,
         };
         grid[index] = budget_us * crate::NS_PER_US;
         index += 1;

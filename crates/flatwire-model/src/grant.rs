@@ -28,7 +28,8 @@ impl Grant {
     }
 }
 
-/// The routes to one destination. Every message is sent on all of them.
+/// The routes to one destination. Every message is sent on all of them. A protected leg has two,
+/// unless both endpoints have the same single home relay. A failed route stays until it is replaced.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leg {
     pub destination: EndpointId,
@@ -40,19 +41,24 @@ pub struct Leg {
 pub struct Route {
     pub ingress: RelayId,
     pub egress: RelayId,
-    /// Each message takes exactly one of these paths.
+    /// Consecutive messages take these paths in strict round-robin order.
     pub paths: Vec<Path>,
+}
+
+impl Route {
+    /// Iterates over the hops of all paths.
+    pub fn iter_hops(&self) -> impl Iterator<Item = &Hop> {
+        self.paths.iter().flat_map(|path| &path.hops)
+    }
 }
 
 /// A sequence of links. `hops` is empty where the ingress is also the egress.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Path {
     pub hops: Vec<Hop>,
-    /// This path's share of the route's messages, relative to the other paths' weights.
-    pub weight: u8,
-    /// The rate at which the ingress spaces nominal start times. A record counts as
-    /// [`compute_record_bytes`](crate::compute_record_bytes) for the whole path.
-    pub spacing_bytes_per_second: u64,
+    /// Least time between the nominal starts of consecutive records on this path, whatever their
+    /// size: `start = max(policing time + a constant, previous start + spacing_ns)`.
+    pub spacing_ns: u64,
 }
 
 /// A link direction and the queueing delay reserved on it.

@@ -24,11 +24,14 @@ pub const INGRESS_ALLOWANCE_NS: u64 = NS_PER_MS;
 pub const EGRESS_ALLOWANCE_NS: u64 = 2 * NS_PER_MS;
 /// Sender jitter that policing tolerates.
 pub const POLICING_TOLERANCE_NS: u64 = 10 * NS_PER_MS;
+/// Largest bound of a flow. A longer deadline is granted with this bound.
+pub const MAX_BOUND_NS: u64 = 4 * NS_PER_S;
 
 /// The parts of one hop's delay that do not depend on the flow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HopTiming {
-    /// `deadline = nominal start + scheduling_ns + budget`.
+    /// `deadline = nominal start + scheduling_ns + budget` is the latest slot time for a record's
+    /// last byte. The budget includes the wait for a slot.
     pub scheduling_ns: u64,
     /// `next nominal start = deadline on the receiver's clock + jitter_ns`.
     pub jitter_ns: u64,
@@ -43,7 +46,7 @@ impl HopTiming {
         let schedule = network.get_schedule(direction);
         let serialization_ns = (schedule.slot_wire_bits() * NS_PER_S).div_ceil(link.capacity_bps);
         Self {
-            scheduling_ns: GUARD_NS + schedule.period_ns(),
+            scheduling_ns: GUARD_NS,
             jitter_ns: SEND_JITTER_NS + serialization_ns + FILTER_ERROR_NS,
             transit_ns: link.latency_ns + FILTER_MARGIN_NS + SLACK_QUANTUM_NS,
         }
