@@ -1,1 +1,18 @@
-//! Scenario files, the grid generator and offline planning.
+//! Scenario files, the files of an output directory, and the grid generator.
+
+mod error;
+mod fault;
+mod inventory;
+mod manifest;
+mod number;
+pub mod output;
+mod scenario;
+pub mod table;
+mod workload;
+
+pub use error::FileError;
+pub use fault::{Fault, FaultAction, PlannerTarget};
+pub use inventory::Inventory;
+pub use manifest::Manifest;
+pub use scenario::Scenario;
+pub use workload::{Flow, Message, read_flows};

@@ -1,0 +1,155 @@
+//! `sites.csv`, `relays.csv`, `links.csv` and `endpoints.csv`.
+
+use std::path::Path;
+
+use flatwire_model::{Link, Network, RelayId, Site, SiteId};
+
+use crate::error::FileError;
+use crate::manifest::convert_to_ns;
+use crate::table::{Row, normalize_keyword, read_table, write_table};
+
+/// Largest one-way latency of a link.
+pub(crate) const MAX_LATENCY_MS: f64 = 10_000.0;
+const MAX_COORDINATE_KM: f64 = 1e6;
+const CONTROL_CENTER_KIND: &str = "control_center";
+
+/// The equipment of a grid.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Inventory {
+    /// Has default schedules, no addresses and no keys. Identifiers follow the row order. Each
+    /// control center has a planner with the site's name, attached to the site's first relay.
+    pub network: Network,
+    /// The cell loss probability of each link, indexed by `LinkId`.
+    pub loss_rates: Vec<f64>,
+}
+
+impl Inventory {
+    /// Reads the four inventory tables in `directory`.
+    pub fn read(directory: &Path) -> Result<Self, FileError> {
+        let mut network = Network::default();
+        read_table(&directory.join("sites.csv"), &["name", "kind"], |row| {
+            add_site(&mut network, row)
+        })?;
+        let relays_path = directory.join("relays.csv");
+        read_table(&relays_path, &["name", "site"], |row| add_relay(&mut network, row))?;
+        add_planners(&mut network).map_err(|cause| FileError::new(&relays_path, cause))?;
+        let link_columns = ["a", "b", "latency_ms", "capacity_bps"];
+        let loss_rates = read_table(&directory.join("links.csv"), &link_columns, |row| {
+            add_link(&mut network, row)?;
+            Ok(row.get_optional_number("loss_rate", 0.0..=1.0)?.unwrap_or(0.0))
+        })?;
+        read_table(&directory.join("endpoints.csv"), &["name", "home_relays"], |row| {
+            let home_relays =
+                row.iter_items("home_relays").map(|name| resolve_relay(&network, row, name));
+            let home_relays = home_relays.collect::<Result<Vec<_>, _>>()?;
+            network
+                .add_endpoint(row.get_text("name")?, &home_relays)
+                .map_err(|error| row.create_error(error))
+        })?;
+        Ok(Self { network, loss_rates })
+    }
+}
+
+pub(crate) fn resolve_relay(
+    network: &Network,
+    row: &Row<'_>,
+    name: &str,
+) -> Result<RelayId, FileError> {
+    row.resolve_name("relay", name, |name| network.find_relay(name))
+}
+
+fn add_site(network: &mut Network, row: &Row<'_>) -> Result<SiteId, FileError> {
+    let get_coordinate =
+        |column| row.get_optional_number(column, -MAX_COORDINATE_KM..=MAX_COORDINATE_KM);
+    let site = Site {
+        name: row.get_text("name")?.to_owned(),
+        is_control_center: row
+            .get_optional_text("kind")
+            .is_some_and(|kind| normalize_keyword(kind) == CONTROL_CENTER_KIND),
+        x_km: get_coordinate("x_km")?.unwrap_or(0.0),
+        y_km: get_coordinate("y_km")?.unwrap_or(0.0),
+    };
+    network.add_site(site).map_err(|error| row.create_error(error))
+}
+
+fn add_relay(network: &mut Network, row: &Row<'_>) -> Result<(), FileError> {
+    let site = row.resolve_name("site", row.get_text("site")?, |name| network.find_site(name))?;
+    let relay =
+        network.add_relay(row.get_text("name")?, site).map_err(|error| row.create_error(error))?;
+    network.relays[relay.to_index()].transit = match row
+        .get_optional_text("transit")
+        .map(str::to_lowercase)
+        .as_deref()
+    {
+        None | Some("true" | "yes" | "1") => true,
+        Some("false" | "no" | "0") => false,
+        Some(value) => {
+            return Err(row.create_error(format!("transit {value:?} is neither true nor false")));
+        }
+    };
+    Ok(())
+}
+
+/// Attaches a planner to the first relay of each control center.
+pub(crate) fn add_planners(network: &mut Network) -> Result<(), String> {
+    for (site_index, site) in
+        network.sites.clone().iter().enumerate().filter(|(_, site)| site.is_control_center)
+    {
+        let relay_index = network
+            .relays
+            .iter()
+            .position(|relay| relay.site.to_index() == site_index)
+            .ok_or_else(|| format!("control center {:?} has no relay", site.name))?;
+        network
+            .add_planner(&site.name, RelayId::from_index(relay_index))
+            .map_err(|error| error.to_string())?;
+    }
+    Ok(())
+}
+
+fn add_link(network: &mut Network, row: &Row<'_>) -> Result<(), FileError> {
+    let get_relay = |column| resolve_relay(network, row, row.get_text(column)?);
+    let mut link = Link::new(
+        [get_relay("a")?, get_relay("b")?],
+        convert_to_ns(row.get_number("latency_ms", 0.0..=MAX_LATENCY_MS)? / 1e3),
+        row.get_integer("capacity_bps", 64_000..=1_000_000_000_000)?,
+    );
+    link.shared_risk_groups = row.iter_items("shared_risk_group").map(str::to_owned).collect();
+    network.add_link(link).map(drop).map_err(|error| row.create_error(error))
+}
+
+pub(crate) fn write_inventory(
+    directory: &Path,
+    network: &Network,
+    loss_rates: &[f64],
+) -> Result<(), FileError> {
+    let get_name = |relay: &RelayId| network.get_relay(*relay).name.as_str();
+    let sites = network.sites.iter().map(|site| {
+        let kind = if site.is_control_center { CONTROL_CENTER_KIND } else { "substation" };
+        (&site.name, kind, site.x_km, site.y_km)
+    });
+    write_table(&directory.join("sites.csv"), &["name", "kind", "x_km", "y_km"], sites)?;
+    let relays = network
+        .relays
+        .iter()
+        .map(|relay| (&relay.name, &network.sites[relay.site.to_index()].name, relay.transit));
+    write_table(&directory.join("relays.csv"), &["name", "site", "transit"], relays)?;
+    let links = network.links.iter().enumerate().map(|(index, link)| {
+        let [a, b] = link.relays.each_ref().map(get_name);
+        let loss_rate = loss_rates.get(index).unwrap_or(&0.0);
+        (
+            a,
+            b,
+            link.latency_ns as f64 / 1e6,
+            link.capacity_bps,
+            link.shared_risk_groups.join(";"),
+            loss_rate,
+        )
+    });
+    let link_columns = ["a", "b", "latency_ms", "capacity_bps", "shared_risk_group", "loss_rate"];
+    write_table(&directory.join("links.csv"), &link_columns, links)?;
+    let endpoints = network.endpoints.iter().map(|endpoint| {
+        (&endpoint.name, endpoint.home_relays.iter().map(get_name).collect::<Vec<_>>().join(";"))
+    });
+    write_table(&directory.join("endpoints.csv"), &["name", "home_relays"], endpoints)
+}

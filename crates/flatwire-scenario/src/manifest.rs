@@ -1,0 +1,62 @@
+//! `manifest.json`, and the conversion between file times and nanoseconds.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::error::FileError;
+use crate::table::read_text;
+
+/// Latest time in a scenario: 30 days.
+pub(crate) const MAX_TIME_S: f64 = 30.0 * 86_400.0;
+const FILE_NAME: &str = "manifest.json";
+
+pub(crate) fn convert_to_ns(seconds: f64) -> u64 {
+    (seconds * 1e9).round() as u64
+}
+
+pub(crate) fn convert_to_seconds(time_ns: u64) -> f64 {
+    time_ns as f64 / 1e9
+}
+
+/// The length of the replay and the position of its storm.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub duration_s: f64,
+    #[serde(default)]
+    pub storm_start_s: f64,
+    #[serde(default)]
+    pub storm_end_s: f64,
+}
+
+impl Manifest {
+    /// Returns the length of the replay.
+    pub fn duration_ns(&self) -> u64 {
+        convert_to_ns(self.duration_s)
+    }
+
+    /// Returns the storm's interval, from the start of the replay.
+    pub fn storm_ns(&self) -> std::ops::Range<u64> {
+        convert_to_ns(self.storm_start_s)..convert_to_ns(self.storm_end_s)
+    }
+
+    pub(crate) fn read(directory: &Path) -> Result<Self, FileError> {
+        let path = directory.join(FILE_NAME);
+        let manifest: Self = serde_json::from_str(&read_text(&path)?)
+            .map_err(|error| FileError::new(&path, error))?;
+        let Self { duration_s, storm_start_s, storm_end_s } = manifest;
+        if ![0.0, storm_start_s, storm_end_s, duration_s, MAX_TIME_S].is_sorted() {
+            return Err(FileError::new(
+                &path,
+                format!(
+                    "expected 0 <= storm_start_s ({storm_start_s}) <= storm_end_s ({storm_end_s}) <= duration_s ({duration_s}) <= {MAX_TIME_S}"
+                ),
+            ));
+        }
+        Ok(manifest)
+    }
+
+    pub(crate) fn write(&self, directory: &Path) -> Result<(), FileError> {
+        crate::output::write_json(&directory.join(FILE_NAME), self)
+    }
+}

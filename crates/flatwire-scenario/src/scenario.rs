@@ -1,0 +1,57 @@
+//! A whole scenario directory.
+
+use std::path::Path;
+
+use flatwire_model::Network;
+
+use crate::error::FileError;
+use crate::fault::{Fault, read_faults, write_faults};
+use crate::inventory::{Inventory, write_inventory};
+use crate::manifest::Manifest;
+use crate::workload::{Flow, Message, read_flows, read_messages, write_flows, write_messages};
+
+/// A grid, its load and its faults.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Scenario {
+    /// See [`Inventory::network`].
+    pub network: Network,
+    /// See [`Inventory::loss_rates`].
+    pub loss_rates: Vec<f64>,
+    /// In file order.
+    pub flows: Vec<Flow>,
+    /// In file order, which need not be time order: the index is the history's `message_index`.
+    pub messages: Vec<Message>,
+    /// In time order.
+    pub faults: Vec<Fault>,
+    pub manifest: Manifest,
+}
+
+impl Scenario {
+    /// Reads the scenario in `directory`. Only `faults.csv` may be absent.
+    pub fn read(directory: &Path) -> Result<Self, FileError> {
+        let Inventory { network, loss_rates } = Inventory::read(directory)?;
+        let flows = read_flows(directory, &network)?;
+        let messages = read_messages(&directory.join("messages.csv"), &flows)?;
+        let faults_path = directory.join("faults.csv");
+        let faults =
+            if faults_path.exists() { read_faults(&faults_path, &network)? } else { Vec::new() };
+        Ok(Self {
+            network,
+            loss_rates,
+            flows,
+            messages,
+            faults,
+            manifest: Manifest::read(directory)?,
+        })
+    }
+
+    /// Writes the scenario to `directory`, which is created if it is missing.
+    pub fn write(&self, directory: &Path) -> Result<(), FileError> {
+        std::fs::create_dir_all(directory).map_err(|error| FileError::new(directory, error))?;
+        write_inventory(directory, &self.network, &self.loss_rates)?;
+        write_flows(directory, &self.network, &self.flows)?;
+        write_messages(&directory.join("messages.csv"), &self.flows, &self.messages)?;
+        write_faults(&directory.join("faults.csv"), &self.network, &self.faults)?;
+        self.manifest.write(directory)
+    }
+}

@@ -1,0 +1,230 @@
+//! CSV tables as people save them, with columns found by name.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+use csv::StringRecord;
+
+use crate::error::FileError;
+use crate::number::{infer_decimal_mark, parse_number};
+
+/// Largest file that is read: about 100 million rows of `messages.csv`.
+pub const MAX_FILE_BYTES: u64 = 4 << 30;
+/// The header must be among this many first rows.
+const MAX_HEADER_ROW_COUNT: usize = 50;
+const DELIMITERS: [u8; 4] = *b",;\t|";
+
+/// Reads a UTF-8 file, or a UTF-16 file with a byte-order mark.
+pub fn read_text(path: &Path) -> Result<String, FileError> {
+    let to_error = |error| FileError::new(path, error);
+    let size_bytes = std::fs::metadata(path).map_err(to_error)?.len();
+    if size_bytes > MAX_FILE_BYTES {
+        return Err(FileError::new(
+            path,
+            format!("size {size_bytes} exceeds the limit of {MAX_FILE_BYTES} bytes"),
+        ));
+    }
+    let bytes = std::fs::read(path).map_err(to_error)?;
+    let (text, _, has_errors) = encoding_rs::UTF_8.decode(&bytes);
+    if has_errors {
+        let offset = text.find(char::REPLACEMENT_CHARACTER).unwrap_or(0);
+        return Err(FileError::at_line(
+            path,
+            find_line(&text, offset),
+            "invalid UTF-8; save the file as UTF-8",
+        ));
+    }
+    Ok(text.into_owned())
+}
+
+/// Returns the one-based line of the first character at or after `offset` that ends no line.
+fn find_line(text: &str, offset: usize) -> u64 {
+    let prefix = &text[..text.len() - text[offset..].trim_start_matches(['\r', '\n']).len()];
+    (1 + prefix.matches(['\r', '\n']).count() - prefix.matches("\r\n").count()) as u64
+}
+
+/// Converts a column name or keyword to snake case: `Latency (ms)` becomes `latency_ms`.
+pub fn normalize_keyword(text: &str) -> String {
+    let words = text.split(|character: char| !character.is_alphanumeric());
+    words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join("_").to_lowercase()
+}
+
+struct Table<'a> {
+    path: &'a Path,
+    text: &'a str,
+    columns: Vec<String>,
+    decimal_mark: Option<char>,
+}
+
+/// One data row of a table.
+pub struct Row<'a> {
+    table: &'a Table<'a>,
+    record: &'a StringRecord,
+}
+
+impl Row<'_> {
+    /// Creates an error that names this row's file and line.
+    pub fn create_error(&self, cause: impl Display) -> FileError {
+        let offset = self.record.position().map_or(0, |position| position.byte() as usize);
+        FileError::at_line(self.table.path, find_line(self.table.text, offset), cause)
+    }
+
+    /// Returns the trimmed field, unless it is empty or the table lacks `column`.
+    pub fn get_optional_text(&self, column: &str) -> Option<&str> {
+        let index = self.table.columns.iter().position(|name| name == column)?;
+        self.record.get(index).map(str::trim).filter(|field| !field.is_empty())
+    }
+
+    /// Returns the trimmed field, which must not be empty.
+    pub fn get_text(&self, column: &str) -> Result<&str, FileError> {
+        self.get_optional_text(column)
+            .ok_or_else(|| self.create_error(format!("{column} is empty")))
+    }
+
+    /// Iterates over the `;`-separated items of a field.
+    pub fn iter_items(&self, column: &str) -> impl Iterator<Item = &str> {
+        let items = self.get_optional_text(column).unwrap_or_default().split(';');
+        items.map(str::trim).filter(|item| !item.is_empty())
+    }
+
+    /// Returns the field as a number within `range`.
+    pub fn get_number(&self, column: &str, range: RangeInclusive<f64>) -> Result<f64, FileError> {
+        let text = self.get_text(column)?;
+        let value = parse_number(text, self.table.decimal_mark)
+            .map_err(|cause| self.create_error(format!("{column} {text:?} {cause}")))?;
+        if !range.contains(&value) {
+            let (minimum, maximum) = range.into_inner();
+            return Err(self.create_error(format!(
+                "{column} {text} is outside the range {minimum} to {maximum}"
+            )));
+        }
+        Ok(value)
+    }
+
+    /// Like [`Row::get_number`], but an empty field gives `None`.
+    pub fn get_optional_number(
+        &self,
+        column: &str,
+        range: RangeInclusive<f64>,
+    ) -> Result<Option<f64>, FileError> {
+        self.get_optional_text(column).map(|_| self.get_number(column, range)).transpose()
+    }
+
+    /// Returns the field as an integer within `range`.
+    pub fn get_integer(&self, column: &str, range: RangeInclusive<u64>) -> Result<u64, FileError> {
+        let value = self.get_number(column, *range.start() as f64..=*range.end() as f64)?;
+        if value.fract() != 0.0 {
+            return Err(self.create_error(format!("{column} {value} is not an integer")));
+        }
+        Ok(value as u64)
+    }
+
+    /// Looks up `name` with `find`. `kind` is what the error calls an unknown name.
+    pub fn resolve_name<T>(
+        &self,
+        kind: &str,
+        name: &str,
+        find: impl FnOnce(&str) -> Option<T>,
+    ) -> Result<T, FileError> {
+        find(name).ok_or_else(|| {
+            self.create_error(format!("{kind} {name:?} is not defined (names are case-sensitive)"))
+        })
+    }
+}
+
+fn iter_records(text: &str, delimiter: u8) -> impl Iterator<Item = StringRecord> {
+    let mut builder = csv::ReaderBuilder::new();
+    builder.delimiter(delimiter).has_headers(false).flexible(true);
+    let records = builder.from_reader(text.as_bytes()).into_records();
+    records.map(|record| record.expect("flexible parsing of valid UTF-8 in memory cannot fail"))
+}
+
+/// Finds the first row that has the most `required_columns`, as (delimiter, row index, fields).
+fn find_header(text: &str, required_columns: &[&str]) -> Option<(u8, usize, StringRecord)> {
+    let candidates = DELIMITERS.into_iter().flat_map(|delimiter| {
+        let records = iter_records(text, delimiter).take(MAX_HEADER_ROW_COUNT);
+        records.enumerate().map(move |(index, record)| (delimiter, index, record))
+    });
+    candidates.min_by_key(|(_, _, record)| {
+        let is_missing =
+            |column: &&&str| !record.iter().any(|field| normalize_keyword(field) == **column);
+        required_columns.iter().filter(is_missing).count()
+    })
+}
+
+/// Reads the table at `path` and converts each data row with `parse_row`.
+pub fn read_table<T>(
+    path: &Path,
+    required_columns: &[&str],
+    parse_row: impl FnMut(&Row<'_>) -> Result<T, FileError>,
+) -> Result<Vec<T>, FileError> {
+    parse_table(path, &read_text(path)?, required_columns, parse_row)
+}
+
+/// Like [`read_table`], for `text` in memory. `path` appears only in errors.
+pub fn parse_table<T>(
+    path: &Path,
+    text: &str,
+    required_columns: &[&str],
+    mut parse_row: impl FnMut(&Row<'_>) -> Result<T, FileError>,
+) -> Result<Vec<T>, FileError> {
+    let (delimiter, header_index, header) = find_header(text, required_columns).unwrap_or_default();
+    let iter_rows = || iter_records(text, delimiter).skip(header_index + 1);
+    let decimal_mark = iter_rows()
+        .find_map(|record| record.iter().find_map(|field| infer_decimal_mark(field.trim())))
+        .or((delimiter == b',').then_some('.'));
+    let table =
+        Table { path, text, columns: header.iter().map(normalize_keyword).collect(), decimal_mark };
+    validate_header(&Row { table: &table, record: &header }, required_columns)?;
+
+    let is_blank = |field: &str| field.trim().is_empty();
+    iter_rows()
+        .filter(|record| !record.iter().all(is_blank) && *record != header)
+        .map(|record| {
+            let row = Row { table: &table, record: &record };
+            if !record.iter().skip(header.len()).all(is_blank) {
+                return Err(row.create_error(format!(
+                    "the row has {} fields and the header {}; quote a field that contains {:?}",
+                    record.len(),
+                    header.len(),
+                    char::from(delimiter)
+                )));
+            }
+            parse_row(&row)
+        })
+        .collect()
+}
+
+fn validate_header(header: &Row<'_>, required_columns: &[&str]) -> Result<(), FileError> {
+    let mut columns = std::collections::BTreeSet::new();
+    for column in &header.table.columns {
+        if !columns.insert(column.as_str()) && !column.is_empty() {
+            return Err(header.create_error(format!("the header has column {column} twice")));
+        }
+    }
+    match required_columns.iter().find(|column| !columns.contains(**column)) {
+        Some(column) => Err(header.create_error(format!(
+            "the header lacks column {column}; required columns: {}",
+            required_columns.join(", ")
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Writes a table. An empty `header` is omitted.
+pub fn write_table<R: serde::Serialize>(
+    path: &Path,
+    header: &[&str],
+    rows: impl IntoIterator<Item = R>,
+) -> Result<(), FileError> {
+    let write_rows = || -> csv::Result<()> {
+        let mut writer = csv::WriterBuilder::new().has_headers(false).from_path(path)?;
+        if !header.is_empty() {
+            writer.write_record(header)?;
+        }
+        rows.into_iter().try_for_each(|row| writer.serialize(row))?;
+        Ok(writer.flush()?)
+    };
+    write_rows().map_err(|error| FileError::new(path, error))
+}

@@ -1,0 +1,155 @@
+//! `flows.csv` and `messages.csv`.
+
+use std::collections::{HashMap, HashSet};
+use std::path::Path;
+
+use flatwire_model::{EndpointId, FlowClass, FlowSpec, Network, Protection};
+
+use crate::error::FileError;
+use crate::manifest::{MAX_TIME_S, convert_to_ns, convert_to_seconds};
+use crate::table::{Row, read_table, write_table};
+
+/// Largest size in a scenario. It exceeds the overlay's own limit, so that refusals can be tested.
+const MAX_SCENARIO_MESSAGE_BYTES: u64 = 1 << 24;
+const REQUIRED_FLOW_COLUMNS: [&str; 8] = [
+    "name",
+    "source",
+    "destinations",
+    "class",
+    "deadline_ms",
+    "max_message_bytes",
+    "burst_messages",
+    "peak_messages_per_second",
+];
+const MESSAGE_COLUMNS: [&str; 3] = ["time_s", "flow", "bytes"];
+
+/// A row of `flows.csv`. Times count from the start of the replay.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Flow {
+    /// Unique in the scenario.
+    pub name: String,
+    pub spec: FlowSpec,
+    /// If false, `spec.protection` is `Full`, and the load driver requests less only where the
+    /// topology has no such routes.
+    pub has_explicit_protection: bool,
+    /// Zero means before the replay.
+    pub open_time_ns: u64,
+    pub close_time_ns: Option<u64>,
+}
+
+/// A row of `messages.csv`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Message {
+    pub time_ns: u64,
+    /// The index in [`Scenario::flows`](crate::Scenario::flows).
+    pub flow_index: u32,
+    pub size_bytes: u32,
+}
+
+/// Reads `flows.csv` in `directory`.
+pub fn read_flows(directory: &Path, network: &Network) -> Result<Vec<Flow>, FileError> {
+    let mut names = HashSet::new();
+    read_table(&directory.join("flows.csv"), &REQUIRED_FLOW_COLUMNS, |row| {
+        let flow = parse_flow(network, row)?;
+        if !names.insert(flow.name.clone()) {
+            return Err(row.create_error(format!("flow name {:?} is already defined", flow.name)));
+        }
+        Ok(flow)
+    })
+}
+
+fn parse_flow(network: &Network, row: &Row<'_>) -> Result<Flow, FileError> {
+    let name = row.get_text("name")?;
+    flatwire_model::validate_name("flow", name).map_err(|error| row.create_error(error))?;
+    let resolve_endpoint =
+        |name| row.resolve_name("endpoint", name, |name| network.find_endpoint(name));
+    let parse_protection = |text: &str| {
+        text.parse::<Protection>().map_err(|_| {
+            row.create_error(format!("protection {text:?} is not full, relay or none"))
+        })
+    };
+    let protection = row.get_optional_text("protection").map(parse_protection).transpose()?;
+    let spec = FlowSpec {
+        source: resolve_endpoint(row.get_text("source")?)?,
+        destinations: row
+            .iter_items("destinations")
+            .map(resolve_endpoint)
+            .collect::<Result<_, _>>()?,
+        class: row.get_text("class")?.parse().unwrap_or(FlowClass::Other),
+        deadline_ns: convert_to_ns(row.get_number("deadline_ms", 0.0..=MAX_TIME_S * 1e3)? / 1e3),
+        max_message_bytes: row.get_integer("max_message_bytes", 1..=MAX_SCENARIO_MESSAGE_BYTES)?
+            as u32,
+        burst_messages: row.get_integer("burst_messages", 1..=u32::MAX.into())? as u32,
+        message_interval_ns: (1e9 / row.get_number("peak_messages_per_second", 1e-6..=1e9)?) as u64,
+        protection: protection.unwrap_or_default(),
+    };
+    if spec.destinations.is_empty() {
+        return Err(row.create_error("destinations is empty"));
+    }
+    let open_time_s = row.get_optional_number("open_time_s", 0.0..=MAX_TIME_S)?.unwrap_or(0.0);
+    Ok(Flow {
+        name: name.to_owned(),
+        spec,
+        has_explicit_protection: protection.is_some(),
+        open_time_ns: convert_to_ns(open_time_s),
+        close_time_ns: row
+            .get_optional_number("close_time_s", open_time_s..=f64::INFINITY)?
+            .map(convert_to_ns),
+    })
+}
+
+pub(crate) fn read_messages(path: &Path, flows: &[Flow]) -> Result<Vec<Message>, FileError> {
+    let flow_indices: HashMap<&str, u32> =
+        flows.iter().map(|flow| flow.name.as_str()).zip(0..).collect();
+    read_table(path, &MESSAGE_COLUMNS, |row| {
+        Ok(Message {
+            time_ns: convert_to_ns(row.get_number("time_s", 0.0..=MAX_TIME_S)?),
+            flow_index: row.resolve_name("flow", row.get_text("flow")?, |name| {
+                flow_indices.get(name).copied()
+            })?,
+            size_bytes: row.get_integer("bytes", 0..=MAX_SCENARIO_MESSAGE_BYTES)? as u32,
+        })
+    })
+}
+
+pub(crate) fn write_flows(
+    directory: &Path,
+    network: &Network,
+    flows: &[Flow],
+) -> Result<(), FileError> {
+    let get_name = |endpoint: &EndpointId| network.get_endpoint(*endpoint).name.as_str();
+    let rows = flows.iter().map(|flow| {
+        let spec = &flow.spec;
+        (
+            &flow.name,
+            get_name(&spec.source),
+            spec.destinations.iter().map(get_name).collect::<Vec<_>>().join(";"),
+            spec.class,
+            spec.deadline_ns as f64 / 1e6,
+            spec.max_message_bytes,
+            spec.burst_messages,
+            1e9 / spec.message_interval_ns as f64,
+            convert_to_seconds(flow.open_time_ns),
+            flow.close_time_ns.map(convert_to_seconds),
+            flow.has_explicit_protection.then_some(spec.protection),
+        )
+    });
+    let header =
+        [&REQUIRED_FLOW_COLUMNS[..], &["open_time_s", "close_time_s", "protection"]].concat();
+    write_table(&directory.join("flows.csv"), &header, rows)
+}
+
+pub(crate) fn write_messages(
+    path: &Path,
+    flows: &[Flow],
+    messages: &[Message],
+) -> Result<(), FileError> {
+    let rows = messages.iter().map(|message| {
+        (
+            convert_to_seconds(message.time_ns),
+            &flows[message.flow_index as usize].name,
+            message.size_bytes,
+        )
+    });
+    write_table(path, &MESSAGE_COLUMNS, rows)
+}
