@@ -1,0 +1,207 @@
+//! The bodies of the requests, replies and notifications between relays and planners.
+//!
+//! | Direction | Request | Reply | Notification |
+//! |---|---|---|---|
+//! | relay to planner | [`PlannerRequest`] | [`PlannerReply`] | |
+//! | any node to relay | [`RelayRequest`] | [`RelayReply`] | [`PlannerNotification`] from a planner |
+//!
+//! Planners choose their own encoding for what they send to each other.
+
+use std::sync::Arc;
+
+use flatwire_model::{EndpointId, FlowId, FlowSpec, Grant, LinkId, PlannerId, Refusal};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// Most operations in one [`PlannerRequest::Submit`].
+pub const MAX_SUBMIT_OPERATION_COUNT: usize = 256;
+/// Most flows in one [`FlowPage`] or [`OperationResult::Listed`].
+pub const MAX_PAGE_FLOW_COUNT: usize = 1_024;
+
+/// Serializes a message body.
+pub fn encode<T: Serialize>(message: &T) -> Vec<u8> {
+    postcard::to_vec(message).expect("control messages contain only serializable types")
+}
+
+/// Parses a message body. Returns `None` if `bytes` is malformed or has trailing bytes.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes_exact(bytes).ok()
+}
+
+/// The ledger state from which a leader derived instructions. The order is lexicographic.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LedgerVersion {
+    /// The leader's Raft term.
+    pub term: u64,
+    /// The index of the last log entry that the leader had applied.
+    pub log_index: u64,
+}
+
+/// Identifies an operation within one boot of the relay that submits it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct OperationToken(pub u64);
+
+/// A client's request to the ledger. Each is idempotent, and may be submitted more than once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    Open {
+        name: String,
+        spec: FlowSpec,
+        /// The latest closed generation of this name that the client knows of.
+        closed_flow: Option<FlowId>,
+    },
+    Close {
+        source: EndpointId,
+        name: String,
+        /// The generation to close; `None` closes whichever is open.
+        flow: Option<FlowId>,
+    },
+    /// Lists flows in increasing order of identifier, starting past `after`.
+    List { source: Option<EndpointId>, after: Option<FlowId> },
+}
+
+/// The outcome of an [`Operation`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OperationResult {
+    /// The flow is durable and installed, so the submitting relay already holds its grant.
+    Granted(FlowId),
+    Refused(Refusal),
+    /// A generation later than the open's `closed_flow` was closed recently, so the open may be a
+    /// delayed duplicate. A client that still needs the flow repeats the open with this value.
+    StaleGeneration {
+        closed_flow: FlowId,
+    },
+    /// The flow is closed, or was not open.
+    Closed {
+        was_open: bool,
+    },
+    Listed {
+        grants: Vec<Arc<Grant>>,
+        has_more: bool,
+    },
+    /// No leader answered within the timeout. The operation may still take effect.
+    Pending,
+}
+
+/// The state that a flow must have on one relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Instruction {
+    /// Creates or replaces the flow. The relay acts as egress at once, and as ingress only if
+    /// `is_ingress_enabled`.
+    Install { grant: Arc<Grant>, is_ingress_enabled: bool },
+    /// Stops accepting messages. The egress role and pending outcomes remain.
+    Stop(FlowId),
+    /// Deletes the flow, which implies `Stop`.
+    Remove(FlowId),
+}
+
+impl Instruction {
+    /// Returns the flow that the instruction concerns.
+    pub fn get_flow(&self) -> FlowId {
+        match self {
+            Self::Install { grant, .. } => grant.flow,
+            Self::Stop(flow) | Self::Remove(flow) => *flow,
+        }
+    }
+}
+
+/// Instructions derived from one ledger state. A relay skips those for which it has applied a later
+/// version, so batches may be pipelined, duplicated and reordered.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InstructionBatch {
+    pub version: LedgerVersion,
+    pub instructions: Vec<Instruction>,
+}
+
+/// One page of a linearizable read of a relay's flows, in increasing order of identifier. The relay
+/// removes the flows in the page's range that the page omits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowPage {
+    pub incarnation: u64,
+    pub batch: InstructionBatch,
+    pub has_more: bool,
+}
+
+/// A request from a relay to a planner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PlannerRequest {
+    /// Commits an incarnation for `boot_id` unless it has one, and reads the relay's flows past
+    /// `after`. Answered with [`PlannerReply::Registered`].
+    Register { boot_id: u64, after: Option<FlowId> },
+    /// Answered at once with [`PlannerReply::Accepted`]; the outcomes follow in
+    /// [`PlannerNotification::Results`], so that a slow operation delays no other.
+    Submit { boot_id: u64, operations: Vec<(OperationToken, Operation)> },
+    /// Every link that is out of service, sent by a planner's local relay to leader and follower
+    /// alike, one report at a time. Answered with [`PlannerReply::Accepted`].
+    LinkState { down_links: Vec<LinkId> },
+    /// Answered with [`PlannerReply::Status`] by leader and follower alike.
+    Status,
+    /// An operator command, which the relay does not interpret.
+    Operator(Vec<u8>),
+}
+
+/// A planner's answer to a [`PlannerRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PlannerReply {
+    Accepted,
+    /// The request needs the leader, which is `leader` as far as this planner knows.
+    NotLeader {
+        leader: Option<PlannerId>,
+    },
+    /// The leader cannot serve the request yet; the relay retries.
+    Unavailable,
+    Registered(FlowPage),
+    Status(PlannerStatus),
+    Operator(Vec<u8>),
+}
+
+/// One planner's view of the Raft group and the ledger.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlannerStatus {
+    pub leader: Option<PlannerId>,
+    pub version: LedgerVersion,
+    /// Whether the planner has passed the boot check and may vote.
+    pub is_trusted: bool,
+    pub flow_count: u64,
+    pub degraded_flow_count: u64,
+    pub network_version: u64,
+}
+
+/// A one-way message from the leader to a relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PlannerNotification {
+    /// Sent to every relay by a new leader, so that relays resubmit without waiting for a timeout.
+    Leader { term: u64 },
+    Results {
+        /// The `boot_id` of the [`PlannerRequest::Submit`].
+        boot_id: u64,
+        /// Applied before the results are reported, which saves the submitting ingress a round
+        /// trip. If the batch is stale the results are dropped and the operations resubmitted.
+        batch: InstructionBatch,
+        results: Vec<(OperationToken, OperationResult)>,
+    },
+}
+
+/// A request to a relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RelayRequest {
+    /// Accepted from planners only.
+    Instruct(InstructionBatch),
+    /// A [`PlannerNotification`] whose sender needs to know that its batch was applied.
+    Notify(PlannerNotification),
+    /// A management request, which the control layer does not interpret.
+    Management(Vec<u8>),
+}
+
+/// A relay's answer to a [`RelayRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RelayReply {
+    /// Each flow of the batch is in the instructed state or a later one.
+    Applied,
+    /// Nothing was applied: the relay accepts only versions from `minimum` on. A leader whose term
+    /// is not below `minimum.term` derives the batch again.
+    Stale {
+        minimum: LedgerVersion,
+    },
+    Management(Vec<u8>),
+}

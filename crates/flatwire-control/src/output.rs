@@ -1,0 +1,87 @@
+//! What a [`RelayControl`](crate::RelayControl) asks of the rest of its relay.
+
+use std::sync::Arc;
+
+use flatwire_model::{ControlDatagram, LinkId, OutboundRecord, PlannerId, RelayId};
+use serde::{Deserialize, Serialize};
+
+use crate::messages::{Instruction, OperationResult, OperationToken, PlannerReply};
+use crate::transport::{KeyEvent, ReplyHandle, RequestError, RequestId};
+
+/// An output of [`RelayControl::poll_output`](crate::RelayControl::poll_output). Outputs must take
+/// effect in order: the record that confirms an instruction follows that instruction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "records are the most frequent variant")]
+pub enum ControlOutput {
+    /// For the forwarder.
+    Record(OutboundRecord),
+    /// For the local planner that is the datagram's destination.
+    PlannerDatagram(ControlDatagram),
+    /// For the ingress and egress.
+    Edge(EdgeInput),
+    /// Answered with [`RelayControl::send_management_reply`](crate::RelayControl::send_management_reply).
+    ManagementRequest {
+        handle: ReplyHandle,
+        body: Vec<u8>,
+    },
+    ManagementReply {
+        request: RequestId,
+        result: Result<Vec<u8>, RequestError>,
+    },
+    /// The outcome of [`RelayControl::send_planner_request`](crate::RelayControl::send_planner_request).
+    PlannerReply {
+        request: RequestId,
+        result: Result<PlannerReply, RequestError>,
+    },
+}
+
+/// What the control layer tells the ingress and egress.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EdgeInput {
+    /// An instruction that has passed fencing.
+    Instruction(Instruction),
+    /// The relay has an incarnation, and every flow of its own has been installed. Reported once.
+    Registered {
+        incarnation: u64,
+    },
+    /// Reported exactly once for each submitted operation.
+    OperationResult {
+        token: OperationToken,
+        result: OperationResult,
+    },
+    /// Every link of the network that is out of service, in increasing order. Initially none.
+    LinkState {
+        down_links: Arc<[LinkId]>,
+    },
+    /// The body of a peer's [`RelayControl::send_to_relay`](crate::RelayControl::send_to_relay).
+    PeerMessage {
+        peer: RelayId,
+        body: Vec<u8>,
+    },
+    Key(KeyEvent),
+}
+
+/// A summary of the control layer's state, for status output and metrics.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlStatus {
+    /// `None` until the relay has read its flows.
+    pub incarnation: Option<u64>,
+    /// The planner that last acted as leader, unless it has stopped answering.
+    pub leader: Option<PlannerId>,
+    pub term: u64,
+    pub down_links: Vec<LinkId>,
+    pub connected_peer_count: usize,
+    pub pending_operation_count: usize,
+    pub counters: ControlCounters,
+}
+
+/// Totals since boot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlCounters {
+    pub sent_datagram_count: u64,
+    pub sent_bytes: u64,
+    pub lost_packet_count: u64,
+    /// Datagrams that were malformed, replayed or not authentic.
+    pub rejected_datagram_count: u64,
+    pub handshake_count: u64,
+}
