@@ -1,15 +1,29 @@
-//! Sizes of the end-to-end sealed fragments that carry a message.
+//! Sizes and rate of the end-to-end sealed fragments that carry a flow's messages.
 
 /// Most message bytes in one fragment. A trip or alarm of up to this size is one record.
 pub const MAX_FRAGMENT_PAYLOAD_BYTES: usize = 256;
-/// Most bytes that sealing adds to a fragment: key selector, nonce, flow, sequence number and tag.
-pub const ENVELOPE_BYTES: usize = 36;
+/// Bytes that sealing adds to a fragment: key selector, nonce, flow, sequence number and tag.
+pub const ENVELOPE_BYTES: usize = 35;
+/// How much faster than its contract a flow may enter the overlay, so that a conforming sender is
+/// never policed because of clock drift.
+pub const RATE_TOLERANCE_PPM: u64 = 500;
 
-/// Iterates over upper limits of the record body sizes that carry `message_bytes`.
-pub fn iter_fragment_body_bytes(message_bytes: usize) -> impl Iterator<Item = usize> {
-    let fragment_count = message_bytes.div_ceil(MAX_FRAGMENT_PAYLOAD_BYTES).max(1);
-    (0..fragment_count).map(move |index| {
-        let remaining_bytes = message_bytes - index * MAX_FRAGMENT_PAYLOAD_BYTES;
-        ENVELOPE_BYTES + remaining_bytes.min(MAX_FRAGMENT_PAYLOAD_BYTES)
-    })
+/// Returns the size into which every message of a flow is cut.
+pub fn compute_fragment_payload_bytes(max_message_bytes: usize) -> usize {
+    max_message_bytes.div_ceil(count_fragments(max_message_bytes)).max(1)
+}
+
+/// Iterates over upper limits of the record body sizes that carry a flow's largest message.
+pub fn iter_fragment_body_bytes(max_message_bytes: usize) -> impl Iterator<Item = usize> {
+    let body_bytes = ENVELOPE_BYTES + compute_fragment_payload_bytes(max_message_bytes);
+    std::iter::repeat_n(body_bytes, count_fragments(max_message_bytes))
+}
+
+/// Returns the least mean interval between the nominal arrivals of a flow's messages.
+pub fn compute_policed_interval_ns(message_interval_ns: u64) -> u64 {
+    message_interval_ns - message_interval_ns / (1_000_000 / RATE_TOLERANCE_PPM)
+}
+
+fn count_fragments(message_bytes: usize) -> usize {
+    message_bytes.div_ceil(MAX_FRAGMENT_PAYLOAD_BYTES).max(1)
 }

@@ -1,0 +1,60 @@
+//! What an [`Edge`](crate::Edge) asks of the rest of its relay.
+
+use flatwire_control::messages::{Operation, OperationToken};
+use flatwire_flow::api::RelayEvent;
+use flatwire_model::{OutboundRecord, RelayId};
+use serde::{Deserialize, Serialize};
+
+/// Identifies a client connection. The driver chooses it and never reuses it within a boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// An output of [`Edge::poll_output`](crate::Edge::poll_output).
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "boxing would allocate for each record")]
+pub enum EdgeOutput {
+    /// For the forwarder.
+    Record(OutboundRecord),
+    /// For a client. The driver never drops an event: it closes a connection whose queue is full,
+    /// and closes the connection after [`RelayEvent::Detached`].
+    Event { connection: ConnectionId, event: RelayEvent },
+    /// For `RelayControl::submit_operation`. Tokens count up from 0.
+    Operation { token: OperationToken, operation: Operation },
+    /// For `RelayControl::send_to_relay`.
+    PeerMessage { peer: RelayId, body: Vec<u8> },
+    /// For `RelayControl::handle_missing_key`.
+    MissingKey { peer: RelayId },
+}
+
+/// A summary of the edge's state, for status output and metrics.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EdgeStatus {
+    pub connection_count: usize,
+    pub ingress_flow_count: usize,
+    pub egress_flow_count: usize,
+    /// Ingress flows with fewer routes in service than requested, but one to each destination.
+    pub degraded_flow_count: usize,
+    /// Ingress flows with a destination that has no route in service.
+    pub down_flow_count: usize,
+    pub counters: EdgeCounters,
+}
+
+/// Totals since boot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EdgeCounters {
+    pub accepted_message_count: u64,
+    pub rejected_message_count: u64,
+    /// Receipts at the ingress that confirm a message for one destination.
+    pub confirmed_message_count: u64,
+    /// Messages that the egress passed to a receiver.
+    pub delivered_message_count: u64,
+    /// Messages that expired at the egress without reaching a receiver.
+    pub discarded_message_count: u64,
+    /// Fragments that another route had already supplied.
+    pub duplicate_fragment_count: u64,
+    /// Fragments that were past their bound on arrival.
+    pub expired_fragment_count: u64,
+    /// Fragments that were malformed, replayed, not authentic or for an unknown flow.
+    pub invalid_fragment_count: u64,
+    pub sent_receipt_bytes: u64,
+}

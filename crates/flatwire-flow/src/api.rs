@@ -1,0 +1,220 @@
+//! The protocol between an endpoint and one home relay, on one ordered bidirectional stream.
+//!
+//! Every instant is on the relay's monotonic clock, except `client_ns`. The client bounds the
+//! offset between the clocks from round trips, and converts in the direction that is safe.
+
+use bytes::Bytes;
+use flatwire_model::{FlowId, FlowSpec, Refusal};
+use serde::{Deserialize, Serialize};
+
+/// The version of this protocol.
+pub const PROTOCOL_VERSION: u32 = 1;
+/// Most ranges in one [`ClientRequest::Acknowledge`].
+pub const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1_024;
+
+/// Matches a reply to its operation. The client chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// What a client sends to a home relay.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ClientRequest {
+    /// The first request of a connection.
+    Attach { protocol_version: u32, endpoint: String, client_ns: u64 },
+    /// Answered with [`RelayEvent::Pong`].
+    Ping { client_ns: u64 },
+    /// Answered with one [`RelayEvent::Reply`].
+    Operation { request: RequestId, operation: FlowOperation },
+    /// Starts or resumes a sender session. Of two sessions, the later `started_ns` fences the other.
+    Claim { flow: FlowId, session: u64, started_ns: u64 },
+    /// Ends this connection's claim. The flow stays open.
+    Release { flow: FlowId },
+    /// Answered with [`RelayEvent::Accepted`] or [`RelayEvent::Rejected`]. Idempotent.
+    Send(Message),
+    /// Starts or resumes the endpoint's receiver session, with the fencing rule of `Claim`.
+    Subscribe { session: u64, started_ns: u64 },
+    /// Reports what the receiving application took, and what it never will.
+    Acknowledge(Vec<Acknowledgement>),
+}
+
+/// What a home relay sends to a client.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RelayEvent {
+    /// Answers `Attach`. `home_count` is the endpoint's number of home relays.
+    Attached { relay: String, home_count: u8, client_ns: u64, relay_ns: u64 },
+    /// The relay ends the connection, and a retry would fail again.
+    Detached { reason: String },
+    /// Answers `Ping`.
+    Pong { client_ns: u64, relay_ns: u64 },
+    /// Answers `Operation`.
+    Reply { request: RequestId, reply: OperationReply },
+    /// Answers `Claim`. Earlier sessions' messages may be delivered until `drained_ns`, and the
+    /// flow's token bucket is full at `bucket_full_ns`.
+    Claimed { flow: FlowId, drained_ns: u64, bucket_full_ns: u64 },
+    /// Follows `Claimed`, and each change while the claim lasts.
+    Status { flow: FlowId, status: IngressStatus },
+    /// A later sender session owns the flow.
+    SenderFenced { flow: FlowId },
+    /// The message has left on this ingress's routes.
+    Accepted { flow: FlowId, sequence: u64 },
+    /// This request put no copy of the message on any route.
+    Rejected { flow: FlowId, sequence: u64, rejection: Rejection },
+    /// What became of an accepted message at `spec.destinations[leg_index]`.
+    Receipt { flow: FlowId, sequence: u64, leg_index: u8, verdict: Verdict },
+    /// Answers `Subscribe`. No other session got a message from this relay after `exclusive_ns`.
+    Subscribed { exclusive_ns: u64 },
+    /// A later receiver session owns the endpoint.
+    ReceiverFenced,
+    /// Precedes the flow's first `Deliver` on a connection.
+    IncomingFlow(IncomingFlow),
+    /// No `Deliver` of the flow follows.
+    IncomingFlowRemoved { flow: FlowId },
+    /// A complete message, in arrival order. The client merges its homes and restores flow order.
+    Deliver(Message),
+}
+
+/// A message on either API hop.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message {
+    pub flow: FlowId,
+    /// Consecutive within a sender session, from a random start.
+    pub sequence: u64,
+    /// `sequence` less that of the latest earlier message that may still be delivered; 0 if none.
+    pub predecessor_distance: u8,
+    /// No later than the instant at which the sending application handed the message over.
+    pub origin_ns: u64,
+    pub payload: Bytes,
+}
+
+/// The receiver's final statement on `count` consecutive messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Acknowledgement {
+    pub flow: FlowId,
+    pub first_sequence: u64,
+    pub count: u32,
+    pub is_delivered: bool,
+}
+
+/// What the receiving side knows about a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The application took it.
+    Delivered,
+    /// The receiver states that the application never took it and never will.
+    NotDelivered,
+    /// No copy from this ingress reached or will reach a receiver. Another ingress's copy may.
+    Discarded,
+}
+
+/// An idempotent request about the attached endpoint's outgoing flows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FlowOperation {
+    /// `closed_flow` is the latest closed generation of `name` that the client knows of.
+    Open { name: String, spec: FlowSpec<String>, closed_flow: Option<FlowId> },
+    /// Looks `name` up among the flows installed on the relay, without a planner.
+    Find { name: String },
+    /// Closes generation `flow`, or whichever is open.
+    Close { name: String, flow: Option<FlowId> },
+    /// Lists one page of flows with identifiers past `after`.
+    List { after: Option<FlowId> },
+}
+
+/// The answer to a [`FlowOperation`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum OperationReply {
+    /// Answers `Open` and `Find`.
+    Granted(Box<FlowInfo>),
+    Refused(Refusal),
+    /// The client repeats `Open` with this `closed_flow`.
+    StaleGeneration {
+        closed_flow: FlowId,
+    },
+    NotFound,
+    Closed {
+        was_open: bool,
+    },
+    Listed {
+        flows: Vec<FlowInfo>,
+        has_more: bool,
+    },
+    /// No planner answered in time. The operation may still take effect.
+    Pending,
+}
+
+/// A grant, with names in place of identifiers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowInfo {
+    pub flow: FlowId,
+    pub name: String,
+    pub spec: FlowSpec<String>,
+    pub bound_ns: u64,
+    /// The routes at the time of the reply.
+    pub routes: Vec<RouteInfo>,
+}
+
+/// One route of a grant. A route with several paths survives only while all of them do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouteInfo {
+    pub destination: String,
+    /// The relay names of each path, from ingress to egress.
+    pub paths: Vec<Vec<String>>,
+}
+
+/// What a receiver knows about a flow.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IncomingFlow {
+    pub flow: FlowId,
+    pub name: String,
+    pub source: String,
+    pub bound_ns: u64,
+}
+
+/// One home relay's view of a claimed flow.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum IngressStatus {
+    /// The relay is restarting, or the flow's installation is incomplete.
+    Starting,
+    /// The flow is not installed on this relay.
+    Absent,
+    Closed,
+    Accepting(RouteHealth),
+}
+
+/// The routes of a flow that are in service, counted for each destination.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RouteHealth {
+    /// The grant version that the counts refer to.
+    pub version: u32,
+    /// Whether this relay has a message key for each of its routes that is in service.
+    pub has_keys: bool,
+    /// Routes that start at this relay.
+    pub local_route_counts: Vec<u8>,
+    /// Routes that start at the other home relay.
+    pub remote_route_counts: Vec<u8>,
+}
+
+/// The reason why a message was certainly not sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Rejection {
+    #[error("the flow is not open for sending")]
+    NotOpen,
+    #[error("the message exceeds the flow's max_message_bytes")]
+    TooLarge,
+    #[error("the message exceeds the flow's burst_messages and peak_messages_per_second")]
+    RateExceeded,
+    #[error("a later sender session owns the flow")]
+    Fenced,
+    #[error("no home relay is connected")]
+    Disconnected,
+    #[error("the relay restarted and has not yet read its flows from a planner")]
+    AwaitingPlanner,
+    #[error("the relay restarted and its earlier records are still draining")]
+    Draining,
+    #[error("no route has a message key and capacity for the message")]
+    NoRoute,
+    #[error("the message was older than the flow's bound when it reached the ingress")]
+    Expired,
+    #[error("the sequence number does not follow the session's previous one")]
+    OutOfSequence,
+}

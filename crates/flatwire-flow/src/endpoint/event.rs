@@ -1,0 +1,125 @@
+//! What an [`EndpointCore`](super::EndpointCore) takes from and reports to its application.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flatwire_model::{FlowId, FlowState, NS_PER_S, Refusal};
+
+use crate::api::{ClientRequest, FlowInfo, IncomingFlow, Rejection, RequestId};
+
+/// Most home relays of an endpoint.
+pub const MAX_HOME_COUNT: usize = 2;
+
+/// The fixed parameters of one start of an application.
+#[derive(Clone, Debug)]
+pub struct EndpointConfig {
+    pub endpoint: String,
+    /// The number of home relays that the driver connects to: 1 or 2.
+    pub home_count: usize,
+    /// Whether to start a receiver session, which fences the endpoint's previous one.
+    pub is_receiver: bool,
+    /// How long an operation is retried before it fails with [`OperationError::Pending`].
+    pub operation_timeout_ns: u64,
+}
+
+impl EndpointConfig {
+    /// Creates a configuration with an operation timeout of 15 s.
+    pub fn new(endpoint: impl Into<String>, home_count: usize, is_receiver: bool) -> Self {
+        let operation_timeout_ns = 15 * NS_PER_S;
+        Self { endpoint: endpoint.into(), home_count, is_receiver, operation_timeout_ns }
+    }
+}
+
+/// What the driver must do on the connection to one home relay.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EndpointOutput {
+    Request {
+        home_index: usize,
+        request: ClientRequest,
+    },
+    /// The relay stopped answering. The core already regards the connection as closed; the driver
+    /// closes it and connects again.
+    Reconnect {
+        home_index: usize,
+    },
+}
+
+/// The final outcome of a message for one destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The receiving application took the message within the bound.
+    Confirmed,
+    /// The message was not delivered and never will be.
+    NotDelivered,
+    /// No conclusive receipt arrived. The message was delivered within the bound or not at all.
+    Unconfirmed,
+}
+
+impl Outcome {
+    /// Returns the name used in histories and command output.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Confirmed => "confirmed",
+            Self::NotDelivered => "not_delivered",
+            Self::Unconfirmed => "unconfirmed",
+        }
+    }
+}
+
+/// The reason why an operation has no positive result.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OperationError {
+    #[error("refused: {0}")]
+    Refused(Refusal),
+    #[error("the endpoint has no open flow of that name")]
+    NotFound,
+    #[error(
+        "pending: no planner answered within the timeout; repeat the request to get its outcome"
+    )]
+    Pending,
+    #[error("no home relay was connected within the timeout")]
+    Disconnected,
+    #[error("a later sender session owns the flow")]
+    Fenced,
+}
+
+/// A notification for the application. Deliveries are taken separately.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EndpointEvent {
+    /// Reported once: a home is attached, and the other is attached or unreachable. A receiver
+    /// gets the messages that are sent from now on.
+    Ready,
+    /// A home relay refused the endpoint.
+    Detached { home_index: usize, reason: String },
+    /// Completes `open_flow`, `reserve_flow` and `attach_flow`.
+    Opened { request: RequestId, result: Result<Arc<FlowInfo>, OperationError> },
+    /// Completes `close_flow`; the value tells whether the flow was open.
+    Closed { request: RequestId, result: Result<bool, OperationError> },
+    /// Completes `list_flows`.
+    Listed { request: RequestId, result: Result<Vec<FlowInfo>, OperationError> },
+    /// An ingress accepted the message. One `Outcome` for each destination follows.
+    Accepted { flow: FlowId, sequence: u64 },
+    /// Every ingress rejected the message. No `Outcome` follows.
+    Rejected { flow: FlowId, sequence: u64, rejection: Rejection },
+    /// The outcome for `spec.destinations[leg_index]`. `Unconfirmed` comes without `Accepted` if
+    /// an ingress failed before it answered.
+    Outcome { flow: FlowId, sequence: u64, leg_index: usize, outcome: Outcome },
+    /// The state of a flow that this core sends on has changed. It is initially `Protected`.
+    FlowState { flow: FlowId, state: FlowState },
+    /// This core can no longer send on the flow: `reason` is `NotOpen` or `Fenced`. Outstanding
+    /// messages still get their outcomes.
+    FlowEnded { flow: FlowId, reason: Rejection },
+    /// A later receiver session owns the endpoint; nothing more is delivered.
+    ReceiverFenced,
+}
+
+/// A message for the application, within its bound at the time that it was taken.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Delivery {
+    pub flow: Arc<IncomingFlow>,
+    /// The value that `send` returned to the sender.
+    pub sequence: u64,
+    /// An upper limit of the time since the sending application handed the message over.
+    pub age_ns: u64,
+    pub payload: Bytes,
+}
