@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{
     DirectedLinkId, EndpointId, LinkId, NodeId, PlannerId, PortIndex, RelayId, SiteId,
 };
+use crate::policy::Policy;
 use crate::schedule::Schedule;
 
 /// Most relays, and most sites, in a network.
@@ -21,9 +22,23 @@ pub const MAX_PLANNER_COUNT: usize = 64;
 /// Longest name of a site, relay, endpoint, planner or flow.
 pub const MAX_NAME_BYTES: usize = 128;
 
-/// An X25519 public key.
+/// The X25519 public key of a node, or the Ed25519 public key of an authority.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
+
+impl std::fmt::Display for PublicKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+impl std::str::FromStr for PublicKey {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self)
+    }
+}
 
 /// The operator's intent for a relay, link, endpoint or planner.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +84,8 @@ pub struct Link {
     pub schedules: [Schedule; 2],
     /// Declared upper limit of the one-way latency, without serialization.
     pub latency_ns: u64,
+    /// Declared lower limit of the one-way latency.
+    pub min_latency_ns: u64,
     /// Capacity of each direction, all headers included.
     pub capacity_bps: u64,
     /// Links that have a group in common can fail together.
@@ -84,6 +101,7 @@ impl Link {
             addresses: None,
             schedules: [Schedule::default(); 2],
             latency_ns,
+            min_latency_ns: latency_ns,
             capacity_bps,
             shared_risk_groups: Vec::new(),
             state: AdminState::Active,
@@ -177,6 +195,10 @@ pub struct Network {
     pub links: Vec<Link>,
     pub endpoints: Vec<Endpoint>,
     pub planners: Vec<Planner>,
+    /// Who may attach and open flows. The default denies everything.
+    pub policy: Policy,
+    /// The Ed25519 keys that may sign the next version.
+    pub authority_keys: Vec<PublicKey>,
     site_names: NameIndex,
     relay_names: NameIndex,
     endpoint_names: NameIndex,
