@@ -1,1 +1,17 @@
 //! The signed network file, key files and per-node configuration files.
+
+mod deployment;
+mod document;
+pub mod file;
+mod keys;
+mod node;
+pub mod planner_socket;
+mod relay;
+mod signed;
+
+pub use deployment::{Deployment, NodeFiles, write_deployment};
+pub use file::{ConfigError, FormatVersion};
+pub use keys::{KeyKind, SecretKey};
+pub use node::{NodeConfig, PlannerConfig};
+pub use relay::{ApiConfig, LinkOverride, PacerConfig, RelayConfig, TlsConfig, WaitMode};
+pub use signed::{SignedNetwork, UpdateError};

@@ -1,0 +1,178 @@
+//! The stored form of a [`Network`]: names in place of indices, and no derived tables.
+
+use std::net::SocketAddr;
+
+use flatwire_model::{
+    AdminState, Link, MAX_CELL_BYTES, MIN_CELL_BYTES, NS_PER_S, Network, Policy, PublicKey,
+    RelayId, Schedule, Site,
+};
+use serde::{Deserialize, Serialize};
+
+type DocumentResult<T> = Result<T, Box<dyn std::error::Error>>;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NetworkDocument {
+    version: u64,
+    authority_keys: Vec<PublicKey>,
+    sites: Vec<Site>,
+    relays: Vec<RelayEntry>,
+    planners: Vec<PlannerEntry>,
+    links: Vec<LinkEntry>,
+    endpoints: Vec<EndpointEntry>,
+    policy: Policy,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RelayEntry {
+    name: String,
+    site: String,
+    transit: bool,
+    public_key: PublicKey,
+    state: AdminState,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PlannerEntry {
+    name: String,
+    relay: String,
+    public_key: PublicKey,
+    state: AdminState,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LinkEntry {
+    relays: [String; 2],
+    addresses: Option<[SocketAddr; 2]>,
+    latency_ns: u64,
+    min_latency_ns: u64,
+    capacity_bps: u64,
+    shared_risk_groups: Vec<String>,
+    state: AdminState,
+    schedules: [Schedule; 2],
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EndpointEntry {
+    name: String,
+    home_relays: Vec<String>,
+    state: AdminState,
+}
+
+impl NetworkDocument {
+    pub(crate) fn from_network(network: &Network) -> Self {
+        let get_name = |relay: RelayId| network.get_relay(relay).name.clone();
+        let relays = network.relays.iter().map(|relay| RelayEntry {
+            name: relay.name.clone(),
+            site: network.sites[relay.site.to_index()].name.clone(),
+            transit: relay.transit,
+            public_key: relay.public_key,
+            state: relay.state,
+        });
+        let planners = network.planners.iter().map(|planner| PlannerEntry {
+            name: planner.name.clone(),
+            relay: get_name(planner.relay),
+            public_key: planner.public_key,
+            state: planner.state,
+        });
+        let links = network.links.iter().map(|link| LinkEntry {
+            relays: link.relays.map(get_name),
+            addresses: link.addresses,
+            latency_ns: link.latency_ns,
+            min_latency_ns: link.min_latency_ns,
+            capacity_bps: link.capacity_bps,
+            shared_risk_groups: link.shared_risk_groups.clone(),
+            state: link.state,
+            schedules: link.schedules,
+        });
+        let endpoints = network.endpoints.iter().map(|endpoint| EndpointEntry {
+            name: endpoint.name.clone(),
+            home_relays: endpoint.home_relays.iter().copied().map(get_name).collect(),
+            state: endpoint.state,
+        });
+        Self {
+            version: network.version,
+            authority_keys: network.authority_keys.clone(),
+            sites: network.sites.clone(),
+            relays: relays.collect(),
+            planners: planners.collect(),
+            links: links.collect(),
+            endpoints: endpoints.collect(),
+            policy: network.policy.clone(),
+        }
+    }
+
+    /// Resolves the names, and checks the limits that the rest of the system relies on.
+    pub(crate) fn into_network(self) -> DocumentResult<Network> {
+        let mut network = Network::default();
+        network.version = self.version;
+        network.authority_keys = self.authority_keys;
+        network.policy = self.policy;
+        for site in self.sites {
+            network.add_site(site)?;
+        }
+        for entry in self.relays {
+            let site = network.find_site(&entry.site);
+            let site = site.ok_or_else(|| format!("unknown site {:?}", entry.site))?;
+            let index = network.add_relay(&entry.name, site)?.to_index();
+            let relay = &mut network.relays[index];
+            relay.transit = entry.transit;
+            relay.public_key = entry.public_key;
+            relay.state = entry.state;
+        }
+        for entry in self.planners {
+            let index = network
+                .add_planner(&entry.name, resolve_relay(&network, &entry.relay)?)?
+                .to_index();
+            network.planners[index].public_key = entry.public_key;
+            network.planners[index].state = entry.state;
+        }
+        for entry in self.links {
+            network.add_link(entry.into_link(&network)?)?;
+        }
+        for entry in self.endpoints {
+            let homes = entry.home_relays.iter().map(|name| resolve_relay(&network, name));
+            let homes = homes.collect::<Result<Vec<_>, _>>()?;
+            let index = network.add_endpoint(&entry.name, &homes)?.to_index();
+            network.endpoints[index].state = entry.state;
+        }
+        Ok(network)
+    }
+}
+
+impl LinkEntry {
+    fn into_link(self, network: &Network) -> DocumentResult<Link> {
+        let [a, b] = &self.relays;
+        let is_invalid = |schedule: &&Schedule| {
+            !(MIN_CELL_BYTES..=MAX_CELL_BYTES).contains(&schedule.cell_bytes)
+                || schedule.period_us == 0
+                || schedule.cells_per_slot == 0
+        };
+        if let Some(schedule) = self.schedules.iter().find(is_invalid) {
+            return Err(format!("link {a}>{b} has an invalid {schedule:?}").into());
+        }
+        if self.min_latency_ns > self.latency_ns || self.latency_ns > 10 * NS_PER_S {
+            return Err(
+                format!("link {a}>{b} must have min_latency_ns <= latency_ns <= 10 s").into()
+            );
+        }
+        Ok(Link {
+            relays: [resolve_relay(network, a)?, resolve_relay(network, b)?],
+            addresses: self.addresses,
+            schedules: self.schedules,
+            latency_ns: self.latency_ns,
+            min_latency_ns: self.min_latency_ns,
+            capacity_bps: self.capacity_bps,
+            shared_risk_groups: self.shared_risk_groups,
+            state: self.state,
+        })
+    }
+}
+
+fn resolve_relay(network: &Network, name: &str) -> Result<RelayId, String> {
+    network.find_relay(name).ok_or_else(|| format!("unknown relay {name:?}"))
+}

@@ -1,0 +1,118 @@
+//! Reading and durably writing versioned TOML files.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+/// Largest file that [`read_text`] accepts.
+pub const MAX_FILE_BYTES: u64 = 128 << 20;
+
+/// A file that cannot be read, parsed or written.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {message}", path.display())]
+pub struct ConfigError {
+    pub path: PathBuf,
+    pub message: String,
+}
+
+impl ConfigError {
+    /// Creates an error about the file at `path`.
+    pub fn new(path: &Path, cause: impl std::fmt::Display) -> Self {
+        Self { path: path.to_owned(), message: cause.to_string() }
+    }
+}
+
+/// The `format_version` field of a stored file. Only version 1 deserializes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u32", into = "u32")]
+pub struct FormatVersion;
+
+impl TryFrom<u32> for FormatVersion {
+    type Error = String;
+
+    fn try_from(version: u32) -> Result<Self, String> {
+        match version {
+            1 => Ok(Self),
+            _ => Err(format!("unsupported format_version {version}: this release reads version 1")),
+        }
+    }
+}
+
+impl From<FormatVersion> for u32 {
+    fn from(_: FormatVersion) -> Self {
+        1
+    }
+}
+
+/// Reads a UTF-8 file of at most [`MAX_FILE_BYTES`].
+pub fn read_text(path: &Path) -> Result<String, ConfigError> {
+    let text = File::open(path)
+        .and_then(|file| io::read_to_string(file.take(MAX_FILE_BYTES + 1)))
+        .map_err(|error| ConfigError::new(path, error))?;
+    if text.len() as u64 > MAX_FILE_BYTES {
+        return Err(ConfigError::new(path, format!("size exceeds {MAX_FILE_BYTES} bytes")));
+    }
+    Ok(text)
+}
+
+/// Parses a TOML file. An error names the line, but does not quote it: it may hold a secret.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    let text = read_text(path)?;
+    toml::from_str(&text).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+        ConfigError::new(path, format!("line {line}: {}", error.message()))
+    })
+}
+
+/// Replaces the file at `path` with `value` as TOML, atomically and durably.
+pub fn write_toml<T: Serialize>(path: &Path, value: &T) -> Result<(), ConfigError> {
+    let text = toml::to_string(value).map_err(|error| ConfigError::new(path, error))?;
+    replace_file(path, text.as_bytes())
+}
+
+/// Replaces the file at `path`, atomically and durably, and creates missing directories.
+pub fn replace_file(path: &Path, content: &[u8]) -> Result<(), ConfigError> {
+    commit_file(path, content, 0o644, |file| Ok(file.persist(path)?))
+}
+
+/// Creates a file that only its owner can read. Fails if `path` exists.
+pub fn create_secret_file(path: &Path, content: &[u8]) -> Result<(), ConfigError> {
+    commit_file(path, content, 0o600, |file| {
+        file.persist_noclobber(path).map_err(|failure| match failure.error.kind() {
+            io::ErrorKind::AlreadyExists => {
+                io::Error::other("file exists; keys are never overwritten")
+            }
+            _ => failure.error,
+        })
+    })
+}
+
+/// Returns the directory against which relative paths in the file at `path` are resolved.
+pub fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+fn commit_file(
+    path: &Path,
+    content: &[u8],
+    mode: u32,
+    rename_file: impl FnOnce(NamedTempFile) -> io::Result<File>,
+) -> Result<(), ConfigError> {
+    let directory = get_parent_directory(path);
+    let write_file = || {
+        fs::create_dir_all(directory)?;
+        let mut file = NamedTempFile::new_in(directory)?;
+        file.write_all(content)?;
+        file.as_file().set_permissions(Permissions::from_mode(mode))?;
+        file.as_file().sync_all()?;
+        rename_file(file)?;
+        File::open(directory)?.sync_all()
+    };
+    write_file().map_err(|error| ConfigError::new(path, error))
+}

@@ -1,0 +1,123 @@
+//! The relay's configuration file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use flatwire_model::{DirectedLinkId, Network, Principal};
+use serde::{Deserialize, Serialize};
+
+use crate::file::{ConfigError, FormatVersion, get_parent_directory, read_toml};
+use crate::node::NodeConfig;
+
+/// The content of `relay.toml`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayConfig {
+    pub format_version: FormatVersion,
+    pub node: NodeConfig,
+    pub api: ApiConfig,
+    #[serde(default)]
+    pub pacer: PacerConfig,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub link_overrides: Vec<LinkOverride>,
+}
+
+/// The `[api]` table: what the relay listens on, apart from its links.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApiConfig {
+    /// The Unix socket of the gRPC API.
+    pub socket: PathBuf,
+    /// The Unix socket for planners on this host.
+    pub planner_socket: Option<PathBuf>,
+    /// The accounts, by name or numeric ID, that may use `socket` besides root and the relay's own.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unix_users: Vec<Principal>,
+    pub tls: Option<TlsConfig>,
+}
+
+/// The `[api.tls]` table: the gRPC API with mutual TLS on the site LAN.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    pub listen_address: SocketAddr,
+    pub certificate_file: PathBuf,
+    pub private_key_file: PathBuf,
+}
+
+/// How the pacer thread waits for its next slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitMode {
+    /// Chosen from the host's core count.
+    #[default]
+    Auto,
+    /// Never spins, for hosts with more relays than cores.
+    Sleep,
+    /// Sleeps between slots, and spins from the wake-up to the release instant.
+    Hybrid,
+    /// As `Hybrid`, with an idle-priority thread that keeps the core awake.
+    KeepAwake,
+    /// Never sleeps.
+    Spin,
+}
+
+/// The `[pacer]` table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PacerConfig {
+    pub wait_mode: WaitMode,
+    /// The core to which the pacer thread is pinned.
+    pub core: Option<usize>,
+    /// The cores of all other threads; empty for no restriction.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub other_cores: Vec<usize>,
+}
+
+/// Replaces the network file's addresses of one link, where a NAT or an emulator is on the path.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkOverride {
+    /// The name of the relay at the other end.
+    pub neighbor: String,
+    pub local_address: SocketAddr,
+    pub remote_address: SocketAddr,
+}
+
+impl RelayConfig {
+    /// Creates a configuration with default settings.
+    pub fn new(node: NodeConfig, api: ApiConfig) -> Self {
+        let pacer = PacerConfig::default();
+        Self { format_version: FormatVersion, node, api, pacer, link_overrides: Vec::new() }
+    }
+
+    /// Reads the file at `path`, and resolves the relative paths in it.
+    pub fn read(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = read_toml(path)?;
+        let directory = get_parent_directory(path);
+        config.node.resolve_paths(directory);
+        let api = &mut config.api;
+        let tls_files = api
+            .tls
+            .iter_mut()
+            .flat_map(|tls| [&mut tls.certificate_file, &mut tls.private_key_file]);
+        for path in tls_files.chain([&mut api.socket]).chain(&mut api.planner_socket) {
+            *path = directory.join(&path);
+        }
+        Ok(config)
+    }
+
+    /// Returns the local and the remote address of the link on which this relay sends `direction`.
+    pub fn get_link_addresses(
+        &self,
+        network: &Network,
+        direction: DirectedLinkId,
+    ) -> Option<[SocketAddr; 2]> {
+        let neighbor = &network.get_relay(network.get_receiver(direction)).name;
+        if let Some(link) = self.link_overrides.iter().find(|link| link.neighbor == *neighbor) {
+            return Some([link.local_address, link.remote_address]);
+        }
+        let addresses = network.get_link(direction).addresses?;
+        Some([addresses[direction.to_side()], addresses[direction.to_reverse().to_side()]])
+    }
+}
