@@ -2,6 +2,7 @@
 
 mod error;
 mod fault;
+pub mod generate;
 mod inventory;
 mod manifest;
 mod number;
@@ -15,4 +16,4 @@ pub use fault::{Fault, FaultAction, PlannerTarget};
 pub use inventory::Inventory;
 pub use manifest::Manifest;
 pub use scenario::Scenario;
-pub use workload::{Flow, Message, read_flows};
+pub use workload::{Flow, Message, create_forecast, read_flows};

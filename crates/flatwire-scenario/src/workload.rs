@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
+use flatwire_admission::ForecastFlow;
 use flatwire_model::{EndpointId, FlowClass, FlowSpec, Network, Protection};
 
 use crate::error::FileError;
@@ -44,6 +45,16 @@ pub struct Message {
     /// The index in [`Scenario::flows`](crate::Scenario::flows).
     pub flow_index: u32,
     pub size_bytes: u32,
+}
+
+/// Converts `flows` to the input of [`flatwire_admission::choose_schedules`].
+pub fn create_forecast(flows: &[Flow]) -> Vec<ForecastFlow> {
+    let convert_flow = |flow: &Flow| ForecastFlow {
+        spec: flow.spec.clone(),
+        open_ns: flow.open_time_ns,
+        close_ns: flow.close_time_ns,
+    };
+    flows.iter().map(convert_flow).collect()
 }
 
 /// Reads `flows.csv` in `directory`.

@@ -1,0 +1,78 @@
+//! Sizes the links of a generated grid to its load.
+
+use flatwire_admission::{Plan, PlanOptions, choose_schedules};
+use flatwire_model::{FlowClass, Network, RelayId};
+use rand::RngExt;
+
+use super::topology::PORT_CAPACITY_BPS;
+use super::{GenerateError, Random};
+use crate::workload::{Flow, create_forecast};
+
+/// Rates that carriers lease: T1, E1, bonded E1, E3, DS3, STM-1, STM-4 and Ethernet services.
+const LEASED_RATES_KBPS: [u64; 13] = [
+    1_544, 2_048, 4_096, 8_192, 10_000, 20_000, 34_368, 44_736, 100_000, 155_520, 200_000, 400_000,
+    622_080,
+];
+/// Ratios of leased capacity to cover bandwidth, tried in order. A slower link takes longer to
+/// serialize a slot, which leaves less of a deadline for queueing and so needs more cover.
+const HEADROOM_FACTORS: [f64; 3] = [3.0, 6.0, 20.0];
+
+/// Gives each leased link a standard rate at which every trip and alarm is admitted, and returns
+/// the plan for those rates.
+pub(super) fn size_links(
+    network: &mut Network,
+    flows: &[Flow],
+    random: &mut Random,
+) -> Result<Plan, GenerateError> {
+    let forecast = create_forecast(flows);
+    let unconstrained_plan = choose_schedules(network, &forecast, &PlanOptions::default())?;
+    check_critical_flows(&unconstrained_plan, flows)?;
+    for headroom_factor in HEADROOM_FACTORS {
+        let mut sized_network = network.clone();
+        let links = sized_network.links.iter_mut().zip(&unconstrained_plan.network.links);
+        for (link, planned_link) in links.filter(|(link, _)| !link.shared_risk_groups.is_empty()) {
+            let cover_bps =
+                planned_link.schedules[0].wire_bps().max(planned_link.schedules[1].wire_bps());
+            let required_bps =
+                (cover_bps as f64 * headroom_factor * random.random_range(1.0..1.5)) as u64;
+            let mut rates_bps = LEASED_RATES_KBPS.into_iter().map(|rate_kbps| rate_kbps * 1_000);
+            link.capacity_bps =
+                rates_bps.find(|&rate_bps| rate_bps >= required_bps).unwrap_or(PORT_CAPACITY_BPS);
+        }
+        let plan = choose_schedules(&sized_network, &forecast, &PlanOptions::default())?;
+        if check_critical_flows(&plan, flows).is_ok() {
+            *network = sized_network;
+            return Ok(plan);
+        }
+    }
+    Ok(unconstrained_plan)
+}
+
+fn check_critical_flows(plan: &Plan, flows: &[Flow]) -> Result<(), GenerateError> {
+    for (flow, outcome) in flows.iter().zip(&plan.outcomes) {
+        if let Err(refusal) = outcome
+            && flow.spec.class <= FlowClass::Alarm
+        {
+            return Err(GenerateError::Infeasible {
+                flow: flow.name.clone(),
+                reason: refusal.to_string(),
+            });
+        }
+    }
+    Ok(())
+}
+
+/// Returns the relay that forwards the most routes of permanent flows.
+pub(super) fn find_busiest_relay(plan: &Plan, flows: &[Flow]) -> RelayId {
+    let mut route_counts = vec![0_usize; plan.network.relays.len()];
+    let outcomes =
+        flows.iter().zip(&plan.outcomes).filter(|(flow, _)| flow.close_time_ns.is_none());
+    let legs = outcomes.flat_map(|(_, outcome)| outcome).flat_map(|placement| &placement.legs);
+    for hop in
+        legs.flat_map(|leg| &leg.routes).flat_map(|route| &route.paths).flat_map(|path| &path.hops)
+    {
+        route_counts[plan.network.get_sender(hop.direction).to_index()] += 1;
+    }
+    let busiest_index = (0..route_counts.len()).max_by_key(|&index| route_counts[index]);
+    RelayId::from_index(busiest_index.expect("the grid has relays"))
+}

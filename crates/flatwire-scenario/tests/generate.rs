@@ -1,0 +1,89 @@
+//! Properties of the reference load.
+
+use flatwire_admission::{PlanOptions, choose_schedules};
+use flatwire_model::{FlowClass, NS_PER_MS};
+use flatwire_scenario::generate::{GenerateOptions, generate_scenario};
+use flatwire_scenario::{Message, Scenario, create_forecast};
+
+fn generate_grid(relay_count: usize, seed: u64) -> Scenario {
+    generate_scenario(&GenerateOptions { relay_count, seed, ..Default::default() }).unwrap()
+}
+
+fn get_class(scenario: &Scenario, message: &Message) -> FlowClass {
+    scenario.flows[message.flow_index as usize].spec.class
+}
+
+#[test]
+fn scenario_depends_only_on_options_and_survives_a_round_trip() {
+    let scenario = generate_grid(30, 1);
+    assert!(scenario == generate_grid(30, 1));
+    assert!(scenario.network != generate_grid(30, 2).network);
+    let directory = tempfile::tempdir().unwrap();
+    scenario.write(directory.path()).unwrap();
+    assert!(Scenario::read(directory.path()).unwrap() == scenario);
+}
+
+#[test]
+fn a_tenth_of_trips_cross_eight_hops_and_eight_milliseconds() {
+    for (relay_count, seed) in [(18, 1), (24, 2), (60, 3)] {
+        let scenario = generate_grid(relay_count, seed);
+        let plan = choose_schedules(
+            &scenario.network,
+            &create_forecast(&scenario.flows),
+            &PlanOptions::default(),
+        )
+        .unwrap();
+        let trips = scenario
+            .flows
+            .iter()
+            .zip(&plan.outcomes)
+            .filter(|(flow, _)| flow.spec.class == FlowClass::Trip);
+        let long_trips = trips.clone().filter(|(_, outcome)| {
+            outcome.as_ref().unwrap().legs[0].routes.iter().all(|route| {
+                let hops = &route.paths[0].hops;
+                let latency_ns: u64 =
+                    hops.iter().map(|hop| plan.network.get_link(hop.direction).latency_ns).sum();
+                hops.len() >= 8 && latency_ns >= 8 * NS_PER_MS
+            })
+        });
+        assert!(long_trips.count() * 10 >= trips.count(), "{relay_count} relays");
+    }
+}
+
+#[test]
+fn messages_conform_to_their_contracts() {
+    let scenario = generate_grid(12, 4);
+    let mut send_times_ns = vec![Vec::new(); scenario.flows.len()];
+    for message in &scenario.messages {
+        let spec = &scenario.flows[message.flow_index as usize].spec;
+        assert!(message.size_bytes <= spec.max_message_bytes);
+        let times_ns = &mut send_times_ns[message.flow_index as usize];
+        times_ns.push(message.time_ns);
+        for (message_count, earlier_ns) in (1..).zip(times_ns.iter().rev()) {
+            let refill_count = (message.time_ns - earlier_ns) / spec.message_interval_ns;
+            assert!(message_count <= u64::from(spec.burst_messages) + refill_count);
+        }
+    }
+}
+
+#[test]
+fn storm_has_twenty_times_the_trips_and_one_flood_of_all_alarms() {
+    let scenario = generate_grid(24, 5);
+    let storm_ns = scenario.manifest.storm_ns();
+    let count_messages = |class, interval_ns: std::ops::Range<u64>| {
+        let messages =
+            scenario.messages.iter().filter(|message| interval_ns.contains(&message.time_ns));
+        messages.filter(|message| get_class(&scenario, message) == class).count()
+    };
+    let ratio = count_messages(FlowClass::Trip, storm_ns.clone()) as f64
+        / count_messages(FlowClass::Trip, 0..storm_ns.start) as f64;
+    assert!((19.0..21.0).contains(&ratio), "{ratio}");
+    assert_eq!(count_messages(FlowClass::Alarm, 10_000 * NS_PER_MS..10_001 * NS_PER_MS), 720);
+}
+
+#[test]
+fn out_of_range_options_are_refused() {
+    let error =
+        generate_scenario(&GenerateOptions { relay_count: 5, ..Default::default() }).unwrap_err();
+    assert_eq!(error.to_string(), "relay count 5 is outside the range 6 to 2000");
+}

@@ -1,0 +1,63 @@
+//! Tables as people save them.
+
+use std::path::Path;
+
+use flatwire_scenario::table::{parse_table, read_text};
+use proptest::prelude::*;
+
+fn parse_links(text: &str) -> Result<Vec<(String, f64)>, String> {
+    parse_table(Path::new("links.csv"), text, &["a", "latency_ms"], |row| {
+        Ok((row.get_text("a")?.to_owned(), row.get_number("latency_ms", 0.0..=1e4)?))
+    })
+    .map_err(|error| error.to_string())
+}
+
+#[test]
+fn saved_forms_read_like_the_clean_file() {
+    for text in [
+        "a,latency_ms\nx,1.5\ny,2.125\n",
+        "Link inventory\r\n\r\n A ; Latency (ms) ;\r\n x ;1,5;\r\n;;\r\ny;2,125;",
+        "sep=;\nlatency_ms;note;a\n1.5;\"p;q\";x\n2.125;;y\n",
+        "a\tlatency_ms\rx\t1.5\ra\tlatency_ms\ry\t2.125\r",
+    ] {
+        assert_eq!(parse_links(text), Ok(vec![("x".into(), 1.5), ("y".into(), 2.125)]), "{text:?}");
+    }
+}
+
+#[test]
+fn errors_name_the_file_line_and_cause() {
+    for (text, expected) in [
+        ("a;latency_ms\r\n\r\nx;1,500\r\n", "links.csv, line 3: latency_ms \"1,500\" is ambiguous"),
+        ("a,latency_ms\nx,1,5\n", "links.csv, line 2: the row has 3 fields"),
+        ("a,latency_ms\nx,-1\n", "links.csv, line 2: latency_ms -1 is outside"),
+        ("title\na,delay\nx,1\n", "links.csv, line 2: the header lacks column latency_ms"),
+        ("a,latency_ms,A\n", "links.csv, line 1: the header has column a twice"),
+        ("", "links.csv, line 1: the header lacks column a"),
+    ] {
+        let error = parse_links(text).unwrap_err();
+        assert!(error.starts_with(expected), "{error}");
+    }
+}
+
+#[test]
+fn byte_order_marks_are_decoded_and_legacy_encodings_are_named() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for bytes in [&b"\xef\xbb\xbfa"[..], b"\xff\xfea\0"] {
+        std::fs::write(&file, bytes).unwrap();
+        assert_eq!(read_text(file.path()).unwrap(), "a");
+    }
+    std::fs::write(&file, b"a\nM\xfcller").unwrap();
+    assert!(read_text(file.path()).unwrap_err().to_string().contains("line 2: invalid UTF-8"));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn arbitrary_rows_give_valid_values_or_a_located_error(rows in "[x1é,;.\"\r\n\u{feff} -]{0,40}") {
+        match parse_links(&format!("a,latency_ms\n{rows}")) {
+            Ok(links) => prop_assert!(links.iter().all(|(a, latency_ms)| !a.is_empty() && *latency_ms >= 0.0)),
+            Err(error) => prop_assert!(error.starts_with("links.csv, line ")),
+        }
+    }
+}
