@@ -1,0 +1,175 @@
+//! The most that one path of a flow can demand from a link in a window of any length.
+
+use std::ops::Range;
+
+use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
+use flatwire_model::envelope::iter_fragment_body_bytes;
+use flatwire_model::timing::{
+    FILTER_SLEW_PPM, MAX_BOUND_NS, POLICING_TOLERANCE_NS, SLACK_QUANTUM_NS,
+};
+use flatwire_model::{FlowSpec, Hop, NS_PER_S, Path, Route, compute_record_bytes};
+
+pub(crate) const PPM: u64 = 1_000_000;
+/// The grid interval that holds every window longer than the last grid point.
+pub(crate) const TAIL_INDEX: usize = BUDGET_COUNT - 1;
+
+/// Returns the index of the grid interval that contains `window_ns`.
+pub(crate) fn find_interval(window_ns: u64) -> usize {
+    BUDGET_GRID_NS.partition_point(|&point_ns| point_ns <= window_ns).saturating_sub(1)
+}
+
+/// The records that the policer lets onto one path of a route.
+#[derive(Clone, Copy, Debug)]
+pub struct Traffic {
+    /// Size of the largest record body.
+    pub body_bytes: usize,
+    pub records_per_message: u64,
+    pub burst_messages: u64,
+    pub message_interval_ns: u64,
+    /// Number of paths among which the route's messages alternate.
+    pub path_count: u64,
+    /// The flow's bound, which limits the age of its records.
+    pub bound_ns: u64,
+}
+
+impl Traffic {
+    /// Describes one of `path_count` paths of a flow whose `spec` is valid.
+    pub fn new(spec: &FlowSpec, path_count: usize) -> Self {
+        let iter_bodies = || iter_fragment_body_bytes(spec.max_message_bytes as usize);
+        Self {
+            body_bytes: iter_bodies().max().unwrap_or_default(),
+            records_per_message: iter_bodies().count() as u64,
+            burst_messages: spec.burst_messages.into(),
+            message_interval_ns: spec.message_interval_ns,
+            path_count: path_count as u64,
+            bound_ns: spec.deadline_ns.min(MAX_BOUND_NS),
+        }
+    }
+
+    /// Returns the most records that pass the policer in a closed window of `window_ns`.
+    pub fn count_records(&self, window_ns: u64) -> u64 {
+        let refill_count = (window_ns + POLICING_TOLERANCE_NS) / self.message_interval_ns;
+        (self.burst_messages + refill_count).div_ceil(self.path_count) * self.records_per_message
+    }
+
+    /// Returns the shortest window in which more than `record_count` records pass the policer.
+    fn compute_span_ns(&self, record_count: u64) -> u64 {
+        let message_count = record_count / self.records_per_message * self.path_count + 1;
+        let refill_count = message_count.saturating_sub(self.burst_messages);
+        refill_count.saturating_mul(self.message_interval_ns).saturating_sub(POLICING_TOLERANCE_NS)
+    }
+
+    /// Returns the largest spacing that keeps up with the policed rate.
+    pub fn compute_max_spacing_ns(&self) -> u64 {
+        self.message_interval_ns.saturating_mul(self.path_count) / self.records_per_message
+    }
+
+    /// Returns the most by which `spacing_ns` postpones a nominal start. The maximum is at the last
+    /// record of the initial burst or of the next message, after which the spacer catches up.
+    pub fn compute_spacing_delay_ns(&self, spacing_ns: u64) -> u64 {
+        let compute_delay_ns = |index: u64| {
+            index.saturating_mul(spacing_ns).saturating_sub(self.compute_span_ns(index))
+        };
+        let last_index = self.count_records(0) - 1;
+        compute_delay_ns(last_index).max(compute_delay_ns(last_index + self.records_per_message))
+    }
+
+    /// Returns by how much two nominal starts can approach each other over `hop_count` hops.
+    pub(crate) fn compute_variation_ns(&self, hop_count: usize) -> u64 {
+        hop_count as u64 * (SLACK_QUANTUM_NS + (FILTER_SLEW_PPM * self.bound_ns).div_ceil(PPM))
+    }
+
+    /// Iterates over the hops of `path` with their demand.
+    pub(crate) fn iter_demands(self, path: &Path) -> impl Iterator<Item = (Hop, HopDemand)> {
+        path.hops.iter().enumerate().map(move |(index, &hop)| {
+            (hop, HopDemand::new(self, path.spacing_ns, index, path.hops.len()))
+        })
+    }
+}
+
+/// Iterates over the hops of all paths of `route` with their demand.
+pub(crate) fn iter_route_demands(
+    spec: &FlowSpec,
+    route: &Route,
+) -> impl Iterator<Item = (Hop, HopDemand)> {
+    let traffic = Traffic::new(spec, route.paths.len());
+    route.paths.iter().flat_map(move |path| traffic.iter_demands(path))
+}
+
+/// The staircase of nominal starts that one path presents to one link.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct HopDemand {
+    pub traffic: Traffic,
+    pub record_bytes: u64,
+    spacing_ns: u64,
+    variation_ns: u64,
+    /// The least ratio of a duration at this hop to the same duration at the ingress.
+    scale_ppm: u64,
+}
+
+impl HopDemand {
+    pub fn new(traffic: Traffic, spacing_ns: u64, hop_index: usize, hop_count: usize) -> Self {
+        Self {
+            traffic,
+            record_bytes: compute_record_bytes(traffic.body_bytes, hop_count - hop_index) as u64,
+            spacing_ns,
+            variation_ns: traffic.compute_variation_ns(hop_index),
+            scale_ppm: PPM - FILTER_SLEW_PPM * hop_index as u64,
+        }
+    }
+
+    /// Returns the shortest window that holds more than `record_count` nominal starts.
+    pub fn compute_span_ns(&self, record_count: u64) -> u64 {
+        let spaced_ns = record_count.saturating_mul(self.spacing_ns);
+        let ingress_ns = spaced_ns.max(self.traffic.compute_span_ns(record_count));
+        (ingress_ns.saturating_mul(self.scale_ppm) / PPM).saturating_sub(self.variation_ns)
+    }
+
+    /// Returns the longest window at the ingress that can shrink to `window_ns` at this hop.
+    fn to_ingress_window_ns(self, window_ns: u64) -> u64 {
+        ((window_ns + self.variation_ns + 1) * PPM).div_ceil(self.scale_ppm) - 1
+    }
+
+    /// Returns the most records that are due within any window of the grid interval `index`.
+    fn count_due_records(&self, budget_index: usize, index: usize) -> u64 {
+        if index == TAIL_INDEX {
+            return self.count_tail_records();
+        }
+        let window_ns = BUDGET_GRID_NS[index + 1] - 1 - BUDGET_GRID_NS[budget_index];
+        let ingress_ns = self.to_ingress_window_ns(window_ns);
+        let spaced_count = ingress_ns.checked_div(self.spacing_ns).map_or(u64::MAX, |n| n + 1);
+        spaced_count.min(self.traffic.count_records(ingress_ns))
+    }
+
+    /// Returns the value at the last grid point of a line that stays above the staircase.
+    pub fn count_tail_records(&self) -> u64 {
+        let ingress_ns = self.to_ingress_window_ns(BUDGET_GRID_NS[TAIL_INDEX]);
+        self.traffic.count_records(ingress_ns) + self.traffic.records_per_message
+    }
+
+    /// Iterates over runs of grid intervals with the bytes that are due within each of them.
+    pub fn iter_steps(&self, budget_index: usize) -> impl Iterator<Item = (Range<usize>, u64)> {
+        let mut end = budget_index;
+        std::iter::from_fn(move || {
+            let start = Some(end).filter(|&start| start < BUDGET_COUNT)?;
+            let record_count = self.count_due_records(budget_index, start);
+            let next_step_ns = BUDGET_GRID_NS[budget_index] + self.compute_span_ns(record_count);
+            end = find_interval(next_step_ns).max(start + 1);
+            Some((start..end, record_count * self.record_bytes))
+        })
+    }
+
+    /// Returns the long-term rate, rounded up.
+    pub fn compute_bytes_per_second(&self) -> u64 {
+        let message_bytes = self.record_bytes * self.traffic.records_per_message;
+        let interval_ns = self.traffic.message_interval_ns.saturating_mul(self.traffic.path_count);
+        (message_bytes * (NS_PER_S * PPM).div_ceil(self.scale_ppm)).div_ceil(interval_ns)
+    }
+
+    /// Returns the burst of actual arrivals, which may precede their nominal starts by the bound.
+    pub fn compute_arrival_burst_bytes(&self) -> u64 {
+        let ingress_ns = self.to_ingress_window_ns(self.traffic.bound_ns);
+        (self.traffic.count_records(ingress_ns) + self.traffic.records_per_message)
+            * self.record_bytes
+    }
+}

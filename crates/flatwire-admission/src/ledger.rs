@@ -1,0 +1,141 @@
+//! The booked demand of a whole network.
+
+use std::sync::Arc;
+
+use flatwire_model::timing::HopTiming;
+use flatwire_model::{DirectedLinkId, FlowClass, FlowSpec, Hop, Network, Refusal, Route};
+use serde::{Deserialize, Serialize};
+
+use crate::demand::{HopDemand, Traffic, iter_route_demands};
+use crate::link::{LinkLedger, Share};
+use crate::topology::Topology;
+use crate::validation::{validate_route, validate_traffic};
+
+/// Why routes are booked, which decides whether they may use the reserved share of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// A new flow. Only trips may use the reserved share.
+    Setup,
+    /// Replacement routes of an admitted flow, or reloading stored grants.
+    Restoration,
+}
+
+impl Purpose {
+    pub(crate) fn to_share(self, class: FlowClass) -> Share {
+        match (self, class) {
+            (Self::Restoration, _) | (_, FlowClass::Trip) => Share::Whole,
+            _ => Share::Unreserved,
+        }
+    }
+}
+
+/// The booked demand of every link direction. A clone is a snapshot that shares unchanged links.
+/// Booking uses integers only, so every replica reaches the same decisions.
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    pub(crate) topology: Arc<Topology>,
+    pub(crate) links: Vec<Arc<LinkLedger>>,
+}
+
+impl Ledger {
+    /// Creates a ledger with no demand.
+    pub fn new(network: Arc<Network>) -> Self {
+        let create_link = |direction| {
+            let fixed_delay_ns = HopTiming::new(&network, direction).total_ns();
+            Arc::new(LinkLedger::new(network.get_schedule(direction), fixed_delay_ns))
+        };
+        let links: Vec<_> = network.iter_directions().map(create_link).collect();
+        Self { topology: Arc::new(Topology::new(network, links.clone())), links }
+    }
+
+    /// Returns the network that the ledger describes.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.topology.network
+    }
+
+    /// Returns the ledger with the same demand on a later version of the network, or names a link
+    /// whose new schedule does not cover its demand. [`check_bound`](crate::check_bound) tells
+    /// whether a grant's bound survives the change.
+    pub fn with_network(&self, network: Arc<Network>) -> Result<Self, Refusal> {
+        let mut ledger = Self::new(network);
+        for (direction, old_link) in self.network().iter_directions().zip(&self.links) {
+            let refuse = || self.topology.refuse_capacity(direction);
+            let link = ledger.links.get_mut(direction.to_index()).ok_or_else(refuse)?;
+            *link = Arc::new(link.with_demand_of(old_link).ok_or_else(refuse)?);
+        }
+        Ok(ledger)
+    }
+
+    /// Books all of `routes`, or none of them if a link fails the admission test.
+    pub fn book_routes<'a>(
+        &mut self,
+        spec: &FlowSpec,
+        routes: impl IntoIterator<Item = &'a Route>,
+        purpose: Purpose,
+    ) -> Result<(), Refusal> {
+        validate_traffic(spec)?;
+        let mut demands = Vec::new();
+        for route in routes {
+            validate_route(self.network(), spec, route)?;
+            demands.extend(iter_route_demands(spec, route));
+        }
+        let share = purpose.to_share(spec.class);
+        for (booked_count, (hop, demand)) in demands.iter().enumerate() {
+            let link = &mut self.links[hop.direction.to_index()];
+            if !link.can_admit(demand, hop.budget.0.into(), share) {
+                self.subtract_demands(demands[..booked_count].iter().copied());
+                return Err(self.topology.refuse_capacity(hop.direction));
+            }
+            Arc::make_mut(link).add_demand(demand, hop.budget.0.into());
+        }
+        Ok(())
+    }
+
+    /// Frees the capacity of `routes`. Call it only after [`Self::compute_hold_ns`] has elapsed.
+    ///
+    /// # Panics
+    /// If more is released from a link than is booked on it.
+    pub fn release_routes<'a>(
+        &mut self,
+        spec: &FlowSpec,
+        routes: impl IntoIterator<Item = &'a Route>,
+    ) {
+        for route in routes {
+            self.subtract_demands(iter_route_demands(spec, route));
+        }
+    }
+
+    fn subtract_demands(&mut self, demands: impl Iterator<Item = (Hop, HopDemand)>) {
+        for (hop, demand) in demands {
+            Arc::make_mut(&mut self.links[hop.direction.to_index()])
+                .subtract_demand(&demand, hop.budget.0.into());
+        }
+    }
+
+    /// Returns how long `routes` stay booked after their ingress has stopped: the bound plus the
+    /// longest busy period of their links. Later admissions lengthen it, so compare the elapsed
+    /// time with a fresh result just before the release.
+    pub fn compute_hold_ns<'a>(
+        &self,
+        spec: &FlowSpec,
+        routes: impl IntoIterator<Item = &'a Route>,
+    ) -> u64 {
+        let busy_periods_ns = routes
+            .into_iter()
+            .flat_map(Route::iter_hops)
+            .map(|hop| self.links[hop.direction.to_index()].compute_busy_period_ns());
+        let hold_ns = Traffic::new(spec, 1).bound_ns + busy_periods_ns.max().unwrap_or_default();
+        // The planner's clock may run faster than the relay's.
+        hold_ns + hold_ns.div_ceil(1_000)
+    }
+
+    /// Returns the largest ratio of demand to supply over all window lengths.
+    pub fn compute_utilization(&self, direction: DirectedLinkId) -> f64 {
+        self.links[direction.to_index()].profile().utilization.into()
+    }
+
+    /// Returns the summed peak rate of the records booked on `direction`.
+    pub fn get_booked_bytes_per_second(&self, direction: DirectedLinkId) -> u64 {
+        self.links[direction.to_index()].booked_bytes_per_second()
+    }
+}

@@ -1,0 +1,238 @@
+//! The admission test of one link direction: demand against supply for every window length.
+
+use std::sync::OnceLock;
+
+use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
+use flatwire_model::{MAX_BLOCKING_BYTES, NS_PER_S, Schedule};
+
+use crate::demand::{HopDemand, TAIL_INDEX, find_interval};
+
+/// The part of each link's supply that only trips and replacement routes may use.
+pub const RESERVED_PERCENT: u64 = 10;
+/// The cap on the summed rate, which keeps busy periods finite.
+pub const MAX_RATE_PERCENT: u64 = 90;
+
+/// The part of a link's supply that a booking may fill.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Share {
+    Unreserved,
+    Whole,
+}
+
+impl Share {
+    fn scale_supply(self, supply: u64) -> u64 {
+        match self {
+            Self::Unreserved => supply * (100 - RESERVED_PERCENT) / 100,
+            Self::Whole => supply,
+        }
+    }
+}
+
+/// Tables that only the search reads. They are computed on first use after each change.
+#[derive(Clone, Debug)]
+pub(crate) struct Profile {
+    /// For each [`Share`], the least free bytes in this grid interval and all later ones.
+    headroom_bytes: [[u32; BUDGET_COUNT]; 2],
+    /// The price of one byte that is due from this grid interval on.
+    pub prices: [f32; BUDGET_COUNT],
+    /// The largest ratio of demand to supply.
+    pub utilization: f32,
+}
+
+/// Supply and booked demand of one link direction. For each grid interval it compares the demand
+/// at the interval's end with the supply at its start, which covers every window in between.
+#[derive(Clone, Debug)]
+pub(crate) struct LinkLedger {
+    pub schedule: Schedule,
+    /// The hop's worst-case delay without its budget.
+    pub fixed_delay_ns: u64,
+    supply_bytes_per_second: u64,
+    demand_bytes_per_second: u64,
+    arrival_burst_bytes: u64,
+    supply_bytes: [u32; BUDGET_COUNT],
+    demand_bytes: [u32; BUDGET_COUNT],
+    profile: OnceLock<Profile>,
+}
+
+impl LinkLedger {
+    pub fn new(schedule: Schedule, fixed_delay_ns: u64) -> Self {
+        let slot_bytes = schedule.slot_guaranteed_bytes();
+        let supply_bytes = std::array::from_fn(|index| {
+            // One slot less puts the tail on a line that stays below the staircase.
+            let slot_count = (BUDGET_GRID_NS[index] / schedule.period_ns())
+                .saturating_sub(u64::from(index == TAIL_INDEX));
+            let bytes = (slot_count * slot_bytes).saturating_sub(MAX_BLOCKING_BYTES as u64);
+            u32::try_from(bytes).unwrap_or(u32::MAX)
+        });
+        Self {
+            schedule,
+            fixed_delay_ns,
+            supply_bytes_per_second: slot_bytes * NS_PER_S / schedule.period_ns(),
+            demand_bytes_per_second: 0,
+            arrival_burst_bytes: 0,
+            supply_bytes,
+            demand_bytes: [0; BUDGET_COUNT],
+            profile: OnceLock::new(),
+        }
+    }
+
+    /// Returns this link with the demand of `other`, if its supply covers that.
+    pub fn with_demand_of(&self, other: &Self) -> Option<Self> {
+        let is_covered = other.demand_bytes_per_second <= self.compute_rate_limit(Share::Whole)
+            && other.demand_bytes.iter().zip(&self.supply_bytes).all(|(due, supply)| due <= supply);
+        is_covered.then(|| Self {
+            demand_bytes_per_second: other.demand_bytes_per_second,
+            arrival_burst_bytes: other.arrival_burst_bytes,
+            demand_bytes: other.demand_bytes,
+            profile: OnceLock::new(),
+            ..*self
+        })
+    }
+
+    pub fn booked_bytes_per_second(&self) -> u64 {
+        self.demand_bytes_per_second
+    }
+
+    fn compute_rate_limit(&self, share: Share) -> u64 {
+        share.scale_supply(self.supply_bytes_per_second * MAX_RATE_PERCENT / 100)
+    }
+
+    pub fn has_free_rate(&self, bytes_per_second: u64, share: Share) -> bool {
+        self.demand_bytes_per_second + bytes_per_second <= self.compute_rate_limit(share)
+    }
+
+    fn compute_free_bytes(&self, index: usize, share: Share) -> u64 {
+        share
+            .scale_supply(self.supply_bytes[index].into())
+            .saturating_sub(self.demand_bytes[index].into())
+    }
+
+    /// The admission test.
+    pub fn can_admit(&self, demand: &HopDemand, budget_index: usize, share: Share) -> bool {
+        self.has_free_rate(demand.compute_bytes_per_second(), share)
+            && demand.iter_steps(budget_index).all(|(mut indices, bytes)| {
+                indices.all(|index| bytes <= self.compute_free_bytes(index, share))
+            })
+    }
+
+    /// Adds a demand that passed [`Self::can_admit`].
+    pub fn add_demand(&mut self, demand: &HopDemand, budget_index: usize) {
+        self.update_demand(demand, budget_index, u64::checked_add);
+    }
+
+    /// Subtracts a demand that was added before.
+    pub fn subtract_demand(&mut self, demand: &HopDemand, budget_index: usize) {
+        self.update_demand(demand, budget_index, u64::checked_sub);
+    }
+
+    fn update_demand(
+        &mut self,
+        demand: &HopDemand,
+        budget_index: usize,
+        operation: impl Fn(u64, u64) -> Option<u64>,
+    ) {
+        let update = |sum, term| operation(sum, term).expect("released demand was not booked");
+        for (indices, bytes) in demand.iter_steps(budget_index) {
+            for sum in &mut self.demand_bytes[indices] {
+                *sum = update((*sum).into(), bytes) as u32;
+            }
+        }
+        self.demand_bytes_per_second =
+            update(self.demand_bytes_per_second, demand.compute_bytes_per_second());
+        self.arrival_burst_bytes =
+            update(self.arrival_burst_bytes, demand.compute_arrival_burst_bytes());
+        self.profile.take();
+    }
+
+    /// Returns the longest time for which guaranteed records can keep the link busy.
+    pub fn compute_busy_period_ns(&self) -> u64 {
+        let backlog_bytes = self.arrival_burst_bytes
+            + MAX_BLOCKING_BYTES as u64
+            + self.schedule.slot_guaranteed_bytes();
+        let drain_rate = (self.supply_bytes_per_second - self.demand_bytes_per_second).max(1);
+        let drain_ns = (u128::from(backlog_bytes) * u128::from(NS_PER_S)).div_ceil(drain_rate.into());
+        drain_ns as u64 + self.schedule.period_ns()
+    }
+
+    /// Returns the first grid interval from which `bytes` are free in every interval.
+    pub fn find_free_interval(&self, bytes: u64, share: Share) -> Option<usize> {
+        let headroom = &self.profile().headroom_bytes[share as usize];
+        Some(headroom.partition_point(|&free| u64::from(free) < bytes))
+            .filter(|&index| index < BUDGET_COUNT)
+    }
+
+    /// Returns the index of the smallest budget with which `demand` passes the admission test.
+    pub fn find_least_budget(&self, demand: &HopDemand, share: Share) -> Option<usize> {
+        let headroom = &self.profile().headroom_bytes[share as usize];
+        let count_free_records = |index: usize| u64::from(headroom[index]) / demand.record_bytes;
+        let tail_count = demand.count_tail_records();
+        if !self.has_free_rate(demand.compute_bytes_per_second(), share)
+            || count_free_records(TAIL_INDEX) < tail_count
+        {
+            return None;
+        }
+        // The first `record_count` records fit. The next must not be due before there is room for
+        // it, and wherever it is due, all records that have room there can be skipped.
+        let (mut budget_ns, mut record_count) = (0, 0);
+        while record_count < tail_count {
+            let free_index =
+                self.find_free_interval((record_count + 1) * demand.record_bytes, share)?;
+            let span_ns = demand.compute_span_ns(record_count);
+            budget_ns = BUDGET_GRID_NS[free_index].saturating_sub(span_ns).max(budget_ns);
+            record_count = count_free_records(find_interval(budget_ns + span_ns));
+        }
+        Some(BUDGET_GRID_NS.partition_point(|&point_ns| point_ns < budget_ns))
+    }
+
+    /// Returns the price of booking `demand` with the budget at `budget_index`.
+    pub fn compute_price(&self, demand: &HopDemand, budget_index: usize) -> f32 {
+        let prices = &self.profile().prices;
+        let (mut price, mut priced_bytes) = (0.0, 0);
+        for (indices, bytes) in demand.iter_steps(budget_index) {
+            price += (bytes - priced_bytes) as f32 * prices[indices.start];
+            priced_bytes = bytes;
+        }
+        price
+    }
+
+    pub fn profile(&self) -> &Profile {
+        self.profile.get_or_init(|| self.compute_profile())
+    }
+
+    fn compute_profile(&self) -> Profile {
+        let headroom_bytes = [Share::Unreserved, Share::Whole].map(|share| {
+            let mut headroom: [u32; BUDGET_COUNT] =
+                std::array::from_fn(|index| self.compute_free_bytes(index, share) as u32);
+            for index in (0..TAIL_INDEX).rev() {
+                headroom[index] = headroom[index].min(headroom[index + 1]);
+            }
+            headroom
+        });
+        let mut profile = Profile { headroom_bytes, prices: [0.0; BUDGET_COUNT], utilization: 0.0 };
+        let mut price = 0.0;
+        for index in (0..BUDGET_COUNT).rev() {
+            let byte_share = 1.0 / self.supply_bytes[index].max(1) as f32;
+            let utilization = self.demand_bytes[index] as f32 * byte_share;
+            price += INTERVAL_WEIGHTS[index] * compute_scarcity(utilization) * byte_share;
+            profile.prices[index] = price;
+            profile.utilization = profile.utilization.max(utilization);
+        }
+        profile
+    }
+}
+
+/// The width of each grid interval on a logarithmic scale.
+const INTERVAL_WEIGHTS: [f32; BUDGET_COUNT] = {
+    let mut weights = [1.0; BUDGET_COUNT];
+    let mut index = 0;
+    while index < TAIL_INDEX {
+        weights[index] = 1.0 - BUDGET_GRID_NS[index] as f32 / BUDGET_GRID_NS[index + 1] as f32;
+        index += 1;
+    }
+    weights
+};
+
+/// An almost exponential function that, unlike `exp`, gives the same bits on every platform.
+fn compute_scarcity(utilization: f32) -> f32 {
+    (0..4).fold(1.0 + utilization * 0.5, |value, _| value * value)
+}

@@ -1,0 +1,136 @@
+//! Replaces the routes of an admitted flow that failed or must be vacated, within its bound.
+
+use flatwire_model::{AdminState, FlowSpec, Grant, Leg, Network, Protection, RelayId, Route};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::Ledger;
+use crate::link::Share;
+use crate::search::routes::RouteRequest;
+use crate::search::view::View;
+use crate::topology::Outages;
+
+/// New legs for an admitted flow. Book `added`, install `legs`, and release `removed` after its
+/// hold time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Repair {
+    /// All legs of the flow. A route that is kept has the same index as before.
+    pub legs: Vec<Leg>,
+    pub added: Vec<Route>,
+    pub removed: Vec<Route>,
+}
+
+/// The routes of one leg, judged against the outages and the operator's intent.
+struct LegHealth<'a> {
+    /// The routes that need no replacement.
+    kept: Vec<&'a Route>,
+    /// The routes that still deliver, kept or not.
+    live: Vec<&'a Route>,
+    required_count: usize,
+}
+
+impl<'a> LegHealth<'a> {
+    fn new(network: &Network, outages: &Outages, spec: &FlowSpec, leg: &'a Leg) -> Self {
+        let sources = outages.select_home_relays(network, spec.source);
+        let targets = outages.select_home_relays(network, leg.destination);
+        let live: Vec<_> =
+            leg.routes.iter().filter(|route| is_route_live(network, outages, route)).collect();
+        let mut kept: Vec<&Route> = Vec::new();
+        for &route in &live {
+            // Routes share a home relay only while the endpoint's other one is out of service.
+            let shares_home = |other: &&Route| {
+                (sources.len() > 1 && other.ingress == route.ingress)
+                    || (targets.len() > 1 && other.egress == route.egress)
+            };
+            if sources.contains(&route.ingress)
+                && targets.contains(&route.egress)
+                && !is_route_draining(network, route)
+                && !kept.iter().any(shares_home)
+            {
+                kept.push(route);
+            }
+        }
+        let is_local = sources.len() == 1 && sources == targets;
+        let required_count = if is_local || spec.protection == Protection::None { 1 } else { 2 };
+        Self { kept, live, required_count }
+    }
+
+    fn is_complete(&self) -> bool {
+        self.kept.len() >= self.required_count
+    }
+}
+
+fn is_route_live(network: &Network, outages: &Outages, route: &Route) -> bool {
+    let is_relay_live = |relay: RelayId| {
+        network.get_relay(relay).state != AdminState::Removed && !outages.relays.contains(&relay)
+    };
+    is_relay_live(route.ingress)
+        && route.iter_hops().all(|hop| {
+            network.get_link(hop.direction).state != AdminState::Removed
+                && !outages.directions.contains(&hop.direction)
+                && is_relay_live(network.get_receiver(hop.direction))
+        })
+}
+
+fn is_route_draining(network: &Network, route: &Route) -> bool {
+    route.iter_hops().any(|hop| {
+        let id = network.get_receiver(hop.direction);
+        let relay = network.get_relay(id);
+        network.get_link(hop.direction).state != AdminState::Active
+            || (id != route.egress && !(relay.transit && relay.state == AdminState::Active))
+    })
+}
+
+/// Returns whether a route of `grant` has failed, uses something that is draining, or shares a
+/// home relay although the endpoint's other one is back in service.
+pub fn needs_repair(network: &Network, outages: &Outages, grant: &Grant) -> bool {
+    grant.legs.iter().any(|leg| !LegHealth::new(network, outages, &grant.spec, leg).is_complete())
+}
+
+/// Finds replacement routes for as many legs of `grant` as the ledger has room for. Returns `None`
+/// if nothing can be improved. The result may be partial, so [`needs_repair`] can remain true.
+pub fn find_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<Repair> {
+    let spec = &grant.spec;
+    let mut view = View::new(ledger, outages, Share::Whole);
+    let mut repair = Repair { legs: grant.legs.clone(), ..Repair::default() };
+    let mut viewed_count = 0;
+    for (old_leg, leg) in grant.legs.iter().zip(&mut repair.legs) {
+        let health = LegHealth::new(ledger.network(), outages, spec, old_leg);
+        if health.is_complete() {
+            continue;
+        }
+        view.add_routes(spec, &repair.added[viewed_count..]);
+        viewed_count = repair.added.len();
+        let request = RouteRequest::new(&view, spec, leg.destination);
+        let Some(added) = find_replacements(&view, request, &health) else { continue };
+        let is_kept =
+            |route: &Route| added.len() < health.required_count && health.kept.contains(&route);
+        let mut replaced_indices = (0..old_leg.routes.len()).filter(|&i| !is_kept(&old_leg.routes[i]));
+        for route in added.iter().cloned() {
+            match replaced_indices.next() {
+                Some(index) => repair.removed.push(std::mem::replace(&mut leg.routes[index], route)),
+                None => leg.routes.push(route),
+            }
+        }
+        repair.added.extend(added);
+    }
+    (!repair.added.is_empty()).then_some(repair)
+}
+
+/// Tries a partner for the kept route, then a new pair, then one route for a leg that is down.
+fn find_replacements(
+    view: &View,
+    mut request: RouteRequest,
+    health: &LegHealth,
+) -> Option<Vec<Route>> {
+    // Messages in flight on a live route are resequenced with those on the new routes.
+    for route in &health.live {
+        request.allow_for_route(view, route);
+    }
+    let mut single = RouteRequest { route_count: 1, ..request.clone() };
+    if let Some(kept) = health.kept.first() {
+        single.exclude_route(view, kept);
+        return single.find_routes(view).or_else(|| request.find_routes(view));
+    }
+    let accepts_single = health.live.is_empty() && request.route_count > 1;
+    request.find_routes(view).or_else(|| accepts_single.then(|| single.find_routes(view))?)
+}

@@ -1,0 +1,177 @@
+//! Divides a flow's bound among the spacing delay and the hops of a given path.
+
+use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
+use flatwire_model::{BudgetIndex, DirectedLinkId, Hop, Path};
+
+use super::view::View;
+use crate::bound::{compute_bound_ns, compute_delay_limit_ns};
+use crate::demand::{HopDemand, Traffic, find_interval};
+
+/// This fraction of the bound stays unallocated where the links allow it, so that the path can
+/// later be paired with a replacement route that has more hops, and thus more age uncertainty.
+const REPLACEMENT_MARGIN_DIVISOR: u64 = 32;
+
+/// A path with budgets that pass the admission test.
+#[derive(Clone, Debug)]
+pub(crate) struct FittedPath {
+    pub path: Path,
+    pub price: f32,
+}
+
+/// The links of a candidate path, and the traffic that they must carry.
+pub(crate) struct BudgetProblem<'a> {
+    pub view: &'a View<'a>,
+    pub traffic: Traffic,
+    pub directions: &'a [DirectedLinkId],
+    /// The largest age uncertainty among the paths of the leg.
+    pub uncertainty_ns: u64,
+}
+
+impl BudgetProblem<'_> {
+    /// Finds the spacing and budgets with the lowest price that keep the bound.
+    pub fn fit_path(&self) -> Option<FittedPath> {
+        let hop_count = self.directions.len();
+        if compute_bound_ns(self.sum_fixed_ns(), hop_count) > self.traffic.bound_ns {
+            return None;
+        }
+        let available_ns =
+            compute_delay_limit_ns(self.traffic.bound_ns, hop_count) - self.sum_fixed_ns();
+        let mut best: Option<FittedPath> = None;
+        for spacing_ns in self.list_spacings_ns(available_ns).into_iter().rev() {
+            let budgets_ns = available_ns - self.traffic.compute_spacing_delay_ns(spacing_ns);
+            match (self.fit_budgets(spacing_ns, budgets_ns), &best) {
+                (Some(fitted), Some(best)) if fitted.price >= best.price => break,
+                (Some(fitted), _) => best = Some(fitted),
+                (None, _) => {}
+            }
+        }
+        best
+    }
+
+    /// Returns the least bound that the path can keep, unless a link lacks the long-term rate.
+    pub fn compute_least_bound_ns(&self) -> Option<u64> {
+        let compute_delay_ns = |spacing_ns| {
+            let budgets_ns = sum_budgets_ns(&self.find_least_budgets(spacing_ns)?);
+            Some(budgets_ns + self.traffic.compute_spacing_delay_ns(spacing_ns))
+        };
+        let spacings_ns = self.list_spacings_ns(u64::MAX);
+        let delay_ns = spacings_ns.into_iter().filter_map(compute_delay_ns).min()?;
+        Some(compute_bound_ns(delay_ns + self.sum_fixed_ns(), self.directions.len()))
+    }
+
+    /// Returns the link whose demand lengthens the least budget the most, after that increase.
+    pub fn find_bottleneck(&self) -> Option<(u64, DirectedLinkId)> {
+        let idle_view = self.view.to_idle();
+        let compute_increase_ns = |(direction, demand)| {
+            let find_budget_ns = |view: &View| {
+                let index = view.get_link(direction).find_least_budget(&demand, view.share)?;
+                Some(BUDGET_GRID_NS[index])
+            };
+            let budgets_ns = find_budget_ns(self.view).zip(find_budget_ns(&idle_view));
+            (budgets_ns.map_or(u64::MAX, |(loaded, idle)| loaded.saturating_sub(idle)), direction)
+        };
+        self.iter_demands(0).map(compute_increase_ns).max()
+    }
+
+    fn sum_fixed_ns(&self) -> u64 {
+        let links = self.directions.iter().map(|&direction| self.view.get_link(direction));
+        self.uncertainty_ns + links.map(|link| link.fixed_delay_ns).sum::<u64>()
+    }
+
+    fn iter_demands(&self, spacing_ns: u64) -> impl Iterator<Item = (DirectedLinkId, HopDemand)> {
+        self.directions.iter().enumerate().map(move |(index, &direction)| {
+            (direction, HopDemand::new(self.traffic, spacing_ns, index, self.directions.len()))
+        })
+    }
+
+    /// Lists, in increasing order, the useful spacings whose delay is at most `limit_ns`. Each is
+    /// a grid point plus what the path can take from it, so that it still spans that at the end.
+    fn list_spacings_ns(&self, limit_ns: u64) -> Vec<u64> {
+        const GRID_INDICES: [usize; 17] =
+            [0, 1, 3, 5, 7, 11, 15, 23, 31, 39, 47, 63, 79, 85, 91, 97, 103];
+        let variation_ns = self.traffic.compute_variation_ns(self.directions.len());
+        let max_spacing_ns = self.traffic.compute_max_spacing_ns();
+        let mut spacings_ns = vec![0];
+        for point_ns in GRID_INDICES.map(|index| BUDGET_GRID_NS[index]) {
+            let spacing_ns = (point_ns + point_ns / 100 + variation_ns).min(max_spacing_ns);
+            match self.traffic.compute_spacing_delay_ns(spacing_ns) {
+                0 => spacings_ns[0] = spacing_ns,
+                delay_ns if delay_ns <= limit_ns => spacings_ns.push(spacing_ns),
+                _ => break,
+            }
+            if spacing_ns >= max_spacing_ns.min(self.traffic.bound_ns) {
+                break;
+            }
+        }
+        spacings_ns
+    }
+
+    fn find_least_budgets(&self, spacing_ns: u64) -> Option<Vec<usize>> {
+        self.iter_demands(spacing_ns)
+            .map(|(direction, demand)| {
+                self.view.get_link(direction).find_least_budget(&demand, self.view.share)
+            })
+            .collect()
+    }
+
+    fn fit_budgets(&self, spacing_ns: u64, budgets_ns: u64) -> Option<FittedPath> {
+        let mut budgets = self.find_least_budgets(spacing_ns)?;
+        let slack_ns = budgets_ns.checked_sub(sum_budgets_ns(&budgets))?;
+        let margin_ns = self.traffic.bound_ns / REPLACEMENT_MARGIN_DIVISOR;
+        self.distribute_slack(&mut budgets, slack_ns.saturating_sub(margin_ns));
+        let mut fitted = FittedPath { path: Path { hops: Vec::new(), spacing_ns }, price: 0.0 };
+        fitted.path.hops.reserve_exact(budgets.len());
+        for ((direction, demand), index) in self.iter_demands(spacing_ns).zip(budgets) {
+            fitted.price += self.view.get_link(direction).compute_price(&demand, index);
+            fitted.path.hops.push(Hop { direction, budget: BudgetIndex(index as u8) });
+        }
+        Some(fitted)
+    }
+
+    /// Repeatedly raises the budget whose price falls the most per nanosecond.
+    fn distribute_slack(&self, budgets: &mut [usize], mut slack_ns: u64) {
+        let find_step = |hop_index: usize, budget_index, slack_ns| {
+            let prices = &self.view.get_link(self.directions[hop_index]).profile().prices;
+            BudgetStep::find_steepest(prices, budget_index, slack_ns)
+        };
+        let mut steps: Vec<_> =
+            (0..budgets.len()).map(|index| find_step(index, budgets[index], slack_ns)).collect();
+        while let Some((hop_index, step)) = (steps.iter().enumerate())
+            .filter_map(|(index, step)| Some((index, (*step)?)))
+            .max_by(|(_, left), (_, right)| left.gain_per_ns.total_cmp(&right.gain_per_ns))
+        {
+            if step.added_ns <= slack_ns {
+                slack_ns -= step.added_ns;
+                budgets[hop_index] = step.budget_index;
+            }
+            steps[hop_index] = find_step(hop_index, budgets[hop_index], slack_ns);
+        }
+    }
+}
+
+fn sum_budgets_ns(budgets: &[usize]) -> u64 {
+    budgets.iter().map(|&index| BUDGET_GRID_NS[index]).sum()
+}
+
+/// An increase of one hop's budget.
+#[derive(Clone, Copy)]
+struct BudgetStep {
+    budget_index: usize,
+    added_ns: u64,
+    gain_per_ns: f32,
+}
+
+impl BudgetStep {
+    /// Prices are not convex in the budget, so steps of several lengths are compared.
+    fn find_steepest(prices: &[f32; BUDGET_COUNT], start: usize, slack_ns: u64) -> Option<Self> {
+        let shortest = find_interval(BUDGET_GRID_NS[start] + slack_ns / 8).max(start + 1) - start;
+        (0..4)
+            .map(|exponent| start + (shortest << exponent))
+            .filter_map(|budget_index| {
+                let added_ns = BUDGET_GRID_NS.get(budget_index)? - BUDGET_GRID_NS[start];
+                let gain_per_ns = (prices[start] - prices[budget_index]) / added_ns as f32;
+                (added_ns <= slack_ns).then_some(Self { budget_index, added_ns, gain_per_ns })
+            })
+            .max_by(|left, right| left.gain_per_ns.total_cmp(&right.gain_per_ns))
+    }
+}

@@ -1,0 +1,73 @@
+//! Route search. It only reads the ledger, so many searches can share one snapshot.
+
+pub(crate) mod budgets;
+mod disjoint;
+pub(crate) mod paths;
+mod refusal;
+pub(crate) mod routes;
+mod split;
+pub(crate) mod view;
+
+use flatwire_model::{FlowId, FlowSpec, Grant, Leg, Protection, Refusal, Route};
+use serde::{Deserialize, Serialize};
+
+use self::routes::RouteRequest;
+use self::view::View;
+use crate::demand::Traffic;
+use crate::ledger::{Ledger, Purpose};
+use crate::link::Share;
+use crate::topology::Outages;
+use crate::validation::validate_spec;
+
+/// The routes and bound found for a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    pub bound_ns: u64,
+    pub legs: Vec<Leg>,
+}
+
+impl Placement {
+    /// Iterates over the routes of all legs.
+    pub fn iter_routes(&self) -> impl Iterator<Item = &Route> {
+        self.legs.iter().flat_map(|leg| &leg.routes)
+    }
+
+    /// Returns the first version of the flow's grant.
+    pub fn into_grant(self, flow: FlowId, name: String, spec: FlowSpec) -> Grant {
+        Grant { flow, version: 1, name, spec, bound_ns: self.bound_ns, legs: self.legs }
+    }
+}
+
+/// Finds routes to all destinations of `spec` that [`Ledger::book_routes`] accepts on this ledger.
+pub fn find_placement(
+    ledger: &Ledger,
+    outages: &Outages,
+    spec: &FlowSpec,
+) -> Result<Placement, Refusal> {
+    validate_spec(ledger.network(), spec)?;
+    let mut view = View::new(ledger, outages, Purpose::Setup.to_share(spec.class));
+    let mut legs: Vec<Leg> = Vec::with_capacity(spec.destinations.len());
+    for &destination in &spec.destinations {
+        if let Some(previous) = legs.last() {
+            view.add_routes(spec, &previous.routes);
+        }
+        let request = RouteRequest::new(&view, spec, destination);
+        let routes = request.find_routes(&view).ok_or_else(|| request.explain_refusal(&view))?;
+        legs.push(Leg { destination, routes });
+    }
+    Ok(Placement { bound_ns: Traffic::new(spec, 1).bound_ns, legs })
+}
+
+/// Returns the strongest protection that the topology offers to all destinations of `spec`,
+/// whatever the deadline and the booked demand. The endpoints must exist.
+pub fn find_best_protection(ledger: &Ledger, spec: &FlowSpec) -> Protection {
+    let outages = Outages::default();
+    let view = View::new(ledger, &outages, Share::Whole);
+    let is_offered = |&protection: &Protection| {
+        let spec = FlowSpec { protection, ..spec.clone() };
+        spec.destinations.iter().all(|&destination| {
+            RouteRequest::new(&view, &spec, destination).find_topological_paths(&view).is_some()
+        })
+    };
+    [Protection::Full, Protection::Relay].into_iter().find(is_offered).unwrap_or(Protection::None)
+}

@@ -1,0 +1,145 @@
+//! Finds the routes of one leg: the fastest that fit, or cheaper ones where links are congested.
+
+use flatwire_model::{FlowClass, FlowSpec, EndpointId, Protection, Route};
+
+use super::budgets::{BudgetProblem, FittedPath};
+use super::disjoint::{Rejection, find_disjoint_paths};
+use super::paths::{Candidate, Metric, PathFinder, Terminals};
+use super::view::View;
+use crate::bound::{compute_delay_limit_ns, compute_route_uncertainty_ns};
+use crate::demand::Traffic;
+use crate::topology::Resource;
+
+/// Below this utilization of all their links, the fastest routes are taken without comparison.
+const CONGESTED_UTILIZATION: f32 = 0.25;
+
+/// The routes that one leg still needs.
+#[derive(Clone)]
+pub(crate) struct RouteRequest {
+    pub terminals: Terminals,
+    pub traffic: Traffic,
+    pub route_count: usize,
+    pub may_split: bool,
+    /// The resources of the leg's other route.
+    pub excluded: Vec<Resource>,
+    /// The age uncertainty of the leg's other paths, which the new paths must allow for.
+    pub other_uncertainty_ns: u64,
+    /// The largest age uncertainty that the leg's other paths allow for.
+    pub max_uncertainty_ns: u64,
+}
+
+/// Unsplit routes with their summed price.
+pub(crate) struct PricedRoutes {
+    pub routes: Vec<Route>,
+    pub price: f32,
+}
+
+impl RouteRequest {
+    /// Requests all routes from the source of `spec` to `destination`.
+    pub fn new(view: &View, spec: &FlowSpec, destination: EndpointId) -> Self {
+        let [sources, targets] = [spec.source, destination]
+            .map(|endpoint| view.outages.select_home_relays(&view.topology.network, endpoint));
+        let is_local = sources.len() == 1 && sources == targets;
+        Self {
+            terminals: Terminals { sources, targets, protection: spec.protection },
+            traffic: Traffic::new(spec, 1),
+            route_count: if is_local || spec.protection == Protection::None { 1 } else { 2 },
+            may_split: spec.class != FlowClass::Trip,
+            excluded: Vec::new(),
+            other_uncertainty_ns: 0,
+            max_uncertainty_ns: u64::MAX,
+        }
+    }
+
+    /// Finds the requested routes. They are split only if no single paths have room.
+    pub fn find_routes(&self, view: &View) -> Option<Vec<Route>> {
+        match self.find_unsplit_routes(view) {
+            Some(priced) => Some(priced.routes),
+            None => self.find_split_routes(view),
+        }
+    }
+
+    pub fn find_unsplit_routes(&self, view: &View) -> Option<PricedRoutes> {
+        let search = |metric| self.search_paths(view, metric, |paths| self.fit_routes(view, paths));
+        let fastest = search(Metric::Delay)?;
+        let cheapest = derive_price_metric(view, &fastest.routes).and_then(search);
+        Some(cheapest.filter(|cheapest| cheapest.price < fastest.price).unwrap_or(fastest))
+    }
+
+    /// Returns the first result of `evaluate` for disjoint candidates.
+    pub fn search_paths<T>(
+        &self,
+        view: &View,
+        metric: Metric,
+        evaluate: impl FnMut(&[Candidate]) -> Result<T, Rejection>,
+    ) -> Option<T> {
+        let finder = PathFinder::new(view, &self.terminals, self.traffic, metric);
+        find_disjoint_paths(&finder, self.route_count, &self.excluded, evaluate)
+    }
+
+    /// Excludes the resources of `route`, which is another route of the same leg.
+    pub fn exclude_route(&mut self, view: &View, route: &Route) {
+        let finder = PathFinder::new(view, &self.terminals, self.traffic, Metric::Delay);
+        self.excluded.extend(finder.list_route_resources(route));
+    }
+
+    /// Makes the new routes and `route` tolerate each other's age uncertainty within the bound.
+    pub fn allow_for_route(&mut self, view: &View, route: &Route) {
+        let uncertainty_ns = compute_route_uncertainty_ns(&view.topology.network, route);
+        self.other_uncertainty_ns = self.other_uncertainty_ns.max(uncertainty_ns);
+        let traffic = Traffic { path_count: route.paths.len() as u64, ..self.traffic };
+        for path in &route.paths {
+            let hops_ns: u64 = (path.hops.iter())
+                .map(|hop| view.get_link(hop.direction).fixed_delay_ns + hop.budget.to_ns())
+                .sum();
+            let slack_ns = compute_delay_limit_ns(traffic.bound_ns, path.hops.len())
+                .saturating_sub(hops_ns + traffic.compute_spacing_delay_ns(path.spacing_ns));
+            self.max_uncertainty_ns = self.max_uncertainty_ns.min(slack_ns);
+        }
+    }
+
+    /// Iterates over the budget problems of `paths`, which together form the new routes.
+    pub fn iter_problems<'a>(
+        &self,
+        view: &'a View,
+        paths: &'a [Candidate],
+    ) -> impl Iterator<Item = BudgetProblem<'a>> {
+        let uncertainty_ns =
+            paths.iter().map(|path| path.uncertainty_ns).fold(self.other_uncertainty_ns, u64::max);
+        paths.iter().map(move |path| BudgetProblem {
+            view,
+            traffic: self.traffic,
+            directions: &path.directions,
+            uncertainty_ns,
+        })
+    }
+
+    fn fit_routes(&self, view: &View, paths: &[Candidate]) -> Result<PricedRoutes, Rejection> {
+        let mut priced = PricedRoutes { routes: Vec::with_capacity(paths.len()), price: 0.0 };
+        for (path_index, problem) in self.iter_problems(view, paths).enumerate() {
+            let Candidate { ingress, egress, uncertainty_ns, .. } = paths[path_index];
+            let is_allowed = uncertainty_ns <= self.max_uncertainty_ns;
+            let Some(FittedPath { path, price }) = problem.fit_path().filter(|_| is_allowed) else {
+                let resource = (problem.find_bottleneck())
+                    .map(|(_, direction)| view.topology.edges[direction.to_index()].resources[0]);
+                return Err(Rejection { path_index, resource });
+            };
+            priced.routes.push(Route { ingress, egress, paths: vec![path] });
+            priced.price += price;
+        }
+        Ok(priced)
+    }
+}
+
+/// Returns the metric that values time as `routes` do, if one of their links is congested. A
+/// price is about inversely proportional to its budget, so their ratio is the marginal rate.
+fn derive_price_metric(view: &View, routes: &[Route]) -> Option<Metric> {
+    let (mut budgets_ns, mut byte_price, mut is_congested) = (0, 0.0, false);
+    for hop in routes.iter().flat_map(Route::iter_hops) {
+        let profile = view.get_link(hop.direction).profile();
+        budgets_ns += hop.budget.to_ns();
+        byte_price += profile.prices[usize::from(hop.budget.0)];
+        is_congested |= profile.utilization > CONGESTED_UTILIZATION;
+    }
+    is_congested.then(|| Metric::Price { ns_per_byte_price: budgets_ns as f32 / byte_price })
+}

@@ -1,0 +1,55 @@
+//! A ledger snapshot with the tentative bookings of one search on top.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use flatwire_model::{DirectedLinkId, FlowSpec, Path, Route};
+
+use crate::demand::Traffic;
+use crate::ledger::Ledger;
+use crate::link::{LinkLedger, Share};
+use crate::topology::{Outages, Topology};
+
+/// What a search reads. Later paths of a request see the demand of its earlier paths.
+#[derive(Clone)]
+pub(crate) struct View<'a> {
+    pub topology: &'a Topology,
+    pub outages: &'a Outages,
+    pub share: Share,
+    links: &'a [Arc<LinkLedger>],
+    changed_links: BTreeMap<DirectedLinkId, Arc<LinkLedger>>,
+}
+
+impl<'a> View<'a> {
+    pub fn new(ledger: &'a Ledger, outages: &'a Outages, share: Share) -> Self {
+        let Ledger { topology, links } = ledger;
+        Self { topology, outages, share, links, changed_links: BTreeMap::new() }
+    }
+
+    /// Returns the same view without any demand.
+    pub fn to_idle(&self) -> Self {
+        Self { links: &self.topology.idle_links, changed_links: BTreeMap::new(), ..*self }
+    }
+
+    pub fn get_link(&self, direction: DirectedLinkId) -> &LinkLedger {
+        self.changed_links.get(&direction).unwrap_or(&self.links[direction.to_index()])
+    }
+
+    /// Adds the demand of routes whose budgets were fitted to this view.
+    pub fn add_routes(&mut self, spec: &FlowSpec, routes: &[Route]) {
+        for route in routes {
+            for path in &route.paths {
+                self.add_path(Traffic::new(spec, route.paths.len()), path);
+            }
+        }
+    }
+
+    /// Adds the demand of a path whose budgets were fitted to this view.
+    pub fn add_path(&mut self, traffic: Traffic, path: &Path) {
+        for (hop, demand) in traffic.iter_demands(path) {
+            let link = (self.changed_links.entry(hop.direction))
+                .or_insert_with(|| Arc::clone(&self.links[hop.direction.to_index()]));
+            Arc::make_mut(link).add_demand(&demand, hop.budget.0.into());
+        }
+    }
+}
