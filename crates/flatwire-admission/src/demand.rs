@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
-use flatwire_model::envelope::iter_fragment_body_bytes;
+use flatwire_model::envelope::{compute_policed_interval_ns, iter_fragment_body_bytes};
 use flatwire_model::timing::{
     FILTER_SLEW_PPM, MAX_BOUND_NS, POLICING_TOLERANCE_NS, SLACK_QUANTUM_NS,
 };
@@ -40,7 +40,7 @@ impl Traffic {
             body_bytes: iter_bodies().max().unwrap_or_default(),
             records_per_message: iter_bodies().count() as u64,
             burst_messages: spec.burst_messages.into(),
-            message_interval_ns: spec.message_interval_ns,
+            message_interval_ns: compute_policed_interval_ns(spec.message_interval_ns),
             path_count: path_count as u64,
             bound_ns: spec.deadline_ns.min(MAX_BOUND_NS),
         }

@@ -17,7 +17,10 @@ pub use bound::{PathDelay, check_bound, compute_delay_limit_ns, compute_hop_unce
 pub use demand::Traffic;
 pub use ledger::{Ledger, Purpose};
 pub use link::{MAX_RATE_PERCENT, RESERVED_PERCENT};
-pub use plan::{ForecastFlow, Plan, PlanError, PlanOptions, choose_schedules};
+pub use plan::{
+    ForecastFlow, Plan, PlanError, PlanOptions, Progress, RestorationGap, Upgrade,
+    choose_schedules, find_upgrades, fit_schedule,
+};
 pub use repair::{Repair, find_repair, needs_repair};
 pub use search::{Placement, find_best_protection, find_placement};
 pub use topology::Outages;

@@ -3,10 +3,12 @@
 use std::sync::OnceLock;
 
 use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
-use flatwire_model::{MAX_BLOCKING_BYTES, NS_PER_S, Schedule};
+use flatwire_model::{MAX_RECORD_BYTES, NS_PER_S, Schedule};
 
 use crate::demand::{HopDemand, TAIL_INDEX, find_interval};
 
+/// A record in progress, and a control record that overshoots its share.
+const MAX_BLOCKING_BYTES: usize = 2 * (MAX_RECORD_BYTES - 1);
 /// The part of each link's supply that only trips and replacement routes may use.
 pub const RESERVED_PERCENT: u64 = 10;
 /// The cap on the summed rate, which keeps busy periods finite.
@@ -150,7 +152,8 @@ impl LinkLedger {
             + MAX_BLOCKING_BYTES as u64
             + self.schedule.slot_guaranteed_bytes();
         let drain_rate = (self.supply_bytes_per_second - self.demand_bytes_per_second).max(1);
-        let drain_ns = (u128::from(backlog_bytes) * u128::from(NS_PER_S)).div_ceil(drain_rate.into());
+        let drain_ns =
+            (u128::from(backlog_bytes) * u128::from(NS_PER_S)).div_ceil(drain_rate.into());
         drain_ns as u64 + self.schedule.period_ns()
     }
 

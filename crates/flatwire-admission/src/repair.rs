@@ -104,10 +104,13 @@ pub fn find_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<
         let Some(added) = find_replacements(&view, request, &health) else { continue };
         let is_kept =
             |route: &Route| added.len() < health.required_count && health.kept.contains(&route);
-        let mut replaced_indices = (0..old_leg.routes.len()).filter(|&i| !is_kept(&old_leg.routes[i]));
+        let mut replaced_indices =
+            (0..old_leg.routes.len()).filter(|&i| !is_kept(&old_leg.routes[i]));
         for route in added.iter().cloned() {
             match replaced_indices.next() {
-                Some(index) => repair.removed.push(std::mem::replace(&mut leg.routes[index], route)),
+                Some(index) => {
+                    repair.removed.push(std::mem::replace(&mut leg.routes[index], route))
+                }
                 None => leg.routes.push(route),
             }
         }

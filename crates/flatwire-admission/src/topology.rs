@@ -35,8 +35,9 @@ impl Outages {
         };
         let compute_rank = |&id: &RelayId| {
             let relay = network.get_relay(id);
-            (relay.state != AdminState::Removed && !self.relays.contains(&id))
-                .then(|| (relay.ports.iter().any(is_link_usable), relay.state == AdminState::Active))
+            (relay.state != AdminState::Removed && !self.relays.contains(&id)).then(|| {
+                (relay.ports.iter().any(is_link_usable), relay.state == AdminState::Active)
+            })
         };
         let homes = &network.get_endpoint(endpoint).home_relays;
         let best_rank = homes.iter().filter_map(compute_rank).max();

@@ -1,7 +1,20 @@
-//! Offline choice of schedules.
-#![allow(unused_variables, clippy::todo)]
-use flatwire_model::*;
-use crate::Placement;
+//! Chooses, ahead of time, schedules under which a forecast of flows is admitted.
+
+mod estimate;
+mod periods;
+mod replay;
+mod sizer;
+mod slots;
+mod solver;
+
+use std::sync::Arc;
+
+use flatwire_model::{FlowSpec, LinkId, Network, Refusal, RelayId};
+
+pub use self::slots::fit_schedule;
+use self::solver::Solver;
+use crate::search::Placement;
+
 /// A flow that schedules are sized for.
 #[derive(Clone, Debug)]
 pub struct ForecastFlow {
@@ -10,27 +23,93 @@ pub struct ForecastFlow {
     pub close_ns: Option<u64>,
 }
 
-#[derive(Clone, Debug, Default)]
-pub struct PlanOptions {
-    pub max_relay_cells_per_second: Option<u64>,
+/// The position within one stage of planning. Stages repeat until the schedules stop changing.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    pub stage: &'static str,
+    pub completed_count: usize,
+    pub total_count: usize,
 }
 
+/// Constraints on a plan.
+#[derive(Clone)]
+pub struct PlanOptions {
+    /// A cap on the cells a second that one relay emits on all its links.
+    pub max_relay_cells_per_second: Option<u64>,
+    /// Whether the schedules leave room to restore protection after any one relay failure.
+    pub has_failure_headroom: bool,
+    /// Called from several threads as planning advances.
+    pub on_progress: Option<Arc<dyn Fn(Progress) + Send + Sync>>,
+}
+
+impl Default for PlanOptions {
+    fn default() -> Self {
+        Self { max_relay_cells_per_second: None, has_failure_headroom: true, on_progress: None }
+    }
+}
+
+/// Flows whose protection cannot be restored while `relay` is down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RestorationGap {
+    pub relay: RelayId,
+    pub flow_count: usize,
+}
+
+/// Schedules, and what the planner's admission does under them.
 #[derive(Clone, Debug)]
 pub struct Plan {
     /// The input network with the chosen schedules.
     pub network: Network,
     /// One outcome for each forecast flow.
     pub outcomes: Vec<Result<Placement, Refusal>>,
+    /// Empty if [`PlanOptions::has_failure_headroom`] is false.
+    pub restoration_gaps: Vec<RestorationGap>,
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct PlanError(String);
+/// The capacity that a link needs, which is more than it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Upgrade {
+    pub link: LinkId,
+    pub capacity_bps: u64,
+}
 
+/// The reason why no schedules exist, whatever the flows.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlanError {
+    #[error("link {link} has capacity_bps {capacity_bps}, too little for a cell every 50 ms")]
+    LinkTooSlow { link: String, capacity_bps: u64 },
+    #[error(
+        "a cell rate of {max_cell_rate} a second is too low for relay {relay}, which sends at \
+         least 20 a second on each link"
+    )]
+    CellRateTooLow { relay: String, max_cell_rate: u64 },
+}
+
+/// Chooses cheap schedules, within the link capacities, under which `forecast` is admitted in the
+/// order of its open times and, for equal times, in its own order. If that refuses a trip for lack
+/// of capacity, trips go first. The result depends only on the arguments.
 pub fn choose_schedules(
     network: &Network,
     forecast: &[ForecastFlow],
     options: &PlanOptions,
 ) -> Result<Plan, PlanError> {
-    todo!()
+    Solver::new(network, forecast, options)?.find_plan()
+}
+
+/// Finds link capacities with which no flow of `forecast` is refused or left unprotected for lack
+/// of capacity. Returns them with the plan for the upgraded network.
+pub fn find_upgrades(
+    network: &Network,
+    forecast: &[ForecastFlow],
+    options: &PlanOptions,
+) -> Result<(Vec<Upgrade>, Plan), PlanError> {
+    let plan = Solver::new(network, forecast, options)?.find_upgraded_plan()?;
+    let upgrades = (network.links.iter().zip(&plan.network.links).enumerate())
+        .filter(|(_, (old, new))| new.capacity_bps > old.capacity_bps)
+        .map(|(index, (_, new))| Upgrade {
+            link: LinkId::from_index(index),
+            capacity_bps: new.capacity_bps,
+        })
+        .collect();
+    Ok((upgrades, plan))
 }

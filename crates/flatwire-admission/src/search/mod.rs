@@ -45,6 +45,25 @@ pub fn find_placement(
     spec: &FlowSpec,
 ) -> Result<Placement, Refusal> {
     validate_spec(ledger.network(), spec)?;
+    search_legs(ledger, outages, spec, RouteRequest::explain_refusal)
+}
+
+/// Like [`find_placement`], but does not spend time on the cause of a refusal.
+pub(crate) fn search_placement(
+    ledger: &Ledger,
+    outages: &Outages,
+    spec: &FlowSpec,
+) -> Option<Placement> {
+    validate_spec(ledger.network(), spec).ok()?;
+    search_legs(ledger, outages, spec, |_, _| ()).ok()
+}
+
+fn search_legs<E>(
+    ledger: &Ledger,
+    outages: &Outages,
+    spec: &FlowSpec,
+    explain: impl Fn(&RouteRequest, &View) -> E,
+) -> Result<Placement, E> {
     let mut view = View::new(ledger, outages, Purpose::Setup.to_share(spec.class));
     let mut legs: Vec<Leg> = Vec::with_capacity(spec.destinations.len());
     for &destination in &spec.destinations {
@@ -52,7 +71,7 @@ pub fn find_placement(
             view.add_routes(spec, &previous.routes);
         }
         let request = RouteRequest::new(&view, spec, destination);
-        let routes = request.find_routes(&view).ok_or_else(|| request.explain_refusal(&view))?;
+        let routes = request.find_routes(&view).ok_or_else(|| explain(&request, &view))?;
         legs.push(Leg { destination, routes });
     }
     Ok(Placement { bound_ns: Traffic::new(spec, 1).bound_ns, legs })

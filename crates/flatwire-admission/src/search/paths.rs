@@ -206,7 +206,12 @@ impl<'a> PathFinder<'a> {
                     && let Some((link_cost, delay_ns)) = self.weigh_link(direction)
                 {
                     let cost = label.cost + link_cost + hop_cost + penalty;
-                    frontier.relax_label(receiver, cost, label.delay_ns + delay_ns, Some(direction));
+                    frontier.relax_label(
+                        receiver,
+                        cost,
+                        label.delay_ns + delay_ns,
+                        Some(direction),
+                    );
                 }
             }
         }
@@ -228,7 +233,10 @@ impl<'a> PathFinder<'a> {
 }
 
 /// Returns the cost of one step that uses `resources`, unless one of them is excluded.
-fn sum_access_cost(access: &[Access], mut resources: impl Iterator<Item = Resource>) -> Option<u64> {
+fn sum_access_cost(
+    access: &[Access],
+    mut resources: impl Iterator<Item = Resource>,
+) -> Option<u64> {
     resources.try_fold(0, |cost, resource| match access[resource] {
         Access::Free => Some(cost),
         Access::Avoided => Some(AVOIDANCE_COST),

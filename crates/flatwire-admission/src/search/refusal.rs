@@ -67,7 +67,9 @@ impl RouteRequest {
         let mut bound_ns = self.traffic.bound_ns;
         while bound_ns <= MAX_BOUND_NS {
             let needed_ns = (self.with_bound(bound_ns).iter_problems(view, paths))
-                .try_fold(0, |max_ns, problem| Some(problem.compute_least_bound_ns()?.max(max_ns)))?;
+                .try_fold(0, |max_ns, problem| {
+                    Some(problem.compute_least_bound_ns()?.max(max_ns))
+                })?;
             if needed_ns <= bound_ns {
                 return Some(bound_ns);
             }

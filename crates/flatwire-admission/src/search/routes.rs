@@ -1,6 +1,6 @@
 //! Finds the routes of one leg: the fastest that fit, or cheaper ones where links are congested.
 
-use flatwire_model::{FlowClass, FlowSpec, EndpointId, Protection, Route};
+use flatwire_model::{EndpointId, FlowClass, FlowSpec, Protection, Route};
 
 use super::budgets::{BudgetProblem, FittedPath};
 use super::disjoint::{Rejection, find_disjoint_paths};

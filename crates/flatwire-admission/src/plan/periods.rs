@@ -1,0 +1,165 @@
+//! Chooses each direction's period and the largest slot that it may grow to.
+
+use flatwire_model::{AdminState, DirectedLinkId, NS_PER_US, Network, Relay};
+
+use super::PlanError;
+use super::estimate::{ReferencePath, estimate_flow_rates};
+use super::slots::{MAX_CELL_PAYLOAD_BYTES, MAX_SLOT_BYTES, PERIODS_US, compute_slot_limit_bytes};
+
+/// Every slot costs a wake-up, but a longer period than this slows control traffic noticeably.
+const PREFERRED_PERIOD_US: u64 = 2_000;
+
+/// The choices for one direction that sizing does not revise.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SlotFormat {
+    pub period_us: u32,
+    /// The largest slot payload within the link's capacity and the relay's cell rate.
+    pub limit_bytes: u64,
+    /// The largest slot payload within the relay's cell rate alone.
+    pub upgraded_limit_bytes: u64,
+}
+
+impl SlotFormat {
+    pub fn slots_per_second(&self) -> f64 {
+        1e6 / f64::from(self.period_us)
+    }
+}
+
+/// What the forecast asks of one direction.
+#[derive(Clone, Copy)]
+struct Need {
+    /// The least slack per hop among all paths.
+    hop_slack_us: u64,
+    /// The least slack per hop among the paths of trips.
+    trip_hop_slack_us: u64,
+    bytes_per_second: f64,
+}
+
+/// Returns the shortest period at which the link of `direction` carries a cell.
+pub(super) fn find_shortest_period_us(
+    network: &Network,
+    direction: DirectedLinkId,
+) -> Result<u32, PlanError> {
+    let capacity_bps = network.get_link(direction).capacity_bps;
+    (PERIODS_US.into_iter())
+        .find(|&period_us| compute_slot_limit_bytes(period_us, capacity_bps).is_some())
+        .ok_or_else(|| PlanError::LinkTooSlow {
+            link: network.format_direction(direction),
+            capacity_bps,
+        })
+}
+
+/// Chooses the longest periods of which each path's slack holds `slots_per_hop` at every hop, then
+/// lengthens some where a relay would exceed `max_cell_rate`.
+pub(super) fn choose_slot_formats(
+    network: &Network,
+    paths: &[ReferencePath],
+    slots_per_hop: u64,
+    max_cell_rate: Option<u64>,
+) -> Result<Vec<SlotFormat>, PlanError> {
+    let needs = collect_needs(network, paths);
+    let mut formats = Vec::new();
+    for (direction, need) in network.iter_directions().zip(&needs) {
+        let max_period_us = (need.hop_slack_us / slots_per_hop)
+            .min((MAX_SLOT_BYTES as f64 * 1e6 / (2.0 * need.bytes_per_second)) as u64)
+            .min(PREFERRED_PERIOD_US);
+        let period_us = (PERIODS_US.into_iter())
+            .filter(|&period_us| PREFERRED_PERIOD_US.is_multiple_of(period_us.into()))
+            .filter(|&period_us| u64::from(period_us) <= max_period_us)
+            .fold(find_shortest_period_us(network, direction)?, u32::max);
+        formats.push(SlotFormat {
+            period_us,
+            limit_bytes: 0,
+            upgraded_limit_bytes: MAX_SLOT_BYTES,
+        });
+    }
+    if let Some(max_cell_rate) = max_cell_rate {
+        for relay in &network.relays {
+            limit_cell_rate(network, relay, &needs, max_cell_rate, &mut formats)?;
+        }
+    }
+    for (direction, format) in network.iter_directions().zip(&mut formats) {
+        let capacity_bps = network.get_link(direction).capacity_bps;
+        format.limit_bytes = compute_slot_limit_bytes(format.period_us, capacity_bps)
+            .expect("the period is no shorter than the link's shortest")
+            .min(format.upgraded_limit_bytes);
+    }
+    Ok(formats)
+}
+
+fn collect_needs(network: &Network, paths: &[ReferencePath]) -> Vec<Need> {
+    let rates = estimate_flow_rates(paths, &vec![f64::INFINITY; network.iter_directions().len()]);
+    let create_need = |bytes_per_second| Need {
+        hop_slack_us: u64::MAX,
+        trip_hop_slack_us: u64::MAX,
+        bytes_per_second,
+    };
+    let mut needs: Vec<Need> = rates.into_iter().map(create_need).collect();
+    for path in paths {
+        for direction in &path.directions {
+            let hop_slack_us = path.slack_ns / NS_PER_US / path.directions.len() as u64;
+            let need = &mut needs[direction.to_index()];
+            need.hop_slack_us = need.hop_slack_us.min(hop_slack_us);
+            if path.is_trip {
+                need.trip_hop_slack_us = need.trip_hop_slack_us.min(hop_slack_us);
+            }
+        }
+    }
+    needs
+}
+
+/// Gives each link of `relay` one cell a slot, lengthening the periods that matter least until
+/// that fits. The remaining cell rate goes to the links with the most load per cell.
+fn limit_cell_rate(
+    network: &Network,
+    relay: &Relay,
+    needs: &[Need],
+    max_cell_rate: u64,
+    formats: &mut [SlotFormat],
+) -> Result<(), PlanError> {
+    let indices = (relay.ports.iter())
+        .filter(|&&port| network.get_link(port).state != AdminState::Removed)
+        .map(|port| port.to_index());
+    let compute_cell_rate = |format: &SlotFormat| {
+        (format.upgraded_limit_bytes / MAX_CELL_PAYLOAD_BYTES) as f64 * format.slots_per_second()
+    };
+    let compute_spare_rate = |formats: &[SlotFormat]| {
+        max_cell_rate as f64 - indices.clone().map(|i| compute_cell_rate(&formats[i])).sum::<f64>()
+    };
+    indices.clone().for_each(|index| formats[index].upgraded_limit_bytes = MAX_CELL_PAYLOAD_BYTES);
+    while compute_spare_rate(formats) < 0.0 {
+        let rank_change = |index: usize| {
+            let period_us = PERIODS_US.into_iter().find(|&next| next > formats[index].period_us)?;
+            Some((needs[index].rank_period(period_us), period_us, index))
+        };
+        let (_, period_us, index) =
+            indices.clone().filter_map(rank_change).min().ok_or_else(|| {
+                PlanError::CellRateTooLow { relay: relay.name.clone(), max_cell_rate }
+            })?;
+        formats[index].period_us = period_us;
+    }
+    loop {
+        let spare_rate = compute_spare_rate(formats);
+        let compute_load = |i: usize| needs[i].bytes_per_second / compute_cell_rate(&formats[i]);
+        let busiest = (indices.clone())
+            .filter(|&index| formats[index].slots_per_second() <= spare_rate)
+            .filter(|&index| formats[index].upgraded_limit_bytes < MAX_SLOT_BYTES)
+            .max_by(|&left, &right| compute_load(left).total_cmp(&compute_load(right)));
+        let Some(index) = busiest else { return Ok(()) };
+        formats[index].upgraded_limit_bytes += MAX_CELL_PAYLOAD_BYTES;
+    }
+}
+
+impl Need {
+    /// Ranks `period_us`: 0 if all paths can still meet their deadlines, 1 if trips can, else 2.
+    fn rank_period(&self, period_us: u32) -> u8 {
+        let fits = |slack_us: u64| u64::from(period_us) * 3 / 2 <= slack_us;
+        if fits(self.hop_slack_us.min(3 * PREFERRED_PERIOD_US)) {
+            0
+        } else if fits(self.trip_hop_slack_us.min(6 * PREFERRED_PERIOD_US)) {
+            1
+        } else {
+            2
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Replays the forecast, and each relay failure, through the planner's own search.
+
+use std::collections::BTreeMap;
+
+use flatwire_model::{FlowId, FlowSpec, Grant, NS_PER_MS, Refusal, RelayId, Route};
+use rayon::prelude::*;
+
+use super::sizer::Sizer;
+use super::{ForecastFlow, RestorationGap};
+use crate::ledger::{Ledger, Purpose};
+use crate::repair::{find_repair, needs_repair};
+use crate::search::{Placement, find_placement, search_placement};
+use crate::topology::Outages;
+
+/// Requests that are searched in parallel against one snapshot. It is constant, so that a plan
+/// does not depend on the number of cores.
+const BATCH_SIZE: usize = 64;
+/// Allowance for the time from a close request until the ingress confirms that it has stopped.
+const STOP_DELAY_NS: u64 = 200 * NS_PER_MS;
+
+pub(super) type Outcome = Result<Placement, Refusal>;
+
+fn attach_routes(placement: Placement) -> (Placement, Vec<Route>) {
+    let routes = placement.iter_routes().cloned().collect();
+    (placement, routes)
+}
+
+/// Admits the flows at the indices in `order`, releasing those that close on the way. Returns the
+/// outcomes in the order of `forecast`.
+pub(super) fn replay_setups(
+    sizer: &mut Sizer,
+    forecast: &[ForecastFlow],
+    order: &[usize],
+    report_progress: impl Fn(usize),
+) -> Vec<Outcome> {
+    let outages = Outages::default();
+    let search =
+        |ledger: &Ledger, spec| search_placement(ledger, &outages, spec).map(attach_routes);
+    let mut outcomes = vec![Err(Refusal::Overloaded); forecast.len()];
+    let mut releases: BTreeMap<(u64, usize), Vec<Route>> = BTreeMap::new();
+    let batches = order
+        .chunk_by(|&left, &right| forecast[left].open_ns == forecast[right].open_ns)
+        .flat_map(|simultaneous| simultaneous.chunks(BATCH_SIZE.min(order.len() / 200 + 1)));
+    for batch in batches {
+        let now_ns = forecast[batch[0]].open_ns;
+        for ((_, index), routes) in releases.extract_if(..(now_ns, 0), |_, _| true) {
+            sizer.release_routes(&forecast[index].spec, &routes);
+        }
+        // A refusal on the largest links is final, since the batch only adds demand.
+        let propose = |&index: &usize| {
+            let spec: &FlowSpec = &forecast[index].spec;
+            match search(&sizer.ledger, spec) {
+                Some(found) => Ok(Some(found)),
+                None => find_placement(sizer.get_largest_ledger(), &outages, spec).map(|_| None),
+            }
+        };
+        let proposals: Vec<_> = batch.par_iter().map(propose).collect();
+        for (&index, proposal) in batch.iter().zip(proposals) {
+            let ForecastFlow { spec, close_ns, .. } = &forecast[index];
+            outcomes[index] = proposal.and_then(|found| book_flow(sizer, spec, found)).map(
+                |(placement, routes)| {
+                    if let Some(close_ns) = close_ns {
+                        let hold_ns = STOP_DELAY_NS + sizer.ledger.compute_hold_ns(spec, &routes);
+                        releases.insert((close_ns.saturating_add(hold_ns), index), routes);
+                    }
+                    placement
+                },
+            );
+        }
+        report_progress(batch.len());
+    }
+    outcomes
+}
+
+/// Books `proposal` if it still fits, and otherwise searches again, with growth.
+fn book_flow(
+    sizer: &mut Sizer,
+    spec: &FlowSpec,
+    mut proposal: Option<(Placement, Vec<Route>)>,
+) -> Result<(Placement, Vec<Route>), Refusal> {
+    let outages = Outages::default();
+    loop {
+        if let Some(found) =
+            proposal.filter(|found| sizer.book_routes(spec, &found.1, Purpose::Setup))
+        {
+            return Ok(found);
+        }
+        let search = |ledger: &Ledger| search_placement(ledger, &outages, spec).map(attach_routes);
+        proposal = match sizer.grow_until_found(spec, Purpose::Setup, search) {
+            None => Some(attach_routes(find_placement(&sizer.ledger, &outages, spec)?)),
+            found => found,
+        };
+    }
+}
+
+/// Fails each relay in turn and repairs its flows, trips first, while their failed routes stay
+/// booked. This happens just after the last setup. Grows `sizer` to what the worst failure needs.
+pub(super) fn replay_failures(
+    sizer: &mut Sizer,
+    forecast: &[ForecastFlow],
+    outcomes: &[Outcome],
+    report_progress: impl Fn(usize) + Sync,
+) -> Vec<RestorationGap> {
+    let network = sizer.ledger.network();
+    let last_open_ns = forecast.iter().map(|flow| flow.open_ns).fold(0, u64::max);
+    let mut grants: Vec<Grant> = (forecast.iter().zip(outcomes))
+        .filter(|(flow, _)| flow.close_ns.is_none_or(|close_ns| close_ns > last_open_ns))
+        .filter_map(|(flow, outcome)| {
+            Some(outcome.clone().ok()?.into_grant(FlowId(0), String::new(), flow.spec.clone()))
+        })
+        .collect();
+    grants.sort_by_key(|grant| grant.spec.class);
+    let mut relay_grants: Vec<Vec<&Grant>> = vec![Vec::new(); network.relays.len()];
+    for grant in &grants {
+        for route in grant.iter_routes() {
+            let receivers = route.iter_hops().map(|hop| network.get_receiver(hop.direction));
+            for relay in receivers.chain([route.ingress]) {
+                relay_grants[relay.to_index()].push(grant);
+            }
+        }
+    }
+    let replay = |(index, mut grants): (usize, Vec<&Grant>)| {
+        grants.dedup_by(|left, right| std::ptr::eq(*left, *right));
+        let (mut sizer, relay) = (sizer.clone(), RelayId::from_index(index));
+        let outages = Outages { relays: [relay].into(), ..Outages::default() };
+        let flow_count =
+            grants.iter().filter(|grant| !repair_flow(&mut sizer, &outages, grant)).count();
+        report_progress(1);
+        (RestorationGap { relay, flow_count }, sizer.slot_bytes)
+    };
+    let results: Vec<_> =
+        relay_grants.into_par_iter().enumerate().with_max_len(1).map(replay).collect();
+    for (_, slot_bytes) in &results {
+        for (bytes, &needed_bytes) in sizer.slot_bytes.iter_mut().zip(slot_bytes) {
+            *bytes = needed_bytes.max(*bytes);
+        }
+    }
+    results.into_iter().map(|(gap, _)| gap).filter(|gap| gap.flow_count > 0).collect()
+}
+
+/// Returns whether `grant` regains its protection, or has lost an endpoint and so needs none.
+fn repair_flow(sizer: &mut Sizer, outages: &Outages, grant: &Grant) -> bool {
+    let spec = &grant.spec;
+    let is_cut_off =
+        |&endpoint: &_| outages.select_home_relays(sizer.ledger.network(), endpoint).is_empty();
+    if is_cut_off(&spec.source) || spec.destinations.iter().all(is_cut_off) {
+        return true;
+    }
+    let mut reachable = grant.clone();
+    reachable.legs.retain(|leg| !is_cut_off(&leg.destination));
+    let search = |ledger: &Ledger| {
+        find_repair(ledger, outages, &reachable).map(|repair| (repair.legs, repair.added))
+    };
+    if let Some((legs, routes)) = sizer.grow_until_found(spec, Purpose::Restoration, search) {
+        sizer.book_routes(spec, &routes, Purpose::Restoration);
+        reachable.legs = legs;
+    }
+    !needs_repair(sizer.ledger.network(), outages, &reachable)
+}

@@ -1,0 +1,168 @@
+//! A ledger whose links grow when a request does not fit.
+
+use std::sync::Arc;
+
+use flatwire_model::budget::BUDGET_GRID_NS;
+use flatwire_model::{FlowSpec, Network, Route};
+
+use super::periods::SlotFormat;
+use super::slots::create_schedule;
+use crate::demand::iter_route_demands;
+use crate::ledger::{Ledger, Purpose};
+use crate::link::LinkLedger;
+
+/// How far the links may grow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Growth {
+    WithinCapacity,
+    /// Within capacity where that suffices, and beyond it otherwise.
+    WithUpgrades,
+}
+
+/// The same demand on links of their largest size. It shows whether growth can help, and where.
+#[derive(Clone)]
+struct Ceiling {
+    ledger: Ledger,
+    get_limit_bytes: fn(&SlotFormat) -> u64,
+}
+
+/// Growth leaves a link's serialization time as it was. Only a replay without growth therefore
+/// proves that the slot sizes suffice.
+#[derive(Clone)]
+pub(super) struct Sizer<'a> {
+    pub ledger: Ledger,
+    /// The slot payload of each direction.
+    pub slot_bytes: Vec<u64>,
+    formats: &'a [SlotFormat],
+    ceilings: Vec<Ceiling>,
+}
+
+/// Returns `network` with the schedules that have these formats and slot payloads.
+pub(super) fn apply_schedules(
+    network: &Network,
+    formats: &[SlotFormat],
+    slot_bytes: &[u64],
+) -> Network {
+    let mut network = network.clone();
+    for (direction, (format, &bytes)) in
+        network.iter_directions().zip(formats.iter().zip(slot_bytes))
+    {
+        network.set_schedule(direction, create_schedule(format.period_us, bytes));
+    }
+    network
+}
+
+fn resize_link(link: &mut Arc<LinkLedger>, slot_bytes: u64) {
+    let schedule = create_schedule(link.schedule.period_us, slot_bytes);
+    // Rounding to whole cells can make a slightly larger request carry a few bytes less.
+    if schedule.slot_payload_bytes() > link.schedule.slot_payload_bytes() {
+        let resized = LinkLedger::new(schedule, link.fixed_delay_ns).with_demand_of(link);
+        *link = Arc::new(resized.expect("a larger slot supplies no less"));
+    }
+}
+
+impl<'a> Sizer<'a> {
+    /// Starts from the schedules of `network`, whose slot payloads are `slot_bytes`.
+    pub fn new(
+        network: Network,
+        formats: &'a [SlotFormat],
+        slot_bytes: Vec<u64>,
+        growth: Option<Growth>,
+    ) -> Self {
+        let ledger = Ledger::new(Arc::new(network));
+        let limits: &[fn(&SlotFormat) -> u64] = match growth {
+            None => &[],
+            Some(Growth::WithinCapacity) => &[|format| format.limit_bytes],
+            Some(Growth::WithUpgrades) => {
+                &[|format| format.limit_bytes, |format| format.upgraded_limit_bytes]
+            }
+        };
+        let create_ceiling = |&get_limit_bytes: &fn(&SlotFormat) -> u64| {
+            let mut ledger = ledger.clone();
+            for (link, format) in ledger.links.iter_mut().zip(formats) {
+                resize_link(link, get_limit_bytes(format));
+            }
+            Ceiling { ledger, get_limit_bytes }
+        };
+        Self { ceilings: limits.iter().map(create_ceiling).collect(), ledger, slot_bytes, formats }
+    }
+
+    /// Books `routes` if they pass the admission test, and returns whether they did.
+    pub fn book_routes(&mut self, spec: &FlowSpec, routes: &[Route], purpose: Purpose) -> bool {
+        let is_booked = self.ledger.book_routes(spec, routes, purpose).is_ok();
+        for ceiling in self.ceilings.iter_mut().filter(|_| is_booked) {
+            ceiling.ledger.book_routes(spec, routes, purpose).expect("its links are no smaller");
+        }
+        is_booked
+    }
+
+    pub fn release_routes(&mut self, spec: &FlowSpec, routes: &[Route]) {
+        self.ledger.release_routes(spec, routes);
+        for ceiling in &mut self.ceilings {
+            ceiling.ledger.release_routes(spec, routes);
+        }
+    }
+
+    /// Returns the ledger with the largest links.
+    pub fn get_largest_ledger(&self) -> &Ledger {
+        self.ceilings.last().map_or(&self.ledger, |ceiling| &ceiling.ledger)
+    }
+
+    /// Grows links until `search` succeeds, and returns its result. If it never does, no link grows.
+    pub fn grow_until_found<T>(
+        &mut self,
+        spec: &FlowSpec,
+        purpose: Purpose,
+        search: impl Fn(&Ledger) -> Option<(T, Vec<Route>)>,
+    ) -> Option<(T, Vec<Route>)> {
+        if let Some(found) = search(&self.ledger) {
+            return Some(found);
+        }
+        for level in 0..self.ceilings.len() {
+            let Some((_, routes)) = search(&self.ceilings[level].ledger) else { continue };
+            let get_limit_bytes = self.ceilings[level].get_limit_bytes;
+            let mut undo_log = Vec::new();
+            while let Some(index) = self.find_link_to_grow(spec, &routes, purpose, get_limit_bytes)
+            {
+                let (bytes, format) = (self.slot_bytes[index], &self.formats[index]);
+                undo_log.push((index, bytes, Arc::clone(&self.ledger.links[index])));
+                self.slot_bytes[index] = (bytes + bytes / 4).min(get_limit_bytes(format));
+                resize_link(&mut self.ledger.links[index], self.slot_bytes[index]);
+                if let Some(found) = search(&self.ledger) {
+                    for (index, ..) in undo_log {
+                        resize_link(
+                            &mut self.ceilings[0].ledger.links[index],
+                            self.slot_bytes[index],
+                        );
+                    }
+                    return Some(found);
+                }
+            }
+            for (index, bytes, link) in undo_log.into_iter().rev() {
+                (self.slot_bytes[index], self.ledger.links[index]) = (bytes, link);
+            }
+        }
+        None
+    }
+
+    /// Returns the link that falls the furthest short of its budget in `routes` and can still grow.
+    fn find_link_to_grow(
+        &self,
+        spec: &FlowSpec,
+        routes: &[Route],
+        purpose: Purpose,
+        get_limit_bytes: fn(&SlotFormat) -> u64,
+    ) -> Option<usize> {
+        let demands = routes.iter().flat_map(|route| iter_route_demands(spec, route));
+        let shortfalls = demands.filter_map(|(hop, demand)| {
+            let index = hop.direction.to_index();
+            let least_ns = (self.ledger.links[index])
+                .find_least_budget(&demand, purpose.to_share(spec.class))
+                .map_or(u64::MAX, |budget_index| BUDGET_GRID_NS[budget_index]);
+            let can_grow = self.slot_bytes[index] < get_limit_bytes(&self.formats[index]);
+            (can_grow && least_ns > hop.budget.to_ns())
+                .then(|| (least_ns - hop.budget.to_ns(), index))
+        });
+        shortfalls.max().map(|(_, index)| index)
+    }
+}
