@@ -1,7 +1,11 @@
 //! The endpoint protocol: policing, resequencing and outcomes, without I/O.
 
 pub mod api;
+mod clock;
 mod endpoint;
+mod policer;
+mod resequencer;
 
 pub use bytes::Bytes;
 pub use endpoint::*;
+pub use policer::Policer;

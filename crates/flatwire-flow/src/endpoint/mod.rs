@@ -1,88 +1,128 @@
 //! The client library's logic for one or two home relays.
-#![allow(unused, clippy::todo)]
 
+mod driver;
 mod event;
+mod home;
+mod inbox;
+mod operation;
+mod outcome;
+mod receiver;
+mod sender;
+mod session;
 
 use bytes::Bytes;
 pub use event::*;
 use flatwire_model::{FlowId, FlowSpec, FlowState};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
-use crate::api::{Rejection, RelayEvent, RequestId};
+use self::driver::Startup;
+use self::home::Context;
+use self::operation::Operations;
+use self::receiver::Receiver;
+use self::sender::Sender;
+use crate::api::{FlowOperation, Rejection, RequestId};
 
 /// One start of an application. After a batch of inputs, drain `poll_output` and `poll_event`.
-pub struct EndpointCore {}
+#[derive(Debug)]
+pub struct EndpointCore {
+    config: EndpointConfig,
+    context: Context,
+    startup: Startup,
+    operations: Operations,
+    sender: Sender,
+    receiver: Option<Receiver>,
+    rng: ChaCha8Rng,
+}
 
 impl EndpointCore {
     /// Creates a core whose homes are still connecting. `seed` must differ on each start.
     pub fn new(now_ns: u64, config: EndpointConfig, seed: [u8; 32]) -> Self {
-        todo!()
+        let mut rng = ChaCha8Rng::from_seed(seed);
+        Self {
+            context: Context::new(config.home_count),
+            startup: Startup::AwaitingFirstHome,
+            operations: Operations::default(),
+            sender: Sender::default(),
+            receiver: config.is_receiver.then(|| Receiver::new(now_ns, rng.next_u64())),
+            config,
+            rng,
+        }
     }
-    /// Reports a new stream to a home relay.
-    pub fn handle_connected(&mut self, now_ns: u64, home_index: usize) {
-        todo!()
-    }
-    /// Reports that the stream to a home relay ended, or that an attempt to connect failed.
-    pub fn handle_disconnected(&mut self, now_ns: u64, home_index: usize) {
-        todo!()
-    }
-    /// Processes an event. `now_ns` must be read after the event was received.
-    pub fn handle_relay_event(&mut self, now_ns: u64, home_index: usize, event: RelayEvent) {
-        todo!()
-    }
+
     /// Opens a flow, idempotently, and starts a sender session on it.
     pub fn open_flow(&mut self, now_ns: u64, name: String, spec: FlowSpec<String>) -> RequestId {
-        todo!()
+        self.submit_operation(now_ns, FlowOperation::Open { name, spec, closed_flow: None }, true)
     }
+
     /// Opens a flow without starting a sender session, so a running sender is not fenced.
     pub fn reserve_flow(&mut self, now_ns: u64, name: String, spec: FlowSpec<String>) -> RequestId {
-        todo!()
+        self.submit_operation(now_ns, FlowOperation::Open { name, spec, closed_flow: None }, false)
     }
+
     /// Starts a sender session on a flow that is already open. Needs no planner.
     pub fn attach_flow(&mut self, now_ns: u64, name: String) -> RequestId {
-        todo!()
+        self.submit_operation(now_ns, FlowOperation::Find { name }, true)
     }
+
     /// Ends the sender session. The flow stays open, and outstanding messages get their outcomes.
-    pub fn release_flow(&mut self, now_ns: u64, flow: FlowId) {
-        todo!()
+    pub fn release_flow(&mut self, _now_ns: u64, flow: FlowId) {
+        self.sender.release_session(&mut self.context, flow);
     }
+
     /// Closes a flow and frees its reservation.
     pub fn close_flow(&mut self, now_ns: u64, name: String) -> RequestId {
-        todo!()
+        let flow = self.sender.find_flow(&name);
+        if let Some(flow) = flow {
+            self.release_flow(now_ns, flow);
+        }
+        self.submit_operation(now_ns, FlowOperation::Close { name, flow }, false)
     }
+
     /// Lists the endpoint's outgoing flows.
     pub fn list_flows(&mut self, now_ns: u64) -> RequestId {
-        todo!()
+        self.submit_operation(now_ns, FlowOperation::List { after: None }, false)
     }
-    /// Sends a message whose age is zero at `now_ns`, and returns its sequence number. No event follows an error.
+
+    /// Sends a message whose age is zero at `now_ns`, and returns its sequence number. No event
+    /// follows an error.
     pub fn send(&mut self, now_ns: u64, flow: FlowId, payload: Bytes) -> Result<u64, Rejection> {
-        todo!()
+        self.sender.send(&mut self.context, now_ns, flow, payload)
     }
+
     /// Returns the earliest time at which the flow's traffic contract allows another message.
     pub fn get_next_send_ns(&self, flow: FlowId) -> Option<u64> {
-        todo!()
+        Some(self.sender.get_active_session(flow)?.policer.get_conforming_ns())
     }
+
     /// Returns the state of a flow that this core sends on.
     pub fn get_flow_state(&self, flow: FlowId) -> Option<FlowState> {
-        todo!()
+        Some(self.sender.get_active_session(flow)?.reported_state)
     }
+
     /// Returns whether `take_delivery` may return a message.
     pub fn has_delivery(&self) -> bool {
-        todo!()
+        self.receiver.as_ref().is_some_and(|receiver| receiver.inbox.has_message())
     }
-    /// Checks the next message's age and acknowledges it. Call it only when the application takes the message.
+
+    /// Checks the next message's age and acknowledges it. Call it only when the application takes
+    /// the message.
     pub fn take_delivery(&mut self, now_ns: u64) -> Option<Delivery> {
-        todo!()
+        self.receiver.as_mut()?.inbox.take_message(now_ns)
     }
-    pub fn handle_timeout(&mut self, now_ns: u64) {
-        todo!()
-    }
-    pub fn poll_timeout(&self) -> Option<u64> {
-        todo!()
-    }
-    pub fn poll_output(&mut self) -> Option<EndpointOutput> {
-        todo!()
-    }
+
+    /// Returns the next notification for the application.
     pub fn poll_event(&mut self) -> Option<EndpointEvent> {
-        todo!()
+        self.context.events.pop_front()
+    }
+
+    fn submit_operation(
+        &mut self,
+        now_ns: u64,
+        operation: FlowOperation,
+        starts_session: bool,
+    ) -> RequestId {
+        let deadline_ns = now_ns.saturating_add(self.config.operation_timeout_ns);
+        self.operations.submit(&mut self.context, deadline_ns, operation, starts_session)
     }
 }

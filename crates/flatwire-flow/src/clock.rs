@@ -1,0 +1,91 @@
+//! Limits on the offset between a client's and a relay's monotonic clocks.
+
+use flatwire_model::timing::CLOCK_DRIFT_PPM;
+
+/// An interval that contains `relay clock - client clock`. Delay only ever widens it, so a stall on
+/// either side cannot make a converted instant look more recent than it is.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ClockOffset {
+    lower_ns: i64,
+    upper_ns: i64,
+    /// The client time at which the limits hold without allowance for drift.
+    measured_ns: u64,
+}
+
+impl ClockOffset {
+    /// Measures a round trip from `sent_ns` to `received_ns` that the relay stamped with `relay_ns`.
+    pub fn measure(sent_ns: u64, relay_ns: u64, received_ns: u64) -> Self {
+        let drift_ns = compute_drift_ns(sent_ns.abs_diff(received_ns));
+        Self {
+            lower_ns: (relay_ns.wrapping_sub(received_ns) as i64).saturating_sub(drift_ns),
+            upper_ns: (relay_ns.wrapping_sub(sent_ns) as i64).saturating_add(drift_ns),
+            measured_ns: received_ns,
+        }
+    }
+
+    /// Intersects with a newer `sample`. If they are disjoint, a clock has exceeded its drift limit
+    /// and the sample replaces the interval.
+    pub fn merge(&mut self, sample: Self) {
+        let (lower_ns, upper_ns) = self.get_limits(sample.measured_ns);
+        let (lower_ns, upper_ns) = (lower_ns.max(sample.lower_ns), upper_ns.min(sample.upper_ns));
+        *self = if lower_ns <= upper_ns { Self { lower_ns, upper_ns, ..sample } } else { sample };
+    }
+
+    pub fn get_uncertainty_ns(&self, client_ns: u64) -> u64 {
+        let (lower_ns, upper_ns) = self.get_limits(client_ns);
+        upper_ns.abs_diff(lower_ns)
+    }
+
+    pub fn to_earliest_relay_ns(self, client_ns: u64) -> u64 {
+        client_ns.saturating_add_signed(self.get_limits(client_ns).0)
+    }
+
+    pub fn to_latest_relay_ns(self, client_ns: u64) -> u64 {
+        client_ns.saturating_add_signed(self.get_limits(client_ns).1)
+    }
+
+    /// The result is negative for an instant before the zero of the client's clock.
+    pub fn to_earliest_client_ns(self, now_ns: u64, relay_ns: u64) -> i64 {
+        (relay_ns as i64).saturating_sub(self.get_limits(now_ns).1)
+    }
+
+    pub fn to_latest_client_ns(self, now_ns: u64, relay_ns: u64) -> i64 {
+        (relay_ns as i64).saturating_sub(self.get_limits(now_ns).0)
+    }
+
+    fn get_limits(&self, client_ns: u64) -> (i64, i64) {
+        let drift_ns = compute_drift_ns(client_ns.abs_diff(self.measured_ns));
+        (self.lower_ns.saturating_sub(drift_ns), self.upper_ns.saturating_add(drift_ns))
+    }
+}
+
+fn compute_drift_ns(duration_ns: u64) -> i64 {
+    duration_ns.div_ceil(1_000_000 / (2 * CLOCK_DRIFT_PPM)) as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+        #[test]
+        fn interval_contains_the_relay_time_under_drift_and_delay(
+            drift_ppm in -199i64..=199,
+            round_trips in prop::collection::vec((0u64..3_000_000_000, 2u64..80_000_000, 2u64..80_000_000), 1..20),
+        ) {
+            let read_relay_clock = |time_ns: u64| (7_000_000_000 + time_ns).saturating_add_signed(time_ns as i64 * drift_ppm / 1_000_000);
+            let mut offset = ClockOffset::measure(0, read_relay_clock(50), 100);
+            let mut now_ns = 100;
+            for (idle_ns, forward_ns, return_ns) in round_trips {
+                let sent_ns = now_ns + idle_ns;
+                prop_assert!(offset.to_earliest_relay_ns(sent_ns) <= read_relay_clock(sent_ns));
+                prop_assert!(offset.to_latest_relay_ns(sent_ns) >= read_relay_clock(sent_ns));
+                now_ns = sent_ns + forward_ns + return_ns;
+                offset.merge(ClockOffset::measure(sent_ns, read_relay_clock(sent_ns + forward_ns), now_ns));
+            }
+        }
+    }
+}

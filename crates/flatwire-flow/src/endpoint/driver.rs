@@ -1,0 +1,224 @@
+//! The methods of [`EndpointCore`] that face the connections and the timer.
+
+use flatwire_model::NS_PER_MS;
+use rand::Rng;
+
+use super::home::Home;
+use super::{EndpointCore, EndpointEvent, EndpointOutput, MAX_HOME_COUNT};
+use crate::api::{ClientRequest, PROTOCOL_VERSION, RelayEvent};
+use crate::clock::ClockOffset;
+
+/// How long startup waits for the second home after the first has answered.
+const SECOND_HOME_TIMEOUT_NS: u64 = 500 * NS_PER_MS;
+/// Ages are overestimated, so a message sent just after a receiver session starts looks older than
+/// the session. `Ready` is reported this much later.
+const READY_MARGIN_NS: u64 = 20 * NS_PER_MS;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Startup {
+    AwaitingFirstHome,
+    AwaitingSecondHome { timeout_ns: u64 },
+    AwaitingMargin { timeout_ns: u64 },
+    Complete,
+}
+
+impl EndpointCore {
+    /// Reports a new stream to a home relay.
+    pub fn handle_connected(&mut self, now_ns: u64, home_index: usize) {
+        if matches!(self.context.homes[home_index], Home::Connected(_)) {
+            self.handle_disconnected(now_ns, home_index);
+        }
+        self.context.open_connection(now_ns, home_index);
+        let endpoint = self.config.endpoint.clone();
+        let request = ClientRequest::Attach {
+            protocol_version: PROTOCOL_VERSION,
+            endpoint,
+            client_ns: now_ns,
+        };
+        self.context.send_request(home_index, request);
+    }
+
+    /// Reports that the stream to a home relay ended, or that an attempt to connect failed.
+    pub fn handle_disconnected(&mut self, now_ns: u64, home_index: usize) {
+        if self.context.is_unreachable(home_index) {
+            return;
+        }
+        self.context.close_connection(home_index);
+        self.operations.handle_connection_change(&mut self.context, home_index);
+        self.sender.handle_disconnected(&mut self.context, now_ns, home_index);
+        if let Some(receiver) = &mut self.receiver {
+            receiver.handle_disconnected(home_index);
+        }
+        self.advance_startup(now_ns);
+    }
+
+    /// Processes an event. `now_ns` must be read after the event was received.
+    pub fn handle_relay_event(&mut self, now_ns: u64, home_index: usize, event: RelayEvent) {
+        match event {
+            RelayEvent::Attached { home_count, client_ns, relay_ns, .. } => {
+                self.context.handle_round_trip(now_ns, home_index, client_ns, relay_ns);
+                self.handle_attached(now_ns, home_index, home_count.into());
+            }
+            RelayEvent::Detached { reason } => {
+                self.context.events.push_back(EndpointEvent::Detached { home_index, reason });
+                self.handle_disconnected(now_ns, home_index);
+            }
+            RelayEvent::Pong { client_ns, relay_ns } => {
+                self.context.handle_round_trip(now_ns, home_index, client_ns, relay_ns);
+            }
+            event => {
+                let Some(offset) = self.context.get_offset(home_index) else { return };
+                self.handle_flow_event(now_ns, home_index, offset, event);
+            }
+        }
+        self.advance_startup(now_ns);
+    }
+
+    /// Runs the timers that are due.
+    pub fn handle_timeout(&mut self, now_ns: u64) {
+        for home_index in 0..self.context.homes.len() {
+            if self.context.handle_timeout(now_ns, home_index) {
+                self.handle_disconnected(now_ns, home_index);
+                self.context.outputs.push_back(EndpointOutput::Reconnect { home_index });
+            }
+        }
+        self.operations.handle_timeout(&mut self.context, now_ns);
+        self.sender.handle_timeout(&mut self.context, now_ns);
+        if let Some(receiver) = &mut self.receiver {
+            receiver.handle_timeout(now_ns);
+        }
+        self.advance_startup(now_ns);
+    }
+
+    /// Returns the time of the next call to `handle_timeout`.
+    pub fn poll_timeout(&self) -> Option<u64> {
+        let startup_ns = match self.startup {
+            Startup::AwaitingSecondHome { timeout_ns } | Startup::AwaitingMargin { timeout_ns } => {
+                Some(timeout_ns)
+            }
+            Startup::AwaitingFirstHome | Startup::Complete => None,
+        };
+        let receiver_ns = self.receiver.as_ref().and_then(|receiver| receiver.poll_timeout());
+        let timeouts = [
+            startup_ns,
+            receiver_ns,
+            self.context.poll_timeout(),
+            self.operations.poll_timeout(),
+            self.sender.poll_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    /// Returns the next action for the driver.
+    pub fn poll_output(&mut self) -> Option<EndpointOutput> {
+        if self.context.outputs.is_empty() {
+            self.receiver.as_mut()?.inbox.flush_acknowledgements(&mut self.context);
+        }
+        self.context.outputs.pop_front()
+    }
+
+    fn handle_attached(&mut self, now_ns: u64, home_index: usize, home_count: usize) {
+        let context = &mut self.context;
+        let Some(offset) = context.get_offset(home_index) else { return };
+        let home_count = home_count.clamp(context.homes.len(), MAX_HOME_COUNT);
+        context.homes.resize_with(home_count, || Home::Unreachable);
+        self.sender.handle_attached(context, now_ns, home_index, offset);
+        if let Some(receiver) = &mut self.receiver {
+            receiver.handle_attached(context, home_index, offset);
+        }
+        self.operations.handle_connection_change(context, home_index);
+    }
+
+    fn handle_flow_event(
+        &mut self,
+        now_ns: u64,
+        home_index: usize,
+        offset: ClockOffset,
+        event: RelayEvent,
+    ) {
+        let (context, sender) = (&mut self.context, &mut self.sender);
+        match event {
+            RelayEvent::Reply { request, reply } => {
+                if let Some(info) =
+                    self.operations.handle_reply(context, now_ns, home_index, request, reply)
+                {
+                    sender.start_session(context, now_ns, request, info, self.rng.next_u64() >> 2);
+                }
+            }
+            RelayEvent::Claimed { flow, drained_ns, bucket_full_ns } => {
+                let convert_time =
+                    |relay_ns| offset.to_latest_client_ns(now_ns, relay_ns).max(0) as u64;
+                sender.handle_claimed(flow, convert_time(drained_ns), convert_time(bucket_full_ns));
+            }
+            RelayEvent::Status { flow, status } => {
+                sender.handle_status(context, now_ns, home_index, flow, Some(status))
+            }
+            RelayEvent::SenderFenced { flow } => sender.handle_fenced(context, flow),
+            RelayEvent::Accepted { flow, sequence } => {
+                sender.outcomes.handle_answer(context, home_index, (flow, sequence), Ok(()))
+            }
+            RelayEvent::Rejected { flow, sequence, rejection } => {
+                sender.outcomes.handle_answer(context, home_index, (flow, sequence), Err(rejection))
+            }
+            RelayEvent::Receipt { flow, sequence, leg_index, verdict } => sender
+                .outcomes
+                .handle_receipt(context, home_index, (flow, sequence), leg_index, verdict),
+            event => self.handle_receiver_event(now_ns, home_index, offset, event),
+        }
+    }
+
+    fn handle_receiver_event(
+        &mut self,
+        now_ns: u64,
+        home_index: usize,
+        offset: ClockOffset,
+        event: RelayEvent,
+    ) {
+        let Some(receiver) = &mut self.receiver else { return };
+        match event {
+            RelayEvent::Subscribed { exclusive_ns } => receiver
+                .handle_subscribed(home_index, offset.to_latest_client_ns(now_ns, exclusive_ns)),
+            RelayEvent::ReceiverFenced => receiver.handle_fenced(&mut self.context),
+            RelayEvent::IncomingFlow(info) => receiver.handle_flow_added(home_index, info),
+            RelayEvent::IncomingFlowRemoved { flow } => {
+                receiver.handle_flow_removed(home_index, flow)
+            }
+            RelayEvent::Deliver(message) => {
+                receiver.handle_message(&self.context, now_ns, offset, message)
+            }
+            _ => {}
+        }
+    }
+
+    fn advance_startup(&mut self, now_ns: u64) {
+        loop {
+            let home_count = self.context.homes.len();
+            let has_answer = |index| match &self.receiver {
+                Some(receiver) => receiver.has_answer(index),
+                None => self.context.get_offset(index).is_some(),
+            };
+            let is_settled = |index| has_answer(index) || self.context.is_unreachable(index);
+            self.startup = match self.startup {
+                Startup::AwaitingFirstHome if (0..home_count).any(has_answer) => {
+                    Startup::AwaitingSecondHome { timeout_ns: now_ns + SECOND_HOME_TIMEOUT_NS }
+                }
+                Startup::AwaitingSecondHome { timeout_ns }
+                    if timeout_ns <= now_ns || (0..home_count).all(is_settled) =>
+                {
+                    let exclusive_ns = self
+                        .receiver
+                        .as_mut()
+                        .map(|receiver| receiver.start_delivery(now_ns, home_count));
+                    let timeout_ns = exclusive_ns
+                        .map_or(0, |time_ns| READY_MARGIN_NS.saturating_add_signed(time_ns));
+                    Startup::AwaitingMargin { timeout_ns }
+                }
+                Startup::AwaitingMargin { timeout_ns } if timeout_ns <= now_ns => {
+                    self.context.events.push_back(EndpointEvent::Ready);
+                    Startup::Complete
+                }
+                _ => return,
+            };
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The connections to the home relays: attachment, clock offset and liveness.
+
+use std::collections::VecDeque;
+
+use flatwire_model::{NS_PER_MS, NS_PER_S, NS_PER_US};
+
+use super::{EndpointEvent, EndpointOutput, MAX_HOME_COUNT};
+use crate::api::ClientRequest;
+use crate::clock::ClockOffset;
+
+/// The ping interval once the clock offset is precise. Drift adds 0.4 ms to an age in this time.
+const MAX_PING_INTERVAL_NS: u64 = 2 * NS_PER_S;
+const MIN_PING_INTERVAL_NS: u64 = 8 * NS_PER_MS;
+/// The clock uncertainty above which the next ping is sent early.
+const TARGET_UNCERTAINTY_NS: u64 = 1_000 * NS_PER_US;
+const REPLY_TIMEOUT_NS: u64 = NS_PER_S;
+/// Consecutive reply timeouts that end a connection. A stall of the client itself counts as one.
+const MAX_TIMEOUT_COUNT: u8 = 4;
+
+#[derive(Debug)]
+pub(super) struct Connection {
+    /// `None` until the relay has answered `Attach`.
+    offset: Option<ClockOffset>,
+    timeout_ns: u64,
+    ping_interval_ns: u64,
+    /// Reply timeouts since the outstanding `Attach` or `Ping`; `None` if there is none.
+    timeout_count: Option<u8>,
+}
+
+#[derive(Debug)]
+pub(super) enum Home {
+    /// The driver's first attempt has not finished.
+    Connecting,
+    Unreachable,
+    Connected(Connection),
+}
+
+/// The home relays and the output queues, which sender, receiver and operations share.
+#[derive(Debug)]
+pub(super) struct Context {
+    /// Includes home relays that the driver has no address for.
+    pub homes: Vec<Home>,
+    pub outputs: VecDeque<EndpointOutput>,
+    pub events: VecDeque<EndpointEvent>,
+}
+
+impl Context {
+    pub fn new(home_count: usize) -> Self {
+        let homes = (0..home_count.clamp(1, MAX_HOME_COUNT)).map(|_| Home::Connecting).collect();
+        Self { homes, outputs: VecDeque::new(), events: VecDeque::new() }
+    }
+
+    /// Returns the clock offset of a home if it is attached.
+    pub fn get_offset(&self, home_index: usize) -> Option<ClockOffset> {
+        match self.homes.get(home_index)? {
+            Home::Connected(connection) => connection.offset,
+            Home::Connecting | Home::Unreachable => None,
+        }
+    }
+
+    /// Iterates over the index and clock offset of each attached home.
+    pub fn iter_attached(&self) -> impl Iterator<Item = (usize, ClockOffset)> + use<> {
+        let homes: [_; MAX_HOME_COUNT] =
+            std::array::from_fn(|index| Some((index, self.get_offset(index)?)));
+        homes.into_iter().flatten()
+    }
+
+    pub fn is_unreachable(&self, home_index: usize) -> bool {
+        matches!(self.homes[home_index], Home::Unreachable)
+    }
+
+    pub fn send_request(&mut self, home_index: usize, request: ClientRequest) {
+        self.outputs.push_back(EndpointOutput::Request { home_index, request });
+    }
+
+    pub fn open_connection(&mut self, now_ns: u64, home_index: usize) {
+        self.homes[home_index] = Home::Connected(Connection {
+            offset: None,
+            timeout_ns: now_ns + REPLY_TIMEOUT_NS,
+            ping_interval_ns: MIN_PING_INTERVAL_NS,
+            timeout_count: Some(0),
+        });
+    }
+
+    /// Also drops the queued requests, whose instants refer to the clock of that connection's relay.
+    pub fn close_connection(&mut self, home_index: usize) {
+        self.homes[home_index] = Home::Unreachable;
+        self.outputs.retain(|output| !matches!(output, EndpointOutput::Request { home_index: index, .. } if *index == home_index));
+    }
+
+    pub fn handle_round_trip(
+        &mut self,
+        now_ns: u64,
+        home_index: usize,
+        client_ns: u64,
+        relay_ns: u64,
+    ) {
+        let Home::Connected(connection) = &mut self.homes[home_index] else { return };
+        let sample = ClockOffset::measure(client_ns, relay_ns, now_ns);
+        let offset = connection.offset.get_or_insert(sample);
+        offset.merge(sample);
+        connection.timeout_count = None;
+        if offset.get_uncertainty_ns(now_ns) <= TARGET_UNCERTAINTY_NS {
+            connection.timeout_ns = now_ns + MAX_PING_INTERVAL_NS;
+            connection.ping_interval_ns = MIN_PING_INTERVAL_NS;
+        } else {
+            connection.timeout_ns = now_ns + connection.ping_interval_ns;
+            connection.ping_interval_ns =
+                (2 * connection.ping_interval_ns).min(MAX_PING_INTERVAL_NS);
+        }
+    }
+
+    /// Sends a ping if one is due. Returns whether the relay has stopped answering.
+    pub fn handle_timeout(&mut self, now_ns: u64, home_index: usize) -> bool {
+        let Home::Connected(connection) = &mut self.homes[home_index] else { return false };
+        if connection.timeout_ns > now_ns {
+            return false;
+        }
+        let timeout_count = connection.timeout_count.map_or(0, |count| count + 1);
+        connection.timeout_ns = now_ns + REPLY_TIMEOUT_NS;
+        connection.timeout_count = Some(timeout_count);
+        if timeout_count == 0 {
+            self.send_request(home_index, ClientRequest::Ping { client_ns: now_ns });
+        }
+        timeout_count >= MAX_TIMEOUT_COUNT
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        let get_timeout = |home: &Home| match home {
+            Home::Connected(connection) => Some(connection.timeout_ns),
+            Home::Connecting | Home::Unreachable => None,
+        };
+        self.homes.iter().filter_map(get_timeout).min()
+    }
+}

@@ -1,0 +1,102 @@
+//! Ordered messages that wait for the application, and the acknowledgements that they cause.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use flatwire_model::{FlowId, NS_PER_S};
+
+use super::Delivery;
+use super::home::Context;
+use crate::api::{Acknowledgement, ClientRequest, IncomingFlow, MAX_ACKNOWLEDGEMENT_COUNT};
+use crate::resequencer::{Arrival, Release};
+
+/// How long an acknowledgement is repeated to a home that reconnects.
+const ACKNOWLEDGEMENT_RETENTION_NS: u64 = NS_PER_S;
+
+/// Messages leave when they expire, so a stalled application holds at most one bound's worth of
+/// admitted traffic.
+#[derive(Debug, Default)]
+pub(super) struct Inbox {
+    messages: VecDeque<(Arc<IncomingFlow>, Arrival)>,
+    /// Recent acknowledgements with their times. The last `unsent_count` have not been sent.
+    acknowledgements: VecDeque<(u64, Acknowledgement)>,
+    unsent_count: usize,
+}
+
+impl Inbox {
+    pub fn push(&mut self, now_ns: u64, flow: &Arc<IncomingFlow>, release: Release) {
+        match release {
+            Release::Message(arrival) => self.messages.push_back((flow.clone(), arrival)),
+            Release::Gap(sequences) => self.acknowledge(now_ns, flow.flow, sequences, false),
+        }
+    }
+
+    pub fn has_message(&self) -> bool {
+        !self.messages.is_empty()
+    }
+
+    pub fn take_message(&mut self, now_ns: u64) -> Option<Delivery> {
+        self.expire_messages(now_ns);
+        let (flow, Arrival { sequence, expiry_ns, payload, .. }) = self.messages.pop_front()?;
+        self.acknowledge(now_ns, flow.flow, sequence..sequence.saturating_add(1), true);
+        let age_ns = flow.bound_ns.saturating_sub(expiry_ns - now_ns);
+        Some(Delivery { flow, sequence, age_ns, payload })
+    }
+
+    pub fn expire_messages(&mut self, now_ns: u64) {
+        while let Some((flow, Arrival { sequence, .. })) =
+            self.messages.pop_front_if(|(_, arrival)| arrival.expiry_ns <= now_ns)
+        {
+            self.acknowledge(now_ns, flow.flow, sequence..sequence.saturating_add(1), false);
+        }
+    }
+
+    /// Drops the messages without a statement, since a later session may deliver them.
+    pub fn discard_messages(&mut self) {
+        self.messages.clear();
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.messages.front().map(|(_, arrival)| arrival.expiry_ns)
+    }
+
+    /// Sends new acknowledgements to both homes, which gives receipts two independent paths.
+    pub fn flush_acknowledgements(&mut self, context: &mut Context) {
+        let first_index = self.acknowledgements.len() - std::mem::take(&mut self.unsent_count);
+        for (home_index, _) in context.iter_attached() {
+            self.send_acknowledgements(context, home_index, first_index);
+        }
+    }
+
+    pub fn repeat_acknowledgements(&self, context: &mut Context, home_index: usize) {
+        self.send_acknowledgements(context, home_index, 0);
+    }
+
+    fn send_acknowledgements(&self, context: &mut Context, home_index: usize, first_index: usize) {
+        for start in (first_index..self.acknowledgements.len()).step_by(MAX_ACKNOWLEDGEMENT_COUNT) {
+            let batch = self.acknowledgements.range(start..).take(MAX_ACKNOWLEDGEMENT_COUNT);
+            let batch = batch.map(|(_, acknowledgement)| *acknowledgement).collect();
+            context.send_request(home_index, ClientRequest::Acknowledge(batch));
+        }
+    }
+
+    fn acknowledge(
+        &mut self,
+        now_ns: u64,
+        flow: FlowId,
+        sequences: Range<u64>,
+        is_delivered: bool,
+    ) {
+        while self.acknowledgements.len() > self.unsent_count
+            && self.acknowledgements[0].0 + ACKNOWLEDGEMENT_RETENTION_NS < now_ns
+        {
+            self.acknowledgements.pop_front();
+        }
+        let count = u32::try_from(sequences.end - sequences.start).unwrap_or(u32::MAX);
+        let acknowledgement =
+            Acknowledgement { flow, first_sequence: sequences.start, count, is_delivered };
+        self.acknowledgements.push_back((now_ns, acknowledgement));
+        self.unsent_count += 1;
+    }
+}

@@ -1,0 +1,189 @@
+//! Retries of idempotent flow operations across home relays, one attempt at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use flatwire_model::NS_PER_MS;
+
+use super::home::Context;
+use super::{EndpointEvent, OperationError};
+use crate::api::{ClientRequest, FlowInfo, FlowOperation, OperationReply, RequestId};
+
+/// The pause after an inconclusive reply.
+const RETRY_INTERVAL_NS: u64 = 50 * NS_PER_MS;
+
+#[derive(Debug)]
+struct Operation {
+    operation: FlowOperation,
+    starts_session: bool,
+    deadline_ns: u64,
+    /// The home that has the outstanding attempt.
+    home_index: Option<usize>,
+    was_sent: bool,
+    /// The homes that answered `NotFound`.
+    not_found_mask: u8,
+    listed_flows: Vec<FlowInfo>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Operations {
+    operations: BTreeMap<RequestId, Box<Operation>>,
+    /// Deadlines and retry times.
+    timeouts: BTreeSet<(u64, RequestId)>,
+    request_count: u64,
+    /// The home that gets the next attempt if it is attached.
+    preferred_home_index: usize,
+}
+
+impl Operations {
+    pub fn submit(
+        &mut self,
+        context: &mut Context,
+        deadline_ns: u64,
+        operation: FlowOperation,
+        starts_session: bool,
+    ) -> RequestId {
+        let request = RequestId(self.request_count);
+        self.request_count += 1;
+        let operation = Operation {
+            operation,
+            starts_session,
+            deadline_ns,
+            home_index: None,
+            was_sent: false,
+            not_found_mask: 0,
+            listed_flows: Vec::new(),
+        };
+        self.operations.insert(request, Box::new(operation));
+        self.timeouts.insert((deadline_ns, request));
+        self.send_attempt(context, request);
+        request
+    }
+
+    /// Resends the operations that were lost with, or were waiting for, a connection to this home.
+    pub fn handle_connection_change(&mut self, context: &mut Context, home_index: usize) {
+        for operation in self.operations.values_mut() {
+            operation.home_index.take_if(|index| *index == home_index);
+        }
+        for request in self.operations.keys().copied().collect::<Vec<_>>() {
+            self.send_attempt(context, request);
+        }
+    }
+
+    /// Returns the granted flow if `request` now needs a sender session to complete.
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        home_index: usize,
+        request: RequestId,
+        reply: OperationReply,
+    ) -> Option<Arc<FlowInfo>> {
+        let operation = self.operations.get_mut(&request)?;
+        operation.home_index.take_if(|index| *index == home_index)?;
+        match reply {
+            OperationReply::Granted(info) => {
+                if self.remove(request)?.starts_session {
+                    return Some(info.into());
+                }
+                context
+                    .events
+                    .push_back(EndpointEvent::Opened { request, result: Ok(info.into()) });
+            }
+            OperationReply::Refused(refusal) => {
+                self.fail(context, request, OperationError::Refused(refusal))
+            }
+            OperationReply::StaleGeneration { closed_flow: latest } => {
+                if let FlowOperation::Open { closed_flow, .. } = &mut operation.operation {
+                    *closed_flow = Some(latest);
+                }
+                self.send_attempt(context, request);
+            }
+            OperationReply::NotFound => {
+                operation.not_found_mask |= 1 << home_index;
+                if context
+                    .iter_attached()
+                    .all(|(index, _)| operation.not_found_mask & (1 << index) != 0)
+                {
+                    self.fail(context, request, OperationError::NotFound);
+                } else {
+                    self.retry_at_other_home(now_ns, home_index, request);
+                }
+            }
+            OperationReply::Closed { was_open } => {
+                self.remove(request);
+                context.events.push_back(EndpointEvent::Closed { request, result: Ok(was_open) });
+            }
+            OperationReply::Listed { flows, has_more } => {
+                operation.operation =
+                    FlowOperation::List { after: flows.last().map(|info| info.flow) };
+                operation.listed_flows.extend(flows);
+                if has_more {
+                    self.send_attempt(context, request);
+                } else {
+                    let result = Ok(self.remove(request)?.listed_flows);
+                    context.events.push_back(EndpointEvent::Listed { request, result });
+                }
+            }
+            OperationReply::Pending => self.retry_at_other_home(now_ns, home_index, request),
+        }
+        None
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
+        while self.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns)
+            && let Some((_, request)) = self.timeouts.pop_first()
+        {
+            match self.operations.get(&request) {
+                Some(operation) if operation.deadline_ns > now_ns => {
+                    self.send_attempt(context, request)
+                }
+                Some(operation) if operation.was_sent => {
+                    self.fail(context, request, OperationError::Pending)
+                }
+                _ => self.fail(context, request, OperationError::Disconnected),
+            }
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.timeouts.first().map(|(timeout_ns, _)| *timeout_ns)
+    }
+
+    fn retry_at_other_home(&mut self, now_ns: u64, home_index: usize, request: RequestId) {
+        self.preferred_home_index = 1 - home_index;
+        self.timeouts.insert((now_ns + RETRY_INTERVAL_NS, request));
+    }
+
+    /// Sends `request` unless an attempt is outstanding or no home is attached.
+    fn send_attempt(&mut self, context: &mut Context, request: RequestId) {
+        let attached_homes = context.iter_attached().map(|(index, _)| index);
+        if let Some(operation) = self.operations.get_mut(&request)
+            && operation.home_index.is_none()
+            && let Some(home_index) =
+                attached_homes.min_by_key(|&index| index != self.preferred_home_index)
+        {
+            operation.home_index = Some(home_index);
+            operation.was_sent = true;
+            let operation = operation.operation.clone();
+            context.send_request(home_index, ClientRequest::Operation { request, operation });
+        }
+    }
+
+    fn fail(&mut self, context: &mut Context, request: RequestId, error: OperationError) {
+        let Some(operation) = self.remove(request) else { return };
+        context.events.push_back(match operation.operation {
+            FlowOperation::Open { .. } | FlowOperation::Find { .. } => {
+                EndpointEvent::Opened { request, result: Err(error) }
+            }
+            FlowOperation::Close { .. } => EndpointEvent::Closed { request, result: Err(error) },
+            FlowOperation::List { .. } => EndpointEvent::Listed { request, result: Err(error) },
+        });
+    }
+
+    fn remove(&mut self, request: RequestId) -> Option<Box<Operation>> {
+        let operation = self.operations.remove(&request)?;
+        self.timeouts.remove(&(operation.deadline_ns, request));
+        Some(operation)
+    }
+}

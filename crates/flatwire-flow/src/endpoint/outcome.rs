@@ -1,0 +1,217 @@
+//! Reduces the statements of both ingresses to one answer and one outcome for each destination.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::Bytes;
+use flatwire_model::{FlowId, NS_PER_MS};
+
+use super::home::Context;
+use super::{EndpointEvent, MAX_HOME_COUNT, Outcome};
+use crate::api::{ClientRequest, FlowInfo, Message, Rejection, Verdict};
+use crate::clock::ClockOffset;
+
+/// How long past its bound a message waits for receipts. The rest of the promised second is for
+/// the timer and the application's event queue.
+const RECEIPT_TIMEOUT_NS: u64 = 850 * NS_PER_MS;
+
+pub(super) type MessageKey = (FlowId, u64);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Answer {
+    #[default]
+    Unsent,
+    Awaited,
+    Accepted,
+    Rejected,
+}
+
+/// What one ingress has said about a message.
+#[derive(Clone, Copy, Debug, Default)]
+struct Attempt {
+    answer: Answer,
+    /// A connection ended before the answer, so a later negative statement may omit a sent copy.
+    is_uncertain: bool,
+    discarded_leg_mask: u32,
+}
+
+impl Attempt {
+    /// Returns the legs on which this ingress certainly delivers nothing.
+    fn get_excluded_leg_mask(&self) -> u32 {
+        match self.answer {
+            _ if self.is_uncertain => 0,
+            Answer::Unsent | Answer::Rejected => u32::MAX,
+            Answer::Awaited | Answer::Accepted => self.discarded_leg_mask,
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Outstanding {
+    /// Its origin is on the client's clock.
+    message: Message,
+    expiry_ns: u64,
+    unresolved_leg_mask: u32,
+    attempts: [Attempt; MAX_HOME_COUNT],
+}
+
+impl Outstanding {
+    fn transmit(&mut self, context: &mut Context, home_index: usize, offset: ClockOffset) {
+        self.attempts[home_index].answer = Answer::Awaited;
+        let origin_ns = offset.to_earliest_relay_ns(self.message.origin_ns);
+        context.send_request(
+            home_index,
+            ClientRequest::Send(Message { origin_ns, ..self.message.clone() }),
+        );
+    }
+
+    fn is_accepted(&self) -> bool {
+        self.attempts.iter().any(|attempt| attempt.answer == Answer::Accepted)
+    }
+
+    fn get_excluded_leg_mask(&self) -> u32 {
+        self.attempts.iter().fold(u32::MAX, |mask, attempt| mask & attempt.get_excluded_leg_mask())
+    }
+
+    /// Reports `outcome` for each leg in `leg_mask` that has none yet.
+    fn resolve_legs(&mut self, context: &mut Context, leg_mask: u32, outcome: Outcome) {
+        let Message { flow, sequence, .. } = self.message;
+        while self.unresolved_leg_mask & leg_mask != 0 {
+            let leg_index = (self.unresolved_leg_mask & leg_mask).trailing_zeros() as usize;
+            self.unresolved_leg_mask &= !(1 << leg_index);
+            context.events.push_back(EndpointEvent::Outcome { flow, sequence, leg_index, outcome });
+        }
+    }
+}
+
+/// The messages that lack an outcome. Policing and the receipt timeout limit their number.
+#[derive(Debug, Default)]
+pub(super) struct Outcomes {
+    messages: BTreeMap<MessageKey, Outstanding>,
+    expiries: BTreeSet<(u64, MessageKey)>,
+}
+
+impl Outcomes {
+    /// Sends the message that follows the session's `earlier_sequences` to every attached home.
+    pub fn send(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        info: &FlowInfo,
+        earlier_sequences: Range<u64>,
+        payload: Bytes,
+    ) {
+        let (flow, sequence) = (info.flow, earlier_sequences.end);
+        let predecessor =
+            self.messages.range((flow, earlier_sequences.start)..(flow, sequence)).next_back();
+        let predecessor_distance = predecessor
+            .filter(|(_, predecessor)| predecessor.expiry_ns >= now_ns)
+            .map_or(0, |((_, earlier), _)| u8::try_from(sequence - earlier).unwrap_or(u8::MAX));
+        let mut outstanding = Outstanding {
+            message: Message { flow, sequence, predecessor_distance, origin_ns: now_ns, payload },
+            expiry_ns: now_ns + info.bound_ns,
+            unresolved_leg_mask: (1 << info.spec.destinations.len()) - 1,
+            attempts: Default::default(),
+        };
+        for (home_index, offset) in context.iter_attached() {
+            outstanding.transmit(context, home_index, offset);
+        }
+        self.expiries.insert((outstanding.expiry_ns, (flow, sequence)));
+        self.messages.insert((flow, sequence), outstanding);
+    }
+
+    /// Repeats the unexpired messages that a home did not answer before it was disconnected.
+    pub fn handle_attached(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        home_index: usize,
+        offset: ClockOffset,
+    ) {
+        for outstanding in self.messages.values_mut() {
+            let attempt = &mut outstanding.attempts[home_index];
+            if attempt.answer == Answer::Awaited {
+                attempt.is_uncertain = true;
+                if outstanding.expiry_ns > now_ns {
+                    outstanding.transmit(context, home_index, offset);
+                }
+            }
+        }
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        context: &mut Context,
+        home_index: usize,
+        key: MessageKey,
+        answer: Result<(), Rejection>,
+    ) {
+        let Some(outstanding) = self.messages.get_mut(&key) else { return };
+        if outstanding.attempts[home_index].answer != Answer::Awaited {
+            return;
+        }
+        let (flow, sequence) = key;
+        let was_accepted = outstanding.is_accepted();
+        outstanding.attempts[home_index].answer =
+            if answer.is_ok() { Answer::Accepted } else { Answer::Rejected };
+        match answer {
+            _ if was_accepted => {}
+            Ok(()) => context.events.push_back(EndpointEvent::Accepted { flow, sequence }),
+            Err(rejection) if outstanding.get_excluded_leg_mask() == u32::MAX => {
+                outstanding.unresolved_leg_mask = 0;
+                context.events.push_back(EndpointEvent::Rejected { flow, sequence, rejection });
+            }
+            Err(_) => {}
+        }
+        self.resolve_excluded_legs(context, key);
+    }
+
+    pub fn handle_receipt(
+        &mut self,
+        context: &mut Context,
+        home_index: usize,
+        key: MessageKey,
+        leg_index: u8,
+        verdict: Verdict,
+    ) {
+        // A receipt implies acceptance, whose event may have been lost with a connection.
+        self.handle_answer(context, home_index, key, Ok(()));
+        let Some(outstanding) = self.messages.get_mut(&key) else { return };
+        let leg_mask = 1u32.unbounded_shl(leg_index.into());
+        match verdict {
+            Verdict::Delivered => outstanding.resolve_legs(context, leg_mask, Outcome::Confirmed),
+            Verdict::NotDelivered => {
+                outstanding.resolve_legs(context, leg_mask, Outcome::NotDelivered)
+            }
+            Verdict::Discarded => outstanding.attempts[home_index].discarded_leg_mask |= leg_mask,
+        }
+        self.resolve_excluded_legs(context, key);
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
+        while self.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns)
+            && let Some((_, key)) = self.expiries.pop_first()
+            && let Some(mut outstanding) = self.messages.remove(&key)
+        {
+            outstanding.resolve_legs(context, u32::MAX, Outcome::Unconfirmed);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.expiries.first().map(|(expiry_ns, _)| expiry_ns + RECEIPT_TIMEOUT_NS)
+    }
+
+    /// Fails the legs that every ingress excludes, and forgets the message once no leg is left.
+    fn resolve_excluded_legs(&mut self, context: &mut Context, key: MessageKey) {
+        let Some(outstanding) = self.messages.get_mut(&key) else { return };
+        outstanding.resolve_legs(
+            context,
+            outstanding.get_excluded_leg_mask(),
+            Outcome::NotDelivered,
+        );
+        if outstanding.unresolved_leg_mask == 0 {
+            self.expiries.remove(&(outstanding.expiry_ns, key));
+            self.messages.remove(&key);
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The receiver session: subscription, merging of both homes' copies, and the age check.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::Arc;
+
+use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
+use flatwire_model::{FlowId, NS_PER_S};
+
+use super::home::Context;
+use super::inbox::Inbox;
+use super::{EndpointEvent, MAX_HOME_COUNT};
+use crate::api::{ClientRequest, IncomingFlow, Message};
+use crate::clock::ClockOffset;
+use crate::resequencer::{Arrival, Resequencer};
+
+/// How long past a flow's bound its duplicate filter is kept once it is no longer in use.
+const RETENTION_MARGIN_NS: u64 = NS_PER_S;
+
+#[derive(Debug)]
+struct Flow {
+    info: Arc<IncomingFlow>,
+    resequencer: Resequencer,
+    /// The homes that have announced the flow on their current connection.
+    home_mask: u8,
+    retention_ns: u64,
+}
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Release { flow: FlowId, sequence: u64 },
+    Remove { flow: FlowId },
+}
+
+#[derive(Debug)]
+pub(super) struct Receiver {
+    session: u64,
+    started_ns: u64,
+    /// For each home that has answered, the last time that it served another session.
+    home_exclusive_ns: [Option<i64>; MAX_HOME_COUNT],
+    /// Messages that originate from this time on reach no earlier session. Nothing is delivered
+    /// before it is known.
+    exclusive_ns: Option<i64>,
+    is_fenced: bool,
+    flows: BTreeMap<FlowId, Flow>,
+    timers: BinaryHeap<Reverse<(u64, Timer)>>,
+    pub inbox: Inbox,
+}
+
+impl Receiver {
+    pub fn new(now_ns: u64, session: u64) -> Self {
+        Self {
+            session,
+            started_ns: now_ns,
+            home_exclusive_ns: [None; MAX_HOME_COUNT],
+            exclusive_ns: None,
+            is_fenced: false,
+            flows: BTreeMap::new(),
+            timers: BinaryHeap::new(),
+            inbox: Inbox::default(),
+        }
+    }
+
+    pub fn handle_attached(
+        &mut self,
+        context: &mut Context,
+        home_index: usize,
+        offset: ClockOffset,
+    ) {
+        self.inbox.repeat_acknowledgements(context, home_index);
+        if !self.is_fenced {
+            let started_ns = offset.to_latest_relay_ns(self.started_ns);
+            context.send_request(
+                home_index,
+                ClientRequest::Subscribe { session: self.session, started_ns },
+            );
+        }
+    }
+
+    pub fn handle_subscribed(&mut self, home_index: usize, exclusive_ns: i64) {
+        self.home_exclusive_ns[home_index].get_or_insert(exclusive_ns);
+    }
+
+    pub fn has_answer(&self, home_index: usize) -> bool {
+        self.is_fenced || self.home_exclusive_ns[home_index].is_some()
+    }
+
+    /// Starts delivery and returns the earliest origin that is delivered. A home that has not
+    /// answered may have served another session until now.
+    pub fn start_delivery(&mut self, now_ns: u64, home_count: usize) -> i64 {
+        let homes = self.home_exclusive_ns[..home_count].iter();
+        *self
+            .exclusive_ns
+            .insert(homes.map(|time_ns| time_ns.unwrap_or(now_ns as i64)).fold(i64::MIN, i64::max))
+    }
+
+    pub fn handle_fenced(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.is_fenced, true) {
+            self.flows.clear();
+            self.inbox.discard_messages();
+            context.events.push_back(EndpointEvent::ReceiverFenced);
+        }
+    }
+
+    pub fn handle_flow_added(&mut self, home_index: usize, info: IncomingFlow) {
+        if !self.is_fenced {
+            let flow = self.flows.entry(info.flow).or_insert_with(|| Flow {
+                info: Arc::new(info),
+                resequencer: Resequencer::default(),
+                home_mask: 0,
+                retention_ns: 0,
+            });
+            flow.home_mask |= 1 << home_index;
+        }
+    }
+
+    pub fn handle_flow_removed(&mut self, home_index: usize, id: FlowId) {
+        if let Some(flow) = self.flows.get_mut(&id) {
+            if flow.home_mask == 1 << home_index {
+                self.timers.push(Reverse((flow.retention_ns, Timer::Remove { flow: id })));
+            }
+            flow.home_mask &= !(1 << home_index);
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, home_index: usize) {
+        for flow in self.flows.keys().copied().collect::<Vec<_>>() {
+            self.handle_flow_removed(home_index, flow);
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &Context,
+        now_ns: u64,
+        offset: ClockOffset,
+        message: Message,
+    ) {
+        let Message { flow: id, sequence, predecessor_distance, origin_ns, payload } = message;
+        let (Some(flow), Some(exclusive_ns)) = (self.flows.get_mut(&id), self.exclusive_ns) else {
+            return;
+        };
+        let origin_ns = offset.to_earliest_client_ns(now_ns, origin_ns);
+        let expiry_ns = flow.info.bound_ns.saturating_add_signed(origin_ns);
+        let arrival = Arrival {
+            sequence,
+            predecessor_distance,
+            expiry_ns,
+            is_exclusive: origin_ns >= exclusive_ns,
+            payload,
+        };
+        // A copy that looks expired only because of an imprecise clock offset must not preempt the
+        // other home's copy.
+        let uncertainty_ns = offset.get_uncertainty_ns(now_ns);
+        let is_ambiguous = uncertainty_ns > EGRESS_ALLOWANCE_NS
+            && (arrival.get_release_ns()..expiry_ns + uncertainty_ns).contains(&now_ns);
+        if is_ambiguous
+            && context
+                .iter_attached()
+                .any(|(_, other)| 2 * other.get_uncertainty_ns(now_ns) < uncertainty_ns)
+        {
+            return;
+        }
+        flow.retention_ns = now_ns + flow.info.bound_ns + RETENTION_MARGIN_NS;
+        let emit = |release| self.inbox.push(now_ns, &flow.info, release);
+        if let Some(release_ns) = flow.resequencer.insert(now_ns, flow.retention_ns, arrival, emit)
+        {
+            self.timers.push(Reverse((release_ns, Timer::Release { flow: id, sequence })));
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now_ns: u64) {
+        while self.timers.peek().is_some_and(|Reverse((timeout_ns, _))| *timeout_ns <= now_ns)
+            && let Some(Reverse((_, timer))) = self.timers.pop()
+        {
+            match timer {
+                Timer::Release { flow, sequence } => {
+                    let Some(flow) = self.flows.get_mut(&flow) else { continue };
+                    let emit = |release| self.inbox.push(now_ns, &flow.info, release);
+                    flow.resequencer.handle_timeout(now_ns, sequence, emit);
+                }
+                Timer::Remove { flow: id } => {
+                    if self
+                        .flows
+                        .get(&id)
+                        .is_some_and(|flow| flow.home_mask == 0 && flow.retention_ns <= now_ns)
+                    {
+                        self.flows.remove(&id);
+                    }
+                }
+            }
+        }
+        self.inbox.expire_messages(now_ns);
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        let timer_ns = self.timers.peek().map(|Reverse((timeout_ns, _))| *timeout_ns);
+        timer_ns.into_iter().chain(self.inbox.poll_timeout()).min()
+    }
+}

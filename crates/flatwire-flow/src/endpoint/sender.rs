@@ -1,0 +1,225 @@
+//! The sender sessions of one endpoint.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flatwire_model::FlowId;
+
+use super::home::Context;
+use super::outcome::Outcomes;
+use super::session::{Phase, Session};
+use super::{EndpointEvent, OperationError};
+use crate::api::{ClientRequest, FlowInfo, IngressStatus, Rejection, RequestId};
+use crate::clock::ClockOffset;
+
+#[derive(Debug, Default)]
+pub(super) struct Sender {
+    sessions: BTreeMap<FlowId, Box<Session>>,
+    /// The timeouts of the sessions in [`Phase::Starting`].
+    timeouts: BTreeSet<(u64, FlowId)>,
+    pub outcomes: Outcomes,
+}
+
+impl Sender {
+    /// Completes `request` once the flow is usable. A session that is not fenced continues.
+    pub fn start_session(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        request: RequestId,
+        info: Arc<FlowInfo>,
+        first_sequence: u64,
+    ) {
+        let flow = info.flow;
+        let existing =
+            self.sessions.remove(&flow).filter(|session| !matches!(session.phase, Phase::Fenced));
+        let mut session = existing.unwrap_or_else(|| {
+            let session = Session::new(now_ns, info.clone(), first_sequence);
+            context
+                .iter_attached()
+                .for_each(|(index, offset)| session.send_claim(context, index, offset));
+            Box::new(session)
+        });
+        match &mut session.phase {
+            Phase::Starting { requests, .. } => requests.push(request),
+            _ => context.events.push_back(EndpointEvent::Opened { request, result: Ok(info) }),
+        }
+        self.sessions.insert(flow, session);
+        self.update_session(context, now_ns, flow);
+    }
+
+    pub fn release_session(&mut self, context: &mut Context, flow: FlowId) {
+        self.set_phase(context, flow, Phase::Fenced, Some(OperationError::NotFound));
+        if self.sessions.remove(&flow).is_some() {
+            for (home_index, _) in context.iter_attached() {
+                context.send_request(home_index, ClientRequest::Release { flow });
+            }
+        }
+    }
+
+    pub fn get_active_session(&self, flow: FlowId) -> Option<&Session> {
+        self.sessions
+            .get(&flow)
+            .map(Box::as_ref)
+            .filter(|session| matches!(session.phase, Phase::Active))
+    }
+
+    pub fn find_flow(&self, name: &str) -> Option<FlowId> {
+        self.sessions
+            .values()
+            .rev()
+            .find(|session| session.info.name == name)
+            .map(|session| session.info.flow)
+    }
+
+    pub fn send(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        flow: FlowId,
+        payload: Bytes,
+    ) -> Result<u64, Rejection> {
+        let session = self.sessions.get_mut(&flow).ok_or(Rejection::NotOpen)?;
+        match session.phase {
+            Phase::Starting { .. } => return Err(Rejection::NotOpen),
+            Phase::Fenced => return Err(Rejection::Fenced),
+            Phase::Active => {}
+        }
+        if payload.len() > session.info.spec.max_message_bytes as usize {
+            return Err(Rejection::TooLarge);
+        }
+        if now_ns < session.policer.get_conforming_ns() {
+            return Err(Rejection::RateExceeded);
+        }
+        if context.iter_attached().next().is_none() {
+            return Err(Rejection::Disconnected);
+        }
+        session.policer.take_token(now_ns);
+        let sequence = session.next_sequence;
+        session.next_sequence += 1;
+        self.outcomes.send(
+            context,
+            now_ns,
+            &session.info,
+            session.first_sequence..sequence,
+            payload,
+        );
+        Ok(sequence)
+    }
+
+    pub fn handle_attached(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        home_index: usize,
+        offset: ClockOffset,
+    ) {
+        for session in
+            self.sessions.values().filter(|session| !matches!(session.phase, Phase::Fenced))
+        {
+            session.send_claim(context, home_index, offset);
+        }
+        self.outcomes.handle_attached(context, now_ns, home_index, offset);
+    }
+
+    pub fn handle_disconnected(&mut self, context: &mut Context, now_ns: u64, home_index: usize) {
+        for flow in self.sessions.keys().copied().collect::<Vec<_>>() {
+            self.handle_status(context, now_ns, home_index, flow, None);
+        }
+    }
+
+    /// Takes the instants of `RelayEvent::Claimed`, converted to the client's clock.
+    pub fn handle_claimed(&mut self, flow: FlowId, drained_ns: u64, bucket_full_ns: u64) {
+        if let Some(session) = self.sessions.get_mut(&flow)
+            && matches!(session.phase, Phase::Starting { .. })
+        {
+            session.drained_ns = session.drained_ns.max(drained_ns);
+            session.policer.delay_refill(bucket_full_ns);
+        }
+    }
+
+    pub fn handle_status(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        home_index: usize,
+        flow: FlowId,
+        status: Option<IngressStatus>,
+    ) {
+        let Some(session) = self.sessions.get_mut(&flow) else { return };
+        session.statuses[home_index] = status;
+        if !session.is_closed(context) {
+            return self.update_session(context, now_ns, flow);
+        }
+        if matches!(session.phase, Phase::Active) {
+            context.events.push_back(EndpointEvent::FlowEnded { flow, reason: Rejection::NotOpen });
+        }
+        self.release_session(context, flow);
+    }
+
+    pub fn handle_fenced(&mut self, context: &mut Context, flow: FlowId) {
+        if self.get_active_session(flow).is_some() {
+            context.events.push_back(EndpointEvent::FlowEnded { flow, reason: Rejection::Fenced });
+        }
+        self.set_phase(context, flow, Phase::Fenced, Some(OperationError::Fenced));
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
+        while self.timeouts.first().is_some_and(|(timeout_ns, _)| *timeout_ns <= now_ns)
+            && let Some((_, flow)) = self.timeouts.pop_first()
+        {
+            self.update_session(context, now_ns, flow);
+        }
+        self.outcomes.handle_timeout(context, now_ns);
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        let start_ns = self.timeouts.first().map(|(timeout_ns, _)| *timeout_ns);
+        start_ns.into_iter().chain(self.outcomes.poll_timeout()).min()
+    }
+
+    /// Activates the session if it is due, and reports a change of the flow's state.
+    fn update_session(&mut self, context: &mut Context, now_ns: u64, flow: FlowId) {
+        let Some(session) = self.sessions.get_mut(&flow) else { return };
+        let start_ns = session.compute_start_ns(context);
+        match &mut session.phase {
+            Phase::Starting { timeout_ns, .. } if start_ns > now_ns => {
+                self.timeouts.remove(&(std::mem::replace(timeout_ns, start_ns), flow));
+                self.timeouts.insert((start_ns, flow));
+            }
+            Phase::Starting { .. } => {
+                self.set_phase(context, flow, Phase::Active, None);
+                self.update_session(context, now_ns, flow);
+            }
+            Phase::Active => {
+                let state = session.compute_state();
+                if std::mem::replace(&mut session.reported_state, state) != state {
+                    context.events.push_back(EndpointEvent::FlowState { flow, state });
+                }
+            }
+            Phase::Fenced => {}
+        }
+    }
+
+    /// Sets the session's phase and completes the opens that wait for it, with `error` if given.
+    fn set_phase(
+        &mut self,
+        context: &mut Context,
+        flow: FlowId,
+        phase: Phase,
+        error: Option<OperationError>,
+    ) {
+        let Some(session) = self.sessions.get_mut(&flow) else { return };
+        if let Phase::Starting { requests, timeout_ns } =
+            std::mem::replace(&mut session.phase, phase)
+        {
+            self.timeouts.remove(&(timeout_ns, flow));
+            let result = error.map_or_else(|| Ok(session.info.clone()), Err);
+            let events = requests
+                .into_iter()
+                .map(|request| EndpointEvent::Opened { request, result: result.clone() });
+            context.events.extend(events);
+        }
+    }
+}

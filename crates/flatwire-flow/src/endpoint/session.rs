@@ -1,0 +1,134 @@
+//! One sender session: its claims at the home relays, its policer and the flow's state.
+
+use std::sync::Arc;
+
+use flatwire_model::timing::{CLOCK_DRIFT_PPM, POLICING_TOLERANCE_NS};
+use flatwire_model::{FlowState, NS_PER_MS, NS_PER_S};
+
+use super::MAX_HOME_COUNT;
+use super::home::Context;
+use crate::Policer;
+use crate::api::{ClientRequest, FlowInfo, IngressStatus, RequestId, RouteHealth};
+use crate::clock::ClockOffset;
+
+/// How long the start of a session waits for a second home once the flow has a usable route.
+const PARTIAL_START_TIMEOUT_NS: u64 = 1_000 * NS_PER_MS;
+/// How long the start of a session waits for any usable route.
+const START_TIMEOUT_NS: u64 = 4 * NS_PER_S;
+
+#[derive(Debug)]
+pub(super) enum Phase {
+    /// These opens complete when the session becomes active, which is due at `timeout_ns`.
+    Starting {
+        requests: Vec<RequestId>,
+        timeout_ns: u64,
+    },
+    Active,
+    Fenced,
+}
+
+#[derive(Debug)]
+pub(super) struct Session {
+    pub info: Arc<FlowInfo>,
+    pub phase: Phase,
+    /// Random, so it also identifies the session.
+    pub first_sequence: u64,
+    pub next_sequence: u64,
+    pub policer: Policer,
+    pub reported_state: FlowState,
+    /// Each home's latest status on its current connection.
+    pub statuses: [Option<IngressStatus>; MAX_HOME_COUNT],
+    /// The time after which no message of an earlier session can be delivered.
+    pub drained_ns: u64,
+    started_ns: u64,
+}
+
+impl Session {
+    pub fn new(now_ns: u64, info: Arc<FlowInfo>, first_sequence: u64) -> Self {
+        // The application may pace itself by another clock than this one.
+        let drift_ns = info.spec.message_interval_ns / (1_000_000 / (2 * CLOCK_DRIFT_PPM));
+        let interval_ns = info.spec.message_interval_ns - drift_ns;
+        Self {
+            policer: Policer::new(info.spec.burst_messages, interval_ns, POLICING_TOLERANCE_NS),
+            info,
+            phase: Phase::Starting { requests: Vec::new(), timeout_ns: now_ns },
+            first_sequence,
+            next_sequence: first_sequence,
+            reported_state: FlowState::Protected,
+            statuses: Default::default(),
+            drained_ns: now_ns,
+            started_ns: now_ns,
+        }
+    }
+
+    pub fn send_claim(&self, context: &mut Context, home_index: usize, offset: ClockOffset) {
+        let (flow, session) = (self.info.flow, self.first_sequence);
+        let started_ns = offset.to_latest_relay_ns(self.started_ns);
+        context.send_request(home_index, ClientRequest::Claim { flow, session, started_ns });
+    }
+
+    /// Returns the time at which the session becomes active unless a home reports something new.
+    pub fn compute_start_ns(&self, context: &Context) -> u64 {
+        let statuses = &self.statuses[..context.homes.len()];
+        let is_settled = statuses.iter().enumerate().all(|(home_index, status)| match status {
+            None => context.is_unreachable(home_index),
+            Some(IngressStatus::Accepting(health)) => health.has_keys,
+            Some(IngressStatus::Starting | IngressStatus::Closed) => false,
+            // The installation may still be on its way to this home.
+            Some(IngressStatus::Absent) => self.compute_state() == FlowState::Protected,
+        });
+        let wait_ns = match self.compute_state() {
+            FlowState::Down if !is_settled || statuses.iter().all(Option::is_none) => {
+                START_TIMEOUT_NS
+            }
+            _ if is_settled => 0,
+            _ => PARTIAL_START_TIMEOUT_NS,
+        };
+        // A home that has not answered may have just sent an earlier session's message.
+        let drain_ns = if statuses.iter().any(Option::is_none) { self.info.bound_ns } else { 0 };
+        self.drained_ns.max(self.started_ns + wait_ns.max(drain_ns))
+    }
+
+    pub fn is_closed(&self, context: &Context) -> bool {
+        let statuses = &self.statuses[..context.homes.len()];
+        statuses.contains(&Some(IngressStatus::Closed))
+            || statuses.iter().all(|status| *status == Some(IngressStatus::Absent))
+    }
+
+    pub fn compute_state(&self) -> FlowState {
+        let mut state = FlowState::Protected;
+        for (leg_index, destination) in self.info.spec.destinations.iter().enumerate() {
+            let granted_count =
+                self.info.routes.iter().filter(|route| route.destination == *destination).count();
+            let route_count: usize = (0..MAX_HOME_COUNT)
+                .filter_map(|home_index| self.count_routes(home_index, leg_index))
+                .map(usize::from)
+                .sum();
+            if route_count == 0 {
+                return FlowState::Down;
+            } else if route_count < granted_count {
+                state = FlowState::Degraded;
+            }
+        }
+        state
+    }
+
+    /// Counts the routes in service from one home. A paused relay cannot report its own failure, so
+    /// the other home's view also applies, unless that home is itself cut off.
+    fn count_routes(&self, home_index: usize, leg_index: usize) -> Option<u8> {
+        let health = self.get_health(home_index)?;
+        let observed_count = self
+            .get_health(1 - home_index)
+            .filter(|other| other.version == health.version)
+            .filter(|other| other.local_route_counts.iter().any(|&count| count > 0))
+            .and_then(|other| other.remote_route_counts.get(leg_index));
+        Some(*health.local_route_counts.get(leg_index)?.min(observed_count.unwrap_or(&u8::MAX)))
+    }
+
+    fn get_health(&self, home_index: usize) -> Option<&RouteHealth> {
+        match &self.statuses[home_index] {
+            Some(IngressStatus::Accepting(health)) => Some(health),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! A token bucket in virtual scheduling form (the generic cell rate algorithm).
+
+/// Admits a burst of messages at once, and one more for each interval.
+#[derive(Clone, Copy, Debug)]
+pub struct Policer {
+    interval_ns: u64,
+    /// How long before `full_ns` the bucket has its first token.
+    lead_ns: u64,
+    full_ns: u64,
+}
+
+impl Policer {
+    /// Creates a full bucket that admits messages up to `tolerance_ns` early.
+    pub fn new(burst_messages: u32, interval_ns: u64, tolerance_ns: u64) -> Self {
+        let burst_ns = interval_ns.saturating_mul(burst_messages.saturating_sub(1).into());
+        Self { interval_ns, lead_ns: burst_ns.saturating_add(tolerance_ns), full_ns: 0 }
+    }
+
+    /// Returns the earliest time at which another message conforms.
+    pub fn get_conforming_ns(&self) -> u64 {
+        self.full_ns.saturating_sub(self.lead_ns)
+    }
+
+    /// Returns the time at which the bucket is full again.
+    pub fn get_full_ns(&self) -> u64 {
+        self.full_ns
+    }
+
+    /// Removes a token at `time_ns` or as soon afterwards as there is one, and returns that time.
+    pub fn take_token(&mut self, time_ns: u64) -> u64 {
+        let conforming_ns = time_ns.max(self.get_conforming_ns());
+        self.full_ns = self.full_ns.max(time_ns).saturating_add(self.interval_ns);
+        conforming_ns
+    }
+
+    /// Removes tokens so that the bucket is not full before `full_ns`.
+    pub fn delay_refill(&mut self, full_ns: u64) {
+        self.full_ns = self.full_ns.max(full_ns);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn admits_a_burst_and_then_one_message_per_interval() {
+        let mut policer = Policer::new(3, 100, 10);
+        let times: Vec<u64> = (0..5).map(|_| policer.take_token(1_000)).collect();
+        assert_eq!(times, [1_000, 1_000, 1_000, 1_090, 1_190]);
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+        #[test]
+        fn token_times_obey_the_arrival_curve(burst in 1u32..6, gaps in prop::collection::vec(0u64..250, 1..60)) {
+            let mut policer = Policer::new(burst, 100, 30);
+            let mut now_ns = 0;
+            let times: Vec<u64> = gaps.iter().map(|gap| { now_ns += gap; policer.take_token(now_ns) }).collect();
+            for (first, start_ns) in times.iter().enumerate() {
+                for (offset, end_ns) in times[first..].iter().enumerate() {
+                    prop_assert!((offset as u64) < u64::from(burst) + (end_ns - start_ns + 30) / 100);
+                }
+            }
+        }
+    }
+}

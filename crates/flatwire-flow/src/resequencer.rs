@@ -1,0 +1,156 @@
+//! Duplicate elimination and ordering of one flow's messages at the receiver.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
+
+/// Sender sessions start at random 62-bit sequence numbers, so numbers this close share a session.
+const SESSION_RADIUS: u64 = 1 << 24;
+/// Sessions that are remembered however old they are.
+const RETAINED_SESSION_COUNT: usize = 4;
+/// Most sessions of one flow that have unexpired messages at the same time.
+const MAX_SESSION_COUNT: usize = 1_024;
+
+/// One copy of a message, with its times on the receiver's clock.
+#[derive(Clone, Debug)]
+pub(crate) struct Arrival {
+    pub sequence: u64,
+    pub predecessor_distance: u8,
+    /// No later than the end of the message's bound.
+    pub expiry_ns: u64,
+    /// Whether the message is too recent to have reached an earlier receiver session.
+    pub is_exclusive: bool,
+    pub payload: Bytes,
+}
+
+impl Arrival {
+    /// Returns the time at which this message stops waiting for its predecessors.
+    pub fn get_release_ns(&self) -> u64 {
+        self.expiry_ns.saturating_sub(EGRESS_ALLOWANCE_NS)
+    }
+}
+
+/// A final decision of the resequencer. Decisions are in sequence order.
+#[derive(Debug)]
+pub(crate) enum Release {
+    Message(Arrival),
+    /// No receiver session has delivered these sequence numbers, and none will.
+    Gap(Range<u64>),
+}
+
+#[derive(Debug, Default)]
+struct Session {
+    /// Every lower sequence number is decided. `None` before the first decision.
+    next_sequence: Option<u64>,
+    latest_sequence: u64,
+    /// The lowest sequence number known to be exclusive, which implies the same for higher ones.
+    exclusive_sequence: u64,
+    /// No copy of a message seen so far is within its bound after this time.
+    retention_ns: u64,
+    waiting: BTreeMap<u64, Arrival>,
+}
+
+impl Session {
+    fn is_in_order(&self, arrival: &Arrival) -> bool {
+        let predecessor = arrival.sequence.saturating_sub(arrival.predecessor_distance.into());
+        arrival.predecessor_distance == 0 || self.is_decided(predecessor)
+    }
+
+    fn is_decided(&self, sequence: u64) -> bool {
+        self.next_sequence.is_some_and(|next| sequence < next)
+    }
+
+    fn release(&mut self, arrival: Arrival, emit: &mut impl FnMut(Release)) {
+        let gap = self.next_sequence.unwrap_or(0).max(self.exclusive_sequence)..arrival.sequence;
+        if !gap.is_empty() {
+            emit(Release::Gap(gap));
+        }
+        self.next_sequence = Some(arrival.sequence.saturating_add(1));
+        if arrival.sequence >= self.exclusive_sequence {
+            emit(Release::Message(arrival));
+        }
+    }
+
+    /// Releases the waiting messages that are in order or numbered below `forced_end`.
+    fn release_waiting(&mut self, forced_end: u64, emit: &mut impl FnMut(Release)) {
+        while self
+            .waiting
+            .values()
+            .next()
+            .is_some_and(|first| first.sequence < forced_end || self.is_in_order(first))
+            && let Some((_, arrival)) = self.waiting.pop_first()
+        {
+            self.release(arrival, emit);
+        }
+    }
+}
+
+/// Merges the copies of one flow's messages from all home relays.
+#[derive(Debug, Default)]
+pub(crate) struct Resequencer {
+    sessions: Vec<Session>,
+}
+
+impl Resequencer {
+    /// Adds a copy, all of whose duplicates have expired by `retention_ns`. If the message has to
+    /// wait, returns the time at which the caller must call [`Self::handle_timeout`] for it.
+    pub fn insert(
+        &mut self,
+        now_ns: u64,
+        retention_ns: u64,
+        arrival: Arrival,
+        mut emit: impl FnMut(Release),
+    ) -> Option<u64> {
+        let sequence = arrival.sequence;
+        let index = self.find_session(sequence).or_else(|| self.add_session(now_ns))?;
+        let session = &mut self.sessions[index];
+        if session.is_decided(sequence) {
+            return None;
+        }
+        session.latest_sequence = sequence;
+        session.retention_ns = retention_ns;
+        if arrival.is_exclusive {
+            session.exclusive_sequence = session.exclusive_sequence.min(sequence);
+        }
+        if session.is_in_order(&arrival) && session.waiting.is_empty() {
+            session.release(arrival, &mut emit);
+            return None;
+        }
+        // Each copy's expiry is a lower limit of the true one, so the latest is the best estimate.
+        let expiry_ns = arrival.expiry_ns;
+        let waiting = session.waiting.entry(sequence).or_insert(arrival);
+        waiting.expiry_ns = waiting.expiry_ns.max(expiry_ns);
+        session.release_waiting(0, &mut emit);
+        session.waiting.get(&sequence).map(Arrival::get_release_ns)
+    }
+
+    /// Fails the gaps before `sequence` if that message is still waiting and can wait no longer.
+    pub fn handle_timeout(&mut self, now_ns: u64, sequence: u64, mut emit: impl FnMut(Release)) {
+        let Some(index) = self.find_session(sequence) else { return };
+        let session = &mut self.sessions[index];
+        if session.waiting.get(&sequence).is_some_and(|arrival| arrival.get_release_ns() <= now_ns)
+        {
+            session.release_waiting(sequence.saturating_add(1), &mut emit);
+        }
+    }
+
+    fn find_session(&self, sequence: u64) -> Option<usize> {
+        self.sessions
+            .iter()
+            .rposition(|session| session.latest_sequence.abs_diff(sequence) < SESSION_RADIUS)
+    }
+
+    fn add_session(&mut self, now_ns: u64) -> Option<usize> {
+        self.sessions.sort_by_key(|session| session.retention_ns);
+        let expired_count = self.sessions.partition_point(|session| session.retention_ns < now_ns);
+        self.sessions.drain(..expired_count.saturating_sub(RETAINED_SESSION_COUNT));
+        let index = self.sessions.len();
+        (index < MAX_SESSION_COUNT).then(|| {
+            self.sessions.reserve_exact(1);
+            self.sessions.push(Session { exclusive_sequence: u64::MAX, ..Session::default() });
+            index
+        })
+    }
+}
