@@ -1,0 +1,25 @@
+//! Checks a capture of one link direction against promise P1.
+
+mod fit;
+mod read;
+mod report;
+
+pub use fit::{Segment, fit_segments};
+pub use read::{Capture, CaptureError, Cell, read_capture};
+pub use report::{CaptureReport, MAX_SCHEDULE_ERROR_NS, PeriodReport, audit_capture};
+
+/// A row of `schedule.csv`. Every field is positive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Schedule {
+    pub cell_bytes: u64,
+    pub period_ns: u64,
+    pub cells_per_slot: u64,
+}
+
+/// A row of `windows.csv`, in capture time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Window {
+    pub start_ns: u64,
+    pub end_ns: u64,
+    pub is_storm: bool,
+}

@@ -1,0 +1,176 @@
+//! Sizes, rates and schedule error of a capture.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Capture, Schedule, Segment, Window, fit_segments};
+use crate::Quantiles;
+
+/// Largest schedule error that P1 allows.
+pub const MAX_SCHEDULE_ERROR_NS: u64 = 1_000_000;
+/// Largest relative difference between an observed cell count and the scheduled count.
+const RATE_TOLERANCE: f64 = 0.01;
+const MIN_BIN_NS: u64 = 100_000_000;
+const MAX_BIN_COUNT: u64 = 2_000;
+
+/// The cells within a set of windows, while the sender was running.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PeriodReport {
+    pub duration_ns: u64,
+    pub cell_count: u64,
+    pub cells_per_second: f64,
+    /// Whether `cell_count` is within 1% of the schedule, plus rounding at the window edges.
+    pub has_scheduled_rate: bool,
+    /// Cells more than 1 ms from their fitted slot time.
+    pub off_schedule_count: u64,
+    /// The absolute residuals.
+    pub schedule_error: Quantiles,
+}
+
+/// The result of checking one capture.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CaptureReport {
+    pub schedule: Schedule,
+    /// Packets that are not UDP datagrams between the link's two sockets.
+    pub foreign_packet_count: u64,
+    pub wrong_size_count: u64,
+    /// Indices that are absent: skipped slots, or losses before the capture point.
+    pub missing_cell_count: u64,
+    pub repeated_cell_count: u64,
+    /// Restarts of the sender. Each has its own fit.
+    pub restart_count: u64,
+    /// The fitted rate error of the longest segment.
+    pub rate_error_ppm: f64,
+    pub total: PeriodReport,
+    pub calm: PeriodReport,
+    pub storm: PeriodReport,
+    /// The capture time of the first cell.
+    pub start_ns: u64,
+    pub bin_ns: u64,
+    /// Cells in each complete interval of `bin_ns` from `start_ns`.
+    pub cell_counts: Vec<u64>,
+}
+
+impl CaptureReport {
+    /// Returns whether the capture holds cells, all of one size, and nothing else. No host stall
+    /// excuses a failure of this check.
+    pub fn has_only_cells(&self) -> bool {
+        self.total.cell_count > 0
+            && self.foreign_packet_count + self.wrong_size_count + self.repeated_cell_count == 0
+    }
+
+    /// Returns whether the rate is the scheduled one overall, in calm and in the storm.
+    pub fn has_constant_rate(&self) -> bool {
+        [&self.total, &self.calm, &self.storm].iter().all(|period| period.has_scheduled_rate)
+    }
+
+    /// Returns whether sizes, rates and send times all match the schedule.
+    pub fn has_passed(&self) -> bool {
+        self.has_only_cells() && self.has_constant_rate() && self.total.off_schedule_count == 0
+    }
+}
+
+impl fmt::Display for CaptureReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "{} cells: {} of the wrong size, {} missing, {} repeated; {} foreign packets; {} restarts; rate error {:.1} ppm",
+            self.total.cell_count,
+            self.wrong_size_count,
+            self.missing_cell_count,
+            self.repeated_cell_count,
+            self.foreign_packet_count,
+            self.restart_count,
+            self.rate_error_ppm
+        )?;
+        let periods = [("total", &self.total), ("calm", &self.calm), ("storm", &self.storm)];
+        for (name, period) in periods.into_iter().filter(|(_, period)| period.duration_ns > 0) {
+            writeln!(
+                formatter,
+                "  {name:<6}{:.1} cells/s, {} over 1 ms off schedule; error {}",
+                period.cells_per_second, period.off_schedule_count, period.schedule_error
+            )?;
+        }
+        Ok(())
+    }
+}
+
+fn summarize_period<'a>(
+    segments: &[Segment<'_>],
+    schedule: &Schedule,
+    windows: impl Iterator<Item = &'a Window>,
+) -> PeriodReport {
+    let (mut duration_ns, mut interval_count, mut errors_ns) = (0, 0, Vec::new());
+    for window in windows {
+        for Segment { cells, residuals_ns, .. } in segments {
+            let start_ns = window.start_ns.max(cells[0].time_ns);
+            let end_ns = window.end_ns.min(cells[cells.len() - 1].time_ns + schedule.period_ns);
+            if start_ns < end_ns {
+                let [start, end] = [start_ns, end_ns]
+                    .map(|limit_ns| cells.partition_point(|cell| cell.time_ns < limit_ns));
+                errors_ns.extend(residuals_ns[start..end].iter().map(|ns| ns.abs() as u64));
+                duration_ns += end_ns - start_ns;
+                interval_count += 1;
+            }
+        }
+    }
+    let cell_count = errors_ns.len() as f64;
+    let cells_per_ns = schedule.cells_per_slot as f64 / schedule.period_ns as f64;
+    let edge_ns = interval_count * (schedule.period_ns + 2 * MAX_SCHEDULE_ERROR_NS);
+    let tolerance_ns = duration_ns as f64 * RATE_TOLERANCE + edge_ns as f64;
+    PeriodReport {
+        duration_ns,
+        cell_count: errors_ns.len() as u64,
+        cells_per_second: cell_count * 1e9 / duration_ns.max(1) as f64,
+        has_scheduled_rate: (cell_count / cells_per_ns - duration_ns as f64).abs() <= tolerance_ns,
+        off_schedule_count: errors_ns.iter().filter(|&&ns| ns > MAX_SCHEDULE_ERROR_NS).count()
+            as u64,
+        schedule_error: errors_ns.into_iter().collect(),
+    }
+}
+
+/// Returns how many indices of `segment` are missing and how many are repeated.
+fn count_index_errors(segment: &Segment<'_>) -> (u64, u64) {
+    let mut indices = Vec::from_iter(segment.cells.iter().map(|cell| cell.cell_index));
+    indices.sort_unstable();
+    indices.dedup();
+    let missing_count = indices.windows(2).map(|pair| pair[1] - pair[0] - 1).sum();
+    (missing_count, (segment.cells.len() - indices.len()) as u64)
+}
+
+/// Checks `capture` against `schedule`. `windows` may be empty.
+pub fn audit_capture(capture: &Capture, schedule: &Schedule, windows: &[Window]) -> CaptureReport {
+    let cells = &capture.cells;
+    let segments = fit_segments(cells, schedule);
+    let index_errors = Vec::from_iter(segments.iter().map(count_index_errors));
+    let [start_ns, end_ns] =
+        [cells.first(), cells.last()].map(|cell| cell.map_or(0, |cell| cell.time_ns));
+    let bin_ns = ((end_ns - start_ns) / MAX_BIN_COUNT + 1).next_multiple_of(MIN_BIN_NS);
+    let count_cells_before =
+        |bin: u64| cells.partition_point(|cell| cell.time_ns < start_ns + bin * bin_ns) as u64;
+    let whole_capture = Window { start_ns: 0, end_ns: u64::MAX, is_storm: false };
+    let [calm, storm] = [false, true].map(|is_storm| {
+        let windows = windows.iter().filter(|window| window.is_storm == is_storm);
+        summarize_period(&segments, schedule, windows)
+    });
+    let longest_segment = segments.iter().max_by_key(|segment| segment.cells.len());
+    let wrong_sizes = cells.iter().filter(|cell| u64::from(cell.size_bytes) != schedule.cell_bytes);
+    CaptureReport {
+        schedule: *schedule,
+        foreign_packet_count: capture.foreign_packet_count,
+        wrong_size_count: wrong_sizes.count() as u64,
+        missing_cell_count: index_errors.iter().map(|errors| errors.0).fold(0, u64::saturating_add),
+        repeated_cell_count: index_errors.iter().map(|errors| errors.1).sum(),
+        restart_count: segments.len().saturating_sub(1) as u64,
+        rate_error_ppm: longest_segment.map_or(0.0, |segment| segment.rate_error_ppm),
+        total: summarize_period(&segments, schedule, std::iter::once(&whole_capture)),
+        calm,
+        storm,
+        start_ns,
+        bin_ns,
+        cell_counts: (0..(end_ns - start_ns) / bin_ns)
+            .map(|bin| count_cells_before(bin + 1) - count_cells_before(bin))
+            .collect(),
+    }
+}

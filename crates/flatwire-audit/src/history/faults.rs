@@ -1,0 +1,233 @@
+//! Converts the faults of a run to the intervals in which each element was impaired.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use super::input::Fault;
+use super::routes::Topology;
+
+/// Largest clock rate error under which a relay still owes its bound.
+const MAX_DRIFT_PPM: f64 = 100.0;
+/// Largest loss rate at which two routes together still owe a delivery.
+const MAX_LIGHT_LOSS_RATE: f64 = 1e-3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Element {
+    Relay(usize),
+    Link(usize),
+    Endpoint(usize),
+    /// A majority of the planners.
+    Quorum,
+}
+
+/// A cause of impairment. `sender` is the relay at which a link direction starts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Cause {
+    Crash,
+    Cut { group: String },
+    Pause,
+    Drift,
+    Latency { sender: usize },
+    Loss { sender: usize },
+    LightLoss { sender: usize },
+}
+
+pub(super) struct Impairment {
+    pub cause: Cause,
+    pub time_ns: Range<u64>,
+}
+
+/// Returns whether the closed intervals `first` and `second` intersect.
+pub(super) fn has_overlap(first: &Range<u64>, second: &Range<u64>) -> bool {
+    first.start <= second.end && second.start <= first.end
+}
+
+/// The faults of a run, on the history's clock.
+#[derive(Default)]
+pub(super) struct FaultTimeline {
+    impairments: BTreeMap<Element, Vec<Impairment>>,
+    /// Each fault of a relay or link in time order, with the relay if it is the crash of just one.
+    pub network_changes: Vec<(u64, Option<usize>)>,
+    /// Disjoint intervals in which some relay or link was impaired but possibly in service.
+    pub partial_failures_ns: Vec<Range<u64>>,
+    /// The times of relay crashes, site crashes and cuts, in order.
+    pub crash_times_ns: Vec<u64>,
+    pub first_planner_fault_ns: Option<u64>,
+    /// The planners that are known to be crashed (`true`) or partitioned (`false`).
+    failed_planners: BTreeSet<(usize, bool)>,
+}
+
+impl FaultTimeline {
+    pub fn new(topology: &Topology<'_>, rows: &[(u64, String)], replay_start_ns: u64) -> Self {
+        let mut timeline = Self::default();
+        for (index, link) in topology.scenario.links.iter().enumerate() {
+            for sender in link.relays {
+                timeline.set_loss_rate(index, sender, link.loss_rate, 0);
+            }
+        }
+        for fault in merge_faults(&topology.scenario.faults, rows, replay_start_ns) {
+            if fault.action.contains("planner") {
+                timeline.apply_planner_fault(&topology.scenario.planners, &fault);
+            } else if fault.action.contains("endpoint") {
+                let mut endpoints = topology.scenario.endpoints.iter();
+                if let Some(index) = endpoints.position(|endpoint| endpoint.name == fault.target) {
+                    timeline.add_pause(Element::Endpoint(index), &fault);
+                }
+            } else {
+                timeline.apply_network_fault(topology, &fault);
+            }
+        }
+        timeline.partial_failures_ns = timeline.merge_partial_failures();
+        timeline
+    }
+
+    pub fn get_impairments(&self, element: Element) -> &[Impairment] {
+        self.impairments.get(&element).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns whether `element` was impaired at any time in `time_ns`.
+    pub fn is_impaired(&self, element: Element, time_ns: &Range<u64>) -> bool {
+        let mut impairments = self.get_impairments(element).iter();
+        impairments.any(|impairment| has_overlap(&impairment.time_ns, time_ns))
+    }
+
+    fn set_impaired(&mut self, element: Element, cause: Cause, is_impaired: bool, time_ns: u64) {
+        let impairments = self.impairments.entry(element).or_default();
+        let current = impairments
+            .iter_mut()
+            .find(|impairment| impairment.cause == cause && impairment.time_ns.end == u64::MAX);
+        match (current, is_impaired) {
+            (None, true) => impairments.push(Impairment { cause, time_ns: time_ns..u64::MAX }),
+            (Some(impairment), false) => impairment.time_ns.end = time_ns,
+            _ => {}
+        }
+    }
+
+    fn add_pause(&mut self, element: Element, fault: &Fault) {
+        let time_ns = fault.time_ns..fault.time_ns.saturating_add((fault.value * 1e6) as u64);
+        let impairments = self.impairments.entry(element).or_default();
+        impairments.push(Impairment { cause: Cause::Pause, time_ns });
+    }
+
+    fn set_loss_rate(&mut self, link: usize, sender: usize, loss_rate: f64, time_ns: u64) {
+        let link = Element::Link(link);
+        self.set_impaired(link, Cause::LightLoss { sender }, loss_rate > 0.0, time_ns);
+        self.set_impaired(link, Cause::Loss { sender }, loss_rate > MAX_LIGHT_LOSS_RATE, time_ns);
+    }
+
+    fn apply_network_fault(&mut self, topology: &Topology<'_>, fault: &Fault) {
+        let Fault { time_ns, ref target, value, .. } = *fault;
+        let (scenario, action) = (topology.scenario, fault.action.as_str());
+        let is_crash = matches!(action, "crash_relay" | "crash_site" | "cut_group");
+        let relay = topology.find_relay(target);
+        let direction = topology.parse_path(target).filter(|path| path.links.len() == 1);
+        self.network_changes.push((time_ns, relay.filter(|_| action == "crash_relay")));
+        self.crash_times_ns.extend(is_crash.then_some(time_ns));
+        match (action, relay.map(Element::Relay), direction) {
+            ("crash_relay" | "restart_relay", Some(relay), _) => {
+                self.set_crashed(relay, is_crash, time_ns);
+            }
+            ("pause_relay_ms", Some(relay), _) => self.add_pause(relay, fault),
+            ("set_clock_drift_ppm", Some(relay), _) => {
+                self.set_impaired(relay, Cause::Drift, value.abs() > MAX_DRIFT_PPM, time_ns);
+            }
+            ("crash_site" | "restart_site", ..) => {
+                let relays = scenario.relays.iter().enumerate();
+                for (index, _) in relays.filter(|(_, relay)| relay.site == *target) {
+                    self.set_crashed(Element::Relay(index), is_crash, time_ns);
+                }
+                self.apply_planner_fault(&scenario.planners, fault);
+            }
+            ("cut_group" | "restore_group", ..) => {
+                let links = scenario.links.iter().enumerate();
+                for (index, _) in links.filter(|(_, link)| link.shared_risk_groups.contains(target))
+                {
+                    let cause = Cause::Cut { group: target.clone() };
+                    self.set_impaired(Element::Link(index), cause, is_crash, time_ns);
+                }
+            }
+            ("set_loss_rate", _, Some(path)) => {
+                self.set_loss_rate(path.links[0], path.relays[0], value, time_ns);
+            }
+            ("set_latency_ms", _, Some(path)) => {
+                let is_slow = (value * 1e6).round() as u64 > path.propagation_ns;
+                let cause = Cause::Latency { sender: path.relays[0] };
+                self.set_impaired(Element::Link(path.links[0]), cause, is_slow, time_ns);
+            }
+            // Any other action, such as a step of the wall clock, excuses nothing.
+            _ => drop(self.network_changes.pop()),
+        }
+    }
+
+    /// Records a crash, or a restart, which also stops a relay that is running.
+    fn set_crashed(&mut self, relay: Element, is_crashed: bool, time_ns: u64) {
+        self.set_impaired(relay, Cause::Crash, true, time_ns);
+        self.set_impaired(relay, Cause::Crash, is_crashed, time_ns);
+    }
+
+    /// The leader's identity is unknown, so its failure counts for no planner and its recovery for
+    /// every planner.
+    fn apply_planner_fault(&mut self, planners: &[String], fault: &Fault) {
+        let action = fault.action.as_str();
+        let is_failure = matches!(action, "crash_planner" | "partition_planner" | "crash_site");
+        let is_crash = !matches!(action, "partition_planner" | "heal_planner");
+        for (index, name) in planners.iter().enumerate() {
+            let is_selected = fault.target == "all" || fault.target == *name;
+            if is_selected || fault.target == "leader" {
+                self.first_planner_fault_ns.get_or_insert(fault.time_ns);
+                if !is_failure {
+                    self.failed_planners.remove(&(index, is_crash));
+                } else if is_selected {
+                    self.failed_planners.insert((index, is_crash));
+                }
+            }
+        }
+        let failed = BTreeSet::from_iter(self.failed_planners.iter().map(|(index, _)| index));
+        let has_quorum = planners.len() - failed.len() > planners.len() / 2;
+        self.set_impaired(Element::Quorum, Cause::Crash, !has_quorum, fault.time_ns);
+    }
+
+    fn merge_partial_failures(&self) -> Vec<Range<u64>> {
+        let mut intervals: Vec<Range<u64>> = (self.impairments.iter())
+            .filter(|(element, _)| matches!(element, Element::Relay(_) | Element::Link(_)))
+            .flat_map(|(_, impairments)| impairments)
+            .filter(|impairment| !matches!(impairment.cause, Cause::Crash | Cause::Cut { .. }))
+            .map(|impairment| impairment.time_ns.clone())
+            .collect();
+        intervals.sort_by_key(|interval| interval.start);
+        intervals.dedup_by(|next, previous| {
+            let is_merged = has_overlap(next, previous);
+            if is_merged {
+                previous.end = previous.end.max(next.end);
+            }
+            is_merged
+        });
+        intervals
+    }
+}
+
+/// Returns the faults in time order. A planned fault takes the time of its `fault` row, if it has
+/// one. A row that matches no planned fault is a fault that was injected from outside.
+fn merge_faults(planned: &[Fault], rows: &[(u64, String)], replay_start_ns: u64) -> Vec<Fault> {
+    let mut rows = Vec::from_iter(rows);
+    let mut faults = Vec::from_iter(planned.iter().map(|fault| {
+        let prefix = format!("{} {}", fault.action, fault.target);
+        let row_index = rows.iter().position(|(_, detail)| {
+            detail
+                .strip_prefix(&prefix)
+                .is_some_and(|rest| rest.is_empty() || rest.starts_with(' '))
+        });
+        let time_ns =
+            row_index.map_or(replay_start_ns + fault.time_ns, |index| rows.remove(index).0);
+        Fault { time_ns, ..fault.clone() }
+    }));
+    faults.extend(rows.into_iter().filter_map(|(time_ns, detail)| {
+        let (action, rest) = detail.split_once(' ')?;
+        let has_value = action.starts_with("set_") || action.ends_with("_ms");
+        let (target, value) = if has_value { rest.rsplit_once(' ')? } else { (rest, "0") };
+        let (action, target) = (action.to_owned(), target.to_owned());
+        Some(Fault { time_ns: *time_ns, action, target, value: value.parse().ok()? })
+    }));
+    faults.sort_by_key(|fault| fault.time_ns);
+    faults
+}

@@ -1,0 +1,81 @@
+//! Checks the admission and the state changes of one flow.
+
+use super::faults::{Element, FaultTimeline};
+use super::input::{Event, Flow, Protection};
+use super::owed::{CONVERGENCE_NS, LegSurvival};
+use super::records::{FlowRecord, HistoryAuditor};
+use super::statistics::Statistics;
+use super::violation::{ViolationKind, Violations};
+
+/// One flow with the context that its checks need.
+pub(super) struct FlowAudit<'a> {
+    pub auditor: &'a HistoryAuditor<'a>,
+    pub timeline: &'a FaultTimeline,
+    pub replay_start_ns: u64,
+    pub flow: &'a Flow,
+    pub record: &'a FlowRecord,
+}
+
+impl FlowAudit<'_> {
+    /// Returns the last state that the sender saw before `time_ns`.
+    pub fn get_state(&self, time_ns: u64) -> Event {
+        let changes = &self.record.state_changes;
+        let count = changes.partition_point(|(change_ns, _)| *change_ns < time_ns);
+        changes[..count].last().map_or(Event::Protected, |(_, state)| *state)
+    }
+
+    /// Returns one entry for each destination, or none if the flow was not admitted.
+    pub fn analyze_legs(&self) -> Vec<LegSurvival<'_>> {
+        let Some(grant) = &self.record.grant else { return Vec::new() };
+        (0..grant.legs.len()).map(|index| LegSurvival::new(self, grant, index)).collect()
+    }
+
+    pub fn check_flow(&self, violations: &mut Violations, statistics: &mut Statistics<'_>) {
+        let FlowRecord { requested_ns, decided_ns, is_refused, ref grant, .. } = *self.record;
+        let name = &self.flow.name;
+        let latency_ns =
+            (self.flow.open_time_ns > 0).then(|| decided_ns.saturating_sub(requested_ns));
+        statistics.refusal_latencies_ns.extend(latency_ns.filter(|_| is_refused));
+        statistics.setup_latencies_ns.extend(latency_ns.filter(|_| grant.is_some()));
+        let class = statistics.get_class_mut(&self.flow.class);
+        class.report.flow_count += 1;
+        class.report.refused_flow_count += u64::from(is_refused);
+        let Some(grant) = grant else { return };
+        class.report.admitted_flow_count += 1;
+        class.report.fully_protected_flow_count += u64::from(grant.protection == Protection::Full);
+        class.report.max_bound_ns = class.report.max_bound_ns.max(grant.bound_ns);
+        class.restoration_times_ns.extend(self.iter_restoration_times_ns());
+
+        let final_state = self.flow.close_time_ns.is_none().then(|| self.get_state(u64::MAX));
+        class.report.unrestored_flow_count +=
+            u64::from(final_state.is_some_and(|state| state != Event::Protected));
+        if final_state == Some(Event::Down)
+            && self.analyze_legs().iter().all(|leg| leg.intact_until_ns == u64::MAX)
+        {
+            violations.add(ViolationKind::DroppedFlow, || format!("flow {name} ended down"));
+        }
+        let mut outages = self.timeline.get_impairments(Element::Quorum).iter();
+        if outages
+            .any(|outage| outage.time_ns.start < requested_ns && decided_ns < outage.time_ns.end)
+        {
+            violations.add(ViolationKind::MinorityGrant, || {
+                format!("flow {name} was granted at {decided_ns} ns")
+            });
+        }
+    }
+
+    fn iter_restoration_times_ns(&self) -> impl Iterator<Item = u64> {
+        let mut failure_ns = None;
+        self.record.state_changes.iter().filter_map(move |&(time_ns, state)| {
+            if state == Event::Protected {
+                return failure_ns.take().map(|failure_ns| time_ns.saturating_sub(failure_ns));
+            }
+            let changes = &self.timeline.network_changes;
+            let last_fault =
+                changes[..changes.partition_point(|change| change.0 <= time_ns)].last();
+            let cause = last_fault.filter(|(fault_ns, _)| time_ns - fault_ns < CONVERGENCE_NS);
+            failure_ns.get_or_insert(cause.map_or(time_ns, |(fault_ns, _)| *fault_ns));
+            None
+        })
+    }
+}

@@ -1,0 +1,92 @@
+//! Decides whether a delivery was owed, that is, whether a route is known to have survived.
+
+use std::ops::Range;
+
+use super::NS_PER_S;
+use super::faults::{Cause, Element, has_overlap};
+use super::flows::FlowAudit;
+use super::input::{Event, Protection};
+use super::records::Grant;
+use super::routes::Path;
+
+/// Time within which link state, flow state and client connections reflect a fault or its end.
+pub(super) const CONVERGENCE_NS: u64 = NS_PER_S;
+
+/// What is known about the routes from a flow's source to one destination.
+pub(super) struct LegSurvival<'a> {
+    audit: &'a FlowAudit<'a>,
+    grant: &'a Grant,
+    endpoints: [usize; 2],
+    /// Until this time, a route of `admissions.csv` had met no fault and so was not replaced.
+    pub intact_until_ns: u64,
+}
+
+impl<'a> LegSurvival<'a> {
+    pub fn new(audit: &'a FlowAudit<'a>, grant: &'a Grant, leg_index: usize) -> Self {
+        let leg = &grant.legs[leg_index];
+        let iter_failures_ns = |counts_light_loss| {
+            leg.paths.iter().map(move |path| find_first_failure_ns(audit, path, counts_light_loss))
+        };
+        let one_route_ns = iter_failures_ns(true).max().filter(|_| leg.is_unsplit);
+        let all_paths_ns = iter_failures_ns(grant.protection == Protection::None).min();
+        Self {
+            audit,
+            grant,
+            endpoints: [audit.flow.source, audit.flow.destinations[leg_index]],
+            intact_until_ns: one_route_ns.max(all_paths_ns).unwrap_or(0),
+        }
+    }
+
+    /// Returns whether a message that was offered at `offered_ns` had to arrive within the bound.
+    pub fn is_owed(&self, offered_ns: u64) -> bool {
+        let end_ns =
+            offered_ns.saturating_add(self.grant.bound_ns + self.audit.auditor.clock_error_ns);
+        let window_ns = offered_ns.saturating_sub(CONVERGENCE_NS)..end_ns;
+        let is_impaired =
+            |&index: &usize| self.audit.timeline.is_impaired(Element::Endpoint(index), &window_ns);
+        !self.endpoints.iter().any(is_impaired)
+            && (end_ns < self.intact_until_ns || self.has_replacement_route(offered_ns, &window_ns))
+    }
+
+    /// Clients do not see replacement routes, but the state that the sender was told implies one.
+    fn has_replacement_route(&self, offered_ns: u64, window_ns: &Range<u64>) -> bool {
+        let FlowAudit { timeline, auditor, .. } = self.audit;
+        if timeline.partial_failures_ns.iter().any(|interval| has_overlap(interval, window_ns)) {
+            return false;
+        }
+        let changes = &timeline.network_changes;
+        let [start, end] = [window_ns.start, window_ns.end]
+            .map(|limit_ns| changes.partition_point(|(time_ns, _)| *time_ns < limit_ns));
+        match changes[start..end] {
+            [] => self.audit.get_state(offered_ns) != Event::Down,
+            [(crash_ns, Some(relay))] => {
+                let has_other_home =
+                    |&index: &usize| auditor.scenario.endpoints[index].home_relays != [relay];
+                self.grant.protection != Protection::None
+                    && self.audit.record.decided_ns < crash_ns
+                    && self.audit.get_state(crash_ns.min(offered_ns)) == Event::Protected
+                    && self.endpoints.iter().all(has_other_home)
+                    && changes[..start]
+                        .last()
+                        .is_none_or(|last| last.0 + CONVERGENCE_NS <= crash_ns)
+            }
+            _ => false,
+        }
+    }
+}
+
+/// Returns when `path` was first impaired, ignoring what had converged before the flow's request.
+fn find_first_failure_ns(audit: &FlowAudit<'_>, path: &Path, counts_light_loss: bool) -> u64 {
+    let since_ns = audit.record.requested_ns.saturating_sub(CONVERGENCE_NS);
+    let relays = path.relays.iter().copied().map(Element::Relay);
+    relays
+        .chain(path.links.iter().copied().map(Element::Link))
+        .flat_map(|element| audit.timeline.get_impairments(element))
+        .filter(|impairment| impairment.time_ns.end >= since_ns)
+        .filter(|impairment| {
+            counts_light_loss || !matches!(impairment.cause, Cause::LightLoss { .. })
+        })
+        .map(|impairment| impairment.time_ns.start)
+        .min()
+        .unwrap_or(u64::MAX)
+}

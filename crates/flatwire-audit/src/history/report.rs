@@ -1,0 +1,186 @@
+//! The result of the history audit.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::violation::{Promise, Violations};
+use crate::Quantiles;
+
+/// Why a conforming message counts as missed. With several destinations, the first that applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MissCause {
+    /// Its flow was never admitted.
+    Refused,
+    /// It was rejected while its flow's request awaited the grant.
+    SetupPending,
+    Rejected,
+    /// It was neither delivered nor reported as failed.
+    Lost,
+    /// It was not delivered, and the sender received a failure notice.
+    Failed,
+    Late,
+    /// It was delivered on time, but the sender received a failure notice.
+    Unconfirmed,
+}
+
+/// The figures of one flow class.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClassReport {
+    pub flow_count: u64,
+    pub admitted_flow_count: u64,
+    pub fully_protected_flow_count: u64,
+    pub refused_flow_count: u64,
+    pub offered_count: u64,
+    /// Offered messages within their flow's size, rate and lifetime.
+    pub conforming_count: u64,
+    /// Conforming messages that were missed at one or more destinations.
+    pub missed_count: u64,
+    pub miss_counts: BTreeMap<MissCause, u64>,
+    /// Conforming messages for which a route to every destination is known to have survived.
+    pub owed_count: u64,
+    /// From `offered` to `delivered`.
+    pub latency: Quantiles,
+    pub storm_latency: Quantiles,
+    /// Deliveries whose shortest admitted path has at least 8 hops.
+    pub eight_hop_latency: Quantiles,
+    /// The same deliveries, less the propagation of the fastest admitted path.
+    pub eight_hop_latency_above_propagation: Quantiles,
+    /// Messages in flight at a crash or cut, or offered in the second after it.
+    pub after_crash_latency: Quantiles,
+    pub max_bound_ns: u64,
+    /// The largest ratio of a latency to its flow's bound.
+    pub max_latency_to_bound: f64,
+    /// From the fault that preceded a `degraded` or `down` row to the next `protected` row.
+    pub restoration_time: Quantiles,
+    /// Flows that were open and not `protected` at the end.
+    pub unrestored_flow_count: u64,
+}
+
+/// The load of one interval of [`HistoryReport::bin_ns`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrafficBin {
+    pub offered_count: u64,
+    pub offered_bytes: u64,
+    pub missed_trip_count: u64,
+    pub max_trip_latency_ns: u64,
+}
+
+/// One trip, for diagnosis.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TripSample {
+    pub flow: String,
+    pub message_index: u64,
+    /// From the start of the replay.
+    pub scheduled_ns: u64,
+    pub latency_ns: Option<u64>,
+    pub miss_cause: Option<MissCause>,
+}
+
+/// Verdicts and figures of a history.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HistoryReport {
+    pub row_count: u64,
+    /// The start of the replay on the history's clock.
+    pub replay_start_ns: u64,
+    pub violations: Violations,
+    pub classes: BTreeMap<String, ClassReport>,
+    /// The `detail` of `rejected` rows, with counts.
+    pub rejection_counts: BTreeMap<String, u64>,
+    /// From request to grant, for flows that open during the replay.
+    pub setup_latency: Quantiles,
+    /// From request to refusal, for flows that open during the replay.
+    pub refusal_latency: Quantiles,
+    /// How long after its scheduled time the load driver offered each message.
+    pub offer_lag: Quantiles,
+    pub bin_ns: u64,
+    /// Consecutive intervals from the start of the replay.
+    pub traffic: Vec<TrafficBin>,
+    /// A sample of the missed trips.
+    pub missed_trips: Vec<TripSample>,
+    /// The slowest trips, slowest first.
+    pub slowest_trips: Vec<TripSample>,
+}
+
+impl HistoryReport {
+    /// Returns whether every promise held.
+    pub fn has_passed(&self) -> bool {
+        self.violations.0.is_empty()
+    }
+
+    /// Returns whether `promise` held.
+    pub fn has_held(&self, promise: Promise) -> bool {
+        self.violations.0.keys().all(|kind| kind.get_promise() != promise)
+    }
+
+    /// Returns whether every clause held that must hold under any host stall.
+    pub fn is_safe(&self) -> bool {
+        self.violations.0.keys().all(|kind| kind.is_timing_dependent())
+    }
+
+    /// Returns the figures of `class`, all zero if no flow has it.
+    pub fn get_class(&self, class: &str) -> ClassReport {
+        self.classes.get(class).cloned().unwrap_or_default()
+    }
+}
+
+fn write_quantiles(formatter: &mut fmt::Formatter<'_>, rows: &[(&str, Quantiles)]) -> fmt::Result {
+    let mut rows = rows.iter().filter(|(_, quantiles)| quantiles.sample_count > 0);
+    rows.try_for_each(|(label, quantiles)| writeln!(formatter, "{label:<24}{quantiles}"))
+}
+
+impl fmt::Display for ClassReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} missed of {} conforming", self.missed_count, self.conforming_count)?;
+        if self.missed_count > 0 {
+            write!(formatter, " {:?}", self.miss_counts)?;
+        }
+        writeln!(
+            formatter,
+            "; {} of {} flows admitted, {} with full protection, {} not restored",
+            self.admitted_flow_count,
+            self.flow_count,
+            self.fully_protected_flow_count,
+            self.unrestored_flow_count
+        )?;
+        write_quantiles(
+            formatter,
+            &[
+                ("  latency", self.latency),
+                ("  over 8 hops", self.eight_hop_latency),
+                ("  after a crash", self.after_crash_latency),
+                ("  protection restored", self.restoration_time),
+            ],
+        )
+    }
+}
+
+impl fmt::Display for HistoryReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (name, class) in &self.classes {
+            write!(formatter, "{name}: {class}")?;
+        }
+        write_quantiles(
+            formatter,
+            &[("setup latency", self.setup_latency), ("refusal latency", self.refusal_latency)],
+        )?;
+        for (reason, count) in &self.rejection_counts {
+            writeln!(formatter, "{count} rejected: {reason}")?;
+        }
+        for promise in [Promise::P2, Promise::P3, Promise::P4] {
+            let verdict = if self.has_held(promise) { "held" } else { "VIOLATED" };
+            writeln!(formatter, "{promise:?} {verdict}")?;
+            let violations = self.violations.0.iter();
+            for (kind, occurrences) in violations.filter(|(kind, _)| kind.get_promise() == promise)
+            {
+                writeln!(formatter, "  {kind:?}: {}", occurrences.count)?;
+                for example in &occurrences.examples {
+                    writeln!(formatter, "    {example}")?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

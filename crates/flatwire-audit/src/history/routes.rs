@@ -1,0 +1,120 @@
+//! Parses the `paths` column and checks the routes of a grant.
+
+use std::collections::HashMap;
+
+use super::input::{Flow, Protection, Scenario};
+use super::violation::ViolationKind;
+
+#[derive(Clone)]
+pub(super) struct Path {
+    pub relays: Vec<usize>,
+    pub links: Vec<usize>,
+    pub propagation_ns: u64,
+}
+
+/// The admitted paths to one destination.
+#[derive(Default)]
+pub(super) struct Leg {
+    pub paths: Vec<Path>,
+    /// Whether each path is a whole route. The file does not say how split paths form routes.
+    pub is_unsplit: bool,
+}
+
+/// Look-up tables for the relays and links of a scenario.
+pub(super) struct Topology<'a> {
+    pub scenario: &'a Scenario,
+    relay_indices: HashMap<&'a str, usize>,
+    link_indices: HashMap<[usize; 2], usize>,
+}
+
+impl<'a> Topology<'a> {
+    pub fn new(scenario: &'a Scenario) -> Self {
+        let directions = scenario.links.iter().enumerate().flat_map(|(index, link)| {
+            let [a, b] = link.relays;
+            [([a, b], index), ([b, a], index)]
+        });
+        Self {
+            scenario,
+            relay_indices: scenario.relays.iter().map(|relay| &*relay.name).zip(0..).collect(),
+            link_indices: directions.collect(),
+        }
+    }
+
+    pub fn find_relay(&self, name: &str) -> Option<usize> {
+        self.relay_indices.get(name.trim()).copied()
+    }
+
+    /// Parses `a>b>c`.
+    pub fn parse_path(&self, text: &str) -> Option<Path> {
+        let relays: Vec<_> =
+            text.split('>').map(|name| self.find_relay(name)).collect::<Option<_>>()?;
+        let links = relays.windows(2).map(|pair| self.link_indices.get(pair).copied());
+        let links: Vec<_> = links.collect::<Option<_>>()?;
+        let propagation_ns = links.iter().map(|&link| self.scenario.links[link].latency_ns).sum();
+        Some(Path { relays, links, propagation_ns })
+    }
+
+    /// Assigns the paths in `text` to the destinations of `flow`, and reports their violations.
+    pub fn parse_legs(
+        &self,
+        flow: &Flow,
+        protection: Protection,
+        text: &str,
+        report: &mut impl FnMut(ViolationKind),
+    ) -> Vec<Leg> {
+        let ingresses = &self.scenario.endpoints[flow.source].home_relays;
+        let paths: Option<Vec<Path>> = text
+            .split('|')
+            .map(|text| self.parse_path(text).filter(|path| ingresses.contains(&path.relays[0])))
+            .collect();
+        let paths = paths.unwrap_or_default();
+        let route_count = if protection == Protection::None { 1 } else { 2 };
+        let ends_at = |path: &Path, destination: usize| {
+            let egresses = &self.scenario.endpoints[destination].home_relays;
+            path.relays.last().is_some_and(|relay| egresses.contains(relay))
+        };
+        let is_in_leg_order = paths.len() == route_count * flow.destinations.len()
+            && (paths.iter().enumerate())
+                .all(|(index, path)| ends_at(path, flow.destinations[index / route_count]));
+        let legs = flow.destinations.iter().enumerate().map(|(index, &destination)| {
+            let candidates =
+                if is_in_leg_order { &paths[index * route_count..][..route_count] } else { &paths };
+            let paths: Vec<Path> =
+                candidates.iter().filter(|path| ends_at(path, destination)).cloned().collect();
+            if paths.is_empty() {
+                report(ViolationKind::InvalidPath);
+            } else if !self.has_protection(&paths, protection, [flow.source, destination]) {
+                report(ViolationKind::RoutesNotDisjoint);
+            }
+            Leg { is_unsplit: paths.len() <= route_count, paths }
+        });
+        legs.collect()
+    }
+
+    /// Returns whether two of `paths` share nothing but the only home relay of an endpoint. A path
+    /// that consists of such a relay is disjoint from itself.
+    fn has_protection(
+        &self,
+        paths: &[Path],
+        protection: Protection,
+        endpoints: [usize; 2],
+    ) -> bool {
+        let is_only_home = |relay: usize| {
+            endpoints.iter().any(|&index| self.scenario.endpoints[index].home_relays == [relay])
+        };
+        let can_fail_together = |first: usize, second: usize| {
+            let [groups, other_groups] =
+                [first, second].map(|link| &self.scenario.links[link].shared_risk_groups);
+            first == second
+                || protection == Protection::Full
+                    && groups.iter().any(|group| other_groups.contains(group))
+        };
+        let is_disjoint = |first: &Path, second: &Path| {
+            first.relays.iter().all(|&relay| is_only_home(relay) || !second.relays.contains(&relay))
+                && (first.links.iter())
+                    .all(|&link| second.links.iter().all(|&other| !can_fail_together(link, other)))
+        };
+        protection == Protection::None
+            || paths.iter().any(|first| paths.iter().any(|second| is_disjoint(first, second)))
+    }
+}
