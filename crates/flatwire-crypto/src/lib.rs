@@ -1,1 +1,14 @@
-//! The Noise KK handshake and AES-256-GCM keys that links and end-to-end sessions share.
+//! Static keys, the Noise KK handshake and AES-256-GCM, for links and end-to-end sessions.
+
+mod cipher;
+mod handshake;
+mod keys;
+
+pub use cipher::{Cipher, TAG_BYTES};
+pub use handshake::{HANDSHAKE_OVERHEAD_BYTES, Initiator, Responder, SessionKeys};
+pub use keys::{PrivateKey, SymmetricKey, generate_seed};
+
+/// A ciphertext or handshake message is truncated, modified or made with another key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("message authentication failed")]
+pub struct AuthenticationError;
