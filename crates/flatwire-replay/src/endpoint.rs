@@ -1,0 +1,106 @@
+//! One emulated application and its connections.
+
+use std::collections::{HashMap, VecDeque};
+
+use flatwire_flow::api::{ClientRequest, RelayEvent, RequestId};
+use flatwire_flow::{EndpointConfig, EndpointCore};
+use flatwire_model::{EndpointId, FlowId, Network, RelayId};
+
+use crate::timeline::Action;
+
+/// One attempt to connect an endpoint to a home relay, and the stream that results.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId {
+    pub endpoint: EndpointId,
+    pub relay: RelayId,
+    /// Increases with each attempt. Inputs for an earlier generation are ignored.
+    pub generation: u32,
+}
+
+/// What the driver of a [`Replay`](crate::Replay) must do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReplayOutput {
+    /// Open a stream, and answer with `handle_connected` or `handle_disconnected`.
+    Connect(ConnectionId),
+    Request(ConnectionId, ClientRequest),
+    /// Close the stream. No answer is needed.
+    Disconnect(ConnectionId),
+}
+
+pub(crate) enum EndpointInput {
+    Connected(ConnectionId),
+    Disconnected(ConnectionId),
+    Event(ConnectionId, RelayEvent),
+    /// An action with its scheduled time.
+    Action(u64, Action),
+    Reconnect,
+}
+
+pub(crate) struct Home {
+    pub connection: ConnectionId,
+    /// The time of the next attempt, while there is neither an attempt nor a stream.
+    pub connect_ns: Option<u64>,
+    /// Failed attempts since the last stream.
+    pub failure_count: u32,
+}
+
+/// A message that lacks a rejection or at least one outcome.
+pub(crate) struct OutstandingMessage {
+    pub message_index: u32,
+    pub remaining_leg_count: usize,
+}
+
+pub(crate) struct Endpoint {
+    pub id: EndpointId,
+    pub core: EndpointCore,
+    pub homes: Vec<Home>,
+    pub is_ready: bool,
+    /// The end of the current pause.
+    pub resume_ns: Option<u64>,
+    /// Inputs that arrived during the pause.
+    pub deferred_inputs: VecDeque<EndpointInput>,
+    /// The endpoint's entry in the replay's timer set.
+    pub timer_ns: Option<u64>,
+    pub open_requests: HashMap<RequestId, u32>,
+    pub flow_indices: HashMap<FlowId, u32>,
+    pub outstanding_messages: HashMap<(FlowId, u64), OutstandingMessage>,
+}
+
+impl Endpoint {
+    pub fn new(
+        now_ns: u64,
+        network: &Network,
+        id: EndpointId,
+        is_receiver: bool,
+        seed: [u8; 32],
+    ) -> Self {
+        let endpoint = network.get_endpoint(id);
+        let config = EndpointConfig::new(&endpoint.name, endpoint.home_relays.len(), is_receiver);
+        let homes = endpoint.home_relays.iter().map(|&relay| Home {
+            connection: ConnectionId { endpoint: id, relay, generation: 0 },
+            connect_ns: Some(now_ns),
+            failure_count: 0,
+        });
+        Self {
+            id,
+            core: EndpointCore::new(now_ns, config, seed),
+            homes: homes.collect(),
+            is_ready: false,
+            resume_ns: None,
+            deferred_inputs: VecDeque::new(),
+            timer_ns: None,
+            open_requests: HashMap::new(),
+            flow_indices: HashMap::new(),
+            outstanding_messages: HashMap::new(),
+        }
+    }
+
+    pub fn find_home(&self, connection: ConnectionId) -> Option<usize> {
+        self.homes.iter().position(|home| home.connection == connection)
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        let connect_times = self.homes.iter().filter_map(|home| home.connect_ns);
+        self.resume_ns.or_else(|| connect_times.chain(self.core.poll_timeout()).min())
+    }
+}

@@ -1,0 +1,71 @@
+//! What the clients of a replay saw, in a compact form.
+
+use flatwire_flow::api::Rejection;
+use flatwire_model::{EndpointId, FlowState};
+use flatwire_scenario::output::AdmissionRow;
+use serde::{Deserialize, Serialize};
+
+/// One event on the driver's clock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Observation {
+    pub time_ns: u64,
+    pub kind: ObservationKind,
+}
+
+impl Observation {
+    /// Creates the observation of an injected fault.
+    pub fn from_fault(time_ns: u64, detail: String) -> Self {
+        Self { time_ns, kind: ObservationKind::Fault(detail.into()) }
+    }
+}
+
+/// The content of an [`Observation`]. It holds no instant, so only `time_ns` depends on the clock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ObservationKind {
+    /// The first request to open the flow.
+    Requested {
+        flow_index: u32,
+    },
+    /// The final answer to that request. The times in `row` are zero.
+    Decided {
+        flow_index: u32,
+        row: Box<AdmissionRow>,
+    },
+    /// `delay_ns` counts from the scheduled time. `sequence` is absent if the library rejected the
+    /// message.
+    Offered {
+        message_index: u32,
+        crc32: u32,
+        delay_ns: u64,
+        sequence: Option<u64>,
+    },
+    Accepted {
+        message_index: u32,
+    },
+    Rejected {
+        message_index: u32,
+        rejection: Rejection,
+    },
+    /// The receiver knows only the sequence number; `Offered` maps it to the message.
+    Delivered {
+        flow_index: u32,
+        sequence: u64,
+        endpoint: EndpointId,
+        crc32: u32,
+    },
+    Confirmed {
+        message_index: u32,
+        endpoint: EndpointId,
+    },
+    /// `is_certain` distinguishes `not_delivered` from `unconfirmed`.
+    Failed {
+        message_index: u32,
+        endpoint: EndpointId,
+        is_certain: bool,
+    },
+    FlowState {
+        flow_index: u32,
+        state: FlowState,
+    },
+    Fault(Box<str>),
+}
