@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+pub use flatwire_audit::history::{Event as HistoryEvent, Row as HistoryRow};
 use flatwire_model::{Grant, NS_PER_US, Network, Protection, Refusal};
 use serde::{Deserialize, Serialize};
 
@@ -101,34 +102,6 @@ pub fn write_admissions(output_directory: &Path, rows: &[AdmissionRow]) -> Resul
         "decided_ns",
     ];
     write_table(&output_directory.join("admissions.csv"), &header, rows)
-}
-
-/// The `event` column of `history.csv`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum HistoryEvent {
-    Offered,
-    Accepted,
-    Rejected,
-    Delivered,
-    Confirmed,
-    Failed,
-    Degraded,
-    Protected,
-    Down,
-    Fault,
-}
-
-/// A row of `history.csv`, with text of type `S`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HistoryRow<S = String> {
-    pub time_ns: u64,
-    pub event: HistoryEvent,
-    pub flow: S,
-    pub message_index: Option<u64>,
-    pub endpoint: S,
-    pub crc32: Option<u32>,
-    pub detail: S,
 }
 
 /// Writes `history.csv`.

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use flatwire_model::Network;
+use flatwire_model::{Network, Policy};
 
 use crate::error::FileError;
 use crate::fault::{Fault, read_faults, write_faults};
@@ -13,7 +13,7 @@ use crate::workload::{Flow, Message, read_flows, read_messages, write_flows, wri
 /// A grid, its load and its faults.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Scenario {
-    /// See [`Inventory::network`].
+    /// See [`Inventory::network`]. Its policy allows every flow.
     pub network: Network,
     /// See [`Inventory::loss_rates`].
     pub loss_rates: Vec<f64>,
@@ -29,7 +29,8 @@ pub struct Scenario {
 impl Scenario {
     /// Reads the scenario in `directory`. Only `faults.csv` may be absent.
     pub fn read(directory: &Path) -> Result<Self, FileError> {
-        let Inventory { network, loss_rates } = Inventory::read(directory)?;
+        let Inventory { mut network, loss_rates } = Inventory::read(directory)?;
+        network.policy = Policy::allow_all();
         let flows = read_flows(directory, &network)?;
         let messages = read_messages(&directory.join("messages.csv"), &flows)?;
         let faults_path = directory.join("faults.csv");

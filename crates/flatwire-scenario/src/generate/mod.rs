@@ -6,7 +6,7 @@ mod messages;
 mod topology;
 
 use flatwire_admission::PlanError;
-use flatwire_model::{FlowClass, RelayId};
+use flatwire_model::{FlowClass, Policy, RelayId};
 use rand::SeedableRng;
 
 use crate::fault::{Fault, FaultAction, PlannerTarget};
@@ -142,6 +142,7 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario, Generate
     check_range("message count", message_count, 0.0, MAX_MESSAGE_COUNT)?;
 
     let mut network = grid.network;
+    network.policy = Policy::allow_all();
     let plan = capacity::size_links(&mut network, &flows, &mut random)?;
     Ok(Scenario {
         loss_rates: vec![options.loss_rate; network.links.len()],
