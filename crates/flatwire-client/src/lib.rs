@@ -1,1 +1,36 @@
 //! The gRPC API definition and the client library.
+//!
+//! ```no_run
+//! use flatwire_client::{Client, ConnectOptions, FlowClass, FlowOptions};
+//!
+//! # async fn send_trip() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(ConnectOptions::new("scada", ["/run/flatwire/api.sock"])?).await?;
+//! let flow = client.open_flow("trip-7", FlowOptions::new(FlowClass::Trip, ["breaker-7"])).await?;
+//! let outcomes = flow.send_and_wait("OPEN").await?;
+//! println!("{}", outcomes[0].as_str());
+//! # Ok(())
+//! # }
+//! ```
+
+mod channel;
+mod client;
+mod error;
+mod options;
+mod outcome;
+mod sender;
+mod state;
+mod tasks;
+pub mod wire;
+
+pub use channel::{
+    EventStream, REQUEST_QUEUE_CAPACITY, RelayAddress, RelayChannel, TLS_SERVER_NAME, TlsAddress,
+};
+pub use client::Client;
+pub use error::{ConnectError, SendError};
+pub use flatwire_flow::api::{FlowInfo, IncomingFlow, Rejection, RouteInfo};
+pub use flatwire_flow::{Bytes, Delivery, EndpointEvent, OperationError, Outcome};
+pub use flatwire_model::{FlowClass, FlowId, FlowState, Protection, Refusal};
+pub use options::{ConnectOptions, FlowOptions};
+pub use outcome::{MessageResult, PendingMessage};
+pub use sender::FlowSender;
+pub use state::EVENT_QUEUE_CAPACITY;

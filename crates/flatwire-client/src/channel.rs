@@ -1,0 +1,171 @@
+//! The gRPC connection to one relay, and the raw streams on it.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use flatwire_flow::api::{ClientRequest, RelayEvent};
+use futures_util::StreamExt;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::{Code, Status, Streaming};
+
+use crate::error::{ConnectError, describe_root_cause};
+use crate::wire::proto::relay_client::RelayClient;
+use crate::wire::proto::{EventBatch, JsonDocument, RequestBatch};
+use crate::wire::{decode_all, encode_batches};
+
+/// The DNS name in every relay certificate. Clients identify a relay by its pinned certificate.
+pub const TLS_SERVER_NAME: &str = "flatwire";
+/// Capacity of the request queue of one stream.
+pub const REQUEST_QUEUE_CAPACITY: usize = 65_536;
+const MAX_REPLY_BYTES: usize = 256 << 20;
+const TCP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Where a relay's API listens. In a configuration file it is a socket path or a table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(
+    untagged,
+    expecting = "expected a socket path, or a table with address, relay_certificate_file, certificate_file and private_key_file"
+)]
+pub enum RelayAddress {
+    /// A Unix socket. The relay authenticates the process's user ID.
+    Unix(PathBuf),
+    /// Mutual TLS.
+    Tls(TlsAddress),
+}
+
+/// A relay's TLS listener and the PEM files for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsAddress {
+    /// `host:port`.
+    pub address: String,
+    pub relay_certificate_file: PathBuf,
+    /// The client's certificate, which the network's policy must list.
+    pub certificate_file: PathBuf,
+    pub private_key_file: PathBuf,
+}
+
+impl<P: Into<PathBuf>> From<P> for RelayAddress {
+    fn from(socket: P) -> Self {
+        Self::Unix(socket.into())
+    }
+}
+
+impl fmt::Display for RelayAddress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Unix(socket) => socket.display().fmt(formatter),
+            Self::Tls(tls) => tls.address.fmt(formatter),
+        }
+    }
+}
+
+/// One HTTP/2 connection to a relay, established on first use and again after a failure. Clones
+/// share it, so any number of endpoints can attach through one socket.
+#[derive(Clone, Debug)]
+pub struct RelayChannel {
+    address: Arc<str>,
+    client: RelayClient<Channel>,
+}
+
+impl RelayChannel {
+    /// Creates a channel without connecting. Must be called inside a tokio runtime.
+    pub fn new(address: impl Into<RelayAddress>) -> Result<Self, ConnectError> {
+        let address = address.into();
+        let endpoint = match &address {
+            RelayAddress::Unix(_) => Endpoint::from_shared(format!("unix://{address}")),
+            RelayAddress::Tls(tls) => {
+                let config = read_tls_config(tls)?;
+                Endpoint::from_shared(format!("https://{address}")).and_then(|endpoint| {
+                    endpoint
+                        .connect_timeout(TCP_TIMEOUT)
+                        .http2_keep_alive_interval(TCP_TIMEOUT)
+                        .keep_alive_timeout(TCP_TIMEOUT)
+                        .tls_config(config)
+                })
+            }
+        };
+        let endpoint = endpoint.map_err(|error| {
+            ConnectError::InvalidOptions(format!("{address}: {}", describe_root_cause(&error)))
+        })?;
+        let client =
+            RelayClient::new(endpoint.connect_lazy()).max_decoding_message_size(MAX_REPLY_BYTES);
+        Ok(Self { address: address.to_string().into(), client })
+    }
+
+    /// Opens a raw stream, for a caller that drives its own `EndpointCore`. Dropping the sender
+    /// ends the stream once the queued requests are sent. Waits as long as the relay is paused.
+    pub async fn open_stream(
+        &self,
+    ) -> Result<(mpsc::Sender<ClientRequest>, EventStream), ConnectError> {
+        let (sender, receiver) = mpsc::channel(REQUEST_QUEUE_CAPACITY);
+        let batches =
+            encode_batches(ReceiverStream::new(receiver)).map(|requests| RequestBatch { requests });
+        let response = self.client.clone().attach(batches).await;
+        let batches =
+            response.map_err(|status| convert_status(&self.address, status))?.into_inner();
+        Ok((sender, EventStream { address: self.address.clone(), batches }))
+    }
+
+    /// Sends a management request in JSON and returns the reply in JSON.
+    pub async fn call_management(&self, json: String) -> Result<String, ConnectError> {
+        let response = self.client.clone().manage(JsonDocument { json }).await;
+        Ok(response.map_err(|status| convert_status(&self.address, status))?.into_inner().json)
+    }
+
+    /// Returns the relay's address, for messages.
+    pub fn get_address(&self) -> &str {
+        &self.address
+    }
+}
+
+/// The receiving half of a raw stream.
+#[derive(Debug)]
+pub struct EventStream {
+    address: Arc<str>,
+    batches: Streaming<EventBatch>,
+}
+
+impl EventStream {
+    /// Waits for the next events. An error is the end of the stream. Cancel-safe.
+    pub async fn receive_batch(&mut self) -> Result<Vec<RelayEvent>, ConnectError> {
+        let events = self.batches.message().await.and_then(|batch| {
+            let batch = batch.ok_or_else(|| Status::unavailable("the relay ended the stream"))?;
+            Ok(decode_all(batch.events)?)
+        });
+        events.map_err(|status| convert_status(&self.address, status))
+    }
+}
+
+fn read_tls_config(tls: &TlsAddress) -> Result<ClientTlsConfig, ConnectError> {
+    let read_file = |path: &Path| {
+        std::fs::read(path)
+            .map_err(|error| ConnectError::File { path: path.to_owned(), cause: error.to_string() })
+    };
+    Ok(ClientTlsConfig::new()
+        .domain_name(TLS_SERVER_NAME)
+        .timeout(TCP_TIMEOUT)
+        .ca_certificate(Certificate::from_pem(read_file(&tls.relay_certificate_file)?))
+        .identity(Identity::from_pem(
+            read_file(&tls.certificate_file)?,
+            read_file(&tls.private_key_file)?,
+        )))
+}
+
+fn convert_status(address: &str, status: Status) -> ConnectError {
+    let address = address.to_owned();
+    let source = std::error::Error::source(&status);
+    let cause = source.map_or_else(|| status.message().to_owned(), describe_root_cause);
+    match status.code() {
+        Code::Unauthenticated
+        | Code::PermissionDenied
+        | Code::InvalidArgument
+        | Code::FailedPrecondition => ConnectError::Refused { address, cause },
+        _ => ConnectError::Unreachable { address, cause },
+    }
+}

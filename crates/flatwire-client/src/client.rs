@@ -1,0 +1,190 @@
+//! The application's handle on one endpoint.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flatwire_flow::api::{FlowInfo, RequestId};
+use flatwire_flow::{Delivery, EndpointCore, EndpointEvent, MAX_HOME_COUNT, OperationError};
+use flatwire_model::FlowSpec;
+use tokio::sync::oneshot;
+use tokio_util::task::TaskTracker;
+
+use crate::error::ConnectError;
+use crate::options::{ConnectOptions, FlowOptions};
+use crate::sender::FlowSender;
+use crate::state::{Shared, State};
+use crate::tasks::{maintain_connection, run_timer};
+
+/// One start of an endpoint. It reconnects to its home relays by itself. Clones share the session,
+/// which ends with [`Client::close`] or when the last clone and [`FlowSender`] are dropped.
+#[derive(Clone)]
+pub struct Client(Arc<Session>);
+
+struct Session {
+    endpoint: String,
+    shared: Arc<Shared>,
+    tasks: TaskTracker,
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.shared.close();
+    }
+}
+
+impl Client {
+    /// Attaches to the home relays. Fails if none of them accepts the endpoint; an unreachable
+    /// second home is retried in the background.
+    pub async fn connect(options: ConnectOptions) -> Result<Self, ConnectError> {
+        let timeout = Duration::from_nanos(options.config.operation_timeout_ns);
+        let client = Self::start(options)?;
+        let shared = client.get_shared();
+        let result =
+            tokio::time::timeout(timeout, shared.wait_until(|state, _| get_connect_result(state)))
+                .await;
+        result.ok().flatten().unwrap_or_else(|| {
+            let address = shared.lock_state().homes[0].address.clone();
+            Err(ConnectError::Unreachable {
+                address,
+                cause: format!("not attached within {timeout:?}"),
+            })
+        })?;
+        Ok(client)
+    }
+
+    /// Returns at once and attaches in the background, for a service that may start before its
+    /// relays. Must be called inside a tokio runtime.
+    pub fn start(options: ConnectOptions) -> Result<Self, ConnectError> {
+        let ConnectOptions { config, channels } = options;
+        if !(1..=MAX_HOME_COUNT).contains(&channels.len()) {
+            let cause =
+                format!("expected 1 or {MAX_HOME_COUNT} home relays, got {}", channels.len());
+            return Err(ConnectError::InvalidOptions(cause));
+        }
+        let endpoint = config.endpoint.clone();
+        let addresses = channels.iter().map(|channel| channel.get_address().to_owned());
+        let shared = Arc::new(Shared::new(config, addresses));
+        let tasks = TaskTracker::new();
+        tasks.spawn(run_timer(shared.clone()));
+        for (home_index, channel) in channels.into_iter().enumerate() {
+            tasks.spawn(maintain_connection(shared.clone(), home_index, channel));
+        }
+        tasks.close();
+        Ok(Self(Arc::new(Session { endpoint, shared, tasks })))
+    }
+
+    /// Opens the flow `name` unless it is open, and becomes its sender, which fences the previous one.
+    pub async fn open_flow(
+        &self,
+        name: &str,
+        options: FlowOptions,
+    ) -> Result<FlowSender, OperationError> {
+        let spec = self.create_spec(options)?;
+        let info =
+            self.request_flow(|core, now_ns| core.open_flow(now_ns, name.to_owned(), spec)).await?;
+        Ok(FlowSender::new(self.clone(), info))
+    }
+
+    /// Opens the flow `name` unless it is open, without becoming its sender.
+    pub async fn reserve_flow(
+        &self,
+        name: &str,
+        options: FlowOptions,
+    ) -> Result<Arc<FlowInfo>, OperationError> {
+        let spec = self.create_spec(options)?;
+        self.request_flow(|core, now_ns| core.reserve_flow(now_ns, name.to_owned(), spec)).await
+    }
+
+    /// Becomes the sender of a flow that is already open. Needs no planner.
+    pub async fn attach_flow(&self, name: &str) -> Result<FlowSender, OperationError> {
+        let info =
+            self.request_flow(|core, now_ns| core.attach_flow(now_ns, name.to_owned())).await?;
+        Ok(FlowSender::new(self.clone(), info))
+    }
+
+    /// Closes the flow `name` and frees its reservation. Returns whether it was open.
+    pub async fn close_flow(&self, name: &str) -> Result<bool, OperationError> {
+        match self.run_operation(|core, now_ns| core.close_flow(now_ns, name.to_owned())).await? {
+            EndpointEvent::Closed { result, .. } => result,
+            event => unreachable!("close_flow completed with {event:?}"),
+        }
+    }
+
+    /// Lists the endpoint's outgoing flows.
+    pub async fn list_flows(&self) -> Result<Vec<FlowInfo>, OperationError> {
+        match self.run_operation(EndpointCore::list_flows).await? {
+            EndpointEvent::Listed { result, .. } => result,
+            event => unreachable!("list_flows completed with {event:?}"),
+        }
+    }
+
+    /// Waits for the next message. Its age is checked against its bound, and its sender gets the
+    /// confirmation, at the moment when this returns. Returns `None` if the client is closed or is
+    /// not, or no longer, the endpoint's receiver. Cancel-safe.
+    pub async fn receive(&self) -> Option<Delivery> {
+        let take_delivery = |state: &mut State, now_ns| match state.is_receiving {
+            true => state.core.take_delivery(now_ns).map(Some),
+            false => Some(None),
+        };
+        self.get_shared().wait_until(take_delivery).await.flatten()
+    }
+
+    /// Waits for the next change of a flow's state, or the next answer to [`FlowSender::send`].
+    /// Returns `None` once the client is closed. Cancel-safe.
+    pub async fn next_event(&self) -> Option<EndpointEvent> {
+        self.get_shared().wait_until(|state, _| state.events.pop_front()).await
+    }
+
+    /// Returns the endpoint's name.
+    pub fn get_endpoint(&self) -> &str {
+        &self.0.endpoint
+    }
+
+    /// Ends the session, and waits up to 1 s for the relays to read the last acknowledgements.
+    pub async fn close(&self) {
+        self.get_shared().close();
+        self.0.tasks.wait().await;
+    }
+
+    pub(crate) fn get_shared(&self) -> &Shared {
+        &self.0.shared
+    }
+
+    fn create_spec(&self, options: FlowOptions) -> Result<FlowSpec<String>, OperationError> {
+        options.into_spec(self.get_endpoint()).map_err(OperationError::Refused)
+    }
+
+    async fn request_flow(
+        &self,
+        start: impl FnOnce(&mut EndpointCore, u64) -> RequestId,
+    ) -> Result<Arc<FlowInfo>, OperationError> {
+        match self.run_operation(start).await? {
+            EndpointEvent::Opened { result, .. } => result,
+            event => unreachable!("a flow request completed with {event:?}"),
+        }
+    }
+
+    async fn run_operation(
+        &self,
+        start: impl FnOnce(&mut EndpointCore, u64) -> RequestId,
+    ) -> Result<EndpointEvent, OperationError> {
+        let shared = self.get_shared();
+        let (sender, receiver) = oneshot::channel();
+        shared.update_state(|state, now_ns| {
+            if !shared.closed.is_cancelled() {
+                state.operations.insert(start(&mut state.core, now_ns), sender);
+            }
+        });
+        receiver.await.map_err(|_| OperationError::Disconnected)
+    }
+}
+
+/// Returns `None` while a home relay is still being tried. A refusal is the more informative error.
+fn get_connect_result(state: &State) -> Option<Result<(), ConnectError>> {
+    if state.is_ready {
+        return Some(Ok(()));
+    }
+    let errors: Vec<_> =
+        state.homes.iter().map(|home| home.error.clone()).collect::<Option<_>>()?;
+    errors.into_iter().min_by_key(|error| !matches!(error, ConnectError::Refused { .. })).map(Err)
+}

@@ -1,0 +1,110 @@
+//! The sending side of one flow.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flatwire_flow::Bytes;
+use flatwire_flow::api::{FlowInfo, Rejection};
+use flatwire_model::FlowState;
+
+use crate::client::Client;
+use crate::error::SendError;
+use crate::outcome::{MessageResult, OutcomeCollector, PendingMessage};
+use crate::state::{EVENT_QUEUE_CAPACITY, State, read_clock_ns};
+
+/// A sender session on an open flow. Dropping the last clone ends the session; the flow stays open
+/// until [`Client::close_flow`]. A message's age starts in the call that sends it.
+pub struct FlowSender {
+    client: Client,
+    info: Arc<FlowInfo>,
+}
+
+impl FlowSender {
+    pub(crate) fn new(client: Client, info: Arc<FlowInfo>) -> Self {
+        *client.get_shared().lock_state().sender_counts.entry(info.flow).or_default() += 1;
+        Self { client, info }
+    }
+
+    /// Sends a message and waits for its outcomes.
+    pub async fn send_and_wait(&self, payload: impl Into<Bytes>) -> MessageResult {
+        self.send_tracked(payload)?.await
+    }
+
+    /// Sends a message without blocking, and returns a future of its outcomes.
+    pub fn send_tracked(&self, payload: impl Into<Bytes>) -> Result<PendingMessage, Rejection> {
+        let payload = payload.into();
+        self.client.get_shared().update_state(|state, now_ns| {
+            let sequence = self.submit_message(state, now_ns, payload)?;
+            let (collector, pending) =
+                OutcomeCollector::new(sequence, self.info.spec.destinations.len());
+            state.collectors.insert((self.info.flow, sequence), collector);
+            Ok(pending)
+        })
+    }
+
+    /// Sends a message without blocking, and returns its sequence number. The ingress's answer and
+    /// the outcomes come from [`Client::next_event`], which the application must keep calling.
+    pub fn send(&self, payload: impl Into<Bytes>) -> Result<u64, SendError> {
+        let payload = payload.into();
+        self.client.get_shared().update_state(|state, now_ns| {
+            if state.events.len() >= EVENT_QUEUE_CAPACITY {
+                return Err(SendError::EventQueueFull);
+            }
+            Ok(self.submit_message(state, now_ns, payload)?)
+        })
+    }
+
+    /// Waits until the flow's burst and rate allow one more message.
+    pub async fn wait_for_capacity(&self) {
+        let next_send_ns =
+            self.client.get_shared().lock_state().core.get_next_send_ns(self.info.flow);
+        if let Some(delay_ns) =
+            next_send_ns.and_then(|next_ns| next_ns.checked_sub(read_clock_ns()))
+        {
+            tokio::time::sleep(Duration::from_nanos(delay_ns)).await;
+        }
+    }
+
+    /// Returns the grant, with the routes as they were when the session started.
+    pub fn get_info(&self) -> &FlowInfo {
+        &self.info
+    }
+
+    /// Returns the health of the flow's routes, or `None` once the flow is closed or fenced.
+    pub fn get_state(&self) -> Option<FlowState> {
+        self.client.get_shared().lock_state().core.get_flow_state(self.info.flow)
+    }
+
+    fn submit_message(
+        &self,
+        state: &mut State,
+        now_ns: u64,
+        payload: Bytes,
+    ) -> Result<u64, Rejection> {
+        if self.client.get_shared().closed.is_cancelled() {
+            return Err(Rejection::Disconnected);
+        }
+        state.core.send(now_ns, self.info.flow, payload)
+    }
+}
+
+impl Clone for FlowSender {
+    fn clone(&self) -> Self {
+        Self::new(self.client.clone(), self.info.clone())
+    }
+}
+
+impl Drop for FlowSender {
+    fn drop(&mut self) {
+        let flow = self.info.flow;
+        self.client.get_shared().update_state(|state, now_ns| {
+            match state.sender_counts.get_mut(&flow) {
+                Some(count @ 2..) => *count -= 1,
+                _ => {
+                    state.sender_counts.remove(&flow);
+                    state.core.release_flow(now_ns, flow);
+                }
+            }
+        });
+    }
+}

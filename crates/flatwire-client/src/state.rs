@@ -1,0 +1,227 @@
+//! The state that a client's handles and background tasks share.
+//!
+//! Each caller drives the [`EndpointCore`] itself under one mutex. A message therefore gets its
+//! timestamp in `send`, and its age check in `receive`, with no queue between those and the caller.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Mutex, MutexGuard};
+
+use flatwire_flow::api::{ClientRequest, RequestId};
+use flatwire_flow::{EndpointConfig, EndpointCore, EndpointEvent, EndpointOutput};
+use flatwire_model::FlowId;
+use nix::time::{ClockId, clock_gettime};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::error::ConnectError;
+use crate::outcome::OutcomeCollector;
+
+/// Unread events at which `send` fails with `EventQueueFull`.
+pub const EVENT_QUEUE_CAPACITY: usize = 65_536;
+
+/// Reads a monotonic clock that keeps running while the host is suspended.
+pub(crate) fn read_clock_ns() -> u64 {
+    let time = clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux provides CLOCK_BOOTTIME");
+    std::time::Duration::from(time).as_nanos() as u64
+}
+
+/// An open stream to a home relay. Dropping it makes the home's task reconnect.
+pub(crate) struct Connection {
+    pub requests: mpsc::Sender<ClientRequest>,
+    pub reconnect_guard: DropGuard,
+}
+
+pub(crate) struct Home {
+    pub address: String,
+    pub connection: Option<Connection>,
+    /// Why the latest connection or attempt failed.
+    pub error: Option<ConnectError>,
+}
+
+pub(crate) struct State {
+    pub core: EndpointCore,
+    pub homes: Vec<Home>,
+    pub operations: HashMap<RequestId, oneshot::Sender<EndpointEvent>>,
+    pub collectors: HashMap<(FlowId, u64), OutcomeCollector>,
+    /// The number of live `FlowSender`s of each flow.
+    pub sender_counts: HashMap<FlowId, usize>,
+    pub events: VecDeque<EndpointEvent>,
+    pub is_ready: bool,
+    pub is_receiving: bool,
+    /// The instant at which the timer task wakes next.
+    pub timer_ns: u64,
+}
+
+pub(crate) struct Shared {
+    state: Mutex<State>,
+    /// Wakes the callers of [`Shared::wait_until`].
+    changed: Notify,
+    pub timer_changed: Notify,
+    pub closed: CancellationToken,
+}
+
+impl Shared {
+    pub fn new(config: EndpointConfig, addresses: impl Iterator<Item = String>) -> Self {
+        let state = State {
+            is_receiving: config.is_receiver,
+            core: EndpointCore::new(read_clock_ns(), config, rand::random()),
+            homes: addresses
+                .map(|address| Home { address, connection: None, error: None })
+                .collect(),
+            operations: HashMap::new(),
+            collectors: HashMap::new(),
+            sender_counts: HashMap::new(),
+            events: VecDeque::new(),
+            is_ready: false,
+            timer_ns: u64::MAX,
+        };
+        Self {
+            state: Mutex::new(state),
+            changed: Notify::new(),
+            timer_changed: Notify::new(),
+            closed: CancellationToken::new(),
+        }
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no thread panics while it holds the client state")
+    }
+
+    /// Applies `change` at the current time, acts on the core's outputs and wakes all waiters.
+    pub fn update_state<T>(&self, change: impl FnOnce(&mut State, u64) -> T) -> T {
+        let result = self.drive_core(change);
+        self.changed.notify_waiters();
+        result
+    }
+
+    /// Calls `poll` after each change until it returns a value, or `None` once the client is closed.
+    pub async fn wait_until<T>(
+        &self,
+        mut poll: impl FnMut(&mut State, u64) -> Option<T>,
+    ) -> Option<T> {
+        while !self.closed.is_cancelled() {
+            let changed = self.changed.notified();
+            if let Some(value) = self.drive_core(&mut poll) {
+                return Some(value);
+            }
+            self.closed.run_until_cancelled(changed).await;
+        }
+        None
+    }
+
+    /// Stops the background tasks. The streams end after their queued requests.
+    pub fn close(&self) {
+        self.closed.cancel();
+        let mut state = self.lock_state();
+        state.operations.clear();
+        state.collectors.clear();
+        for connection in state.homes.iter_mut().filter_map(|home| home.connection.take()) {
+            connection.reconnect_guard.disarm();
+        }
+    }
+
+    fn drive_core<T>(&self, change: impl FnOnce(&mut State, u64) -> T) -> T {
+        let mut state = self.lock_state();
+        let now_ns = read_clock_ns();
+        let result = change(&mut state, now_ns);
+        state.flush_outputs(now_ns);
+        while let Some(event) = state.core.poll_event() {
+            state.dispatch_event(event);
+            self.changed.notify_waiters();
+        }
+        if let Some(timeout_ns) =
+            state.core.poll_timeout().filter(|&timeout_ns| timeout_ns < state.timer_ns)
+        {
+            state.timer_ns = timeout_ns;
+            self.timer_changed.notify_one();
+        }
+        result
+    }
+}
+
+impl State {
+    /// Closes the stream to a home relay, if it is open.
+    pub fn disconnect_home(&mut self, now_ns: u64, home_index: usize) {
+        if self.homes[home_index].connection.take().is_some() {
+            self.core.handle_disconnected(now_ns, home_index);
+        }
+    }
+
+    fn flush_outputs(&mut self, now_ns: u64) {
+        while let Some(output) = self.core.poll_output() {
+            match output {
+                EndpointOutput::Reconnect { home_index } => {
+                    self.homes[home_index].connection = None
+                }
+                EndpointOutput::Request { home_index, request } => {
+                    let connection = self.homes[home_index].connection.as_ref();
+                    if connection
+                        .is_some_and(|connection| connection.requests.try_send(request).is_err())
+                    {
+                        self.disconnect_home(now_ns, home_index);
+                    }
+                }
+            }
+        }
+    }
+
+    fn dispatch_event(&mut self, event: EndpointEvent) {
+        match event {
+            EndpointEvent::Ready => self.is_ready = true,
+            EndpointEvent::Opened { request, .. }
+            | EndpointEvent::Closed { request, .. }
+            | EndpointEvent::Listed { request, .. } => {
+                if let Some(waiter) = self.operations.remove(&request) {
+                    let _ = waiter.send(event);
+                }
+            }
+            EndpointEvent::Accepted { flow, sequence }
+                if self.collectors.contains_key(&(flow, sequence)) => {}
+            EndpointEvent::Rejected { flow, sequence, rejection } => {
+                match self.collectors.remove(&(flow, sequence)) {
+                    Some(collector) => collector.record_rejection(rejection),
+                    None => self.events.push_back(event),
+                }
+            }
+            EndpointEvent::Outcome { flow, sequence, leg_index, outcome } => {
+                match self.collectors.remove(&(flow, sequence)) {
+                    Some(collector) => {
+                        let incomplete = collector.record_outcome(leg_index, outcome);
+                        self.collectors
+                            .extend(incomplete.map(|collector| ((flow, sequence), collector)));
+                    }
+                    None => self.events.push_back(event),
+                }
+            }
+            EndpointEvent::Detached { home_index, ref reason } => {
+                let home = &mut self.homes[home_index];
+                home.error = Some(ConnectError::Refused {
+                    address: home.address.clone(),
+                    cause: reason.clone(),
+                });
+                self.push_state_event(event);
+            }
+            EndpointEvent::ReceiverFenced => {
+                self.is_receiving = false;
+                self.push_state_event(event);
+            }
+            EndpointEvent::Accepted { .. } => self.events.push_back(event),
+            _ => self.push_state_event(event),
+        }
+    }
+
+    /// `send` limits the events about messages. Those about state have no such source of
+    /// back-pressure, so in a full queue each replaces the oldest of them.
+    fn push_state_event(&mut self, event: EndpointEvent) {
+        use EndpointEvent::{Accepted, Outcome, Rejected};
+        let is_about_state = |event: &EndpointEvent| {
+            !matches!(event, Accepted { .. } | Rejected { .. } | Outcome { .. })
+        };
+        if self.events.len() >= EVENT_QUEUE_CAPACITY
+            && let Some(index) = self.events.iter().position(is_about_state)
+        {
+            self.events.remove(index);
+        }
+        self.events.push_back(event);
+    }
+}

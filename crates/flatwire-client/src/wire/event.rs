@@ -1,0 +1,180 @@
+//! Conversion of what a relay sends.
+
+use flatwire_flow::api::{
+    IncomingFlow, IngressStatus, OperationReply, RelayEvent, RequestId, RouteHealth,
+};
+use flatwire_model::FlowId;
+
+use super::proto::event::{Accepted, Attached, Claimed, Pong, Receipt, Rejected};
+use super::proto::{self, Empty, event, ingress_status, reply};
+use super::{DecodeError, WireEnum, convert_field, decode_all, encode_all, require_field};
+
+impl From<RelayEvent> for proto::Event {
+    fn from(event: RelayEvent) -> Self {
+        use event::Kind;
+        let kind = match event {
+            RelayEvent::Attached { relay, home_count, client_ns, relay_ns } => {
+                Kind::Attached(Attached {
+                    relay,
+                    home_count: home_count.into(),
+                    client_ns,
+                    relay_ns,
+                })
+            }
+            RelayEvent::Detached { reason } => Kind::Detached(reason),
+            RelayEvent::Pong { client_ns, relay_ns } => Kind::Pong(Pong { client_ns, relay_ns }),
+            RelayEvent::Reply { request, reply } => {
+                Kind::Reply(proto::Reply { request: request.0, kind: Some(reply.into()) })
+            }
+            RelayEvent::Claimed { flow, drained_ns, bucket_full_ns } => {
+                Kind::Claimed(Claimed { flow: flow.0, drained_ns, bucket_full_ns })
+            }
+            RelayEvent::Status { flow, status } => {
+                Kind::Status(proto::IngressStatus { flow: flow.0, kind: Some(status.into()) })
+            }
+            RelayEvent::SenderFenced { flow } => Kind::SenderFenced(flow.0),
+            RelayEvent::Accepted { flow, sequence } => {
+                Kind::Accepted(Accepted { flow: flow.0, sequence })
+            }
+            RelayEvent::Rejected { flow, sequence, rejection } => {
+                Kind::Rejected(Rejected { flow: flow.0, sequence, rejection: rejection.to_wire() })
+            }
+            RelayEvent::Receipt { flow, sequence, leg_index, verdict } => Kind::Receipt(Receipt {
+                flow: flow.0,
+                sequence,
+                leg_index: leg_index.into(),
+                verdict: verdict.to_wire(),
+            }),
+            RelayEvent::Subscribed { exclusive_ns } => Kind::Subscribed(exclusive_ns),
+            RelayEvent::ReceiverFenced => Kind::ReceiverFenced(Empty {}),
+            RelayEvent::IncomingFlow(IncomingFlow { flow, name, source, bound_ns }) => {
+                Kind::IncomingFlow(proto::IncomingFlow { flow: flow.0, name, source, bound_ns })
+            }
+            RelayEvent::IncomingFlowRemoved { flow } => Kind::IncomingFlowRemoved(flow.0),
+            RelayEvent::Deliver(message) => Kind::Deliver(message.into()),
+        };
+        Self { kind: Some(kind) }
+    }
+}
+
+impl TryFrom<proto::Event> for RelayEvent {
+    type Error = DecodeError;
+
+    fn try_from(event: proto::Event) -> Result<Self, DecodeError> {
+        use event::Kind;
+        Ok(match require_field(event.kind, "Event.kind")? {
+            Kind::Attached(Attached { relay, home_count, client_ns, relay_ns }) => Self::Attached {
+                relay,
+                home_count: convert_field(home_count, "home_count")?,
+                client_ns,
+                relay_ns,
+            },
+            Kind::Detached(reason) => Self::Detached { reason },
+            Kind::Pong(Pong { client_ns, relay_ns }) => Self::Pong { client_ns, relay_ns },
+            Kind::Reply(reply) => Self::Reply {
+                request: RequestId(reply.request),
+                reply: require_field(reply.kind, "Reply.kind")?.try_into()?,
+            },
+            Kind::Claimed(Claimed { flow, drained_ns, bucket_full_ns }) => {
+                Self::Claimed { flow: FlowId(flow), drained_ns, bucket_full_ns }
+            }
+            Kind::Status(status) => Self::Status {
+                flow: FlowId(status.flow),
+                status: require_field(status.kind, "IngressStatus.kind")?.try_into()?,
+            },
+            Kind::SenderFenced(flow) => Self::SenderFenced { flow: FlowId(flow) },
+            Kind::Accepted(Accepted { flow, sequence }) => {
+                Self::Accepted { flow: FlowId(flow), sequence }
+            }
+            Kind::Rejected(Rejected { flow, sequence, rejection }) => Self::Rejected {
+                flow: FlowId(flow),
+                sequence,
+                rejection: WireEnum::from_wire(rejection)?,
+            },
+            Kind::Receipt(Receipt { flow, sequence, leg_index, verdict }) => Self::Receipt {
+                flow: FlowId(flow),
+                sequence,
+                leg_index: convert_field(leg_index, "leg_index")?,
+                verdict: WireEnum::from_wire(verdict)?,
+            },
+            Kind::Subscribed(exclusive_ns) => Self::Subscribed { exclusive_ns },
+            Kind::ReceiverFenced(_) => Self::ReceiverFenced,
+            Kind::IncomingFlow(proto::IncomingFlow { flow, name, source, bound_ns }) => {
+                Self::IncomingFlow(IncomingFlow { flow: FlowId(flow), name, source, bound_ns })
+            }
+            Kind::IncomingFlowRemoved(flow) => Self::IncomingFlowRemoved { flow: FlowId(flow) },
+            Kind::Deliver(message) => Self::Deliver(message.try_into()?),
+        })
+    }
+}
+
+impl From<OperationReply> for reply::Kind {
+    fn from(reply: OperationReply) -> Self {
+        match reply {
+            OperationReply::Granted(info) => Self::Granted((*info).into()),
+            OperationReply::Refused(refusal) => Self::Refused(refusal.into()),
+            OperationReply::StaleGeneration { closed_flow } => Self::StaleGeneration(closed_flow.0),
+            OperationReply::NotFound => Self::NotFound(Empty {}),
+            OperationReply::Closed { was_open } => Self::Closed(was_open),
+            OperationReply::Listed { flows, has_more } => {
+                Self::Listed(reply::Listed { flows: encode_all(flows), has_more })
+            }
+            OperationReply::Pending => Self::Pending(Empty {}),
+        }
+    }
+}
+
+impl TryFrom<reply::Kind> for OperationReply {
+    type Error = DecodeError;
+
+    fn try_from(kind: reply::Kind) -> Result<Self, DecodeError> {
+        use reply::Kind;
+        Ok(match kind {
+            Kind::Granted(info) => Self::Granted(Box::new(info.try_into()?)),
+            Kind::Refused(refusal) => Self::Refused(refusal.try_into()?),
+            Kind::StaleGeneration(flow) => Self::StaleGeneration { closed_flow: FlowId(flow) },
+            Kind::NotFound(_) => Self::NotFound,
+            Kind::Closed(was_open) => Self::Closed { was_open },
+            Kind::Listed(page) => {
+                Self::Listed { flows: decode_all(page.flows)?, has_more: page.has_more }
+            }
+            Kind::Pending(_) => Self::Pending,
+        })
+    }
+}
+
+impl From<IngressStatus> for ingress_status::Kind {
+    fn from(status: IngressStatus) -> Self {
+        match status {
+            IngressStatus::Starting => Self::Starting(Empty {}),
+            IngressStatus::Absent => Self::Absent(Empty {}),
+            IngressStatus::Closed => Self::Closed(Empty {}),
+            IngressStatus::Accepting(health) => Self::Accepting(ingress_status::RouteHealth {
+                version: health.version,
+                has_keys: health.has_keys,
+                local_route_counts: encode_all(health.local_route_counts),
+                remote_route_counts: encode_all(health.remote_route_counts),
+            }),
+        }
+    }
+}
+
+impl TryFrom<ingress_status::Kind> for IngressStatus {
+    type Error = DecodeError;
+
+    fn try_from(kind: ingress_status::Kind) -> Result<Self, DecodeError> {
+        use ingress_status::Kind;
+        let decode_counts = |counts| decode_all(counts).map_err(|_| DecodeError("route_counts"));
+        Ok(match kind {
+            Kind::Starting(_) => Self::Starting,
+            Kind::Absent(_) => Self::Absent,
+            Kind::Closed(_) => Self::Closed,
+            Kind::Accepting(health) => Self::Accepting(RouteHealth {
+                version: health.version,
+                has_keys: health.has_keys,
+                local_route_counts: decode_counts(health.local_route_counts)?,
+                remote_route_counts: decode_counts(health.remote_route_counts)?,
+            }),
+        })
+    }
+}

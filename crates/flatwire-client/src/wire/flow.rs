@@ -1,0 +1,141 @@
+//! Conversion of messages, flow descriptions and refusals.
+
+use flatwire_flow::api::{FlowInfo, Message, RouteInfo};
+use flatwire_model::{FlowId, FlowSpec, Refusal};
+
+use super::proto::{self, Empty, flow_info, refusal};
+use super::{DecodeError, WireEnum, convert_field, require_field};
+
+impl From<Message> for proto::Message {
+    fn from(message: Message) -> Self {
+        Self {
+            flow: message.flow.0,
+            sequence: message.sequence,
+            predecessor_distance: message.predecessor_distance.into(),
+            origin_ns: message.origin_ns,
+            payload: message.payload,
+        }
+    }
+}
+
+impl TryFrom<proto::Message> for Message {
+    type Error = DecodeError;
+
+    fn try_from(message: proto::Message) -> Result<Self, DecodeError> {
+        Ok(Self {
+            flow: FlowId(message.flow),
+            sequence: message.sequence,
+            predecessor_distance: convert_field(
+                message.predecessor_distance,
+                "predecessor_distance",
+            )?,
+            origin_ns: message.origin_ns,
+            // A slice would keep the stream's whole receive buffer allocated.
+            payload: flatwire_flow::Bytes::copy_from_slice(&message.payload),
+        })
+    }
+}
+
+impl From<FlowSpec<String>> for proto::FlowSpec {
+    fn from(spec: FlowSpec<String>) -> Self {
+        Self {
+            source: spec.source,
+            destinations: spec.destinations,
+            flow_class: spec.class.to_wire(),
+            deadline_ns: spec.deadline_ns,
+            max_message_bytes: spec.max_message_bytes,
+            burst_messages: spec.burst_messages,
+            message_interval_ns: spec.message_interval_ns,
+            protection: spec.protection.to_wire(),
+        }
+    }
+}
+
+pub(super) fn decode_spec(spec: Option<proto::FlowSpec>) -> Result<FlowSpec<String>, DecodeError> {
+    let spec = require_field(spec, "spec")?;
+    Ok(FlowSpec {
+        source: spec.source,
+        destinations: spec.destinations,
+        class: WireEnum::from_wire(spec.flow_class)?,
+        deadline_ns: spec.deadline_ns,
+        max_message_bytes: spec.max_message_bytes,
+        burst_messages: spec.burst_messages,
+        message_interval_ns: spec.message_interval_ns,
+        protection: WireEnum::from_wire(spec.protection)?,
+    })
+}
+
+impl From<FlowInfo> for proto::FlowInfo {
+    fn from(info: FlowInfo) -> Self {
+        let routes = info.routes.into_iter().map(|route| flow_info::Route {
+            destination: route.destination,
+            paths: route.paths.into_iter().map(|relays| flow_info::Path { relays }).collect(),
+        });
+        Self {
+            flow: info.flow.0,
+            name: info.name,
+            spec: Some(info.spec.into()),
+            bound_ns: info.bound_ns,
+            routes: routes.collect(),
+        }
+    }
+}
+
+impl TryFrom<proto::FlowInfo> for FlowInfo {
+    type Error = DecodeError;
+
+    fn try_from(info: proto::FlowInfo) -> Result<Self, DecodeError> {
+        let routes = info.routes.into_iter().map(|route| RouteInfo {
+            destination: route.destination,
+            paths: route.paths.into_iter().map(|path| path.relays).collect(),
+        });
+        Ok(Self {
+            flow: FlowId(info.flow),
+            name: info.name,
+            spec: decode_spec(info.spec)?,
+            bound_ns: info.bound_ns,
+            routes: routes.collect(),
+        })
+    }
+}
+
+impl From<Refusal> for proto::Refusal {
+    fn from(refusal: Refusal) -> Self {
+        use refusal::Kind;
+        let kind = match refusal {
+            Refusal::InvalidRequest(cause) => Kind::InvalidRequest(cause),
+            Refusal::Policy(cause) => Kind::Policy(cause),
+            Refusal::Conflict => Kind::Conflict(Empty {}),
+            Refusal::NoRoute { protection } => Kind::NoRoute(protection.to_wire()),
+            Refusal::Deadline { least_feasible_ns } => {
+                Kind::LeastFeasibleDeadlineNs(least_feasible_ns)
+            }
+            Refusal::Capacity { link } => Kind::Capacity(link),
+            Refusal::Installation { relay } => Kind::Installation(relay),
+            Refusal::Overloaded => Kind::Overloaded(Empty {}),
+        };
+        Self { kind: Some(kind) }
+    }
+}
+
+impl TryFrom<proto::Refusal> for Refusal {
+    type Error = DecodeError;
+
+    fn try_from(refusal: proto::Refusal) -> Result<Self, DecodeError> {
+        use refusal::Kind;
+        Ok(match require_field(refusal.kind, "Refusal.kind")? {
+            Kind::InvalidRequest(cause) => Self::InvalidRequest(cause),
+            Kind::Policy(cause) => Self::Policy(cause),
+            Kind::Conflict(_) => Self::Conflict,
+            Kind::NoRoute(protection) => {
+                Self::NoRoute { protection: WireEnum::from_wire(protection)? }
+            }
+            Kind::LeastFeasibleDeadlineNs(least_feasible_ns) => {
+                Self::Deadline { least_feasible_ns }
+            }
+            Kind::Capacity(link) => Self::Capacity { link },
+            Kind::Installation(relay) => Self::Installation { relay },
+            Kind::Overloaded(_) => Self::Overloaded,
+        })
+    }
+}

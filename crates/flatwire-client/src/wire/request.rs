@@ -1,0 +1,116 @@
+//! Conversion of what a client sends.
+
+use flatwire_flow::api::{Acknowledgement, ClientRequest, FlowOperation, RequestId};
+use flatwire_model::FlowId;
+
+use super::flow::decode_spec;
+use super::proto::operation::{Close, List, Open};
+use super::proto::request::{Acknowledge, Attach, Claim, Subscribe};
+use super::proto::{self, operation, request};
+use super::{DecodeError, encode_all, require_field};
+
+impl From<ClientRequest> for proto::Request {
+    fn from(request: ClientRequest) -> Self {
+        use request::Kind;
+        let kind = match request {
+            ClientRequest::Attach { protocol_version, endpoint, client_ns } => {
+                Kind::Attach(Attach { protocol_version, endpoint, client_ns })
+            }
+            ClientRequest::Ping { client_ns } => Kind::Ping(client_ns),
+            ClientRequest::Operation { request, operation } => Kind::Operation(proto::Operation {
+                request: request.0,
+                kind: Some(operation.into()),
+            }),
+            ClientRequest::Claim { flow, session, started_ns } => {
+                Kind::Claim(Claim { flow: flow.0, session, started_ns })
+            }
+            ClientRequest::Release { flow } => Kind::Release(flow.0),
+            ClientRequest::Send(message) => Kind::Send(message.into()),
+            ClientRequest::Subscribe { session, started_ns } => {
+                Kind::Subscribe(Subscribe { session, started_ns })
+            }
+            ClientRequest::Acknowledge(ranges) => {
+                Kind::Acknowledge(Acknowledge { ranges: encode_all(ranges) })
+            }
+        };
+        Self { kind: Some(kind) }
+    }
+}
+
+impl TryFrom<proto::Request> for ClientRequest {
+    type Error = DecodeError;
+
+    fn try_from(request: proto::Request) -> Result<Self, DecodeError> {
+        use request::Kind;
+        Ok(match require_field(request.kind, "Request.kind")? {
+            Kind::Attach(Attach { protocol_version, endpoint, client_ns }) => {
+                Self::Attach { protocol_version, endpoint, client_ns }
+            }
+            Kind::Ping(client_ns) => Self::Ping { client_ns },
+            Kind::Operation(operation) => Self::Operation {
+                request: RequestId(operation.request),
+                operation: require_field(operation.kind, "Operation.kind")?.try_into()?,
+            },
+            Kind::Claim(Claim { flow, session, started_ns }) => {
+                Self::Claim { flow: FlowId(flow), session, started_ns }
+            }
+            Kind::Release(flow) => Self::Release { flow: FlowId(flow) },
+            Kind::Send(message) => Self::Send(message.try_into()?),
+            Kind::Subscribe(Subscribe { session, started_ns }) => {
+                Self::Subscribe { session, started_ns }
+            }
+            Kind::Acknowledge(Acknowledge { ranges }) => {
+                Self::Acknowledge(ranges.into_iter().map(Into::into).collect())
+            }
+        })
+    }
+}
+
+impl From<FlowOperation> for operation::Kind {
+    fn from(operation: FlowOperation) -> Self {
+        let encode_id = |flow: Option<FlowId>| flow.map(|flow| flow.0);
+        match operation {
+            FlowOperation::Open { name, spec, closed_flow } => Self::Open(Open {
+                name,
+                spec: Some(spec.into()),
+                closed_flow: encode_id(closed_flow),
+            }),
+            FlowOperation::Find { name } => Self::Find(name),
+            FlowOperation::Close { name, flow } => {
+                Self::Close(Close { name, flow: encode_id(flow) })
+            }
+            FlowOperation::List { after } => Self::List(List { after: encode_id(after) }),
+        }
+    }
+}
+
+impl TryFrom<operation::Kind> for FlowOperation {
+    type Error = DecodeError;
+
+    fn try_from(kind: operation::Kind) -> Result<Self, DecodeError> {
+        use operation::Kind;
+        Ok(match kind {
+            Kind::Open(Open { name, spec, closed_flow }) => {
+                Self::Open { name, spec: decode_spec(spec)?, closed_flow: closed_flow.map(FlowId) }
+            }
+            Kind::Find(name) => Self::Find { name },
+            Kind::Close(Close { name, flow }) => Self::Close { name, flow: flow.map(FlowId) },
+            Kind::List(List { after }) => Self::List { after: after.map(FlowId) },
+        })
+    }
+}
+
+impl From<Acknowledgement> for proto::Acknowledgement {
+    fn from(
+        Acknowledgement { flow, first_sequence, count, is_delivered }: Acknowledgement,
+    ) -> Self {
+        Self { flow: flow.0, first_sequence, count, is_delivered }
+    }
+}
+
+impl From<proto::Acknowledgement> for Acknowledgement {
+    fn from(range: proto::Acknowledgement) -> Self {
+        let proto::Acknowledgement { flow, first_sequence, count, is_delivered } = range;
+        Self { flow: FlowId(flow), first_sequence, count, is_delivered }
+    }
+}
