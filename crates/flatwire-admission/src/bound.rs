@@ -25,7 +25,7 @@ pub fn compute_delay_limit_ns(bound_ns: u64, hop_count: usize) -> u64 {
 
 /// Returns the most by which crossing `direction` makes a record's carried age exceed its true age.
 pub fn compute_hop_uncertainty_ns(network: &Network, direction: DirectedLinkId) -> u64 {
-    let least_latency_ns = network.get_link(direction).latency_ns;
+    let least_latency_ns = network.get_link(direction).min_latency_ns;
     HopTiming::new(network, direction).transit_ns.saturating_sub(least_latency_ns)
 }
 

@@ -121,7 +121,9 @@ impl HopDemand {
     /// Returns the shortest window that holds more than `record_count` nominal starts.
     pub fn compute_span_ns(&self, record_count: u64) -> u64 {
         let spaced_ns = record_count.saturating_mul(self.spacing_ns);
-        let ingress_ns = spaced_ns.max(self.traffic.compute_span_ns(record_count));
+        let fragment_ns = record_count % self.traffic.records_per_message * self.spacing_ns;
+        let policed_ns = self.traffic.compute_span_ns(record_count).saturating_add(fragment_ns);
+        let ingress_ns = spaced_ns.max(policed_ns);
         (ingress_ns.saturating_mul(self.scale_ppm) / PPM).saturating_sub(self.variation_ns)
     }
 
@@ -137,8 +139,13 @@ impl HopDemand {
         }
         let window_ns = BUDGET_GRID_NS[index + 1] - 1 - BUDGET_GRID_NS[budget_index];
         let ingress_ns = self.to_ingress_window_ns(window_ns);
-        let spaced_count = ingress_ns.checked_div(self.spacing_ns).map_or(u64::MAX, |n| n + 1);
-        spaced_count.min(self.traffic.count_records(ingress_ns))
+        let count_spaced =
+            |span_ns: u64| span_ns.checked_div(self.spacing_ns).map_or(u64::MAX, |gaps| gaps + 1);
+        let fragment_count = self.traffic.records_per_message;
+        let earlier_count = self.traffic.count_records(ingress_ns) - fragment_count;
+        let last_message_ns = ingress_ns - self.traffic.compute_span_ns(earlier_count);
+        count_spaced(ingress_ns)
+            .min(earlier_count + count_spaced(last_message_ns).min(fragment_count))
     }
 
     /// Returns the value at the last grid point of a line that stays above the staircase.

@@ -16,7 +16,7 @@ mod validation;
 pub use bound::{PathDelay, check_bound, compute_delay_limit_ns, compute_hop_uncertainty_ns};
 pub use demand::Traffic;
 pub use ledger::{Ledger, Purpose};
-pub use link::{MAX_RATE_PERCENT, RESERVED_PERCENT};
+pub use link::{MAX_BLOCKING_BYTES, MAX_RATE_PERCENT, RESERVED_PERCENT};
 pub use plan::{
     ForecastFlow, Plan, PlanError, PlanOptions, Progress, RestorationGap, Upgrade,
     choose_schedules, find_upgrades, fit_schedule,

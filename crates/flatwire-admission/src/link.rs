@@ -8,7 +8,7 @@ use flatwire_model::{MAX_RECORD_BYTES, NS_PER_S, Schedule};
 use crate::demand::{HopDemand, TAIL_INDEX, find_interval};
 
 /// A record in progress, and a control record that overshoots its share.
-const MAX_BLOCKING_BYTES: usize = 2 * (MAX_RECORD_BYTES - 1);
+pub const MAX_BLOCKING_BYTES: usize = 2 * (MAX_RECORD_BYTES - 1);
 /// The part of each link's supply that only trips and replacement routes may use.
 pub const RESERVED_PERCENT: u64 = 10;
 /// The cap on the summed rate, which keeps busy periods finite.

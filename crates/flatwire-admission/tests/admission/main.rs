@@ -1,0 +1,9 @@
+//! Tests of the admission crate through its public interface.
+
+mod counterexamples;
+mod exhaustive;
+mod oracle;
+mod planning;
+mod repair;
+mod routes;
+mod support;

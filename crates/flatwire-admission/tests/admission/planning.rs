@@ -1,0 +1,112 @@
+//! The choice of schedules and upgrades.
+
+use flatwire_admission::{
+    ForecastFlow, Plan, PlanError, PlanOptions, choose_schedules, find_upgrades,
+};
+use flatwire_model::*;
+
+use crate::repair::apply_repair;
+use crate::routes::create_parallel_paths;
+use crate::support::*;
+
+fn create_forecast(class: FlowClass, flow_count: usize) -> Vec<ForecastFlow> {
+    let spec = FlowSpec { class, ..create_spec(0, 1, Protection::Full) };
+    vec![ForecastFlow { spec, open_ns: 0, close_ns: None }; flow_count]
+}
+
+fn count_admitted(plan: &Plan) -> usize {
+    for direction in plan.network.iter_directions() {
+        let capacity_bps = plan.network.get_link(direction).capacity_bps;
+        assert!(plan.network.get_schedule(direction).wire_bps() <= capacity_bps);
+    }
+    plan.outcomes.iter().flatten().count()
+}
+
+fn sum_cover_bps(plan: &Plan) -> u64 {
+    plan.network
+        .iter_directions()
+        .map(|direction| plan.network.get_schedule(direction).wire_bps())
+        .sum()
+}
+
+#[test]
+fn schedules_admit_the_forecast_and_its_repair_after_any_relay_failure() {
+    let forecast = create_forecast(FlowClass::Alarm, 150);
+    let plan =
+        choose_schedules(&create_parallel_paths(3), &forecast, &PlanOptions::default()).unwrap();
+    assert_eq!((count_admitted(&plan), plan.restoration_gaps.len()), (150, 0));
+    let mut ledger = create_ledger(&plan.network);
+    let grants: Vec<_> =
+        forecast.iter().map(|flow| admit_flow(&mut ledger, &flow.spec).unwrap()).collect();
+    for relay in 2..5 {
+        let mut ledger = ledger.clone();
+        for mut grant in grants.clone() {
+            apply_repair(&mut ledger, &[relay], &mut grant);
+            assert!(!list_paths(&plan.network, grant.iter_routes()).concat().contains(&relay));
+        }
+    }
+}
+
+#[test]
+fn failures_without_a_detour_are_reported() {
+    let forecast = create_forecast(FlowClass::Trip, 5);
+    let plan =
+        choose_schedules(&create_parallel_paths(2), &forecast, &PlanOptions::default()).unwrap();
+    let gaps =
+        Vec::from_iter(plan.restoration_gaps.iter().map(|gap| (gap.relay.0, gap.flow_count)));
+    assert_eq!(gaps, [(2, 5), (3, 5)]);
+}
+
+#[test]
+fn slow_link_keeps_trips_and_is_named_for_upgrade() {
+    let mut network = create_parallel_paths(2);
+    network.links[1].capacity_bps = 1_544_000;
+    let forecast =
+        [create_forecast(FlowClass::Alarm, 100), create_forecast(FlowClass::Trip, 8)].concat();
+    let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
+    assert!(count_admitted(&plan) < 108);
+    assert!(plan.outcomes[100..].iter().all(Result::is_ok));
+
+    let (upgrades, upgraded_plan) =
+        find_upgrades(&network, &forecast, &PlanOptions::default()).unwrap();
+    assert_eq!(Vec::from_iter(upgrades.iter().map(|upgrade| upgrade.link)), [LinkId(1)]);
+    assert_eq!(count_admitted(&upgraded_plan), 108);
+    for (capacity_bps, is_enough) in
+        [(upgrades[0].capacity_bps, true), (upgrades[0].capacity_bps / 2, false)]
+    {
+        network.links[1].capacity_bps = capacity_bps;
+        let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
+        assert_eq!(count_admitted(&plan) == 108, is_enough, "capacity_bps {capacity_bps}");
+    }
+}
+
+#[test]
+fn relay_cell_rate_is_capped() {
+    let (network, forecast) = (create_parallel_paths(3), create_forecast(FlowClass::Trip, 20));
+    let plan_with_cap = |cap| {
+        let options =
+            PlanOptions { max_relay_cells_per_second: Some(cap), ..PlanOptions::default() };
+        choose_schedules(&network, &forecast, &options)
+    };
+    let plan = plan_with_cap(1_000).unwrap();
+    assert_eq!(count_admitted(&plan), 20);
+    for relay in &network.relays {
+        let rates =
+            relay.ports.iter().map(|&port| plan.network.get_schedule(port).cells_per_second());
+        assert!(rates.sum::<f64>() <= 1_000.0);
+    }
+    assert!(matches!(plan_with_cap(10), Err(PlanError::CellRateTooLow { .. })));
+}
+
+#[test]
+fn consecutive_flows_reuse_capacity() {
+    let (network, mut forecast) =
+        (create_parallel_paths(3), create_forecast(FlowClass::Control, 400));
+    let simultaneous = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
+    for (flow, index) in forecast.iter_mut().zip(0..) {
+        (flow.open_ns, flow.close_ns) = (index * NS_PER_S, Some((index + 1) * NS_PER_S));
+    }
+    let consecutive = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
+    assert_eq!(count_admitted(&consecutive), 400);
+    assert!(sum_cover_bps(&consecutive) * 4 < sum_cover_bps(&simultaneous));
+}

@@ -1,0 +1,87 @@
+//! Replacement routes.
+
+use flatwire_admission::{
+    Ledger, Outages, Purpose, Repair, check_bound, find_repair, needs_repair,
+};
+use flatwire_model::*;
+
+use crate::routes::create_parallel_paths;
+use crate::support::*;
+
+fn fail_relays(relays: &[u16]) -> Outages {
+    Outages { relays: relays.iter().copied().map(RelayId).collect(), ..Outages::default() }
+}
+
+pub fn apply_repair(
+    ledger: &mut Ledger,
+    failed_relays: &[u16],
+    grant: &mut Grant,
+) -> Option<Repair> {
+    let repair = find_repair(ledger, &fail_relays(failed_relays), grant)?;
+    assert!(needs_repair(ledger.network(), &fail_relays(failed_relays), grant));
+    ledger.book_routes(&grant.spec, &repair.added, Purpose::Restoration).unwrap();
+    grant.legs.clone_from(&repair.legs);
+    check_bound(ledger.network(), grant).unwrap();
+    Some(repair)
+}
+
+#[test]
+fn surviving_route_is_kept_beside_a_longer_replacement() {
+    let short = [(0, 2, 0), (2, 1, 0), (0, 3, 0), (3, 1, 0)];
+    let long = [(0, 4, 0), (4, 5, 0), (5, 6, 0), (6, 7, 0), (7, 1, 0)];
+    let network = create_network(&[&short[..], &long].concat());
+    let mut ledger = create_ledger(&network);
+    let mut grant = admit_flow(&mut ledger, &create_spec(0, 1, Protection::Full)).unwrap();
+    let old_routes = grant.legs[0].routes.clone();
+    assert_eq!(apply_repair(&mut ledger, &[4], &mut grant), None);
+    let repair = apply_repair(&mut ledger, &[2], &mut grant).unwrap();
+    assert_eq!(list_paths(&network, &repair.removed), [[0, 2, 1]]);
+    assert_eq!(list_paths(&network, &repair.added), [[0, 4, 5, 6, 7, 1]]);
+    assert_eq!(grant.iter_routes().zip(&old_routes).filter(|(new, old)| new == old).count(), 1);
+    assert_eq!(apply_repair(&mut ledger, &[2, 3], &mut grant), None);
+}
+
+#[test]
+fn flow_that_is_down_gets_one_route_if_two_do_not_exist() {
+    let network = create_parallel_paths(3);
+    let mut ledger = create_ledger(&network);
+    let mut grant = admit_flow(&mut ledger, &create_spec(0, 1, Protection::Full)).unwrap();
+    let repair = apply_repair(&mut ledger, &[2, 3], &mut grant).unwrap();
+    assert_eq!(list_paths(&network, &repair.added), [[0, 4, 1]]);
+    assert!(needs_repair(&network, &fail_relays(&[2, 3]), &grant));
+}
+
+#[test]
+fn surviving_route_is_moved_if_it_blocks_every_replacement() {
+    let trap = [(0, 1, 0), (1, 2, 0), (2, 3, 0), (0, 2, 9_000), (1, 3, 9_000)];
+    let network = create_network(&[&trap[..], &[(0, 4, 0), (4, 3, 0)]].concat());
+    let mut ledger = create_ledger(&network);
+    let mut grant = admit_flow(&mut ledger, &create_spec(0, 3, Protection::Full)).unwrap();
+    assert_eq!(apply_repair(&mut ledger, &[4], &mut grant).unwrap().removed.len(), 2);
+    assert_eq!(list_paths(&network, grant.iter_routes()), [[0, 1, 3], [0, 2, 3]]);
+}
+
+#[test]
+fn routes_share_a_home_relay_only_while_the_other_is_down() {
+    let mut network =
+        create_network(&[(0, 2, 0), (0, 3, 0), (4, 2, 0), (4, 3, 0), (2, 1, 0), (3, 1, 0)]);
+    let source = network.add_endpoint("dual", &[RelayId(0), RelayId(4)]).unwrap();
+    let mut ledger = create_ledger(&network);
+    let mut grant = admit_flow(&mut ledger, &create_spec(source.0, 1, Protection::Full)).unwrap();
+    apply_repair(&mut ledger, &[4], &mut grant).unwrap();
+    assert_eq!(list_paths(&network, grant.iter_routes()), [[0, 2, 1], [0, 3, 1]]);
+    apply_repair(&mut ledger, &[], &mut grant).unwrap();
+    assert_ne!(grant.legs[0].routes[0].ingress, grant.legs[0].routes[1].ingress);
+    assert!(!needs_repair(&network, &Outages::default(), &grant));
+}
+
+#[test]
+fn draining_relay_is_vacated() {
+    let mut network = create_parallel_paths(2);
+    let mut ledger = create_ledger(&network);
+    let mut grant = admit_flow(&mut ledger, &create_spec(0, 1, Protection::None)).unwrap();
+    network.relays[2].state = AdminState::Draining;
+    ledger = ledger.with_network(network.clone().into()).unwrap();
+    apply_repair(&mut ledger, &[], &mut grant).unwrap();
+    assert_eq!(list_paths(&network, grant.iter_routes()), [[0, 3, 1]]);
+}
