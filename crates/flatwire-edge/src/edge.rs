@@ -1,54 +1,249 @@
 //! The composition of client connections, ingress and egress.
-#![allow(unused, clippy::todo)]
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use flatwire_control::EdgeInput;
-use flatwire_flow::api::ClientRequest;
-use flatwire_model::{Network, RelayId};
+use flatwire_control::messages::Instruction;
+use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, PROTOCOL_VERSION, RelayEvent};
+use flatwire_model::{AdminState, EndpointId, Network, RelayId};
 
+use crate::context::{Client, Context};
+use crate::egress::Egress;
+use crate::ingress::{Ingress, LocalFragment};
+use crate::operations::Operations;
+use crate::receipt::decode_batch;
 use crate::{ConnectionId, EdgeOutput, EdgeStatus};
 
+/// The capacity to which the output queue shrinks after a burst.
+const IDLE_OUTPUT_CAPACITY: usize = 64;
+
 /// The ingress and egress of one relay. After a batch of inputs, drain `poll_output`.
-pub struct Edge {}
+pub struct Edge {
+    context: Context,
+    connections: BTreeMap<ConnectionId, EndpointId>,
+    operations: Operations,
+    ingress: Ingress,
+    egress: Egress,
+}
 
 impl Edge {
+    /// Creates the edge of a relay that has just booted, with no flows.
     pub fn new(now_ns: u64, relay: RelayId, network: Arc<Network>) -> Self {
-        let _ = crate::describe::resolve_spec;
-        todo!()
+        let context = Context {
+            relay,
+            network,
+            boot_ns: now_ns,
+            is_registered: false,
+            down_links: Arc::default(),
+            keys: Default::default(),
+            counters: Default::default(),
+            outputs: VecDeque::new(),
+        };
+        Self {
+            context,
+            connections: BTreeMap::new(),
+            operations: Operations::default(),
+            ingress: Ingress::default(),
+            egress: Egress::default(),
+        }
     }
-    /// A connection starts with its `Attach` request, which the driver authorizes first.
+
+    /// Processes a request. A connection starts with `Attach`, which the driver authorizes first.
+    /// `now_ns` must be read after the request was received.
     pub fn handle_request(
         &mut self,
         now_ns: u64,
         connection: ConnectionId,
         request: ClientRequest,
     ) {
-        todo!()
+        let result = match self.connections.get(&connection) {
+            Some(&endpoint) => {
+                self.dispatch_request(now_ns, Client { connection, endpoint }, request)
+            }
+            None => self.attach_connection(now_ns, connection, request),
+        };
+        if let Err(reason) = result {
+            self.detach_connection(now_ns, connection, reason);
+        }
     }
+
+    /// Reports that a connection has ended. Its flows stay open and its sessions may resume.
     pub fn handle_disconnect(&mut self, now_ns: u64, connection: ConnectionId) {
-        todo!()
+        if let Some(endpoint) = self.connections.remove(&connection) {
+            self.ingress.handle_disconnect(Client { connection, endpoint });
+            self.egress.handle_disconnect(now_ns, Client { connection, endpoint });
+        }
     }
+
     /// Takes the fields of an `InboundRecord::Guaranteed`.
     pub fn handle_record(&mut self, now_ns: u64, origin_ns: u64, body: &[u8]) {
-        todo!()
+        self.egress.handle_record(&mut self.context, now_ns, origin_ns, body);
     }
+
+    /// Applies an output of the control layer.
     pub fn handle_control(&mut self, now_ns: u64, input: EdgeInput) {
-        todo!()
+        let Self { context, ingress, egress, .. } = self;
+        match input {
+            EdgeInput::Instruction(Instruction::Install { grant, is_ingress_enabled }) => {
+                egress.install_flow(context, &grant);
+                ingress.install_flow(context, now_ns, grant, is_ingress_enabled);
+            }
+            EdgeInput::Instruction(Instruction::Stop(flow)) => {
+                ingress.stop_flow(context, now_ns, flow)
+            }
+            EdgeInput::Instruction(Instruction::Remove(flow)) => {
+                ingress.remove_flow(context, now_ns, flow);
+                egress.remove_flow(now_ns, flow);
+            }
+            EdgeInput::Registered { .. } => {
+                context.is_registered = true;
+                ingress.report_all_statuses(context, now_ns);
+            }
+            EdgeInput::OperationResult { token, result } => {
+                self.operations.handle_result(context, ingress, token, result)
+            }
+            EdgeInput::LinkState { down_links } => {
+                context.down_links = down_links;
+                ingress.report_all_statuses(context, now_ns);
+            }
+            EdgeInput::PeerMessage { peer, body } => {
+                for receipt in decode_batch(&body).unwrap_or_default() {
+                    ingress.handle_receipt(context, peer, receipt);
+                }
+            }
+            EdgeInput::Key(event) => {
+                if context.keys.handle_event(event) {
+                    ingress.report_all_statuses(context, now_ns);
+                }
+            }
+        }
     }
+
+    /// Adopts a new network description and detaches the endpoints that it no longer homes here.
     pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
-        todo!()
+        self.context.network = network;
+        self.ingress.rebuild_routes(&self.context);
+        for (connection, endpoint) in self.connections.clone() {
+            if let Err(reason) = self.check_home(endpoint) {
+                self.detach_connection(now_ns, connection, reason);
+            }
+        }
     }
+
+    /// Counts connections and flows, in time proportional to the number of flows.
     pub fn get_status(&self) -> EdgeStatus {
-        todo!()
+        let mut status = EdgeStatus {
+            connection_count: self.connections.len(),
+            egress_flow_count: self.egress.count_flows(),
+            counters: self.context.counters,
+            ..EdgeStatus::default()
+        };
+        self.ingress.count_flows(&self.context, &mut status);
+        status
     }
+
+    /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now_ns: u64) {
-        todo!()
+        self.ingress.handle_timeout(&mut self.context, now_ns);
+        self.egress.handle_timeout(&mut self.context, now_ns);
     }
+
+    /// Returns the time of the next call to `handle_timeout`.
     pub fn poll_timeout(&self) -> Option<u64> {
-        todo!()
+        self.ingress.poll_timeout().into_iter().chain(self.egress.poll_timeout()).min()
     }
+
+    /// Returns the next output. An event may name a connection that has since ended.
     pub fn poll_output(&mut self) -> Option<EdgeOutput> {
-        todo!()
+        if self.context.outputs.is_empty() {
+            self.context.outputs.shrink_to(IDLE_OUTPUT_CAPACITY);
+        }
+        self.context.outputs.pop_front()
+    }
+
+    fn attach_connection(
+        &mut self,
+        now_ns: u64,
+        connection: ConnectionId,
+        request: ClientRequest,
+    ) -> Result<(), String> {
+        let ClientRequest::Attach { protocol_version, endpoint: name, client_ns } = request else {
+            return Err("the first request of a connection must be Attach".to_owned());
+        };
+        if protocol_version != PROTOCOL_VERSION {
+            return Err(format!(
+                "protocol version {protocol_version} is not supported; the relay has version {PROTOCOL_VERSION}"
+            ));
+        }
+        let network = &self.context.network;
+        let endpoint =
+            network.find_endpoint(&name).ok_or_else(|| format!("unknown endpoint {name:?}"))?;
+        self.check_home(endpoint)?;
+        let relay = network.get_relay(self.context.relay).name.clone();
+        let home_count = self.context.get_home_relays(endpoint).len() as u8;
+        self.connections.insert(connection, endpoint);
+        self.context.send_event(
+            connection,
+            RelayEvent::Attached { relay, home_count, client_ns, relay_ns: now_ns },
+        );
+        Ok(())
+    }
+
+    fn check_home(&self, id: EndpointId) -> Result<(), String> {
+        let endpoint = self.context.network.get_endpoint(id);
+        if endpoint.state != AdminState::Removed && self.context.is_home(id, self.context.relay) {
+            return Ok(());
+        }
+        let relay = &self.context.network.get_relay(self.context.relay).name;
+        Err(format!("relay {relay:?} is not a home relay of endpoint {:?}", endpoint.name))
+    }
+
+    fn detach_connection(&mut self, now_ns: u64, connection: ConnectionId, reason: String) {
+        self.handle_disconnect(now_ns, connection);
+        self.context.send_event(connection, RelayEvent::Detached { reason });
+    }
+
+    fn dispatch_request(
+        &mut self,
+        now_ns: u64,
+        client: Client,
+        request: ClientRequest,
+    ) -> Result<(), String> {
+        let Self { context, ingress, egress, .. } = self;
+        match request {
+            ClientRequest::Attach { .. } => {
+                return Err("the connection is already attached".to_owned());
+            }
+            ClientRequest::Ping { client_ns } => context
+                .send_event(client.connection, RelayEvent::Pong { client_ns, relay_ns: now_ns }),
+            ClientRequest::Operation { request, operation } => {
+                self.operations.handle_request(context, ingress, client, request, operation)
+            }
+            ClientRequest::Claim { flow, session, started_ns } => {
+                ingress.handle_claim(context, now_ns, client, flow, session, started_ns)?
+            }
+            ClientRequest::Release { flow } => ingress.handle_release(client, flow),
+            ClientRequest::Send(message) => {
+                ingress.handle_send(context, now_ns, client, message);
+                for LocalFragment { flow, origin_ns, fragment, payload } in
+                    ingress.local_fragments.drain(..)
+                {
+                    egress.handle_fragment(context, now_ns, origin_ns, flow, fragment, &payload);
+                }
+            }
+            ClientRequest::Subscribe { session, started_ns } => {
+                egress.handle_subscribe(context, now_ns, client, session, started_ns)
+            }
+            ClientRequest::Acknowledge(batch) if batch.len() > MAX_ACKNOWLEDGEMENT_COUNT => {
+                return Err(format!(
+                    "Acknowledge exceeds the limit of {MAX_ACKNOWLEDGEMENT_COUNT} ranges"
+                ));
+            }
+            ClientRequest::Acknowledge(batch) => batch
+                .into_iter()
+                .for_each(|range| egress.handle_acknowledgement(context, now_ns, client, range)),
+        }
+        Ok(())
     }
 }

@@ -1,8 +1,16 @@
 //! The ingress and egress of a relay, without I/O.
 
+mod context;
 mod describe;
 mod edge;
+mod egress;
+mod envelope;
+mod ingress;
+mod keys;
+mod operations;
 mod output;
+mod receipt;
+mod replay;
 
 pub use describe::describe_grant;
 pub use edge::Edge;

@@ -1,0 +1,67 @@
+//! The state that ingress, egress and flow operations share.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use flatwire_flow::api::RelayEvent;
+use flatwire_model::{DirectedLinkId, EndpointId, NS_PER_S, Network, Path, RelayId, Route};
+
+use crate::keys::MessageKeys;
+use crate::{ConnectionId, EdgeCounters, EdgeOutput};
+
+/// How long past the bound a message, or a removed flow, is remembered for its outcome.
+pub(crate) const RETENTION_NS: u64 = NS_PER_S;
+
+/// An attached connection.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Client {
+    pub connection: ConnectionId,
+    pub endpoint: EndpointId,
+}
+
+pub(crate) struct Context {
+    pub relay: RelayId,
+    pub network: Arc<Network>,
+    pub boot_ns: u64,
+    pub is_registered: bool,
+    /// In increasing order.
+    pub down_links: Arc<[flatwire_model::LinkId]>,
+    pub keys: MessageKeys,
+    pub counters: EdgeCounters,
+    pub outputs: VecDeque<EdgeOutput>,
+}
+
+impl Context {
+    pub fn send_event(&mut self, connection: ConnectionId, event: RelayEvent) {
+        self.outputs.push_back(EdgeOutput::Event { connection, event });
+    }
+
+    pub fn is_home(&self, endpoint: EndpointId, relay: RelayId) -> bool {
+        self.get_home_relays(endpoint).contains(&relay)
+    }
+
+    pub fn get_home_relays(&self, endpoint: EndpointId) -> &[RelayId] {
+        self.network
+            .endpoints
+            .get(endpoint.to_index())
+            .map_or(&[], |endpoint| &endpoint.home_relays)
+    }
+
+    pub fn is_path_in_service(&self, path: &Path) -> bool {
+        path.hops.iter().all(|hop| self.is_link_in_service(hop.direction))
+    }
+
+    pub fn is_route_in_service(&self, route: &Route) -> bool {
+        // A route without hops fails only with its relay, which shows as the loss of all its links.
+        let has_link = |relay: &flatwire_model::Relay| {
+            relay.ports.iter().any(|&port| self.is_link_in_service(port))
+        };
+        route.paths.iter().all(|path| self.is_path_in_service(path))
+            && (route.ingress == self.relay
+                || self.network.relays.get(route.ingress.to_index()).is_some_and(has_link))
+    }
+
+    fn is_link_in_service(&self, direction: DirectedLinkId) -> bool {
+        self.down_links.binary_search(&direction.to_link()).is_err()
+    }
+}

@@ -1,0 +1,56 @@
+//! Reassembly of one message from the fragments of all routes.
+
+use flatwire_flow::Bytes;
+use flatwire_model::envelope::compute_fragment_payload_bytes;
+
+use crate::envelope::Fragment;
+
+pub(super) enum Content {
+    Partial {
+        buffer: Vec<u8>,
+        /// One bit for each fragment that may still be missing.
+        missing_mask: u64,
+    },
+    Complete(Bytes),
+    /// Acknowledged or expired.
+    Finished,
+}
+
+pub(super) struct EgressMessage {
+    /// The latest of the copies' estimates, each of which is no later than the true origin.
+    pub origin_ns: u64,
+    pub predecessor_distance: u8,
+    /// The receiver session at the time of the first fragment.
+    pub receiver_session: Option<u64>,
+    /// Whether no copy has been passed to a receiver, in this boot or an earlier one.
+    pub is_undelivered: bool,
+    pub was_forwarded: bool,
+    pub content: Content,
+}
+
+impl Content {
+    pub const EMPTY: Self = Self::Partial { buffer: Vec::new(), missing_mask: u64::MAX };
+
+    /// Returns whether the fragment is new.
+    pub fn add_fragment(
+        &mut self,
+        max_message_bytes: usize,
+        fragment: Fragment,
+        payload: &[u8],
+    ) -> bool {
+        let bit = 1 << fragment.index;
+        let Self::Partial { buffer, missing_mask } = self else { return false };
+        let start = usize::from(fragment.index) * compute_fragment_payload_bytes(max_message_bytes);
+        let end = start + payload.len();
+        if *missing_mask & bit == 0 || end > max_message_bytes {
+            return false;
+        }
+        buffer.resize(buffer.len().max(end), 0);
+        buffer[start..end].copy_from_slice(payload);
+        *missing_mask &= if fragment.is_last { bit - 1 } else { !bit };
+        if *missing_mask == 0 {
+            *self = Self::Complete(std::mem::take(buffer).into());
+        }
+        true
+    }
+}

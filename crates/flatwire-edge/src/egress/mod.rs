@@ -1,0 +1,214 @@
+//! The flows that end at this relay: opening, reassembly, duplicate elimination and receipts.
+
+mod message;
+mod subscription;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use flatwire_flow::api::{RelayEvent, Verdict};
+use flatwire_model::{EndpointId, FlowId, Grant, NS_PER_MS, RecordBody, RelayId};
+
+use self::message::{Content, EgressMessage};
+use self::subscription::Subscription;
+use crate::EdgeOutput;
+use crate::context::{Context, RETENTION_NS};
+use crate::envelope::{FlowHint, Fragment, Header};
+use crate::receipt::ReceiptBatcher;
+
+/// Timers are rounded up to a multiple of this, so that a burst of messages shares one wakeup.
+const TIMER_RESOLUTION_NS: u64 = 20 * NS_PER_MS;
+
+/// Destination, flow and sequence number.
+type MessageKey = (EndpointId, FlowId, u64);
+
+struct EgressFlow {
+    grant: Arc<Grant>,
+    /// The leg index and ingress of each route that ends here, in this or an earlier version.
+    sources: Vec<(u8, RelayId)>,
+    /// Set once the flow is removed: the time until which it is kept for messages in flight.
+    deletion_ns: Option<u64>,
+}
+
+enum Timer {
+    ExpireMessage(MessageKey),
+    DeleteMessage(MessageKey),
+    DeleteFlow(FlowId),
+}
+
+#[derive(Default)]
+pub(crate) struct Egress {
+    flows: BTreeMap<FlowId, EgressFlow>,
+    hints: BTreeSet<(FlowHint, FlowId)>,
+    /// Ingress policing and [`RETENTION_NS`] limit the number of messages.
+    messages: BTreeMap<MessageKey, EgressMessage>,
+    subscriptions: BTreeMap<EndpointId, Subscription>,
+    receipts: ReceiptBatcher,
+    timers: BTreeMap<u64, Vec<Timer>>,
+}
+
+impl Egress {
+    pub fn install_flow(&mut self, context: &Context, grant: &Arc<Grant>) {
+        for (leg_index, leg) in grant.legs.iter().enumerate() {
+            for route in leg.routes.iter().filter(|route| route.egress == context.relay) {
+                self.hints.insert((grant.flow.into(), grant.flow));
+                let mut sources =
+                    self.flows.remove(&grant.flow).map_or_else(Vec::new, |flow| flow.sources);
+                if !sources.contains(&(leg_index as u8, route.ingress)) {
+                    sources.push((leg_index as u8, route.ingress));
+                }
+                self.flows.insert(
+                    grant.flow,
+                    EgressFlow { grant: grant.clone(), sources, deletion_ns: None },
+                );
+            }
+        }
+    }
+
+    pub fn remove_flow(&mut self, now_ns: u64, id: FlowId) {
+        if let Some(flow) = self.flows.get_mut(&id) {
+            let deletion_ns =
+                *flow.deletion_ns.get_or_insert(now_ns + flow.grant.bound_ns + RETENTION_NS);
+            self.set_timer(deletion_ns, Timer::DeleteFlow(id));
+        }
+    }
+
+    pub fn count_flows(&self) -> usize {
+        self.flows.values().filter(|flow| flow.deletion_ns.is_none()).count()
+    }
+
+    pub fn handle_record(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        origin_ns: u64,
+        body: &[u8],
+    ) {
+        match self.open_record(context, body) {
+            Some((flow, fragment, payload)) => {
+                self.handle_fragment(context, now_ns, origin_ns, flow, fragment, &payload)
+            }
+            None => context.counters.invalid_fragment_count += 1,
+        }
+    }
+
+    /// Processes an authentic fragment.
+    pub fn handle_fragment(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        origin_ns: u64,
+        id: FlowId,
+        fragment: Fragment,
+        payload: &[u8],
+    ) {
+        let Some(grant) = self.flows.get(&id).map(|flow| &flow.grant) else { return };
+        let Some(destination) =
+            grant.legs.get(usize::from(fragment.leg_index)).map(|leg| leg.destination)
+        else {
+            return;
+        };
+        let (key, bound_ns, origin_ns) =
+            ((destination, id, fragment.sequence), grant.bound_ns, origin_ns.min(now_ns));
+        let mut is_new = false;
+        let message = self.messages.entry(key).or_insert_with(|| {
+            is_new = true;
+            EgressMessage {
+                origin_ns,
+                predecessor_distance: fragment.predecessor_distance,
+                receiver_session: self
+                    .subscriptions
+                    .get(&destination)
+                    .map(|subscription| subscription.session),
+                // An earlier copy of a message this recent would still have its entry.
+                is_undelivered: origin_ns > context.boot_ns
+                    && origin_ns + bound_ns + RETENTION_NS > now_ns,
+                was_forwarded: false,
+                content: Content::EMPTY,
+            }
+        });
+        message.origin_ns = message.origin_ns.max(origin_ns);
+        let is_duplicate =
+            !message.content.add_fragment(grant.spec.max_message_bytes as usize, fragment, payload);
+        context.counters.duplicate_fragment_count += u64::from(is_duplicate);
+        context.counters.expired_fragment_count += u64::from(origin_ns + bound_ns <= now_ns);
+        if !message.was_forwarded {
+            self.forward_message(context, now_ns, key);
+        }
+        if is_new {
+            self.set_timer(now_ns + bound_ns, Timer::ExpireMessage(key));
+        }
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
+        while let Some(entry) = self.timers.first_entry().filter(|entry| *entry.key() <= now_ns) {
+            for timer in entry.remove() {
+                match timer {
+                    Timer::ExpireMessage(key) => self.expire_message(context, now_ns, key),
+                    Timer::DeleteMessage(key) => drop(self.messages.remove(&key)),
+                    Timer::DeleteFlow(id) => self.delete_flow(context, now_ns, id),
+                }
+            }
+        }
+        self.receipts.handle_timeout(context, now_ns);
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.timers.keys().next().copied().into_iter().chain(self.receipts.poll_timeout()).min()
+    }
+
+    fn open_record(
+        &self,
+        context: &mut Context,
+        body: &[u8],
+    ) -> Option<(FlowId, Fragment, RecordBody)> {
+        let (header, ciphertext) = body.split_first_chunk()?;
+        let header = Header::decode(header);
+        let source = (header.fragment.leg_index, header.ingress);
+        let hinted =
+            self.hints.range((header.flow_hint, FlowId(0))..=(header.flow_hint, FlowId(u64::MAX)));
+        let mut candidates = hinted
+            .map(|(_, id)| *id)
+            .filter(|id| self.flows[id].sources.contains(&source))
+            .peekable();
+        candidates.peek()?;
+        let Some((id, payload)) =
+            candidates.find_map(|id| Some((id, context.keys.open(&header, id, ciphertext)?)))
+        else {
+            context.outputs.push_back(EdgeOutput::MissingKey { peer: header.ingress });
+            return None;
+        };
+        context.keys.record_nonce(&header).then_some((id, header.fragment, payload))
+    }
+
+    fn expire_message(&mut self, context: &mut Context, now_ns: u64, key: MessageKey) {
+        let Some(message) = self.messages.get_mut(&key) else { return };
+        let content = std::mem::replace(&mut message.content, Content::Finished);
+        if message.is_undelivered && !matches!(content, Content::Finished) {
+            context.counters.discarded_message_count += 1;
+            self.send_receipt(context, now_ns, key, 1, Verdict::Discarded);
+        }
+        self.set_timer(now_ns + RETENTION_NS, Timer::DeleteMessage(key));
+    }
+
+    fn delete_flow(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
+        let is_due =
+            |flow: &EgressFlow| flow.deletion_ns.is_some_and(|deletion_ns| deletion_ns <= now_ns);
+        let Some((_, flow)) = self.flows.extract_if(id..=id, |_, flow| is_due(flow)).next() else {
+            return;
+        };
+        self.hints.remove(&(id.into(), id));
+        for leg in &flow.grant.legs {
+            if let Some(subscription) = self.subscriptions.get_mut(&leg.destination)
+                && subscription.announced_flows.remove(&id)
+                && let Some(connection) = subscription.connection
+            {
+                context.send_event(connection, RelayEvent::IncomingFlowRemoved { flow: id });
+            }
+        }
+    }
+
+    fn set_timer(&mut self, time_ns: u64, timer: Timer) {
+        self.timers.entry(time_ns.next_multiple_of(TIMER_RESOLUTION_NS)).or_default().push(timer);
+    }
+}

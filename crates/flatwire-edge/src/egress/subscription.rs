@@ -1,0 +1,173 @@
+//! The receiver sessions of the attached endpoints.
+
+use std::collections::BTreeSet;
+
+use flatwire_flow::api::{Acknowledgement, IncomingFlow, Message, RelayEvent, Verdict};
+use flatwire_model::FlowId;
+
+use super::message::Content;
+use super::{Egress, MessageKey};
+use crate::ConnectionId;
+use crate::context::{Client, Context};
+use crate::describe::get_endpoint_name;
+use crate::receipt::Receipt;
+
+pub(super) struct Subscription {
+    pub session: u64,
+    started_ns: u64,
+    /// The last time at which another session was connected.
+    exclusive_ns: u64,
+    pub connection: Option<ConnectionId>,
+    disconnected_ns: u64,
+    /// The flows described on `connection`.
+    pub announced_flows: BTreeSet<FlowId>,
+}
+
+impl Egress {
+    /// Starts a receiver session, or resumes one and repeats its unacknowledged messages.
+    pub fn handle_subscribe(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        client: Client,
+        session: u64,
+        started_ns: u64,
+    ) {
+        let mut started_ns = started_ns.min(now_ns);
+        let exclusive_ns = match self.subscriptions.get(&client.endpoint) {
+            None => context.boot_ns,
+            Some(current) if current.session == session => {
+                if current.connection == Some(client.connection) {
+                    return;
+                }
+                started_ns = current.started_ns;
+                current.exclusive_ns
+            }
+            Some(current) if current.started_ns > started_ns => {
+                return context.send_event(client.connection, RelayEvent::ReceiverFenced);
+            }
+            Some(Subscription { connection: None, disconnected_ns, .. }) => *disconnected_ns,
+            Some(Subscription { connection: Some(previous), .. }) => {
+                context.send_event(*previous, RelayEvent::ReceiverFenced);
+                now_ns
+            }
+        };
+        let connection = Some(client.connection);
+        let subscription = Subscription {
+            session,
+            started_ns,
+            exclusive_ns,
+            connection,
+            disconnected_ns: now_ns,
+            announced_flows: BTreeSet::new(),
+        };
+        self.subscriptions.insert(client.endpoint, subscription);
+        context.send_event(client.connection, RelayEvent::Subscribed { exclusive_ns });
+        let unacknowledged = self
+            .messages
+            .range((client.endpoint, FlowId(0), 0)..=(client.endpoint, FlowId(u64::MAX), u64::MAX))
+            .filter(|(_, message)| message.receiver_session == Some(session));
+        for key in unacknowledged.map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.forward_message(context, now_ns, key);
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, now_ns: u64, client: Client) {
+        if let Some(subscription) = self.subscriptions.get_mut(&client.endpoint)
+            && subscription
+                .connection
+                .take_if(|connection| *connection == client.connection)
+                .is_some()
+        {
+            subscription.disconnected_ns = now_ns;
+            subscription.announced_flows.clear();
+        }
+    }
+
+    /// Turns the receiver's statement into receipts, also for messages that took the other egress.
+    pub fn handle_acknowledgement(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        client: Client,
+        acknowledgement: Acknowledgement,
+    ) {
+        let Acknowledgement { flow, first_sequence, count, is_delivered } = acknowledgement;
+        let first_key = (client.endpoint, flow, first_sequence);
+        let end_key = (client.endpoint, flow, first_sequence.saturating_add(count.into()));
+        self.messages
+            .range_mut(first_key..end_key)
+            .for_each(|(_, message)| message.content = Content::Finished);
+        let verdict = if is_delivered { Verdict::Delivered } else { Verdict::NotDelivered };
+        self.send_receipt(context, now_ns, first_key, count, verdict);
+    }
+
+    pub(super) fn send_receipt(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        (destination, id, sequence): MessageKey,
+        count: u32,
+        verdict: Verdict,
+    ) {
+        let Some(flow) = self.flows.get(&id) else { return };
+        let Some(leg_index) = flow.grant.legs.iter().position(|leg| leg.destination == destination)
+        else {
+            return;
+        };
+        let receipt = Receipt {
+            flow: id,
+            leg_index: leg_index as u8,
+            verdict,
+            first_sequence: sequence as u32,
+            count,
+        };
+        for &(_, ingress) in flow.sources.iter().filter(|(index, _)| *index == receipt.leg_index) {
+            self.receipts.push(context, now_ns, ingress, receipt);
+        }
+    }
+
+    /// Passes a message to the receiver if it is complete and unexpired, and the receiver connected.
+    pub(super) fn forward_message(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        key: MessageKey,
+    ) -> Option<()> {
+        let (destination, flow, sequence) = key;
+        let grant = &self.flows.get(&flow)?.grant;
+        let subscription = self.subscriptions.get_mut(&destination)?;
+        let connection = subscription.connection?;
+        let mut candidates = self.messages.range_mut(..=key);
+        let (_, message) = candidates.next_back().filter(|(found, _)| **found == key)?;
+        let Content::Complete(payload) = &message.content else { return None };
+        if message.origin_ns + grant.bound_ns <= now_ns {
+            return None;
+        }
+        if subscription.announced_flows.insert(flow) {
+            let source = get_endpoint_name(&context.network, grant.spec.source);
+            let info =
+                IncomingFlow { flow, name: grant.name.clone(), source, bound_ns: grant.bound_ns };
+            context.send_event(connection, RelayEvent::IncomingFlow(info));
+        }
+        // A new session need not wait for a message that arrived before it started.
+        let predecessor_key =
+            (destination, flow, sequence.wrapping_sub(message.predecessor_distance.into()));
+        let follows_other_session = candidates.next_back().is_some_and(|(key, earlier)| {
+            *key == predecessor_key && earlier.receiver_session != Some(subscription.session)
+        });
+        let predecessor_distance =
+            if follows_other_session { 0 } else { message.predecessor_distance };
+        let delivery = Message {
+            flow,
+            sequence,
+            predecessor_distance,
+            origin_ns: message.origin_ns,
+            payload: payload.clone(),
+        };
+        context.counters.delivered_message_count += u64::from(!message.was_forwarded);
+        (message.is_undelivered, message.was_forwarded) = (false, true);
+        context.send_event(connection, RelayEvent::Deliver(delivery));
+        Some(())
+    }
+}

@@ -1,0 +1,97 @@
+//! The clear header of a sealed fragment. `docs/message-format.md` has the layout.
+
+use flatwire_crypto::TAG_BYTES;
+use flatwire_model::envelope::ENVELOPE_BYTES;
+use flatwire_model::{FlowId, RelayId};
+
+pub(crate) const HEADER_BYTES: usize = 19;
+const _: () = assert!(HEADER_BYTES + TAG_BYTES == ENVELOPE_BYTES);
+const _: () = assert!(
+    flatwire_model::MAX_RELAY_COUNT <= 1 << 12 && flatwire_model::MAX_DESTINATION_COUNT <= 1 << 4
+);
+
+/// The largest predecessor distance in a header. A smaller value than the true one is safe: the
+/// receiver then waits for a message that was never sent.
+pub(crate) const MAX_PREDECESSOR_DISTANCE: u8 = 31;
+
+/// The low 20 bits of a [`FlowId`]. The whole identifier is authenticated, which tells apart the
+/// flows that share a hint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FlowHint(u32);
+
+impl From<FlowId> for FlowHint {
+    fn from(flow: FlowId) -> Self {
+        Self(flow.0 as u32 & 0xf_ffff)
+    }
+}
+
+/// The position of a fragment within its flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Fragment {
+    pub leg_index: u8,
+    pub sequence: u64,
+    pub predecessor_distance: u8,
+    pub index: u8,
+    pub is_last: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Header {
+    pub ingress: RelayId,
+    pub key_id: u8,
+    pub nonce: u32,
+    pub flow_hint: FlowHint,
+    pub fragment: Fragment,
+}
+
+impl Header {
+    pub fn encode(&self) -> [u8; HEADER_BYTES] {
+        let fragment = &self.fragment;
+        let fields = u64::from(self.ingress.0) << 44
+            | u64::from(self.key_id) << 36
+            | u64::from(self.flow_hint.0) << 16
+            | u64::from(fragment.leg_index) << 12
+            | u64::from(fragment.predecessor_distance.min(MAX_PREDECESSOR_DISTANCE)) << 7
+            | u64::from(fragment.index) << 1
+            | u64::from(fragment.is_last);
+        let mut bytes = [0; HEADER_BYTES];
+        bytes[..7].copy_from_slice(&fields.to_be_bytes()[1..]);
+        bytes[7..11].copy_from_slice(&self.nonce.to_be_bytes());
+        bytes[11..].copy_from_slice(&fragment.sequence.to_be_bytes());
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8; HEADER_BYTES]) -> Self {
+        let read_integer =
+            |bytes: &[u8]| bytes.iter().fold(0, |value, &byte| value << 8 | u64::from(byte));
+        let fields = read_integer(&bytes[..7]);
+        Self {
+            ingress: RelayId((fields >> 44) as u16),
+            key_id: (fields >> 36) as u8,
+            nonce: read_integer(&bytes[7..11]) as u32,
+            flow_hint: FlowId(fields >> 16).into(),
+            fragment: Fragment {
+                leg_index: (fields >> 12) as u8 & 0xf,
+                sequence: read_integer(&bytes[11..]),
+                predecessor_distance: (fields >> 7) as u8 & MAX_PREDECESSOR_DISTANCE,
+                index: (fields >> 1) as u8 & 0x3f,
+                is_last: fields & 1 == 1,
+            },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+        #[test]
+        fn every_header_has_one_encoding(bytes: [u8; HEADER_BYTES]) {
+            prop_assert_eq!(Header::decode(&bytes).encode(), bytes);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The current sender session of a flow, and its messages that may still get receipts.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use flatwire_flow::api::{IngressStatus, RelayEvent, Verdict};
+use flatwire_model::{Grant, MAX_DESTINATION_COUNT, RelayId};
+
+use super::route::iter_local_routes;
+use crate::ConnectionId;
+use crate::context::{Context, RETENTION_NS};
+use crate::receipt::Receipt;
+
+struct SentMessage {
+    sequence: u64,
+    /// No earlier than the end of the message's bound.
+    expiry_ns: u64,
+    grant: Arc<Grant>,
+    /// The local routes of `grant` whose copy no egress has discarded.
+    route_mask: u64,
+    verdicts: [Option<Verdict>; MAX_DESTINATION_COUNT],
+}
+
+impl SentMessage {
+    /// Returns the local routes of a leg, or those of them that end at `egress`.
+    fn compute_route_mask(&self, relay: RelayId, leg_index: usize, egress: Option<RelayId>) -> u64 {
+        iter_local_routes(relay, &self.grant)
+            .enumerate()
+            .filter(|(_, (index, _, route))| {
+                *index == leg_index && egress.is_none_or(|egress| route.egress == egress)
+            })
+            .fold(0, |mask, (index, _)| mask | 1 << index)
+    }
+
+    /// Returns whether the leg's verdict changes.
+    fn apply_verdict(
+        &mut self,
+        relay: RelayId,
+        egress: RelayId,
+        leg_index: usize,
+        verdict: Verdict,
+    ) -> bool {
+        let egress_mask = self.compute_route_mask(relay, leg_index, Some(egress));
+        if egress_mask == 0
+            || self.verdicts[leg_index].is_some_and(|known| known != Verdict::Discarded)
+        {
+            return false;
+        }
+        if verdict == Verdict::Discarded {
+            self.route_mask &= !egress_mask;
+            if self.route_mask & self.compute_route_mask(relay, leg_index, None) != 0 {
+                return false;
+            }
+        }
+        self.verdicts[leg_index].replace(verdict) != Some(verdict)
+    }
+
+    fn report_verdict(
+        &self,
+        context: &mut Context,
+        connection: Option<ConnectionId>,
+        leg_index: usize,
+    ) {
+        if let (Some(connection), Some(verdict)) = (connection, self.verdicts[leg_index]) {
+            let event = RelayEvent::Receipt {
+                flow: self.grant.flow,
+                sequence: self.sequence,
+                leg_index: leg_index as u8,
+                verdict,
+            };
+            context.send_event(connection, event);
+        }
+    }
+}
+
+pub(super) struct Claim {
+    pub session: u64,
+    pub started_ns: u64,
+    pub connection: Option<ConnectionId>,
+    /// The last status sent to `connection`; `None` once the claim is released.
+    pub reported_status: Option<IngressStatus>,
+    /// The highest sequence number that was answered.
+    pub last_sequence: Option<u64>,
+    /// Accepted messages in sequence order. Policing and [`RETENTION_NS`] limit their number.
+    messages: VecDeque<SentMessage>,
+}
+
+impl Claim {
+    pub fn new(session: u64, started_ns: u64) -> Self {
+        Self {
+            session,
+            started_ns,
+            connection: None,
+            reported_status: None,
+            last_sequence: None,
+            messages: VecDeque::new(),
+        }
+    }
+
+    pub fn was_accepted(&self, sequence: u64) -> bool {
+        self.messages.binary_search_by_key(&sequence, |message| message.sequence).is_ok()
+    }
+
+    /// Returns the time after which none of this session's messages can be delivered.
+    pub fn compute_drained_ns(&self) -> u64 {
+        let is_unresolved =
+            |message: &&SentMessage| message.verdicts[..message.grant.legs.len()].contains(&None);
+        self.messages.iter().rfind(is_unresolved).map_or(0, |message| message.expiry_ns)
+    }
+
+    /// Returns the distance from `sequence` to the last accepted message, or 0 if that has expired.
+    pub fn compute_predecessor_distance(&self, now_ns: u64, sequence: u64) -> u8 {
+        let predecessor = self.messages.back().filter(|message| message.expiry_ns > now_ns);
+        predecessor
+            .map_or(0, |message| u8::try_from(sequence - message.sequence).unwrap_or(u8::MAX))
+    }
+
+    /// Records an accepted message. A leg without a route in `route_mask` is discarded at once.
+    pub fn add_message(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        grant: &Arc<Grant>,
+        sequence: u64,
+        route_mask: u64,
+    ) {
+        while self
+            .messages
+            .pop_front_if(|message| message.expiry_ns + RETENTION_NS < now_ns)
+            .is_some()
+        {}
+        let mut message = SentMessage {
+            sequence,
+            expiry_ns: now_ns + grant.bound_ns,
+            grant: grant.clone(),
+            route_mask,
+            verdicts: Default::default(),
+        };
+        for leg_index in 0..grant.legs.len() {
+            if route_mask & message.compute_route_mask(context.relay, leg_index, None) == 0 {
+                message.verdicts[leg_index] = Some(Verdict::Discarded);
+                message.report_verdict(context, self.connection, leg_index);
+            }
+        }
+        self.messages.push_back(message);
+    }
+
+    pub fn handle_receipt(&mut self, context: &mut Context, egress: RelayId, receipt: Receipt) {
+        let Some(last_sequence) = self.messages.back().map(|message| message.sequence) else {
+            return;
+        };
+        let offset = receipt.first_sequence.wrapping_sub(last_sequence as u32) as i32;
+        let Some(first_sequence) = last_sequence.checked_add_signed(offset.into()) else { return };
+        let first_index =
+            self.messages.partition_point(|message| message.sequence < first_sequence);
+        let leg_index = receipt.leg_index.into();
+        for message in self
+            .messages
+            .range_mut(first_index..)
+            .take_while(|message| message.sequence - first_sequence < receipt.count.into())
+        {
+            if message.apply_verdict(context.relay, egress, leg_index, receipt.verdict) {
+                context.counters.confirmed_message_count +=
+                    u64::from(receipt.verdict == Verdict::Delivered);
+                message.report_verdict(context, self.connection, leg_index);
+            }
+        }
+    }
+
+    /// Repeats the known verdicts for a client that has reconnected.
+    pub fn repeat_verdicts(&self, context: &mut Context, now_ns: u64) {
+        for message in
+            self.messages.iter().filter(|message| message.expiry_ns + RETENTION_NS >= now_ns)
+        {
+            (0..message.grant.legs.len())
+                .for_each(|leg_index| message.report_verdict(context, self.connection, leg_index));
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! One flow at a home relay of its source: readiness, policing and shaping.
+
+use std::sync::Arc;
+
+use flatwire_flow::Policer;
+use flatwire_flow::api::{IngressStatus, Message, Rejection, RouteHealth};
+use flatwire_model::envelope::compute_policed_interval_ns;
+use flatwire_model::timing::{INGRESS_ALLOWANCE_NS, POLICING_TOLERANCE_NS};
+use flatwire_model::{FlowState, Grant, Leg, NS_PER_MS, NS_PER_US};
+
+use super::route::{LocalFragment, LocalRoute};
+use crate::EdgeOutput;
+use crate::context::Context;
+
+/// Allowance for a record to reach the pacer.
+const HANDOFF_NS: u64 = 250 * NS_PER_US;
+/// Extra policing tolerance for changes in the client's estimate of this relay's clock. The shaper
+/// keeps it out of the demand on the links.
+const CLOCK_TOLERANCE_NS: u64 = 5 * NS_PER_MS;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    Installed,
+    Enabled,
+    Stopped,
+}
+
+pub(super) struct IngressFlow {
+    /// The version that `routes` refers to.
+    pub grant: Arc<Grant>,
+    pub phase: Phase,
+    /// Set once the flow is removed: the time until which it is kept for its outcomes.
+    pub deletion_ns: Option<u64>,
+    /// The time by which the records of this relay's previous boot have drained.
+    pub drained_ns: u64,
+    /// Judges the sender's own timestamps, so that a stall of this relay rejects nothing.
+    pub policer: Policer,
+    /// Makes the nominal arrivals conform to the booked demand, whatever the sender claims.
+    shaper: Policer,
+    routes: Vec<LocalRoute>,
+}
+
+impl IngressFlow {
+    pub fn new(context: &Context, grant: Arc<Grant>) -> Self {
+        let interval_ns = compute_policed_interval_ns(grant.spec.message_interval_ns);
+        let build_bucket =
+            |tolerance_ns| Policer::new(grant.spec.burst_messages, interval_ns, tolerance_ns);
+        Self {
+            phase: Phase::Installed,
+            deletion_ns: None,
+            drained_ns: if context.is_registered { 0 } else { context.boot_ns + grant.bound_ns },
+            policer: build_bucket(POLICING_TOLERANCE_NS + CLOCK_TOLERANCE_NS),
+            shaper: build_bucket(POLICING_TOLERANCE_NS),
+            routes: Vec::new(),
+            grant,
+        }
+    }
+
+    pub fn replace_routes(&mut self, context: &Context, grant: Arc<Grant>) {
+        let mut routes = LocalRoute::build_all(context, &grant);
+        for route in &mut routes {
+            self.routes
+                .iter()
+                .for_each(|previous| route.inherit_state(&grant, previous, &self.grant));
+        }
+        (self.grant, self.routes) = (grant, routes);
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.phase == Phase::Enabled && self.deletion_ns.is_none()
+    }
+
+    /// Polices `message` and sends it on every local route. Returns the routes that carry it, as a
+    /// mask over `iter_local_routes`.
+    pub fn send_message(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        message: &Message,
+        local_fragments: &mut Vec<LocalFragment>,
+    ) -> Result<u64, Rejection> {
+        self.check_readiness(context, now_ns)?;
+        self.check_contract(now_ns, message)?;
+        self.request_keys(context);
+        self.policer.take_token(message.origin_ns);
+        let arrival_ns = self
+            .shaper
+            .take_token((message.origin_ns + INGRESS_ALLOWANCE_NS).max(now_ns + HANDOFF_NS));
+        let is_carried =
+            self.routes.iter().any(|route| route.can_carry_message(context, &self.grant));
+        let mut route_mask = 0;
+        for (index, route) in self.routes.iter_mut().enumerate() {
+            if is_carried
+                && route
+                    .send_message(context, &self.grant, message, arrival_ns, local_fragments)
+                    .is_some()
+            {
+                route_mask |= 1 << index;
+            }
+            route.advance_path();
+        }
+        if route_mask == 0 { Err(Rejection::NoRoute) } else { Ok(route_mask) }
+    }
+
+    pub fn request_keys(&self, context: &mut Context) {
+        for route in &self.routes {
+            let peer = route.get_route(&self.grant).egress;
+            if peer != context.relay && context.keys.needs_send_key(peer) {
+                context.outputs.push_back(EdgeOutput::MissingKey { peer });
+            }
+        }
+    }
+
+    pub fn compute_status(&self, context: &Context, now_ns: u64) -> IngressStatus {
+        match self.check_readiness(context, now_ns) {
+            Ok(()) => IngressStatus::Accepting(self.compute_health(context)),
+            Err(_) if self.phase == Phase::Stopped => IngressStatus::Closed,
+            Err(_) if self.deletion_ns.is_some() => IngressStatus::Absent,
+            Err(_) => IngressStatus::Starting,
+        }
+    }
+
+    /// Returns the flow's state according to link state alone.
+    pub fn compute_state(&self, context: &Context) -> FlowState {
+        let is_down =
+            |leg: &Leg| !leg.routes.iter().any(|route| context.is_route_in_service(route));
+        if self.grant.iter_routes().all(|route| context.is_route_in_service(route)) {
+            FlowState::Protected
+        } else if self.grant.legs.iter().any(is_down) {
+            FlowState::Down
+        } else {
+            FlowState::Degraded
+        }
+    }
+
+    fn compute_health(&self, context: &Context) -> RouteHealth {
+        let grant = &*self.grant;
+        let count_remote_routes = |leg: &Leg| {
+            leg.routes
+                .iter()
+                .filter(|route| {
+                    route.ingress != context.relay && context.is_route_in_service(route)
+                })
+                .count() as u8
+        };
+        let mut health = RouteHealth {
+            version: grant.version,
+            has_keys: true,
+            local_route_counts: vec![0; grant.legs.len()],
+            remote_route_counts: grant.legs.iter().map(count_remote_routes).collect(),
+        };
+        for route in
+            self.routes.iter().filter(|route| context.is_route_in_service(route.get_route(grant)))
+        {
+            let has_key = route.has_key(context, grant);
+            health.has_keys &= has_key;
+            health.local_route_counts[route.leg_index] += u8::from(has_key);
+        }
+        health
+    }
+
+    fn check_readiness(&self, context: &Context, now_ns: u64) -> Result<(), Rejection> {
+        if !context.is_registered {
+            Err(Rejection::AwaitingPlanner)
+        } else if !self.is_open() {
+            Err(Rejection::NotOpen)
+        } else if now_ns < self.drained_ns {
+            Err(Rejection::Draining)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_contract(&self, now_ns: u64, message: &Message) -> Result<(), Rejection> {
+        if message.payload.len() > self.grant.spec.max_message_bytes as usize {
+            Err(Rejection::TooLarge)
+        } else if message.origin_ns + self.grant.bound_ns <= now_ns {
+            Err(Rejection::Expired)
+        } else if message.origin_ns < self.policer.get_conforming_ns() {
+            Err(Rejection::RateExceeded)
+        } else {
+            Ok(())
+        }
+    }
+}

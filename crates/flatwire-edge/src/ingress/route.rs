@@ -1,0 +1,176 @@
+//! The routes that start at this relay: path selection, fragmentation and spacing.
+
+use arrayvec::ArrayVec;
+use flatwire_flow::Bytes;
+use flatwire_flow::api::Message;
+use flatwire_model::envelope::compute_fragment_payload_bytes;
+use flatwire_model::{
+    FlowId, Grant, HopEntry, MAX_HOP_COUNT, Network, OutboundRecord, Path, Route,
+};
+
+use crate::EdgeOutput;
+use crate::context::Context;
+use crate::envelope::Fragment;
+
+/// A fragment on a path without hops, which needs no sealing.
+pub(crate) struct LocalFragment {
+    pub flow: FlowId,
+    pub origin_ns: u64,
+    pub fragment: Fragment,
+    pub payload: Bytes,
+}
+
+struct PathState {
+    /// `None` while the network description lacks a link of the path.
+    hop_entries: Option<ArrayVec<HopEntry, MAX_HOP_COUNT>>,
+    /// The earliest nominal start of the next record.
+    next_start_ns: u64,
+}
+
+/// The sending state of `grant.legs[leg_index].routes[route_index]`.
+pub(super) struct LocalRoute {
+    pub leg_index: usize,
+    route_index: usize,
+    /// The path that carries the next message.
+    path_index: usize,
+    paths: Vec<PathState>,
+}
+
+impl LocalRoute {
+    /// Creates the state of each route of `grant` that starts at this relay.
+    pub fn build_all(context: &Context, grant: &Grant) -> Vec<Self> {
+        let build_path = |path| PathState {
+            hop_entries: build_hop_entries(&context.network, path),
+            next_start_ns: 0,
+        };
+        iter_local_routes(context.relay, grant)
+            .map(|(leg_index, route_index, route)| Self {
+                leg_index,
+                route_index,
+                path_index: 0,
+                paths: route.paths.iter().map(build_path).collect(),
+            })
+            .collect()
+    }
+
+    pub fn get_route<'a>(&self, grant: &'a Grant) -> &'a Route {
+        &grant.legs[self.leg_index].routes[self.route_index]
+    }
+
+    /// Continues the spacing and round robin of the paths that `previous` also had.
+    pub fn inherit_state(&mut self, grant: &Grant, previous: &Self, previous_grant: &Grant) {
+        let (route, previous_route) = (self.get_route(grant), previous.get_route(previous_grant));
+        if self.leg_index != previous.leg_index {
+            return;
+        }
+        if route.paths.len() == previous_route.paths.len()
+            && route.paths.iter().any(|path| previous_route.paths.contains(path))
+        {
+            self.path_index = previous.path_index;
+        }
+        for (path, state) in route.paths.iter().zip(&mut self.paths) {
+            if let Some(index) =
+                previous_route.paths.iter().position(|previous_path| previous_path == path)
+            {
+                state.next_start_ns = previous.paths[index].next_start_ns;
+            }
+        }
+    }
+
+    pub fn has_key(&self, context: &Context, grant: &Grant) -> bool {
+        let egress = self.get_route(grant).egress;
+        egress == context.relay || context.keys.has_send_key(egress)
+    }
+
+    /// Returns whether this route justifies accepting the next message. A split route does not when
+    /// it is a failed path's turn. A route that is wholly out of service does, because link state
+    /// has hysteresis and the record may still arrive.
+    pub fn can_carry_message(&self, context: &Context, grant: &Grant) -> bool {
+        let paths = &self.get_route(grant).paths;
+        self.has_key(context, grant)
+            && self.paths[self.path_index].hop_entries.is_some()
+            && (paths.len() == 1
+                || context.is_path_in_service(&paths[self.path_index])
+                || !paths.iter().any(|path| context.is_path_in_service(path)))
+    }
+
+    pub fn advance_path(&mut self) {
+        self.path_index = (self.path_index + 1) % self.paths.len();
+    }
+
+    /// Sends `message` on the current path with nominal starts from `arrival_ns` on. Returns `None`
+    /// if the egress cannot get the whole message from this route.
+    pub fn send_message(
+        &mut self,
+        context: &mut Context,
+        grant: &Grant,
+        message: &Message,
+        arrival_ns: u64,
+        local_fragments: &mut Vec<LocalFragment>,
+    ) -> Option<()> {
+        let route = self.get_route(grant);
+        let state = &mut self.paths[self.path_index];
+        let path = state.hop_entries.as_ref()?;
+        let &Message { flow, sequence, predecessor_distance, origin_ns, ref payload } = message;
+        let fragment_bytes = compute_fragment_payload_bytes(grant.spec.max_message_bytes as usize);
+        for index in 0..payload.len().div_ceil(fragment_bytes).max(1) {
+            let range = index * fragment_bytes..payload.len().min((index + 1) * fragment_bytes);
+            let fragment = Fragment {
+                leg_index: self.leg_index as u8,
+                sequence,
+                predecessor_distance,
+                index: index as u8,
+                is_last: range.end == payload.len(),
+            };
+            if path.is_empty() {
+                local_fragments.push(LocalFragment {
+                    flow,
+                    origin_ns,
+                    fragment,
+                    payload: payload.slice(range),
+                });
+                continue;
+            }
+            let body = context.keys.seal(
+                [route.ingress, route.egress],
+                flow,
+                fragment,
+                &payload[range],
+            )?;
+            let nominal_start_ns = arrival_ns.max(state.next_start_ns);
+            state.next_start_ns = nominal_start_ns + route.paths[self.path_index].spacing_ns;
+            let record = OutboundRecord::Guaranteed {
+                path: path.clone(),
+                origin_ns,
+                nominal_start_ns,
+                body,
+            };
+            context.outputs.push_back(EdgeOutput::Record(record));
+        }
+        Some(())
+    }
+}
+
+/// Iterates over the leg index, route index and route of the routes that start at `relay`.
+pub(super) fn iter_local_routes(
+    relay: flatwire_model::RelayId,
+    grant: &Grant,
+) -> impl Iterator<Item = (usize, usize, &Route)> {
+    let routes = grant.legs.iter().enumerate().flat_map(|(leg_index, leg)| {
+        leg.routes
+            .iter()
+            .enumerate()
+            .map(move |(route_index, route)| (leg_index, route_index, route))
+    });
+    routes.filter(move |(_, _, route)| route.ingress == relay && !route.paths.is_empty())
+}
+
+fn build_hop_entries(network: &Network, path: &Path) -> Option<ArrayVec<HopEntry, MAX_HOP_COUNT>> {
+    let is_known =
+        path.hops.iter().all(|hop| hop.direction.to_link().to_index() < network.links.len());
+    let entries = path
+        .hops
+        .iter()
+        .map(|hop| HopEntry { port: network.get_port(hop.direction), budget: hop.budget });
+    (is_known && path.hops.len() <= MAX_HOP_COUNT).then(|| entries.collect())
+}

@@ -1,0 +1,151 @@
+//! The methods of [`Ingress`] that serve senders.
+
+use flatwire_flow::api::{Message, Rejection, RelayEvent};
+use flatwire_model::{FlowId, RelayId};
+
+use super::Ingress;
+use super::claim::Claim;
+use crate::context::{Client, Context};
+use crate::receipt::Receipt;
+
+/// Most flows that one connection may claim.
+const MAX_CLAIM_COUNT: usize = 131_072;
+
+impl Ingress {
+    /// Starts or resumes a sender session. An error ends the connection.
+    pub fn handle_claim(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        client: Client,
+        flow: FlowId,
+        session: u64,
+        started_ns: u64,
+    ) -> Result<(), String> {
+        let (key, connection) = ((flow, client.endpoint), client.connection);
+        let started_ns = started_ns.min(now_ns);
+        if self
+            .connection_claims
+            .get(&connection)
+            .is_some_and(|flows| flows.len() >= MAX_CLAIM_COUNT)
+        {
+            return Err(format!(
+                "the connection exceeds the limit of {MAX_CLAIM_COUNT} claimed flows"
+            ));
+        }
+        if self
+            .claims
+            .get(&key)
+            .is_some_and(|current| current.session != session && current.started_ns > started_ns)
+        {
+            context.send_event(connection, RelayEvent::SenderFenced { flow });
+            return Ok(());
+        }
+        let mut claim = self.take_claim(key).unwrap_or_else(|| Claim::new(session, started_ns));
+        let mut drained_ns = 0;
+        if claim.session != session {
+            drained_ns = claim.compute_drained_ns();
+            if let Some(previous) = claim.connection.filter(|previous| *previous != connection) {
+                context.send_event(previous, RelayEvent::SenderFenced { flow });
+            }
+            claim = Claim::new(session, started_ns);
+        }
+        let mut bucket_full_ns = 0;
+        if let Some(installed) = self.get_owned_flow(key) {
+            drained_ns = drained_ns.max(installed.drained_ns);
+            bucket_full_ns = installed.policer.get_full_ns();
+            installed.request_keys(context);
+        }
+        let status = self.compute_status(context, now_ns, key);
+        context.send_event(connection, RelayEvent::Claimed { flow, drained_ns, bucket_full_ns });
+        context.send_event(connection, RelayEvent::Status { flow, status: status.clone() });
+        (claim.connection, claim.reported_status) = (Some(connection), Some(status));
+        claim.repeat_verdicts(context, now_ns);
+        self.claims.insert(key, claim);
+        self.connection_claims.entry(connection).or_default().insert(flow);
+        Ok(())
+    }
+
+    /// Ends status reports. Receipts still reach the connection.
+    pub fn handle_release(&mut self, client: Client, flow: FlowId) {
+        if let Some(claim) = self.claims.get_mut(&(flow, client.endpoint))
+            && claim.connection == Some(client.connection)
+        {
+            claim.reported_status = None;
+            if self.get_owned_flow((flow, client.endpoint)).is_none() {
+                self.take_claim((flow, client.endpoint));
+            }
+        }
+    }
+
+    /// Keeps the claims on installed flows, so that their sessions can resume and older ones cannot.
+    pub fn handle_disconnect(&mut self, client: Client) {
+        for flow in self.connection_claims.remove(&client.connection).unwrap_or_default() {
+            self.handle_release(client, flow);
+            self.claims.entry((flow, client.endpoint)).and_modify(|claim| claim.connection = None);
+        }
+    }
+
+    pub fn handle_send(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        client: Client,
+        message: Message,
+    ) {
+        let Message { flow, sequence, .. } = message;
+        if let Err(rejection) = self.accept_message(context, now_ns, client, message) {
+            context.counters.rejected_message_count += 1;
+            context
+                .send_event(client.connection, RelayEvent::Rejected { flow, sequence, rejection });
+        }
+    }
+
+    pub fn handle_receipt(&mut self, context: &mut Context, egress: RelayId, receipt: Receipt) {
+        if let Some(flow) = self.flows.get(&receipt.flow)
+            && let Some(claim) = self.claims.get_mut(&(receipt.flow, flow.grant.spec.source))
+        {
+            claim.handle_receipt(context, egress, receipt);
+        }
+    }
+
+    fn accept_message(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        client: Client,
+        mut message: Message,
+    ) -> Result<(), Rejection> {
+        let Message { flow: id, sequence, .. } = message;
+        let accepted = RelayEvent::Accepted { flow: id, sequence };
+        let claim = self.claims.get_mut(&(id, client.endpoint)).ok_or(Rejection::NotOpen)?;
+        if claim.connection != Some(client.connection) {
+            return Err(Rejection::Fenced);
+        }
+        if claim.last_sequence >= Some(sequence) {
+            let repeat_answer = || context.send_event(client.connection, accepted);
+            return claim
+                .was_accepted(sequence)
+                .then(repeat_answer)
+                .ok_or(Rejection::OutOfSequence);
+        }
+        claim.last_sequence = Some(sequence);
+        let flow = self.flows.get_mut(&id).filter(|flow| flow.grant.spec.source == client.endpoint);
+        let flow = flow.ok_or(if context.is_registered {
+            Rejection::NotOpen
+        } else {
+            Rejection::AwaitingPlanner
+        })?;
+        message.origin_ns = message.origin_ns.min(now_ns);
+        // A sole ingress knows of its rejections before the sender does, and links past them.
+        if message.predecessor_distance != 0 && context.get_home_relays(client.endpoint).len() == 1
+        {
+            message.predecessor_distance = claim.compute_predecessor_distance(now_ns, sequence);
+        }
+        let route_mask = flow.send_message(context, now_ns, &message, &mut self.local_fragments)?;
+        context.counters.accepted_message_count += 1;
+        context.send_event(client.connection, accepted);
+        claim.add_message(context, now_ns, &flow.grant, sequence, route_mask);
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! Sealing and opening of fragments with the keys of the end-to-end sessions.
+
+use std::collections::BTreeMap;
+
+use flatwire_control::KeyEvent;
+use flatwire_crypto::{Cipher, SymmetricKey, TAG_BYTES};
+use flatwire_model::{FlowId, RecordBody, RelayId};
+
+use crate::envelope::{Fragment, HEADER_BYTES, Header};
+use crate::replay::ReplayFilter;
+
+/// The nonce from which a key should be replaced.
+const REKEY_NONCE: u32 = 1 << 31;
+
+struct SendKey {
+    key_id: u8,
+    key: Cipher,
+    next_nonce: u32,
+}
+
+struct ReceiveKey {
+    key: Cipher,
+    nonces: ReplayFilter,
+}
+
+#[derive(Default)]
+pub(crate) struct MessageKeys {
+    send_keys: BTreeMap<RelayId, SendKey>,
+    receive_keys: BTreeMap<(RelayId, u8), ReceiveKey>,
+}
+
+impl MessageKeys {
+    /// Returns whether the event gives a peer its first send key.
+    pub fn handle_event(&mut self, event: KeyEvent) -> bool {
+        match event {
+            KeyEvent::ReceiveKeyAdded { peer, key_id, key } => {
+                let key = ReceiveKey {
+                    key: Cipher::new(&SymmetricKey::from_bytes(key)),
+                    nonces: ReplayFilter::default(),
+                };
+                self.receive_keys.insert((peer, key_id), key);
+                false
+            }
+            KeyEvent::ReceiveKeyRemoved { peer, key_id } => {
+                self.receive_keys.remove(&(peer, key_id));
+                false
+            }
+            KeyEvent::SendKeySelected { peer, key_id, key } => self
+                .send_keys
+                .insert(
+                    peer,
+                    SendKey {
+                        key_id,
+                        key: Cipher::new(&SymmetricKey::from_bytes(key)),
+                        next_nonce: 0,
+                    },
+                )
+                .is_none(),
+        }
+    }
+
+    pub fn has_send_key(&self, peer: RelayId) -> bool {
+        self.send_keys.contains_key(&peer)
+    }
+
+    pub fn needs_send_key(&self, peer: RelayId) -> bool {
+        self.send_keys.get(&peer).is_none_or(|key| key.next_nonce >= REKEY_NONCE)
+    }
+
+    /// Returns `None` if there is no key for `egress` or its nonces are exhausted.
+    pub fn seal(
+        &mut self,
+        [ingress, egress]: [RelayId; 2],
+        flow: FlowId,
+        fragment: Fragment,
+        payload: &[u8],
+    ) -> Option<RecordBody> {
+        let SendKey { key_id, key, next_nonce } = self.send_keys.get_mut(&egress)?;
+        let nonce = std::mem::replace(next_nonce, next_nonce.checked_add(1)?);
+        let header = Header { ingress, key_id: *key_id, nonce, flow_hint: flow.into(), fragment };
+        let associated_data = build_associated_data(&header, flow);
+        let mut body = RecordBody::new();
+        for part in [&associated_data[..HEADER_BYTES], payload, &[0; TAG_BYTES]] {
+            body.try_extend_from_slice(part).ok()?;
+        }
+        key.seal_in_place(nonce.into(), &associated_data, &mut body[HEADER_BYTES..]);
+        Some(body)
+    }
+
+    /// Returns the payload if `ciphertext` is authentic for `flow`.
+    pub fn open(&self, header: &Header, flow: FlowId, ciphertext: &[u8]) -> Option<RecordBody> {
+        let key = &self.receive_keys.get(&(header.ingress, header.key_id))?.key;
+        let mut payload = RecordBody::try_from(ciphertext).ok()?;
+        let payload_bytes = key
+            .open_in_place(header.nonce.into(), &build_associated_data(header, flow), &mut payload)
+            .ok()?
+            .len();
+        payload.truncate(payload_bytes);
+        Some(payload)
+    }
+
+    /// Records the nonce of an opened fragment and returns whether it is new.
+    pub fn record_nonce(&mut self, header: &Header) -> bool {
+        self.receive_keys
+            .get_mut(&(header.ingress, header.key_id))
+            .is_some_and(|key| key.nonces.insert(header.nonce))
+    }
+}
+
+fn build_associated_data(header: &Header, flow: FlowId) -> [u8; HEADER_BYTES + 8] {
+    let mut bytes = [0; HEADER_BYTES + 8];
+    bytes[..HEADER_BYTES].copy_from_slice(&header.encode());
+    bytes[HEADER_BYTES..].copy_from_slice(&flow.0.to_be_bytes());
+    bytes
+}

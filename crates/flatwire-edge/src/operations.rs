@@ -1,0 +1,145 @@
+//! Translates clients' flow operations for the planner, and its results for the clients.
+
+use std::collections::BTreeMap;
+
+use flatwire_control::messages::{Operation, OperationResult, OperationToken};
+use flatwire_flow::api::{FlowOperation, OperationReply, RelayEvent, RequestId};
+use flatwire_model::{EndpointId, FlowSpec, Grant, MAX_DESTINATION_COUNT, Refusal, validate_name};
+
+use crate::EdgeOutput;
+use crate::context::{Client, Context};
+use crate::describe::{describe_grant, resolve_spec};
+use crate::ingress::Ingress;
+
+/// Most operations of one endpoint that await a planner, whether or not their connections remain.
+const MAX_PENDING_OPERATION_COUNT: usize = 16_384;
+
+struct PendingOperation {
+    client: Client,
+    request: RequestId,
+    operation: Operation,
+}
+
+#[derive(Default)]
+pub(crate) struct Operations {
+    pending: BTreeMap<OperationToken, PendingOperation>,
+    pending_counts: BTreeMap<EndpointId, usize>,
+    token_count: u64,
+}
+
+impl Operations {
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        ingress: &Ingress,
+        client: Client,
+        request: RequestId,
+        operation: FlowOperation,
+    ) {
+        let source = client.endpoint;
+        let operation = match operation {
+            FlowOperation::Find { name } => {
+                let reply = match ingress.find_open_grant(source, &name) {
+                    _ if !context.is_registered => OperationReply::Pending,
+                    Some(grant) => build_granted_reply(context, grant),
+                    None => OperationReply::NotFound,
+                };
+                return context.send_event(client.connection, RelayEvent::Reply { request, reply });
+            }
+            FlowOperation::Open { name, spec, closed_flow } => check_name(&name)
+                .and_then(|()| check_spec(context, source, &spec))
+                .map(|spec| Operation::Open { name, spec, closed_flow }),
+            FlowOperation::Close { name, flow } => {
+                check_name(&name).map(|()| Operation::Close { source, name, flow })
+            }
+            FlowOperation::List { after } => Ok(Operation::List { source: Some(source), after }),
+        };
+        if let Err(refusal) = operation.and_then(|operation| {
+            self.submit(context, PendingOperation { client, request, operation })
+        }) {
+            context.send_event(
+                client.connection,
+                RelayEvent::Reply { request, reply: OperationReply::Refused(refusal) },
+            );
+        }
+    }
+
+    pub fn handle_result(
+        &mut self,
+        context: &mut Context,
+        ingress: &Ingress,
+        token: OperationToken,
+        result: OperationResult,
+    ) {
+        let Some(PendingOperation { client, request, operation }) = self.pending.remove(&token)
+        else {
+            return;
+        };
+        self.pending_counts.entry(client.endpoint).and_modify(|count| *count -= 1);
+        let reply_with_grant = |grant: Option<&Grant>| {
+            grant.map_or(OperationReply::Pending, |grant| build_granted_reply(context, grant))
+        };
+        let reply = match (result, operation) {
+            (OperationResult::Granted(flow), _) => reply_with_grant(ingress.get_grant(flow)),
+            (OperationResult::Refused(refusal), _) => OperationReply::Refused(refusal),
+            (OperationResult::StaleGeneration { closed_flow }, _) => {
+                OperationReply::StaleGeneration { closed_flow }
+            }
+            (OperationResult::Closed { was_open }, _) => OperationReply::Closed { was_open },
+            (OperationResult::Listed { grants, has_more }, _) => {
+                let flows =
+                    grants.iter().map(|grant| describe_grant(&context.network, grant)).collect();
+                OperationReply::Listed { flows, has_more }
+            }
+            // A sender that restarts while no planner is reachable gets its installed flow back.
+            (OperationResult::Pending, Operation::Open { name, spec, .. }) => reply_with_grant(
+                ingress.find_open_grant(spec.source, &name).filter(|grant| grant.spec == spec),
+            ),
+            (OperationResult::Pending, _) => OperationReply::Pending,
+        };
+        context.send_event(client.connection, RelayEvent::Reply { request, reply });
+    }
+
+    fn submit(&mut self, context: &mut Context, pending: PendingOperation) -> Result<(), Refusal> {
+        let count = self.pending_counts.entry(pending.client.endpoint).or_default();
+        if *count >= MAX_PENDING_OPERATION_COUNT {
+            return Err(Refusal::Overloaded);
+        }
+        *count += 1;
+        let token = OperationToken(self.token_count);
+        self.token_count += 1;
+        context
+            .outputs
+            .push_back(EdgeOutput::Operation { token, operation: pending.operation.clone() });
+        self.pending.insert(token, pending);
+        Ok(())
+    }
+}
+
+fn build_granted_reply(context: &Context, grant: &Grant) -> OperationReply {
+    OperationReply::Granted(Box::new(describe_grant(&context.network, grant)))
+}
+
+fn check_name(name: &str) -> Result<(), Refusal> {
+    validate_name("flow", name).map_err(|error| Refusal::InvalidRequest(error.to_string()))
+}
+
+fn check_spec(
+    context: &Context,
+    source: EndpointId,
+    spec: &FlowSpec<String>,
+) -> Result<FlowSpec, Refusal> {
+    if !(1..=MAX_DESTINATION_COUNT).contains(&spec.destinations.len()) {
+        return Err(Refusal::InvalidRequest(format!(
+            "a flow must have 1 to {MAX_DESTINATION_COUNT} destinations"
+        )));
+    }
+    let resolved = resolve_spec(&context.network, spec)?;
+    if resolved.source != source {
+        return Err(Refusal::InvalidRequest(format!(
+            "source {:?} is not the attached endpoint",
+            spec.source
+        )));
+    }
+    Ok(resolved)
+}

@@ -1,0 +1,164 @@
+//! Senders and receivers that reconnect, restart, stall or exceed their contract.
+
+use flatwire_control::messages::{Operation, OperationResult};
+use flatwire_flow::Outcome::*;
+use flatwire_flow::api::Rejection;
+use flatwire_flow::{EndpointEvent, OperationError};
+use flatwire_model::FlowId;
+
+use crate::harness::*;
+
+fn wait_until_open(harness: &mut Harness, client: usize) {
+    for _ in 0..100 {
+        if harness.clients[client].core.get_flow_state(FLOW).is_some() {
+            return;
+        }
+        harness.run_ms(1);
+    }
+    panic!("the flow did not open within 100 ms");
+}
+
+#[test]
+fn contract_violations_are_rejected_and_leave_no_gap() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    assert_eq!(harness.send(SENDER, vec![0; 1_001]), Err(Rejection::TooLarge));
+    let accepted_count = (0..100).filter(|_| harness.send(SENDER, "burst").is_ok()).count();
+    assert_eq!(accepted_count, 5, "a burst of 4, and 1 for the 10 ms tolerance");
+    harness.run_ms(10);
+    harness.send(SENDER, "conforming").unwrap();
+    harness.run_ms(4);
+    assert_eq!(harness.get_payloads(RECEIVER).len(), 6);
+}
+
+#[test]
+fn restarted_sender_fences_the_old_one_and_gets_no_fresh_burst() {
+    let mut grant = build_dual_homed_grant();
+    grant.spec.message_interval_ns *= 100;
+    let mut harness = Harness::start(grant);
+    for _ in 0..3 {
+        harness.send(SENDER, "old").unwrap();
+    }
+    let sender = harness.start_sender();
+    wait_until_open(&mut harness, sender);
+    harness.send(sender, "new").unwrap();
+    assert_eq!(harness.send(sender, "excess"), Err(Rejection::RateExceeded));
+    assert_eq!(harness.send(SENDER, "fenced"), Err(Rejection::Fenced));
+    harness.run_ms(4);
+    assert_eq!(harness.get_payloads(RECEIVER), ["old", "old", "old", "new"]);
+}
+
+#[test]
+fn new_sender_does_not_overtake_a_message_from_a_crashed_ingress() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.conditions[0][2].delay_ms = 35;
+    harness.disconnect(SENDER, 1);
+    harness.send(SENDER, "old").unwrap();
+    harness.run_ms(1);
+    harness.crash_relay(0);
+    let sender = harness.start_sender();
+    wait_until_open(&mut harness, sender);
+    harness.send(sender, "new").unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_payloads(RECEIVER), ["old", "new"]);
+}
+
+#[test]
+fn older_sender_stays_fenced_after_the_ingress_restarts() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.disconnect(SENDER, 0);
+    let sender = harness.start_sender();
+    harness.run_ms(100);
+    harness.pause_client(SENDER, 20);
+    harness.restart_relay(0);
+    harness.run_ms(100);
+    assert_eq!(harness.send(SENDER, "old"), Err(Rejection::Fenced));
+    assert!(harness.send(sender, "new").is_ok());
+}
+
+#[test]
+fn reconnect_at_any_stage_costs_no_message_and_no_outcome() {
+    for client in [SENDER, RECEIVER] {
+        for delay_ms in 0..15 {
+            let mut harness = Harness::start(build_single_homed_grant());
+            harness.send(SENDER, "trip").unwrap();
+            harness.run_ms(delay_ms);
+            harness.disconnect(client, 0);
+            harness.run_ms(15);
+            harness.reconnect(client, 0);
+            harness.run_until_outcomes();
+            assert_eq!(harness.get_payloads(RECEIVER), ["trip"]);
+            assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
+        }
+    }
+}
+
+#[test]
+fn slow_copy_is_not_replayed_into_a_new_receiver() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.conditions[1][3].delay_ms = 30;
+    harness.send(SENDER, "first").unwrap();
+    harness.run_ms(5);
+    let receiver = harness.start_receiver();
+    while !harness.iter_events(receiver).any(|event| *event == EndpointEvent::Ready) {
+        harness.run_ms(1);
+    }
+    harness.send(SENDER, "second").unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_payloads(RECEIVER), ["first"]);
+    assert_eq!(harness.get_payloads(receiver), ["second"]);
+    assert!(harness.iter_events(RECEIVER).any(|event| *event == EndpointEvent::ReceiverFenced));
+}
+
+#[test]
+fn stalled_receiver_gets_no_stale_message_and_holds_none() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.pause_client(RECEIVER, 50);
+    harness.send(SENDER, "process paused").unwrap();
+    harness.run_ms(100);
+    harness.clients[RECEIVER].is_taking = false;
+    harness.send(SENDER, "application stalled").unwrap();
+    harness.run_until_outcomes();
+    assert!(!harness.clients[RECEIVER].core.has_delivery());
+    assert!(harness.get_payloads(RECEIVER).is_empty());
+    assert_eq!(harness.get_outcomes(SENDER), [NotDelivered; 2]);
+}
+
+#[test]
+fn one_egress_without_a_receiver_does_not_fail_the_message() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.disconnect(RECEIVER, 0);
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_ms(4);
+    harness.crash_relay(3);
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_payloads(RECEIVER), ["trip"]);
+    assert_eq!(harness.get_outcomes(SENDER), [Unconfirmed]);
+}
+
+#[test]
+fn open_is_retried_at_the_other_home_and_with_the_closed_generation() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.operations.clear();
+    harness.scripted_results =
+        vec![OperationResult::StaleGeneration { closed_flow: FlowId(3) }, OperationResult::Pending];
+    let sender = harness.start_sender();
+    wait_until_open(&mut harness, sender);
+    let attempts = harness.operations.iter().map(|(relay, operation)| match operation {
+        Operation::Open { closed_flow, .. } => (*relay, *closed_flow),
+        other => panic!("unexpected operation {other:?}"),
+    });
+    assert!(attempts.eq([(0, None), (1, None), (1, Some(FlowId(3)))]));
+}
+
+#[test]
+fn attach_needs_no_planner_and_finds_only_open_flows() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.operations.clear();
+    let client = harness.start_client(harness.grant.spec.source, false);
+    harness.clients[client].core.attach_flow(0, "trip".into());
+    let request = harness.clients[client].core.attach_flow(0, "other".into());
+    harness.run_ms(200);
+    assert!(harness.send(client, "trip").is_ok() && harness.operations.is_empty());
+    let expected = EndpointEvent::Opened { request, result: Err(OperationError::NotFound) };
+    assert!(harness.iter_events(client).any(|event| *event == expected));
+}

@@ -1,0 +1,322 @@
+//! The processes under test, and the faults that can be applied to them.
+
+mod step;
+mod topology;
+
+use std::sync::Arc;
+
+use flatwire_control::messages::{Instruction, Operation, OperationResult};
+use flatwire_control::{EdgeInput, KeyEvent};
+use flatwire_edge::{ConnectionId, Edge, describe_grant};
+use flatwire_flow::api::{ClientRequest, Rejection, RelayEvent};
+use flatwire_flow::{Bytes, Delivery, EndpointConfig, EndpointCore, EndpointEvent, Outcome};
+use flatwire_model::{EndpointId, FlowState, Grant, NS_PER_MS, NS_PER_S, Network, RelayId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+pub use topology::*;
+
+/// The index of the client that [`Harness::start`] creates for the source.
+pub const SENDER: usize = 0;
+/// The index of the client that [`Harness::start`] creates for the first destination.
+pub const RECEIVER: usize = 1;
+
+pub enum RelayInput {
+    Request(ConnectionId, ClientRequest),
+    Disconnect(ConnectionId),
+    /// `origin_ns` is on the harness's clock.
+    Record {
+        origin_ns: u64,
+        body: Vec<u8>,
+    },
+    Control(EdgeInput),
+}
+
+pub struct Relay {
+    pub edge: Edge,
+    pub offset_ns: u64,
+    pub resume_ns: u64,
+    inbox: Vec<(u64, RelayInput)>,
+}
+
+pub struct Client {
+    pub core: EndpointCore,
+    pub resume_ns: u64,
+    pub is_taking: bool,
+    pub events: Vec<(u64, EndpointEvent)>,
+    pub deliveries: Vec<(u64, Delivery)>,
+    pub start_ns: u64,
+    pub homes: Vec<(usize, Option<ConnectionId>)>,
+    inbox: Vec<(usize, RelayEvent)>,
+}
+
+/// The behavior of the paths that share a first hop.
+#[derive(Clone, Copy, Default)]
+pub struct Condition {
+    pub delay_ms: u64,
+    pub jitter_ms: u64,
+    pub age_error_ms: u64,
+    pub loss_percent: u32,
+}
+
+pub struct SentRecord {
+    pub relays: Vec<usize>,
+    pub nominal_start_ns: u64,
+    pub body: Vec<u8>,
+}
+
+pub struct Harness {
+    pub now_ns: u64,
+    pub grant: Arc<Grant>,
+    pub relays: Vec<Relay>,
+    pub clients: Vec<Client>,
+    /// Indexed by the first hop's sender and receiver.
+    pub conditions: [[Condition; RELAY_COUNT]; RELAY_COUNT],
+    pub records: Vec<SentRecord>,
+    /// Each operation with the relay that submitted it.
+    pub operations: Vec<(usize, Operation)>,
+    /// The planner's next results, last first.
+    pub scripted_results: Vec<OperationResult>,
+    /// Events for connections that belong to no client.
+    pub unrouted_events: Vec<RelayEvent>,
+    pub rng: ChaCha8Rng,
+    network: Arc<Network>,
+    key_id: u8,
+}
+
+impl Harness {
+    /// Installs `grant`, starts its sender and receivers, and opens the flow.
+    pub fn start(grant: Grant) -> Self {
+        Self::start_with_seed(grant, 0)
+    }
+
+    pub fn start_with_seed(grant: Grant, seed: u64) -> Self {
+        let mut harness = Self {
+            now_ns: 10 * NS_PER_S,
+            grant: Arc::new(grant),
+            relays: Vec::new(),
+            clients: Vec::new(),
+            conditions: [[Condition { delay_ms: 3, ..Condition::default() }; RELAY_COUNT];
+                RELAY_COUNT],
+            records: Vec::new(),
+            operations: Vec::new(),
+            scripted_results: Vec::new(),
+            unrouted_events: Vec::new(),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            network: Arc::new(build_network()),
+            key_id: 0,
+        };
+        harness.relays = (0..RELAY_COUNT).map(|index| harness.build_relay(index)).collect();
+        (0..RELAY_COUNT).for_each(|index| harness.restart_relay(index));
+        harness.start_sender();
+        for destination in harness.grant.spec.destinations.clone() {
+            harness.start_client(destination, true);
+        }
+        harness.run_ms(100);
+        harness
+    }
+
+    pub fn run_ms(&mut self, duration_ms: u64) {
+        (0..duration_ms * NS_PER_MS / step::TICK_NS).for_each(|_| self.run_tick());
+    }
+
+    /// Runs until every message that was sent is owed its outcome.
+    pub fn run_until_outcomes(&mut self) {
+        self.run_ms(BOUND_MS + 1_000);
+    }
+
+    pub fn start_client(&mut self, endpoint: EndpointId, is_receiver: bool) -> usize {
+        let endpoint = self.network.get_endpoint(endpoint);
+        let homes: Vec<_> =
+            endpoint.home_relays.iter().map(|relay| (relay.to_index(), None)).collect();
+        let (index, home_count) = (self.clients.len(), homes.len());
+        let core = EndpointCore::new(
+            0,
+            EndpointConfig::new(&endpoint.name, home_count, is_receiver),
+            self.rng.random(),
+        );
+        let (events, deliveries, inbox) = Default::default();
+        self.clients.push(Client {
+            core,
+            resume_ns: 0,
+            is_taking: true,
+            events,
+            deliveries,
+            start_ns: self.now_ns,
+            homes,
+            inbox,
+        });
+        (0..home_count).for_each(|home_index| self.reconnect(index, home_index));
+        index
+    }
+
+    pub fn start_sender(&mut self) -> usize {
+        let index = self.start_client(self.grant.spec.source, false);
+        let info = describe_grant(&self.network, &self.grant);
+        self.clients[index].core.open_flow(0, info.name, info.spec);
+        index
+    }
+
+    pub fn start_receiver(&mut self) -> usize {
+        self.start_client(self.grant.spec.destinations[0], true)
+    }
+
+    pub fn send(&mut self, client: usize, payload: impl Into<Bytes>) -> Result<u64, Rejection> {
+        let client = &mut self.clients[client];
+        client.core.send(self.now_ns - client.start_ns, FLOW, payload.into())
+    }
+
+    /// Ends a connection. The relay still reads what the client wrote; the client reads nothing more.
+    pub fn disconnect(&mut self, client: usize, home_index: usize) {
+        let client = &mut self.clients[client];
+        client.inbox.retain(|(index, _)| *index != home_index);
+        client.core.handle_disconnected(self.now_ns - client.start_ns, home_index);
+        let (relay, connection) = (client.homes[home_index].0, client.homes[home_index].1.take());
+        if let Some(connection) = connection {
+            self.queue_input(relay, 0, RelayInput::Disconnect(connection));
+        }
+    }
+
+    pub fn reconnect(&mut self, client: usize, home_index: usize) {
+        self.disconnect(client, home_index);
+        let client = &mut self.clients[client];
+        if self.relays[client.homes[home_index].0].resume_ns != u64::MAX
+            && client.resume_ns != u64::MAX
+        {
+            client.homes[home_index].1 = Some(ConnectionId(self.rng.random()));
+            client.core.handle_connected(self.now_ns - client.start_ns, home_index);
+        }
+    }
+
+    pub fn pause_relay(&mut self, relay: usize, duration_ms: u64) {
+        self.relays[relay].resume_ns =
+            self.relays[relay].resume_ns.max(self.now_ns + duration_ms * NS_PER_MS);
+    }
+
+    pub fn pause_client(&mut self, client: usize, duration_ms: u64) {
+        self.clients[client].resume_ns = self.now_ns + duration_ms * NS_PER_MS;
+    }
+
+    pub fn crash_client(&mut self, client: usize) {
+        self.clients[client].resume_ns = u64::MAX;
+        (0..self.clients[client].homes.len())
+            .for_each(|home_index| self.disconnect(client, home_index));
+    }
+
+    pub fn crash_relay(&mut self, relay: usize) {
+        self.relays[relay].resume_ns = u64::MAX;
+        self.reconnect_clients(relay);
+    }
+
+    /// Replaces a relay by one with another clock and fresh keys, which then reads its flow.
+    pub fn restart_relay(&mut self, relay: usize) {
+        self.relays[relay] = self.build_relay(relay);
+        self.key_id = self.key_id.wrapping_add(1);
+        for (sender, receiver) in (0..RELAY_COUNT).flat_map(|peer| [(relay, peer), (peer, relay)]) {
+            let (key_id, key) = (self.key_id, self.rng.random());
+            let [peer, own] = [sender, receiver].map(RelayId::from_index);
+            self.queue_input(
+                receiver,
+                0,
+                RelayInput::Control(EdgeInput::Key(KeyEvent::ReceiveKeyAdded {
+                    peer,
+                    key_id,
+                    key,
+                })),
+            );
+            self.queue_input(
+                sender,
+                0,
+                RelayInput::Control(EdgeInput::Key(KeyEvent::SendKeySelected {
+                    peer: own,
+                    key_id,
+                    key,
+                })),
+            );
+        }
+        let install = Instruction::Install { grant: self.grant.clone(), is_ingress_enabled: true };
+        self.queue_input(relay, 10, RelayInput::Control(EdgeInput::Instruction(install)));
+        self.queue_input(relay, 10, RelayInput::Control(EdgeInput::Registered { incarnation: 1 }));
+        self.reconnect_clients(relay);
+    }
+
+    pub fn broadcast_control(&mut self, input: EdgeInput) {
+        (0..RELAY_COUNT)
+            .for_each(|relay| self.queue_input(relay, 0, RelayInput::Control(input.clone())));
+        self.run_ms(1);
+    }
+
+    pub fn set_down_links(&mut self, relay_pairs: &[(u16, u16)]) {
+        let mut links: Vec<_> =
+            relay_pairs.iter().map(|&(a, b)| find_direction(a, b).to_link()).collect();
+        links.sort();
+        self.broadcast_control(EdgeInput::LinkState { down_links: links.into() });
+    }
+
+    pub fn queue_input(&mut self, relay: usize, delay_ms: u64, input: RelayInput) {
+        self.relays[relay].inbox.push((self.now_ns + delay_ms * NS_PER_MS, input));
+    }
+
+    pub fn get_payloads(&self, client: usize) -> Vec<Bytes> {
+        self.clients[client]
+            .deliveries
+            .iter()
+            .map(|(_, delivery)| delivery.payload.clone())
+            .collect()
+    }
+
+    pub fn iter_events(&self, client: usize) -> impl Iterator<Item = &EndpointEvent> {
+        self.clients[client].events.iter().map(|(_, event)| event)
+    }
+
+    /// Returns the outcomes in the order of message and leg.
+    pub fn get_outcomes(&self, client: usize) -> Vec<Outcome> {
+        let mut outcomes: Vec<_> = self
+            .iter_events(client)
+            .filter_map(|event| match *event {
+                EndpointEvent::Outcome { sequence, leg_index, outcome, .. } => {
+                    Some(((sequence, leg_index), outcome))
+                }
+                _ => None,
+            })
+            .collect();
+        outcomes.sort_by_key(|(key, _)| *key);
+        outcomes.into_iter().map(|(_, outcome)| outcome).collect()
+    }
+
+    pub fn get_rejections(&self, client: usize) -> Vec<Rejection> {
+        self.iter_events(client)
+            .filter_map(|event| {
+                if let EndpointEvent::Rejected { rejection, .. } = event {
+                    Some(*rejection)
+                } else {
+                    None
+                }
+            })
+            .collect()
+    }
+
+    pub fn get_states(&self, client: usize) -> Vec<FlowState> {
+        self.iter_events(client)
+            .filter_map(|event| {
+                if let EndpointEvent::FlowState { state, .. } = event { Some(*state) } else { None }
+            })
+            .collect()
+    }
+
+    fn build_relay(&mut self, index: usize) -> Relay {
+        let offset_ns = self.rng.random_range(0..1_000 * NS_PER_S);
+        let edge =
+            Edge::new(self.now_ns + offset_ns, RelayId::from_index(index), self.network.clone());
+        Relay { edge, offset_ns, resume_ns: 0, inbox: Vec::new() }
+    }
+
+    fn reconnect_clients(&mut self, relay: usize) {
+        for client in 0..self.clients.len() {
+            if let Some(home_index) =
+                self.clients[client].homes.iter().position(|home| home.0 == relay)
+            {
+                self.reconnect(client, home_index);
+            }
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! One tick of virtual time. Every process has its own clock offset.
+
+use flatwire_control::EdgeInput;
+use flatwire_control::messages::{Operation, OperationResult};
+use flatwire_edge::EdgeOutput;
+use flatwire_flow::EndpointOutput;
+use flatwire_model::{NS_PER_MS, NS_PER_US, OutboundRecord, RelayId};
+use rand::RngExt;
+
+use super::{FLOW, Harness, RelayInput};
+
+pub const TICK_NS: u64 = 100 * NS_PER_US;
+
+impl Harness {
+    pub(super) fn run_tick(&mut self) {
+        self.now_ns += TICK_NS;
+        (0..self.clients.len()).for_each(|index| self.step_client(index));
+        (0..self.relays.len()).for_each(|index| self.step_relay(index));
+    }
+
+    fn step_client(&mut self, index: usize) {
+        let client = &mut self.clients[index];
+        if client.resume_ns > self.now_ns {
+            return;
+        }
+        let now_ns = self.now_ns - client.start_ns;
+        for (home_index, event) in client.inbox.drain(..) {
+            client.core.handle_relay_event(now_ns, home_index, event);
+        }
+        if client.core.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns) {
+            client.core.handle_timeout(now_ns);
+        }
+        while client.is_taking
+            && let Some(delivery) = client.core.take_delivery(now_ns)
+        {
+            client.deliveries.push((self.now_ns, delivery));
+        }
+        while let Some(event) = client.core.poll_event() {
+            client.events.push((self.now_ns, event));
+        }
+        while let Some(output) = self.clients[index].core.poll_output() {
+            match output {
+                EndpointOutput::Request { home_index, request } => {
+                    let (relay, connection) = self.clients[index].homes[home_index];
+                    self.queue_input(relay, 0, RelayInput::Request(connection.unwrap(), request));
+                }
+                EndpointOutput::Reconnect { home_index } => self.reconnect(index, home_index),
+            }
+        }
+    }
+
+    fn step_relay(&mut self, index: usize) {
+        let relay = &mut self.relays[index];
+        if relay.resume_ns > self.now_ns {
+            return;
+        }
+        let (edge, now_ns) = (&mut relay.edge, self.now_ns + relay.offset_ns);
+        for (_, input) in relay.inbox.extract_if(.., |(due_ns, _)| *due_ns <= self.now_ns) {
+            match input {
+                RelayInput::Request(connection, request) => {
+                    edge.handle_request(now_ns, connection, request)
+                }
+                RelayInput::Disconnect(connection) => edge.handle_disconnect(now_ns, connection),
+                RelayInput::Record { origin_ns, body } => {
+                    edge.handle_record(now_ns, origin_ns + relay.offset_ns, &body)
+                }
+                RelayInput::Control(input) => edge.handle_control(now_ns, input),
+            }
+        }
+        if edge.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns) {
+            edge.handle_timeout(now_ns);
+        }
+        while let Some(output) = self.relays[index].edge.poll_output() {
+            self.handle_edge_output(index, output);
+        }
+    }
+
+    fn handle_edge_output(&mut self, index: usize, output: EdgeOutput) {
+        match output {
+            EdgeOutput::Record(record) => self.transmit_record(index, record),
+            EdgeOutput::Event { connection, event } => {
+                for client in &mut self.clients {
+                    if let Some(home_index) =
+                        client.homes.iter().position(|home| home.1 == Some(connection))
+                    {
+                        return client.inbox.push((home_index, event));
+                    }
+                }
+                self.unrouted_events.push(event);
+            }
+            EdgeOutput::Operation { token, operation } => {
+                let result = self.scripted_results.pop().unwrap_or(match operation {
+                    Operation::Open { .. } => OperationResult::Granted(FLOW),
+                    _ => OperationResult::Pending,
+                });
+                self.operations.push((index, operation));
+                self.queue_input(
+                    index,
+                    5,
+                    RelayInput::Control(EdgeInput::OperationResult { token, result }),
+                );
+            }
+            EdgeOutput::PeerMessage { peer, body } => {
+                let input = EdgeInput::PeerMessage { peer: RelayId::from_index(index), body };
+                self.queue_input(peer.to_index(), 5, RelayInput::Control(input));
+            }
+            EdgeOutput::MissingKey { .. } => {}
+        }
+    }
+
+    fn transmit_record(&mut self, ingress: usize, record: OutboundRecord) {
+        let OutboundRecord::Guaranteed { path, origin_ns, nominal_start_ns, body } = record else {
+            unreachable!()
+        };
+        let mut relays = vec![ingress];
+        for hop in path {
+            let direction = self.network.relays[*relays.last().unwrap()].ports[hop.port.to_index()];
+            relays.push(self.network.get_receiver(direction).to_index());
+        }
+        let condition = self.conditions[ingress][relays[1]];
+        if self.rng.random_range(0..100) >= condition.loss_percent {
+            let origin_ns =
+                origin_ns - self.relays[ingress].offset_ns - condition.age_error_ms * NS_PER_MS;
+            let delay_ms = condition.delay_ms + self.rng.random_range(0..=condition.jitter_ms);
+            self.queue_input(
+                *relays.last().unwrap(),
+                delay_ms,
+                RelayInput::Record { origin_ns, body: body.to_vec() },
+            );
+        }
+        self.records.push(super::SentRecord { relays, nominal_start_ns, body: body.to_vec() });
+    }
+}

@@ -1,0 +1,8 @@
+//! Real edges and endpoint cores joined in memory, in virtual time. The planner, the key exchange
+//! and the links are scripted.
+
+mod clients;
+mod harness;
+mod protocol;
+mod random_faults;
+mod routes;

@@ -1,0 +1,111 @@
+//! Input that the client library and a correct transit relay never produce.
+
+use flatwire_edge::ConnectionId;
+use flatwire_flow::api::*;
+use flatwire_model::NS_PER_MS;
+
+use crate::harness::*;
+
+/// Sends `requests` on a new connection of `endpoint` and returns the relay's events.
+fn exchange_requests(
+    harness: &mut Harness,
+    endpoint: &str,
+    requests: impl IntoIterator<Item = ClientRequest>,
+) -> Vec<RelayEvent> {
+    let attach = ClientRequest::Attach {
+        protocol_version: PROTOCOL_VERSION,
+        endpoint: endpoint.into(),
+        client_ns: 0,
+    };
+    for request in std::iter::once(attach).chain(requests) {
+        harness.queue_input(0, 0, RelayInput::Request(ConnectionId(harness.now_ns), request));
+    }
+    harness.run_ms(1);
+    std::mem::take(&mut harness.unrouted_events)
+}
+
+/// Claims the flow and sends a message with each of `origins_ns`.
+fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item = ClientRequest> {
+    let messages = origins_ns.zip(0..).map(|(origin_ns, sequence)| Message {
+        flow: FLOW,
+        sequence,
+        predecessor_distance: 1,
+        origin_ns,
+        payload: "raw".into(),
+    });
+    std::iter::once(ClientRequest::Claim { flow: FLOW, session: 1, started_ns: u64::MAX })
+        .chain(messages.map(ClientRequest::Send))
+}
+
+#[test]
+fn transit_relay_can_neither_read_nor_modify_nor_replay() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.send(SENDER, "open breaker").unwrap();
+    harness.run_ms(3_000);
+    let body = harness.records[0].body.clone();
+    assert!(!body.windows(7).any(|window| window == b"breaker"));
+    let receiver = harness.start_receiver();
+    harness.run_ms(100);
+    let mut bodies = vec![body.clone()];
+    for bit in 0..8 * body.len() {
+        let mut modified = body.clone();
+        modified[bit / 8] ^= 1 << (bit % 8);
+        bodies.extend([modified, body[..bit / 8].to_vec()]);
+    }
+    let expected_count = bodies.len() as u64;
+    for body in bodies {
+        harness.queue_input(2, 0, RelayInput::Record { origin_ns: harness.now_ns, body });
+    }
+    harness.run_ms(100);
+    assert!(harness.get_payloads(receiver).is_empty());
+    assert_eq!(harness.relays[2].edge.get_status().counters.invalid_fragment_count, expected_count);
+}
+
+#[test]
+fn false_timestamps_cannot_exceed_the_booked_demand() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    let relay_ns = harness.now_ns + harness.relays[0].offset_ns;
+    exchange_requests(
+        &mut harness,
+        "source",
+        build_requests((0..1_000).map(|index| relay_ns - 50 * NS_PER_MS + index * NS_PER_MS)),
+    );
+    let starts: Vec<u64> = harness
+        .records
+        .iter()
+        .filter(|record| record.relays == [0, 2])
+        .map(|record| record.nominal_start_ns)
+        .collect();
+    assert!((5..=10).contains(&starts.len()));
+    for (index, start_ns) in starts.iter().enumerate() {
+        assert!(index as u64 <= 4 + (start_ns - starts[0] + 5_000) / 9_995_000);
+    }
+}
+
+#[test]
+fn another_endpoint_can_neither_send_on_a_flow_nor_fence_it() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    let events =
+        exchange_requests(&mut harness, "local_sink", build_requests([u64::MAX].into_iter()));
+    assert_eq!(
+        events.last(),
+        Some(&RelayEvent::Rejected { flow: FLOW, sequence: 0, rejection: Rejection::NotOpen })
+    );
+    harness.send(SENDER, "genuine").unwrap();
+    harness.run_ms(10);
+    assert_eq!(harness.get_payloads(RECEIVER), ["genuine"]);
+}
+
+#[test]
+fn unknown_or_foreign_endpoint_is_detached_with_the_cause() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    for (endpoint, reason) in [
+        ("nobody", r#"unknown endpoint "nobody""#),
+        ("sink", r#"relay "r0" is not a home relay of endpoint "sink""#),
+    ] {
+        assert_eq!(
+            exchange_requests(&mut harness, endpoint, []),
+            [RelayEvent::Detached { reason: reason.into() }]
+        );
+    }
+}

@@ -1,0 +1,221 @@
+//! Replication, ordering, spacing and route changes.
+
+use std::sync::Arc;
+
+use flatwire_control::EdgeInput;
+use flatwire_control::messages::Instruction;
+use flatwire_flow::Outcome::*;
+use flatwire_flow::api::Rejection;
+use flatwire_model::FlowState::*;
+use flatwire_model::NS_PER_MS;
+
+use crate::harness::*;
+
+#[test]
+fn messages_of_every_size_arrive_once_over_two_routes() {
+    for grant in [build_single_homed_grant(), build_dual_homed_grant()] {
+        let mut harness = Harness::start(grant);
+        let payloads = [0, 250, 251, 1_000]
+            .map(|length| (0..length).map(|index| index as u8).collect::<Vec<u8>>());
+        for payload in &payloads {
+            harness.send(SENDER, payload.clone()).unwrap();
+        }
+        harness.run_until_outcomes();
+        assert_eq!(harness.get_payloads(RECEIVER), payloads);
+        assert_eq!(harness.get_outcomes(SENDER), [Confirmed; 4]);
+        assert_eq!(harness.records.len(), 2 * (1 + 1 + 2 + 4));
+        assert_eq!(harness.get_states(SENDER), []);
+    }
+}
+
+#[test]
+fn destinations_have_independent_outcomes() {
+    let legs = vec![
+        ("sink", vec![build_route(&[&[0, 2]])]),
+        ("dual_sink", vec![build_route(&[&[0, 2]]), build_route(&[&[0, 3]])]),
+        ("local_sink", vec![build_route(&[&[0]])]),
+    ];
+    let mut harness = Harness::start(build_grant("source", legs));
+    harness.crash_client(RECEIVER + 1);
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed, NotDelivered, Confirmed]);
+}
+
+#[test]
+fn dual_homed_flow_survives_the_crash_of_any_relay() {
+    for relay in 0..4 {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        harness.send(SENDER, "in flight").unwrap();
+        harness.run_ms(1);
+        harness.send(SENDER, "unanswered").unwrap();
+        harness.crash_relay(relay);
+        harness.send(SENDER, "after").unwrap();
+        harness.run_until_outcomes();
+        assert_eq!(harness.get_payloads(RECEIVER), ["in flight", "unanswered", "after"]);
+        assert_eq!(harness.get_outcomes(SENDER), [Confirmed; 3]);
+    }
+}
+
+/// The slow route takes all that admission allows: the bound less the egress allowance and less the
+/// fast route's age error. Giving the gap up any earlier would drop the only copy.
+#[test]
+fn only_copy_on_the_slow_route_is_awaited() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.conditions[1][3].delay_ms = 32;
+    harness.conditions[0][2] =
+        Condition { delay_ms: 1, age_error_ms: 5, loss_percent: 100, jitter_ms: 0 };
+    harness.send(SENDER, "first").unwrap();
+    harness.run_ms(1);
+    harness.conditions[0][2].loss_percent = 0;
+    harness.send(SENDER, "second").unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_payloads(RECEIVER), ["first", "second"]);
+}
+
+#[test]
+fn message_behind_a_gap_is_delivered_before_its_bound() {
+    let mut harness =
+        Harness::start(build_grant("source", vec![("sink", vec![build_route(&[&[0, 2]])])]));
+    for (payload, delay_ms) in [("first", 3), ("late", 300), ("third", 3)] {
+        harness.conditions[0][2].delay_ms = delay_ms;
+        harness.send(SENDER, payload).unwrap();
+        harness.run_ms(1);
+    }
+    harness.run_ms(BOUND_MS - 4);
+    assert_eq!(harness.get_payloads(RECEIVER), ["first"]);
+    harness.run_ms(2);
+    assert_eq!(harness.get_payloads(RECEIVER), ["first", "third"]);
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed, NotDelivered, Confirmed]);
+}
+
+#[test]
+fn message_lost_on_all_routes_is_unconfirmed_and_delays_no_later_one() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    let conditions = harness.conditions;
+    harness.conditions[0].iter_mut().for_each(|condition| condition.loss_percent = 100);
+    harness.send(SENDER, "lost").unwrap();
+    harness.run_ms(BOUND_MS + 1);
+    harness.conditions = conditions;
+    harness.send(SENDER, "next").unwrap();
+    harness.run_ms(4);
+    assert_eq!(harness.get_payloads(RECEIVER), ["next"]);
+    harness.run_ms(990);
+    assert_eq!(harness.get_outcomes(SENDER), [Unconfirmed, Confirmed]);
+}
+
+#[test]
+fn burst_is_sent_at_once_with_spaced_nominal_starts() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.send(SENDER, vec![0; 500]).unwrap();
+    harness.send(SENDER, "short").unwrap();
+    harness.run_ms(1);
+    let starts: Vec<u64> = harness
+        .records
+        .iter()
+        .filter(|record| record.relays == [0, 2])
+        .map(|record| record.nominal_start_ns)
+        .collect();
+    assert_eq!(starts, [0, 1, 2].map(|index| starts[0] + index * NS_PER_MS));
+}
+
+#[test]
+fn split_route_keeps_order_and_rejects_the_share_of_a_failed_path() {
+    let mut harness = Harness::start(build_grant(
+        "source",
+        vec![("sink", vec![build_route(&[&[0, 4, 2], &[0, 2]])])],
+    ));
+    harness.conditions[0][4].delay_ms = 20;
+    for payloads in [["a", "b", "c", "d"], ["e", "f", "g", "h"]] {
+        harness.run_ms(BOUND_MS);
+        for payload in payloads {
+            harness.send(SENDER, payload).unwrap();
+        }
+        harness.run_ms(4);
+        harness.set_down_links(&[(4, 2)]);
+    }
+    assert_eq!(
+        harness.get_payloads(RECEIVER),
+        ["a", "b", "c", "d", "f", "h"],
+        "a rejection must leave no gap"
+    );
+    assert_eq!(harness.get_rejections(SENDER), [Rejection::NoRoute; 2]);
+}
+
+#[test]
+fn idle_flow_reports_each_state() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    for down_links in [&[(0, 2)][..], &[(0, 2), (1, 3)], &[(1, 3)], &[]] {
+        harness.set_down_links(down_links);
+    }
+    harness.pause_relay(0, 100);
+    harness.set_down_links(&[(0, 1), (0, 2), (0, 3), (0, 4)]);
+    assert_eq!(harness.get_states(SENDER), [Degraded, Down, Degraded, Protected, Degraded]);
+}
+
+#[test]
+fn new_grant_version_moves_ingress_and_egress_without_loss() {
+    let build_version =
+        |path| build_grant("dual_source", vec![("dual_sink", vec![build_route(&[path])])]);
+    let mut harness = Harness::start(build_version(&[0, 2]));
+    harness.conditions[0][2].delay_ms = 30;
+    let grant = Arc::new(flatwire_model::Grant { version: 2, ..build_version(&[1, 3]) });
+    for (payload, is_ingress_enabled) in [("old route", false), ("new route", true)] {
+        harness.broadcast_control(EdgeInput::Instruction(Instruction::Install {
+            grant: grant.clone(),
+            is_ingress_enabled,
+        }));
+        harness.send(SENDER, payload).unwrap();
+        harness.run_ms(1);
+    }
+    harness.queue_input(
+        2,
+        0,
+        RelayInput::Control(EdgeInput::Instruction(Instruction::Remove(FLOW))),
+    );
+    harness.run_until_outcomes();
+    assert!(harness.records.iter().map(|record| &record.relays).eq(&[[0, 2], [1, 3]]));
+    assert_eq!(harness.get_payloads(RECEIVER), ["old route", "new route"]);
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed; 2]);
+}
+
+#[test]
+fn message_in_flight_is_confirmed_after_its_flow_closes() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.send(SENDER, "last").unwrap();
+    harness.run_ms(1);
+    harness.broadcast_control(EdgeInput::Instruction(Instruction::Stop(FLOW)));
+    harness.broadcast_control(EdgeInput::Instruction(Instruction::Remove(FLOW)));
+    assert_eq!(harness.send(SENDER, "too late"), Err(Rejection::NotOpen));
+    harness.run_ms(2_000);
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
+    assert!(harness.relays.iter().all(|relay| relay.edge.poll_timeout().is_none()));
+}
+
+#[test]
+fn paused_relay_cannot_make_a_message_fresh() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    for relay in [0, 2] {
+        harness.pause_relay(relay, 60);
+        harness.send(SENDER, "stale").unwrap();
+        harness.run_until_outcomes();
+    }
+    assert!(harness.get_payloads(RECEIVER).is_empty());
+    assert_eq!(harness.get_rejections(SENDER), [Rejection::Expired]);
+    assert_eq!(harness.get_outcomes(SENDER), [NotDelivered]);
+}
+
+#[test]
+fn restarted_ingress_says_why_it_cannot_accept() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.restart_relay(0);
+    for wait_ms in [2, 15, 30] {
+        harness.run_ms(wait_ms);
+        harness.send(SENDER, "trip").unwrap();
+    }
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_rejections(SENDER), [Rejection::AwaitingPlanner, Rejection::Draining]);
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
+    assert_eq!(harness.get_states(SENDER), [Down, Protected]);
+}
