@@ -147,7 +147,7 @@ fn open_is_retried_at_the_other_home_and_with_the_closed_generation() {
         Operation::Open { closed_flow, .. } => (*relay, *closed_flow),
         other => panic!("unexpected operation {other:?}"),
     });
-    assert!(attempts.eq([(0, None), (1, None), (1, Some(FlowId(3)))]));
+    assert_eq!(attempts.collect::<Vec<_>>(), [(0, None), (1, None), (1, Some(FlowId(3)))]);
 }
 
 #[test]
