@@ -76,6 +76,8 @@ impl SentMessage {
 pub(super) struct Claim {
     pub session: u64,
     pub started_ns: u64,
+    /// The time after which no message of an earlier session can be delivered.
+    pub drained_ns: u64,
     pub connection: Option<ConnectionId>,
     /// The last status sent to `connection`; `None` once the claim is released.
     pub reported_status: Option<IngressStatus>,
@@ -86,10 +88,11 @@ pub(super) struct Claim {
 }
 
 impl Claim {
-    pub fn new(session: u64, started_ns: u64) -> Self {
+    pub fn new(session: u64, started_ns: u64, drained_ns: u64) -> Self {
         Self {
             session,
             started_ns,
+            drained_ns,
             connection: None,
             reported_status: None,
             last_sequence: None,
@@ -101,11 +104,12 @@ impl Claim {
         self.messages.binary_search_by_key(&sequence, |message| message.sequence).is_ok()
     }
 
-    /// Returns the time after which none of this session's messages can be delivered.
+    /// Returns the time after which no message of this or an earlier session can be delivered.
     pub fn compute_drained_ns(&self) -> u64 {
         let is_unresolved =
             |message: &&SentMessage| message.verdicts[..message.grant.legs.len()].contains(&None);
-        self.messages.iter().rfind(is_unresolved).map_or(0, |message| message.expiry_ns)
+        let last_unresolved = self.messages.iter().rfind(is_unresolved);
+        self.drained_ns.max(last_unresolved.map_or(0, |message| message.expiry_ns))
     }
 
     /// Returns the distance from `sequence` to the last accepted message, or 0 if that has expired.

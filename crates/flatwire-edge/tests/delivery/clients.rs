@@ -1,5 +1,7 @@
 //! Senders and receivers that reconnect, restart, stall or exceed their contract.
 
+use std::sync::Arc;
+
 use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_flow::Outcome::*;
 use flatwire_flow::api::Rejection;
@@ -60,6 +62,20 @@ fn new_sender_does_not_overtake_a_message_from_a_crashed_ingress() {
     harness.send(sender, "new").unwrap();
     harness.run_until_outcomes();
     assert_eq!(harness.get_payloads(RECEIVER), ["old", "new"]);
+}
+
+#[test]
+fn third_sender_does_not_overtake_the_first() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.conditions[0].iter_mut().for_each(|condition| condition.delay_ms = 35);
+    harness.send(SENDER, "first").unwrap();
+    harness.start_sender();
+    harness.run_ms(2);
+    let sender = harness.start_sender();
+    wait_until_open(&mut harness, sender);
+    harness.send(sender, "third").unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_payloads(RECEIVER), ["first", "third"]);
 }
 
 #[test]
@@ -139,6 +155,8 @@ fn one_egress_without_a_receiver_does_not_fail_the_message() {
 fn open_is_retried_at_the_other_home_and_with_the_closed_generation() {
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.operations.clear();
+    // The relay answers an open of an installed name by itself when no planner does.
+    Arc::make_mut(&mut harness.grant).name = "not installed".into();
     harness.scripted_results =
         vec![OperationResult::StaleGeneration { closed_flow: FlowId(3) }, OperationResult::Pending];
     let sender = harness.start_sender();
