@@ -14,18 +14,21 @@ pub const MAX_CONTROL_HOP_COUNT: usize = 32;
 /// Largest record body.
 pub const MAX_RECORD_BODY_BYTES: usize = 304;
 /// Size of a guaranteed record's header, without its path.
-pub const RECORD_HEADER_BYTES: usize = 9;
+pub const RECORD_HEADER_BYTES: usize = 7;
 /// Size of one hop in a guaranteed record's path.
 pub const HOP_ENTRY_BYTES: usize = 2;
 /// Largest encoded record of any kind.
 pub const MAX_RECORD_BYTES: usize = compute_record_bytes(MAX_RECORD_BODY_BYTES, MAX_HOP_COUNT);
+/// Most guaranteed bytes by which a record in progress delays one with an earlier deadline. Control,
+/// overdue and retransmitted records are preempted at each cell, so they add nothing.
+pub const MAX_BLOCKING_BYTES: usize = MAX_RECORD_BYTES - 1;
 /// Bytes of a cell that carry no record: cell index, sealed header and authentication tag.
 pub const CELL_OVERHEAD_BYTES: usize = 28;
 
-/// Returns an upper limit of a guaranteed record's size on a link, where `remaining_hop_count`
-/// includes that link.
+/// Returns a guaranteed record's size on a link, where `remaining_hop_count` includes that link.
+/// The record carries only the hops that follow.
 pub const fn compute_record_bytes(body_bytes: usize, remaining_hop_count: usize) -> usize {
-    RECORD_HEADER_BYTES + HOP_ENTRY_BYTES * remaining_hop_count + body_bytes
+    RECORD_HEADER_BYTES + HOP_ENTRY_BYTES * remaining_hop_count.saturating_sub(1) + body_bytes
 }
 
 impl Schedule {
@@ -77,7 +80,8 @@ pub enum OutboundRecord {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum InboundRecord {
     Guaranteed {
-        /// A local time no later than the one at which the message's age was zero.
+        /// A local time no later than the one at which the message's age was zero, or 0 if the age
+        /// is unknown or above every bound.
         origin_ns: u64,
         body: RecordBody,
     },
