@@ -3,13 +3,23 @@
 //! A planner owns a [`Transport`]. A relay owns a [`RelayControl`], which composes a transport with
 //! link-state flooding, source routing and the planner agent.
 
+mod agent;
+pub mod fuzz;
 pub mod messages;
 mod output;
+mod rate_limit;
 mod relay_control;
+mod router;
 mod transport;
 
+pub use agent::OPERATION_TIMEOUT_NS;
 pub use output::{ControlCounters, ControlOutput, ControlStatus, EdgeInput};
 pub use relay_control::RelayControl;
 pub use transport::{
     KeyEvent, MAX_MESSAGE_BYTES, ReplyHandle, RequestError, RequestId, Transport, TransportEvent,
 };
+
+/// Returns the earliest of the timeouts that are set.
+fn find_earliest(timeouts: impl IntoIterator<Item = Option<u64>>) -> Option<u64> {
+    timeouts.into_iter().flatten().min()
+}

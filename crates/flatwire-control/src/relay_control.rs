@@ -1,27 +1,65 @@
 //! The control layer of one relay.
-#![allow(unused)]
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use flatwire_model::{ControlDatagram, ControlPriority, Network, PlannerId, PortIndex, RelayId};
+use flatwire_crypto::PrivateKey;
+use flatwire_model::{
+    ControlDatagram, ControlPriority, NS_PER_S, Network, NodeId, PlannerId, PortIndex, RelayId,
+};
 
-use crate::messages::{Operation, OperationToken, PlannerRequest};
-use crate::{ControlOutput, ControlStatus, ReplyHandle, RequestId};
+use crate::agent::{Agent, LinkReporter};
+use crate::messages::{
+    Operation, OperationToken, PlannerReply, PlannerRequest, RelayReply, RelayRequest, decode,
+    encode,
+};
+use crate::router::{ControlBody, Router, decode_body};
+use crate::transport::find_public_key;
+use crate::{
+    ControlOutput, ControlStatus, EdgeInput, ReplyHandle, RequestError, RequestId, Transport,
+    TransportEvent,
+};
 
-/// Transport, router and planner agent. After a batch of inputs, drain `poll_output`.
-pub struct RelayControl {}
+const PEER_MESSAGE_TIMEOUT_NS: u64 = 2 * NS_PER_S;
+
+/// The kind of a request that the owner sent, and whose reply it gets.
+enum OwnerRequest {
+    Planner,
+    Management,
+}
+
+/// Transport, router and planner agent. After a batch of inputs, drain [`Self::poll_output`].
+pub struct RelayControl {
+    relay: RelayId,
+    network: Arc<Network>,
+    router: Router,
+    agent: Agent,
+    link_reporter: LinkReporter,
+    owner_requests: BTreeMap<RequestId, OwnerRequest>,
+}
 
 impl RelayControl {
-    /// `seed` must differ on each boot. All local links start out of service.
+    /// `seed` must be secret and differ on each boot. All local links start out of service.
     pub fn new(
         now_ns: u64,
         relay: RelayId,
         network: Arc<Network>,
-        private_key: impl Sized, // flatwire_crypto::PrivateKey
+        private_key: PrivateKey,
         seed: [u8; 32],
     ) -> Self {
-        todo!()
+        let transport = Transport::new(NodeId::Relay(relay), network.clone(), private_key, seed);
+        let mut agent = Agent::new(relay, transport);
+        agent.connect_planners(now_ns, &network);
+        Self {
+            relay,
+            router: Router::new(now_ns, relay, network.clone()),
+            network,
+            agent,
+            link_reporter: LinkReporter::default(),
+            owner_requests: BTreeMap::new(),
+        }
     }
+
     /// Takes the fields of an `InboundRecord::Control`.
     pub fn handle_record(
         &mut self,
@@ -30,29 +68,79 @@ impl RelayControl {
         priority: ControlPriority,
         body: &[u8],
     ) {
-        todo!()
+        match decode_body(priority, body) {
+            Some(ControlBody::Flood(packet)) => self.router.handle_flood_packet(port, packet),
+            Some(ControlBody::Datagram(datagram)) if self.is_local(datagram.destination) => {
+                self.route_datagram(now_ns, datagram);
+            }
+            _ => self.agent.transport.count_rejected_datagram(),
+        }
     }
+
+    /// Records that the link on `port` entered or left service.
     pub fn handle_link_state(&mut self, now_ns: u64, port: PortIndex, is_in_service: bool) {
-        todo!()
+        self.router.handle_link_state(now_ns, port, is_in_service);
+        if is_in_service {
+            self.agent.transport.retry_handshakes(now_ns);
+        }
     }
+
+    /// Delivers or forwards a datagram from a planner that this relay hosts.
     pub fn handle_planner_datagram(&mut self, now_ns: u64, datagram: ControlDatagram) {
-        todo!()
+        let is_valid = matches!(datagram.source, NodeId::Planner(_))
+            && self.is_local(datagram.source)
+            && datagram.priority != ControlPriority::LinkState;
+        if is_valid {
+            self.route_datagram(now_ns, datagram);
+        } else {
+            self.agent.transport.count_rejected_datagram();
+        }
     }
+
+    /// See [`Transport::set_private_key`].
+    pub fn set_private_key(&mut self, private_key: PrivateKey) {
+        self.agent.transport.set_private_key(private_key);
+    }
+
+    /// Adopts a new network description.
     pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
-        todo!()
+        self.router.handle_network(network.clone());
+        self.agent.transport.handle_network(now_ns, network.clone());
+        self.agent.connect_planners(now_ns, &network);
+        self.network = network;
     }
-    /// Reports that a key for `peer` is missing or did not open a message. Starts a handshake, at a limited rate.
+
+    /// Reports that a key for `peer` is missing or did not open a message. Starts a handshake, at a
+    /// limited rate.
     pub fn handle_missing_key(&mut self, now_ns: u64, peer: RelayId) {
-        todo!()
+        self.agent.transport.rekey_session(now_ns, NodeId::Relay(peer));
     }
+
     /// Forwards `operation` to the leader, with retries. `token` must be unique within this boot.
     pub fn submit_operation(&mut self, now_ns: u64, token: OperationToken, operation: Operation) {
-        todo!()
+        if let Operation::Open { spec, .. } = &operation {
+            // The handshakes with the possible egresses overlap with admission.
+            let endpoints =
+                spec.destinations.iter().filter_map(|id| self.network.endpoints.get(id.to_index()));
+            for &egress in endpoints.flat_map(|endpoint| &endpoint.home_relays) {
+                self.agent.transport.connect(now_ns, NodeId::Relay(egress));
+            }
+        }
+        self.agent.submit_operation(now_ns, token, operation);
     }
+
     /// Sends `body` reliably, unordered, at receipt priority, for up to 2 s. `peer` may be this relay.
     pub fn send_to_relay(&mut self, now_ns: u64, peer: RelayId, body: Vec<u8>) {
-        todo!()
+        let (peer, priority) = (NodeId::Relay(peer), ControlPriority::Receipt);
+        self.agent.transport.send_notification(
+            now_ns,
+            peer,
+            priority,
+            body,
+            PEER_MESSAGE_TIMEOUT_NS,
+        );
     }
+
     /// Sends a status or operator request once, to `planner` or else to the presumed leader.
     pub fn send_planner_request(
         &mut self,
@@ -61,8 +149,11 @@ impl RelayControl {
         request: &PlannerRequest,
         timeout_ns: u64,
     ) -> RequestId {
-        todo!()
+        let peer =
+            NodeId::Planner(planner.or_else(|| self.agent.find_target()).unwrap_or_default());
+        self.send_owner_request(now_ns, OwnerRequest::Planner, peer, encode(request), timeout_ns)
     }
+
     /// Sends an opaque request to any relay, this one included, at the lowest priority.
     pub fn send_management_request(
         &mut self,
@@ -71,21 +162,170 @@ impl RelayControl {
         body: Vec<u8>,
         timeout_ns: u64,
     ) -> RequestId {
-        todo!()
+        let body = encode(&RelayRequest::Management(body));
+        self.send_owner_request(
+            now_ns,
+            OwnerRequest::Management,
+            NodeId::Relay(peer),
+            body,
+            timeout_ns,
+        )
     }
+
+    fn send_owner_request(
+        &mut self,
+        now_ns: u64,
+        kind: OwnerRequest,
+        peer: NodeId,
+        body: Vec<u8>,
+        timeout_ns: u64,
+    ) -> RequestId {
+        let priority = ControlPriority::Telemetry;
+        let id = self.agent.transport.send_request(now_ns, peer, priority, body, timeout_ns);
+        self.owner_requests.insert(id, kind);
+        id
+    }
+
+    /// Answers a [`ControlOutput::ManagementRequest`].
     pub fn send_management_reply(&mut self, now_ns: u64, handle: ReplyHandle, body: Vec<u8>) {
-        todo!()
+        self.agent.transport.send_reply(now_ns, handle, encode(&RelayReply::Management(body)));
     }
+
+    /// Summarizes the control layer's state.
     pub fn get_status(&self) -> ControlStatus {
-        todo!()
+        ControlStatus {
+            down_links: self.router.get_down_links().to_vec(),
+            ..self.agent.get_status()
+        }
     }
+
+    /// Processes the timers that are due.
     pub fn handle_timeout(&mut self, now_ns: u64) {
-        todo!()
+        self.agent.transport.handle_timeout(now_ns);
     }
+
+    /// Returns the time of the next timer. Valid once [`Self::poll_output`] has returned `None`.
     pub fn poll_timeout(&self) -> Option<u64> {
-        todo!()
+        crate::find_earliest([
+            self.router.poll_timeout(),
+            self.agent.poll_timeout(),
+            self.link_reporter.poll_timeout(),
+        ])
     }
+
+    /// Returns the next output.
     pub fn poll_output(&mut self, now_ns: u64) -> Option<ControlOutput> {
-        todo!()
+        loop {
+            if let Some(output) = self.agent.outputs.pop_front() {
+                return Some(output);
+            }
+            while let Some(event) = self.agent.transport.poll_event() {
+                self.handle_event(now_ns, event);
+            }
+            self.flush_outputs(now_ns);
+            match self.agent.transport.poll_datagram(now_ns) {
+                Some(datagram) => self.route_datagram(now_ns, datagram),
+                None => match self.agent.transport.poll_event() {
+                    Some(event) => self.handle_event(now_ns, event),
+                    None => return self.agent.outputs.pop_front(),
+                },
+            }
+        }
+    }
+
+    fn flush_outputs(&mut self, now_ns: u64) {
+        let previous_links = self.router.flush_outputs(now_ns, &mut self.agent.outputs);
+        let down_links = self.router.get_down_links();
+        let is_restored = |link| down_links.binary_search(link).is_err();
+        if previous_links.as_ref().is_some_and(|links| links.iter().any(is_restored)) {
+            self.agent.transport.retry_handshakes(now_ns);
+        }
+        self.link_reporter.send_reports(now_ns, down_links, &mut self.agent.transport);
+        self.agent.flush_outputs(now_ns);
+    }
+
+    fn find_host(&self, node: NodeId) -> Option<RelayId> {
+        find_public_key(&self.network, node).map(|_| self.network.get_host_relay(node))
+    }
+
+    fn is_local(&self, node: NodeId) -> bool {
+        self.find_host(node) == Some(self.relay)
+    }
+
+    fn route_datagram(&mut self, now_ns: u64, datagram: ControlDatagram) {
+        let Some(host) = self.find_host(datagram.destination) else { return };
+        if host != self.relay {
+            let record = self.router.build_record(now_ns, host, &datagram);
+            self.agent.outputs.extend(record.map(ControlOutput::Record));
+        } else if datagram.destination == NodeId::Relay(self.relay) {
+            self.agent.transport.handle_datagram(now_ns, datagram);
+        } else {
+            self.agent.outputs.push_back(ControlOutput::PlannerDatagram(datagram));
+        }
+    }
+
+    fn handle_event(&mut self, now_ns: u64, event: TransportEvent) {
+        match event {
+            TransportEvent::Request { handle, body } => self.handle_request(now_ns, handle, &body),
+            TransportEvent::Reply { request, result } => self.handle_reply(now_ns, request, result),
+            TransportEvent::Notification { peer: NodeId::Relay(peer), body } => {
+                self.agent.emit_input(EdgeInput::PeerMessage { peer, body });
+            }
+            TransportEvent::Notification { peer: NodeId::Planner(planner), body } => {
+                match decode(&body) {
+                    Some(notification) => {
+                        self.agent.handle_notification(now_ns, planner, notification, None)
+                    }
+                    None => self.agent.transport.count_rejected_datagram(),
+                }
+            }
+            TransportEvent::Connected { peer: peer @ NodeId::Planner(planner) }
+                if self.is_local(peer) =>
+            {
+                self.link_reporter.add_planner(planner);
+            }
+            TransportEvent::Connected { .. } => self.agent.key_gate.handle_connected(now_ns),
+            TransportEvent::Key(event) => self.agent.emit_input(EdgeInput::Key(event)),
+        }
+    }
+
+    fn handle_request(&mut self, now_ns: u64, handle: ReplyHandle, body: &[u8]) {
+        match (decode(body), handle.peer) {
+            (Some(RelayRequest::Instruct(batch)), NodeId::Planner(planner)) => {
+                self.agent.handle_batch(now_ns, planner, batch, Vec::new(), Some(handle));
+            }
+            (Some(RelayRequest::Notify(notification)), NodeId::Planner(planner)) => {
+                self.agent.handle_notification(now_ns, planner, notification, Some(handle));
+            }
+            (Some(RelayRequest::Management(body)), _) => {
+                self.agent.outputs.push_back(ControlOutput::ManagementRequest { handle, body });
+            }
+            _ => self.agent.transport.count_rejected_datagram(),
+        }
+    }
+
+    fn handle_reply(
+        &mut self,
+        now_ns: u64,
+        request: RequestId,
+        result: Result<Vec<u8>, RequestError>,
+    ) {
+        let kind = self.owner_requests.remove(&request);
+        if let Some(OwnerRequest::Management) = kind {
+            let result = result.and_then(|body| match decode(&body) {
+                Some(RelayReply::Management(body)) => Ok(body),
+                _ => Err(RequestError::MalformedReply),
+            });
+            return self
+                .agent
+                .outputs
+                .push_back(ControlOutput::ManagementReply { request, result });
+        }
+        let result = result.and_then(|body| decode(&body).ok_or(RequestError::MalformedReply));
+        if kind.is_some() {
+            return self.agent.outputs.push_back(ControlOutput::PlannerReply { request, result });
+        }
+        self.link_reporter.handle_reply(now_ns, request, result == Ok(PlannerReply::Accepted));
+        self.agent.handle_reply(now_ns, request, result);
     }
 }

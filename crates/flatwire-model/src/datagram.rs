@@ -6,7 +6,7 @@ use crate::ids::NodeId;
 use crate::record::MAX_RECORD_BODY_BYTES;
 
 /// Largest [`ControlDatagram::payload`]: a record body less the addresses.
-pub const MAX_DATAGRAM_BYTES: usize = MAX_RECORD_BODY_BYTES - 6;
+pub const MAX_DATAGRAM_BYTES: usize = MAX_RECORD_BODY_BYTES - 5;
 
 /// The queue of a control record. The first three each have a reserved part of the control share;
 /// the others are served in this order.

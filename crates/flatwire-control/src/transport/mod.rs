@@ -1,30 +1,152 @@
 //! Reliable, authenticated messages between nodes, over unreliable control datagrams.
-#![allow(unused)]
 
+mod channel;
+mod congestion;
 mod event;
+mod handshake_timer;
+mod inbox;
+mod outbox;
+mod peer;
+mod range_set;
+mod recovery;
+mod route_selector;
+mod session;
+mod sessions;
+mod wire;
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use flatwire_model::{ControlDatagram, ControlPriority, Network, NodeId};
+use flatwire_crypto::PrivateKey;
+use flatwire_model::{
+    AdminState, ControlDatagram, ControlPriority, NS_PER_MS, NS_PER_US, Network, NodeId, PublicKey,
+};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 
-pub use event::*;
+pub use self::channel::fuzz_frames;
+pub use self::event::*;
+use self::outbox::OutgoingMessage;
+use self::peer::Peer;
+use self::wire::MessageKind;
+use crate::ControlCounters;
+use crate::rate_limit::RateLimit;
 
 /// Largest body of a request, reply or notification.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+/// Spreads the Diffie-Hellman work of a node that connects to every relay at once.
+const INITIATION_LIMIT: RateLimit = RateLimit::new(400 * NS_PER_US, 8);
+const MAX_RECONNECT_JITTER_NS: u64 = 30 * NS_PER_MS;
 
-/// One node's sessions. After any input, drain `poll_event` and `poll_datagram`.
-pub struct Transport {}
+/// The state that all peers of a transport share.
+struct Context {
+    local: NodeId,
+    network: Arc<Network>,
+    private_key: PrivateKey,
+    boot_id: u64,
+    rng: ChaCha20Rng,
+    initiation_limit: RateLimit,
+    events: VecDeque<TransportEvent>,
+    counters: ControlCounters,
+}
+
+impl Context {
+    fn fail_requests(
+        &mut self,
+        requests: impl IntoIterator<Item = RequestId>,
+        error: RequestError,
+    ) {
+        let build_event = |request| TransportEvent::Reply { request, result: Err(error) };
+        self.events.extend(requests.into_iter().map(build_event));
+    }
+}
+
+/// Returns the public key of `node`, or `None` if the node is unknown or removed.
+pub(crate) fn find_public_key(network: &Network, node: NodeId) -> Option<PublicKey> {
+    let (public_key, state) = match node {
+        NodeId::Relay(id) => {
+            network.relays.get(id.to_index()).map(|relay| (relay.public_key, relay.state))
+        }
+        NodeId::Planner(id) => {
+            network.planners.get(id.to_index()).map(|planner| (planner.public_key, planner.state))
+        }
+    }?;
+    (state != AdminState::Removed).then_some(public_key)
+}
+
+/// One node's sessions. Each message is delivered at most once, in no guaranteed order. After any
+/// input, drain [`Self::poll_event`] and then [`Self::poll_datagram`].
+pub struct Transport {
+    context: Context,
+    peers: BTreeMap<NodeId, Box<Peer>>,
+    /// Peers that may have a datagram to send or a changed timeout.
+    dirty_peers: BTreeSet<NodeId>,
+    timers: BTreeSet<(u64, NodeId)>,
+    next_request_id: u64,
+}
 
 impl Transport {
-    /// Creates the transport of `local`. `seed` must differ on each boot.
+    /// Creates the transport of `local`. `seed` must be secret and differ on each boot.
     pub fn new(
         local: NodeId,
         network: Arc<Network>,
-        private_key: impl Sized, // flatwire_crypto::PrivateKey
+        private_key: PrivateKey,
         seed: [u8; 32],
     ) -> Self {
-        todo!()
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        // Keeps this generator independent of others that the caller derives from the same seed.
+        rng.set_stream(u64::from_be_bytes(*b"control\0"));
+        Self {
+            context: Context {
+                local,
+                network,
+                private_key,
+                boot_id: rng.random(),
+                rng,
+                initiation_limit: INITIATION_LIMIT,
+                events: VecDeque::new(),
+                counters: ControlCounters::default(),
+            },
+            peers: BTreeMap::new(),
+            dirty_peers: BTreeSet::new(),
+            timers: BTreeSet::new(),
+            next_request_id: 0,
+        }
     }
+
+    /// Returns the random identifier of this boot.
+    pub fn get_boot_id(&self) -> u64 {
+        self.context.boot_id
+    }
+
+    /// Returns the totals since boot.
+    pub fn get_counters(&self) -> ControlCounters {
+        self.context.counters
+    }
+
+    /// Returns whether a session with `peer` exists. The peer may have failed since.
+    pub fn is_connected(&self, peer: NodeId) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| peer.sessions.get_sending_session().is_some())
+    }
+
+    /// Returns whether `peer` has left a handshake unanswered on each route.
+    pub fn is_unreachable(&self, peer: NodeId) -> bool {
+        self.peers.get(&peer).is_none_or(|peer| peer.sessions.timer.get_attempt_count() > 3)
+    }
+
+    /// Returns the number of peers with a session.
+    pub fn count_connected_peers(&self) -> usize {
+        self.peers.keys().filter(|&&peer| self.is_connected(peer)).count()
+    }
+
+    /// Returns the state of `id` for a change, or `None` if `id` is not a valid peer.
+    fn get_peer_mut(&mut self, id: NodeId) -> Option<(&mut Peer, &mut Context)> {
+        let context = &mut self.context;
+        find_public_key(&context.network, id).filter(|_| id != context.local)?;
+        self.dirty_peers.insert(id);
+        Some((self.peers.entry(id).or_insert_with(|| Box::new(Peer::new(id, context))), context))
+    }
+
     /// Queues a request, whose outcome is one [`TransportEvent::Reply`].
     pub fn send_request(
         &mut self,
@@ -34,12 +156,42 @@ impl Transport {
         body: Vec<u8>,
         timeout_ns: u64,
     ) -> RequestId {
-        todo!()
+        let request = RequestId(self.next_request_id);
+        self.next_request_id += 1;
+        if peer == self.context.local {
+            let peer_boot_id = self.context.boot_id;
+            let handle = ReplyHandle { peer, priority, peer_boot_id, message_id: request.0 };
+            self.context.events.push_back(TransportEvent::Request { handle, body });
+            return request;
+        }
+        let deadline_ns = now_ns.saturating_add(timeout_ns);
+        let message = OutgoingMessage {
+            kind: MessageKind::Request,
+            body,
+            deadline_ns,
+            request: Some(request),
+        };
+        if let Err(error) = self.queue_message(now_ns, peer, priority, message) {
+            self.context.fail_requests([request], error);
+        }
+        request
     }
-    /// Queues the reply to a request.
+
+    /// Queues the reply to a request. If it cannot be delivered, the requester times out.
     pub fn send_reply(&mut self, now_ns: u64, handle: ReplyHandle, body: Vec<u8>) {
-        todo!()
+        let ReplyHandle { peer, priority, peer_boot_id, message_id } = handle;
+        if peer == self.context.local {
+            let reply = TransportEvent::Reply { request: RequestId(message_id), result: Ok(body) };
+            self.context.events.push_back(reply);
+        } else if self.peers.get(&peer).is_some_and(|peer| peer.boot_id == Some(peer_boot_id)) {
+            // Five seconds, plus the transfer time at 10 kB/s.
+            let deadline_ns = now_ns + (5_000 + body.len() as u64 / 10) * NS_PER_MS;
+            let kind = MessageKind::Reply { request_message_id: message_id };
+            let message = OutgoingMessage { kind, body, deadline_ns, request: None };
+            _ = self.queue_message(now_ns, peer, priority, message);
+        }
     }
+
     /// Queues a one-way message, which is retransmitted until acknowledged or `timeout_ns` passes.
     pub fn send_notification(
         &mut self,
@@ -49,29 +201,133 @@ impl Transport {
         body: Vec<u8>,
         timeout_ns: u64,
     ) {
-        todo!()
+        if peer == self.context.local {
+            return self.context.events.push_back(TransportEvent::Notification { peer, body });
+        }
+        let deadline_ns = now_ns.saturating_add(timeout_ns);
+        let message =
+            OutgoingMessage { kind: MessageKind::Notification, body, deadline_ns, request: None };
+        _ = self.queue_message(now_ns, peer, priority, message);
     }
+
+    fn queue_message(
+        &mut self,
+        now_ns: u64,
+        peer: NodeId,
+        priority: ControlPriority,
+        message: OutgoingMessage,
+    ) -> Result<(), RequestError> {
+        let (peer, _) = self.get_peer_mut(peer).ok_or(RequestError::UnknownPeer)?;
+        peer.sessions.connect(now_ns);
+        // Records of the highest priority carry only flood packets.
+        let priority = priority.max(ControlPriority::Receipt);
+        peer.queue_message(priority, message).then_some(()).ok_or(RequestError::QueueFull)
+    }
+
     /// Starts a handshake unless a session exists. Sending does so implicitly.
     pub fn connect(&mut self, now_ns: u64, peer: NodeId) {
-        todo!()
+        if !self.is_connected(peer)
+            && let Some((peer, _)) = self.get_peer_mut(peer)
+        {
+            peer.sessions.connect(now_ns);
+        }
     }
+
+    /// Starts a handshake unless one is recent. An existing session serves until it completes.
+    pub fn rekey_session(&mut self, now_ns: u64, peer: NodeId) {
+        if let Some((peer, _)) = self.get_peer_mut(peer) {
+            peer.sessions.timer.handle_unknown_key(now_ns);
+        }
+    }
+
+    /// Ends the backoff of unanswered handshakes, because a link has returned to service.
+    pub fn retry_handshakes(&mut self, now_ns: u64) {
+        for (&id, peer) in &mut self.peers {
+            if peer.sessions.timer.get_attempt_count() > 0 {
+                let jitter_ns = self.context.rng.random_range(0..MAX_RECONNECT_JITTER_NS);
+                peer.sessions.timer.request_initiation(now_ns + jitter_ns);
+                self.dirty_peers.insert(id);
+            }
+        }
+    }
+
+    /// Processes a datagram addressed to this node. An invalid one is counted and dropped.
     pub fn handle_datagram(&mut self, now_ns: u64, datagram: ControlDatagram) {
-        todo!()
+        let peer = self.get_peer_mut(datagram.source);
+        if peer
+            .and_then(|(peer, context)| peer.handle_datagram(now_ns, datagram, context))
+            .is_none()
+        {
+            self.count_rejected_datagram();
+        }
     }
+
+    pub(crate) fn count_rejected_datagram(&mut self) {
+        self.context.counters.rejected_datagram_count += 1;
+    }
+
+    /// Replaces the static key. Call it just before [`Self::handle_network`] with the version that
+    /// publishes the matching public key.
+    pub fn set_private_key(&mut self, private_key: PrivateKey) {
+        self.context.private_key = private_key;
+    }
+
+    /// Adopts a new network description. Sessions with a removed node end at once. Sessions made
+    /// with a replaced static key serve until a new one is established, for at most 30 s.
     pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
-        todo!()
+        let previous = std::mem::replace(&mut self.context.network, network.clone());
+        let is_key_replaced =
+            |node| find_public_key(&previous, node) != find_public_key(&network, node);
+        for (&id, peer) in &mut self.peers {
+            if find_public_key(&network, id).is_none() {
+                peer.sessions.revoke_keys(&mut self.context);
+            } else if is_key_replaced(id) || is_key_replaced(self.context.local) {
+                peer.sessions.rotate_keys(now_ns);
+            }
+            self.dirty_peers.insert(id);
+        }
     }
+
+    /// Processes the timers that are due.
     pub fn handle_timeout(&mut self, now_ns: u64) {
-        todo!()
+        while let Some(&(timer_ns, id)) = self.timers.first()
+            && timer_ns <= now_ns
+        {
+            self.timers.pop_first();
+            let peer = self.peers.get_mut(&id).expect("peers are never deleted");
+            peer.timer_ns = None;
+            peer.handle_timeout(now_ns, &mut self.context);
+            self.dirty_peers.insert(id);
+        }
     }
+
+    /// Returns the time of the next timer. Valid once [`Self::poll_datagram`] has returned `None`.
     pub fn poll_timeout(&self) -> Option<u64> {
-        todo!()
+        self.timers.first().map(|&(timer_ns, _)| timer_ns)
     }
+
+    /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<TransportEvent> {
-        todo!()
+        self.context.events.pop_front()
     }
+
     /// Builds the next datagram. Messages queued since the last call share datagrams.
     pub fn poll_datagram(&mut self, now_ns: u64) -> Option<ControlDatagram> {
-        todo!()
+        // Planners sort last, so consensus traffic leaves first.
+        while let Some(&id) = self.dirty_peers.last() {
+            let peer = self.peers.get_mut(&id).expect("peers are never deleted");
+            if let Some(datagram) = peer.poll_datagram(now_ns, &mut self.context) {
+                self.context.counters.sent_datagram_count += 1;
+                self.context.counters.sent_bytes += datagram.payload.len() as u64;
+                return Some(datagram);
+            }
+            self.dirty_peers.pop_last();
+            let timer_ns = peer.poll_timeout();
+            if let Some(previous_ns) = std::mem::replace(&mut peer.timer_ns, timer_ns) {
+                self.timers.remove(&(previous_ns, id));
+            }
+            self.timers.extend(timer_ns.map(|timer_ns| (timer_ns, id)));
+        }
+        None
     }
 }

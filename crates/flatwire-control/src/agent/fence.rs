@@ -1,0 +1,108 @@
+//! Rejects instructions that were derived from an older ledger state than those already applied.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
+
+use flatwire_model::FlowId;
+
+use crate::messages::{FlowPage, Instruction, InstructionBatch, LedgerVersion};
+
+/// Most removed flows whose version is retained. Evicting one raises the minimum version instead.
+const MAX_TOMBSTONE_COUNT: usize = 8_192;
+
+/// A flow's state, ordered as it advances within one ledger version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Installed { grant_version: u32, is_ingress_enabled: bool },
+    Stopped,
+    Removed,
+}
+
+impl From<&Instruction> for Stage {
+    fn from(instruction: &Instruction) -> Self {
+        match *instruction {
+            Instruction::Install { ref grant, is_ingress_enabled } => {
+                Self::Installed { grant_version: grant.version, is_ingress_enabled }
+            }
+            Instruction::Stop(_) => Self::Stopped,
+            Instruction::Remove(_) => Self::Removed,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Fence {
+    minimum: LedgerVersion,
+    flows: BTreeMap<FlowId, (LedgerVersion, Stage)>,
+    tombstones: VecDeque<FlowId>,
+}
+
+impl Fence {
+    pub fn get_minimum(&self) -> LedgerVersion {
+        self.minimum
+    }
+
+    /// Rejects all terms below `term` from now on.
+    pub fn observe_term(&mut self, term: u64) {
+        self.minimum = self.minimum.max(LedgerVersion { term, log_index: 0 });
+    }
+
+    /// Returns the instructions of `batch` that change a flow, or `None` if the batch is stale.
+    pub fn apply_batch(&mut self, batch: InstructionBatch) -> Option<Vec<Instruction>> {
+        let InstructionBatch { version, mut instructions } = batch;
+        if version < self.minimum {
+            return None;
+        }
+        self.observe_term(version.term);
+        instructions.retain(|instruction| {
+            self.advance_flow(instruction.get_flow(), version, instruction.into())
+        });
+        while self.tombstones.len() > MAX_TOMBSTONE_COUNT
+            && let Some(flow) = self.tombstones.pop_front()
+        {
+            if let Some(&(removed_version, Stage::Removed)) = self.flows.get(&flow) {
+                self.flows.remove(&flow);
+                self.minimum = self.minimum.max(removed_version);
+            }
+        }
+        Some(instructions)
+    }
+
+    /// Like [`Self::apply_batch`] for the page that starts past `after`, with a removal for each
+    /// flow in its range that it omits.
+    pub fn apply_page(
+        &mut self,
+        after: Option<FlowId>,
+        page: FlowPage,
+    ) -> Option<Vec<Instruction>> {
+        let FlowPage { mut batch, has_more, .. } = page;
+        let listed: BTreeSet<FlowId> =
+            batch.instructions.iter().map(Instruction::get_flow).collect();
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let known = self.flows.range((start, Bound::Unbounded)).map(|(&flow, _)| flow);
+        let omitted = known
+            .take_while(|flow| !has_more || Some(flow) <= listed.last())
+            .filter(|flow| !listed.contains(flow));
+        batch.instructions.extend(omitted.map(Instruction::Remove));
+        let version = batch.version;
+        let instructions = self.apply_batch(batch)?;
+        // A delayed batch from before the read may install a flow that was released since.
+        self.minimum = self.minimum.max(version);
+        Some(instructions)
+    }
+
+    /// Records the new state of `flow` unless a later one is known. Returns whether it differs.
+    fn advance_flow(&mut self, flow: FlowId, version: LedgerVersion, stage: Stage) -> bool {
+        let previous = self.flows.get(&flow).copied();
+        if previous >= Some((version, stage)) {
+            return false;
+        }
+        self.flows.insert(flow, (version, stage));
+        let is_changed = previous.is_none_or(|(_, previous_stage)| previous_stage != stage);
+        if is_changed && stage == Stage::Removed {
+            self.tombstones.push_back(flow);
+        }
+        // A leader may change the routes that an ingress uses without a new grant version.
+        is_changed || matches!(stage, Stage::Installed { .. })
+    }
+}

@@ -1,0 +1,220 @@
+//! The relay's side of the planner protocol. This file handles what the leader sends; `requests`
+//! handles what the relay asks of it.
+
+mod fence;
+mod key_gate;
+mod leader;
+mod link_report;
+mod operations;
+mod requests;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use flatwire_model::{AdminState, FlowId, Network, NodeId, PlannerId, RelayId};
+
+use self::fence::Fence;
+use self::key_gate::{Answer, KeyGate};
+use self::leader::LeaderTracker;
+pub use self::link_report::LinkReporter;
+pub use self::operations::OPERATION_TIMEOUT_NS;
+use self::operations::Operations;
+use self::requests::{OutstandingRequest, Registration};
+use crate::messages::{
+    Instruction, InstructionBatch, OperationResult, OperationToken, PlannerNotification,
+    RelayReply, encode,
+};
+use crate::{ControlOutput, ControlStatus, EdgeInput, ReplyHandle, RequestId, Transport};
+
+/// Registers the relay, applies the leader's instructions and forwards client operations.
+pub struct Agent {
+    relay: RelayId,
+    pub transport: Transport,
+    pub outputs: VecDeque<ControlOutput>,
+    fence: Fence,
+    leader: LeaderTracker,
+    registration: Registration,
+    operations: Operations,
+    outstanding: BTreeMap<RequestId, OutstandingRequest>,
+    pub key_gate: KeyGate,
+}
+
+impl Agent {
+    pub fn new(relay: RelayId, transport: Transport) -> Self {
+        Self {
+            relay,
+            transport,
+            outputs: VecDeque::new(),
+            fence: Fence::default(),
+            leader: LeaderTracker::default(),
+            registration: Registration::default(),
+            operations: Operations::default(),
+            outstanding: BTreeMap::new(),
+            key_gate: KeyGate::default(),
+        }
+    }
+
+    /// Connects to every planner of `network`, so that a change of leader needs no handshake.
+    pub fn connect_planners(&mut self, now_ns: u64, network: &Network) {
+        self.leader.planners = (0..network.planners.len())
+            .filter(|&index| network.planners[index].state != AdminState::Removed)
+            .map(PlannerId::from_index)
+            .collect();
+        for &planner in &self.leader.planners {
+            self.transport.connect(now_ns, NodeId::Planner(planner));
+        }
+    }
+
+    /// Returns the presumed leader.
+    pub fn find_target(&self) -> Option<PlannerId> {
+        self.leader.find_target(&self.transport)
+    }
+
+    /// Returns the status, without the link state.
+    pub fn get_status(&self) -> ControlStatus {
+        ControlStatus {
+            incarnation: self.registration.incarnation,
+            leader: self.leader.get_leader(),
+            term: self.fence.get_minimum().term,
+            down_links: Vec::new(),
+            connected_peer_count: self.transport.count_connected_peers(),
+            pending_operation_count: self.operations.len(),
+            counters: self.transport.get_counters(),
+        }
+    }
+
+    pub fn emit_input(&mut self, input: EdgeInput) {
+        self.outputs.push_back(ControlOutput::Edge(input));
+    }
+
+    /// Records that `planner` led in `term`. A new leader knows nothing of earlier submissions.
+    fn observe_leader(&mut self, planner: PlannerId, term: u64) {
+        let known_term = self.fence.get_minimum().term;
+        if term > known_term {
+            self.fence.observe_term(term);
+            self.outstanding
+                .retain(|_, request| request.is_registration() && request.planner == planner);
+            self.operations.requeue_all();
+        }
+        if term >= known_term {
+            self.leader.confirm_leader(planner);
+        }
+    }
+
+    /// Applies `batch` and reports `results`. `handle` is set if the leader expects a reply.
+    pub fn handle_batch(
+        &mut self,
+        now_ns: u64,
+        planner: PlannerId,
+        batch: InstructionBatch,
+        results: Vec<(OperationToken, OperationResult)>,
+        handle: Option<ReplyHandle>,
+    ) {
+        let sending_flows = list_sending_flows(&batch);
+        self.observe_leader(planner, batch.version.term);
+        let instructions = if batch.instructions.is_empty() {
+            Some(Vec::new())
+        } else {
+            self.fence.apply_batch(batch)
+        };
+        let Some(instructions) = instructions else {
+            if let Some(handle) = handle {
+                let reply = RelayReply::Stale { minimum: self.fence.get_minimum() };
+                self.transport.send_reply(now_ns, handle, encode(&reply));
+            }
+            return self
+                .operations
+                .requeue_tokens(results.iter().map(|&(token, _)| token).collect());
+        };
+        self.emit_instructions(now_ns, instructions);
+        for (token, result) in results {
+            match result {
+                _ if !self.operations.remove(token) => {}
+                OperationResult::Granted(flow) => {
+                    self.submit_answer(now_ns, Answer::Granted { token, flow }, vec![flow]);
+                }
+                result => self.emit_input(EdgeInput::OperationResult { token, result }),
+            }
+        }
+        if let Some(handle) = handle {
+            self.submit_answer(now_ns, Answer::Applied(handle), sending_flows);
+        }
+    }
+
+    /// Processes a notification. `handle` is set if it arrived as a request.
+    pub fn handle_notification(
+        &mut self,
+        now_ns: u64,
+        planner: PlannerId,
+        notification: PlannerNotification,
+        handle: Option<ReplyHandle>,
+    ) {
+        let (batch, results) = match notification {
+            PlannerNotification::Leader { term } => {
+                self.observe_leader(planner, term);
+                Default::default()
+            }
+            PlannerNotification::Results { boot_id, batch, results } => {
+                (batch, if boot_id == self.transport.get_boot_id() { results } else { Vec::new() })
+            }
+        };
+        self.handle_batch(now_ns, planner, batch, results, handle);
+    }
+
+    fn emit_instructions(&mut self, now_ns: u64, instructions: Vec<Instruction>) {
+        for instruction in instructions {
+            if let Instruction::Install { grant, .. } = &instruction {
+                self.key_gate.connect_routes(now_ns, self.relay, grant, &mut self.transport);
+            }
+            self.emit_input(EdgeInput::Instruction(instruction));
+        }
+    }
+
+    fn submit_answer(&mut self, now_ns: u64, answer: Answer, flows: Vec<FlowId>) {
+        if let Some(answer) = self.key_gate.filter_answer(now_ns, answer, flows) {
+            self.send_answer(now_ns, answer);
+        }
+    }
+
+    fn send_answer(&mut self, now_ns: u64, answer: Answer) {
+        match answer {
+            Answer::Granted { token, flow } => {
+                self.emit_input(EdgeInput::OperationResult {
+                    token,
+                    result: OperationResult::Granted(flow),
+                });
+            }
+            Answer::Applied(handle) => {
+                self.transport.send_reply(now_ns, handle, encode(&RelayReply::Applied))
+            }
+        }
+    }
+
+    /// Processes the due timers and sends the requests that may be sent.
+    pub fn flush_outputs(&mut self, now_ns: u64) {
+        for answer in self.key_gate.release_answers(now_ns, &self.transport) {
+            self.send_answer(now_ns, answer);
+        }
+        while let Some(token) = self.operations.pop_expired(now_ns) {
+            self.emit_input(EdgeInput::OperationResult { token, result: OperationResult::Pending });
+        }
+        self.send_requests(now_ns);
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        let is_waiting = self.has_unsent_request() && self.find_target().is_some();
+        crate::find_earliest([
+            self.transport.poll_timeout(),
+            self.key_gate.poll_timeout(),
+            self.operations.get_next_deadline_ns(),
+            is_waiting.then(|| self.leader.get_retry_ns()),
+        ])
+    }
+}
+
+/// Lists the flows for which `batch` enables the ingress.
+fn list_sending_flows(batch: &InstructionBatch) -> Vec<FlowId> {
+    let is_sending = |instruction: &&Instruction| {
+        matches!(instruction, Instruction::Install { is_ingress_enabled: true, .. })
+    };
+    batch.instructions.iter().filter(is_sending).map(Instruction::get_flow).collect()
+}

@@ -1,0 +1,74 @@
+//! The client operations that await a result from the leader.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flatwire_model::NS_PER_S;
+
+use crate::messages::{MAX_SUBMIT_OPERATION_COUNT, Operation, OperationToken};
+
+/// Most operations without a result.
+const MAX_OPERATION_COUNT: usize = 32_768;
+/// An operation without a result is reported as pending after this time.
+pub const OPERATION_TIMEOUT_NS: u64 = 5 * NS_PER_S;
+
+#[derive(Default)]
+pub struct Operations {
+    entries: BTreeMap<OperationToken, (u64, Operation)>,
+    deadlines: BTreeSet<(u64, OperationToken)>,
+    unsent: BTreeSet<OperationToken>,
+}
+
+impl Operations {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    /// Queues `operation`. Returns `false` if the table is full.
+    pub fn insert(&mut self, now_ns: u64, token: OperationToken, operation: Operation) -> bool {
+        self.remove(token);
+        if self.entries.len() >= MAX_OPERATION_COUNT {
+            return false;
+        }
+        let deadline_ns = now_ns + OPERATION_TIMEOUT_NS;
+        self.entries.insert(token, (deadline_ns, operation));
+        self.deadlines.insert((deadline_ns, token));
+        self.unsent.insert(token)
+    }
+
+    /// Removes an operation, and returns whether it was present.
+    pub fn remove(&mut self, token: OperationToken) -> bool {
+        self.unsent.remove(&token);
+        let entry = self.entries.remove(&token);
+        entry.is_some_and(|(deadline_ns, _)| self.deadlines.remove(&(deadline_ns, token)))
+    }
+
+    /// Takes the next batch of unsent operations, in increasing order of token.
+    pub fn take_batch(&mut self) -> Vec<(OperationToken, Operation)> {
+        let tokens =
+            std::iter::from_fn(|| self.unsent.pop_first()).take(MAX_SUBMIT_OPERATION_COUNT);
+        tokens.map(|token| (token, self.entries[&token].1.clone())).collect()
+    }
+
+    /// Marks those of `tokens` that still have no result as unsent.
+    pub fn requeue_tokens(&mut self, tokens: Vec<OperationToken>) {
+        self.unsent.extend(tokens.into_iter().filter(|token| self.entries.contains_key(token)));
+    }
+
+    pub fn requeue_all(&mut self) {
+        self.unsent = self.entries.keys().copied().collect();
+    }
+
+    pub fn get_next_deadline_ns(&self) -> Option<u64> {
+        self.deadlines.first().map(|&(deadline_ns, _)| deadline_ns)
+    }
+
+    /// Removes and returns an operation whose timeout has passed.
+    pub fn pop_expired(&mut self, now_ns: u64) -> Option<OperationToken> {
+        let &(deadline_ns, token) = self.deadlines.first()?;
+        (deadline_ns <= now_ns && self.remove(token)).then_some(token)
+    }
+}

@@ -1,0 +1,130 @@
+//! The agent's requests to the leader: registration and client operations.
+
+use flatwire_model::{ControlPriority, FlowId, NS_PER_S, NodeId, PlannerId};
+
+use super::Agent;
+use crate::messages::{
+    FlowPage, Instruction, Operation, OperationResult, OperationToken, PlannerReply,
+    PlannerRequest, encode,
+};
+use crate::{EdgeInput, RequestError, RequestId};
+
+/// Operations that arrive while this many requests are unanswered share the next one.
+const MAX_OUTSTANDING_COUNT: usize = 16;
+const SUBMIT_TIMEOUT_NS: u64 = 2 * NS_PER_S;
+/// Doubles with each timeout up to 32 s, so that a full page eventually crosses any link.
+const FIRST_REGISTER_TIMEOUT_NS: u64 = 4 * NS_PER_S;
+
+#[derive(Default)]
+pub struct Registration {
+    /// Set once the last page has been applied.
+    pub incarnation: Option<u64>,
+    last_read_flow: Option<FlowId>,
+    timeout_count: u32,
+}
+
+pub struct OutstandingRequest {
+    pub planner: PlannerId,
+    /// Empty for a registration.
+    tokens: Vec<OperationToken>,
+}
+
+impl OutstandingRequest {
+    pub fn is_registration(&self) -> bool {
+        self.tokens.is_empty()
+    }
+}
+
+impl Agent {
+    pub fn submit_operation(&mut self, now_ns: u64, token: OperationToken, operation: Operation) {
+        // An earlier attempt of the operation may have been booked, so a refusal could be wrong.
+        if !self.operations.insert(now_ns, token, operation) {
+            self.emit_input(EdgeInput::OperationResult { token, result: OperationResult::Pending });
+        }
+    }
+
+    fn is_registration_due(&self) -> bool {
+        self.registration.incarnation.is_none()
+            && !self.outstanding.values().any(OutstandingRequest::is_registration)
+    }
+
+    pub(super) fn has_unsent_request(&self) -> bool {
+        self.is_registration_due()
+            || self.operations.has_unsent() && self.outstanding.len() < MAX_OUTSTANDING_COUNT
+    }
+
+    pub(super) fn send_requests(&mut self, now_ns: u64) {
+        while self.has_unsent_request()
+            && now_ns >= self.leader.get_retry_ns()
+            && let Some(planner) = self.find_target()
+        {
+            let boot_id = self.transport.get_boot_id();
+            let mut tokens = Vec::new();
+            let (request, priority, timeout_ns) = if self.is_registration_due() {
+                let request =
+                    PlannerRequest::Register { boot_id, after: self.registration.last_read_flow };
+                let timeout_ns =
+                    FIRST_REGISTER_TIMEOUT_NS << self.registration.timeout_count.min(3);
+                (request, ControlPriority::Restoration, timeout_ns)
+            } else {
+                let operations = self.operations.take_batch();
+                tokens.extend(operations.iter().map(|&(token, _)| token));
+                (
+                    PlannerRequest::Submit { boot_id, operations },
+                    ControlPriority::Setup,
+                    SUBMIT_TIMEOUT_NS,
+                )
+            };
+            let peer = NodeId::Planner(planner);
+            let id =
+                self.transport.send_request(now_ns, peer, priority, encode(&request), timeout_ns);
+            self.outstanding.insert(id, OutstandingRequest { planner, tokens });
+        }
+    }
+
+    /// Processes the outcome of a request. One that is not outstanding is ignored.
+    pub fn handle_reply(
+        &mut self,
+        now_ns: u64,
+        id: RequestId,
+        result: Result<PlannerReply, RequestError>,
+    ) {
+        let Some(request) = self.outstanding.remove(&id) else { return };
+        let planner = request.planner;
+        let redirect = match result {
+            Ok(PlannerReply::Accepted) if !request.is_registration() => {
+                return self.leader.confirm_leader(planner);
+            }
+            Ok(PlannerReply::Registered(page)) if request.is_registration() => {
+                return self.handle_page(now_ns, planner, page);
+            }
+            Ok(PlannerReply::NotLeader { leader }) => leader,
+            Ok(PlannerReply::Unavailable) => Some(planner),
+            Err(RequestError::Timeout) if request.is_registration() => {
+                self.registration.timeout_count += 1;
+                None
+            }
+            _ => None,
+        };
+        self.operations.requeue_tokens(request.tokens);
+        self.leader.handle_failure(now_ns, planner, redirect);
+    }
+
+    fn handle_page(&mut self, now_ns: u64, planner: PlannerId, page: FlowPage) {
+        let (incarnation, has_more) = (page.incarnation, page.has_more);
+        let after = self.registration.last_read_flow;
+        let last_flow = page.batch.instructions.iter().map(Instruction::get_flow).max();
+        if page.batch.version >= self.fence.get_minimum() {
+            self.observe_leader(planner, page.batch.version.term);
+        }
+        let Some(instructions) = self.fence.apply_page(after, page) else {
+            return self.leader.handle_failure(now_ns, planner, None);
+        };
+        self.emit_instructions(now_ns, instructions);
+        self.registration.last_read_flow = last_flow.or(after);
+        if !has_more {
+            self.registration.incarnation = Some(incarnation);
+            self.emit_input(EdgeInput::Registered { incarnation });
+        }
+    }
+}

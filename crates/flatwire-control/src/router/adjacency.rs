@@ -1,0 +1,128 @@
+//! Reliable, batched delivery of advertisements to one neighbor.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use flatwire_model::{MAX_RECORD_BODY_BYTES, NS_PER_MS, RelayId};
+
+use super::wire::{Advertisement, FloodPacket, UPDATE_HEADER_BYTES};
+
+const WINDOW_PACKETS: usize = 8;
+/// After a transmission that empties the queues, further changes accumulate for this long.
+const BATCH_INTERVAL_NS: u64 = 3 * NS_PER_MS;
+const RETRANSMIT_TIMEOUT_NS: u64 = 50 * NS_PER_MS;
+const MAX_PENDING_ACK_COUNT: usize = 32;
+
+struct SentUpdate {
+    packet_id: u32,
+    deadline_ns: u64,
+    is_sync_requested: bool,
+    origins: Vec<RelayId>,
+}
+
+/// Queues hold origins, not advertisements, so their size is bounded by the relay count and a
+/// superseded advertisement is never sent.
+pub struct Adjacency {
+    pub unsent_origins: BTreeSet<RelayId>,
+    in_flight: VecDeque<SentUpdate>,
+    pending_acks: Vec<u32>,
+    is_sync_due: bool,
+    next_packet_id: u32,
+    next_send_ns: u64,
+    round_trip_ns: u64,
+}
+
+impl Adjacency {
+    pub fn new(
+        unsent_origins: BTreeSet<RelayId>,
+        first_packet_id: u32,
+        round_trip_ns: u64,
+    ) -> Self {
+        Self {
+            unsent_origins,
+            in_flight: VecDeque::new(),
+            pending_acks: Vec::new(),
+            next_packet_id: first_packet_id,
+            next_send_ns: 0,
+            is_sync_due: true,
+            round_trip_ns,
+        }
+    }
+
+    pub fn queue_ack(&mut self, packet_id: u32) {
+        if self.pending_acks.len() < MAX_PENDING_ACK_COUNT {
+            self.pending_acks.push(packet_id);
+        }
+    }
+
+    pub fn handle_acks(&mut self, packet_ids: &[u32]) {
+        self.in_flight.retain(|update| !packet_ids.contains(&update.packet_id));
+    }
+
+    fn may_send_update(&self) -> bool {
+        (self.is_sync_due || !self.unsent_origins.is_empty())
+            && self.in_flight.len() < WINDOW_PACKETS
+    }
+
+    fn has_packet(&self) -> bool {
+        self.may_send_update() || !self.pending_acks.is_empty()
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        crate::find_earliest([
+            self.in_flight.front().map(|update| update.deadline_ns),
+            self.has_packet().then_some(self.next_send_ns),
+        ])
+    }
+
+    pub fn poll_packet(
+        &mut self,
+        now_ns: u64,
+        database: &BTreeMap<RelayId, Advertisement>,
+    ) -> Option<FloodPacket> {
+        while let Some(update) = self.in_flight.pop_front_if(|update| update.deadline_ns <= now_ns)
+        {
+            self.unsent_origins.extend(update.origins);
+            self.is_sync_due |= update.is_sync_requested;
+        }
+        if !self.has_packet() || now_ns < self.next_send_ns {
+            return None;
+        }
+        let packet = if self.may_send_update() {
+            self.build_update(now_ns, database)
+        } else {
+            FloodPacket::Ack { packet_ids: std::mem::take(&mut self.pending_acks) }
+        };
+        if !self.has_packet() {
+            self.next_send_ns = now_ns + BATCH_INTERVAL_NS;
+        }
+        Some(packet)
+    }
+
+    fn build_update(
+        &mut self,
+        now_ns: u64,
+        database: &BTreeMap<RelayId, Advertisement>,
+    ) -> FloodPacket {
+        let mut advertisements = Vec::new();
+        let mut packet_bytes = UPDATE_HEADER_BYTES;
+        while let Some(&origin) = self.unsent_origins.first() {
+            let entry = (origin, database[&origin]);
+            packet_bytes += postcard::serialized_size(&entry).expect("integers are serializable");
+            if packet_bytes > MAX_RECORD_BODY_BYTES {
+                break;
+            }
+            self.unsent_origins.pop_first();
+            advertisements.push(entry);
+        }
+        let packet_id = self.next_packet_id;
+        self.next_packet_id = packet_id.wrapping_add(1);
+        let is_sync_requested = std::mem::take(&mut self.is_sync_due);
+        self.in_flight.push_back(SentUpdate {
+            is_sync_requested,
+            packet_id,
+            deadline_ns: now_ns + self.round_trip_ns + RETRANSMIT_TIMEOUT_NS,
+            origins: advertisements.iter().map(|&(origin, _)| origin).collect(),
+        });
+        FloodPacket::Update { packet_id, is_sync_requested, advertisements }
+    }
+}

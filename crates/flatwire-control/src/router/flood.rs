@@ -1,0 +1,184 @@
+//! The link-state database and its flooding.
+//!
+//! A link is in service unless one of its ends advertises otherwise, so a healthy grid floods
+//! nothing, not even at a cold start.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use flatwire_model::{AdminState, LinkId, NS_PER_MS, Network, PortIndex, RelayId};
+
+use super::adjacency::Adjacency;
+use super::wire::{Advertisement, FloodPacket};
+
+/// After boot, links have this long to enter service before they are advertised as down.
+const BOOT_DELAY_NS: u64 = 500 * NS_PER_MS;
+const MIN_ORIGINATION_INTERVAL_NS: u64 = 10 * NS_PER_MS;
+
+pub struct Flood {
+    relay: RelayId,
+    database: BTreeMap<RelayId, Advertisement>,
+    /// One entry for each port that is in service.
+    adjacencies: BTreeMap<PortIndex, Adjacency>,
+    is_origination_due: bool,
+    next_origination_ns: u64,
+    /// Whether the database changed since the owner last cleared this flag.
+    pub is_changed: bool,
+}
+
+impl Flood {
+    pub fn new(now_ns: u64, relay: RelayId) -> Self {
+        Self {
+            relay,
+            database: BTreeMap::new(),
+            adjacencies: BTreeMap::new(),
+            is_origination_due: true,
+            next_origination_ns: now_ns + BOOT_DELAY_NS,
+            is_changed: false,
+        }
+    }
+
+    pub fn handle_link_state(
+        &mut self,
+        now_ns: u64,
+        network: &Network,
+        port: PortIndex,
+        is_in_service: bool,
+    ) {
+        let Some(&direction) = network.get_relay(self.relay).ports.get(port.to_index()) else {
+            return;
+        };
+        self.is_origination_due = true;
+        if is_in_service {
+            // Differs from the identifiers of the last adjacency, whose acknowledgements may be late.
+            let first_packet_id = (now_ns / NS_PER_MS % 8_192) as u32;
+            let origins = self.database.keys().copied().collect();
+            let round_trip_ns = 2 * network.get_link(direction).latency_ns;
+            self.adjacencies.insert(port, Adjacency::new(origins, first_packet_id, round_trip_ns));
+        } else {
+            self.adjacencies.remove(&port);
+        }
+    }
+
+    /// Schedules a comparison of the relay's own advertisement with the state of its ports.
+    pub fn request_origination(&mut self) {
+        self.is_origination_due = true;
+    }
+
+    pub fn handle_packet(&mut self, port: PortIndex, packet: FloodPacket) {
+        let adjacency = self.adjacencies.get_mut(&port);
+        match packet {
+            FloodPacket::Ack { packet_ids } => {
+                adjacency.into_iter().for_each(|adjacency| adjacency.handle_acks(&packet_ids));
+            }
+            FloodPacket::Update { packet_id, is_sync_requested, advertisements } => {
+                if let Some(adjacency) = adjacency {
+                    adjacency.queue_ack(packet_id);
+                    if is_sync_requested {
+                        adjacency.unsent_origins.extend(self.database.keys());
+                    }
+                }
+                for (origin, advertisement) in advertisements {
+                    // An origin may belong to a network version that has not arrived yet.
+                    if origin.to_index() < flatwire_model::MAX_RELAY_COUNT {
+                        self.merge_advertisement(Some(port), origin, advertisement);
+                    }
+                }
+            }
+        }
+    }
+
+    fn merge_advertisement(
+        &mut self,
+        source: Option<PortIndex>,
+        origin: RelayId,
+        advertisement: Advertisement,
+    ) {
+        let stored = self.database.entry(origin).or_default();
+        let ordering = advertisement.cmp(stored);
+        if ordering == Ordering::Greater {
+            *stored = advertisement;
+            self.is_changed = true;
+            // An advertisement from an earlier boot is superseded if it no longer holds.
+            self.is_origination_due |= source.is_some() && origin == self.relay;
+            for adjacency in self.adjacencies.values_mut() {
+                adjacency.unsent_origins.insert(origin);
+            }
+        }
+        if let Some(adjacency) = source.and_then(|port| self.adjacencies.get_mut(&port)) {
+            match ordering {
+                Ordering::Less => adjacency.unsent_origins.insert(origin),
+                _ => adjacency.unsent_origins.remove(&origin),
+            };
+        }
+    }
+
+    /// Returns the local ports that are out of service now, whether or not that is advertised.
+    pub fn compute_down_ports(&self, network: &Network) -> u64 {
+        let ports = network.get_relay(self.relay).ports.iter().enumerate();
+        ports
+            .filter(|&(index, &direction)| {
+                network.get_link(direction).state != AdminState::Removed
+                    && !self.adjacencies.contains_key(&PortIndex::from_index(index))
+            })
+            .fold(0, |mask, (index, _)| mask | 1 << index)
+    }
+
+    /// Returns the links that either end advertises as down, in increasing order.
+    pub fn compute_down_links(&self, network: &Network) -> Vec<LinkId> {
+        let mut links: Vec<LinkId> = (self.database.iter())
+            .flat_map(|(&origin, entry)| iter_port_links(network, origin, entry.down_ports))
+            .collect();
+        links.sort_unstable();
+        links.dedup();
+        links
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        let timeouts = self.adjacencies.values().map(Adjacency::poll_timeout);
+        crate::find_earliest(
+            timeouts.chain([self.is_origination_due.then_some(self.next_origination_ns)]),
+        )
+    }
+
+    /// Originates an advertisement if one is due, and passes each due packet to `send_packet`.
+    pub fn flush_packets(
+        &mut self,
+        now_ns: u64,
+        network: &Network,
+        mut send_packet: impl FnMut(PortIndex, FloodPacket),
+    ) {
+        if self.is_origination_due && now_ns >= self.next_origination_ns {
+            self.is_origination_due = false;
+            let stored = self.database.get(&self.relay).copied().unwrap_or_default();
+            let down_ports = self.compute_down_ports(network);
+            if down_ports != stored.down_ports {
+                let sequence_number = stored.sequence_number.saturating_add(1);
+                self.merge_advertisement(
+                    None,
+                    self.relay,
+                    Advertisement { sequence_number, down_ports },
+                );
+                self.next_origination_ns = now_ns + MIN_ORIGINATION_INTERVAL_NS;
+            }
+        }
+        for (&port, adjacency) in &mut self.adjacencies {
+            while let Some(packet) = adjacency.poll_packet(now_ns, &self.database) {
+                send_packet(port, packet);
+            }
+        }
+    }
+}
+
+/// Iterates over the links on those ports of `relay` whose bit is set in `port_mask`.
+pub fn iter_port_links(
+    network: &Network,
+    relay: RelayId,
+    port_mask: u64,
+) -> impl Iterator<Item = LinkId> {
+    let relay = network.relays.get(relay.to_index()).filter(|_| port_mask != 0);
+    let ports = relay.into_iter().flat_map(|relay| relay.ports.iter().enumerate());
+    ports
+        .filter(move |(index, _)| port_mask >> index & 1 == 1)
+        .map(|(_, direction)| direction.to_link())
+}

@@ -1,0 +1,132 @@
+//! Link-state flooding, and the conversion between control datagrams and source-routed records.
+
+mod adjacency;
+mod flood;
+mod routes;
+mod wire;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use flatwire_model::{
+    ControlDatagram, ControlPriority, LinkId, NS_PER_MS, Network, OutboundRecord, PortIndex,
+    RelayId,
+};
+
+use self::flood::{Flood, iter_port_links};
+use self::routes::Routes;
+pub use self::wire::{ControlBody, decode_body};
+use crate::messages::encode;
+use crate::rate_limit::RateLimit;
+use crate::{ControlOutput, EdgeInput};
+
+/// The route index for each route variant, modulo the table's length, which divides 256.
+pub const ROUTE_INDICES: [usize; 4] = [0, 1, 2, 1];
+/// Link-state changes within this interval are reported together.
+const MIN_REPORT_INTERVAL_NS: u64 = 5 * NS_PER_MS;
+/// Limits the searches for alternative routes, which share a thread with the ingress and egress.
+const SEARCH_LIMIT: RateLimit = RateLimit::new(NS_PER_MS, 16);
+
+pub struct Router {
+    relay: RelayId,
+    network: Arc<Network>,
+    flood: Flood,
+    routes: Routes,
+    down_links: Arc<[LinkId]>,
+    next_report_ns: u64,
+    search_limit: RateLimit,
+}
+
+impl Router {
+    pub fn new(now_ns: u64, relay: RelayId, network: Arc<Network>) -> Self {
+        Self {
+            relay,
+            network,
+            flood: Flood::new(now_ns, relay),
+            routes: Routes::new(relay, Vec::new()),
+            down_links: Arc::default(),
+            next_report_ns: 0,
+            search_limit: SEARCH_LIMIT,
+        }
+    }
+
+    pub fn get_down_links(&self) -> &Arc<[LinkId]> {
+        &self.down_links
+    }
+
+    pub fn handle_link_state(&mut self, now_ns: u64, port: PortIndex, is_in_service: bool) {
+        self.flood.handle_link_state(now_ns, &self.network, port, is_in_service);
+        self.reset_routes();
+    }
+
+    pub fn handle_flood_packet(&mut self, port: PortIndex, packet: FloodPacket) {
+        self.flood.handle_packet(port, packet);
+    }
+
+    pub fn handle_network(&mut self, network: Arc<Network>) {
+        self.network = network;
+        self.flood.request_origination();
+        self.flood.is_changed = true;
+        self.reset_routes();
+    }
+
+    fn reset_routes(&mut self) {
+        let down_ports = self.flood.compute_down_ports(&self.network);
+        let local_links = iter_port_links(&self.network, self.relay, down_ports);
+        self.routes =
+            Routes::new(self.relay, local_links.chain(self.down_links.iter().copied()).collect());
+    }
+
+    /// Returns the record that carries `datagram` to `host`, or `None` if there is no path.
+    pub fn build_record(
+        &mut self,
+        now_ns: u64,
+        host: RelayId,
+        datagram: &ControlDatagram,
+    ) -> Option<OutboundRecord> {
+        let priority = datagram.priority;
+        let route_index = ROUTE_INDICES[usize::from(datagram.route_variant) % ROUTE_INDICES.len()];
+        let is_available = priority == ControlPriority::Consensus
+            || self.routes.is_cached(host, route_index)
+            || self.search_limit.try_acquire(now_ns);
+        let path = self.routes.find_path(
+            &self.network,
+            host,
+            if is_available { route_index } else { 0 },
+        )?;
+        Some(OutboundRecord::Control { path, priority, body: wire::encode_datagram(datagram)? })
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        let report_ns = self.flood.is_changed.then_some(self.next_report_ns);
+        crate::find_earliest([self.flood.poll_timeout(), report_ns])
+    }
+
+    /// Appends the due flood records and link-state report to `outputs`. If the link state changed,
+    /// returns the links that were down before.
+    pub fn flush_outputs(
+        &mut self,
+        now_ns: u64,
+        outputs: &mut VecDeque<ControlOutput>,
+    ) -> Option<Arc<[LinkId]>> {
+        self.flood.flush_packets(now_ns, &self.network, |port, packet| {
+            outputs.push_back(ControlOutput::Record(OutboundRecord::Control {
+                path: [port].into_iter().collect(),
+                priority: ControlPriority::LinkState,
+                body: encode(&packet).into_iter().collect(),
+            }));
+        });
+        if now_ns < self.next_report_ns || !std::mem::take(&mut self.flood.is_changed) {
+            return None;
+        }
+        self.next_report_ns = now_ns + MIN_REPORT_INTERVAL_NS;
+        let down_links: Arc<[LinkId]> = self.flood.compute_down_links(&self.network).into();
+        if down_links == self.down_links {
+            return None;
+        }
+        let previous_links = std::mem::replace(&mut self.down_links, down_links.clone());
+        self.reset_routes();
+        outputs.push_back(ControlOutput::Edge(EdgeInput::LinkState { down_links }));
+        Some(previous_links)
+    }
+}

@@ -1,0 +1,147 @@
+//! Source routes for control records, computed on demand and cached until the link state changes.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use arrayvec::ArrayVec;
+use flatwire_model::{
+    AdminState, DirectedLinkId, LinkId, MAX_CONTROL_HOP_COUNT, NS_PER_MS, NS_PER_S, Network,
+    PortIndex, RelayId,
+};
+
+pub type ControlPath = ArrayVec<PortIndex, MAX_CONTROL_HOP_COUNT>;
+
+/// A link that is out of service still forwards, so it remains the last resort.
+const DOWN_LINK_COST_NS: u64 = 1_000 * NS_PER_S;
+/// Added for each link, shared-risk group or transit relay that an earlier route uses.
+const OVERLAP_COST_NS: u64 = NS_PER_S;
+const DRAINING_COST_NS: u64 = 100 * NS_PER_MS;
+/// A link's cost includes the time to send this many bytes, so that routes prefer fast links.
+const REFERENCE_BYTES: u64 = 1_024;
+
+/// For each relay, the last link of its cheapest path from the root.
+type Tree = Vec<Option<DirectedLinkId>>;
+
+pub struct Routes {
+    root: RelayId,
+    /// In increasing order.
+    down_links: Vec<LinkId>,
+    primary_tree: Option<Tree>,
+    alternatives: BTreeMap<(RelayId, usize), Vec<DirectedLinkId>>,
+}
+
+impl Routes {
+    pub fn new(root: RelayId, mut down_links: Vec<LinkId>) -> Self {
+        down_links.sort_unstable();
+        Self { root, down_links, primary_tree: None, alternatives: BTreeMap::new() }
+    }
+
+    /// Returns whether [`Self::find_path`] needs no search specific to `destination`.
+    pub fn is_cached(&self, destination: RelayId, route_index: usize) -> bool {
+        route_index == 0 || self.alternatives.contains_key(&(destination, route_index))
+    }
+
+    /// Returns the cheapest path that overlaps least with those of lower `route_index`.
+    pub fn find_path(
+        &mut self,
+        network: &Network,
+        destination: RelayId,
+        route_index: usize,
+    ) -> Option<ControlPath> {
+        let route = self.find_route(network, destination, route_index);
+        (1..=MAX_CONTROL_HOP_COUNT)
+            .contains(&route.len())
+            .then(|| route.iter().rev().map(|&direction| network.get_port(direction)).collect())
+    }
+
+    /// Returns the links of a route from last to first, or none if `destination` is unreachable.
+    fn find_route(
+        &mut self,
+        network: &Network,
+        destination: RelayId,
+        route_index: usize,
+    ) -> Vec<DirectedLinkId> {
+        if route_index == 0 {
+            let tree =
+                self.primary_tree.take().unwrap_or_else(|| self.build_tree(network, None, &[]));
+            return trace_route(network, self.primary_tree.insert(tree), destination);
+        }
+        if !self.is_cached(destination, route_index) {
+            let avoided: Vec<_> = (0..route_index)
+                .flat_map(|index| self.find_route(network, destination, index))
+                .collect();
+            let tree = self.build_tree(network, Some(destination), &avoided);
+            self.alternatives
+                .insert((destination, route_index), trace_route(network, &tree, destination));
+        }
+        self.alternatives[&(destination, route_index)].clone()
+    }
+
+    /// Runs Dijkstra's algorithm until `destination` is reached or, without one, over all relays.
+    fn build_tree(
+        &self,
+        network: &Network,
+        destination: Option<RelayId>,
+        avoided: &[DirectedLinkId],
+    ) -> Tree {
+        let mut tree = vec![None; network.relays.len()];
+        let mut costs_ns = vec![u64::MAX; network.relays.len()];
+        costs_ns[self.root.to_index()] = 0;
+        let mut frontier = BinaryHeap::from([Reverse((0, self.root))]);
+        while let Some(Reverse((cost_ns, id))) = frontier.pop()
+            && Some(id) != destination
+        {
+            let relay = network.get_relay(id);
+            let may_forward =
+                id == self.root || relay.transit && relay.state != AdminState::Removed;
+            if cost_ns > costs_ns[id.to_index()] || !may_forward {
+                continue;
+            }
+            for &direction in &relay.ports {
+                let next = network.get_receiver(direction);
+                if cost_ns < costs_ns[next.to_index()]
+                    && let Some(link_cost_ns) = self.compute_cost_ns(network, direction, avoided)
+                    && cost_ns + link_cost_ns < costs_ns[next.to_index()]
+                {
+                    costs_ns[next.to_index()] = cost_ns + link_cost_ns;
+                    tree[next.to_index()] = Some(direction);
+                    frontier.push(Reverse((cost_ns + link_cost_ns, next)));
+                }
+            }
+        }
+        tree
+    }
+
+    fn compute_cost_ns(
+        &self,
+        network: &Network,
+        direction: DirectedLinkId,
+        avoided: &[DirectedLinkId],
+    ) -> Option<u64> {
+        let link = network.get_link(direction);
+        let receiver = network.get_receiver(direction);
+        let schedule = network.get_schedule(direction);
+        let count_overlaps = |&other: &DirectedLinkId| {
+            let groups = &network.get_link(other).shared_risk_groups;
+            u64::from(other == direction)
+                + u64::from(network.get_sender(other) == receiver)
+                + u64::from(groups.iter().any(|group| link.shared_risk_groups.contains(group)))
+        };
+        let is_down = self.down_links.binary_search(&direction.to_link()).is_ok();
+        let is_draining =
+            [link.state, network.get_relay(receiver).state].contains(&AdminState::Draining);
+        (link.state != AdminState::Removed).then(|| {
+            link.latency_ns
+                + schedule.period_ns()
+                + schedule.period_ns() * REFERENCE_BYTES / schedule.slot_payload_bytes().max(1)
+                + u64::from(is_down) * DOWN_LINK_COST_NS
+                + u64::from(is_draining) * DRAINING_COST_NS
+                + avoided.iter().map(count_overlaps).sum::<u64>() * OVERLAP_COST_NS
+        })
+    }
+}
+
+fn trace_route(network: &Network, tree: &Tree, destination: RelayId) -> Vec<DirectedLinkId> {
+    let get_previous = |&direction: &_| tree[network.get_sender(direction).to_index()];
+    std::iter::successors(tree[destination.to_index()], get_previous).collect()
+}

@@ -1,0 +1,82 @@
+//! The layout of a control record's body.
+
+use flatwire_model::{ControlDatagram, ControlPriority, NodeId, PlannerId, RecordBody, RelayId};
+use serde::{Deserialize, Serialize};
+
+use crate::messages::decode;
+
+/// Most bytes of a [`FloodPacket::Update`] that are not advertisements.
+pub const UPDATE_HEADER_BYTES: usize = 8;
+/// Addresses from this value on are planners.
+const FIRST_PLANNER_ADDRESS: u16 = 0xff00;
+
+/// One relay's view of its links. Of two advertisements from one origin the greater is the newer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Advertisement {
+    pub sequence_number: u64,
+    /// Bit `i` is set if the link on port `i` is out of service.
+    pub down_ports: u64,
+}
+
+/// The body of a one-hop record of priority [`ControlPriority::LinkState`].
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FloodPacket {
+    Update {
+        packet_id: u32,
+        /// Asks for the whole database: the sender may have restarted without the receiver
+        /// taking the link out of service.
+        is_sync_requested: bool,
+        advertisements: Vec<(RelayId, Advertisement)>,
+    },
+    Ack {
+        packet_ids: Vec<u32>,
+    },
+}
+
+/// The content of a control record.
+pub enum ControlBody {
+    Flood(FloodPacket),
+    Datagram(ControlDatagram),
+}
+
+fn encode_address(node: NodeId) -> [u8; 2] {
+    match node {
+        NodeId::Relay(relay) => relay.0,
+        NodeId::Planner(planner) => FIRST_PLANNER_ADDRESS + u16::from(planner.0),
+    }
+    .to_be_bytes()
+}
+
+fn decode_address(bytes: [u8; 2]) -> NodeId {
+    match u16::from_be_bytes(bytes) {
+        FIRST_PLANNER_ADDRESS.. => NodeId::Planner(PlannerId(bytes[1])),
+        address => NodeId::Relay(RelayId(address)),
+    }
+}
+
+/// Returns the record body for `datagram`, or `None` if its payload is too long.
+pub fn encode_datagram(datagram: &ControlDatagram) -> Option<RecordBody> {
+    let mut body = RecordBody::new();
+    body.extend(encode_address(datagram.source));
+    body.extend(encode_address(datagram.destination));
+    body.push(datagram.route_variant);
+    body.try_extend_from_slice(&datagram.payload).ok()?;
+    Some(body)
+}
+
+/// Parses a record body. Returns `None` if it is malformed.
+pub fn decode_body(priority: ControlPriority, body: &[u8]) -> Option<ControlBody> {
+    if priority == ControlPriority::LinkState {
+        return decode(body).map(ControlBody::Flood);
+    }
+    let (&source, body) = body.split_first_chunk()?;
+    let (&destination, body) = body.split_first_chunk()?;
+    let (&route_variant, payload) = body.split_first()?;
+    Some(ControlBody::Datagram(ControlDatagram {
+        source: decode_address(source),
+        destination: decode_address(destination),
+        priority,
+        route_variant,
+        payload: payload.to_vec(),
+    }))
+}

@@ -1,0 +1,92 @@
+//! Round-trip estimation and the send window of one channel.
+//!
+//! The window follows queueing delay. Loss alone shrinks it only past 20%, because eight links that
+//! each lose 1% at random must not throttle it.
+
+use flatwire_model::{NS_PER_MS, NS_PER_S};
+
+/// Longest time for which a receiver delays an acknowledgement.
+pub const ACK_DELAY_NS: u64 = 5 * NS_PER_MS;
+/// Smallest window, and the packet count at which a receiver acknowledges without delay.
+pub const MIN_WINDOW_PACKETS: usize = 4;
+const INITIAL_WINDOW_PACKETS: usize = 12;
+const MAX_WINDOW_PACKETS: usize = 768;
+/// The window grows while the round trip exceeds its minimum by less than this.
+const TARGET_QUEUE_DELAY_NS: u64 = 25 * NS_PER_MS;
+const MIN_RTT_LIFETIME_NS: u64 = 10 * NS_PER_S;
+const INITIAL_PROBE_TIMEOUT_NS: u64 = 80 * NS_PER_MS;
+/// Covers the reordering that a link causes when it resends a cell.
+const REORDER_ALLOWANCE_NS: u64 = 5 * NS_PER_MS;
+
+#[derive(Debug)]
+pub struct Congestion {
+    /// In half packets, so that an acknowledgement can subtract one half.
+    doubled_window: usize,
+    smoothed_rtt_ns: Option<u64>,
+    rtt_variation_ns: u64,
+    latest_rtt_ns: u64,
+    min_rtt_ns: u64,
+    min_rtt_expiry_ns: u64,
+}
+
+impl Default for Congestion {
+    fn default() -> Self {
+        Self {
+            doubled_window: 2 * INITIAL_WINDOW_PACKETS,
+            smoothed_rtt_ns: None,
+            rtt_variation_ns: 0,
+            latest_rtt_ns: 0,
+            min_rtt_ns: 0,
+            min_rtt_expiry_ns: 0,
+        }
+    }
+}
+
+impl Congestion {
+    pub fn get_window_packets(&self) -> usize {
+        self.doubled_window / 2
+    }
+
+    pub fn get_probe_timeout_ns(&self) -> u64 {
+        self.smoothed_rtt_ns.map_or(INITIAL_PROBE_TIMEOUT_NS, |rtt_ns| {
+            rtt_ns + 4 * self.rtt_variation_ns + ACK_DELAY_NS + REORDER_ALLOWANCE_NS
+        })
+    }
+
+    /// Returns the age at which a packet is lost if a later one has been acknowledged.
+    pub fn get_loss_delay_ns(&self) -> u64 {
+        self.smoothed_rtt_ns.unwrap_or(0).max(self.latest_rtt_ns) * 9 / 8 + REORDER_ALLOWANCE_NS
+    }
+
+    pub fn handle_rtt_sample(&mut self, now_ns: u64, rtt_ns: u64) {
+        self.latest_rtt_ns = rtt_ns;
+        if rtt_ns <= self.min_rtt_ns || now_ns >= self.min_rtt_expiry_ns {
+            self.min_rtt_ns = rtt_ns;
+            self.min_rtt_expiry_ns = now_ns + MIN_RTT_LIFETIME_NS;
+        }
+        self.rtt_variation_ns = self.smoothed_rtt_ns.map_or(rtt_ns / 4, |smoothed_ns| {
+            (3 * self.rtt_variation_ns + smoothed_ns.abs_diff(rtt_ns)) / 4
+        });
+        self.smoothed_rtt_ns = Some((7 * self.smoothed_rtt_ns.unwrap_or(rtt_ns) + rtt_ns) / 8);
+    }
+
+    /// Adjusts the window for one acknowledged packet. A window that was not in use does not grow.
+    pub fn handle_ack(&mut self, was_window_limited: bool) {
+        if self.latest_rtt_ns > self.min_rtt_ns + TARGET_QUEUE_DELAY_NS {
+            self.resize_window(-1);
+        } else if was_window_limited {
+            self.resize_window(2);
+        }
+    }
+
+    pub fn handle_loss(&mut self) {
+        self.resize_window(-8);
+    }
+
+    fn resize_window(&mut self, half_packets: isize) {
+        self.doubled_window = self
+            .doubled_window
+            .saturating_add_signed(half_packets)
+            .clamp(2 * MIN_WINDOW_PACKETS, 2 * MAX_WINDOW_PACKETS);
+    }
+}

@@ -1,0 +1,203 @@
+//! The sessions and channels shared with one other node.
+
+use flatwire_model::{ControlDatagram, ControlPriority, MAX_DATAGRAM_BYTES, NS_PER_S, NodeId};
+
+use super::channel::Channel;
+use super::outbox::OutgoingMessage;
+use super::route_selector::RouteSelector;
+use super::sessions::Sessions;
+use super::wire::{Header, MessageKind, compute_nonce, iter_frames};
+use super::{Context, ReplyHandle, RequestError, TransportEvent};
+
+const CONFIRMATION_TIMEOUT_NS: u64 = 10 * NS_PER_S;
+
+pub struct Peer {
+    id: NodeId,
+    pub sessions: Sessions,
+    pub boot_id: Option<u64>,
+    channels: [Option<Box<Channel>>; ControlPriority::ALL.len()],
+    route: RouteSelector,
+    /// This peer's entry in the transport's timer queue.
+    pub timer_ns: Option<u64>,
+}
+
+impl Peer {
+    pub fn new(id: NodeId, context: &mut Context) -> Self {
+        Self {
+            id,
+            sessions: Sessions::new(id, context),
+            boot_id: None,
+            channels: Default::default(),
+            route: RouteSelector::default(),
+            timer_ns: None,
+        }
+    }
+
+    fn get_channel(&mut self, priority: ControlPriority) -> &mut Channel {
+        self.channels[priority as usize].get_or_insert_default()
+    }
+
+    fn get_handshake_priority(&self, context: &Context) -> ControlPriority {
+        match (context.local, self.id) {
+            (NodeId::Planner(_), NodeId::Planner(_)) => ControlPriority::Consensus,
+            _ => ControlPriority::Restoration,
+        }
+    }
+
+    /// Queues `message`. Returns `false` if it exceeds a size limit.
+    pub fn queue_message(&mut self, priority: ControlPriority, message: OutgoingMessage) -> bool {
+        self.get_channel(priority).outbox.push(message)
+    }
+
+    /// Processes a datagram. Returns `None` if it is malformed, replayed or not authentic.
+    pub fn handle_datagram(
+        &mut self,
+        now_ns: u64,
+        mut datagram: ControlDatagram,
+        context: &mut Context,
+    ) -> Option<()> {
+        let (header, body) = postcard::take_from_bytes::<Header>(&datagram.payload).ok()?;
+        match header {
+            Header::Initiation => {
+                self.sessions.handle_initiation(now_ns, body, datagram.route_variant, context)
+            }
+            Header::Response { key_id } => {
+                self.sessions.handle_response(now_ns, key_id, body, context)?;
+                self.update_boot_id(context);
+                let confirmation = OutgoingMessage {
+                    kind: MessageKind::Confirmation,
+                    body: Vec::new(),
+                    deadline_ns: now_ns + CONFIRMATION_TIMEOUT_NS,
+                    request: None,
+                };
+                self.queue_message(self.get_handshake_priority(context), confirmation);
+                Some(())
+            }
+            Header::Data { key_id, packet_number } => {
+                let header_bytes = datagram.payload.len() - body.len();
+                let nonce = compute_nonce(datagram.priority, packet_number)?;
+                let sealed = &mut datagram.payload[header_bytes..];
+                let frames = self.sessions.open_packet(now_ns, key_id, nonce, sealed, context)?;
+                self.update_boot_id(context);
+                let received_packets = &mut self.get_channel(datagram.priority).received_packets;
+                if received_packets.is_duplicate(packet_number) {
+                    return None;
+                }
+                received_packets.insert(packet_number);
+                self.route.follow_peer(now_ns, datagram.route_variant);
+                self.handle_frames(now_ns, datagram.priority, frames, context)
+            }
+        }
+    }
+
+    /// Resets the channels if the sending session belongs to another boot of the peer than before.
+    fn update_boot_id(&mut self, context: &mut Context) {
+        let boot_id = self.sessions.get_sending_session().map(|session| session.peer_boot_id);
+        if boot_id == self.boot_id {
+            return;
+        }
+        if std::mem::replace(&mut self.boot_id, boot_id).is_some() {
+            let mut failed = Vec::new();
+            for channel in self.channels.iter_mut().flatten() {
+                channel.handle_peer_restart(&mut failed);
+            }
+            context.fail_requests(failed, RequestError::PeerRestarted);
+        }
+        context.events.push_back(TransportEvent::Connected { peer: self.id });
+    }
+
+    fn handle_frames(
+        &mut self,
+        now_ns: u64,
+        priority: ControlPriority,
+        frames: &[u8],
+        context: &mut Context,
+    ) -> Option<()> {
+        let (peer, peer_boot_id) = (self.id, self.boot_id?);
+        let channel = self.get_channel(priority);
+        for frame in iter_frames(frames) {
+            let Some((message_id, kind, body)) = channel.handle_frame(now_ns, &frame) else {
+                continue;
+            };
+            context.events.extend(match kind {
+                MessageKind::Confirmation => None,
+                MessageKind::Notification => Some(TransportEvent::Notification { peer, body }),
+                MessageKind::Request => {
+                    let handle = ReplyHandle { peer, priority, peer_boot_id, message_id };
+                    Some(TransportEvent::Request { handle, body })
+                }
+                MessageKind::Reply { request_message_id } => {
+                    let request = channel.outbox.remove(request_message_id);
+                    request.map(|request| TransportEvent::Reply { request, result: Ok(body) })
+                }
+            });
+        }
+        Some(())
+    }
+
+    /// Builds the next datagram: handshake messages first, then the channels in priority order.
+    pub fn poll_datagram(&mut self, now_ns: u64, context: &mut Context) -> Option<ControlDatagram> {
+        let handshake_priority = self.get_handshake_priority(context);
+        let (priority, route_variant, payload) =
+            if let Some((route_variant, payload)) = self.sessions.poll_response() {
+                (handshake_priority, route_variant, payload)
+            } else if let Some(payload) = self.sessions.poll_initiation(now_ns, context) {
+                if self.sessions.timer.get_attempt_count() > 1 {
+                    self.route.select_next(now_ns);
+                }
+                (handshake_priority, self.route.get_variant(now_ns), payload)
+            } else {
+                let route_variant = self.route.get_variant(now_ns);
+                let (priority, payload) = self.poll_data_packet(now_ns, route_variant)?;
+                (priority, route_variant, payload)
+            };
+        Some(ControlDatagram {
+            source: context.local,
+            destination: self.id,
+            priority,
+            route_variant,
+            payload,
+        })
+    }
+
+    fn poll_data_packet(
+        &mut self,
+        now_ns: u64,
+        route_variant: u8,
+    ) -> Option<(ControlPriority, Vec<u8>)> {
+        let session = self.sessions.get_sending_session()?;
+        let max_bytes = MAX_DATAGRAM_BYTES - flatwire_crypto::TAG_BYTES;
+        ControlPriority::ALL.into_iter().zip(&mut self.channels).find_map(|(priority, channel)| {
+            let packet = channel.as_mut()?.poll_packet(
+                now_ns,
+                session.remote_key_id,
+                route_variant,
+                max_bytes,
+            )?;
+            let nonce = compute_nonce(priority, packet.packet_number)?;
+            Some((priority, session.seal_packet(nonce, packet)))
+        })
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        let channels = self.channels.iter().flatten().map(|channel| channel.poll_timeout());
+        crate::find_earliest(channels.chain([self.sessions.poll_timeout()]))
+    }
+
+    pub fn handle_timeout(&mut self, now_ns: u64, context: &mut Context) {
+        self.sessions.handle_timeout(now_ns, context);
+        let route_variant = self.route.get_variant(now_ns);
+        let (mut failed, mut is_route_suspect) = (Vec::new(), false);
+        for channel in self.channels.iter_mut().flatten() {
+            channel.handle_timeout(now_ns, &mut failed);
+            let Channel { recovery, outbox, .. } = &mut **channel;
+            context.counters.lost_packet_count += recovery.detect_losses(now_ns, outbox);
+            is_route_suspect |=
+                recovery.detect_timeout(now_ns, outbox) && channel.route_variant == route_variant;
+        }
+        if is_route_suspect {
+            self.route.select_next(now_ns);
+        }
+        context.fail_requests(failed, RequestError::Timeout);
+    }
+}

@@ -1,0 +1,262 @@
+//! The handshakes and sessions with one peer.
+//!
+//! An initiation can be replayed, so a responder only receives on the resulting session until a
+//! packet arrives under its keys. Until then the established sessions are untouched.
+
+use flatwire_crypto::{Initiator, Responder};
+use flatwire_model::{NS_PER_MS, NS_PER_S, NodeId};
+use rand::RngExt;
+
+use super::handshake_timer::HandshakeTimer;
+use super::session::{Hello, Session};
+use super::wire::Header;
+use super::{Context, find_public_key};
+use crate::messages::{decode, encode};
+use crate::rate_limit::RateLimit;
+
+/// Most established sessions, and most unconfirmed ones.
+const MAX_SESSION_COUNT: usize = 3;
+const RESPONSE_LIMIT: RateLimit = RateLimit::new(25 * NS_PER_MS, 4);
+const REPLACED_KEY_LIFETIME_NS: u64 = 30 * NS_PER_S;
+
+struct Initiation {
+    initiator: Initiator,
+    key_id: u8,
+    payload: Vec<u8>,
+}
+
+struct UnconfirmedSession {
+    session: Session,
+    /// Kept so that a retransmitted initiation gets the same response.
+    initiation: Vec<u8>,
+    response: Vec<u8>,
+}
+
+pub struct Sessions {
+    peer: NodeId,
+    pub timer: HandshakeTimer,
+    /// In order of establishment; the last one sends. All belong to one boot of the peer.
+    established: Vec<Session>,
+    unconfirmed: Vec<UnconfirmedSession>,
+    initiation: Option<Initiation>,
+    is_initiation_reserved: bool,
+    /// A route variant and a payload.
+    unsent_response: Option<(u8, Vec<u8>)>,
+    response_limit: RateLimit,
+    next_key_id: u8,
+    /// The sessions made with a replaced static key, and the time at which they end.
+    expiring: Option<(u64, Vec<u8>)>,
+}
+
+fn build_prologue(initiator: NodeId, responder: NodeId) -> Vec<u8> {
+    encode(&("flatwire control 1", initiator, responder))
+}
+
+fn encode_hello(key_id: u8, context: &Context) -> Vec<u8> {
+    encode(&Hello { boot_id: context.boot_id.to_be_bytes(), key_id })
+}
+
+impl Sessions {
+    pub fn new(peer: NodeId, context: &mut Context) -> Self {
+        Self {
+            peer,
+            timer: HandshakeTimer::default(),
+            established: Vec::new(),
+            unconfirmed: Vec::new(),
+            initiation: None,
+            is_initiation_reserved: false,
+            unsent_response: None,
+            response_limit: RESPONSE_LIMIT,
+            next_key_id: context.rng.random(),
+            expiring: None,
+        }
+    }
+
+    pub fn get_sending_session(&self) -> Option<&Session> {
+        self.established.last()
+    }
+
+    /// Requests a handshake unless a session is established.
+    pub fn connect(&mut self, now_ns: u64) {
+        if self.established.is_empty() {
+            self.timer.request_initiation(now_ns);
+        }
+    }
+
+    fn find_session(&self, key_id: u8) -> Option<&Session> {
+        let unconfirmed = self.unconfirmed.iter().map(|entry| &entry.session);
+        self.established.iter().chain(unconfirmed).find(|session| session.local_key_id == key_id)
+    }
+
+    fn allocate_key_id(&mut self) -> u8 {
+        loop {
+            let key_id = self.next_key_id;
+            self.next_key_id = key_id.wrapping_add(1);
+            let is_offered = self.initiation.as_ref().is_some_and(|own| own.key_id == key_id);
+            if !is_offered && self.find_session(key_id).is_none() {
+                return key_id;
+            }
+        }
+    }
+
+    /// Returns the payload of an initiation if one is due.
+    pub fn poll_initiation(&mut self, now_ns: u64, context: &mut Context) -> Option<Vec<u8>> {
+        self.timer.get_due_ns().filter(|&due_ns| due_ns <= now_ns)?;
+        if self.initiation.is_none() {
+            if matches!(self.peer, NodeId::Relay(_))
+                && !std::mem::take(&mut self.is_initiation_reserved)
+            {
+                let reserved_ns = context.initiation_limit.reserve_token(now_ns);
+                if reserved_ns > now_ns {
+                    self.is_initiation_reserved = true;
+                    self.timer.defer_initiation(reserved_ns);
+                    return None;
+                }
+            }
+            self.initiation = self.create_initiation(context);
+        }
+        self.timer.record_initiation(now_ns);
+        self.initiation.as_ref().map(|initiation| initiation.payload.clone())
+    }
+
+    fn create_initiation(&mut self, context: &Context) -> Option<Initiation> {
+        let key_id = self.allocate_key_id();
+        let (initiator, message) = Initiator::start_handshake(
+            &context.private_key,
+            &find_public_key(&context.network, self.peer)?,
+            &build_prologue(context.local, self.peer),
+            &encode_hello(key_id, context),
+        )
+        .ok()?;
+        Some(Initiation {
+            initiator,
+            key_id,
+            payload: [encode(&Header::Initiation), message].concat(),
+        })
+    }
+
+    /// Returns the route variant and payload of a response if one is due.
+    pub fn poll_response(&mut self) -> Option<(u8, Vec<u8>)> {
+        self.unsent_response.take()
+    }
+
+    pub fn handle_initiation(
+        &mut self,
+        now_ns: u64,
+        message: &[u8],
+        route_variant: u8,
+        context: &mut Context,
+    ) -> Option<()> {
+        self.response_limit.try_acquire(now_ns).then_some(())?;
+        if let Some(known) = self.unconfirmed.iter().find(|entry| entry.initiation == message) {
+            self.unsent_response = Some((route_variant, known.response.clone()));
+            return Some(());
+        }
+        let public_key = find_public_key(&context.network, self.peer)?;
+        let prologue = build_prologue(self.peer, context.local);
+        let (responder, hello) =
+            Responder::read_initiation(&context.private_key, &public_key, &prologue, message)
+                .ok()?;
+        let hello: Hello = decode(&hello)?;
+        let key_id = self.allocate_key_id();
+        let (keys, response) = responder.write_response(&encode_hello(key_id, context)).ok()?;
+        let response = [encode(&Header::Response { key_id: hello.key_id }), response].concat();
+        if self.unconfirmed.len() == MAX_SESSION_COUNT {
+            self.unconfirmed.remove(0).session.report_removal(self.peer, context);
+        }
+        self.unsent_response = Some((route_variant, response.clone()));
+        let session = Session::new(self.peer, &keys, key_id, hello, context);
+        self.unconfirmed.push(UnconfirmedSession {
+            session,
+            initiation: message.to_vec(),
+            response,
+        });
+        self.timer.record_response(now_ns);
+        Some(())
+    }
+
+    pub fn handle_response(
+        &mut self,
+        now_ns: u64,
+        key_id: u8,
+        message: &[u8],
+        context: &mut Context,
+    ) -> Option<()> {
+        let initiation = self.initiation.as_mut().filter(|own| own.key_id == key_id)?;
+        let (keys, hello) = initiation.initiator.read_response(message).ok()?;
+        self.initiation = None;
+        let session = Session::new(self.peer, &keys, key_id, decode(&hello)?, context);
+        self.establish_session(now_ns, session, context);
+        Some(())
+    }
+
+    /// Opens a data packet. A failure suggests that the peer holds a session that this node lost in
+    /// a restart, so it starts a handshake.
+    pub fn open_packet<'a>(
+        &mut self,
+        now_ns: u64,
+        key_id: u8,
+        nonce: u64,
+        sealed: &'a mut [u8],
+        context: &mut Context,
+    ) -> Option<&'a [u8]> {
+        let frames =
+            self.find_session(key_id).and_then(|session| session.open_packet(nonce, sealed));
+        let is_match = |entry: &UnconfirmedSession| entry.session.local_key_id == key_id;
+        if frames.is_none() {
+            self.timer.handle_unknown_key(now_ns);
+        } else if let Some(index) = self.unconfirmed.iter().position(is_match) {
+            let session = self.unconfirmed.remove(index).session;
+            self.unconfirmed.shrink_to_fit();
+            self.establish_session(now_ns, session, context);
+        }
+        frames
+    }
+
+    fn establish_session(&mut self, now_ns: u64, session: Session, context: &mut Context) {
+        let boot_id = self.get_sending_session().map(|sending| sending.peer_boot_id);
+        if boot_id != Some(session.peer_boot_id) {
+            self.remove_sessions(context, |other| Some(other.peer_boot_id) == boot_id);
+        }
+        if self.established.len() == MAX_SESSION_COUNT {
+            self.established.remove(0).report_removal(self.peer, context);
+        }
+        session.report_selection(self.peer, context);
+        self.established.push(session);
+        self.initiation = None;
+        self.timer.record_session(now_ns);
+    }
+
+    fn remove_sessions(&mut self, context: &mut Context, is_match: impl Fn(&Session) -> bool) {
+        let established = self.established.extract_if(.., |session| is_match(session));
+        let unconfirmed = self.unconfirmed.extract_if(.., |entry| is_match(&entry.session));
+        for session in established.chain(unconfirmed.map(|entry| entry.session)) {
+            session.report_removal(self.peer, context);
+        }
+    }
+
+    /// Ends all sessions and handshakes.
+    pub fn revoke_keys(&mut self, context: &mut Context) {
+        self.remove_sessions(context, |_| true);
+        (self.initiation, self.timer) = Default::default();
+    }
+
+    /// Starts a handshake with the new static keys and limits the lifetime of the present sessions.
+    pub fn rotate_keys(&mut self, now_ns: u64) {
+        let key_ids = (0..=u8::MAX).filter(|&key_id| self.find_session(key_id).is_some()).collect();
+        self.expiring = Some((now_ns + REPLACED_KEY_LIFETIME_NS, key_ids));
+        self.initiation = None;
+        self.timer.request_initiation(now_ns);
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        let expiry_ns = self.expiring.as_ref().map(|&(expiry_ns, _)| expiry_ns);
+        crate::find_earliest([self.timer.get_due_ns(), expiry_ns])
+    }
+
+    pub fn handle_timeout(&mut self, now_ns: u64, context: &mut Context) {
+        if let Some((_, key_ids)) = self.expiring.take_if(|(expiry_ns, _)| *expiry_ns <= now_ns) {
+            self.remove_sessions(context, |session| key_ids.contains(&session.local_key_id));
+        }
+    }
+}
