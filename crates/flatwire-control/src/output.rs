@@ -40,7 +40,8 @@ pub enum ControlOutput {
 pub enum EdgeInput {
     /// An instruction that has passed fencing.
     Instruction(Instruction),
-    /// The relay has an incarnation, and every flow of its own has been installed. Reported once.
+    /// The relay has an incarnation, and every flow of its own has been installed. Reported once
+    /// after boot, and again after the ledger is restored from a backup.
     Registered {
         incarnation: u64,
     },

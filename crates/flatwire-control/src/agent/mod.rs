@@ -25,6 +25,9 @@ use crate::messages::{
 };
 use crate::{ControlOutput, ControlStatus, EdgeInput, ReplyHandle, RequestId, Transport};
 
+/// The bits of a term from this one up count restorations of the ledger from a backup.
+const RESTORE_EPOCH_SHIFT: u32 = 32;
+
 /// Registers the relay, applies the leader's instructions and forwards client operations.
 pub struct Agent {
     relay: RelayId,
@@ -89,6 +92,11 @@ impl Agent {
     /// Records that `planner` led in `term`. A new leader knows nothing of earlier submissions.
     fn observe_leader(&mut self, planner: PlannerId, term: u64) {
         let known_term = self.fence.get_minimum().term;
+        if term >> RESTORE_EPOCH_SHIFT > known_term >> RESTORE_EPOCH_SHIFT && known_term > 0 {
+            // The restored ledger may lack flows that are installed here, or hold others.
+            self.registration = Registration::default();
+            self.outstanding.clear();
+        }
         if term > known_term {
             self.fence.observe_term(term);
             self.outstanding
@@ -128,6 +136,9 @@ impl Agent {
         self.emit_instructions(now_ns, instructions);
         for (token, result) in results {
             match result {
+                // A later submission to another planner may yet be granted.
+                OperationResult::Refused(_)
+                    if self.operations.get_planner(token) != Some(planner) => {}
                 _ if !self.operations.remove(token) => {}
                 OperationResult::Granted(flow) => {
                     self.submit_answer(now_ns, Answer::Granted { token, flow }, vec![flow]);
@@ -150,6 +161,9 @@ impl Agent {
     ) {
         let (batch, results) = match notification {
             PlannerNotification::Leader { term } => {
+                if term == self.fence.get_minimum().term {
+                    self.operations.requeue_all();
+                }
                 self.observe_leader(planner, term);
                 Default::default()
             }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_model::NS_PER_S;
+use flatwire_model::{NS_PER_S, PlannerId};
 
 use crate::messages::{MAX_SUBMIT_OPERATION_COUNT, Operation, OperationToken};
 
@@ -11,9 +11,16 @@ const MAX_OPERATION_COUNT: usize = 32_768;
 /// An operation without a result is reported as pending after this time.
 pub const OPERATION_TIMEOUT_NS: u64 = 5 * NS_PER_S;
 
+struct Entry {
+    operation: Operation,
+    deadline_ns: u64,
+    /// The recipient of the latest submission.
+    planner: Option<PlannerId>,
+}
+
 #[derive(Default)]
 pub struct Operations {
-    entries: BTreeMap<OperationToken, (u64, Operation)>,
+    entries: BTreeMap<OperationToken, Entry>,
     deadlines: BTreeSet<(u64, OperationToken)>,
     unsent: BTreeSet<OperationToken>,
 }
@@ -34,7 +41,7 @@ impl Operations {
             return false;
         }
         let deadline_ns = now_ns + OPERATION_TIMEOUT_NS;
-        self.entries.insert(token, (deadline_ns, operation));
+        self.entries.insert(token, Entry { operation, deadline_ns, planner: None });
         self.deadlines.insert((deadline_ns, token));
         self.unsent.insert(token)
     }
@@ -43,14 +50,25 @@ impl Operations {
     pub fn remove(&mut self, token: OperationToken) -> bool {
         self.unsent.remove(&token);
         let entry = self.entries.remove(&token);
-        entry.is_some_and(|(deadline_ns, _)| self.deadlines.remove(&(deadline_ns, token)))
+        entry.is_some_and(|entry| self.deadlines.remove(&(entry.deadline_ns, token)))
     }
 
     /// Takes the next batch of unsent operations, in increasing order of token.
-    pub fn take_batch(&mut self) -> Vec<(OperationToken, Operation)> {
+    pub fn take_batch(&mut self, planner: PlannerId) -> Vec<(OperationToken, Operation)> {
         let tokens =
             std::iter::from_fn(|| self.unsent.pop_first()).take(MAX_SUBMIT_OPERATION_COUNT);
-        tokens.map(|token| (token, self.entries[&token].1.clone())).collect()
+        tokens
+            .filter_map(|token| {
+                let entry = self.entries.get_mut(&token)?;
+                entry.planner = Some(planner);
+                Some((token, entry.operation.clone()))
+            })
+            .collect()
+    }
+
+    /// Returns the planner to which the operation was last submitted.
+    pub fn get_planner(&self, token: OperationToken) -> Option<PlannerId> {
+        self.entries.get(&token)?.planner
     }
 
     /// Marks those of `tokens` that still have no result as unsent.

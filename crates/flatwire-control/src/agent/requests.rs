@@ -67,7 +67,7 @@ impl Agent {
                     FIRST_REGISTER_TIMEOUT_NS << self.registration.timeout_count.min(3);
                 (request, ControlPriority::Restoration, timeout_ns)
             } else {
-                let operations = self.operations.take_batch();
+                let operations = self.operations.take_batch(planner);
                 tokens.extend(operations.iter().map(|&(token, _)| token));
                 (
                     PlannerRequest::Submit { boot_id, operations },
@@ -116,6 +116,10 @@ impl Agent {
         let last_flow = page.batch.instructions.iter().map(Instruction::get_flow).max();
         if page.batch.version >= self.fence.get_minimum() {
             self.observe_leader(planner, page.batch.version.term);
+        }
+        if after != self.registration.last_read_flow {
+            // The page's term restarted the registration.
+            return;
         }
         let Some(instructions) = self.fence.apply_page(after, page) else {
             return self.leader.handle_failure(now_ns, planner, None);

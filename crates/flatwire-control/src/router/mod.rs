@@ -15,7 +15,7 @@ use flatwire_model::{
 
 use self::flood::{Flood, iter_port_links};
 use self::routes::Routes;
-pub use self::wire::{ControlBody, decode_body};
+pub use self::wire::{ControlBody, FloodPacket, decode_body};
 use crate::messages::encode;
 use crate::rate_limit::RateLimit;
 use crate::{ControlOutput, EdgeInput};

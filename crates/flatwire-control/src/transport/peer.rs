@@ -132,6 +132,8 @@ impl Peer {
                 }
             });
         }
+        context.counters.lost_packet_count +=
+            channel.recovery.detect_losses(now_ns, &mut channel.outbox);
         Some(())
     }
 

@@ -83,8 +83,7 @@ pub enum Frame<'a> {
 
 /// Appends the encoding of `value` to `buffer`.
 pub fn append_encoded<T: Serialize>(buffer: &mut Vec<u8>, value: &T) {
-    *buffer = postcard::to_extend(value, std::mem::take(buffer))
-        .expect("headers and frames contain only serializable types");
+    postcard::to_extend(value, buffer).expect("headers and frames contain only serializable types");
 }
 
 /// Returns the encoded size of `frame`.

@@ -1,0 +1,69 @@
+//! Flooding and its reports.
+
+use flatwire_control::TransportEvent;
+use flatwire_control::messages::{PlannerReply, PlannerRequest, decode, encode};
+use flatwire_model::{LinkId, PortIndex};
+
+use crate::grid::{Grid, to_node};
+
+fn assert_down_links(grid: &Grid, expected: &[LinkId]) {
+    for relay in grid.relays.iter().flatten() {
+        assert_eq!(relay.get_status().down_links, expected);
+    }
+}
+
+fn list_links(grid: &Grid, relay: usize) -> Vec<LinkId> {
+    grid.network.relays[relay].ports.iter().map(|direction| direction.to_link()).collect()
+}
+
+#[test]
+fn every_relay_learns_of_a_crash_and_a_restart_despite_loss() {
+    let mut grid = Grid::new(5, 5, 2_000_000);
+    grid.loss_rate = 0.05;
+    grid.relays[12] = None;
+    grid.notify_neighbors(12, false);
+    grid.run_for_ms(100);
+    assert_down_links(&grid, &list_links(&grid, 12));
+    grid.start_relay(12);
+    grid.notify_neighbors(12, true);
+    grid.run_for_ms(100);
+    assert_down_links(&grid, &[]);
+}
+
+#[test]
+fn a_restarted_relay_supersedes_its_earlier_advertisement() {
+    let mut grid = Grid::new(3, 3, 2_000_000);
+    for is_in_service in [false, true, false] {
+        let now_ns = grid.now_ns;
+        grid.get_relay(4).handle_link_state(now_ns, PortIndex(0), is_in_service);
+        grid.run_for_ms(50);
+    }
+    assert_down_links(&grid, &list_links(&grid, 4)[..1]);
+    grid.start_relay(4);
+    grid.run_for_ms(600);
+    assert_down_links(&grid, &[]);
+}
+
+#[test]
+fn a_restarted_planner_gets_the_link_state_and_later_changes() {
+    let mut grid = Grid::new(3, 3, 2_000_000);
+    grid.notify_neighbors(8, false);
+    grid.run_for_ms(100);
+    grid.planners[1] = grid.create_planner(1);
+    grid.planners[1].connect(grid.now_ns, to_node(1));
+    grid.planner_events[1].clear();
+    let mut reports = Vec::new();
+    for _ in 0..3 {
+        grid.run_for_ms(50);
+        for event in std::mem::take(&mut grid.planner_events[1]) {
+            if let TransportEvent::Request { handle, body } = event
+                && let Some(PlannerRequest::LinkState { down_links }) = decode(&body)
+            {
+                reports.push(down_links);
+                grid.planners[1].send_reply(grid.now_ns, handle, encode(&PlannerReply::Accepted));
+            }
+        }
+        grid.notify_neighbors(8, true);
+    }
+    assert_eq!(reports, [list_links(&grid, 8), Vec::new()]);
+}

@@ -1,0 +1,119 @@
+//! Delivery, loss recovery and congestion control.
+
+use flatwire_control::{MAX_MESSAGE_BYTES, RequestError, RequestId, TransportEvent};
+use flatwire_model::{ControlPriority, NS_PER_S, NodeId, PlannerId};
+
+use crate::grid::{Grid, PLANNERS};
+
+fn create_body(byte_count: usize) -> Vec<u8> {
+    (0..byte_count).map(|index| (index % 251) as u8).collect()
+}
+
+fn send_request(grid: &mut Grid, peer: NodeId, body: Vec<u8>) -> RequestId {
+    grid.planners[0].send_request(grid.now_ns, peer, ControlPriority::Consensus, body, 5 * NS_PER_S)
+}
+
+fn list_replies(grid: &Grid, id: RequestId) -> Vec<Result<Vec<u8>, RequestError>> {
+    let replies = grid.planner_events[0].iter().filter_map(|event| match event {
+        TransportEvent::Reply { request, result } if *request == id => Some(result.clone()),
+        _ => None,
+    });
+    replies.collect()
+}
+
+#[test]
+fn messages_of_every_size_arrive_once_over_eight_lossy_hops() {
+    let mut grid = Grid::new(2, 9, 10_000_000);
+    grid.loss_rate = 0.01;
+    let expected: Vec<_> = (0..1_000).map(create_body).collect();
+    for body in &expected {
+        grid.send_to_relay(0, 8, body);
+        grid.run_for_ms(5);
+    }
+    grid.run_for_ms(500);
+    let mut received = grid.list_peer_messages(8);
+    received.sort();
+    assert!(received == expected, "{} of 1000 messages arrived", received.len());
+}
+
+#[test]
+fn a_request_of_four_mebibytes_is_echoed_within_two_seconds_despite_loss() {
+    let mut grid = Grid::new(2, 3, 100_000_000);
+    grid.loss_rate = 0.01;
+    let id = send_request(&mut grid, PLANNERS[2], create_body(4 << 20));
+    grid.run_for_ms(1_000);
+    let Some(TransportEvent::Request { handle, body }) = grid.planner_events[2].pop() else {
+        panic!("the request did not arrive");
+    };
+    grid.planners[2].send_reply(grid.now_ns, handle, body);
+    grid.run_for_ms(1_000);
+    assert!(list_replies(&grid, id) == [Ok(create_body(4 << 20))]);
+}
+
+#[test]
+fn a_bulk_transfer_fills_a_slow_link_without_a_long_queue() {
+    let mut grid = Grid::new(1, 5, 2_000_000);
+    grid.send_to_relay(1, 3, b"first");
+    grid.send_to_relay(0, 4, &create_body(300_000));
+    grid.run_for_ms(1_000);
+    grid.send_to_relay(0, 3, b"second");
+    // A handshake and the message: two passes through the queue.
+    grid.run_for_ms(100);
+    assert_eq!(grid.list_peer_messages(3).len(), 2);
+    grid.run_for_ms(500);
+    assert_eq!(grid.list_peer_messages(4).len(), 1, "goodput is below 75% of the link rate");
+}
+
+#[test]
+fn a_message_bypasses_any_crashed_transit_relay_without_link_state() {
+    for crashed in 1..11 {
+        let mut grid = Grid::new(3, 4, 10_000_000);
+        grid.send_to_relay(0, 11, b"before");
+        grid.run_for_ms(100);
+        grid.relays[crashed] = None;
+        for _ in 0..100 {
+            grid.send_to_relay(0, 11, b"after");
+            grid.run_for_ms(2);
+        }
+        grid.run_for_ms(30);
+        assert_eq!(grid.list_peer_messages(11).len(), 101, "crashed relay {crashed}");
+    }
+}
+
+#[test]
+fn each_failed_request_reports_its_cause_once() {
+    let mut grid = Grid::new(2, 3, 10_000_000);
+    let unknown = NodeId::Planner(PlannerId(9));
+    let cases = [
+        (send_request(&mut grid, PLANNERS[1], vec![]), RequestError::Timeout),
+        (send_request(&mut grid, PLANNERS[2], vec![]), RequestError::PeerRestarted),
+        (send_request(&mut grid, unknown, vec![]), RequestError::UnknownPeer),
+        (
+            send_request(&mut grid, PLANNERS[1], vec![0; MAX_MESSAGE_BYTES + 1]),
+            RequestError::QueueFull,
+        ),
+    ];
+    grid.run_for_ms(500);
+    grid.planners[2] = grid.create_planner(2);
+    grid.planners[2].connect(grid.now_ns, PLANNERS[0]);
+    grid.run_for_ms(10_000);
+    for (id, error) in cases {
+        assert_eq!(list_replies(&grid, id), [Err(error)]);
+    }
+}
+
+#[test]
+fn a_reply_to_an_earlier_boot_does_not_answer_a_new_request() {
+    let mut grid = Grid::new(2, 3, 10_000_000);
+    send_request(&mut grid, PLANNERS[1], vec![1]);
+    grid.run_for_ms(500);
+    let Some(TransportEvent::Request { handle, .. }) = grid.planner_events[1].pop() else {
+        panic!("the request did not arrive");
+    };
+    grid.planners[0] = grid.create_planner(0);
+    let id = send_request(&mut grid, PLANNERS[1], vec![2]);
+    grid.run_for_ms(500);
+    grid.planners[1].send_reply(grid.now_ns, handle, vec![1]);
+    grid.run_for_ms(5_000);
+    assert_eq!(list_replies(&grid, id), [Err(RequestError::Timeout)]);
+}
