@@ -47,7 +47,8 @@ fn a_restarted_relay_supersedes_its_earlier_advertisement() {
 #[test]
 fn a_restarted_planner_gets_the_link_state_and_later_changes() {
     let mut grid = Grid::new(3, 3, 2_000_000);
-    grid.notify_neighbors(8, false);
+    let now_ns = grid.now_ns;
+    grid.get_relay(8).handle_link_state(now_ns, PortIndex(0), false);
     grid.run_for_ms(100);
     grid.planners[1] = grid.create_planner(1);
     grid.planners[1].connect(grid.now_ns, to_node(1));
@@ -63,7 +64,8 @@ fn a_restarted_planner_gets_the_link_state_and_later_changes() {
                 grid.planners[1].send_reply(grid.now_ns, handle, encode(&PlannerReply::Accepted));
             }
         }
-        grid.notify_neighbors(8, true);
+        let now_ns = grid.now_ns;
+        grid.get_relay(8).handle_link_state(now_ns, PortIndex(0), true);
     }
-    assert_eq!(reports, [list_links(&grid, 8), Vec::new()]);
+    assert_eq!(reports, [&list_links(&grid, 8)[..1], &[]]);
 }
