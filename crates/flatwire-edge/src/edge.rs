@@ -109,7 +109,7 @@ impl Edge {
             }
             EdgeInput::PeerMessage { peer, body } => {
                 for receipt in decode_batch(&body).unwrap_or_default() {
-                    ingress.handle_receipt(context, peer, receipt);
+                    ingress.handle_receipt(context, now_ns, peer, receipt);
                 }
             }
             EdgeInput::Key(event) => {

@@ -1,7 +1,7 @@
 //! Duplicate elimination and ordering of one flow's messages at the receiver.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
@@ -18,6 +18,8 @@ const MAX_SESSION_COUNT: usize = 1_024;
 pub(crate) struct Arrival {
     pub sequence: u64,
     pub predecessor_distance: u8,
+    /// Contains the time at which the message was sent.
+    pub origin_ns: RangeInclusive<u64>,
     /// No later than the end of the message's bound.
     pub expiry_ns: u64,
     /// Whether the message is too recent to have reached an earlier receiver session.
@@ -87,10 +89,37 @@ impl Session {
     }
 }
 
+/// Keeps order between sender sessions. Two of them overlap only if each reaches a different home
+/// relay, so that neither is fenced.
+#[derive(Debug, Default)]
+struct SessionOrder {
+    last_sequence: u64,
+    /// No released message was sent after this time.
+    latest_origin_ns: u64,
+}
+
+impl SessionOrder {
+    /// Turns a message into a gap if it may be older than a released message of another session.
+    fn check_release(&mut self, release: Release) -> Release {
+        let Release::Message(Arrival { sequence, origin_ns, .. }) = &release else {
+            return release;
+        };
+        if sequence.abs_diff(self.last_sequence) >= SESSION_RADIUS
+            && *origin_ns.start() < self.latest_origin_ns
+        {
+            return Release::Gap(*sequence..sequence.saturating_add(1));
+        }
+        self.last_sequence = *sequence;
+        self.latest_origin_ns = self.latest_origin_ns.max(*origin_ns.end());
+        release
+    }
+}
+
 /// Merges the copies of one flow's messages from all home relays.
 #[derive(Debug, Default)]
 pub(crate) struct Resequencer {
     sessions: Vec<Session>,
+    order: SessionOrder,
 }
 
 impl Resequencer {
@@ -106,6 +135,7 @@ impl Resequencer {
         let sequence = arrival.sequence;
         let index = self.find_session(sequence).or_else(|| self.add_session(now_ns))?;
         let session = &mut self.sessions[index];
+        let mut emit = |release| emit(self.order.check_release(release));
         if session.is_decided(sequence) {
             return None;
         }
@@ -119,9 +149,13 @@ impl Resequencer {
             return None;
         }
         // Each copy's expiry is a lower limit of the true one, so the latest is the best estimate.
-        let expiry_ns = arrival.expiry_ns;
-        let waiting = session.waiting.entry(sequence).or_insert(arrival);
-        waiting.expiry_ns = waiting.expiry_ns.max(expiry_ns);
+        if session
+            .waiting
+            .get(&sequence)
+            .is_none_or(|waiting| waiting.expiry_ns < arrival.expiry_ns)
+        {
+            session.waiting.insert(sequence, arrival);
+        }
         session.release_waiting(0, &mut emit);
         session.waiting.get(&sequence).map(Arrival::get_release_ns)
     }
@@ -132,6 +166,7 @@ impl Resequencer {
         let session = &mut self.sessions[index];
         if session.waiting.get(&sequence).is_some_and(|arrival| arrival.get_release_ns() <= now_ns)
         {
+            let mut emit = |release| emit(self.order.check_release(release));
             session.release_waiting(sequence.saturating_add(1), &mut emit);
         }
     }

@@ -76,7 +76,7 @@ impl SentMessage {
 pub(super) struct Claim {
     pub session: u64,
     pub started_ns: u64,
-    /// The time after which no message of an earlier session can be delivered.
+    /// The time by which all but the unresolved `messages` were delivered, if ever.
     pub drained_ns: u64,
     pub connection: Option<ConnectionId>,
     /// The last status sent to `connection`; `None` once the claim is released.
@@ -149,7 +149,13 @@ impl Claim {
         self.messages.push_back(message);
     }
 
-    pub fn handle_receipt(&mut self, context: &mut Context, egress: RelayId, receipt: Receipt) {
+    pub fn handle_receipt(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        egress: RelayId,
+        receipt: Receipt,
+    ) {
         let Some(last_sequence) = self.messages.back().map(|message| message.sequence) else {
             return;
         };
@@ -164,6 +170,7 @@ impl Claim {
             .take_while(|message| message.sequence - first_sequence < receipt.count.into())
         {
             if message.apply_verdict(context.relay, egress, leg_index, receipt.verdict) {
+                self.drained_ns = self.drained_ns.max(now_ns);
                 context.counters.confirmed_message_count +=
                     u64::from(receipt.verdict == Verdict::Delivered);
                 message.report_verdict(context, self.connection, leg_index);

@@ -99,11 +99,17 @@ impl Ingress {
         }
     }
 
-    pub fn handle_receipt(&mut self, context: &mut Context, egress: RelayId, receipt: Receipt) {
+    pub fn handle_receipt(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        egress: RelayId,
+        receipt: Receipt,
+    ) {
         if let Some(flow) = self.flows.get(&receipt.flow)
             && let Some(claim) = self.claims.get_mut(&(receipt.flow, flow.grant.spec.source))
         {
-            claim.handle_receipt(context, egress, receipt);
+            claim.handle_receipt(context, now_ns, egress, receipt);
         }
     }
 

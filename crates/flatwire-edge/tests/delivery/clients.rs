@@ -79,6 +79,22 @@ fn third_sender_does_not_overtake_the_first() {
 }
 
 #[test]
+fn senders_without_a_common_home_cause_no_reordering() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.disconnect(SENDER, 1);
+    let sender = harness.start_sender();
+    harness.disconnect(sender, 0);
+    wait_until_open(&mut harness, sender);
+    harness.conditions[0][2].delay_ms = 30;
+    harness.send(SENDER, "overtaken").unwrap();
+    harness.run_ms(1);
+    harness.send(sender, "later").unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_payloads(RECEIVER), ["later"]);
+    assert_eq!(harness.get_outcomes(SENDER), [NotDelivered]);
+}
+
+#[test]
 fn older_sender_stays_fenced_after_the_ingress_restarts() {
     let mut harness = Harness::start(build_single_homed_grant());
     harness.disconnect(SENDER, 0);

@@ -4,15 +4,12 @@ use flatwire_model::NS_PER_MS;
 use rand::Rng;
 
 use super::home::Home;
-use super::{EndpointCore, EndpointEvent, EndpointOutput, MAX_HOME_COUNT};
+use super::{EndpointCore, EndpointEvent, EndpointOutput, MAX_HOME_COUNT, SESSION_MARGIN_NS};
 use crate::api::{ClientRequest, PROTOCOL_VERSION, RelayEvent};
 use crate::clock::ClockOffset;
 
 /// How long startup waits for the second home after the first has answered.
 const SECOND_HOME_TIMEOUT_NS: u64 = 500 * NS_PER_MS;
-/// Ages are overestimated, so a message sent just after a receiver session starts looks older than
-/// the session. `Ready` is reported this much later.
-const READY_MARGIN_NS: u64 = 20 * NS_PER_MS;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Startup {
@@ -146,8 +143,7 @@ impl EndpointCore {
                 }
             }
             RelayEvent::Claimed { flow, drained_ns, bucket_full_ns } => {
-                let convert_time =
-                    |relay_ns| offset.to_latest_client_ns(now_ns, relay_ns).max(0) as u64;
+                let convert_time = |relay_ns| offset.to_latest_client_ns(now_ns, relay_ns);
                 sender.handle_claimed(flow, convert_time(drained_ns), convert_time(bucket_full_ns));
             }
             RelayEvent::Status { flow, status } => {
@@ -210,7 +206,7 @@ impl EndpointCore {
                         .as_mut()
                         .map(|receiver| receiver.start_delivery(now_ns, home_count));
                     let timeout_ns = exclusive_ns
-                        .map_or(0, |time_ns| READY_MARGIN_NS.saturating_add_signed(time_ns));
+                        .map_or(0, |time_ns| SESSION_MARGIN_NS.saturating_add_signed(time_ns));
                     Startup::AwaitingMargin { timeout_ns }
                 }
                 Startup::AwaitingMargin { timeout_ns } if timeout_ns <= now_ns => {

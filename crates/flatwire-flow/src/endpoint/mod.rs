@@ -12,7 +12,7 @@ mod session;
 
 use bytes::Bytes;
 pub use event::*;
-use flatwire_model::{FlowId, FlowSpec, FlowState};
+use flatwire_model::{FlowId, FlowSpec, FlowState, NS_PER_MS};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -22,6 +22,10 @@ use self::operation::Operations;
 use self::receiver::Receiver;
 use self::sender::Sender;
 use crate::api::{FlowOperation, Rejection, RequestId};
+
+/// Ages are overestimated, so a message sent just after a change of session looks older than the
+/// change and is dropped. A session that replaces another is reported ready this much later.
+const SESSION_MARGIN_NS: u64 = 20 * NS_PER_MS;
 
 /// One start of an application. After a batch of inputs, drain `poll_output` and `poll_event`.
 #[derive(Debug)]
@@ -98,6 +102,11 @@ impl EndpointCore {
     /// Returns the state of a flow that this core sends on.
     pub fn get_flow_state(&self, flow: FlowId) -> Option<FlowState> {
         Some(self.sender.get_active_session(flow)?.reported_state)
+    }
+
+    /// Returns whether at least one home relay is attached.
+    pub fn is_attached(&self) -> bool {
+        self.context.iter_attached().next().is_some()
     }
 
     /// Returns whether `take_delivery` may return a message.

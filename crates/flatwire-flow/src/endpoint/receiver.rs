@@ -142,9 +142,12 @@ impl Receiver {
         };
         let origin_ns = offset.to_earliest_client_ns(now_ns, origin_ns);
         let expiry_ns = flow.info.bound_ns.saturating_add_signed(origin_ns);
+        // A message is delivered only before `expiry_ns`, and then it was also sent before.
+        let latest_origin_ns = now_ns.min(expiry_ns);
         let arrival = Arrival {
             sequence,
             predecessor_distance,
+            origin_ns: origin_ns.max(0) as u64..=latest_origin_ns,
             expiry_ns,
             is_exclusive: origin_ns >= exclusive_ns,
             payload,

@@ -9,7 +9,7 @@ use flatwire_model::FlowId;
 use super::home::Context;
 use super::outcome::Outcomes;
 use super::session::{Phase, Session};
-use super::{EndpointEvent, OperationError};
+use super::{EndpointEvent, OperationError, SESSION_MARGIN_NS};
 use crate::api::{ClientRequest, FlowInfo, IngressStatus, Rejection, RequestId};
 use crate::clock::ClockOffset;
 
@@ -130,12 +130,13 @@ impl Sender {
     }
 
     /// Takes the instants of `RelayEvent::Claimed`, converted to the client's clock.
-    pub fn handle_claimed(&mut self, flow: FlowId, drained_ns: u64, bucket_full_ns: u64) {
+    pub fn handle_claimed(&mut self, flow: FlowId, drained_ns: i64, bucket_full_ns: i64) {
         if let Some(session) = self.sessions.get_mut(&flow)
             && matches!(session.phase, Phase::Starting { .. })
         {
-            session.drained_ns = session.drained_ns.max(drained_ns);
-            session.policer.delay_refill(bucket_full_ns);
+            session.drained_ns =
+                session.drained_ns.max(SESSION_MARGIN_NS.saturating_add_signed(drained_ns));
+            session.policer.delay_refill(bucket_full_ns.max(0) as u64);
         }
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use flatwire_model::timing::{CLOCK_DRIFT_PPM, POLICING_TOLERANCE_NS};
 use flatwire_model::{FlowState, NS_PER_MS, NS_PER_S};
 
-use super::MAX_HOME_COUNT;
 use super::home::Context;
+use super::{MAX_HOME_COUNT, SESSION_MARGIN_NS};
 use crate::Policer;
 use crate::api::{ClientRequest, FlowInfo, IngressStatus, RequestId, RouteHealth};
 use crate::clock::ClockOffset;
@@ -85,7 +85,11 @@ impl Session {
             _ => PARTIAL_START_TIMEOUT_NS,
         };
         // A home that has not answered may have just sent an earlier session's message.
-        let drain_ns = if statuses.iter().any(Option::is_none) { self.info.bound_ns } else { 0 };
+        let drain_ns = if statuses.iter().any(Option::is_none) {
+            self.info.bound_ns + SESSION_MARGIN_NS
+        } else {
+            0
+        };
         self.drained_ns.max(self.started_ns + wait_ns.max(drain_ns))
     }
 
