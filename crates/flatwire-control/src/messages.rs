@@ -9,7 +9,9 @@
 
 use std::sync::Arc;
 
-use flatwire_model::{EndpointId, FlowId, FlowSpec, Grant, LinkId, PlannerId, Refusal};
+use flatwire_model::{
+    EndpointId, FlowId, FlowSpec, Grant, LinkId, Network, PlannerId, Refusal, Route,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -111,6 +113,23 @@ impl Instruction {
 pub struct InstructionBatch {
     pub version: LedgerVersion,
     pub instructions: Vec<Instruction>,
+}
+
+impl InstructionBatch {
+    /// Returns whether `network` defines every endpoint, relay and link that the batch refers to.
+    pub(crate) fn is_defined_in(&self, network: &Network) -> bool {
+        let is_route_defined = |route: &Route| {
+            let mut hops = route.paths.iter().flat_map(|path| &path.hops);
+            route.ingress.max(route.egress).to_index() < network.relays.len()
+                && hops.all(|hop| hop.direction.to_link().to_index() < network.links.len())
+        };
+        self.instructions.iter().all(|instruction| {
+            let Instruction::Install { grant, .. } = instruction else { return true };
+            let mut endpoints = grant.spec.destinations.iter().chain([&grant.spec.source]);
+            endpoints.all(|endpoint| endpoint.to_index() < network.endpoints.len())
+                && grant.iter_routes().all(is_route_defined)
+        })
+    }
 }
 
 /// One page of a linearizable read of a relay's flows, in increasing order of identifier. The relay

@@ -48,8 +48,8 @@ impl RelayControl {
         seed: [u8; 32],
     ) -> Self {
         let transport = Transport::new(NodeId::Relay(relay), network.clone(), private_key, seed);
-        let mut agent = Agent::new(relay, transport);
-        agent.connect_planners(now_ns, &network);
+        let mut agent = Agent::new(relay, network.clone(), transport);
+        agent.handle_network(now_ns, network.clone());
         Self {
             relay,
             router: Router::new(now_ns, relay, network.clone()),
@@ -105,8 +105,7 @@ impl RelayControl {
     /// Adopts a new network description.
     pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
         self.router.handle_network(network.clone());
-        self.agent.transport.handle_network(now_ns, network.clone());
-        self.agent.connect_planners(now_ns, &network);
+        self.agent.handle_network(now_ns, network.clone());
         self.network = network;
     }
 

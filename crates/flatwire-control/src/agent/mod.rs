@@ -9,6 +9,7 @@ mod operations;
 mod requests;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use flatwire_model::{AdminState, FlowId, Network, NodeId, PlannerId, RelayId};
 
@@ -31,6 +32,7 @@ const RESTORE_EPOCH_SHIFT: u32 = 32;
 /// Registers the relay, applies the leader's instructions and forwards client operations.
 pub struct Agent {
     relay: RelayId,
+    network: Arc<Network>,
     pub transport: Transport,
     pub outputs: VecDeque<ControlOutput>,
     fence: Fence,
@@ -42,9 +44,10 @@ pub struct Agent {
 }
 
 impl Agent {
-    pub fn new(relay: RelayId, transport: Transport) -> Self {
+    pub fn new(relay: RelayId, network: Arc<Network>, transport: Transport) -> Self {
         Self {
             relay,
+            network,
             transport,
             outputs: VecDeque::new(),
             fence: Fence::default(),
@@ -56,8 +59,10 @@ impl Agent {
         }
     }
 
-    /// Connects to every planner of `network`, so that a change of leader needs no handshake.
-    pub fn connect_planners(&mut self, now_ns: u64, network: &Network) {
+    /// Adopts `network` and connects to its planners, so that a change of leader needs no handshake.
+    pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
+        self.transport.handle_network(now_ns, network.clone());
+        self.network = network.clone();
         self.leader.planners = (0..network.planners.len())
             .filter(|&index| network.planners[index].state != AdminState::Removed)
             .map(PlannerId::from_index)
@@ -117,6 +122,10 @@ impl Agent {
         results: Vec<(OperationToken, OperationResult)>,
         handle: Option<ReplyHandle>,
     ) {
+        if !batch.is_defined_in(&self.network) {
+            // The leader has a later network version. It retries when the request times out.
+            return;
+        }
         let sending_flows = list_sending_flows(&batch);
         self.observe_leader(planner, batch.version.term);
         let instructions = if batch.instructions.is_empty() {

@@ -95,7 +95,9 @@ impl Agent {
             Ok(PlannerReply::Accepted) if !request.is_registration() => {
                 return self.leader.confirm_leader(planner);
             }
-            Ok(PlannerReply::Registered(page)) if request.is_registration() => {
+            Ok(PlannerReply::Registered(page))
+                if request.is_registration() && page.batch.is_defined_in(&self.network) =>
+            {
                 return self.handle_page(now_ns, planner, page);
             }
             Ok(PlannerReply::NotLeader { leader }) => leader,

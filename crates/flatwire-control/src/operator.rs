@@ -1,0 +1,74 @@
+//! The bodies of [`PlannerRequest::Operator`](crate::messages::PlannerRequest::Operator) and its
+//! reply.
+//!
+//! A network update has two phases, so that the ledger never uses capacity that a relay does not
+//! supply yet. `StageNetwork` commits the new version and switches the ledger to its
+//! [transitional form](build_transitional_network). Once the relays have the version,
+//! `CompleteNetwork` switches the ledger to the version itself.
+
+use flatwire_model::{AdminState, Network};
+use serde::{Deserialize, Serialize};
+
+/// A command for a planner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OperatorRequest {
+    /// For the leader. Refused if the signature is not an authority's or an admitted flow would
+    /// lose its bound or a route. Repeating it for the committed version succeeds.
+    StageNetwork {
+        signed_network: Vec<u8>,
+        /// The authenticated account that gave the command, for the record.
+        operator: String,
+        /// Permits the removal of relays, links and endpoints that flows still use.
+        is_forced: bool,
+    },
+    /// For the leader. Ends the transition to `version`; has no effect on any other.
+    CompleteNetwork { version: u64 },
+    /// For any planner. Answered with [`OperatorReply::Network`].
+    GetNetwork { known_version: u64 },
+    /// For the leader. Answered with [`OperatorReply::Flows`].
+    ListFlowsToDrain,
+}
+
+/// A planner's answer to an [`OperatorRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OperatorReply {
+    Done,
+    /// The command changed nothing, for this reason.
+    Refused(String),
+    /// The latest committed network.
+    Network {
+        version: u64,
+        is_transitional: bool,
+        /// Present if `version` exceeds the request's `known_version`.
+        signed_network: Option<Vec<u8>>,
+    },
+    /// The flows that use a draining link or pass through a draining relay, retired routes included.
+    Flows {
+        flow_count: u64,
+        /// The first 100, as `source/name`.
+        names: Vec<String>,
+    },
+}
+
+/// Returns `next` with each relay and link marked as draining whose capacity depends on which of
+/// the two versions a relay runs. Existing routes on those stay where they are.
+pub fn build_transitional_network(current: &Network, next: &Network) -> Network {
+    let mut network = next.clone();
+    let is_changed = |index: usize, link: &flatwire_model::Link| {
+        current.links.get(index).is_none_or(|old| {
+            (old.schedules, old.latency_ns, old.state)
+                != (link.schedules, link.latency_ns, link.state)
+        })
+    };
+    let links =
+        network.links.iter_mut().enumerate().filter(|(index, link)| is_changed(*index, link));
+    let new_relays = network.relays.iter_mut().skip(current.relays.len());
+    for state in
+        links.map(|(_, link)| &mut link.state).chain(new_relays.map(|relay| &mut relay.state))
+    {
+        if *state == AdminState::Active {
+            *state = AdminState::Draining;
+        }
+    }
+    network
+}
