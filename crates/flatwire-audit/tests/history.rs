@@ -1,0 +1,257 @@
+//! Plants one fault at a time in a correct history and expects exactly the matching violations.
+
+use flatwire_audit::history::ViolationKind::*;
+use flatwire_audit::history::*;
+
+const MS: u64 = 1_000_000;
+const START_NS: u64 = 50_000 * MS;
+const PATHS: &str = "a>b>d|a>c>d";
+
+/// One protected trip flow over a diamond, with a message every 2 s.
+struct Run {
+    scenario: Scenario,
+    admissions: Vec<Admission<'static>>,
+    rows: Vec<Row<&'static str>>,
+}
+
+fn create_scenario() -> Scenario {
+    let create_link =
+        |relays| Link { relays, latency_ns: MS, shared_risk_groups: Vec::new(), loss_rate: 0.0 };
+    Scenario {
+        relays: ["a", "b", "c", "d"]
+            .map(|name| Relay { name: name.into(), site: name.into() })
+            .into(),
+        links: [[0, 1], [1, 3], [0, 2], [2, 3]].map(create_link).into(),
+        endpoints: [("source", 0), ("sink", 3)]
+            .map(|(name, relay)| Endpoint { name: name.into(), home_relays: vec![relay] })
+            .into(),
+        planners: ["x", "y", "z"].map(String::from).into(),
+        flows: vec![Flow {
+            name: "f".into(),
+            source: 0,
+            destinations: vec![1],
+            class: "trip".into(),
+            deadline_ns: 40 * MS,
+            max_message_bytes: 100,
+            burst_messages: 2,
+            message_interval_ns: 100 * MS,
+            protection: Protection::Full,
+            open_time_ns: 0,
+            close_time_ns: None,
+        }],
+        messages: (1..=4)
+            .map(|index| Message { time_ns: index * 2_000 * MS, flow_index: 0, size_bytes: 100 })
+            .collect(),
+        ..Scenario::default()
+    }
+}
+
+fn create_row(
+    time_ms: u64,
+    event: Event,
+    message_index: Option<u64>,
+    detail: &'static str,
+) -> Row<&'static str> {
+    let time_ns = START_NS + time_ms * MS;
+    Row { time_ns, event, flow: "f", message_index, endpoint: "sink", crc32: Some(7), detail }
+}
+
+fn create_grant(bound_ms: u64, protection: Protection, paths: &str) -> Decision<'_> {
+    Decision::Admitted { bound_ns: bound_ms * MS, protection, paths }
+}
+
+impl Run {
+    fn new() -> Self {
+        let events = [
+            (0, Event::Offered),
+            (1, Event::Accepted),
+            (5, Event::Delivered),
+            (20, Event::Confirmed),
+        ];
+        let rows = (0..4).flat_map(|index| {
+            events.map(|(delay_ms, event)| {
+                create_row((index + 1) * 2_000 + delay_ms, event, Some(index), "")
+            })
+        });
+        let decision = create_grant(40, Protection::Full, PATHS);
+        let admission = Admission {
+            flow: "f",
+            decision,
+            requested_ns: START_NS + MS,
+            decided_ns: START_NS + 9 * MS,
+        };
+        Self { scenario: create_scenario(), admissions: vec![admission], rows: rows.collect() }
+    }
+
+    fn get_row(&mut self, message_index: u64, event: Event) -> &mut Row<&'static str> {
+        let mut rows = self.rows.iter_mut();
+        rows.find(|row| row.message_index == Some(message_index) && row.event == event).unwrap()
+    }
+
+    fn remove_row(&mut self, message_index: u64, event: Event) {
+        self.rows.retain(|row| row.message_index != Some(message_index) || row.event != event);
+    }
+
+    fn fail_message(&mut self, message_index: u64) {
+        self.remove_row(message_index, Event::Delivered);
+        self.get_row(message_index, Event::Confirmed).event = Event::Failed;
+    }
+
+    fn reject_message(&mut self, message_index: u64) {
+        self.remove_row(message_index, Event::Delivered);
+        self.remove_row(message_index, Event::Confirmed);
+        self.get_row(message_index, Event::Accepted).event = Event::Rejected;
+    }
+
+    fn add_event(&mut self, time_ms: u64, event: Event, detail: &'static str) {
+        self.rows.push(create_row(time_ms, event, None, detail));
+    }
+
+    fn audit_history(&self) -> HistoryReport {
+        let mut auditor = HistoryAuditor::new(&self.scenario, 0);
+        self.admissions.iter().for_each(|row| auditor.add_admission(row).unwrap());
+        self.rows.iter().for_each(|row| auditor.add_row(row).unwrap());
+        auditor.finish()
+    }
+}
+
+#[track_caller]
+fn assert_violations(
+    expected: &[ViolationKind],
+    plant_fault: impl FnOnce(&mut Run),
+) -> ClassReport {
+    let mut run = Run::new();
+    plant_fault(&mut run);
+    let report = run.audit_history();
+    assert_eq!(Vec::from_iter(report.violations.0.keys().copied()), expected, "{report}");
+    report.get_class("trip")
+}
+
+#[test]
+fn correct_history_passes() {
+    let trips = assert_violations(&[], |_| {});
+    assert_eq!((trips.conforming_count, trips.owed_count, trips.missed_count), (4, 4, 0));
+    assert_eq!(trips.latency.max_ns, 5 * MS);
+}
+
+#[test]
+fn weaker_grants_are_detected() {
+    for (expected, decision) in [
+        (BoundAboveDeadline, create_grant(41, Protection::Full, PATHS)),
+        (WeakerProtection, create_grant(40, Protection::Relay, PATHS)),
+        (InvalidPath, create_grant(40, Protection::Full, "a>d|a>c>d")),
+        (RoutesNotDisjoint, create_grant(40, Protection::Full, "a>b>d|a>b>d")),
+        (RoutesNotDisjoint, create_grant(40, Protection::Full, "a>b>d")),
+    ] {
+        assert_violations(&[expected], |run| run.admissions[0].decision = decision);
+    }
+    assert_violations(&[RoutesNotDisjoint], |run| {
+        run.scenario.links[0].shared_risk_groups.push("conduit".into());
+        run.scenario.links[3].shared_risk_groups.push("conduit".into());
+    });
+}
+
+#[test]
+fn refusal_is_a_miss_and_needs_a_cause() {
+    for (reason, expected) in [("link a>b is full", &[][..]), ("", &[RefusalWithoutCause])] {
+        let trips = assert_violations(expected, |run| {
+            run.admissions[0].decision = Decision::Refused { reason };
+            (0..4).for_each(|index| run.reject_message(index));
+        });
+        assert_eq!(trips.miss_counts, [(MissCause::Refused, 4)].into());
+    }
+}
+
+#[test]
+fn delivery_faults_are_detected() {
+    assert_violations(&[Duplicate], |run| run.rows.push(run.rows[2].clone()));
+    assert_violations(&[Reordering], |run| run.rows.swap(2, 6));
+    assert_violations(&[Corruption], |run| run.get_row(1, Event::Delivered).crc32 = Some(8));
+    assert_violations(&[], |run| run.get_row(1, Event::Delivered).time_ns += 35 * MS);
+    assert_violations(&[LateDelivery], |run| {
+        run.get_row(1, Event::Delivered).time_ns += 35 * MS + 1
+    });
+    assert_violations(&[UnexpectedDelivery], |run| {
+        run.rows.push(Row { endpoint: "source", ..run.rows[2].clone() });
+    });
+    assert_violations(&[UnexpectedDelivery, ConflictingOutcome, OwedRejection], |run| {
+        run.get_row(1, Event::Accepted).event = Event::Rejected;
+    });
+}
+
+#[test]
+fn outcome_faults_are_detected() {
+    assert_violations(&[SilentLoss], |run| run.remove_row(1, Event::Confirmed));
+    assert_violations(&[MissingOffer], |run| run.rows.truncate(12));
+    assert_violations(&[ConflictingOutcome], |run| run.rows.push(run.rows[3].clone()));
+    assert_violations(&[LateOutcome], |run| run.get_row(1, Event::Confirmed).time_ns += 1_021 * MS);
+    assert_violations(&[FalseOutcome, OwedMiss], |run| run.remove_row(1, Event::Delivered));
+    assert_violations(&[FalseOutcome], |run| {
+        let row = run.get_row(1, Event::Confirmed);
+        (row.event, row.detail) = (Event::Failed, "not_delivered");
+    });
+}
+
+#[test]
+fn miss_is_owed_while_one_route_survives() {
+    let cases: [(&[&'static str], bool); 9] = [
+        (&[], true),
+        (&["crash_relay b"], true),
+        (&["crash_relay b", "set_clock_drift_ppm c 100", "step_clock_ms c 5000"], true),
+        (&["crash_planner all"], true),
+        (&["crash_relay b", "set_clock_drift_ppm c 101"], false),
+        (&["set_loss_rate a>b 0.5", "set_latency_ms c>d 2"], false),
+        (&["crash_site d"], false),
+        (&["pause_relay_ms a 1100"], false),
+        (&["pause_endpoint_ms sink 1100"], false),
+    ];
+    for (faults, is_owed) in cases {
+        let trips = assert_violations(if is_owed { &[OwedMiss] } else { &[] }, |run| {
+            faults.iter().for_each(|fault| run.add_event(3_000, Event::Fault, fault));
+            run.fail_message(1);
+        });
+        assert_eq!(trips.miss_counts, [(MissCause::Failed, 1)].into());
+    }
+}
+
+#[test]
+fn second_crash_excuses_nothing_once_protection_is_restored() {
+    let trips = assert_violations(&[OwedMiss], |run| {
+        run.add_event(2_500, Event::Fault, "crash_relay b");
+        run.add_event(2_550, Event::Degraded, "");
+        run.add_event(2_700, Event::Protected, "");
+        run.add_event(6_001, Event::Fault, "crash_relay c");
+        run.fail_message(2);
+    });
+    assert_eq!(trips.restoration_time.max_ns, 200 * MS);
+}
+
+#[test]
+fn rejection_is_a_miss_only_for_a_conforming_message() {
+    assert_eq!(assert_violations(&[OwedRejection], |run| run.reject_message(2)).missed_count, 1);
+    let oversized = assert_violations(&[], |run| {
+        run.scenario.messages[2].size_bytes = 101;
+        run.reject_message(2);
+    });
+    let too_frequent = assert_violations(&[], |run| {
+        run.scenario.flows[0].message_interval_ns = 5_000 * MS;
+        run.reject_message(2);
+    });
+    assert_eq!((oversized.conforming_count, oversized.missed_count), (3, 0));
+    assert_eq!((too_frequent.conforming_count, too_frequent.missed_count), (3, 0));
+}
+
+#[test]
+fn planner_faults_are_detected() {
+    assert_violations(&[DuplicatedFlow], |run| run.admissions.push(run.admissions[0].clone()));
+    assert_violations(&[DroppedFlow], |run| run.add_event(9_000, Event::Down, ""));
+    assert_violations(&[OwedRejection, DroppedFlow], |run| {
+        run.add_event(7_000, Event::Fault, "crash_planner leader");
+        run.reject_message(3);
+    });
+    assert_violations(&[], |run| run.add_event(0, Event::Fault, "crash_planner x"));
+    assert_violations(&[MinorityGrant], |run| {
+        run.add_event(0, Event::Fault, "crash_planner x");
+        run.add_event(0, Event::Fault, "partition_planner y");
+    });
+}

@@ -1,0 +1,70 @@
+//! Reads `schedule.csv`, `windows.csv` and pcap files for the capture checker.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use flatwire_audit::capture::{CaptureReport, Schedule, Window, audit_capture, read_capture};
+use flatwire_model::NS_PER_US;
+use flatwire_scenario::FileError;
+use flatwire_scenario::table::{parse_table, read_table, read_text};
+use rayon::prelude::*;
+
+/// Reads `schedule.csv`, keyed by the capture name `A__B`.
+pub fn read_schedules(path: &Path) -> Result<BTreeMap<String, Schedule>, FileError> {
+    let rows = read_table(path, &["a", "b", "cell_bytes", "period_us", "cells_per_slot"], |row| {
+        let get_positive = |column| row.get_integer(column, 1..=u32::MAX.into());
+        let schedule = Schedule {
+            cell_bytes: get_positive("cell_bytes")?,
+            period_ns: get_positive("period_us")? * NS_PER_US,
+            cells_per_slot: get_positive("cells_per_slot")?,
+        };
+        Ok((format!("{}__{}", row.get_text("a")?, row.get_text("b")?), schedule))
+    })?;
+    Ok(rows.into_iter().collect())
+}
+
+/// Reads `windows.csv`, which has no header.
+pub fn read_windows(path: &Path) -> Result<Vec<Window>, FileError> {
+    let columns = ["start_s", "end_s", "is_storm"];
+    let text = format!("{}\n{}", columns.join(","), read_text(path)?);
+    let windows = parse_table(path, &text, &columns, |row| {
+        let start_s = row.get_number("start_s", 0.0..=u32::MAX.into())?;
+        let end_s = row.get_number("end_s", start_s..=u32::MAX.into())?;
+        let is_storm = match row.get_text("is_storm")?.to_lowercase().as_str() {
+            "1" | "true" => true,
+            "0" | "false" => false,
+            text => return Err(row.create_error(format!("is_storm {text:?} is neither 0 nor 1"))),
+        };
+        Ok(Window { start_ns: (start_s * 1e9) as u64, end_ns: (end_s * 1e9) as u64, is_storm })
+    });
+    windows.map_err(|error| FileError { line: error.line.map(|line| line - 1), ..error })
+}
+
+/// Lists the `.pcap` files in `directory`, sorted.
+pub fn list_captures(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
+    let mut paths: Vec<PathBuf> = std::fs::read_dir(directory)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+        .map_err(|error| FileError::new(directory, error))?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "pcap"));
+    paths.sort();
+    Ok(paths)
+}
+
+/// Audits each `A__B.pcap` of `paths`, in parallel. The result is keyed by `A__B`.
+pub fn audit_capture_files(
+    paths: &[PathBuf],
+    schedules: &BTreeMap<String, Schedule>,
+    windows: &[Window],
+) -> Result<BTreeMap<String, CaptureReport>, FileError> {
+    let audit_file = |path: &PathBuf| {
+        let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+        let schedule = schedules.get(&name).ok_or_else(|| {
+            FileError::new(path, "the name is not A__B.pcap for a direction in schedule.csv")
+        })?;
+        let file = File::open(path).map_err(|error| FileError::new(path, error))?;
+        let capture = read_capture(file).map_err(|error| FileError::new(path, error))?;
+        Ok((name, audit_capture(&capture, schedule, windows)))
+    };
+    paths.par_iter().map(audit_file).collect()
+}

@@ -1,0 +1,59 @@
+//! `flatwire audit capture`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use flatwire_report::captures::{audit_capture_files, list_captures, read_schedules, read_windows};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A lab output directory, a directory of captures, or one file named A__B.pcap
+    path: PathBuf,
+    /// The published schedules [default: schedule.csv in or above PATH]
+    #[arg(long)]
+    schedule: Option<PathBuf>,
+    /// The calm and storm windows [default: windows.csv in or above PATH, if there is one]
+    #[arg(long)]
+    windows: Option<PathBuf>,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+/// Finds `file_name` in `path` or in one of the two directories above it.
+fn find_file(path: &Path, file_name: &str) -> Option<PathBuf> {
+    let path = std::path::absolute(path).ok()?;
+    path.ancestors().take(3).map(|directory| directory.join(file_name)).find(|path| path.is_file())
+}
+
+fn find_captures(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    if path.is_file() {
+        return Ok(vec![path.to_owned()]);
+    }
+    let subdirectory = path.join("captures");
+    let directory = if subdirectory.is_dir() { &subdirectory } else { path };
+    let paths = list_captures(directory)?;
+    ensure!(!paths.is_empty(), "{} has no .pcap file", directory.display());
+    Ok(paths)
+}
+
+/// Prints a report for each capture and returns whether all passed.
+pub fn audit_captures(arguments: &Arguments) -> anyhow::Result<bool> {
+    let Arguments { path, schedule, windows, json } = arguments;
+    let paths = find_captures(path)?;
+    let schedule_path = (schedule.clone().or_else(|| find_file(path, "schedule.csv")))
+        .with_context(|| {
+            format!("no schedule.csv in or above {}; pass --schedule", path.display())
+        })?;
+    let windows_path = windows.clone().or_else(|| find_file(path, "windows.csv"));
+    let windows = windows_path.as_deref().map(read_windows).transpose()?.unwrap_or_default();
+    let reports = audit_capture_files(&paths, &read_schedules(&schedule_path)?, &windows)?;
+    if *json {
+        println!("{}", serde_json::to_string_pretty(&reports)?);
+    } else {
+        for (name, report) in &reports {
+            print!("{name}: {}, {report}", if report.has_passed() { "passed" } else { "FAILED" });
+        }
+    }
+    Ok(reports.values().all(|report| report.has_passed()))
+}
