@@ -64,6 +64,9 @@ fn build_network(row_count: usize, column_count: usize, capacity_bps: u64) -> Ne
         network.add_planner(&format!("planner{index}"), RelayId::from_index(index)).unwrap();
         network.planners[index].public_key = create_private_key(200 + index).to_public_key();
     }
+    for (name, home) in [("sender", 0), ("receiver", network.relays.len() - 1)] {
+        network.add_endpoint(name, &[RelayId::from_index(home)]).unwrap();
+    }
     network
 }
 
