@@ -1,1 +1,24 @@
-//! Cells, records, link sessions and the deadline scheduler, without I/O.
+//! The link protocol and the forwarder, without sockets or clocks.
+//!
+//! A [`Forwarder`] holds all links of one relay. Its driver passes received cells to
+//! [`Forwarder::handle_cell`], calls [`Forwarder::fill_slot`] at each slot's prepare time and sends
+//! the cells at the slot's release time. [`LinkKeyExchange`] does the public-key work on another
+//! thread. `docs/wire-format.md` specifies the bytes.
+
+mod api;
+mod clock_filter;
+mod forwarder;
+mod health;
+mod key_exchange;
+mod link;
+mod noise;
+mod queue;
+mod reassembly;
+mod session;
+mod slot_clock;
+mod wire;
+
+pub use api::{ForwarderCommand, ForwarderEvent, LinkState, LinkStatistics, Slot};
+pub use forwarder::Forwarder;
+pub use key_exchange::{KeyExchangeCommand, KeyExchangeEvent, LinkKeyExchange};
+pub use noise::MAX_NOISE_NS;

@@ -1,0 +1,118 @@
+//! Inputs and outputs of the [`Forwarder`](crate::Forwarder).
+
+use std::sync::Arc;
+
+use flatwire_model::{InboundRecord, Network, OutboundRecord, PortIndex, Schedule};
+use serde::{Deserialize, Serialize};
+
+use crate::{KeyExchangeCommand, KeyExchangeEvent};
+
+/// A request from the rest of the relay.
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "records cross threads without an allocation")]
+pub enum ForwarderCommand {
+    /// Queues a record on the first link of its path.
+    Send(OutboundRecord),
+    /// An output of [`LinkKeyExchange`](crate::LinkKeyExchange).
+    KeyExchange(KeyExchangeCommand),
+    /// Adds, removes and reschedules links. This is the only command that allocates.
+    SetNetwork(Arc<Network>),
+    /// Requests one [`ForwarderEvent::Statistics`] per link.
+    ReportStatistics,
+}
+
+/// A notification to the rest of the relay.
+#[derive(Debug)]
+pub enum ForwarderEvent {
+    /// A record whose path ends here.
+    Record(InboundRecord),
+    /// An input for [`LinkKeyExchange`](crate::LinkKeyExchange).
+    KeyExchange(KeyExchangeEvent),
+    /// The state of a link changed. Every link starts as [`LinkState::Connecting`].
+    LinkState { port: PortIndex, state: LinkState },
+    /// The reply to [`ForwarderCommand::ReportStatistics`].
+    Statistics { port: PortIndex, statistics: LinkStatistics },
+}
+
+/// Whether routes may rely on a link. Records are forwarded in every state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkState {
+    /// The first round trip with this run of the neighbor is not complete.
+    #[default]
+    Connecting,
+    InService,
+    /// No cell arrives.
+    Silent,
+    /// Cells arrive, but the neighbor receives none.
+    OneWay,
+    /// The least round trip exceeds what the declared latency allows.
+    HighLatency,
+    /// Too many cells are lost for retransmission to repair.
+    HighLoss,
+    /// The link works again and waits for its hold-down timer.
+    HoldDown,
+    /// The network description no longer has the link.
+    Removed,
+}
+
+impl LinkState {
+    /// Returns whether the state is [`Self::InService`].
+    pub fn is_in_service(self) -> bool {
+        self == Self::InService
+    }
+}
+
+/// One send slot of a link. All times are on the relay's clock and independent of the payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slot {
+    pub port: PortIndex,
+    pub schedule: Schedule,
+    /// The slot's time in the published schedule.
+    pub slot_time_ns: u64,
+    /// The cut-off: pass everything that arrived by this time to the forwarder, then fill the slot.
+    pub prepare_ns: u64,
+    /// When to send the cells: the slot time plus secret noise, or later while catching up.
+    pub release_ns: u64,
+}
+
+/// Counters of one link since it was added, and its current condition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkStatistics {
+    pub state: LinkState,
+    /// The filtered least round trip, or 0 if it is unknown.
+    pub round_trip_ns: u64,
+    pub queued_records: u64,
+    pub sent_cells: u64,
+    pub received_cells: u64,
+    /// Cell indices that were skipped by the neighbor or did not arrive in order.
+    pub lost_cells: u64,
+    /// Datagrams of an impossible size or that failed authentication. Includes the padding that a
+    /// neighbor sends before it has a session.
+    pub rejected_cells: u64,
+    /// Authentic cells that were duplicated, reordered or replayed.
+    pub replayed_cells: u64,
+    /// Authentic cells with invalid content.
+    pub malformed_cells: u64,
+    /// Slots sent more than 1 ms after their slot time.
+    pub late_slots: u64,
+    /// Slots never sent because a stall exceeded the catch-up limit.
+    pub skipped_slots: u64,
+    pub max_lateness_ns: u64,
+    /// Slots in which the socket refused a cell.
+    pub send_errors: u64,
+    /// Slots in which more datagrams arrived than the receive limit allows.
+    pub receive_limited_slots: u64,
+    pub guaranteed_bytes: u64,
+    pub control_bytes: u64,
+    /// Bytes of overdue and retransmitted guaranteed records.
+    pub spare_bytes: u64,
+    pub overdue_records: u64,
+    pub retransmitted_records: u64,
+    /// Records that expired or met a full queue.
+    pub dropped_records: u64,
+    /// Received records whose next port does not exist.
+    pub unroutable_records: u64,
+    /// Sessions established, rekeys included.
+    pub handshakes: u64,
+}

@@ -1,0 +1,272 @@
+//! All links of one relay, and the stateless forwarding of records between them.
+
+use std::collections::VecDeque;
+
+use arrayvec::ArrayVec;
+use flatwire_model::timing::{CLOCK_DRIFT_PPM, GUARD_NS};
+use flatwire_model::{
+    BudgetIndex, HOP_ENTRY_BYTES, InboundRecord, MAX_CONTROL_HOP_COUNT, MAX_HOP_COUNT, NS_PER_S,
+    Network, OutboundRecord, PortIndex, RecordBody, RelayId,
+};
+
+use crate::clock_filter::scale_by_ppm;
+use crate::link::{Link, LinkConfig, RoutedRecord};
+use crate::queue::{HopTimes, RecordClass};
+use crate::session::PlaintextBuffer;
+use crate::wire::record::{Record, Timing};
+use crate::{ForwarderCommand, ForwarderEvent, LinkState, LinkStatistics, Slot};
+
+/// Records are dropped when this many events wait.
+const RECORD_EVENT_LIMIT: usize = 32_768;
+const EVENT_LIMIT: usize = RECORD_EVENT_LIMIT + 1_024;
+/// Time after which a queued control record is dropped. Its sender has retried by then.
+const CONTROL_EXPIRY_NS: u64 = 2 * NS_PER_S;
+
+/// The bounded output queue of the forwarder.
+#[derive(Debug, Default)]
+pub struct EventQueue(VecDeque<ForwarderEvent>);
+
+impl EventQueue {
+    /// Returns `false` if the queue is full.
+    pub fn push_event(&mut self, event: ForwarderEvent) -> bool {
+        let is_record = matches!(event, ForwarderEvent::Record(_));
+        let has_space = self.0.len() < if is_record { RECORD_EVENT_LIMIT } else { EVENT_LIMIT };
+        if has_space {
+            self.0.push_back(event);
+        }
+        has_space
+    }
+}
+
+/// The links of a relay, indexed by port. Removed links leave `None`.
+#[derive(Debug, Default)]
+struct LinkTable(Vec<Option<Box<Link>>>);
+
+impl LinkTable {
+    fn get_link(&self, port: PortIndex) -> Option<&Link> {
+        self.0.get(port.to_index())?.as_deref()
+    }
+
+    fn get_link_mut(&mut self, port: PortIndex) -> Option<&mut Link> {
+        self.0.get_mut(port.to_index())?.as_deref_mut()
+    }
+
+    /// Queues `record` on the first port of its path. Returns `false` if there is no such link.
+    fn forward_record(&mut self, now_ns: u64, record: RoutedRecord) -> bool {
+        let (port, record, class) = match record {
+            RoutedRecord::Guaranteed {
+                nominal_start_ns,
+                origin_ns,
+                path: [port, budget, path @ ..],
+                body,
+            } => {
+                let eligible_ns = nominal_start_ns + GUARD_NS;
+                let deadline_ns = eligible_ns + BudgetIndex(*budget).to_ns();
+                let class =
+                    RecordClass::Guaranteed(HopTimes { eligible_ns, deadline_ns, origin_ns });
+                (port, Record::Guaranteed { timing: Timing::default(), path, body }, class)
+            }
+            RoutedRecord::Control { priority, path: [port, path @ ..], body } => {
+                let class =
+                    RecordClass::Control { priority, expiry_ns: now_ns + CONTROL_EXPIRY_NS };
+                (port, Record::Control { priority, path, body }, class)
+            }
+            _ => return false,
+        };
+        let link = self.get_link_mut(PortIndex(*port));
+        link.map(|link| link.queue.push_record(&record, class)).is_some()
+    }
+}
+
+/// Seals, opens, schedules and forwards the cells of one relay.
+#[derive(Debug)]
+pub struct Forwarder {
+    relay: RelayId,
+    seed: [u8; 32],
+    links: LinkTable,
+    events: EventQueue,
+    plaintext: Box<PlaintextBuffer>,
+}
+
+impl Forwarder {
+    /// Creates the links of `relay`. `seed` determines the release noise and must be secret.
+    pub fn new(now_ns: u64, network: &Network, relay: RelayId, seed: [u8; 32]) -> Self {
+        let mut forwarder = Self {
+            relay,
+            seed,
+            links: LinkTable::default(),
+            events: EventQueue::default(),
+            plaintext: Box::new([0; _]),
+        };
+        forwarder.set_network(now_ns, network);
+        forwarder
+    }
+
+    /// Reserves address space for full queues on all present links. Afterwards only
+    /// [`ForwarderCommand::SetNetwork`] allocates.
+    pub fn reserve_memory(&mut self) {
+        self.events.0.reserve_exact(EVENT_LIMIT.saturating_sub(self.events.0.len()));
+        for link in self.links.0.iter_mut().flatten() {
+            link.queue.reserve_memory();
+        }
+    }
+
+    /// Handles a request from the rest of the relay. A record for a removed link is dropped.
+    pub fn handle_command(&mut self, now_ns: u64, command: ForwarderCommand) {
+        match command {
+            ForwarderCommand::Send(record) => self.send_record(now_ns, &record),
+            ForwarderCommand::KeyExchange(command) => {
+                if let Some(link) = self.links.get_link_mut(command.port) {
+                    link.handle_key_action(now_ns, command.action, &mut self.events);
+                }
+            }
+            ForwarderCommand::SetNetwork(network) => self.set_network(now_ns, &network),
+            ForwarderCommand::ReportStatistics => {
+                for port in (0..self.links.0.len()).map(PortIndex::from_index) {
+                    if let Some(statistics) = self.get_statistics(port) {
+                        self.events.push_event(ForwarderEvent::Statistics { port, statistics });
+                    }
+                }
+            }
+        }
+    }
+
+    /// Handles a datagram that arrived on `port` at or before `arrival_ns`. The closer that time is
+    /// to the real arrival, the tighter the clock filter. Invalid input is counted and dropped.
+    pub fn handle_cell(&mut self, arrival_ns: u64, port: PortIndex, cell: &[u8]) {
+        // While the link is out of the table, a record cannot return through its arrival port.
+        let Some(mut link) = self.links.0.get_mut(port.to_index()).and_then(Option::take) else {
+            return;
+        };
+        let (mut dropped_count, mut unroutable_count) = (0, 0);
+        let route_record = |record: RoutedRecord, events: &mut EventQueue| match convert_to_inbound(
+            record, arrival_ns, port,
+        ) {
+            Some(inbound) => {
+                dropped_count += u64::from(!events.push_event(ForwarderEvent::Record(inbound)));
+            }
+            None => unroutable_count += u64::from(!self.links.forward_record(arrival_ns, record)),
+        };
+        link.handle_cell(arrival_ns, cell, &mut self.plaintext, &mut self.events, route_record);
+        link.statistics.dropped_records += dropped_count;
+        link.statistics.unroutable_records += unroutable_count;
+        self.links.0[port.to_index()] = Some(link);
+    }
+
+    /// Returns the next unfilled slot of `port`, or `None` if the port has no link.
+    pub fn get_next_slot(&self, port: PortIndex) -> Option<Slot> {
+        self.links.get_link(port).map(|link| link.clock.next_slot())
+    }
+
+    /// Iterates over the next unfilled slot of each link.
+    pub fn iter_slots(&self) -> impl Iterator<Item = Slot> {
+        self.links.0.iter().flatten().map(|link| link.clock.next_slot())
+    }
+
+    /// Returns the unfilled slot with the earliest prepare time.
+    pub fn poll_slot(&self) -> Option<Slot> {
+        self.iter_slots().min_by_key(|slot| slot.prepare_ns)
+    }
+
+    /// Replaces the content of `buffer` with the sealed cells of the next slot of `port`. Call it at
+    /// or after the slot's prepare time, and never send the cells before the returned release time.
+    ///
+    /// Returns `None` if the port has no link, or if a stall made it skip to a slot not yet due.
+    pub fn fill_slot(
+        &mut self,
+        now_ns: u64,
+        port: PortIndex,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Slot> {
+        self.links.get_link_mut(port)?.fill_slot(now_ns, buffer, &mut self.events)
+    }
+
+    /// Updates the statistics with the real send time of a filled slot and the socket's result.
+    pub fn record_send(&mut self, slot: &Slot, sent_ns: u64, has_error: bool) {
+        if let Some(link) = self.links.get_link_mut(slot.port) {
+            let counted_ns = slot.release_ns - slot.slot_time_ns;
+            link.record_lateness(counted_ns, sent_ns.saturating_sub(slot.slot_time_ns));
+            link.statistics.send_errors += u64::from(has_error);
+        }
+    }
+
+    /// Counts a slot in which the driver stopped reading from `port` at its receive limit.
+    pub fn record_receive_limit(&mut self, port: PortIndex) {
+        if let Some(link) = self.links.get_link_mut(port) {
+            link.statistics.receive_limited_slots += 1;
+        }
+    }
+
+    /// Returns how many cells the neighbor on `port` sends during one local slot, rounded up.
+    pub fn count_inbound_cells_per_slot(&self, port: PortIndex) -> u64 {
+        self.links.get_link(port).map_or(0, Link::count_inbound_cells_per_slot)
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<ForwarderEvent> {
+        let event = self.events.0.pop_front();
+        if self.events.0.is_empty() {
+            // Restarts the ring at its first entry, so that the rest never becomes resident.
+            self.events.0.clear();
+        }
+        event
+    }
+
+    /// Returns the counters of `port`, or `None` if the port has no link.
+    pub fn get_statistics(&self, port: PortIndex) -> Option<LinkStatistics> {
+        self.links.get_link(port).map(Link::get_statistics)
+    }
+
+    fn send_record(&mut self, now_ns: u64, record: &OutboundRecord) {
+        match *record {
+            OutboundRecord::Guaranteed { ref path, origin_ns, nominal_start_ns, ref body } => {
+                let path: &ArrayVec<u8, { MAX_HOP_COUNT * HOP_ENTRY_BYTES }> =
+                    &path.iter().flat_map(|hop| [hop.port.0, hop.budget.0]).collect();
+                let record = RoutedRecord::Guaranteed { nominal_start_ns, origin_ns, path, body };
+                self.links.forward_record(now_ns, record);
+            }
+            OutboundRecord::Control { ref path, priority, ref body } => {
+                let path: &ArrayVec<u8, MAX_CONTROL_HOP_COUNT> =
+                    &path.iter().map(|port| port.0).collect();
+                self.links.forward_record(now_ns, RoutedRecord::Control { priority, path, body });
+            }
+        }
+    }
+
+    fn set_network(&mut self, now_ns: u64, network: &Network) {
+        let directions = &network.get_relay(self.relay).ports;
+        self.links.0.resize_with(directions.len(), || None);
+        for (index, entry) in self.links.0.iter_mut().enumerate() {
+            let port = PortIndex::from_index(index);
+            match (entry.as_mut(), LinkConfig::new(network, directions[index])) {
+                (Some(link), Some(config)) => link.set_config(config),
+                (None, Some(config)) => {
+                    *entry = Some(Box::new(Link::new(now_ns, port, config, self.seed)));
+                }
+                (Some(_), None) => {
+                    *entry = None;
+                    let state = LinkState::Removed;
+                    self.events.0.push_back(ForwarderEvent::LinkState { port, state });
+                }
+                (None, None) => {}
+            }
+        }
+    }
+}
+
+/// Returns the event for `record` if its path ends at this relay.
+fn convert_to_inbound(record: RoutedRecord, now_ns: u64, port: PortIndex) -> Option<InboundRecord> {
+    let copy_body = |body| RecordBody::try_from(body).expect("the decoder limits the body length");
+    match record {
+        RoutedRecord::Guaranteed { origin_ns, path: [], body, .. } => {
+            // Each relay measured its part of the age on a clock that may be slower than this one.
+            let drift_ns = scale_by_ppm(now_ns.saturating_sub(origin_ns), 2 * CLOCK_DRIFT_PPM);
+            let origin_ns = origin_ns.saturating_sub(drift_ns as u64);
+            Some(InboundRecord::Guaranteed { origin_ns, body: copy_body(body) })
+        }
+        RoutedRecord::Control { priority, path: [], body } => {
+            Some(InboundRecord::Control { port, priority, body: copy_body(body) })
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,99 @@
+//! Link state with hysteresis.
+//!
+//! All timers run on the link's active time, which stands still while this relay is stalled: a
+//! relay that resumes has no evidence against its neighbors.
+
+use flatwire_model::{NS_PER_MS, NS_PER_S};
+
+use crate::LinkState;
+
+/// Busy hosts stall for tens of milliseconds, and protection is to be restored within 250 ms.
+const MIN_SILENCE_TIMEOUT_NS: u64 = 100 * NS_PER_MS;
+const SILENCE_TIMEOUT_PERIODS: u64 = 8;
+/// How long the round trip must stay above its limit to take a link out of service.
+const HIGH_LATENCY_TIMEOUT_NS: u64 = 200 * NS_PER_MS;
+const MIN_HOLD_DOWN_NS: u64 = 50 * NS_PER_MS;
+const MAX_HOLD_DOWN_NS: u64 = 1_600 * NS_PER_MS;
+/// Time in service after which the hold-down returns to its minimum.
+const STABLE_NS: u64 = 5 * NS_PER_S;
+const LOSS_WINDOW_NS: u64 = 500 * NS_PER_MS;
+const LOSS_WINDOW_MIN_CELLS: u64 = 128;
+const HIGH_LOSS_ENTER_PERCENT: u64 = 25;
+const HIGH_LOSS_EXIT_PERCENT: u64 = 15;
+
+#[derive(Debug, Default)]
+pub struct LinkHealth {
+    state: LinkState,
+    state_changed_ns: u64,
+    active_ns: u64,
+    last_cell_ns: u64,
+    last_good_latency_ns: u64,
+    /// Doubles with each failure; zero until the first.
+    hold_down_ns: u64,
+    loss_window_start_ns: u64,
+    window_received_count: u64,
+    window_lost_count: u64,
+    has_high_loss: bool,
+}
+
+impl LinkHealth {
+    pub fn advance_time(&mut self, elapsed_ns: u64) {
+        self.active_ns += elapsed_ns;
+    }
+
+    /// Notes a fresh, authentic cell that follows `lost_count` missing ones.
+    pub fn record_cell(&mut self, lost_count: u64) {
+        self.last_cell_ns = self.active_ns;
+        self.window_received_count += 1;
+        self.window_lost_count += lost_count;
+        let cell_count = self.window_received_count + self.window_lost_count;
+        if cell_count >= LOSS_WINDOW_MIN_CELLS
+            && self.active_ns - self.loss_window_start_ns >= LOSS_WINDOW_NS
+        {
+            let limit_percent =
+                if self.has_high_loss { HIGH_LOSS_EXIT_PERCENT } else { HIGH_LOSS_ENTER_PERCENT };
+            self.has_high_loss = self.window_lost_count * 100 > cell_count * limit_percent;
+            self.loss_window_start_ns = self.active_ns;
+            (self.window_received_count, self.window_lost_count) = (0, 0);
+        }
+    }
+
+    /// Returns whether a neighbor that sends every `period_ns` has exceeded the silence timeout.
+    pub fn is_silent(&self, period_ns: u64) -> bool {
+        let timeout_ns = MIN_SILENCE_TIMEOUT_NS.max(SILENCE_TIMEOUT_PERIODS * period_ns);
+        self.active_ns - self.last_cell_ns > timeout_ns
+    }
+
+    /// Returns the new state. `failure` is a condition that takes effect at once.
+    pub fn update_state(
+        &mut self,
+        failure: Option<LinkState>,
+        has_good_latency: bool,
+    ) -> LinkState {
+        if has_good_latency {
+            self.last_good_latency_ns = self.active_ns;
+        }
+        let was_in_service = self.state.is_in_service();
+        let is_latency_tolerated =
+            was_in_service && self.active_ns - self.last_good_latency_ns < HIGH_LATENCY_TIMEOUT_NS;
+        let state_age_ns = self.active_ns - self.state_changed_ns;
+        let held_down_ns = if self.state == LinkState::HoldDown { state_age_ns } else { 0 };
+        let state = match failure {
+            Some(state) => state,
+            None if !has_good_latency && !is_latency_tolerated => LinkState::HighLatency,
+            None if self.has_high_loss => LinkState::HighLoss,
+            None if was_in_service || held_down_ns >= self.hold_down_ns => LinkState::InService,
+            None => LinkState::HoldDown,
+        };
+        if state == self.state {
+            return state;
+        }
+        if was_in_service {
+            let doubled_ns = if state_age_ns < STABLE_NS { 2 * self.hold_down_ns } else { 0 };
+            self.hold_down_ns = doubled_ns.clamp(MIN_HOLD_DOWN_NS, MAX_HOLD_DOWN_NS);
+        }
+        self.state = state;
+        self.state_changed_ns = self.active_ns;
+        state
+    }
+}

@@ -1,0 +1,51 @@
+//! The part of the network description that one link needs.
+
+use flatwire_model::{AdminState, DirectedLinkId, NS_PER_S, Network, Schedule};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkConfig {
+    pub schedule: Schedule,
+    /// The neighbor's published schedule. Slot times follow its announced timeline instead.
+    pub inbound_schedule: Schedule,
+    pub latency_ns: u64,
+    pub capacity_bps: u64,
+    /// Slot times are congruent to this modulo the period.
+    pub phase_ns: u64,
+    /// Whether this end starts the handshakes.
+    pub is_initiator: bool,
+}
+
+impl LinkConfig {
+    /// Returns `None` if the link or one of its relays is removed.
+    pub fn new(network: &Network, direction: DirectedLinkId) -> Option<Self> {
+        let link = network.get_link(direction);
+        let [a, b] = link.relays.map(|relay| network.get_relay(relay).state);
+        // The links of a relay share a phase, so that one wake-up serves them all. Fibonacci
+        // hashing spreads the phases of relays that share a host.
+        let phase_ns = u32::from(network.get_sender(direction).0).wrapping_mul(0x9E37_79B9);
+        (![link.state, a, b].contains(&AdminState::Removed)).then(|| Self {
+            schedule: network.get_schedule(direction),
+            inbound_schedule: network.get_schedule(direction.to_reverse()),
+            latency_ns: link.latency_ns,
+            capacity_bps: link.capacity_bps,
+            phase_ns: phase_ns.into(),
+            is_initiator: direction.to_side() == 0,
+        })
+    }
+
+    /// Returns the first slot time at or after `time_ns`.
+    pub fn align_slot_time_ns(&self, time_ns: u64) -> u64 {
+        let period_ns = self.schedule.period_ns();
+        time_ns + (self.phase_ns + period_ns - time_ns % period_ns) % period_ns
+    }
+
+    /// Returns how long the link takes to transmit one slot of `schedule`.
+    pub fn compute_serialization_ns(&self, schedule: Schedule) -> u64 {
+        (schedule.slot_wire_bits() * NS_PER_S).div_ceil(self.capacity_bps)
+    }
+
+    /// Returns the time from a message to its reply, slot waits and serialization included.
+    pub fn compute_reply_time_ns(&self) -> u64 {
+        2 * (self.latency_ns + self.schedule.period_ns() + self.inbound_schedule.period_ns())
+    }
+}

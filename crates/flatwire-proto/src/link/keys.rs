@@ -1,0 +1,126 @@
+//! When a link starts handshakes, how their messages travel, and when keys change.
+
+use flatwire_model::{NS_PER_MS, NS_PER_S};
+
+use super::Link;
+use crate::forwarder::EventQueue;
+use crate::key_exchange::{HandshakeMessage, KeyAction, KeyRequest};
+use crate::session::{KeyRole, Session};
+use crate::wire::link_message::LinkMessage;
+use crate::{ForwarderEvent, KeyExchangeEvent};
+
+const REKEY_INTERVAL_NS: u64 = 120 * NS_PER_S;
+const REKEY_RETRY_NS: u64 = NS_PER_S;
+const CONNECT_RETRY_NS: u64 = 40 * NS_PER_MS;
+/// Time that a new session gets, beyond three round trips, before another handshake starts.
+const CONFIRMATION_TIMEOUT_NS: u64 = 200 * NS_PER_MS;
+/// Caps the public-key work that replayed handshake cells can cause.
+const MIN_READ_INTERVAL_NS: u64 = 10 * NS_PER_MS;
+/// How long a session outlives a change of static keys, while the neighbor learns of the change.
+const KEY_ROTATION_GRACE_NS: u64 = 60 * NS_PER_S;
+
+#[derive(Debug, Default)]
+pub struct HandshakeState {
+    rekey_ns: u64,
+    retry_ns: u64,
+    next_read_ns: u64,
+    /// A message, and its nonce, that waits for a cell of its own.
+    pub pending_cell: Option<(HandshakeMessage, u64)>,
+}
+
+impl Link {
+    pub fn handle_key_action(&mut self, now_ns: u64, action: KeyAction, events: &mut EventQueue) {
+        match action {
+            KeyAction::Send { message, .. } if self.is_bidirectional() => {
+                self.queue.push_link_message(&LinkMessage::Handshake(message));
+            }
+            KeyAction::Send { message, nonce } => {
+                self.handshake.pending_cell = Some((message, nonce))
+            }
+            KeyAction::Install(KeyRole::Current, session) => {
+                self.handshake.rekey_ns = now_ns + REKEY_INTERVAL_NS;
+                self.handshake.retry_ns =
+                    now_ns + 3 * self.config.compute_reply_time_ns() + CONFIRMATION_TIMEOUT_NS;
+                self.activate_session(session, events);
+            }
+            KeyAction::Install(role, session) => {
+                if role == KeyRole::Handshake {
+                    self.sessions.limit_lifetime(now_ns + KEY_ROTATION_GRACE_NS);
+                    self.handshake = HandshakeState::default();
+                }
+                self.set_session(role, Some(session), events);
+            }
+        }
+    }
+
+    /// Expires sessions and asks for a handshake when one is due.
+    pub(super) fn update_keys(&mut self, now_ns: u64, events: &mut EventQueue) {
+        if let Some(session) = self.sessions.take_expired(now_ns) {
+            self.push_key_request(KeyRequest::Free(session), events);
+        }
+        if !self.config.is_initiator || now_ns < self.handshake.retry_ns {
+            return;
+        }
+        let retry_interval_ns = match self.is_bidirectional() {
+            true if now_ns < self.handshake.rekey_ns => return,
+            true => REKEY_RETRY_NS,
+            false => CONNECT_RETRY_NS.max(4 * self.config.schedule.period_ns()),
+        };
+        self.handshake.retry_ns = now_ns + retry_interval_ns;
+        self.push_key_request(KeyRequest::Initiate, events);
+    }
+
+    pub(super) fn handle_handshake_message(
+        &mut self,
+        now_ns: u64,
+        message: HandshakeMessage,
+        events: &mut EventQueue,
+    ) {
+        if now_ns >= self.handshake.next_read_ns {
+            self.handshake.next_read_ns = now_ns + MIN_READ_INTERVAL_NS;
+            self.push_key_request(KeyRequest::Read(message), events);
+        }
+    }
+
+    /// Handles the proof that the neighbor sends with the session `role`: older keys are obsolete.
+    pub(super) fn confirm_session(&mut self, role: KeyRole, events: &mut EventQueue) {
+        if role == KeyRole::Next
+            && let Some(session) = self.sessions.replace_session(role, None)
+        {
+            self.activate_session(session, events);
+        }
+        if role != KeyRole::Previous {
+            self.set_session(KeyRole::Previous, None, events);
+        }
+    }
+
+    fn activate_session(&mut self, session: Box<Session>, events: &mut EventQueue) {
+        self.statistics.handshakes += 1;
+        self.handshake.pending_cell = None;
+        if self.peer_boot_id.replace(session.peer_boot_id) != Some(session.peer_boot_id) {
+            // The neighbor restarted, so its clock and cell indices are unrelated to the old ones.
+            self.peer = None;
+            self.set_session(KeyRole::Previous, None, events);
+        } else if self.sessions.get_session(KeyRole::Previous).is_none() {
+            let confirmed = self.sessions.replace_session(KeyRole::Current, None);
+            self.set_session(KeyRole::Previous, confirmed, events);
+        }
+        self.set_session(KeyRole::Current, Some(session), events);
+    }
+
+    fn set_session(
+        &mut self,
+        role: KeyRole,
+        session: Option<Box<Session>>,
+        events: &mut EventQueue,
+    ) {
+        if let Some(displaced) = self.sessions.replace_session(role, session) {
+            self.push_key_request(KeyRequest::Free(displaced), events);
+        }
+    }
+
+    fn push_key_request(&self, request: KeyRequest, events: &mut EventQueue) {
+        events
+            .push_event(ForwarderEvent::KeyExchange(KeyExchangeEvent { port: self.port, request }));
+    }
+}

@@ -1,0 +1,114 @@
+//! Both directions of one link, as one of its relays sees them.
+
+mod config;
+mod keys;
+mod peer;
+mod receive;
+mod send;
+
+pub use config::LinkConfig;
+use flatwire_model::{PortIndex, Schedule};
+use keys::HandshakeState;
+use peer::Peer;
+pub use receive::RoutedRecord;
+
+use crate::forwarder::EventQueue;
+use crate::health::LinkHealth;
+use crate::queue::SendQueue;
+use crate::reassembly::Reassembler;
+use crate::session::SessionTable;
+use crate::slot_clock::SlotClock;
+use crate::wire::cell::Stream;
+use crate::{ForwarderEvent, LinkState, LinkStatistics};
+
+#[derive(Debug)]
+pub struct Link {
+    pub clock: SlotClock,
+    pub queue: SendQueue,
+    pub statistics: LinkStatistics,
+    pub sessions: SessionTable,
+    port: PortIndex,
+    config: LinkConfig,
+    handshake: HandshakeState,
+    health: LinkHealth,
+    reassemblers: [Reassembler; Stream::ALL.len()],
+    peer_boot_id: Option<u64>,
+    /// `None` until the first cell from the neighbor's present run.
+    peer: Option<Peer>,
+    last_fill_ns: u64,
+}
+
+impl Link {
+    pub fn new(now_ns: u64, port: PortIndex, config: LinkConfig, seed: [u8; 32]) -> Self {
+        Self {
+            clock: SlotClock::new(now_ns, port, &config, seed),
+            queue: SendQueue::default(),
+            statistics: LinkStatistics::default(),
+            sessions: SessionTable::new(),
+            port,
+            config,
+            handshake: HandshakeState::default(),
+            health: LinkHealth::default(),
+            reassemblers: Default::default(),
+            peer_boot_id: None,
+            peer: None,
+            last_fill_ns: now_ns,
+        }
+    }
+
+    /// Applies `config` from the next slot on. The session and the queues are kept.
+    pub fn set_config(&mut self, config: LinkConfig) {
+        self.config = config;
+        self.clock.set_config(&config);
+        if let Some(peer) = &mut self.peer {
+            peer.set_schedule(peer.schedule, &config);
+        }
+    }
+
+    pub fn get_statistics(&self) -> LinkStatistics {
+        let round_trip_ns = self.peer.as_ref().and_then(|peer| peer.filter.round_trip_ns());
+        let mut statistics =
+            LinkStatistics { round_trip_ns: round_trip_ns.unwrap_or(0) as u64, ..self.statistics };
+        self.queue.update_statistics(&mut statistics);
+        statistics
+    }
+
+    pub fn count_inbound_cells_per_slot(&self) -> u64 {
+        let schedule =
+            self.peer.as_ref().map_or(self.config.inbound_schedule, |peer| peer.schedule);
+        let period_ns = self.config.schedule.period_ns();
+        let cell_count =
+            (period_ns * u64::from(schedule.cells_per_slot)).div_ceil(schedule.period_ns().max(1));
+        // An announced schedule cannot raise the limit above the link's capacity.
+        let cell_ns =
+            self.config.compute_serialization_ns(Schedule { cells_per_slot: 1, ..schedule });
+        cell_count.min(period_ns.div_ceil(cell_ns))
+    }
+
+    fn is_silent(&self) -> bool {
+        self.peer.as_ref().is_none_or(|peer| self.health.is_silent(peer.schedule.period_ns()))
+    }
+
+    /// Returns whether each relay receives the other's cells.
+    fn is_bidirectional(&self) -> bool {
+        !self.is_silent() && self.peer.as_ref().is_some_and(|peer| peer.is_receiving)
+    }
+
+    fn update_state(&mut self, events: &mut EventQueue) {
+        let peer = self.peer.as_ref().filter(|peer| peer.acknowledged_cell_index.is_some());
+        let failure = match peer {
+            None => Some(LinkState::Connecting),
+            Some(_) if self.is_silent() => Some(LinkState::Silent),
+            Some(peer) if !peer.is_receiving => Some(LinkState::OneWay),
+            Some(_) => None,
+        };
+        let has_good_latency = peer.is_some_and(|peer| peer.filter.is_within_declared_delay());
+        let state = self.health.update_state(failure, has_good_latency);
+        // If the event queue is full, the next slot reports the state.
+        if state != self.statistics.state
+            && events.push_event(ForwarderEvent::LinkState { port: self.port, state })
+        {
+            self.statistics.state = state;
+        }
+    }
+}

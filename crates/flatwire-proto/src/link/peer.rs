@@ -1,0 +1,136 @@
+//! What a link knows about one run of its neighbor, and the feedback that it owes the neighbor.
+
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+use flatwire_model::timing::{FILTER_ERROR_NS, SEND_JITTER_NS};
+use flatwire_model::{NS_PER_MS, Schedule};
+
+use super::LinkConfig;
+use crate::clock_filter::{ClockFilter, DeclaredDelay};
+use crate::queue::SendQueue;
+use crate::wire::link_message::{LinkMessage, Status};
+use crate::wire::record::Timing;
+use crate::wire::timeline::Timeline;
+
+const MIN_STATUS_INTERVAL_NS: u64 = 50 * NS_PER_MS;
+const STATUS_INTERVAL_PERIODS: u64 = 16;
+/// A retransmission request is sent in this many consecutive slots, since it can be lost too.
+const REQUEST_REPEAT_COUNT: u8 = 3;
+const MAX_PENDING_REQUESTS: usize = 32;
+
+#[derive(Debug)]
+pub struct Peer {
+    pub timeline: Timeline,
+    /// The schedule on which the neighbor really sends.
+    pub schedule: Schedule,
+    pub next_cell_index: u64,
+    pub filter: ClockFilter,
+    /// The neighbor's latest status says that it receives this relay's cells.
+    pub is_receiving: bool,
+    /// `Status::next_cell_index` of the latest status that said so. Once it is set, the neighbor
+    /// can compute the ages of guaranteed records.
+    pub acknowledged_cell_index: Option<u64>,
+    /// The neighbor announces its timeline and waits for a status.
+    pub needs_status: bool,
+    /// From the mapped deadline to the next nominal start.
+    jitter_ns: i64,
+    /// The latest status queued for the neighbor, and when.
+    sent_status: Option<(Status, u64)>,
+    /// Lost cells, and how many more times to request them.
+    requests: ArrayVec<(Range<u64>, u8), MAX_PENDING_REQUESTS>,
+}
+
+impl Peer {
+    pub fn new(timeline: Timeline, next_cell_index: u64, filter: ClockFilter) -> Self {
+        Self {
+            timeline,
+            schedule: Schedule { cell_bytes: 0, period_us: 0, cells_per_slot: 0 },
+            next_cell_index,
+            filter,
+            is_receiving: false,
+            acknowledged_cell_index: None,
+            needs_status: true,
+            jitter_ns: 0,
+            sent_status: None,
+            requests: ArrayVec::new(),
+        }
+    }
+
+    /// Recomputes the allowances for a neighbor that sends on `schedule`.
+    pub fn set_schedule(&mut self, schedule: Schedule, config: &LinkConfig) {
+        let [inbound_cell_ns, outbound_cell_ns] = [schedule, config.schedule].map(|schedule| {
+            config.compute_serialization_ns(Schedule { cells_per_slot: 1, ..schedule })
+        });
+        self.schedule = schedule;
+        // `HopTiming::jitter_ns`, less the first cell's serialization, which the filter includes.
+        let serialization_ns = config.compute_serialization_ns(schedule) - inbound_cell_ns;
+        self.jitter_ns = (SEND_JITTER_NS + serialization_ns + FILTER_ERROR_NS) as i64;
+        self.filter.set_declared_delay(DeclaredDelay {
+            inbound_ns: (config.latency_ns + inbound_cell_ns) as i64,
+            outbound_ns: (config.latency_ns + outbound_cell_ns) as i64,
+        });
+    }
+
+    /// Returns the nominal start on the next hop of a record that started in `slot_time_ns`.
+    pub fn compute_nominal_start_ns(&self, timing: Timing, slot_time_ns: u64) -> u64 {
+        (self.filter.map_to_arrival_ns(slot_time_ns) + timing.slack_ns + self.jitter_ns).max(0)
+            as u64
+    }
+
+    /// Returns a lower bound of the local time at which the record's age was zero, or 0.
+    pub fn compute_origin_ns(&self, timing: Timing, slot_time_ns: u64) -> u64 {
+        let times = self.filter.map_to_lower_bound_ns(slot_time_ns).zip(timing.age_ns);
+        times.map_or(0, |(local_ns, age_ns)| (local_ns - age_ns).max(0) as u64)
+    }
+
+    /// Handles a status that the neighbor sent at `peer_time_ns`.
+    pub fn handle_status(&mut self, status: Status, peer_time_ns: u64) {
+        self.filter.add_report(status.offset_ns, peer_time_ns);
+        self.is_receiving = status.is_receiving;
+        if status.is_receiving {
+            self.acknowledged_cell_index = Some(status.next_cell_index);
+        }
+    }
+
+    pub fn request_cells(&mut self, cells: Range<u64>) {
+        if self.requests.is_full() {
+            self.requests.remove(0);
+        }
+        self.requests.push((cells, REQUEST_REPEAT_COUNT));
+    }
+
+    /// Queues the status and the retransmission requests that are due in this slot.
+    pub fn queue_feedback(
+        &mut self,
+        now_ns: u64,
+        period_ns: u64,
+        is_silent: bool,
+        queue: &mut SendQueue,
+    ) {
+        // Link messages precede other control records, so they must not build a backlog.
+        if queue.has_link_message() {
+            return;
+        }
+        let status = Status {
+            is_receiving: !is_silent && self.filter.has_report(),
+            offset_ns: self.filter.compute_report_ns(now_ns),
+            next_cell_index: self.next_cell_index,
+        };
+        let interval_ns = MIN_STATUS_INTERVAL_NS.max(STATUS_INTERVAL_PERIODS * period_ns);
+        let is_due = self.sent_status.is_none_or(|(sent, sent_ns)| {
+            now_ns >= sent_ns + interval_ns
+                || sent.is_receiving != status.is_receiving
+                || sent.offset_ns.abs_diff(status.offset_ns) > FILTER_ERROR_NS
+        });
+        if std::mem::take(&mut self.needs_status) || is_due {
+            self.sent_status = Some((status, now_ns));
+            queue.push_link_message(&LinkMessage::Status(status));
+        }
+        self.requests.retain(|(cells, repeat_count)| {
+            queue.push_link_message(&LinkMessage::Retransmit(cells.clone()));
+            *repeat_count -= 1;
+            *repeat_count > 0
+        });
+    }
+}

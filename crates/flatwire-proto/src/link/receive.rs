@@ -1,0 +1,164 @@
+//! The receive path of a link.
+
+use flatwire_model::{ControlPriority, Schedule};
+
+use super::Link;
+use super::peer::Peer;
+use crate::clock_filter::ClockFilter;
+use crate::forwarder::EventQueue;
+use crate::reassembly::Reassembler;
+use crate::session::{OpenedCell, PlaintextBuffer};
+use crate::wire::Malformed;
+use crate::wire::cell::{read_segment, read_send_delay_ns};
+use crate::wire::link_message::LinkMessage;
+use crate::wire::record::Record;
+use crate::wire::timeline::Timeline;
+
+/// A gap counts toward the loss rate with at most this many slots: an outage is not a lossy link.
+const MAX_LOSS_SLOTS_PER_GAP: u64 = 4;
+
+/// A record with times on the local clock. `path` starts with the next hop, or is empty.
+#[derive(Clone, Copy, Debug)]
+pub enum RoutedRecord<'a> {
+    Guaranteed { nominal_start_ns: u64, origin_ns: u64, path: &'a [u8], body: &'a [u8] },
+    Control { priority: ControlPriority, path: &'a [u8], body: &'a [u8] },
+}
+
+impl Link {
+    /// Authenticates `cell` and passes the records that end in it to `route_record`.
+    pub fn handle_cell(
+        &mut self,
+        arrival_ns: u64,
+        cell: &[u8],
+        buffer: &mut PlaintextBuffer,
+        events: &mut EventQueue,
+        route_record: impl FnMut(RoutedRecord, &mut EventQueue),
+    ) {
+        match self.sessions.open_cell(cell, buffer) {
+            None => self.statistics.rejected_cells += 1,
+            // While the session works, the neighbor has no reason to send a handshake cell.
+            Some(OpenedCell::Handshake(_)) if self.is_bidirectional() => {
+                self.statistics.replayed_cells += 1;
+            }
+            Some(OpenedCell::Handshake(message)) => {
+                self.handle_handshake_message(arrival_ns, message, events);
+            }
+            Some(OpenedCell::Session { role, cell_index, mut plaintext }) => {
+                self.confirm_session(role, events);
+                if self.peer.as_ref().is_some_and(|peer| cell_index < peer.next_cell_index) {
+                    self.statistics.replayed_cells += 1;
+                    return;
+                }
+                let result = self
+                    .read_header(arrival_ns, cell_index, cell.len() as u16, &mut plaintext)
+                    .and_then(|slot_time_ns| {
+                        self.read_records(arrival_ns, slot_time_ns, plaintext, events, route_record)
+                    });
+                if result.is_err() {
+                    self.statistics.malformed_cells += 1;
+                    self.reassemblers.iter_mut().for_each(Reassembler::discard_partial);
+                }
+            }
+        }
+    }
+
+    /// Removes the send delay and any timeline from `plaintext`, updates the clock filter, detects
+    /// lost cells, and returns the cell's slot time on the neighbor's clock.
+    fn read_header(
+        &mut self,
+        arrival_ns: u64,
+        cell_index: u64,
+        cell_bytes: u16,
+        plaintext: &mut &[u8],
+    ) -> Result<u64, Malformed> {
+        let send_delay_ns = read_send_delay_ns(plaintext)?;
+        let announced = read_timeline(plaintext)?;
+        let timeline =
+            announced.or(self.peer.as_ref().map(|peer| peer.timeline)).ok_or(Malformed)?;
+        let slot_time_ns = timeline.compute_slot_time_ns(cell_index)?;
+        let send_ns = slot_time_ns + send_delay_ns;
+        let is_first_cell = self.peer.is_none();
+        let peer = self.peer.get_or_insert_with(|| {
+            Peer::new(timeline, cell_index, ClockFilter::new(arrival_ns, send_ns))
+        });
+        peer.timeline = timeline;
+        peer.needs_status |= announced.is_some();
+        let Timeline { period_us, cells_per_slot, .. } = timeline;
+        let schedule = Schedule { cell_bytes, period_us, cells_per_slot };
+        if schedule != peer.schedule {
+            peer.set_schedule(schedule, &self.config);
+        }
+        peer.filter.add_sample(arrival_ns, send_ns);
+
+        if peer.next_cell_index + u64::from(timeline.unused_cell_count)
+            == timeline.first_cell_index()
+        {
+            peer.next_cell_index = timeline.first_cell_index();
+        }
+        let lost_count = cell_index - peer.next_cell_index;
+        if lost_count > 0 {
+            peer.request_cells(peer.next_cell_index..cell_index);
+        }
+        if lost_count > 0 || is_first_cell {
+            self.reassemblers.iter_mut().for_each(Reassembler::discard_partial);
+        }
+        peer.next_cell_index = cell_index + 1;
+        self.statistics.received_cells += 1;
+        self.statistics.lost_cells = self.statistics.lost_cells.saturating_add(lost_count);
+        self.health.record_cell(lost_count.min(MAX_LOSS_SLOTS_PER_GAP * u64::from(cells_per_slot)));
+        Ok(slot_time_ns)
+    }
+
+    fn read_records(
+        &mut self,
+        arrival_ns: u64,
+        slot_time_ns: u64,
+        mut plaintext: &[u8],
+        events: &mut EventQueue,
+        mut route_record: impl FnMut(RoutedRecord, &mut EventQueue),
+    ) -> Result<(), Malformed> {
+        let peer = self.peer.as_mut().expect("read_header creates the peer");
+        let mut handshake_message = None;
+        let mut handle_record = |record: Record, start_ns| {
+            match record {
+                Record::Guaranteed { timing, path, body } => {
+                    let nominal_start_ns = peer.compute_nominal_start_ns(timing, start_ns);
+                    let origin_ns = peer.compute_origin_ns(timing, start_ns);
+                    route_record(
+                        RoutedRecord::Guaranteed { nominal_start_ns, origin_ns, path, body },
+                        events,
+                    );
+                }
+                Record::Control { priority, path, body } => {
+                    route_record(RoutedRecord::Control { priority, path, body }, events);
+                }
+                Record::Link { body } => match LinkMessage::decode(body)? {
+                    LinkMessage::Status(status) => peer.handle_status(status, start_ns),
+                    LinkMessage::Retransmit(cells) => self.queue.retransmit_cells(cells),
+                    LinkMessage::Handshake(message) => handshake_message = Some(message),
+                },
+            }
+            Ok(())
+        };
+        while let Some(segment) = read_segment(&mut plaintext)? {
+            let reassembler = &mut self.reassemblers[segment.stream.ok_or(Malformed)? as usize];
+            reassembler.read_segment(&segment, slot_time_ns, &mut handle_record)?;
+        }
+        if let Some(message) = handshake_message {
+            self.handle_handshake_message(arrival_ns, message, events);
+        }
+        Ok(())
+    }
+}
+
+/// Removes the first segment from `plaintext` if it is a timeline.
+fn read_timeline(plaintext: &mut &[u8]) -> Result<Option<Timeline>, Malformed> {
+    let mut remaining = *plaintext;
+    match read_segment(&mut remaining)? {
+        Some(segment) if segment.stream.is_none() => {
+            *plaintext = remaining;
+            Timeline::decode(segment.content).map(Some)
+        }
+        _ => Ok(None),
+    }
+}

@@ -1,0 +1,100 @@
+//! The send path of a link.
+
+use flatwire_model::NS_PER_MS;
+use flatwire_model::timing::SEND_JITTER_NS;
+
+use super::Link;
+use crate::Slot;
+use crate::forwarder::EventQueue;
+use crate::session::{KeyRole, SessionTable};
+use crate::wire::cell::{CellWriter, Stream};
+use crate::wire::timeline::TIMELINE_BYTES;
+
+/// How long sent records are kept for retransmission, beyond two round trips.
+const RETENTION_MARGIN_NS: u64 = 30 * NS_PER_MS;
+
+impl Link {
+    /// Implements [`Forwarder::fill_slot`](crate::Forwarder::fill_slot).
+    pub fn fill_slot(
+        &mut self,
+        now_ns: u64,
+        buffer: &mut Vec<u8>,
+        events: &mut EventQueue,
+    ) -> Option<Slot> {
+        self.advance_time(now_ns);
+        let skipped_count = self.clock.skip_expired_slots(now_ns);
+        self.statistics.skipped_slots += skipped_count;
+        if skipped_count > 0 && self.clock.next_slot().prepare_ns > now_ns {
+            return None;
+        }
+        self.update_state(events);
+        self.update_keys(now_ns, events);
+        let is_silent = self.is_silent();
+        if let Some(peer) = &mut self.peer {
+            let period_ns = self.config.schedule.period_ns();
+            peer.queue_feedback(now_ns, period_ns, is_silent, &mut self.queue);
+        }
+
+        let first_cell_index = self.clock.next_cell_index();
+        let slot = self.clock.take_slot(now_ns);
+        let retention_ns = 2 * self.config.compute_reply_time_ns() + RETENTION_MARGIN_NS;
+        self.queue.start_slot(&slot, retention_ns);
+        if self.get_acknowledged_cell_index().is_none() {
+            self.queue.demote_records(slot.slot_time_ns);
+        }
+        let send_delay_ns = slot.release_ns - slot.slot_time_ns;
+        let cell_bytes = usize::from(slot.schedule.cell_bytes);
+        buffer.resize(cell_bytes * usize::from(slot.schedule.cells_per_slot), 0);
+        for (cell_index, cell) in (first_cell_index..).zip(buffer.chunks_exact_mut(cell_bytes)) {
+            self.fill_cell(cell_index, send_delay_ns, cell);
+        }
+        self.statistics.sent_cells += u64::from(slot.schedule.cells_per_slot);
+        self.record_lateness(0, send_delay_ns);
+        Some(slot)
+    }
+
+    /// Counts a slot whose lateness turned out to be `lateness_ns` instead of `counted_ns`.
+    pub fn record_lateness(&mut self, counted_ns: u64, lateness_ns: u64) {
+        let is_newly_late = counted_ns <= SEND_JITTER_NS && lateness_ns > SEND_JITTER_NS;
+        self.statistics.late_slots += u64::from(is_newly_late);
+        self.statistics.max_lateness_ns = self.statistics.max_lateness_ns.max(lateness_ns);
+    }
+
+    /// Detects a stall of this relay since the previous slot.
+    fn advance_time(&mut self, now_ns: u64) {
+        let elapsed_ns = now_ns.saturating_sub(std::mem::replace(&mut self.last_fill_ns, now_ns));
+        let limit_ns = self.config.schedule.period_ns() + SEND_JITTER_NS;
+        self.health.advance_time(elapsed_ns.min(limit_ns));
+        let served_until_ns = now_ns.saturating_sub(SEND_JITTER_NS);
+        if served_until_ns > self.clock.next_slot().slot_time_ns && elapsed_ns > limit_ns {
+            self.queue.demote_records(served_until_ns);
+        }
+    }
+
+    fn fill_cell(&mut self, cell_index: u64, send_delay_ns: u64, cell: &mut [u8]) {
+        let acknowledged_cell_index = self.get_acknowledged_cell_index();
+        let is_control_only = acknowledged_cell_index.is_none();
+        // The outbound direction may still work, so a handshake takes only a spare cell.
+        if (is_control_only || self.queue.is_idle(Stream::Guaranteed))
+            && let Some((message, nonce)) = self.handshake.pending_cell.take()
+        {
+            return self.sessions.seal_handshake_cell(cell_index, nonce, &message, cell);
+        }
+        let mut writer = CellWriter::new(SessionTable::get_plaintext(cell), send_delay_ns);
+        let timeline = self.clock.timeline();
+        if acknowledged_cell_index.is_none_or(|index| index <= timeline.first_cell_index()) {
+            writer.get_segment_buffer(usize::MAX)[..TIMELINE_BYTES]
+                .copy_from_slice(&timeline.encode());
+            self.queue.charge_control_share(writer.commit_segment(None, TIMELINE_BYTES, 0));
+        }
+        if self.peer.is_some() {
+            self.queue.fill_cell(&mut writer, cell_index, is_control_only);
+        }
+        self.sessions.seal_cell(cell_index, cell);
+    }
+
+    fn get_acknowledged_cell_index(&self) -> Option<u64> {
+        self.sessions.get_session(KeyRole::Current)?;
+        self.peer.as_ref()?.acknowledged_cell_index
+    }
+}

@@ -1,0 +1,84 @@
+//! The order of records within the control stream.
+
+use std::collections::VecDeque;
+
+use flatwire_model::ControlPriority;
+
+use super::pool::{RecordHandle, RecordPool};
+
+/// Most queued records of one priority.
+const PRIORITY_LIMIT: usize = 4_096;
+/// Most queued link messages.
+const LINK_LIMIT: usize = 128;
+/// Link state, receipts and consensus are a group each. The other priorities share the last.
+const GROUP_COUNT: usize = 4;
+
+/// Link messages go first. The groups then share the bytes equally, and within the last group
+/// priorities are strict.
+#[derive(Debug, Default)]
+pub struct ControlQueue {
+    link: VecDeque<RecordHandle>,
+    priorities: [VecDeque<RecordHandle>; ControlPriority::ALL.len()],
+    /// Start tags of start-time fair queueing, in bytes.
+    group_tags: [u64; GROUP_COUNT],
+    virtual_time: u64,
+    record_count: usize,
+}
+
+impl ControlQueue {
+    pub const LIMIT: usize = LINK_LIMIT + PRIORITY_LIMIT * ControlPriority::ALL.len();
+
+    pub fn reserve_memory(&mut self) {
+        self.link.reserve_exact(LINK_LIMIT - self.link.len());
+        for queue in &mut self.priorities {
+            queue.reserve_exact(PRIORITY_LIMIT - queue.len());
+        }
+    }
+
+    pub fn record_count(&self) -> usize {
+        self.record_count
+    }
+
+    pub fn has_link_message(&self) -> bool {
+        !self.link.is_empty()
+    }
+
+    /// Queues a record, or a link message if `priority` is `None`. Returns `false` if it is full.
+    pub fn push_record(
+        &mut self,
+        handle: RecordHandle,
+        priority: Option<ControlPriority>,
+        is_retransmission: bool,
+    ) -> bool {
+        let (queue, limit) = match priority {
+            Some(priority) => (&mut self.priorities[priority as usize], PRIORITY_LIMIT),
+            None => (&mut self.link, LINK_LIMIT),
+        };
+        if queue.len() >= limit {
+            return false;
+        }
+        if is_retransmission {
+            queue.push_front(handle)
+        } else {
+            queue.push_back(handle)
+        }
+        self.record_count += 1;
+        true
+    }
+
+    pub fn pop_record(&mut self, pool: &RecordPool) -> Option<RecordHandle> {
+        self.record_count = self.record_count.checked_sub(1)?;
+        if let Some(handle) = self.link.pop_front() {
+            return Some(handle);
+        }
+        let get_group = |priority: usize| priority.min(GROUP_COUNT - 1);
+        let (tag, priority) = (0..self.priorities.len())
+            .filter(|priority| !self.priorities[*priority].is_empty())
+            .map(|priority| (self.group_tags[get_group(priority)].max(self.virtual_time), priority))
+            .min()?;
+        let handle = self.priorities[priority].pop_front()?;
+        self.virtual_time = tag;
+        self.group_tags[get_group(priority)] = tag + pool[handle].bytes.len() as u64;
+        Some(handle)
+    }
+}

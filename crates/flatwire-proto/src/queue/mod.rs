@@ -1,0 +1,180 @@
+//! The records that wait for one link, and their packing into cells.
+
+mod control;
+mod deadline;
+mod history;
+mod pool;
+mod scheduler;
+
+use std::ops::Range;
+
+use flatwire_model::timing::SEND_JITTER_NS;
+use history::SendHistory;
+pub use pool::{HopTimes, RecordClass};
+use pool::{RecordHandle, RecordPool};
+use scheduler::Scheduler;
+
+use crate::wire::cell::{CellWriter, Stream};
+use crate::wire::link_message::LinkMessage;
+use crate::wire::record::{Record, Timing};
+use crate::{LinkStatistics, Slot};
+
+/// A record that continues in the next segment of its stream.
+#[derive(Debug)]
+struct Transmission {
+    handle: RecordHandle,
+    first_cell_index: u64,
+    sent_bytes: usize,
+}
+
+#[derive(Debug, Default)]
+pub struct SendQueue {
+    pool: RecordPool,
+    scheduler: Scheduler,
+    history: SendHistory,
+    transmissions: [Option<Transmission>; Stream::ALL.len()],
+    sent_bytes: [u64; Stream::ALL.len()],
+    slot_time_ns: u64,
+    release_ns: u64,
+    /// What remains of the current slot's control share.
+    control_quota_bytes: usize,
+}
+
+impl SendQueue {
+    /// Allocates the capacity of every queue, so that no later call allocates.
+    pub fn reserve_memory(&mut self) {
+        // One more record is stored before a full queue refuses it.
+        self.pool.reserve_memory(Scheduler::LIMIT + SendHistory::LIMIT + Stream::ALL.len() + 1);
+        self.scheduler.reserve_memory();
+        self.history.reserve_memory();
+    }
+
+    pub fn push_record(&mut self, record: &Record, class: RecordClass) {
+        let handle = self.pool.store_record(record, class);
+        self.scheduler.push_record(handle, false, &mut self.pool);
+    }
+
+    pub fn push_link_message(&mut self, message: &LinkMessage) {
+        self.push_record(&Record::Link { body: &message.encode() }, RecordClass::Link);
+    }
+
+    pub fn has_link_message(&self) -> bool {
+        self.scheduler.has_link_message()
+    }
+
+    pub fn is_idle(&self, stream: Stream) -> bool {
+        self.transmissions[stream as usize].is_none() && self.scheduler.count_records(stream) == 0
+    }
+
+    pub fn update_statistics(&self, statistics: &mut LinkStatistics) {
+        self.scheduler.update_statistics(statistics);
+        [statistics.control_bytes, statistics.guaranteed_bytes, statistics.spare_bytes] =
+            self.sent_bytes;
+    }
+
+    /// Queues again each record that the neighbor discarded because it lost `cells`.
+    pub fn retransmit_cells(&mut self, cells: Range<u64>) {
+        let incomplete = self.transmissions.iter_mut().filter_map(|transmission| {
+            transmission.take_if(|transmission| transmission.first_cell_index < cells.end)
+        });
+        let complete = self.history.take_records(cells.clone());
+        for handle in incomplete.map(|transmission| transmission.handle).chain(complete) {
+            self.scheduler.push_record(handle, true, &mut self.pool);
+        }
+    }
+
+    /// Makes the records overdue that had a claim on a slot up to `time_ns`.
+    pub fn demote_records(&mut self, time_ns: u64) {
+        self.scheduler.demote_records(time_ns, &mut self.pool);
+    }
+
+    /// Starts to fill `slot`, and forgets the records sent more than `retention_ns` ago.
+    pub fn start_slot(&mut self, slot: &Slot, retention_ns: u64) {
+        self.slot_time_ns = slot.slot_time_ns;
+        self.release_ns = slot.release_ns;
+        self.control_quota_bytes = slot.schedule.slot_control_bytes() as usize;
+        // A slot that is catching up serves the present, not its own slot time.
+        self.scheduler
+            .start_slot(slot.slot_time_ns.max(slot.release_ns.saturating_sub(SEND_JITTER_NS)));
+        self.history.expire_records(slot.release_ns.saturating_sub(retention_ns), &mut self.pool);
+    }
+
+    /// Deducts `byte_count` from the current slot's control share.
+    pub fn charge_control_share(&mut self, byte_count: usize) {
+        self.control_quota_bytes = self.control_quota_bytes.saturating_sub(byte_count);
+    }
+
+    /// Fills a cell with the control share, guaranteed records and then spare traffic.
+    pub fn fill_cell(&mut self, writer: &mut CellWriter, cell_index: u64, is_control_only: bool) {
+        let used_bytes =
+            self.write_segment(writer, Stream::Control, cell_index, self.control_quota_bytes);
+        self.charge_control_share(used_bytes);
+        if !is_control_only {
+            self.write_segment(writer, Stream::Guaranteed, cell_index, usize::MAX);
+            self.write_segment(writer, Stream::Spare, cell_index, usize::MAX);
+        }
+        self.write_segment(writer, Stream::Control, cell_index, usize::MAX);
+    }
+
+    /// Writes a segment of at most `limit_bytes`, header included, and returns its size.
+    fn write_segment(
+        &mut self,
+        writer: &mut CellWriter,
+        stream: Stream,
+        cell_index: u64,
+        limit_bytes: usize,
+    ) -> usize {
+        if self.is_idle(stream) {
+            return 0;
+        }
+        let buffer = writer.get_segment_buffer(limit_bytes);
+        let continuation_length = self.transmissions[stream as usize]
+            .take()
+            .map_or(0, |transmission| self.copy_record(transmission, stream, cell_index, buffer));
+        let mut length = continuation_length;
+        while length < buffer.len()
+            && let Some(transmission) = self.start_transmission(stream, cell_index)
+        {
+            length += self.copy_record(transmission, stream, cell_index, &mut buffer[length..]);
+        }
+        self.sent_bytes[stream as usize] += length as u64;
+        writer.commit_segment(Some(stream), length, continuation_length)
+    }
+
+    fn start_transmission(&mut self, stream: Stream, cell_index: u64) -> Option<Transmission> {
+        let handle = self.scheduler.pop_record(stream, &mut self.pool)?;
+        let record = &mut self.pool[handle];
+        if let RecordClass::Guaranteed(times) = record.class {
+            let slot_time_ns = self.slot_time_ns as i64;
+            let slack_ns = times.deadline_ns as i64 - slot_time_ns;
+            let age_ns = (times.origin_ns != 0).then(|| slot_time_ns - times.origin_ns as i64);
+            Timing { slack_ns, age_ns }.write_into(&mut record.bytes);
+        }
+        Some(Transmission { handle, first_cell_index: cell_index, sent_bytes: 0 })
+    }
+
+    /// Copies as much of a record as fits into `buffer`, and returns the byte count.
+    fn copy_record(
+        &mut self,
+        mut transmission: Transmission,
+        stream: Stream,
+        cell_index: u64,
+        buffer: &mut [u8],
+    ) -> usize {
+        let record = &self.pool[transmission.handle];
+        let remaining = &record.bytes[transmission.sent_bytes..];
+        let length = remaining.len().min(buffer.len());
+        buffer[..length].copy_from_slice(&remaining[..length]);
+        if length < remaining.len() {
+            transmission.sent_bytes += length;
+            self.transmissions[stream as usize] = Some(transmission);
+        } else if matches!(record.class, RecordClass::Link) {
+            // Link messages are repeated by their senders, and a stale status would be wrong.
+            self.pool.free_record(transmission.handle);
+        } else {
+            let cells = transmission.first_cell_index..cell_index + 1;
+            self.history.push_record(transmission.handle, cells, self.release_ns, &mut self.pool);
+        }
+        length
+    }
+}

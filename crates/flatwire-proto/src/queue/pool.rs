@@ -1,0 +1,81 @@
+//! Storage for the encoded records of one link.
+
+use std::ops::{Index, IndexMut};
+
+use flatwire_model::ControlPriority;
+
+use crate::wire::record::{Record, RecordBytes};
+
+/// The local times of a guaranteed record on one hop.
+#[derive(Clone, Copy, Debug)]
+pub struct HopTimes {
+    /// The nominal start plus the guard. The record has a claim on every slot from this time on.
+    pub eligible_ns: u64,
+    pub deadline_ns: u64,
+    /// Zero if the age is unknown.
+    pub origin_ns: u64,
+}
+
+/// How a record is scheduled.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum RecordClass {
+    Guaranteed(HopTimes),
+    Control {
+        priority: ControlPriority,
+        expiry_ns: u64,
+    },
+    #[default]
+    Link,
+}
+
+#[derive(Debug, Default)]
+pub struct StoredRecord {
+    pub class: RecordClass,
+    pub bytes: RecordBytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RecordHandle(u32);
+
+/// A slab that reuses the most recently freed entry, so that its resident size follows the peak
+/// backlog and not the capacity.
+#[derive(Debug, Default)]
+pub struct RecordPool {
+    records: Vec<StoredRecord>,
+    free_handles: Vec<RecordHandle>,
+}
+
+impl RecordPool {
+    pub fn reserve_memory(&mut self, record_count: usize) {
+        self.records.reserve_exact(record_count - self.records.len());
+        self.free_handles.reserve_exact(record_count - self.free_handles.len());
+    }
+
+    pub fn store_record(&mut self, record: &Record, class: RecordClass) -> RecordHandle {
+        let handle = self.free_handles.pop().unwrap_or_else(|| {
+            self.records.push(StoredRecord::default());
+            RecordHandle(self.records.len() as u32 - 1)
+        });
+        self[handle].class = class;
+        record.encode_into(&mut self[handle].bytes);
+        handle
+    }
+
+    pub fn free_record(&mut self, handle: RecordHandle) {
+        self.free_handles.push(handle);
+    }
+}
+
+impl Index<RecordHandle> for RecordPool {
+    type Output = StoredRecord;
+
+    fn index(&self, handle: RecordHandle) -> &StoredRecord {
+        &self.records[handle.0 as usize]
+    }
+}
+
+impl IndexMut<RecordHandle> for RecordPool {
+    fn index_mut(&mut self, handle: RecordHandle) -> &mut StoredRecord {
+        &mut self.records[handle.0 as usize]
+    }
+}

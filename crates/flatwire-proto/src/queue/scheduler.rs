@@ -1,0 +1,131 @@
+//! Assigns each waiting record to a stream, and selects the next record of a stream.
+
+use flatwire_model::timing::MAX_BOUND_NS;
+
+use super::control::ControlQueue;
+use super::deadline::DeadlineQueue;
+use super::pool::{RecordClass, RecordHandle, RecordPool};
+use crate::LinkStatistics;
+use crate::wire::cell::Stream;
+
+const GUARANTEED_LIMIT: usize = 32_768;
+const SPARE_LIMIT: usize = 16_384;
+/// Added to the deadline of an overdue record, so that retransmissions precede it.
+const OVERDUE_KEY_OFFSET: u64 = 1 << 63;
+
+#[derive(Debug, Default)]
+pub struct Scheduler {
+    guaranteed: DeadlineQueue<GUARANTEED_LIMIT>,
+    spare: DeadlineQueue<SPARE_LIMIT>,
+    control: ControlQueue,
+    /// Slots up to this time are filled or were lost in a stall.
+    served_until_ns: u64,
+    overdue_count: u64,
+    retransmitted_count: u64,
+    dropped_count: u64,
+}
+
+impl Scheduler {
+    pub const LIMIT: usize = GUARANTEED_LIMIT + SPARE_LIMIT + ControlQueue::LIMIT;
+
+    pub fn reserve_memory(&mut self) {
+        self.guaranteed.reserve_memory();
+        self.spare.reserve_memory();
+        self.control.reserve_memory();
+    }
+
+    pub fn count_records(&self, stream: Stream) -> usize {
+        match stream {
+            Stream::Control => self.control.record_count(),
+            Stream::Guaranteed => self.guaranteed.record_count(),
+            Stream::Spare => self.spare.record_count(),
+        }
+    }
+
+    pub fn has_link_message(&self) -> bool {
+        self.control.has_link_message()
+    }
+
+    pub fn update_statistics(&self, statistics: &mut LinkStatistics) {
+        let record_counts = Stream::ALL.map(|stream| self.count_records(stream) as u64);
+        statistics.queued_records = record_counts.iter().sum();
+        statistics.overdue_records += self.overdue_count;
+        statistics.retransmitted_records += self.retransmitted_count;
+        statistics.dropped_records += self.dropped_count;
+    }
+
+    /// Queues a record, or frees it if its queue is full. A guaranteed record is overdue if it has
+    /// missed a slot on which it had a claim: serving it by deadline could make another flow late.
+    pub fn push_record(
+        &mut self,
+        handle: RecordHandle,
+        is_retransmission: bool,
+        pool: &mut RecordPool,
+    ) {
+        self.retransmitted_count += u64::from(is_retransmission);
+        let is_queued = match pool[handle].class {
+            RecordClass::Guaranteed(times) if is_retransmission => {
+                self.spare.push_record(times.deadline_ns, handle)
+            }
+            RecordClass::Guaranteed(times) if times.eligible_ns <= self.served_until_ns => {
+                self.overdue_count += 1;
+                self.spare.push_record(OVERDUE_KEY_OFFSET + times.deadline_ns, handle)
+            }
+            RecordClass::Guaranteed(times) => {
+                self.guaranteed.push_record(times.deadline_ns, handle)
+            }
+            RecordClass::Control { priority, .. } => {
+                self.control.push_record(handle, Some(priority), is_retransmission)
+            }
+            RecordClass::Link => self.control.push_record(handle, None, is_retransmission),
+        };
+        if !is_queued {
+            self.dropped_count += 1;
+            pool.free_record(handle);
+        }
+    }
+
+    /// Removes the next record of `stream` that has not expired.
+    pub fn pop_record(&mut self, stream: Stream, pool: &mut RecordPool) -> Option<RecordHandle> {
+        loop {
+            let handle = match stream {
+                Stream::Control => self.control.pop_record(pool),
+                Stream::Guaranteed => self.guaranteed.pop_record(),
+                Stream::Spare => self.spare.pop_record(),
+            }?;
+            let expiry_ns = match pool[handle].class {
+                RecordClass::Guaranteed(times) => times.deadline_ns + MAX_BOUND_NS,
+                RecordClass::Control { expiry_ns, .. } => expiry_ns,
+                RecordClass::Link => u64::MAX,
+            };
+            if expiry_ns > self.served_until_ns {
+                return Some(handle);
+            }
+            self.dropped_count += 1;
+            pool.free_record(handle);
+        }
+    }
+
+    /// Notes that the slot at `slot_time_ns` is being filled.
+    pub fn start_slot(&mut self, slot_time_ns: u64) {
+        self.served_until_ns = self.served_until_ns.max(slot_time_ns);
+    }
+
+    /// Notes that the link gave no service until `time_ns`, and demotes the records that had a
+    /// claim on it.
+    pub fn demote_records(&mut self, time_ns: u64, pool: &mut RecordPool) {
+        self.start_slot(time_ns);
+        let mut guaranteed = std::mem::take(&mut self.guaranteed);
+        guaranteed.retain_records(|handle| {
+            let is_overdue = matches!(
+                pool[handle].class,
+                RecordClass::Guaranteed(times) if times.eligible_ns <= time_ns
+            );
+            if is_overdue {
+                self.push_record(handle, false, pool);
+            }
+            !is_overdue
+        });
+        self.guaranteed = guaranteed;
+    }
+}

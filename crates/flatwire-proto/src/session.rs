@@ -1,0 +1,148 @@
+//! The keys of one link, and the sealing and opening of its cells.
+
+use flatwire_crypto::{Cipher, SessionKeys, SymmetricKey, TAG_BYTES};
+use flatwire_model::{MAX_CELL_BYTES, MIN_CELL_BYTES};
+
+use crate::key_exchange::{HANDSHAKE_MESSAGE_BYTES, HandshakeMessage};
+use crate::wire::cell::INDEX_BYTES;
+
+/// Size of the random nonce of a handshake cell. Its key outlives a reboot, and cell indices do not.
+const NONCE_BYTES: usize = 8;
+
+/// Scratch space for the plaintext of any cell.
+pub type PlaintextBuffer = [u8; MAX_CELL_BYTES as usize];
+
+/// A key for each direction. It is created and freed off the pacer thread.
+#[derive(Debug)]
+pub struct Session {
+    send: Cipher,
+    receive: Cipher,
+    /// Identifies the run of the neighbor, and thus its clock and cell indices.
+    pub peer_boot_id: u64,
+    expiry_ns: u64,
+}
+
+impl Session {
+    pub fn new(keys: &SessionKeys, peer_boot_id: u64) -> Box<Self> {
+        let (send, receive) = (Cipher::new(&keys.send), Cipher::new(&keys.receive));
+        Box::new(Self { send, receive, peer_boot_id, expiry_ns: u64::MAX })
+    }
+}
+
+/// The purpose of a [`Session`] in the [`SessionTable`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyRole {
+    /// Seals outgoing cells.
+    Current,
+    /// Still used by a responder that has not yet received a cell under the current keys.
+    Previous,
+    /// Answers an initiation that may be a replay. It becomes current with its first cell.
+    Next,
+    /// Derived from the static keys. It hides handshake messages while no session works.
+    Handshake,
+}
+
+/// The content of an authentic cell.
+pub enum OpenedCell<'a> {
+    Session { role: KeyRole, cell_index: u64, plaintext: &'a [u8] },
+    Handshake(HandshakeMessage),
+}
+
+#[derive(Debug)]
+pub struct SessionTable {
+    sessions: [Option<Box<Session>>; 4],
+    /// Seals padding while there is no current session. Nobody else has this key.
+    throwaway: Cipher,
+}
+
+impl SessionTable {
+    pub fn new() -> Self {
+        Self { sessions: Default::default(), throwaway: Cipher::new(&SymmetricKey::generate()) }
+    }
+
+    pub fn get_session(&self, role: KeyRole) -> Option<&Session> {
+        self.sessions[role as usize].as_deref()
+    }
+
+    /// Stores `session` as `role` and returns the session that it displaces.
+    pub fn replace_session(
+        &mut self,
+        role: KeyRole,
+        session: Option<Box<Session>>,
+    ) -> Option<Box<Session>> {
+        std::mem::replace(&mut self.sessions[role as usize], session)
+    }
+
+    /// Limits the lifetime of all present sessions.
+    pub fn limit_lifetime(&mut self, expiry_ns: u64) {
+        for session in self.sessions.iter_mut().flatten() {
+            session.expiry_ns = session.expiry_ns.min(expiry_ns);
+        }
+    }
+
+    /// Removes one session that has expired at `now_ns`.
+    pub fn take_expired(&mut self, now_ns: u64) -> Option<Box<Session>> {
+        self.sessions
+            .iter_mut()
+            .find_map(|entry| entry.take_if(|session| session.expiry_ns <= now_ns))
+    }
+
+    /// Returns the part of `cell` that [`Self::seal_cell`] encrypts.
+    pub fn get_plaintext(cell: &mut [u8]) -> &mut [u8] {
+        let end = cell.len() - TAG_BYTES;
+        &mut cell[INDEX_BYTES..end]
+    }
+
+    pub fn seal_cell(&self, cell_index: u64, cell: &mut [u8]) {
+        let session = self.get_session(KeyRole::Current);
+        let cipher = session.map_or(&self.throwaway, |session| &session.send);
+        let (index, sealed) = cell.split_at_mut(INDEX_BYTES);
+        index.copy_from_slice(&cell_index.to_be_bytes());
+        cipher.seal_in_place(cell_index, &[], sealed);
+    }
+
+    /// Makes `cell` a handshake cell. `nonce` must be random.
+    pub fn seal_handshake_cell(
+        &self,
+        cell_index: u64,
+        nonce: u64,
+        message: &HandshakeMessage,
+        cell: &mut [u8],
+    ) {
+        let session = self.get_session(KeyRole::Handshake);
+        let cipher = session.map_or(&self.throwaway, |session| &session.send);
+        let (header, sealed) = cell.split_at_mut(INDEX_BYTES + NONCE_BYTES);
+        header[..INDEX_BYTES].copy_from_slice(&cell_index.to_be_bytes());
+        header[INDEX_BYTES..].copy_from_slice(&nonce.to_be_bytes());
+        sealed.fill(0);
+        sealed[..HANDSHAKE_MESSAGE_BYTES].copy_from_slice(message);
+        cipher.seal_in_place(nonce, &header[..INDEX_BYTES], sealed);
+    }
+
+    /// Tries each key on `cell`. Returns `None` if the cell is not authentic.
+    pub fn open_cell<'a>(
+        &self,
+        cell: &[u8],
+        buffer: &'a mut PlaintextBuffer,
+    ) -> Option<OpenedCell<'a>> {
+        if !(usize::from(MIN_CELL_BYTES)..=buffer.len()).contains(&cell.len()) {
+            return None;
+        }
+        let (index, sealed) = cell.split_first_chunk::<INDEX_BYTES>()?;
+        let cell_index = u64::from_be_bytes(*index);
+        let length = sealed.len() - TAG_BYTES;
+        let role = [KeyRole::Current, KeyRole::Previous, KeyRole::Next].into_iter().find(|role| {
+            self.get_session(*role).is_some_and(|session| {
+                session.receive.open_into(cell_index, &[], sealed, &mut buffer[..length]).is_ok()
+            })
+        });
+        if let Some(role) = role {
+            return Some(OpenedCell::Session { role, cell_index, plaintext: &buffer[..length] });
+        }
+        let (nonce, sealed) = sealed.split_first_chunk::<NONCE_BYTES>()?;
+        let cipher = &self.get_session(KeyRole::Handshake)?.receive;
+        let plaintext = &mut buffer[..length - NONCE_BYTES];
+        cipher.open_into(u64::from_be_bytes(*nonce), index, sealed, plaintext).ok()?;
+        plaintext.first_chunk().copied().map(OpenedCell::Handshake)
+    }
+}

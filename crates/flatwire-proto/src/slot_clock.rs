@@ -1,0 +1,120 @@
+//! The slot, prepare and release times of one link direction. They depend on time alone.
+
+use flatwire_model::timing::{GUARD_NS, SEND_JITTER_NS};
+use flatwire_model::{NS_PER_MS, PortIndex, Schedule};
+
+use crate::Slot;
+use crate::link::LinkConfig;
+use crate::noise::ReleaseNoise;
+use crate::wire::timeline::Timeline;
+
+/// Slots that are later than this after a stall are skipped.
+const MAX_BACKLOG_NS: u64 = 50 * NS_PER_MS;
+/// Slots are also skipped if the link's unused capacity cannot clear them within this time.
+const MAX_CATCH_UP_NS: u64 = 250 * NS_PER_MS;
+
+#[derive(Debug)]
+pub struct SlotClock {
+    noise: ReleaseNoise,
+    timeline: Timeline,
+    next_slot_index: u64,
+    next_slot: Slot,
+    serialization_ns: u64,
+    /// When the link will have transmitted the slots sent so far, less the jitter allowance.
+    busy_until_ns: u64,
+}
+
+impl SlotClock {
+    /// Starts at the first slot after `now_ns`. The slot index follows the clock, so a restarted
+    /// process continues the numbering.
+    pub fn new(now_ns: u64, port: PortIndex, config: &LinkConfig, seed: [u8; 32]) -> Self {
+        let schedule = config.schedule;
+        let slot_time_ns = config.align_slot_time_ns(now_ns + GUARD_NS);
+        let next_slot_index = slot_time_ns / schedule.period_ns();
+        let mut clock = Self {
+            noise: ReleaseNoise::new(seed, port.0.into()),
+            timeline: create_timeline(schedule, next_slot_index, slot_time_ns),
+            next_slot_index,
+            next_slot: Slot { port, schedule, slot_time_ns, prepare_ns: 0, release_ns: 0 },
+            serialization_ns: config.compute_serialization_ns(schedule),
+            busy_until_ns: 0,
+        };
+        clock.advance_slots(0);
+        clock
+    }
+
+    /// Applies `config` from the next slot on. Cell indices keep increasing, as they are nonces.
+    pub fn set_config(&mut self, config: &LinkConfig) {
+        let schedule = config.schedule;
+        self.serialization_ns = config.compute_serialization_ns(schedule);
+        let slot_time_ns = config.align_slot_time_ns(self.next_slot.slot_time_ns);
+        if (schedule, slot_time_ns) == (self.next_slot.schedule, self.next_slot.slot_time_ns) {
+            return;
+        }
+        let cell_index = self.next_cell_index();
+        self.next_slot_index = cell_index.div_ceil(schedule.cells_per_slot.into());
+        self.next_slot = Slot { schedule, slot_time_ns, ..self.next_slot };
+        self.timeline = create_timeline(schedule, self.next_slot_index, slot_time_ns);
+        self.timeline.unused_cell_count = (self.next_cell_index() - cell_index) as u16;
+        self.advance_slots(0);
+    }
+
+    pub fn timeline(&self) -> Timeline {
+        self.timeline
+    }
+
+    pub fn next_slot(&self) -> Slot {
+        self.next_slot
+    }
+
+    pub fn next_cell_index(&self) -> u64 {
+        self.next_slot_index * u64::from(self.next_slot.schedule.cells_per_slot)
+    }
+
+    /// Skips the slots that are too late to catch up, and returns their count.
+    pub fn skip_expired_slots(&mut self, now_ns: u64) -> u64 {
+        let lateness_ns = now_ns.saturating_sub(self.next_slot.slot_time_ns + SEND_JITTER_NS);
+        if lateness_ns == 0 {
+            return 0;
+        }
+        let period_ns = self.next_slot.schedule.period_ns();
+        let idle_ns = period_ns.saturating_sub(self.serialization_ns);
+        let limit_ns = MAX_BACKLOG_NS.min(MAX_CATCH_UP_NS / period_ns * idle_ns);
+        let slot_count = lateness_ns.saturating_sub(limit_ns).div_ceil(period_ns);
+        if slot_count > 0 {
+            self.advance_slots(slot_count);
+        }
+        slot_count
+    }
+
+    /// Consumes the next slot. Its release time is not before `now_ns`.
+    pub fn take_slot(&mut self, now_ns: u64) -> Slot {
+        let slot = Slot { release_ns: self.next_slot.release_ns.max(now_ns), ..self.next_slot };
+        let start_ns = self.busy_until_ns.max(slot.release_ns.saturating_sub(SEND_JITTER_NS));
+        // A schedule above the declared capacity must not make the link fall behind without end.
+        self.busy_until_ns = start_ns + self.serialization_ns.min(slot.schedule.period_ns());
+        self.advance_slots(1);
+        slot
+    }
+
+    fn advance_slots(&mut self, slot_count: u64) {
+        let slot = &mut self.next_slot;
+        let period_ns = slot.schedule.period_ns();
+        self.next_slot_index += slot_count;
+        slot.slot_time_ns += slot_count * period_ns;
+        let start_ns = slot.slot_time_ns.max(self.busy_until_ns);
+        slot.prepare_ns = start_ns - GUARD_NS.min(period_ns / 2);
+        slot.release_ns = start_ns + self.noise.sample_delay_ns(period_ns);
+    }
+}
+
+fn create_timeline(schedule: Schedule, first_slot_index: u64, first_slot_time_ns: u64) -> Timeline {
+    let Schedule { period_us, cells_per_slot, .. } = schedule;
+    Timeline {
+        first_slot_index,
+        first_slot_time_ns,
+        period_us,
+        cells_per_slot,
+        unused_cell_count: 0,
+    }
+}

@@ -1,0 +1,101 @@
+//! The plaintext of a cell: a send delay, then segments of three byte streams, then zeros.
+
+use flatwire_crypto::TAG_BYTES;
+use flatwire_model::{CELL_OVERHEAD_BYTES, NS_PER_US};
+
+use super::{Malformed, read_array};
+
+/// Size of the cleartext cell index.
+pub const INDEX_BYTES: usize = 8;
+/// Size of a segment header.
+pub const SEGMENT_HEADER_BYTES: usize = 3;
+const SEND_DELAY_QUANTUM_NS: u64 = 8 * NS_PER_US;
+const LENGTH_BITS: u32 = 11;
+
+// The overhead includes the guaranteed segment's header. The other segments pay for their own.
+const _: () = assert!(CELL_OVERHEAD_BYTES == INDEX_BYTES + 1 + SEGMENT_HEADER_BYTES + TAG_BYTES);
+
+/// A sequence of records that continues from cell to cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stream {
+    Control,
+    Guaranteed,
+    /// Overdue and retransmitted guaranteed records.
+    Spare,
+}
+
+impl Stream {
+    pub const ALL: [Self; 3] = [Self::Control, Self::Guaranteed, Self::Spare];
+}
+
+/// A contiguous part of a cell.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Segment<'a> {
+    /// `None` for a timeline announcement.
+    pub stream: Option<Stream>,
+    /// Bytes of a record that started in an earlier segment.
+    pub continuation: &'a [u8],
+    /// Bytes from the first record boundary on.
+    pub content: &'a [u8],
+}
+
+/// Removes the send delay from `plaintext`: a lower bound of send time less slot time.
+pub fn read_send_delay_ns(plaintext: &mut &[u8]) -> Result<u64, Malformed> {
+    let [quanta] = read_array(plaintext)?;
+    Ok(u64::from(quanta) * SEND_DELAY_QUANTUM_NS)
+}
+
+/// Removes the next segment from `plaintext`. Returns `None` at the padding.
+pub fn read_segment<'a>(plaintext: &mut &'a [u8]) -> Result<Option<Segment<'a>>, Malformed> {
+    let Ok([high, middle, low]) = read_array(plaintext) else { return Ok(None) };
+    let header = u32::from_be_bytes([0, high, middle, low]) as usize;
+    if header == 0 {
+        return Ok(None);
+    }
+    let mask = (1 << LENGTH_BITS) - 1;
+    let bytes = plaintext.split_off(..(header >> LENGTH_BITS & mask)).ok_or(Malformed)?;
+    let (continuation, content) = bytes.split_at_checked(header & mask).ok_or(Malformed)?;
+    let stream = Stream::ALL.get(header >> (2 * LENGTH_BITS)).copied();
+    Ok(Some(Segment { stream, continuation, content }))
+}
+
+/// Appends segments to a cell's plaintext.
+pub struct CellWriter<'a> {
+    remaining: &'a mut [u8],
+}
+
+impl<'a> CellWriter<'a> {
+    /// Pads `plaintext` and writes the send delay, rounded down.
+    pub fn new(plaintext: &'a mut [u8], send_delay_ns: u64) -> Self {
+        plaintext.fill(0);
+        plaintext[0] = u8::try_from(send_delay_ns / SEND_DELAY_QUANTUM_NS).unwrap_or(u8::MAX);
+        Self { remaining: &mut plaintext[1..] }
+    }
+
+    /// Returns the space for the next segment's bytes, if the segment and its header may take at
+    /// most `limit_bytes`.
+    pub fn get_segment_buffer(&mut self, limit_bytes: usize) -> &mut [u8] {
+        let end = self.remaining.len().min(limit_bytes);
+        self.remaining.get_mut(SEGMENT_HEADER_BYTES..end).unwrap_or_default()
+    }
+
+    /// Completes a segment of `length` bytes, of which the first `continuation_length` continue a
+    /// record, and returns its size with the header. An empty segment takes no space.
+    pub fn commit_segment(
+        &mut self,
+        stream: Option<Stream>,
+        length: usize,
+        continuation_length: usize,
+    ) -> usize {
+        if length == 0 {
+            return 0;
+        }
+        let kind = stream.map_or(Stream::ALL.len(), |stream| stream as usize);
+        let header = ((kind << LENGTH_BITS | length) << LENGTH_BITS | continuation_length) as u32;
+        let total_bytes = SEGMENT_HEADER_BYTES + length;
+        let (segment, remaining) = std::mem::take(&mut self.remaining).split_at_mut(total_bytes);
+        segment[..SEGMENT_HEADER_BYTES].copy_from_slice(&header.to_be_bytes()[1..]);
+        self.remaining = remaining;
+        total_bytes
+    }
+}

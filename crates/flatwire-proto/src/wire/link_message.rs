@@ -1,0 +1,79 @@
+//! Messages between neighbors. They travel as records at the head of the control stream.
+
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+
+use super::{MAX_WIRE_VALUE, Malformed, read_array, read_bounded_u64};
+use crate::key_exchange::{HANDSHAKE_MESSAGE_BYTES, HandshakeMessage};
+
+const TYPE_STATUS: u8 = 0;
+const TYPE_RETRANSMIT: u8 = 1;
+const TYPE_HANDSHAKE: u8 = 2;
+
+/// What a relay knows about the cells that it receives from the neighbor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// Cells arrive, and a status has arrived, so that ages can be computed.
+    pub is_receiving: bool,
+    /// The filtered minimum of arrival time less send time, each on its own relay's clock.
+    pub offset_ns: i64,
+    /// One more than the highest cell index received.
+    pub next_cell_index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LinkMessage {
+    Status(Status),
+    /// Requests the records that these cell indices touched.
+    Retransmit(Range<u64>),
+    Handshake(HandshakeMessage),
+}
+
+impl LinkMessage {
+    pub fn encode(&self) -> ArrayVec<u8, { 1 + HANDSHAKE_MESSAGE_BYTES }> {
+        let mut output = ArrayVec::new();
+        match self {
+            Self::Status(status) => {
+                output.extend([TYPE_STATUS, status.is_receiving.into()]);
+                output.extend(status.offset_ns.to_be_bytes());
+                output.extend(status.next_cell_index.to_be_bytes());
+            }
+            Self::Retransmit(cells) => {
+                // Only the newest cells of a longer range can still be in the neighbor's history.
+                let cell_count = u16::try_from(cells.end - cells.start).unwrap_or(u16::MAX);
+                output.push(TYPE_RETRANSMIT);
+                output.extend(cells.end.to_be_bytes());
+                output.extend(cell_count.to_be_bytes());
+            }
+            Self::Handshake(message) => {
+                output.push(TYPE_HANDSHAKE);
+                output.extend(*message);
+            }
+        }
+        output
+    }
+
+    pub fn decode(mut input: &[u8]) -> Result<Self, Malformed> {
+        let input = &mut input;
+        let message = match read_array(input)? {
+            [TYPE_STATUS] => {
+                let [flag] = read_array(input)?;
+                let offset_ns = i64::from_be_bytes(read_array(input)?);
+                if flag > 1 || offset_ns.unsigned_abs() > MAX_WIRE_VALUE {
+                    return Err(Malformed);
+                }
+                let next_cell_index = read_bounded_u64(input)?;
+                Self::Status(Status { is_receiving: flag == 1, offset_ns, next_cell_index })
+            }
+            [TYPE_RETRANSMIT] => {
+                let end = read_bounded_u64(input)?;
+                let cell_count = u16::from_be_bytes(read_array(input)?);
+                Self::Retransmit(end.checked_sub(cell_count.into()).ok_or(Malformed)?..end)
+            }
+            [TYPE_HANDSHAKE] => Self::Handshake(read_array(input)?),
+            _ => return Err(Malformed),
+        };
+        if input.is_empty() { Ok(message) } else { Err(Malformed) }
+    }
+}

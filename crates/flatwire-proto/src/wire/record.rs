@@ -1,0 +1,124 @@
+//! Records: a 2-byte prefix (kind, hop count, body length), a fixed header, a path and a body.
+
+use arrayvec::ArrayVec;
+use flatwire_model::timing::{MAX_BOUND_NS, SLACK_QUANTUM_NS};
+use flatwire_model::{
+    ControlPriority, HOP_ENTRY_BYTES, MAX_HOP_COUNT, MAX_RECORD_BODY_BYTES, MAX_RECORD_BYTES,
+    RECORD_HEADER_BYTES,
+};
+
+use super::{Malformed, read_array};
+
+const PREFIX_BYTES: usize = 2;
+const TIMING_BYTES: usize = RECORD_HEADER_BYTES - PREFIX_BYTES;
+const KIND_GUARANTEED: usize = 0;
+const KIND_CONTROL: usize = 1;
+const KIND_LINK: usize = 2;
+const TIME_FIELD_BITS: u32 = 20;
+const MAX_TIME_QUANTA: i64 = (1 << (TIME_FIELD_BITS - 1)) - 1;
+const QUANTUM_NS: i64 = SLACK_QUANTUM_NS as i64;
+
+const _: () = assert!(MAX_TIME_QUANTA * QUANTUM_NS > MAX_BOUND_NS as i64);
+
+/// An encoded record.
+pub type RecordBytes = ArrayVec<u8, MAX_RECORD_BYTES>;
+
+/// The times of a guaranteed record, relative to the slot that carries its first byte.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Timing {
+    /// The hop deadline less the slot time.
+    pub slack_ns: i64,
+    /// An upper bound of the message's age, or `None` if it is unknown or above every bound.
+    pub age_ns: Option<i64>,
+}
+
+impl Timing {
+    /// Overwrites the times of an encoded guaranteed record. Both are rounded up.
+    pub fn write_into(self, record: &mut [u8]) {
+        let quantize = |time_ns: i64| {
+            let quanta = (time_ns + QUANTUM_NS - 1).div_euclid(QUANTUM_NS);
+            quanta.clamp(-MAX_TIME_QUANTA, MAX_TIME_QUANTA) & ((1 << TIME_FIELD_BITS) - 1)
+        };
+        let age = self.age_ns.map_or(MAX_TIME_QUANTA, quantize);
+        let bytes = (quantize(self.slack_ns) << TIME_FIELD_BITS | age).to_be_bytes();
+        record[PREFIX_BYTES..RECORD_HEADER_BYTES].copy_from_slice(&bytes[8 - TIMING_BYTES..]);
+    }
+
+    fn decode([a, b, c, d, e]: [u8; TIMING_BYTES]) -> Self {
+        let fields = i64::from_be_bytes([a, b, c, d, e, 0, 0, 0]);
+        let slack = fields >> (64 - TIME_FIELD_BITS);
+        let age = fields << TIME_FIELD_BITS >> (64 - TIME_FIELD_BITS);
+        Self {
+            slack_ns: slack * QUANTUM_NS,
+            age_ns: (age < MAX_TIME_QUANTA).then_some(age * QUANTUM_NS),
+        }
+    }
+}
+
+/// A view of a record. `path` holds the hops after the link that carries the record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Record<'a> {
+    /// `path` is a sequence of (port, budget index) pairs.
+    Guaranteed { timing: Timing, path: &'a [u8], body: &'a [u8] },
+    /// `path` is a sequence of ports.
+    Control { priority: ControlPriority, path: &'a [u8], body: &'a [u8] },
+    /// An encoded [`LinkMessage`](super::link_message::LinkMessage).
+    Link { body: &'a [u8] },
+}
+
+impl<'a> Record<'a> {
+    /// Removes one record from `input`. Returns `None`, and leaves `input` unchanged, if the record
+    /// is incomplete.
+    pub fn read_from(input: &mut &'a [u8]) -> Result<Option<Self>, Malformed> {
+        let mut remaining = *input;
+        let Ok(prefix) = read_array(&mut remaining) else { return Ok(None) };
+        let prefix = usize::from(u16::from_be_bytes(prefix));
+        let (kind, hop_count, body_bytes) = (prefix >> 14, prefix >> 9 & 31, prefix & 511);
+        let (header_bytes, path_bytes) = match kind {
+            _ if body_bytes > MAX_RECORD_BODY_BYTES => return Err(Malformed),
+            KIND_GUARANTEED if hop_count < MAX_HOP_COUNT => {
+                (TIMING_BYTES, hop_count * HOP_ENTRY_BYTES)
+            }
+            KIND_CONTROL => (1, hop_count),
+            KIND_LINK if hop_count == 0 => (0, 0),
+            _ => return Err(Malformed),
+        };
+        let Some(bytes) = remaining.split_off(..header_bytes + path_bytes + body_bytes) else {
+            return Ok(None);
+        };
+        *input = remaining;
+        let (mut header, bytes) = bytes.split_at(header_bytes);
+        let (path, body) = bytes.split_at(path_bytes);
+        Ok(Some(match kind {
+            KIND_GUARANTEED => {
+                Self::Guaranteed { timing: Timing::decode(read_array(&mut header)?), path, body }
+            }
+            KIND_CONTROL => {
+                let priority = ControlPriority::ALL.get(usize::from(header[0])).ok_or(Malformed)?;
+                Self::Control { priority: *priority, path, body }
+            }
+            _ => Self::Link { body },
+        }))
+    }
+
+    /// Replaces the content of `output` with this record.
+    pub fn encode_into(&self, output: &mut RecordBytes) {
+        let (kind, hop_count, header, path, body): (_, _, &[u8], &[u8], _) = match *self {
+            Self::Guaranteed { path, body, .. } => {
+                (KIND_GUARANTEED, path.len() / HOP_ENTRY_BYTES, &[0; TIMING_BYTES], path, body)
+            }
+            Self::Control { priority, path, body } => {
+                (KIND_CONTROL, path.len(), &[priority as u8], path, body)
+            }
+            Self::Link { body } => (KIND_LINK, 0, &[], &[], body),
+        };
+        let prefix = ((kind << 14 | hop_count << 9 | body.len()) as u16).to_be_bytes();
+        output.clear();
+        for part in [&prefix, header, path, body] {
+            output.try_extend_from_slice(part).expect("path and body are within their limits");
+        }
+        if let Self::Guaranteed { timing, .. } = self {
+            timing.write_into(output);
+        }
+    }
+}
