@@ -49,6 +49,12 @@ impl From<FormatVersion> for u32 {
     }
 }
 
+#[derive(Deserialize)]
+struct FileHeader {
+    #[serde(default, rename = "format_version")]
+    _format_version: FormatVersion,
+}
+
 /// Reads a UTF-8 file of at most [`MAX_FILE_BYTES`].
 pub fn read_text(path: &Path) -> Result<String, ConfigError> {
     let text = File::open(path)
@@ -64,6 +70,8 @@ pub fn read_text(path: &Path) -> Result<String, ConfigError> {
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     let text = read_text(path)?;
     toml::from_str(&text).map_err(|error| {
+        // An unsupported version explains any other error.
+        let error = toml::from_str::<FileHeader>(&text).err().unwrap_or(error);
         let offset = error.span().map_or(0, |span| span.start);
         let line = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
         ConfigError::new(path, format!("line {line}: {}", error.message()))

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use aws_lc_rs::agreement;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use flatwire_crypto::PrivateKey;
 use flatwire_model::PublicKey;
 use serde::{Deserialize, Serialize};
 
@@ -60,18 +60,18 @@ impl SecretKey {
 
     /// Derives the public key.
     pub fn to_public_key(&self) -> PublicKey {
-        let mut bytes = [0; 32];
         match self.kind {
+            KeyKind::Node => self.to_private_key().to_public_key(),
             KeyKind::Authority => {
-                bytes.copy_from_slice(self.to_signing_key().public_key().as_ref())
-            }
-            KeyKind::Node => {
-                let key = agreement::PrivateKey::from_private_key(&agreement::X25519, &self.secret);
-                let key = key.ok().and_then(|key| key.compute_public_key().ok());
-                bytes.copy_from_slice(key.expect("any 32 bytes are an X25519 key").as_ref());
+                let bytes = self.to_signing_key().public_key().as_ref().try_into();
+                PublicKey(bytes.expect("Ed25519 keys have 32 bytes"))
             }
         }
-        PublicKey(bytes)
+    }
+
+    /// Returns a node key in the form that handshakes use.
+    pub fn to_private_key(&self) -> PrivateKey {
+        PrivateKey::from_bytes(self.secret)
     }
 
     /// Returns the secret bytes.

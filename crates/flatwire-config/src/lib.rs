@@ -13,5 +13,7 @@ pub use deployment::{Deployment, NodeFiles, write_deployment};
 pub use file::{ConfigError, FormatVersion};
 pub use keys::{KeyKind, SecretKey};
 pub use node::{NodeConfig, PlannerConfig};
-pub use relay::{ApiConfig, LinkOverride, PacerConfig, RelayConfig, TlsConfig, WaitMode};
+pub use relay::{
+    ApiConfig, DEFAULT_API_SOCKET, LinkOverride, PacerConfig, RelayConfig, TlsConfig, WaitMode,
+};
 pub use signed::{SignedNetwork, UpdateError};

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::file::{ConfigError, FormatVersion, get_parent_directory, read_toml};
 use crate::node::NodeConfig;
 
+/// The API socket of an installed relay.
+pub const DEFAULT_API_SOCKET: &str = "/run/flatwire/api.sock";
+
 /// The content of `relay.toml`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

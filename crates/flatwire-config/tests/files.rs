@@ -1,0 +1,147 @@
+//! Round trips and rejections of the stored formats.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use flatwire_config::{
+    Deployment, KeyKind, PlannerConfig, RelayConfig, SecretKey, SignedNetwork, UpdateError,
+    write_deployment,
+};
+use flatwire_model::{Link, Network, Policy, Site};
+use tempfile::TempDir;
+
+fn create_deployment() -> (TempDir, Deployment) {
+    let mut network = Network::default();
+    network.policy = Policy::allow_all();
+    let site =
+        Site { name: "Zürich \"Nord\"".into(), is_control_center: true, x_km: 0.1, y_km: -1e-7 };
+    let site = network.add_site(site).unwrap();
+    let relays = ["a", "../b"].map(|name| network.add_relay(name, site).unwrap());
+    network.add_link(Link::new(relays, 1_234_567, 10_000_000)).unwrap();
+    network.add_endpoint("scada", &relays).unwrap();
+    network.add_planner("north", relays[0]).unwrap();
+    let directory = TempDir::new().unwrap();
+    let deployment = write_deployment(&network, directory.path(), |_, _| {}, |_, _| {}).unwrap();
+    (directory, deployment)
+}
+
+fn replace_text(path: &Path, old: &str, new: &str) {
+    let text = fs::read_to_string(path).unwrap();
+    assert!(text.contains(old), "{text}");
+    fs::write(path, text.replace(old, new)).unwrap();
+}
+
+fn sign_change(
+    deployment: &Deployment,
+    change: impl FnOnce(&mut Network),
+) -> Result<SignedNetwork, UpdateError> {
+    let mut network = Network::clone(deployment.network.get_network());
+    network.version += 1;
+    change(&mut network);
+    SignedNetwork::sign(
+        &network,
+        &SecretKey::read(&deployment.authority_key_file, KeyKind::Authority).unwrap(),
+    )
+}
+
+#[test]
+fn deployment_reads_back() {
+    let (_directory, deployment) = create_deployment();
+    let (relay, planner) = (&deployment.relays[1], &deployment.planners[0]);
+    assert_eq!(RelayConfig::read(&relay.config_file).unwrap(), relay.config);
+    assert_eq!(PlannerConfig::read(&planner.config_file).unwrap(), planner.config);
+    let signed = relay.config.node.load_network().unwrap();
+    let network = signed.get_network();
+    assert_eq!(network, deployment.network.get_network());
+    assert_eq!(network, SignedNetwork::from_bytes(&signed.to_bytes()).unwrap().get_network());
+    assert!(relay.config.node.load_key(network.relays[1].public_key).is_ok());
+    assert!(relay.config.node.load_key(network.relays[0].public_key).is_err());
+}
+
+#[test]
+fn signature_survives_line_endings_but_no_edit() {
+    let (_directory, deployment) = create_deployment();
+    let node = &deployment.relays[0].config.node;
+    replace_text(&node.network_file, "\n", "\r\n");
+    replace_text(&node.network_file, "format_version", "\u{feff}# comment\r\nformat_version");
+    node.load_network().unwrap();
+    replace_text(&node.network_file, "10000000", "20000000");
+    assert!(node.load_network().unwrap_err().message.contains("signature"));
+}
+
+#[test]
+fn errors_name_the_line_and_cause() {
+    let (_directory, deployment) = create_deployment();
+    let path = &deployment.relays[0].config_file;
+    replace_text(path, "name =", "nmae =");
+    assert!(
+        RelayConfig::read(path).unwrap_err().message.starts_with("line 4: unknown field `nmae`")
+    );
+    replace_text(
+        &deployment.network_file,
+        "format_version = 1",
+        "format_version = 2\nadded_field = 1",
+    );
+    assert!(
+        SignedNetwork::read(&deployment.network_file)
+            .unwrap_err()
+            .message
+            .contains("unsupported format_version 2")
+    );
+}
+
+#[test]
+fn key_is_private_and_never_overwritten() {
+    let (_directory, deployment) = create_deployment();
+    let path = &deployment.authority_key_file;
+    let content = fs::read(path).unwrap();
+    assert!(SecretKey::create(path, KeyKind::Authority).is_err());
+    assert!(SecretKey::read(path, KeyKind::Node).is_err());
+    assert_eq!(fs::read(path).unwrap(), content);
+    assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn only_a_trusted_later_version_with_stable_identifiers_succeeds() {
+    let (_directory, deployment) = create_deployment();
+    let current = deployment.network.get_network();
+    let check_change =
+        |change: fn(&mut Network)| sign_change(&deployment, change)?.check_successor(current);
+    assert_eq!(check_change(|_| {}), Ok(()));
+    assert_eq!(
+        check_change(|network| network.version = 1),
+        Err(UpdateError::NotNewer { offered: 1, current: 1 })
+    );
+    assert_eq!(
+        check_change(|network| network.endpoints.clear()),
+        Err(UpdateError::ChangedIdentifiers("endpoints"))
+    );
+    assert!(matches!(
+        check_change(|network| network.links[0].schedules[0].period_us = 0),
+        Err(UpdateError::Invalid(_))
+    ));
+
+    let untrusted_key = SecretKey::generate(KeyKind::Authority);
+    let next = sign_change(&deployment, |network| {
+        network.authority_keys.push(untrusted_key.to_public_key())
+    })
+    .unwrap();
+    let untrusted = SignedNetwork::sign(next.get_network(), &untrusted_key).unwrap();
+    assert!(matches!(untrusted.check_successor(current), Err(UpdateError::UntrustedSigner(_))));
+    untrusted.write(&deployment.network_file).unwrap();
+    assert!(deployment.relays[0].config.node.load_network().is_err());
+}
+
+#[test]
+fn node_loads_the_later_of_installed_and_stored_version() {
+    let (_directory, deployment) = create_deployment();
+    let node = &deployment.relays[0].config.node;
+    node.store_network(&sign_change(&deployment, |_| {}).unwrap()).unwrap();
+    assert_eq!(node.load_network().unwrap().get_network().version, 2);
+    sign_change(&deployment, |network| network.version = 3)
+        .unwrap()
+        .write(&node.network_file)
+        .unwrap();
+    assert_eq!(node.load_network().unwrap().get_network().version, 3);
+}
