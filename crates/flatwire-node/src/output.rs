@@ -1,0 +1,63 @@
+//! What a [`RelayCore`](crate::RelayCore) asks of its driver, and the driver's own queries.
+
+use flatwire_control::messages::{
+    Operation, OperationResult, OperationToken, PlannerReply, PlannerRequest,
+};
+use flatwire_control::{ReplyHandle, RequestError, RequestId};
+use flatwire_edge::ConnectionId;
+use flatwire_flow::api::RelayEvent;
+use flatwire_model::{ControlDatagram, PlannerId, RelayId};
+use flatwire_proto::ForwarderCommand;
+
+/// An output of [`RelayCore::poll_output`](crate::RelayCore::poll_output). A driver that serves no
+/// operator needs only the first three variants.
+#[derive(Debug)]
+#[non_exhaustive]
+#[allow(clippy::large_enum_variant, reason = "boxing would allocate for each record")]
+pub enum RelayOutput {
+    Forwarder(ForwarderCommand),
+    /// The driver never drops an event: it closes a connection whose queue is full, and closes the
+    /// connection after [`RelayEvent::Detached`].
+    Client {
+        connection: ConnectionId,
+        event: RelayEvent,
+    },
+    /// For the local planner that is the datagram's destination.
+    Planner(ControlDatagram),
+    /// Reported exactly once for each [`Query`].
+    QueryResult {
+        query: QueryId,
+        result: Result<QueryReply, RequestError>,
+    },
+    /// Answered with [`RelayCore::send_management_reply`](crate::RelayCore::send_management_reply).
+    ManagementRequest {
+        handle: ReplyHandle,
+        body: Vec<u8>,
+    },
+}
+
+/// A request that the driver sends through the overlay on behalf of an operator.
+#[derive(Debug)]
+pub enum Query {
+    /// Retried across leaders, with the control layer's own timeout.
+    Ledger(Operation),
+    /// Sent once, to `planner` or else to the presumed leader.
+    Planner { planner: Option<PlannerId>, request: PlannerRequest, timeout_ns: u64 },
+    /// Becomes a [`RelayOutput::ManagementRequest`] at `relay`.
+    Relay { relay: RelayId, body: Vec<u8>, timeout_ns: u64 },
+}
+
+/// The answer to the [`Query`] variant of the same name.
+#[derive(Debug)]
+pub enum QueryReply {
+    Ledger(OperationResult),
+    Planner(PlannerReply),
+    Relay(Vec<u8>),
+}
+
+/// Identifies a [`Query`] within one boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum QueryId {
+    Operation(OperationToken),
+    Request(RequestId),
+}

@@ -1,0 +1,243 @@
+//! The composition of edge, control layer and link key exchange.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use flatwire_control::messages::OperationToken;
+use flatwire_control::{ControlOutput, EdgeInput, RelayControl, ReplyHandle};
+use flatwire_crypto::PrivateKey;
+use flatwire_edge::{ConnectionId, Edge, EdgeOutput};
+use flatwire_flow::api::ClientRequest;
+use flatwire_model::{AdminState, ControlDatagram, InboundRecord, Network, PortIndex, RelayId};
+use flatwire_proto::{
+    ForwarderCommand, ForwarderEvent, LinkKeyExchange, LinkState, LinkStatistics,
+};
+
+use crate::{LinkStatus, Query, QueryId, QueryReply, RelayOutput, RelayStatus};
+
+/// The edge's operation tokens count up from 0, and those of queries from here.
+const FIRST_QUERY_TOKEN: OperationToken = OperationToken(1 << 63);
+
+/// One relay, apart from its `Forwarder`. After `new` and after each batch of inputs, drain
+/// `poll_output`, then read `poll_timeout`.
+pub struct RelayCore {
+    relay: RelayId,
+    network: Arc<Network>,
+    start_ns: u64,
+    edge: Edge,
+    control: RelayControl,
+    key_exchange: LinkKeyExchange,
+    links: BTreeMap<PortIndex, (LinkState, LinkStatistics)>,
+    next_query_token: OperationToken,
+}
+
+impl RelayCore {
+    /// Creates a relay with no flows and all links out of service. `seed` must differ on each boot.
+    pub fn new(
+        now_ns: u64,
+        relay: RelayId,
+        network: Arc<Network>,
+        private_key: PrivateKey,
+        seed: [u8; 32],
+    ) -> Self {
+        Self {
+            relay,
+            start_ns: now_ns,
+            edge: Edge::new(now_ns, relay, network.clone()),
+            control: RelayControl::new(now_ns, relay, network.clone(), private_key.clone(), seed),
+            key_exchange: LinkKeyExchange::new(network.clone(), relay, private_key),
+            network,
+            links: BTreeMap::new(),
+            next_query_token: FIRST_QUERY_TOKEN,
+        }
+    }
+
+    /// Processes an event of the relay's forwarder.
+    pub fn handle_forwarder_event(&mut self, now_ns: u64, event: ForwarderEvent) {
+        match event {
+            ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, body }) => {
+                self.edge.handle_record(now_ns, origin_ns, &body)
+            }
+            ForwarderEvent::Record(InboundRecord::Control { port, priority, body }) => {
+                self.control.handle_record(now_ns, port, priority, &body)
+            }
+            ForwarderEvent::KeyExchange(event) => self.key_exchange.handle_event(event),
+            ForwarderEvent::LinkState { port, state } => {
+                self.links.entry(port).or_default().0 = state;
+                self.control.handle_link_state(now_ns, port, state.is_in_service());
+            }
+            ForwarderEvent::Statistics { port, statistics } => {
+                self.links.entry(port).or_default().1 = statistics
+            }
+        }
+    }
+
+    /// Processes a client's request. A connection starts with `Attach`, which the driver authorizes first.
+    pub fn handle_client_request(
+        &mut self,
+        now_ns: u64,
+        connection: ConnectionId,
+        request: ClientRequest,
+    ) {
+        self.edge.handle_request(now_ns, connection, request);
+    }
+
+    /// Reports that either side closed `connection`.
+    pub fn handle_client_disconnect(&mut self, now_ns: u64, connection: ConnectionId) {
+        self.edge.handle_disconnect(now_ns, connection);
+    }
+
+    /// Routes a datagram from a local planner.
+    pub fn handle_planner_datagram(&mut self, now_ns: u64, datagram: ControlDatagram) {
+        self.control.handle_planner_datagram(now_ns, datagram);
+    }
+
+    /// Applies a later version of the network, which also reaches the forwarder as a command.
+    pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
+        self.key_exchange.handle_network(network.clone());
+        self.control.handle_network(now_ns, network.clone());
+        self.edge.handle_network(now_ns, network.clone());
+        self.network = network;
+    }
+
+    /// Runs the timers that are due.
+    pub fn handle_timeout(&mut self, now_ns: u64) {
+        let is_due =
+            |timeout_ns: Option<u64>| timeout_ns.is_some_and(|timeout_ns| timeout_ns <= now_ns);
+        if is_due(self.edge.poll_timeout()) {
+            self.edge.handle_timeout(now_ns);
+        }
+        if is_due(self.control.poll_timeout()) {
+            self.control.handle_timeout(now_ns);
+        }
+    }
+
+    /// Returns the time of the next `handle_timeout`.
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.edge.poll_timeout().into_iter().chain(self.control.poll_timeout()).min()
+    }
+
+    /// Returns the next output. Messages precede control traffic.
+    pub fn poll_output(&mut self, now_ns: u64) -> Option<RelayOutput> {
+        if let Some(command) = self.key_exchange.poll_command() {
+            return Some(RelayOutput::Forwarder(command));
+        }
+        loop {
+            let output = match self.edge.poll_output() {
+                Some(output) => self.route_edge_output(now_ns, output),
+                None => {
+                    let output = self.control.poll_output(now_ns)?;
+                    self.route_control_output(now_ns, output)
+                }
+            };
+            if output.is_some() {
+                return output;
+            }
+        }
+    }
+
+    /// Sends `query` through the overlay.
+    pub fn start_query(&mut self, now_ns: u64, query: Query) -> QueryId {
+        match query {
+            Query::Ledger(operation) => {
+                let token = self.next_query_token;
+                self.next_query_token.0 += 1;
+                self.control.submit_operation(now_ns, token, operation);
+                QueryId::Operation(token)
+            }
+            Query::Planner { planner, request, timeout_ns } => QueryId::Request(
+                self.control.send_planner_request(now_ns, planner, &request, timeout_ns),
+            ),
+            Query::Relay { relay, body, timeout_ns } => QueryId::Request(
+                self.control.send_management_request(now_ns, relay, body, timeout_ns),
+            ),
+        }
+    }
+
+    /// Answers a [`RelayOutput::ManagementRequest`].
+    pub fn send_management_reply(&mut self, now_ns: u64, handle: ReplyHandle, body: Vec<u8>) {
+        self.control.send_management_reply(now_ns, handle, body);
+    }
+
+    /// Returns this relay's identifier.
+    pub fn get_relay_id(&self) -> RelayId {
+        self.relay
+    }
+
+    /// Returns the network version in effect.
+    pub fn get_network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// Returns the relay's state and counters.
+    pub fn get_status(&self, now_ns: u64) -> RelayStatus {
+        let network = &self.network;
+        let relay = network.get_relay(self.relay);
+        let directions =
+            relay.ports.iter().filter(|&&port| network.get_link(port).state != AdminState::Removed);
+        let links = directions.map(|&direction| {
+            let (state, statistics) =
+                self.links.get(&network.get_port(direction)).cloned().unwrap_or_default();
+            let neighbor = network.get_relay(network.get_receiver(direction)).name.clone();
+            LinkStatus { neighbor, schedule: network.get_schedule(direction), state, statistics }
+        });
+        let control = self.control.get_status();
+        let leader = control.leader.and_then(|leader| network.planners.get(leader.to_index()));
+        RelayStatus {
+            name: relay.name.clone(),
+            network_version: network.version,
+            uptime_ns: now_ns.saturating_sub(self.start_ns),
+            leader: leader.map(|planner| planner.name.clone()),
+            links: links.collect(),
+            control,
+            edge: self.edge.get_status(),
+        }
+    }
+
+    /// Passes `output` to the control layer, or returns it for the driver.
+    fn route_edge_output(&mut self, now_ns: u64, output: EdgeOutput) -> Option<RelayOutput> {
+        match output {
+            EdgeOutput::Record(record) => {
+                return Some(RelayOutput::Forwarder(ForwarderCommand::Send(record)));
+            }
+            EdgeOutput::Event { connection, event } => {
+                return Some(RelayOutput::Client { connection, event });
+            }
+            EdgeOutput::Operation { token, operation } => {
+                self.control.submit_operation(now_ns, token, operation)
+            }
+            EdgeOutput::PeerMessage { peer, body } => {
+                self.control.send_to_relay(now_ns, peer, body)
+            }
+            EdgeOutput::MissingKey { peer } => self.control.handle_missing_key(now_ns, peer),
+        }
+        None
+    }
+
+    /// Passes `output` to the edge, or returns it for the driver.
+    fn route_control_output(&mut self, now_ns: u64, output: ControlOutput) -> Option<RelayOutput> {
+        let complete_query = |query, result| RelayOutput::QueryResult { query, result };
+        Some(match output {
+            ControlOutput::Edge(EdgeInput::OperationResult { token, result })
+                if token >= FIRST_QUERY_TOKEN =>
+            {
+                complete_query(QueryId::Operation(token), Ok(QueryReply::Ledger(result)))
+            }
+            ControlOutput::Edge(input) => {
+                self.edge.handle_control(now_ns, input);
+                return None;
+            }
+            ControlOutput::Record(record) => RelayOutput::Forwarder(ForwarderCommand::Send(record)),
+            ControlOutput::PlannerDatagram(datagram) => RelayOutput::Planner(datagram),
+            ControlOutput::ManagementRequest { handle, body } => {
+                RelayOutput::ManagementRequest { handle, body }
+            }
+            ControlOutput::ManagementReply { request, result } => {
+                complete_query(QueryId::Request(request), result.map(QueryReply::Relay))
+            }
+            ControlOutput::PlannerReply { request, result } => {
+                complete_query(QueryId::Request(request), result.map(QueryReply::Planner))
+            }
+        })
+    }
+}

@@ -1,0 +1,44 @@
+//! A relay's report on itself.
+
+use flatwire_control::ControlStatus;
+use flatwire_edge::EdgeStatus;
+use flatwire_model::Schedule;
+use flatwire_proto::{LinkState, LinkStatistics};
+use serde::{Deserialize, Serialize};
+
+/// The state and counters of one relay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayStatus {
+    pub name: String,
+    pub network_version: u64,
+    pub uptime_ns: u64,
+    /// The name of `control.leader`.
+    pub leader: Option<String>,
+    /// The links that are not removed, in port order.
+    pub links: Vec<LinkStatus>,
+    pub control: ControlStatus,
+    pub edge: EdgeStatus,
+}
+
+/// One link of a relay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LinkStatus {
+    pub neighbor: String,
+    /// The schedule on which this relay sends.
+    pub schedule: Schedule,
+    pub state: LinkState,
+    /// As of the latest `ForwarderCommand::ReportStatistics`, which the daemon sends each second.
+    pub statistics: LinkStatistics,
+}
+
+impl RelayStatus {
+    /// Returns whether the relay has read its flows and knows a planner leader.
+    pub fn is_ready(&self) -> bool {
+        self.control.incarnation.is_some() && self.leader.is_some()
+    }
+
+    /// Returns whether every link of the relay is in service.
+    pub fn has_all_links_in_service(&self) -> bool {
+        self.links.iter().all(|link| link.state.is_in_service())
+    }
+}
