@@ -1,1 +1,24 @@
 //! The replicated admission service.
+//!
+//! [`start_planner`] runs one replica on the caller's tokio runtime, with a [`Storage`] and a pair
+//! of datagram channels. `docs/planner.md` describes the protocol.
+
+mod boot;
+mod clock;
+mod daemon;
+mod epoch;
+mod error;
+mod executor;
+mod leader;
+mod ledger;
+mod node;
+mod raft;
+mod rpc;
+mod service;
+mod storage;
+
+pub use daemon::{RoleStatus, STATUS_FILE_NAME, run_planner};
+pub use error::PlannerError;
+pub use ledger::{FlowPhase, FlowRecord, LedgerState};
+pub use node::{PlannerHandle, PlannerOptions, start_planner};
+pub use storage::Storage;

@@ -1,0 +1,118 @@
+//! Asks the other planners for what the boot rule needs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use flatwire_model::{Network, PlannerId};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+
+use super::MemberReport;
+use super::rule::{Clearance, derive_clearance, is_quorum_lost};
+use crate::raft::{LeaderId, LogId, PeerClient, PeerRequest, list_members};
+use crate::rpc::RpcClient;
+use crate::storage::LedgerId;
+use crate::{PlannerError, epoch};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+
+pub(crate) struct Poller {
+    pub id: PlannerId,
+    pub network: Arc<Network>,
+    pub rpc: RpcClient,
+    /// Members that the operator has declared lost.
+    pub lost_planners: BTreeSet<PlannerId>,
+}
+
+impl Poller {
+    /// Waits for a fence from a leader or for reports from all voters, whichever comes first.
+    pub(super) async fn obtain_clearance(
+        &self,
+        local: MemberReport,
+    ) -> Result<(LedgerId, Clearance<LeaderId, LogId>), PlannerError> {
+        let members = list_members(&self.network);
+        let all_planners = (0..self.network.planners.len()).map(PlannerId::from_index);
+        let mut excused: BTreeSet<_> = all_planners.filter(|id| !members.contains(id)).collect();
+        excused.extend(&self.lost_planners);
+        let peers = members.iter().filter(|peer| **peer != self.id);
+        let mut replies: FuturesUnordered<_> = peers
+            .flat_map(|&peer| [false, true].map(|is_fence| self.request_report(peer, is_fence)))
+            .collect();
+        let mut ledger_id = local.ledger_id;
+        let mut reports = BTreeMap::from([(self.id, local.report)]);
+        loop {
+            if let (Some(ledger_id), Some(mut clearance)) =
+                (ledger_id, derive_clearance(&reports, &excused))
+            {
+                if is_quorum_lost(&reports)
+                    || !self.lost_planners.iter().all(|id| reports.contains_key(id))
+                {
+                    tracing::warn!(
+                        "committed entries may be lost; relays will read their flows again"
+                    );
+                    advance_epoch(&mut clearance);
+                }
+                return Ok((ledger_id, clearance));
+            }
+            let (peer, is_fence, reply) = tokio::select! {
+                biased;
+                Some(reply) = replies.next() => reply,
+                () = tokio::time::sleep(WARNING_INTERVAL) => {
+                    self.log_missing(members.iter().filter(|id| !reports.contains_key(id)));
+                    continue;
+                }
+            };
+            ledger_id = ledger_id.or(reply.ledger_id);
+            if reply.ledger_id.is_some() && reply.ledger_id != ledger_id {
+                return Err(PlannerError::ForeignLedger(self.get_name(peer).to_owned()));
+            }
+            match (is_fence, ledger_id, reply.report.last_log_id) {
+                (true, Some(ledger_id), Some(floor)) => {
+                    return Ok((ledger_id, Clearance { vote: floor.leader_id, floor }));
+                }
+                _ => reports.insert(peer, reply.report),
+            };
+        }
+    }
+
+    async fn request_report(
+        &self,
+        peer: PlannerId,
+        is_fence: bool,
+    ) -> (PlannerId, bool, MemberReport) {
+        let client = PeerClient { rpc: self.rpc.clone(), peer };
+        loop {
+            let request = if is_fence { PeerRequest::Fence } else { PeerRequest::Report };
+            let retry = tokio::time::sleep(RETRY_INTERVAL);
+            match client.call_peer(request).await {
+                Ok(report) => return (peer, is_fence, report),
+                Err(_) => retry.await,
+            }
+        }
+    }
+
+    fn get_name(&self, planner: PlannerId) -> &str {
+        &self.network.planners[planner.to_index()].name
+    }
+
+    fn log_missing<'a>(&self, missing: impl Iterator<Item = &'a PlannerId>) {
+        let names: Vec<_> = missing.map(|id| self.get_name(*id)).collect();
+        if names.is_empty() {
+            tracing::warn!(
+                "no planner holds a ledger; run `flatwire planner init` or `flatwire planner restore`"
+            );
+        } else {
+            tracing::warn!(
+                "waiting for a leader or for planners {names:?}; if one is permanently lost, restart with --lost-planner NAME"
+            );
+        }
+    }
+}
+
+/// Moves the vote into the epoch after that of the most advanced log.
+fn advance_epoch(clearance: &mut Clearance<LeaderId, LogId>) {
+    let term = epoch::to_first_value(epoch::from_term(clearance.floor.leader_id.term) + 1);
+    clearance.vote = clearance.vote.max(LeaderId { term, node_id: PlannerId::default() });
+}

@@ -1,0 +1,51 @@
+//! The decision of the boot rule, without I/O. The model checker calls the same functions.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flatwire_model::PlannerId;
+use serde::{Deserialize, Serialize};
+
+/// What one member says of its Raft state. `V` is a vote and `L` a log identifier.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Report<V, L> {
+    pub vote: Option<V>,
+    /// `None` on an empty disk.
+    pub last_log_id: Option<L>,
+    /// The voters of the committed and of the latest membership in the member's log.
+    pub voters: BTreeSet<PlannerId>,
+}
+
+/// Upper bounds on the promises that a planner may have made before it booted and has forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Clearance<V, L> {
+    /// The planner adopts this vote, so it accepts no entry from an earlier leader.
+    pub vote: V,
+    /// The planner supports no candidate, itself included, whose log ends before this.
+    pub floor: L,
+}
+
+/// Derives a clearance from `reports`, all made after the local boot and the local one among them.
+/// Returns `None` while no member has a log, or a voter that is not `excused` has not reported.
+pub(crate) fn derive_clearance<V: Copy + Ord, L: Copy + Ord>(
+    reports: &BTreeMap<PlannerId, Report<V, L>>,
+    excused: &BTreeSet<PlannerId>,
+) -> Option<Clearance<V, L>> {
+    let most_advanced = reports.values().max_by_key(|report| report.last_log_id)?;
+    if !most_advanced.voters.difference(excused).all(|voter| reports.contains_key(voter)) {
+        return None;
+    }
+    let vote = reports.values().filter_map(|report| report.vote).max()?;
+    Some(Clearance { vote, floor: most_advanced.last_log_id? })
+}
+
+/// Returns whether the voters that have no log or did not report could have formed a quorum, in
+/// which case even the most advanced log may lack committed entries.
+pub(crate) fn is_quorum_lost<V, L: Copy + Ord>(
+    reports: &BTreeMap<PlannerId, Report<V, L>>,
+) -> bool {
+    let has_log = |voter| reports.get(voter).is_some_and(|report| report.last_log_id.is_some());
+    reports.values().max_by_key(|report| report.last_log_id).is_some_and(|most_advanced| {
+        let voters = &most_advanced.voters;
+        2 * voters.iter().filter(|voter| !has_log(*voter)).count() > voters.len()
+    })
+}

@@ -1,0 +1,110 @@
+//! The planner process: its configuration, its relay socket and its status file.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, io};
+
+use flatwire_config::PlannerConfig;
+use flatwire_config::planner_socket::connect_to_relay;
+use flatwire_model::{Network, PlannerId};
+use serde::{Deserialize, Serialize};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{PlannerError, PlannerHandle, PlannerOptions, Storage, start_planner};
+
+/// The file in the state directory that holds the [`RoleStatus`].
+pub const STATUS_FILE_NAME: &str = "status.json";
+const STATUS_INTERVAL: Duration = Duration::from_millis(20);
+/// The transport, the service, the state machine and the Raft core can each keep a thread busy.
+const RUNTIME_THREAD_COUNT: usize = 4;
+const MAX_DEFAULT_SEARCH_THREAD_COUNT: usize = 8;
+
+/// The role of a running planner, for supervisors on the same host.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoleStatus {
+    /// Whether the planner leads and is ready to admit flows.
+    pub is_leader: bool,
+    /// Whether the planner has passed the boot rule.
+    pub is_trusted: bool,
+    pub term: u64,
+}
+
+/// Runs the planner of `config` until SIGTERM or SIGINT. The boot rule does not wait for the
+/// planners named in `lost_planner_names`.
+pub fn run_planner(
+    config: &PlannerConfig,
+    lost_planner_names: &[String],
+) -> Result<(), PlannerError> {
+    let options = load_options(config, lost_planner_names)?;
+    let storage = Storage::open_directory(&config.node.state_directory)?;
+    let status_file = config.node.state_directory.join(STATUS_FILE_NAME);
+    write_status(&status_file, &RoleStatus::default())?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(RUNTIME_THREAD_COUNT).enable_all().build()?;
+    let result = runtime.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let (outbound, inbound) = connect_to_relay(config.relay_socket.clone(), options.id);
+        let mut planner = start_planner(options, storage, inbound, outbound);
+        let mut status = RoleStatus::default();
+        loop {
+            tokio::select! {
+                error = planner.wait_for_failure() => return Err(error),
+                _ = terminate.recv() => return Ok(()),
+                _ = interrupt.recv() => return Ok(()),
+                () = tokio::time::sleep(STATUS_INTERVAL) => {}
+            }
+            update_status(&planner, &status_file, &mut status)?;
+        }
+    });
+    runtime.shutdown_background();
+    result.and(write_status(&status_file, &RoleStatus::default()).map_err(Into::into))
+}
+
+fn load_options(
+    config: &PlannerConfig,
+    lost_planner_names: &[String],
+) -> Result<PlannerOptions, PlannerError> {
+    let network = config.node.load_network()?.get_network().clone();
+    let id = find_planner(&network, &config.node.name)?;
+    let secret_key = config.node.load_key(network.planners[id.to_index()].public_key)?;
+    let private_key = flatwire_crypto::PrivateKey::from_bytes(secret_key.to_bytes());
+    let lost_planners = lost_planner_names.iter().map(|name| find_planner(&network, name));
+    // The local relay needs cores too.
+    let default_thread_count =
+        (std::thread::available_parallelism()?.get() / 2).min(MAX_DEFAULT_SEARCH_THREAD_COUNT);
+    Ok(PlannerOptions {
+        search_thread_count: config.search_thread_count.or(Some(default_thread_count)),
+        lost_planners: lost_planners.collect::<Result<BTreeSet<_>, _>>()?,
+        ..PlannerOptions::new(id, network.clone(), private_key, flatwire_crypto::generate_seed())
+    })
+}
+
+fn find_planner(network: &Network, name: &str) -> Result<PlannerId, PlannerError> {
+    network.find_planner(name).ok_or_else(|| PlannerError::UnknownPlanner(name.to_owned()))
+}
+
+fn update_status(
+    planner: &PlannerHandle,
+    status_file: &Path,
+    written: &mut RoleStatus,
+) -> io::Result<()> {
+    let current = planner.get_status();
+    let (is_leader, is_trusted, term) =
+        (planner.is_leader(), current.is_trusted, current.version.term);
+    let status = RoleStatus { is_leader, is_trusted, term };
+    if status != *written {
+        tracing::info!(is_leader, is_trusted, term, "role changed");
+        write_status(status_file, &status)?;
+        *written = status;
+    }
+    Ok(())
+}
+
+/// Replaces the file atomically. It describes a running process, so it need not be durable.
+fn write_status(status_file: &Path, status: &RoleStatus) -> io::Result<()> {
+    let temporary_file = status_file.with_extension("tmp");
+    fs::write(&temporary_file, serde_json::to_vec(status)?)?;
+    fs::rename(temporary_file, status_file)
+}

@@ -1,0 +1,42 @@
+//! The errors that prevent a planner from starting or make it stop.
+
+use std::io;
+
+use flatwire_model::Refusal;
+
+use crate::storage::FORMAT_VERSION;
+
+/// The reason why a planner cannot run, or why an offline command failed.
+#[derive(Debug, thiserror::Error)]
+pub enum PlannerError {
+    #[error(
+        "the stored format has version {0}, but this program reads only version {FORMAT_VERSION}"
+    )]
+    UnsupportedFormat(u32),
+    #[error("the state directory already holds a ledger")]
+    AlreadyInitialized,
+    #[error(
+        "planner {0:?} holds another ledger: the planners were initialized from different network files or backups"
+    )]
+    ForeignLedger(String),
+    #[error("the stored {0} is malformed")]
+    Malformed(&'static str),
+    #[error("the stored flows do not pass the admission test")]
+    Overbooked(#[from] Refusal),
+    #[error("database error")]
+    Database(#[from] redb::Error),
+    #[error("consensus stopped: {0}")]
+    Consensus(String),
+    #[error("the network file has no planner named {0:?}")]
+    UnknownPlanner(String),
+    #[error(transparent)]
+    Config(#[from] flatwire_config::ConfigError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl PlannerError {
+    pub(crate) fn from_consensus(error: impl ToString) -> Self {
+        Self::Consensus(error.to_string())
+    }
+}

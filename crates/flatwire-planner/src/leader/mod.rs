@@ -1,0 +1,229 @@
+//! The leader's logic, without I/O. All of it is volatile: a new leader derives what remains to be
+//! done from the ledger.
+
+mod installer;
+mod operations;
+mod outbox;
+mod proposals;
+mod refusals;
+mod registration;
+mod repair;
+mod search;
+mod sequencer;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use flatwire_admission::Outages;
+use flatwire_control::ReplyHandle;
+use flatwire_control::messages::{LedgerVersion, OperationResult, PlannerReply};
+use flatwire_model::{FlowId, Refusal};
+
+use installer::Installer;
+use operations::PendingChange;
+pub(crate) use operations::Submission;
+use outbox::Outbox;
+pub(crate) use outbox::{Delivery, OutgoingRequest, Requester};
+use proposals::{Continuation, Proposals};
+use refusals::RecentRefusals;
+pub(crate) use registration::PageRequest;
+use repair::RepairQueue;
+use search::SearchResult;
+pub(crate) use search::{SearchJob, SearchOutput};
+use sequencer::Sequencer;
+
+use crate::ledger::{AppliedBatch, Batch, Command, LedgerState, Rejection, Reservation};
+
+/// What the leader may read while it handles an input.
+pub(crate) struct Context<'a> {
+    pub now_ns: u64,
+    pub unix_time_ms: u64,
+    pub state: &'a LedgerState,
+    pub version: LedgerVersion,
+    pub outages: &'a Arc<Outages>,
+    /// The time at which `outages` last changed.
+    pub outage_change_ns: u64,
+}
+
+/// An action that the service performs for the leader.
+pub(crate) enum Output {
+    Propose(Batch),
+    Search(SearchJob),
+    Send(OutgoingRequest),
+    Reply(ReplyHandle, PlannerReply),
+}
+
+pub(crate) struct Leader {
+    proposals: Proposals,
+    /// The names with an open or close in progress. The map is never iterated.
+    pending_changes: HashMap<crate::ledger::FlowKey, PendingChange>,
+    refusals: RecentRefusals,
+    sequencer: Sequencer,
+    repairs: RepairQueue,
+    installer: Installer,
+    outbox: Outbox,
+    outputs: Vec<Output>,
+}
+
+impl Leader {
+    /// Takes over a ledger that holds every entry of earlier leaders. Batches are numbered from
+    /// `first_sequence`.
+    pub fn new(context: &Context, first_sequence: u64) -> Self {
+        let mut leader = Self {
+            proposals: Proposals::new(context, first_sequence),
+            pending_changes: HashMap::new(),
+            refusals: RecentRefusals::default(),
+            sequencer: Sequencer::new(context.state),
+            repairs: RepairQueue::default(),
+            installer: Installer::default(),
+            outbox: Outbox::default(),
+            outputs: Vec::new(),
+        };
+        for record in
+            context.state.iter_flows().filter(|record| !record.unconfirmed_relays.is_empty())
+        {
+            leader.installer.start_revision(context, record.grant.flow, &mut leader.outbox);
+        }
+        leader
+    }
+
+    pub fn count_degraded_flows(&self) -> usize {
+        self.repairs.count_flows()
+    }
+
+    /// Processes the effects of one of this leader's batches.
+    pub fn handle_applied(&mut self, context: &Context, applied: AppliedBatch) {
+        let continuations = self.proposals.complete_batch();
+        self.repairs.note_release(!applied.released.is_empty());
+        self.sequencer.release_reservations(applied.released);
+        for (command, result) in applied.batch.commands.iter().zip(applied.results) {
+            self.handle_command_result(context, command, result);
+        }
+        for continuation in continuations {
+            match continuation {
+                Continuation::Dispatch(submission) => {
+                    self.dispatch_submission(context, submission, true)
+                }
+                Continuation::Refuse { key, spec, refusal } => {
+                    self.finish_refusal(context, &key, &spec, refusal);
+                }
+                Continuation::Close { key, flow } => self.finish_close(context, &key, flow),
+                Continuation::Page(request) => self.send_page(context, request),
+            }
+        }
+    }
+
+    fn handle_command_result(
+        &mut self,
+        context: &Context,
+        command: &Command,
+        result: Result<(), Rejection>,
+    ) {
+        let flow = match (command, result) {
+            (Command::Book(grant), result) => return self.finish_booking(context, grant, result),
+            (Command::Reroute { flow, .. }, result) => {
+                let added = self.repairs.finish_reroute(*flow);
+                self.sequencer.release_reservations(added.filter(|_| result.is_err()));
+                *flow
+            }
+            (Command::Activate(flow), Ok(())) => *flow,
+            (Command::Abort { flow, relay }, Ok(())) => {
+                let relay = context.state.get_network().get_relay(*relay).name.clone();
+                for requester in self.installer.take_waiters(*flow) {
+                    self.send_refusal(
+                        context,
+                        requester,
+                        Refusal::Installation { relay: relay.clone() },
+                    );
+                }
+                *flow
+            }
+            (Command::Close(flow), Ok(())) => {
+                for requester in self.installer.take_waiters(*flow) {
+                    let result = OperationResult::StaleGeneration { closed_flow: *flow };
+                    self.outbox.queue_result(requester, result, None);
+                }
+                *flow
+            }
+            _ => return,
+        };
+        self.track_flow(context, flow);
+    }
+
+    fn track_flow(&mut self, context: &Context, flow: FlowId) {
+        self.installer.start_revision(context, flow, &mut self.outbox);
+        self.repairs.check_flow(context, flow);
+    }
+
+    /// Proposes the placements and repairs that a search found.
+    pub fn handle_search_output(&mut self, context: &Context, output: SearchOutput) {
+        self.sequencer.return_ledger(output.ledger);
+        for result in output.results {
+            match result {
+                SearchResult::Placed(open, placement) => {
+                    let flow = self.sequencer.allocate_flow(context);
+                    let grant = placement.into_grant(flow, open.name, open.spec);
+                    self.proposals.push_command(Command::Book(Arc::new(grant)));
+                }
+                SearchResult::Refused(open, refusal) => {
+                    if let Some(open) = self.sequencer.postpone_open(context, open, &refusal) {
+                        self.start_refusal(open.name, open.spec, refusal);
+                    }
+                }
+                SearchResult::Repaired(grant, repair) => {
+                    let (flow, version) = (grant.flow, grant.version);
+                    self.repairs.start_reroute(Reservation { grant, routes: repair.added });
+                    self.proposals.push_command(Command::Reroute {
+                        flow,
+                        version,
+                        legs: repair.legs,
+                    });
+                }
+                SearchResult::Unrepaired(grant) => self.repairs.defer_flow(context, &grant),
+            }
+        }
+    }
+
+    /// Processes the outcome of an [`Output::Send`].
+    pub fn handle_delivery(&mut self, context: &Context, delivery: Delivery, is_applied: bool) {
+        self.outbox.finish_delivery(context.now_ns, &delivery, is_applied);
+        for (flow, revision) in delivery.revisions {
+            if is_applied {
+                self.installer.record_acknowledgement(
+                    context.now_ns,
+                    flow,
+                    revision,
+                    delivery.relay,
+                );
+            } else {
+                self.installer.resend_instruction(context, flow, delivery.relay, &mut self.outbox);
+            }
+        }
+    }
+
+    /// Processes due timers and returns everything that can be done now.
+    pub fn poll_outputs(&mut self, context: &Context) -> Vec<Output> {
+        self.installer.advance_flows(context, &mut self.outbox, &mut self.proposals);
+        self.repairs.update_queue(context);
+        self.sequencer.resume_opens(context.now_ns);
+        self.outbox.flush_requests(context, |request| self.outputs.push(Output::Send(request)));
+        while let Some(batch) = self.proposals.poll_batch(context) {
+            self.outputs.push(Output::Propose(batch));
+        }
+        if !self.proposals.is_backlogged() {
+            let job = self.sequencer.start_search(context, &mut self.repairs);
+            self.outputs.extend(job.map(Output::Search));
+        }
+        std::mem::take(&mut self.outputs)
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        let deadlines_ns = [
+            self.installer.poll_timeout(),
+            self.outbox.poll_timeout(),
+            self.repairs.poll_timeout(),
+            self.sequencer.poll_timeout(),
+        ];
+        deadlines_ns.into_iter().flatten().min()
+    }
+}

@@ -1,0 +1,226 @@
+//! Opens, closes and lists. Operations on one flow name are handled one at a time.
+
+use std::sync::Arc;
+
+use flatwire_control::messages::{MAX_PAGE_FLOW_COUNT, Operation, OperationResult};
+use flatwire_model::{EndpointId, FlowId, FlowSpec, Grant, Refusal, RelayId, validate_name};
+
+use super::proposals::Continuation;
+use super::search::QueuedOpen;
+use super::{Context, Leader, Requester};
+use crate::ledger::{
+    Command, FlowKey, FlowPhase, LedgerState, Rejection, Reservation, create_flow_key,
+};
+
+/// Further operations on a busy name are dropped, and their relays report them as pending.
+const MAX_DEFERRED_COUNT: usize = 64;
+
+/// An operation and the relay that awaits its result.
+pub(crate) struct Submission {
+    pub requester: Requester,
+    pub operation: Operation,
+}
+
+/// An open or close in progress, and the operations on the same name that wait for it.
+pub(super) struct PendingChange {
+    requester: Requester,
+    deferred: Vec<Submission>,
+}
+
+impl Leader {
+    pub fn handle_submission(&mut self, context: &Context, submission: Submission) {
+        self.dispatch_submission(context, submission, false);
+    }
+
+    /// Starts or answers `submission`. An answer read from the ledger needs `is_confirmed`: that an
+    /// entry was committed since the submission arrived.
+    pub(super) fn dispatch_submission(
+        &mut self,
+        context: &Context,
+        submission: Submission,
+        is_confirmed: bool,
+    ) {
+        let requester = submission.requester;
+        if let Some(refusal) = self.refusals.get(&requester) {
+            return self.outbox.queue_result(
+                requester,
+                OperationResult::Refused(refusal.clone()),
+                None,
+            );
+        }
+        let key = match &submission.operation {
+            Operation::Open { name, spec, .. } => (spec.source, name.clone()),
+            Operation::Close { source, name, .. } => (*source, name.clone()),
+            &Operation::List { source, after } if is_confirmed => {
+                return self.outbox.queue_result(
+                    requester,
+                    list_flows(context.state, source, after),
+                    None,
+                );
+            }
+            Operation::List { .. } => {
+                return self.proposals.push_continuation(Continuation::Dispatch(submission));
+            }
+        };
+        if let Some(PendingChange { deferred, .. }) = self.pending_changes.get_mut(&key) {
+            return deferred.extend((deferred.len() < MAX_DEFERRED_COUNT).then_some(submission));
+        }
+        match (submission.operation, context.state.find_open_flow(&key)) {
+            (Operation::Open { spec, closed_flow, .. }, None) => {
+                self.start_open(context, requester, key, spec, closed_flow);
+            }
+            (Operation::Close { flow, .. }, Some(record))
+                if flow.is_none_or(|flow| flow == record.grant.flow) =>
+            {
+                self.start_close(requester, key, record.grant.flow);
+            }
+            (Operation::Open { spec, .. }, Some(record))
+                if spec == record.grant.spec
+                    && (is_confirmed || record.phase == FlowPhase::Booked) =>
+            {
+                self.installer.add_waiter(record.grant.flow, requester, &mut self.outbox);
+            }
+            (operation, _) if !is_confirmed => {
+                self.proposals
+                    .push_continuation(Continuation::Dispatch(Submission { requester, operation }));
+            }
+            (Operation::Close { flow, .. }, _) => {
+                self.outbox.queue_result(
+                    requester,
+                    OperationResult::Closed { was_open: false },
+                    flow,
+                );
+            }
+            _ => self.send_refusal(context, requester, Refusal::Conflict),
+        }
+    }
+
+    fn start_open(
+        &mut self,
+        context: &Context,
+        requester: Requester,
+        key: FlowKey,
+        spec: FlowSpec,
+        known_closed_flow: Option<FlowId>,
+    ) {
+        let closed_flow = context.state.find_closed_flow(&key);
+        if let Some(closed_flow) = closed_flow.filter(|_| closed_flow > known_closed_flow) {
+            let result = OperationResult::StaleGeneration { closed_flow };
+            return self.outbox.queue_result(requester, result, None);
+        }
+        let name = key.1.clone();
+        self.pending_changes.insert(key, PendingChange { requester, deferred: Vec::new() });
+        let verdict = check_request(context.state, requester.relay, &name, &spec);
+        match verdict.and_then(|()| self.sequencer.check_queue_length(spec.class)) {
+            Ok(()) => {
+                self.sequencer.push_open(QueuedOpen { name, spec, arrival_ns: context.now_ns })
+            }
+            Err(refusal) => self.start_refusal(name, spec, refusal),
+        }
+    }
+
+    fn start_close(&mut self, requester: Requester, key: FlowKey, flow: FlowId) {
+        self.pending_changes.insert(key.clone(), PendingChange { requester, deferred: Vec::new() });
+        self.proposals.push_command(Command::Close(flow));
+        self.proposals.push_continuation(Continuation::Close { key, flow });
+    }
+
+    pub(super) fn start_refusal(&mut self, name: String, spec: FlowSpec, refusal: Refusal) {
+        let key = (spec.source, name);
+        self.proposals.push_continuation(Continuation::Refuse { key, spec, refusal });
+    }
+
+    pub(super) fn finish_booking(
+        &mut self,
+        context: &Context,
+        grant: &Arc<Grant>,
+        result: Result<(), Rejection>,
+    ) {
+        let key = create_flow_key(grant);
+        if let Err(rejection) = result {
+            let routes = grant.iter_routes().cloned().collect();
+            self.sequencer.release_reservations([Reservation { grant: grant.clone(), routes }]);
+            let refusal = match rejection {
+                Rejection::Refused(refusal) => refusal,
+                Rejection::Obsolete => Refusal::Conflict,
+            };
+            return self.finish_refusal(context, &key, &grant.spec, refusal);
+        }
+        self.track_flow(context, grant.flow);
+        if let Some(change) = self.pending_changes.remove(&key) {
+            self.installer.add_waiter(grant.flow, change.requester, &mut self.outbox);
+            self.dispatch_deferred(context, change.deferred);
+        }
+    }
+
+    /// Sends `refusal`, also to the deferred opens with the same `spec`, such as the one that a
+    /// dual-homed endpoint sent through its other relay.
+    pub(super) fn finish_refusal(
+        &mut self,
+        context: &Context,
+        key: &FlowKey,
+        spec: &FlowSpec,
+        refusal: Refusal,
+    ) {
+        let Some(mut change) = self.pending_changes.remove(key) else { return };
+        let is_duplicate = |submission: &mut Submission| matches!(&submission.operation, Operation::Open { spec: other, .. } if other == spec);
+        for duplicate in change.deferred.extract_if(.., is_duplicate) {
+            self.send_refusal(context, duplicate.requester, refusal.clone());
+        }
+        self.send_refusal(context, change.requester, refusal);
+        self.dispatch_deferred(context, change.deferred);
+    }
+
+    pub(super) fn finish_close(&mut self, context: &Context, key: &FlowKey, flow: FlowId) {
+        if let Some(change) = self.pending_changes.remove(key) {
+            let result = OperationResult::Closed { was_open: true };
+            self.outbox.queue_result(change.requester, result, Some(flow));
+            self.dispatch_deferred(context, change.deferred);
+        }
+    }
+
+    pub(super) fn send_refusal(
+        &mut self,
+        context: &Context,
+        requester: Requester,
+        refusal: Refusal,
+    ) {
+        self.refusals.insert(context.now_ns, requester, refusal.clone());
+        self.outbox.queue_result(requester, OperationResult::Refused(refusal), None);
+    }
+
+    fn dispatch_deferred(&mut self, context: &Context, deferred: Vec<Submission>) {
+        deferred.into_iter().for_each(|submission| self.handle_submission(context, submission));
+    }
+}
+
+/// Applies the checks that need no route search.
+fn check_request(
+    state: &LedgerState,
+    relay: RelayId,
+    name: &str,
+    spec: &FlowSpec,
+) -> Result<(), Refusal> {
+    validate_name("flow", name).map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
+    state.check_policy(spec)?;
+    let network = state.get_network();
+    let source = network.get_endpoint(spec.source);
+    if source.home_relays.contains(&relay) {
+        return Ok(());
+    }
+    Err(Refusal::Policy(format!("the request did not come from a home relay of {:?}", source.name)))
+}
+
+fn list_flows(
+    state: &LedgerState,
+    source: Option<EndpointId>,
+    after: Option<FlowId>,
+) -> OperationResult {
+    let mut grants = state
+        .iter_flows_after(after)
+        .filter(|record| record.phase == FlowPhase::Active)
+        .filter(|record| source.is_none_or(|source| record.grant.spec.source == source))
+        .map(|record| record.grant.clone());
+    let page = grants.by_ref().take(MAX_PAGE_FLOW_COUNT).collect();
+    OperationResult::Listed { grants: page, has_more: grants.next().is_some() }
+}

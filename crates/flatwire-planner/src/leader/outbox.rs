@@ -1,0 +1,163 @@
+//! Batches instructions and results for each relay. An instruction is derived from the ledger when
+//! it is sent, so a queue holds each flow once however often the flow changes.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use flatwire_control::messages::{
+    Instruction, InstructionBatch, OperationResult, OperationToken, PlannerNotification,
+    RelayRequest,
+};
+use flatwire_model::{ControlPriority, FlowClass, FlowId, Grant, NS_PER_MS, RelayId};
+
+use super::Context;
+
+/// Most unanswered requests to one relay at one priority.
+const MAX_IN_FLIGHT_COUNT: usize = 16;
+/// Most queued instructions, and most results, in one request.
+const MAX_REQUEST_ITEM_COUNT: usize = 64;
+/// Further results for a relay are dropped, and it reports their operations as pending.
+const MAX_QUEUED_RESULT_COUNT: usize = 65_536;
+const RETRY_DELAY_NS: u64 = 20 * NS_PER_MS;
+
+/// Identifies one submitted operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Requester {
+    pub relay: RelayId,
+    pub boot_id: u64,
+    pub token: OperationToken,
+}
+
+/// What a request to a relay carried.
+pub(crate) struct Delivery {
+    pub relay: RelayId,
+    pub priority: ControlPriority,
+    pub(super) revisions: Vec<(FlowId, u32)>,
+}
+
+/// A request to send, whose outcome is reported with `delivery`.
+pub(crate) struct OutgoingRequest {
+    pub request: RelayRequest,
+    pub delivery: Delivery,
+}
+
+struct QueuedResult {
+    requester: Requester,
+    result: OperationResult,
+    /// The flow whose instruction the relay must apply before it reports the result.
+    flow: Option<FlowId>,
+}
+
+type QueueKey = (RelayId, ControlPriority);
+
+#[derive(Default)]
+struct Queue {
+    flows: BTreeSet<(FlowClass, FlowId)>,
+    results: VecDeque<QueuedResult>,
+    in_flight_count: usize,
+    retry_ns: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    queues: BTreeMap<QueueKey, Queue>,
+    /// The queues to examine at the next flush.
+    ready: BTreeSet<QueueKey>,
+    retries: VecDeque<(u64, QueueKey)>,
+    last_acknowledgement_ns: BTreeMap<RelayId, u64>,
+}
+
+impl Outbox {
+    pub fn queue_instruction(&mut self, relay: RelayId, priority: ControlPriority, grant: &Grant) {
+        self.select_queue((relay, priority)).flows.insert((grant.spec.class, grant.flow));
+    }
+
+    pub fn queue_result(
+        &mut self,
+        requester: Requester,
+        result: OperationResult,
+        flow: Option<FlowId>,
+    ) {
+        let results = &mut self.select_queue((requester.relay, ControlPriority::Setup)).results;
+        if results.len() < MAX_QUEUED_RESULT_COUNT {
+            results.push_back(QueuedResult { requester, result, flow });
+        }
+    }
+
+    fn select_queue(&mut self, key: QueueKey) -> &mut Queue {
+        self.ready.insert(key);
+        self.queues.entry(key).or_default()
+    }
+
+    pub fn finish_delivery(&mut self, now_ns: u64, delivery: &Delivery, is_applied: bool) {
+        let key = (delivery.relay, delivery.priority);
+        let queue = self.select_queue(key);
+        queue.in_flight_count -= 1;
+        if is_applied {
+            self.last_acknowledgement_ns.insert(delivery.relay, now_ns);
+        } else {
+            queue.retry_ns = now_ns + RETRY_DELAY_NS;
+            self.retries.push_back((now_ns + RETRY_DELAY_NS, key));
+        }
+    }
+
+    /// Returns the time at which `relay` last applied a request, or 0.
+    pub fn get_last_acknowledgement_ns(&self, relay: RelayId) -> u64 {
+        self.last_acknowledgement_ns.get(&relay).copied().unwrap_or(0)
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.retries.front().map(|(retry_ns, _)| *retry_ns)
+    }
+
+    pub fn flush_requests(&mut self, context: &Context, mut send: impl FnMut(OutgoingRequest)) {
+        while let Some((_, key)) =
+            self.retries.pop_front_if(|(retry_ns, _)| *retry_ns <= context.now_ns)
+        {
+            self.ready.insert(key);
+        }
+        for key in std::mem::take(&mut self.ready) {
+            let queue = self.queues.entry(key).or_default();
+            while queue.in_flight_count < MAX_IN_FLIGHT_COUNT
+                && queue.retry_ns <= context.now_ns
+                && !(queue.flows.is_empty() && queue.results.is_empty())
+            {
+                queue.in_flight_count += 1;
+                send(queue.take_request(context, key));
+            }
+        }
+    }
+}
+
+impl Queue {
+    fn take_request(&mut self, context: &Context, (relay, priority): QueueKey) -> OutgoingRequest {
+        let queued_flows =
+            std::iter::from_fn(|| self.flows.pop_first()).take(MAX_REQUEST_ITEM_COUNT);
+        let mut flows: BTreeSet<_> = queued_flows.map(|(_, flow)| flow).collect();
+        let boot_id = self.results.front().map(|queued| queued.requester.boot_id);
+        let mut results = Vec::new();
+        while results.len() < MAX_REQUEST_ITEM_COUNT
+            && let Some(queued) =
+                self.results.pop_front_if(|queued| Some(queued.requester.boot_id) == boot_id)
+        {
+            flows.extend(queued.flow);
+            results.push((queued.requester.token, queued.result));
+        }
+        let mut revisions = Vec::with_capacity(flows.len());
+        let derive_instruction = |flow| match context.state.get_flow(flow) {
+            Some(record) => {
+                revisions.push((flow, record.revision));
+                record.derive_instruction(relay)
+            }
+            None => Instruction::Remove(flow),
+        };
+        let instructions = flows.into_iter().map(derive_instruction).collect();
+        let batch = InstructionBatch { version: context.version, instructions };
+        let request = match boot_id {
+            Some(boot_id) => {
+                RelayRequest::Notify(PlannerNotification::Results { boot_id, batch, results })
+            }
+            None => RelayRequest::Instruct(batch),
+        };
+        OutgoingRequest { request, delivery: Delivery { relay, priority, revisions } }
+    }
+}

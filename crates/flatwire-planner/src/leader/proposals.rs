@@ -1,0 +1,84 @@
+//! Groups commands into log entries.
+
+use std::collections::VecDeque;
+
+use flatwire_model::{FlowId, FlowSpec, NS_PER_MS, Refusal};
+
+use super::{Context, PageRequest, Submission};
+use crate::ledger::{Batch, Command, FlowKey};
+
+const MAX_BATCH_COMMAND_COUNT: usize = 1_024;
+/// Commands that arise while this many batches are not yet applied share the next one.
+const MAX_IN_FLIGHT_BATCH_COUNT: usize = 8;
+
+/// Work that waits for a commit. The commit proves that no other leader had taken over when the
+/// work was queued, which makes the reads and refusals that follow linearizable.
+pub(super) enum Continuation {
+    Dispatch(Submission),
+    Refuse { key: FlowKey, spec: FlowSpec, refusal: Refusal },
+    Close { key: FlowKey, flow: FlowId },
+    Page(PageRequest),
+}
+
+pub(super) struct Proposals {
+    commands: VecDeque<Command>,
+    continuations: Vec<Continuation>,
+    /// The continuations of each batch that is proposed and not yet applied.
+    in_flight: VecDeque<Vec<Continuation>>,
+    next_sequence: u64,
+    start_ns: u64,
+    start_clock_ms: u64,
+}
+
+impl Proposals {
+    pub fn new(context: &Context, first_sequence: u64) -> Self {
+        Self {
+            commands: VecDeque::new(),
+            continuations: Vec::new(),
+            in_flight: VecDeque::new(),
+            next_sequence: first_sequence,
+            start_ns: context.now_ns,
+            start_clock_ms: context.state.get_clock_ms(),
+        }
+    }
+
+    pub fn push_command(&mut self, command: Command) {
+        self.commands.push_back(command);
+    }
+
+    /// Runs `continuation` once a new entry and all commands pushed so far are applied.
+    pub fn push_continuation(&mut self, continuation: Continuation) {
+        self.continuations.push(continuation);
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        self.commands.len() >= MAX_BATCH_COMMAND_COUNT / 2
+    }
+
+    pub fn poll_batch(&mut self, context: &Context) -> Option<Batch> {
+        let is_idle = self.commands.is_empty() && self.continuations.is_empty();
+        if is_idle || self.in_flight.len() >= MAX_IN_FLIGHT_BATCH_COUNT {
+            return None;
+        }
+        let command_count = self.commands.len().min(MAX_BATCH_COMMAND_COUNT);
+        let batch = Batch {
+            sequence: self.next_sequence,
+            clock_ms: self.start_clock_ms + (context.now_ns - self.start_ns) / NS_PER_MS,
+            unix_time_ms: context.unix_time_ms,
+            commands: self.commands.drain(..command_count).collect(),
+        };
+        self.next_sequence += 1;
+        let is_last = self.commands.is_empty();
+        self.in_flight.push_back(if is_last {
+            std::mem::take(&mut self.continuations)
+        } else {
+            Vec::new()
+        });
+        Some(batch)
+    }
+
+    /// Returns the continuations of the oldest batch in flight, which has been applied.
+    pub fn complete_batch(&mut self) -> Vec<Continuation> {
+        self.in_flight.pop_front().unwrap_or_default()
+    }
+}

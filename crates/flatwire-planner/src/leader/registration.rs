@@ -1,0 +1,42 @@
+//! A relay's incarnation and its linearizable read of its own flows.
+
+use flatwire_control::ReplyHandle;
+use flatwire_control::messages::{FlowPage, InstructionBatch, MAX_PAGE_FLOW_COUNT, PlannerReply};
+use flatwire_model::{FlowId, RelayId};
+
+use super::proposals::Continuation;
+use super::{Context, Leader, Output};
+use crate::ledger::Command;
+
+/// A request for the flows of `relay` past `after`.
+pub(crate) struct PageRequest {
+    pub handle: ReplyHandle,
+    pub relay: RelayId,
+    pub boot_id: u64,
+    pub after: Option<FlowId>,
+}
+
+impl Leader {
+    pub fn handle_registration(&mut self, context: &Context, request: PageRequest) {
+        let PageRequest { relay, boot_id, .. } = request;
+        if context.state.find_incarnation(relay, boot_id).is_none() {
+            self.proposals.push_command(Command::Register { relay, boot_id });
+        }
+        self.proposals.push_continuation(Continuation::Page(request));
+    }
+
+    pub(super) fn send_page(&mut self, context: &Context, request: PageRequest) {
+        let reply = read_page(context, &request)
+            .map_or(PlannerReply::Unavailable, PlannerReply::Registered);
+        self.outputs.push(Output::Reply(request.handle, reply));
+    }
+}
+
+fn read_page(context: &Context, request: &PageRequest) -> Option<FlowPage> {
+    let incarnation = context.state.find_incarnation(request.relay, request.boot_id)?;
+    let mut records = context.state.iter_relay_flows(request.relay, request.after);
+    let page = records.by_ref().take(MAX_PAGE_FLOW_COUNT);
+    let instructions = page.map(|record| record.derive_instruction(request.relay)).collect();
+    let batch = InstructionBatch { version: context.version, instructions };
+    Some(FlowPage { incarnation, batch, has_more: records.next().is_some() })
+}

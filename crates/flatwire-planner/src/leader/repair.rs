@@ -1,0 +1,141 @@
+//! The flows that need new routes, trips first.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use flatwire_admission::{Outages, needs_repair};
+use flatwire_model::{FlowClass, FlowId, Grant, NS_PER_MS};
+
+use super::Context;
+use crate::ledger::{FlowPhase, FlowRecord, Reservation};
+
+/// Least time between two scans of all flows. The links of a crashed relay are reported one by one.
+const SCAN_INTERVAL_NS: u64 = 20 * NS_PER_MS;
+/// Least time between two rounds of searches for the flows for which nothing fitted.
+const RETRY_INTERVAL_NS: u64 = 250 * NS_PER_MS;
+/// Most retries in one job, so that flows that cannot be repaired barely delay opens.
+const MAX_JOB_RETRY_COUNT: usize = 8;
+
+type FlowSet = BTreeSet<(FlowClass, FlowId)>;
+
+#[derive(Default)]
+pub(super) struct RepairQueue {
+    /// Flows that have not been searched since the outages changed.
+    urgent: FlowSet,
+    /// Flows in the current round of retries.
+    retrying: FlowSet,
+    /// Flows for which nothing fitted.
+    deferred: FlowSet,
+    /// Flows in a search, or with a proposed reroute that adds the given routes.
+    in_progress: BTreeMap<FlowId, Option<Reservation>>,
+    /// The outages of the running job.
+    searched_outages: Arc<Outages>,
+    scanned_outages: Arc<Outages>,
+    is_scan_pending: bool,
+    next_scan_ns: u64,
+    has_released_capacity: bool,
+    next_retry_ns: u64,
+}
+
+fn is_degraded(context: &Context, record: &FlowRecord) -> bool {
+    record.phase == FlowPhase::Active
+        && needs_repair(context.state.get_network(), context.outages, &record.grant)
+}
+
+impl RepairQueue {
+    pub fn count_flows(&self) -> usize {
+        self.urgent.len() + self.retrying.len() + self.deferred.len() + self.in_progress.len()
+    }
+
+    pub fn has_urgent_flows(&self) -> bool {
+        !self.urgent.is_empty()
+    }
+
+    pub fn note_release(&mut self, has_released_capacity: bool) {
+        self.has_released_capacity |= has_released_capacity;
+    }
+
+    /// Queues `flow` if it needs new routes.
+    pub fn check_flow(&mut self, context: &Context, flow: FlowId) {
+        if let Some(record) = context.state.get_flow(flow) {
+            self.check_record(context, record);
+        }
+    }
+
+    fn check_record(&mut self, context: &Context, record: &FlowRecord) {
+        let key = (record.grant.spec.class, record.grant.flow);
+        self.retrying.remove(&key);
+        self.deferred.remove(&key);
+        if is_degraded(context, record) && !self.in_progress.contains_key(&key.1) {
+            self.urgent.insert(key);
+        }
+    }
+
+    /// Scans all flows if the outages have changed, and starts a round of retries if one is due.
+    pub fn update_queue(&mut self, context: &Context) {
+        self.is_scan_pending = !Arc::ptr_eq(&self.scanned_outages, context.outages);
+        if self.is_scan_pending && context.now_ns >= self.next_scan_ns {
+            self.is_scan_pending = false;
+            self.scanned_outages = context.outages.clone();
+            self.next_scan_ns = context.now_ns + SCAN_INTERVAL_NS;
+            context.state.iter_flows().for_each(|record| self.check_record(context, record));
+        }
+        if self.find_retry_time().is_some_and(|retry_ns| retry_ns <= context.now_ns) {
+            self.has_released_capacity = false;
+            self.retrying = std::mem::take(&mut self.deferred);
+        }
+    }
+
+    fn find_retry_time(&self) -> Option<u64> {
+        let is_useful =
+            self.has_released_capacity && self.retrying.is_empty() && !self.deferred.is_empty();
+        is_useful.then_some(self.next_retry_ns)
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.is_scan_pending
+            .then_some(self.next_scan_ns)
+            .into_iter()
+            .chain(self.find_retry_time())
+            .min()
+    }
+
+    /// Takes up to `max_count` grants for a job.
+    pub fn take_grants(&mut self, context: &Context, max_count: usize) -> Vec<Arc<Grant>> {
+        self.searched_outages = context.outages.clone();
+        let mut grants = Vec::new();
+        for (queue, limit) in
+            [(&mut self.urgent, max_count), (&mut self.retrying, MAX_JOB_RETRY_COUNT)]
+        {
+            while grants.len() < limit
+                && let Some((_, flow)) = queue.pop_first()
+            {
+                let record =
+                    context.state.get_flow(flow).filter(|record| is_degraded(context, record));
+                grants.extend(record.map(|record| record.grant.clone()));
+            }
+        }
+        self.in_progress.extend(grants.iter().map(|grant| (grant.flow, None)));
+        grants
+    }
+
+    /// Records that the search for `grant` found nothing.
+    pub fn defer_flow(&mut self, context: &Context, grant: &Grant) {
+        self.in_progress.remove(&grant.flow);
+        self.next_retry_ns = context.now_ns + RETRY_INTERVAL_NS;
+        if Arc::ptr_eq(&self.searched_outages, context.outages) {
+            self.deferred.insert((grant.spec.class, grant.flow));
+        } else {
+            self.check_flow(context, grant.flow);
+        }
+    }
+
+    pub fn start_reroute(&mut self, added: Reservation) {
+        self.in_progress.insert(added.grant.flow, Some(added));
+    }
+
+    /// Returns the routes that the reroute of `flow` added to the speculative ledger.
+    pub fn finish_reroute(&mut self, flow: FlowId) -> Option<Reservation> {
+        self.in_progress.remove(&flow).flatten()
+    }
+}

@@ -1,0 +1,109 @@
+//! One round of route searches: in parallel against a snapshot, then booked one at a time.
+
+use std::sync::Arc;
+
+use flatwire_admission::{
+    Ledger, Outages, Placement, Purpose, Repair, find_placement, find_repair,
+};
+use flatwire_model::{FlowSpec, Grant, Refusal};
+
+use crate::executor::Executor;
+use crate::ledger::Reservation;
+
+/// More searches per snapshot keep the threads busier, but more of their results conflict.
+const TASKS_PER_THREAD: usize = 4;
+
+/// An open that awaits its route search.
+#[derive(Clone)]
+pub(super) struct QueuedOpen {
+    pub name: String,
+    pub spec: FlowSpec,
+    pub arrival_ns: u64,
+}
+
+pub(super) enum SearchTask {
+    Open(QueuedOpen),
+    Repair(Arc<Grant>),
+}
+
+pub(super) enum SearchResult {
+    Placed(QueuedOpen, Placement),
+    Refused(QueuedOpen, Refusal),
+    Repaired(Arc<Grant>, Repair),
+    Unrepaired(Arc<Grant>),
+}
+
+/// Searches to run on the speculative ledger, after `released` is subtracted from it.
+pub(crate) struct SearchJob {
+    pub(super) ledger: Ledger,
+    pub(super) released: Vec<Reservation>,
+    pub(super) outages: Arc<Outages>,
+    pub(super) tasks: Vec<SearchTask>,
+}
+
+/// The speculative ledger with every successful result booked.
+pub(crate) struct SearchOutput {
+    pub(super) ledger: Ledger,
+    pub(super) results: Vec<SearchResult>,
+}
+
+impl SearchJob {
+    pub fn run_searches(self, executor: &Executor) -> SearchOutput {
+        let Self { mut ledger, released, outages, tasks } = self;
+        for Reservation { grant, routes } in &released {
+            ledger.release_routes(&grant.spec, routes);
+        }
+        let mut results = Vec::with_capacity(tasks.len());
+        for chunk in tasks.chunks(1 + (executor.count_threads() - 1) * TASKS_PER_THREAD) {
+            let candidates =
+                executor.map_items(chunk, |task| task.search_routes(&ledger, &outages));
+            for (task, mut result) in chunk.iter().zip(candidates) {
+                if result.book_routes(&mut ledger).is_err() {
+                    result = task.search_routes(&ledger, &outages);
+                    if let Err(refusal) = result.book_routes(&mut ledger) {
+                        result = task.create_failure(refusal);
+                    }
+                }
+                results.push(result);
+            }
+        }
+        SearchOutput { ledger, results }
+    }
+}
+
+impl SearchTask {
+    fn search_routes(&self, ledger: &Ledger, outages: &Outages) -> SearchResult {
+        match self {
+            Self::Open(open) => match find_placement(ledger, outages, &open.spec) {
+                Ok(placement) => SearchResult::Placed(open.clone(), placement),
+                Err(refusal) => self.create_failure(refusal),
+            },
+            Self::Repair(grant) => match find_repair(ledger, outages, grant) {
+                Some(repair) => SearchResult::Repaired(grant.clone(), repair),
+                None => SearchResult::Unrepaired(grant.clone()),
+            },
+        }
+    }
+
+    fn create_failure(&self, refusal: Refusal) -> SearchResult {
+        match self {
+            Self::Open(open) => SearchResult::Refused(open.clone(), refusal),
+            Self::Repair(grant) => SearchResult::Unrepaired(grant.clone()),
+        }
+    }
+}
+
+impl SearchResult {
+    fn book_routes(&self, ledger: &mut Ledger) -> Result<(), Refusal> {
+        match self {
+            Self::Placed(open, placement) => {
+                let routes = placement.legs.iter().flat_map(|leg| &leg.routes);
+                ledger.book_routes(&open.spec, routes, Purpose::Setup)
+            }
+            Self::Repaired(grant, repair) => {
+                ledger.book_routes(&grant.spec, &repair.added, Purpose::Restoration)
+            }
+            Self::Refused(..) | Self::Unrepaired(_) => Ok(()),
+        }
+    }
+}

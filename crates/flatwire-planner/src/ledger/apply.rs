@@ -1,0 +1,209 @@
+//! Deterministic application of log entries.
+
+use std::mem;
+use std::sync::Arc;
+
+use flatwire_admission::Purpose;
+use flatwire_model::{FlowId, Grant, Leg, Refusal, RelayId, Route};
+
+use super::record::collect_relays;
+use super::tombstones::Tombstone;
+use super::{
+    Batch, Command, FlowPhase, FlowRecord, LedgerState, Registration, Reservation, create_flow_key,
+    iter_egresses, iter_source_relays,
+};
+
+/// The reason why a command changed nothing.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Rejection {
+    Refused(Refusal),
+    /// The flow is no longer in the state for which the command was proposed.
+    Obsolete,
+}
+
+impl From<Refusal> for Rejection {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+/// The effects of one log entry.
+#[derive(Debug)]
+pub(crate) struct AppliedBatch {
+    pub batch: Arc<Batch>,
+    /// One result for each command.
+    pub results: Vec<Result<(), Rejection>>,
+    pub released: Vec<Reservation>,
+}
+
+impl LedgerState {
+    /// Applies `batch`, which a leader of `epoch` proposed.
+    pub(crate) fn apply_batch(&mut self, batch: Arc<Batch>, epoch: u32) -> AppliedBatch {
+        self.clock_ms = self.clock_ms.max(batch.clock_ms);
+        self.tombstones.remove_expired(self.clock_ms);
+        let mut released = Vec::new();
+        let apply_command = |command: &Command| match command {
+            Command::Book(grant) => self.book_flow(grant),
+            Command::Activate(flow) => self.activate_flow(*flow),
+            Command::Abort { flow, .. } => self.abort_flow(*flow, &mut released),
+            Command::Close(flow) => self.close_flow(*flow, &mut released),
+            Command::Reroute { flow, version, legs } => self.reroute_flow(*flow, *version, legs),
+            Command::Confirm { flow, revision, relays } => {
+                self.confirm_revision(*flow, *revision, relays, &mut released)
+            }
+            Command::Register { relay, boot_id } => self.register_boot(*relay, *boot_id, epoch),
+        };
+        let results = batch.commands.iter().map(apply_command).collect();
+        AppliedBatch { batch, results, released }
+    }
+
+    fn book_flow(&mut self, grant: &Arc<Grant>) -> Result<(), Rejection> {
+        if grant.flow < self.next_flow || self.open_flows.contains_key(&create_flow_key(grant)) {
+            return Err(Rejection::Obsolete);
+        }
+        self.next_flow = FlowId(grant.flow.0 + 1);
+        self.check_policy(&grant.spec)?;
+        self.links.book_routes(&grant.spec, grant.iter_routes(), Purpose::Setup)?;
+        self.insert_record(FlowRecord {
+            grant: grant.clone(),
+            phase: FlowPhase::Booked,
+            revision: 0,
+            relays: self.list_holders(grant),
+            unconfirmed_relays: collect_relays(iter_egresses(grant)),
+            retired_routes: Vec::new(),
+        });
+        Ok(())
+    }
+
+    /// Returns the relays that must hold `grant`.
+    fn list_holders(&self, grant: &Grant) -> Vec<RelayId> {
+        collect_relays(iter_source_relays(self.get_network(), grant).chain(iter_egresses(grant)))
+    }
+
+    fn activate_flow(&mut self, flow: FlowId) -> Result<(), Rejection> {
+        let record = self.flows.get_mut(&flow).filter(|record| record.phase == FlowPhase::Booked);
+        let record = record.ok_or(Rejection::Obsolete)?;
+        let grant = record.grant.clone();
+        record.phase = FlowPhase::Active;
+        record.unconfirmed_relays.clear();
+        record.start_revision(iter_source_relays(self.links.network(), &grant));
+        Ok(())
+    }
+
+    fn abort_flow(
+        &mut self,
+        flow: FlowId,
+        released: &mut Vec<Reservation>,
+    ) -> Result<(), Rejection> {
+        match self.flows.get(&flow).map(|record| record.phase) {
+            Some(FlowPhase::Booked) => self.stop_flow(flow, released),
+            _ => Err(Rejection::Obsolete),
+        }
+    }
+
+    fn close_flow(
+        &mut self,
+        flow: FlowId,
+        released: &mut Vec<Reservation>,
+    ) -> Result<(), Rejection> {
+        self.stop_flow(flow, released)?;
+        let key = create_flow_key(&self.flows[&flow].grant);
+        self.tombstones.insert(Tombstone { key, flow, clock_ms: self.clock_ms });
+        Ok(())
+    }
+
+    fn stop_flow(
+        &mut self,
+        flow: FlowId,
+        released: &mut Vec<Reservation>,
+    ) -> Result<(), Rejection> {
+        let record = self.flows.get_mut(&flow).filter(|record| record.phase != FlowPhase::Stopping);
+        let record = record.ok_or(Rejection::Obsolete)?;
+        let grant = record.grant.clone();
+        let routes: Vec<_> = grant.iter_routes().cloned().collect();
+        if mem::replace(&mut record.phase, FlowPhase::Stopping) == FlowPhase::Booked {
+            // No ingress was ever enabled, so no record of the flow can be queued on a link.
+            self.links.release_routes(&grant.spec, &routes);
+            released.push(Reservation { grant: grant.clone(), routes });
+        } else {
+            record.retired_routes.extend(routes);
+        }
+        let relays = mem::take(&mut record.relays);
+        for &relay in &relays {
+            self.relay_flows.remove(&(relay, flow));
+        }
+        record.start_revision(relays);
+        self.open_flows.remove(&create_flow_key(&grant));
+        let count_key = (grant.spec.source, grant.spec.class);
+        self.open_flow_counts.entry(count_key).and_modify(|flow_count| *flow_count -= 1);
+        Ok(())
+    }
+
+    fn reroute_flow(&mut self, flow: FlowId, version: u32, legs: &[Leg]) -> Result<(), Rejection> {
+        let is_current = |record: &&FlowRecord| {
+            record.phase == FlowPhase::Active && record.grant.version == version
+        };
+        let old =
+            self.flows.get(&flow).filter(is_current).ok_or(Rejection::Obsolete)?.grant.clone();
+        let grant = Arc::new(Grant { version: version + 1, legs: legs.to_vec(), ..(*old).clone() });
+        self.links.book_routes(&grant.spec, subtract_routes(&grant, &old), Purpose::Restoration)?;
+
+        let relays = self.list_holders(&grant);
+        let record = self.flows.get_mut(&flow).ok_or(Rejection::Obsolete)?;
+        let old_relays = mem::replace(&mut record.relays, relays.clone());
+        for &relay in &old_relays {
+            self.relay_flows.remove(&(relay, flow));
+        }
+        self.relay_flows.extend(relays.iter().map(|&relay| (relay, flow)));
+        record.retired_routes.extend(subtract_routes(&old, &grant).into_iter().cloned());
+        record.grant = grant;
+        record.start_revision(old_relays.into_iter().chain(relays));
+        Ok(())
+    }
+
+    fn confirm_revision(
+        &mut self,
+        flow: FlowId,
+        revision: u32,
+        relays: &[RelayId],
+        released: &mut Vec<Reservation>,
+    ) -> Result<(), Rejection> {
+        let record = self.flows.get_mut(&flow).filter(|record| record.revision == revision);
+        let record = record.ok_or(Rejection::Obsolete)?;
+        record.unconfirmed_relays.retain(|relay| !relays.contains(relay));
+        record.unconfirmed_relays.shrink_to_fit();
+        let is_stopped = |route: &mut Route| relays.contains(&route.ingress);
+        let routes: Vec<_> = record.retired_routes.extract_if(.., is_stopped).collect();
+        record.retired_routes.shrink_to_fit();
+        if !routes.is_empty() {
+            self.links.release_routes(&record.grant.spec, &routes);
+            released.push(Reservation { grant: record.grant.clone(), routes });
+        }
+        if record.phase == FlowPhase::Stopping && record.unconfirmed_relays.is_empty() {
+            self.flows.remove(&flow);
+        }
+        Ok(())
+    }
+
+    fn register_boot(&mut self, relay: RelayId, boot_id: u64, epoch: u32) -> Result<(), Rejection> {
+        let previous = self.registrations.get(&relay);
+        if previous.is_some_and(|registration| registration.boot_id == boot_id) {
+            return Err(Rejection::Obsolete);
+        }
+        let previous_incarnation = previous.map_or(0, |registration| registration.incarnation);
+        let incarnation = previous_incarnation.max(crate::epoch::to_first_value(epoch)) + 1;
+        self.registrations.insert(relay, Registration { boot_id, incarnation });
+        Ok(())
+    }
+}
+
+/// Returns the multiset difference of the routes of two grants. Two legs can have equal routes.
+fn subtract_routes<'a>(minuend: &'a Grant, subtrahend: &Grant) -> Vec<&'a Route> {
+    let mut routes: Vec<_> = minuend.iter_routes().collect();
+    for route in subtrahend.iter_routes() {
+        if let Some(index) = routes.iter().position(|candidate| *candidate == route) {
+            routes.remove(index);
+        }
+    }
+    routes
+}

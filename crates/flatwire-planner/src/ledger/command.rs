@@ -1,0 +1,59 @@
+//! The contents of log entries. Their encoding is part of the stored format: append new variants,
+//! and never reorder or change existing ones.
+
+use std::fmt;
+use std::sync::Arc;
+
+use flatwire_model::{FlowId, Grant, Leg, RelayId};
+use serde::{Deserialize, Serialize};
+
+/// One change to the ledger. Every replica checks it again when it applies it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Reserves the capacity of a new flow.
+    Book(Arc<Grant>),
+    /// Permits the ingresses of a booked flow to send.
+    Activate(FlowId),
+    /// Withdraws a booked flow that `relay` did not install.
+    Abort {
+        flow: FlowId,
+        relay: RelayId,
+    },
+    Close(FlowId),
+    /// Replaces the routes of the grant with version `version`.
+    Reroute {
+        flow: FlowId,
+        version: u32,
+        legs: Vec<Leg>,
+    },
+    /// States that `relays` have applied `revision`, and that the hold time of the retired routes
+    /// that start at them has elapsed since.
+    Confirm {
+        flow: FlowId,
+        revision: u32,
+        relays: Vec<RelayId>,
+    },
+    /// Assigns an incarnation to a boot of a relay.
+    Register {
+        relay: RelayId,
+        boot_id: u64,
+    },
+}
+
+/// The commands of one log entry. An empty batch serves as a read barrier.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    /// Distinguishes the batches of one Raft leader.
+    pub sequence: u64,
+    /// The ledger clock, which advances only while a leader exists and ignores the wall clock.
+    pub clock_ms: u64,
+    /// The leader's wall clock. No decision depends on it.
+    pub unix_time_ms: u64,
+    pub commands: Vec<Command>,
+}
+
+impl fmt::Display for Batch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "batch {} of {} commands", self.sequence, self.commands.len())
+    }
+}

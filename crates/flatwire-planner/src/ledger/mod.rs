@@ -1,0 +1,143 @@
+//! The replicated state: flows, their demand on each link, and relay incarnations.
+
+mod apply;
+mod command;
+mod image;
+mod record;
+mod tombstones;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use flatwire_admission::Ledger;
+use flatwire_model::{EndpointId, FlowClass, FlowId, FlowSpec, Network, Refusal, RelayId};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use apply::{AppliedBatch, Rejection};
+pub(crate) use command::{Batch, Command};
+
+pub(crate) use record::{FlowKey, Reservation, create_flow_key, iter_egresses, iter_source_relays};
+pub use record::{FlowPhase, FlowRecord};
+use tombstones::Tombstones;
+
+/// The latest registered boot of a relay.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Registration {
+    boot_id: u64,
+    incarnation: u64,
+}
+
+/// The result of applying a prefix of the log. The hash maps are never iterated.
+#[derive(Debug)]
+pub struct LedgerState {
+    links: Ledger,
+    flows: BTreeMap<FlowId, FlowRecord>,
+    next_flow: FlowId,
+    clock_ms: u64,
+    registrations: BTreeMap<RelayId, Registration>,
+    tombstones: Tombstones,
+    open_flows: HashMap<FlowKey, FlowId>,
+    open_flow_counts: HashMap<(EndpointId, FlowClass), usize>,
+    relay_flows: BTreeSet<(RelayId, FlowId)>,
+}
+
+impl LedgerState {
+    pub(crate) fn new(network: Arc<Network>) -> Self {
+        Self {
+            links: Ledger::new(network),
+            flows: BTreeMap::new(),
+            next_flow: FlowId(1),
+            clock_ms: 0,
+            registrations: BTreeMap::new(),
+            tombstones: Tombstones::default(),
+            open_flows: HashMap::new(),
+            open_flow_counts: HashMap::new(),
+            relay_flows: BTreeSet::new(),
+        }
+    }
+
+    /// Returns the booked demand of every link.
+    pub fn get_links(&self) -> &Ledger {
+        &self.links
+    }
+
+    /// Returns the network against which flows are admitted.
+    pub fn get_network(&self) -> &Arc<Network> {
+        self.links.network()
+    }
+
+    /// Returns the record of `flow`, unless the flow is released.
+    pub fn get_flow(&self, flow: FlowId) -> Option<&FlowRecord> {
+        self.flows.get(&flow)
+    }
+
+    /// Iterates over all records in increasing order of flow identifier.
+    pub fn iter_flows(&self) -> impl Iterator<Item = &FlowRecord> {
+        self.flows.values()
+    }
+
+    /// Counts the flows that are booked or active.
+    pub fn count_open_flows(&self) -> usize {
+        self.open_flows.len()
+    }
+
+    pub(crate) fn iter_flows_after(
+        &self,
+        after: Option<FlowId>,
+    ) -> impl Iterator<Item = &FlowRecord> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.flows.range((start, Bound::Unbounded)).map(|(_, record)| record)
+    }
+
+    /// Iterates over the flows that `relay` must hold, starting past `after`.
+    pub(crate) fn iter_relay_flows(
+        &self,
+        relay: RelayId,
+        after: Option<FlowId>,
+    ) -> impl Iterator<Item = &FlowRecord> {
+        let start = Bound::Excluded((relay, after.unwrap_or(FlowId(0))));
+        let range = self.relay_flows.range((start, Bound::Included((relay, FlowId(u64::MAX)))));
+        range.map(|(_, flow)| &self.flows[flow])
+    }
+
+    pub(crate) fn find_open_flow(&self, key: &FlowKey) -> Option<&FlowRecord> {
+        self.open_flows.get(key).map(|flow| &self.flows[flow])
+    }
+
+    /// Returns the latest generation of `key` that was closed recently.
+    pub(crate) fn find_closed_flow(&self, key: &FlowKey) -> Option<FlowId> {
+        self.tombstones.get(key)
+    }
+
+    /// Returns the incarnation of `relay` if `boot_id` is its latest registered boot.
+    pub(crate) fn find_incarnation(&self, relay: RelayId, boot_id: u64) -> Option<u64> {
+        let registration = self.registrations.get(&relay)?;
+        (registration.boot_id == boot_id).then_some(registration.incarnation)
+    }
+
+    pub(crate) fn get_next_flow(&self) -> FlowId {
+        self.next_flow
+    }
+
+    pub(crate) fn get_clock_ms(&self) -> u64 {
+        self.clock_ms
+    }
+
+    /// Checks `spec` against the network's policy, with the source's current number of flows.
+    pub(crate) fn check_policy(&self, spec: &FlowSpec) -> Result<(), Refusal> {
+        let open_flow_count = self.open_flow_counts.get(&(spec.source, spec.class));
+        self.get_network().check_policy(spec, open_flow_count.copied().unwrap_or(0))
+    }
+
+    /// Stores and indexes a record whose capacity is already booked.
+    fn insert_record(&mut self, record: FlowRecord) {
+        let grant = &record.grant;
+        if record.phase != FlowPhase::Stopping {
+            self.open_flows.insert(create_flow_key(grant), grant.flow);
+            *self.open_flow_counts.entry((grant.spec.source, grant.spec.class)).or_default() += 1;
+        }
+        self.relay_flows.extend(record.relays.iter().map(|&relay| (relay, grant.flow)));
+        self.flows.insert(grant.flow, record);
+    }
+}

@@ -1,0 +1,94 @@
+//! The ledger's record of one flow.
+
+use std::sync::Arc;
+
+use flatwire_control::messages::Instruction;
+use flatwire_model::{EndpointId, Grant, Network, RelayId, Route};
+use serde::{Deserialize, Serialize};
+
+/// The source endpoint and name that identify a flow across its generations.
+pub(crate) type FlowKey = (EndpointId, String);
+
+/// Returns the key of the flow that `grant` describes.
+pub(crate) fn create_flow_key(grant: &Grant) -> FlowKey {
+    (grant.spec.source, grant.name.clone())
+}
+
+/// The stage of a flow's life cycle. A released flow has no record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FlowPhase {
+    /// Capacity is reserved and the egresses are being installed. No ingress sends yet.
+    Booked,
+    /// The flow is granted.
+    Active,
+    /// The flow is closed or aborted, and some relay has not confirmed its removal.
+    Stopping,
+}
+
+/// A flow that holds capacity, or that a relay may still have installed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowRecord {
+    pub grant: Arc<Grant>,
+    pub phase: FlowPhase,
+    /// Increases with each change of `phase` or `grant`.
+    pub(crate) revision: u32,
+    /// The relays that must hold the grant, sorted.
+    pub(crate) relays: Vec<RelayId>,
+    /// The relays that have not confirmed `revision`, sorted.
+    pub(crate) unconfirmed_relays: Vec<RelayId>,
+    /// Replaced or closed routes, booked until their ingress confirms.
+    pub(crate) retired_routes: Vec<Route>,
+}
+
+impl FlowRecord {
+    /// Iterates over every route for which the flow holds capacity.
+    pub fn iter_booked_routes(&self) -> impl Iterator<Item = &Route> {
+        let is_open = self.phase != FlowPhase::Stopping;
+        self.grant.iter_routes().filter(move |_| is_open).chain(&self.retired_routes)
+    }
+
+    /// Returns the state that the flow must have on `relay`.
+    pub(crate) fn derive_instruction(&self, relay: RelayId) -> Instruction {
+        if self.relays.contains(&relay) {
+            let is_ingress_enabled = self.phase == FlowPhase::Active;
+            Instruction::Install { grant: self.grant.clone(), is_ingress_enabled }
+        } else {
+            Instruction::Remove(self.grant.flow)
+        }
+    }
+
+    /// Starts a revision that `relays` must confirm, besides those that are already behind.
+    pub(super) fn start_revision(&mut self, relays: impl IntoIterator<Item = RelayId>) {
+        self.revision += 1;
+        self.unconfirmed_relays = collect_relays(self.unconfirmed_relays.drain(..).chain(relays));
+    }
+}
+
+/// Routes of one flow whose capacity is booked or released together.
+#[derive(Clone, Debug)]
+pub(crate) struct Reservation {
+    pub grant: Arc<Grant>,
+    pub routes: Vec<Route>,
+}
+
+/// Sorts `relays` and removes duplicates.
+pub(crate) fn collect_relays(relays: impl IntoIterator<Item = RelayId>) -> Vec<RelayId> {
+    let mut relays: Vec<_> = relays.into_iter().collect();
+    relays.sort_unstable();
+    relays.dedup();
+    relays
+}
+
+/// Iterates over the ingresses of `grant` and the home relays of its source.
+pub(crate) fn iter_source_relays(
+    network: &Network,
+    grant: &Grant,
+) -> impl Iterator<Item = RelayId> {
+    let home_relays = network.get_endpoint(grant.spec.source).home_relays.iter().copied();
+    home_relays.chain(grant.iter_routes().map(|route| route.ingress))
+}
+
+/// Iterates over the egresses of `grant`.
+pub(crate) fn iter_egresses(grant: &Grant) -> impl Iterator<Item = RelayId> {
+    grant.iter_routes().map(|route| route.egress)
+}

@@ -1,0 +1,212 @@
+//! Starting, observing and stopping one planner.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use flatwire_control::messages::PlannerStatus;
+use flatwire_control::{ReplyHandle, Transport};
+use flatwire_crypto::PrivateKey;
+use flatwire_model::{ControlDatagram, Network, NodeId, PlannerId, RelayId};
+use futures_util::{StreamExt, stream};
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::boot::{self, BootGate, Poller};
+use crate::clock::Clock;
+use crate::executor::Executor;
+use crate::raft::membership::reconcile_membership;
+use crate::raft::{LogStore, PeerServer, Raft, Runtime, SharedReplica, StateMachine, list_members};
+use crate::rpc::{RpcClient, RpcDriver};
+use crate::service::{IncomingRequest, Resources, Service};
+use crate::storage::Writer;
+use crate::{LedgerState, PlannerError, Storage};
+
+/// Further requests are dropped, and their senders retry after a timeout.
+const MAX_QUEUED_REQUEST_COUNT: usize = 16_384;
+const MAX_CONCURRENT_PEER_REQUEST_COUNT: usize = 1_024;
+
+/// The identity and settings of a planner.
+pub struct PlannerOptions {
+    pub id: PlannerId,
+    /// Used to reach other nodes until the ledger holds a later version.
+    pub network: Arc<Network>,
+    pub private_key: PrivateKey,
+    /// The source of all randomness. It must be secret and differ on each boot.
+    pub seed: [u8; 32],
+    /// With `None` the planner starts no thread and reads no wall clock, so that a simulation
+    /// replays; disk writes and route searches then block the runtime.
+    pub search_thread_count: Option<usize>,
+    /// Planners whose state the boot rule does not wait for. Entries that only they hold are lost.
+    pub lost_planners: BTreeSet<PlannerId>,
+}
+
+impl PlannerOptions {
+    /// Creates the options of a planner that starts no thread.
+    pub fn new(
+        id: PlannerId,
+        network: Arc<Network>,
+        private_key: PrivateKey,
+        seed: [u8; 32],
+    ) -> Self {
+        Self {
+            id,
+            network,
+            private_key,
+            seed,
+            search_thread_count: None,
+            lost_planners: BTreeSet::new(),
+        }
+    }
+}
+
+/// A running planner. Dropping the handle stops it.
+pub struct PlannerHandle {
+    id: PlannerId,
+    replica: SharedReplica,
+    status: Arc<Mutex<PlannerStatus>>,
+    consensus_task: JoinSet<PlannerError>,
+    _other_tasks: JoinSet<()>,
+}
+
+impl PlannerHandle {
+    /// Returns this planner's view of the group.
+    pub fn get_status(&self) -> PlannerStatus {
+        self.status.lock().clone()
+    }
+
+    /// Returns whether this planner leads and is ready to admit flows.
+    pub fn is_leader(&self) -> bool {
+        self.status.lock().leader == Some(self.id)
+    }
+
+    /// Reads the local replica, which may lag behind the leader's.
+    pub fn read_state<T>(&self, read: impl FnOnce(&LedgerState) -> T) -> T {
+        read(&self.replica.lock().state)
+    }
+
+    /// Waits until the planner stops by itself, and returns the cause.
+    pub async fn wait_for_failure(&mut self) -> PlannerError {
+        match self.consensus_task.join_next().await {
+            Some(result) => result.unwrap_or_else(PlannerError::from_consensus),
+            None => PlannerError::from_consensus("the failure was already reported"),
+        }
+    }
+}
+
+/// Starts a planner on the current tokio runtime. `inbound` and `outbound` connect it to its relay.
+pub fn start_planner(
+    options: PlannerOptions,
+    storage: Storage,
+    inbound: mpsc::Receiver<ControlDatagram>,
+    outbound: mpsc::Sender<ControlDatagram>,
+) -> PlannerHandle {
+    let PlannerOptions { id, network, private_key, seed, search_thread_count, lost_planners } =
+        options;
+    let mut rng = ChaCha20Rng::from_seed(seed);
+    let clock = Clock::new(search_thread_count.is_some());
+    let executor = search_thread_count.map(Executor::with_threads).unwrap_or_default();
+    let transport = connect_transport(id, &network, private_key, rng.random());
+    let (driver, rpc) = RpcDriver::new(transport, network.version, clock);
+    let (gate, replica, status) = (BootGate::default(), SharedReplica::new(), Arc::default());
+
+    let mut tasks = JoinSet::new();
+    let (relay_sender, relay_requests) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
+    let (peer_sender, peer_requests) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
+    tasks.spawn(driver.run(inbound, outbound, move |handle, body| match handle.peer {
+        NodeId::Relay(relay) => {
+            drop(relay_sender.try_send(IncomingRequest { relay, handle, body }))
+        }
+        NodeId::Planner(_) => drop(peer_sender.try_send((handle, body))),
+    }));
+    tasks
+        .spawn(Runtime::scope(rng.random(), serve_peers(gate.clone(), rpc.clone(), peer_requests)));
+    let resources = Resources {
+        id,
+        clock,
+        executor: executor.clone(),
+        gate: gate.clone(),
+        replica: replica.clone(),
+        rpc: rpc.clone(),
+        status: Arc::clone(&status),
+    };
+    tasks.spawn(Runtime::scope(rng.random(), Service::new(resources).run(relay_requests)));
+
+    let poller = Poller { id, network, rpc, lost_planners };
+    let consensus = run_consensus(poller, gate, storage, replica.clone(), executor);
+    let mut consensus_task = JoinSet::new();
+    consensus_task.spawn(Runtime::scope(rng.random(), async {
+        let Err(error) = consensus.await;
+        error
+    }));
+    PlannerHandle { id, replica, status, consensus_task, _other_tasks: tasks }
+}
+
+/// Creates the transport and connects it to every node, so that they learn of this boot.
+fn connect_transport(
+    id: PlannerId,
+    network: &Arc<Network>,
+    private_key: PrivateKey,
+    seed: [u8; 32],
+) -> Transport {
+    let local = NodeId::Planner(id);
+    let mut transport = Transport::new(local, network.clone(), private_key, seed);
+    let planners = list_members(network).into_iter().map(NodeId::Planner);
+    let relays = (0..network.relays.len()).map(RelayId::from_index).map(NodeId::Relay);
+    let peers =
+        [NodeId::Relay(network.get_host_relay(local))].into_iter().chain(planners).chain(relays);
+    peers.filter(|peer| *peer != local).for_each(|peer| transport.connect(0, peer));
+    transport
+}
+
+async fn serve_peers(
+    gate: BootGate,
+    rpc: RpcClient,
+    mut requests: mpsc::Receiver<(ReplyHandle, Vec<u8>)>,
+) {
+    let (server, rpc) = (&PeerServer::new(gate), &rpc);
+    stream::poll_fn(|context| requests.poll_recv(context))
+        .for_each_concurrent(MAX_CONCURRENT_PEER_REQUEST_COUNT, |(handle, body)| async move {
+            rpc.send_reply(handle, server.serve_request(&body).await);
+        })
+        .await;
+}
+
+/// Loads the stored state, passes the boot rule, and runs Raft until it fails.
+async fn run_consensus(
+    poller: Poller,
+    gate: BootGate,
+    storage: Storage,
+    replica: SharedReplica,
+    executor: Executor,
+) -> Result<std::convert::Infallible, PlannerError> {
+    let writer = match executor.has_threads() {
+        true => Writer::spawn_thread(storage.clone())?,
+        false => Writer::Inline(storage.clone()),
+    };
+    let log_store = LogStore::load(&storage, writer.clone())?;
+    let state_machine = StateMachine::load(&storage, replica.clone(), writer, executor).await?;
+    let raft = boot::start_raft(&poller, &gate, &storage, log_store, state_machine).await?;
+    let participate = async {
+        boot::wait_until_trusted(&poller, &gate, &raft).await?;
+        Ok(reconcile_membership(raft.clone(), replica).await)
+    };
+    tokio::select! {
+        biased;
+        error = wait_for_raft_failure(&raft) => Err(error),
+        result = participate => result,
+    }
+}
+
+async fn wait_for_raft_failure(raft: &Raft) -> PlannerError {
+    // These metrics change only with the role, and their channel closes when Raft stops.
+    let mut metrics = raft.server_metrics();
+    while metrics.changed().await.is_ok() {}
+    let failure = raft.metrics().borrow_watched().running_state.clone().err();
+    PlannerError::from_consensus(
+        failure.map_or("the Raft task ended".into(), |error| error.to_string()),
+    )
+}

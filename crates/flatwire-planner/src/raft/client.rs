@@ -1,0 +1,194 @@
+//! Requests to other planners.
+
+use std::time::Duration;
+
+use flatwire_control::RequestError;
+use flatwire_control::messages::{decode, encode};
+use flatwire_model::{ControlPriority, NodeId, PlannerId};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest,
+    VoteResponse,
+};
+use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, Types, Vote};
+use crate::rpc::RpcClient;
+
+const BASE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Extends the timeout of a request so that it completes at 10 kB/s, the control share of a slow link.
+const TIMEOUT_PER_BYTE: Duration = Duration::from_micros(100);
+const TRANSFER_CHUNK_BYTES: usize = 64 << 10;
+
+/// A request between planners. The reply is an `Option` of the type named at each variant, and
+/// `None` if the planner cannot serve the request at present.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PeerRequest {
+    /// [`AppendReply`].
+    Append(AppendEntriesRequest<Types>),
+    /// [`VoteResponse`].
+    Vote(VoteRequest<Types>),
+    /// [`VoteResponse`].
+    PreVote(VoteRequest<Types>),
+    /// An `Option` of [`SnapshotResponse`], present after the last chunk.
+    Snapshot(SnapshotChunk),
+    /// [`MemberReport`](crate::boot::MemberReport).
+    Report,
+    /// [`MemberReport`](crate::boot::MemberReport) of an entry that the leader has just committed.
+    Fence,
+}
+
+/// The serializable form of an [`AppendResult`].
+#[derive(Serialize, Deserialize)]
+pub(crate) enum AppendReply {
+    Matched(Option<LogId>),
+    Conflict { log_id: LogId, hinted_log_ids: Option<Vec<LogId>> },
+    HigherVote(Vote),
+}
+
+impl AppendReply {
+    pub fn from_result(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(log_id) => Self::Matched(log_id),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict { log_id, hinted_log_ids: hint.map(|hint| hint.log_ids) }
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+
+    fn into_result(self) -> AppendResult<Types> {
+        match self {
+            Self::Matched(log_id) => Ok(log_id),
+            Self::Conflict { log_id, hinted_log_ids } => {
+                Err(AppendError::Conflict { log_id, hint: hinted_log_ids.map(ConflictHint::new) })
+            }
+            Self::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+/// A part of a snapshot. Chunks are sent in order, one at a time.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SnapshotChunk {
+    pub vote: Vote,
+    pub meta: SnapshotMeta,
+    pub offset: usize,
+    pub total_bytes: usize,
+    pub data: Vec<u8>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum PeerError {
+    #[error(transparent)]
+    Request(#[from] RequestError),
+    #[error("the planner cannot serve the request at present")]
+    Unavailable,
+}
+
+impl From<PeerError> for RPCError<Types> {
+    fn from(error: PeerError) -> Self {
+        Unreachable::new(&error).into()
+    }
+}
+
+pub(crate) struct PeerClient {
+    pub rpc: RpcClient,
+    pub peer: PlannerId,
+}
+
+impl PeerClient {
+    /// Sends `request` and decodes its reply.
+    pub async fn call_peer<T: DeserializeOwned>(
+        &self,
+        request: PeerRequest,
+    ) -> Result<T, PeerError> {
+        // Each priority is first in, first out, so bulk data must not share one with heartbeats.
+        let priority = match &request {
+            PeerRequest::Append(append) if !append.entries.is_empty() => {
+                ControlPriority::Restoration
+            }
+            PeerRequest::Snapshot(_) => ControlPriority::Setup,
+            _ => ControlPriority::Consensus,
+        };
+        let body = encode(&request);
+        let timeout = BASE_TIMEOUT + TIMEOUT_PER_BYTE * body.len() as u32;
+        let reply = self.rpc.call_node(NodeId::Planner(self.peer), priority, body, timeout).await?;
+        let reply: Option<T> = decode(&reply).ok_or(RequestError::MalformedReply)?;
+        reply.ok_or(PeerError::Unavailable)
+    }
+
+    async fn send_snapshot(
+        &self,
+        vote: Vote,
+        snapshot: Snapshot,
+    ) -> Result<SnapshotResponse<Types>, PeerError> {
+        let mut response = None;
+        for (chunk_index, data) in snapshot.snapshot.chunks(TRANSFER_CHUNK_BYTES).enumerate() {
+            let chunk = SnapshotChunk {
+                vote,
+                meta: snapshot.meta.clone(),
+                offset: chunk_index * TRANSFER_CHUNK_BYTES,
+                total_bytes: snapshot.snapshot.len(),
+                data: data.to_vec(),
+            };
+            response = self.call_peer(PeerRequest::Snapshot(chunk)).await?;
+        }
+        response.ok_or(PeerError::Unavailable)
+    }
+}
+
+impl RaftNetworkFactory<Types> for RpcClient {
+    type Network = PeerClient;
+
+    async fn new_client(&mut self, peer: PlannerId, _node: &EmptyNode) -> PeerClient {
+        PeerClient { rpc: self.clone(), peer }
+    }
+}
+
+impl RaftNetworkV2<Types> for PeerClient {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _option: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        Ok(self.call_peer::<AppendReply>(PeerRequest::Append(request)).await?.into_result())
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _option: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.call_peer(PeerRequest::Vote(request)).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _option: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.call_peer(PeerRequest::PreVote(request)).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _option: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            result = self.send_snapshot(vote, snapshot) => {
+                result.map_err(|error| Unreachable::new(&error).into())
+            }
+        }
+    }
+}

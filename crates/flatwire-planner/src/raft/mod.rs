@@ -1,0 +1,77 @@
+//! The adapters between openraft and this crate's storage, ledger and transport.
+
+mod client;
+mod log_store;
+pub(crate) mod membership;
+mod runtime;
+mod server;
+mod snapshot;
+mod state_machine;
+mod watch;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use flatwire_model::{AdminState, Network, PlannerId};
+use openraft::type_config::alias;
+use openraft::{Config, SnapshotPolicy};
+use openraft_rt::deterministic_rng::DeterministicRng;
+
+pub(crate) use client::{PeerClient, PeerRequest};
+pub(crate) use log_store::LogStore;
+pub(crate) use server::PeerServer;
+pub(crate) use state_machine::{Replica, SharedReplica, StateMachine};
+
+use crate::ledger::Batch;
+
+/// Spawns tasks whose election timeouts derive from the planner's seed.
+pub(crate) type Runtime = DeterministicRng<runtime::OrderedRuntime>;
+
+openraft::declare_raft_types!(
+    pub(crate) Types:
+        D = Arc<Batch>,
+        R = (),
+        NodeId = PlannerId,
+        Node = openraft::EmptyNode,
+        AsyncRuntime = Runtime,
+);
+
+pub(crate) type Raft = openraft::Raft<Types, StateMachine>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type LeaderId = alias::LeaderIdOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+/// An encoded ledger image.
+pub(crate) type SnapshotData = Arc<Vec<u8>>;
+pub(crate) type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
+
+/// Returns the Raft settings. A follower campaigns after the leader's lease
+/// (`election_timeout_max`) plus one election timeout: 450 to 600 ms after the last heartbeat.
+pub(crate) fn create_config() -> Arc<Config> {
+    let config = Config {
+        cluster_name: "flatwire".into(),
+        heartbeat_interval: 75,
+        election_timeout_min: 150,
+        election_timeout_max: 300,
+        enable_pre_vote: Some(true),
+        backoff: Some("50ms".into()),
+        snapshot_policy: SnapshotPolicy::Never,
+        // The boot rule enables elections, and makes it safe for a follower's log to shrink.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        allow_log_reversion: Some(true),
+        ..Config::default()
+    };
+    Arc::new(config.validate().expect("the Raft settings are valid"))
+}
+
+/// Returns the planners that `network` does not mark as removed.
+pub(crate) fn list_members(network: &Network) -> BTreeSet<PlannerId> {
+    let planners = network.planners.iter().enumerate();
+    planners
+        .filter(|(_, planner)| planner.state != AdminState::Removed)
+        .map(|(index, _)| PlannerId::from_index(index))
+        .collect()
+}

@@ -1,0 +1,74 @@
+//! Serves the requests of other planners, subject to the boot rule.
+
+use std::sync::Arc;
+
+use flatwire_control::messages::{decode, encode};
+use openraft::raft::{SnapshotResponse, VoteRequest, VoteResponse};
+use parking_lot::Mutex;
+
+use super::client::{AppendReply, PeerRequest, SnapshotChunk};
+use super::{LogId, Snapshot, Types, Vote};
+use crate::boot::BootGate;
+
+/// The chunks received so far of the snapshot that `transfer` identifies.
+#[derive(Default)]
+struct PartialSnapshot {
+    transfer: Option<(Vote, Option<LogId>)>,
+    data: Vec<u8>,
+}
+
+pub(crate) struct PeerServer {
+    gate: BootGate,
+    partial_snapshot: Mutex<PartialSnapshot>,
+}
+
+impl PeerServer {
+    pub fn new(gate: BootGate) -> Self {
+        Self { gate, partial_snapshot: Mutex::default() }
+    }
+
+    /// Returns the encoded reply to an encoded [`PeerRequest`].
+    pub async fn serve_request(&self, body: &[u8]) -> Vec<u8> {
+        match (decode(body), self.gate.get_raft()) {
+            (Some(PeerRequest::Report), _) => encode(&self.gate.read_report().await),
+            (Some(PeerRequest::Fence), _) => encode(&self.gate.commit_fence().await),
+            (Some(PeerRequest::Append(request)), Some(raft)) => {
+                encode(&raft.append_entries(request).await.ok().map(AppendReply::from_result))
+            }
+            (Some(PeerRequest::Vote(request)), Some(raft)) if self.may_support(&request) => {
+                encode(&raft.vote(request).await.ok())
+            }
+            (Some(PeerRequest::PreVote(request)), Some(raft)) if self.may_support(&request) => {
+                encode(&raft.pre_vote(request).await.ok())
+            }
+            (Some(PeerRequest::Snapshot(chunk)), Some(_)) => {
+                encode(&self.receive_chunk(chunk).await)
+            }
+            _ => encode(&None::<VoteResponse<Types>>),
+        }
+    }
+
+    fn may_support(&self, request: &VoteRequest<Types>) -> bool {
+        self.gate.reaches_floor(request.last_log_id)
+    }
+
+    async fn receive_chunk(&self, chunk: SnapshotChunk) -> Option<Option<SnapshotResponse<Types>>> {
+        let data = {
+            let mut partial = self.partial_snapshot.lock();
+            let transfer = Some((chunk.vote, chunk.meta.last_log_id));
+            if chunk.offset == 0 {
+                *partial = PartialSnapshot { transfer, data: Vec::new() };
+            }
+            if partial.transfer != transfer || partial.data.len() != chunk.offset {
+                return None;
+            }
+            partial.data.extend(chunk.data);
+            if partial.data.len() < chunk.total_bytes {
+                return Some(None);
+            }
+            std::mem::take(&mut *partial).data
+        };
+        let snapshot = Snapshot { meta: chunk.meta, snapshot: Arc::new(data) };
+        self.gate.get_raft()?.install_full_snapshot(chunk.vote, snapshot).await.ok().map(Some)
+    }
+}

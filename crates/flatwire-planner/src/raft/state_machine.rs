@@ -1,0 +1,175 @@
+//! Applies committed entries to the in-memory ledger.
+
+use std::io;
+use std::sync::Arc;
+
+use futures_util::{Stream, TryStreamExt};
+use openraft::EntryPayload;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
+
+use super::snapshot::{SnapshotStore, decode_state};
+use super::{
+    Entry, LeaderId, LogId, Snapshot, SnapshotData, SnapshotMeta, StoredMembership, Types,
+};
+use crate::executor::Executor;
+use crate::ledger::{AppliedBatch, LedgerState};
+use crate::storage::{Storage, Writer};
+use crate::{PlannerError, epoch};
+
+/// The cost of storing and replaying an entry, in units of one command.
+const ENTRY_WEIGHT: usize = 8;
+/// A snapshot is due once the log weighs this much more than the ledger has flows.
+const MIN_SNAPSHOT_WEIGHT: usize = 20_000;
+
+/// The ledger of one planner, and its position in the log.
+pub(crate) struct Replica {
+    pub state: LedgerState,
+    pub last_applied: Option<LogId>,
+    pub membership: StoredMembership,
+    /// The effects that the service has not consumed. They are under the same lock as `state`, so
+    /// the service never sees a change before its effects.
+    pub applied_batches: Vec<(LeaderId, AppliedBatch)>,
+    log_weight: usize,
+}
+
+impl Replica {
+    fn apply_entry(&mut self, entry: Entry) {
+        let leader = entry.log_id.leader_id;
+        self.last_applied = Some(entry.log_id);
+        self.log_weight += ENTRY_WEIGHT;
+        match entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Normal(batch) => {
+                self.log_weight += batch.commands.len();
+                let applied = self.state.apply_batch(batch, epoch::from_term(leader.term));
+                self.applied_batches.push((leader, applied));
+            }
+            EntryPayload::Membership(membership) => {
+                self.membership = StoredMembership::new(Some(entry.log_id), membership);
+            }
+        }
+    }
+
+    fn replace_state(&mut self, meta: &SnapshotMeta, state: LedgerState) {
+        self.state = state;
+        self.last_applied = meta.last_log_id;
+        self.membership = meta.last_membership.clone();
+        self.log_weight = 0;
+    }
+
+    /// Returns whether a snapshot is due, and if so starts counting toward the next. Tying the
+    /// interval to the ledger's size bounds both replay time and snapshot cost per command.
+    pub fn take_snapshot_request(&mut self) -> bool {
+        let is_due = self.log_weight >= MIN_SNAPSHOT_WEIGHT + self.state.count_open_flows();
+        if is_due {
+            self.log_weight = 0;
+        }
+        is_due
+    }
+}
+
+/// A [`Replica`] shared by the state machine, which writes it, and the service, which reads it.
+#[derive(Clone)]
+pub(crate) struct SharedReplica {
+    replica: Arc<Mutex<Replica>>,
+    changed: Arc<Notify>,
+}
+
+impl SharedReplica {
+    pub fn new() -> Self {
+        let replica = Replica {
+            state: LedgerState::new(Arc::default()),
+            last_applied: None,
+            membership: StoredMembership::default(),
+            applied_batches: Vec::new(),
+            log_weight: 0,
+        };
+        Self { replica: Arc::new(Mutex::new(replica)), changed: Arc::default() }
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Replica> {
+        self.replica.lock()
+    }
+
+    /// Waits until an entry or snapshot is applied. Only one task may wait.
+    pub async fn wait_for_change(&self) {
+        self.changed.notified().await;
+    }
+}
+
+pub(crate) struct StateMachine {
+    replica: SharedReplica,
+    snapshots: SnapshotStore,
+}
+
+impl StateMachine {
+    /// Loads the stored snapshot into `replica`.
+    pub async fn load(
+        storage: &Storage,
+        replica: SharedReplica,
+        writer: Writer,
+        executor: Executor,
+    ) -> Result<Self, PlannerError> {
+        let current = storage.read_snapshot()?;
+        if let Some((_, snapshot)) = &current {
+            let image = snapshot.snapshot.clone();
+            let state = executor.run_blocking(move || decode_state(&image)).await?;
+            replica.lock().replace_state(&snapshot.meta, state);
+        }
+        let current = Arc::new(current.into());
+        let snapshots = SnapshotStore { current, replica: replica.clone(), writer, executor };
+        Ok(Self { replica, snapshots })
+    }
+
+    pub fn get_last_applied(&self) -> Option<LogId> {
+        self.replica.lock().last_applied
+    }
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = SnapshotStore;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        let replica = self.replica.lock();
+        Ok((replica.last_applied, replica.membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.replica.lock().apply_entry(entry);
+            self.replica.changed.notify_one();
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotStore {
+        self.snapshots.clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        data: SnapshotData,
+    ) -> io::Result<()> {
+        let image = data.clone();
+        let state = self.snapshots.executor.run_blocking(move || decode_state(&image)).await;
+        let state = state.map_err(io::Error::other)?;
+        self.snapshots.save_snapshot(Snapshot { meta: meta.clone(), snapshot: data }).await?;
+        self.replica.lock().replace_state(meta, state);
+        self.replica.changed.notify_one();
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.snapshots.current.lock().await.as_ref().map(|(_, snapshot)| snapshot.clone()))
+    }
+}

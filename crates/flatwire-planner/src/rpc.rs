@@ -1,0 +1,150 @@
+//! The task that owns the [`Transport`], and the handle through which other tasks use it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flatwire_control::{ReplyHandle, RequestError, RequestId, Transport, TransportEvent};
+use flatwire_model::{ControlDatagram, ControlPriority, Network, NodeId};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::clock::Clock;
+
+/// Most inputs of one kind that are handled before datagrams are sent.
+const MAX_INPUT_BATCH_COUNT: usize = 256;
+
+pub(crate) type RpcResult = Result<Vec<u8>, RequestError>;
+type ReplyCallback = Box<dyn FnOnce(RpcResult) + Send>;
+
+enum Action {
+    Request {
+        peer: NodeId,
+        priority: ControlPriority,
+        body: Vec<u8>,
+        timeout: Duration,
+        callback: ReplyCallback,
+    },
+    Reply(ReplyHandle, Vec<u8>),
+    SetNetwork(Arc<Network>),
+}
+
+/// Queues messages for the transport task. Each caller limits its own outstanding requests.
+#[derive(Clone)]
+pub(crate) struct RpcClient(mpsc::UnboundedSender<Action>);
+
+impl RpcClient {
+    /// Sends a request, and calls `callback` with its outcome unless the planner stops first.
+    pub fn send_request(
+        &self,
+        peer: NodeId,
+        priority: ControlPriority,
+        body: Vec<u8>,
+        timeout: Duration,
+        callback: impl FnOnce(RpcResult) + Send + 'static,
+    ) {
+        let callback = Box::new(callback);
+        let _ = self.0.send(Action::Request { peer, priority, body, timeout, callback });
+    }
+
+    /// Sends a request and waits for its outcome.
+    pub async fn call_node(
+        &self,
+        peer: NodeId,
+        priority: ControlPriority,
+        body: Vec<u8>,
+        timeout: Duration,
+    ) -> RpcResult {
+        let (sender, receiver) = oneshot::channel();
+        self.send_request(peer, priority, body, timeout, |result| drop(sender.send(result)));
+        receiver.await.unwrap_or(Err(RequestError::Timeout))
+    }
+
+    pub fn send_reply(&self, handle: ReplyHandle, body: Vec<u8>) {
+        let _ = self.0.send(Action::Reply(handle, body));
+    }
+
+    pub fn set_network(&self, network: Arc<Network>) {
+        let _ = self.0.send(Action::SetNetwork(network));
+    }
+}
+
+/// Drives a [`Transport`]. It is a separate task so that admission work never delays a heartbeat.
+pub(crate) struct RpcDriver {
+    transport: Transport,
+    network_version: u64,
+    clock: Clock,
+    actions: mpsc::UnboundedReceiver<Action>,
+    callbacks: BTreeMap<RequestId, ReplyCallback>,
+}
+
+impl RpcDriver {
+    pub fn new(transport: Transport, network_version: u64, clock: Clock) -> (Self, RpcClient) {
+        let (sender, actions) = mpsc::unbounded_channel();
+        (
+            Self { transport, network_version, clock, actions, callbacks: BTreeMap::new() },
+            RpcClient(sender),
+        )
+    }
+
+    /// Exchanges datagrams, and passes each incoming request to `handle_request`.
+    pub async fn run(
+        mut self,
+        mut inbound: mpsc::Receiver<ControlDatagram>,
+        outbound: mpsc::Sender<ControlDatagram>,
+        mut handle_request: impl FnMut(ReplyHandle, Vec<u8>),
+    ) {
+        let (mut datagrams, mut actions) = (Vec::new(), Vec::new());
+        loop {
+            tokio::select! {
+                biased;
+                1.. = inbound.recv_many(&mut datagrams, MAX_INPUT_BATCH_COUNT) => {}
+                Some(action) = self.actions.recv() => actions.push(action),
+                () = self.clock.sleep_until(self.transport.poll_timeout()) => {}
+            }
+            let now_ns = self.clock.read_ns();
+            actions.extend(std::iter::from_fn(|| self.actions.try_recv().ok()));
+            datagrams
+                .drain(..)
+                .for_each(|datagram| self.transport.handle_datagram(now_ns, datagram));
+            actions.drain(..).for_each(|action| self.handle_action(now_ns, action));
+            if self.transport.poll_timeout().is_some_and(|deadline_ns| deadline_ns <= now_ns) {
+                self.transport.handle_timeout(now_ns);
+            }
+            while let Some(datagram) = self.transport.poll_datagram(now_ns) {
+                // A full queue is a lost datagram, which the transport retransmits.
+                let _ = outbound.try_send(datagram);
+            }
+            self.dispatch_events(&mut handle_request);
+        }
+    }
+
+    fn handle_action(&mut self, now_ns: u64, action: Action) {
+        match action {
+            Action::Request { peer, priority, body, timeout, callback } => {
+                let timeout_ns = timeout.as_nanos() as u64;
+                let request = self.transport.send_request(now_ns, peer, priority, body, timeout_ns);
+                self.callbacks.insert(request, callback);
+            }
+            Action::Reply(handle, body) => self.transport.send_reply(now_ns, handle, body),
+            Action::SetNetwork(network) if network.version > self.network_version => {
+                self.network_version = network.version;
+                self.transport.handle_network(now_ns, network);
+            }
+            Action::SetNetwork(_) => {}
+        }
+    }
+
+    fn dispatch_events(&mut self, handle_request: &mut impl FnMut(ReplyHandle, Vec<u8>)) {
+        while let Some(event) = self.transport.poll_event() {
+            match event {
+                TransportEvent::Request { handle, body } => handle_request(handle, body),
+                TransportEvent::Reply { request, result } => {
+                    if let Some(callback) = self.callbacks.remove(&request) {
+                        callback(result);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! The task that serves relays, and runs the [`Leader`](crate::leader::Leader) while Raft says that
+//! this planner leads.
+
+mod outages;
+mod tenure;
+
+use std::sync::Arc;
+
+use flatwire_control::ReplyHandle;
+use flatwire_control::messages::{
+    LedgerVersion, PlannerReply, PlannerRequest, PlannerStatus, decode, encode,
+};
+use flatwire_model::{NS_PER_MS, Network, PlannerId, RelayId};
+use openraft::ServerState;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use outages::LinkState;
+use tenure::{Tenure, TenureEvent};
+
+use crate::boot::BootGate;
+use crate::clock::Clock;
+use crate::executor::Executor;
+use crate::leader::{Context, PageRequest, Requester, Submission};
+use crate::raft::{Replica, SharedReplica};
+use crate::rpc::RpcClient;
+
+/// The longest time for which a change of Raft role that applies no entry goes unnoticed, and the
+/// delay after a failed proposal.
+const ROLE_CHECK_INTERVAL_NS: u64 = 50 * NS_PER_MS;
+const MAX_REQUEST_BATCH_COUNT: usize = 256;
+
+/// An encoded [`PlannerRequest`].
+pub(crate) struct IncomingRequest {
+    pub relay: RelayId,
+    pub handle: ReplyHandle,
+    pub body: Vec<u8>,
+}
+
+/// What the service shares with the planner's other tasks.
+pub(crate) struct Resources {
+    pub id: PlannerId,
+    pub clock: Clock,
+    pub executor: Executor,
+    pub gate: BootGate,
+    pub replica: SharedReplica,
+    pub rpc: RpcClient,
+    pub status: Arc<Mutex<PlannerStatus>>,
+}
+
+pub(crate) struct Service {
+    resources: Resources,
+    /// The ledger's network as of the previous turn.
+    network: Arc<Network>,
+    link_state: LinkState,
+    status: PlannerStatus,
+    tenure: Option<Tenure>,
+    next_sequence: u64,
+    next_tenure_ns: u64,
+}
+
+impl Service {
+    pub fn new(resources: Resources) -> Self {
+        Self {
+            resources,
+            network: Arc::default(),
+            link_state: LinkState::default(),
+            status: PlannerStatus::default(),
+            tenure: None,
+            next_sequence: 0,
+            next_tenure_ns: 0,
+        }
+    }
+
+    pub async fn run(mut self, mut incoming: mpsc::Receiver<IncomingRequest>) {
+        let (clock, replica) = (self.resources.clock, self.resources.replica.clone());
+        let mut requests = Vec::new();
+        loop {
+            let leader = self.tenure.as_ref().and_then(|tenure| tenure.leader.as_ref());
+            let leader_timeout_ns =
+                leader.and_then(|leader| leader.poll_timeout()).unwrap_or(u64::MAX);
+            let deadline_ns = leader_timeout_ns.min(clock.read_ns() + ROLE_CHECK_INTERVAL_NS);
+            let event = tokio::select! {
+                biased;
+                1.. = incoming.recv_many(&mut requests, MAX_REQUEST_BATCH_COUNT) => None,
+                Some(event) = async { self.tenure.as_mut()?.events.recv().await } => Some(event),
+                () = replica.wait_for_change() => None,
+                () = clock.sleep_until(Some(deadline_ns)) => None,
+            };
+            let is_snapshot_due = {
+                let mut replica = replica.lock();
+                self.process_inputs(&mut replica, event, requests.drain(..));
+                replica.take_snapshot_request()
+            };
+            if is_snapshot_due && let Some(raft) = self.resources.gate.get_raft() {
+                // A stopped Raft node ends the planner through its own task.
+                let _ = raft.trigger().snapshot().await;
+            }
+        }
+    }
+
+    fn process_inputs(
+        &mut self,
+        replica: &mut Replica,
+        mut first_event: Option<TenureEvent>,
+        requests: impl Iterator<Item = IncomingRequest>,
+    ) {
+        let now_ns = self.resources.clock.read_ns();
+        let applied_batches = std::mem::take(&mut replica.applied_batches);
+        self.update_network(now_ns, replica.state.get_network());
+        self.update_role(now_ns, replica);
+        let requests: Vec<_> =
+            requests.filter_map(|request| self.serve_locally(now_ns, request)).collect();
+        let outages = self.link_state.outages.clone();
+        let context = Context {
+            now_ns,
+            unix_time_ms: self.resources.clock.read_unix_time_ms(),
+            state: &replica.state,
+            version: self.status.version,
+            outages: &outages,
+            outage_change_ns: self.link_state.change_ns,
+        };
+        if let Some(tenure) = &mut self.tenure {
+            let mut is_valid = applied_batches
+                .into_iter()
+                .all(|(leader_id, applied)| tenure.handle_applied(&context, leader_id, applied));
+            while is_valid
+                && let Some(event) = first_event.take().or_else(|| tenure.events.try_recv().ok())
+            {
+                is_valid = tenure.handle_event(&context, event);
+            }
+            if !is_valid {
+                self.end_tenure();
+                self.next_tenure_ns = now_ns + ROLE_CHECK_INTERVAL_NS;
+            }
+        }
+        for (relay, handle, request) in requests {
+            if let Some(reply) = self.serve_as_leader(&context, relay, handle, request) {
+                self.resources.rpc.send_reply(handle, encode(&reply));
+            }
+        }
+        if let Some(tenure) = &mut self.tenure {
+            tenure.flush_outputs(&context);
+        }
+        self.publish_status(&context);
+    }
+
+    fn update_network(&mut self, now_ns: u64, network: &Arc<Network>) {
+        if !Arc::ptr_eq(network, &self.network) {
+            self.network = network.clone();
+            self.link_state.derive_outages(now_ns, network);
+            self.resources.rpc.set_network(network.clone());
+        }
+    }
+
+    /// Starts or ends the tenure to match the Raft role.
+    fn update_role(&mut self, now_ns: u64, replica: &Replica) {
+        self.status.version.log_index = replica.last_applied.map_or(0, |log_id| log_id.index);
+        let Some(raft) = self.resources.gate.get_raft() else { return };
+        let metrics = raft.server_metrics().borrow_watched().clone();
+        let leader_id = metrics.vote.leader_id;
+        self.status.version = LedgerVersion { term: leader_id.term, ..self.status.version };
+        self.status.is_trusted = raft.runtime_config().is_elect_enabled();
+        let is_superseded = replica.last_applied.is_some_and(|log_id| log_id.leader_id > leader_id);
+        let is_leader = metrics.state == ServerState::Leader && !is_superseded;
+        if !is_leader || self.tenure.as_ref().is_some_and(|tenure| tenure.leader_id != leader_id) {
+            self.end_tenure();
+            self.status.leader =
+                metrics.current_leader.filter(|leader| *leader != self.resources.id);
+        }
+        if is_leader && self.tenure.is_none() && now_ns >= self.next_tenure_ns {
+            let Resources { rpc, executor, .. } = &self.resources;
+            self.tenure = Some(Tenure::new(
+                raft,
+                leader_id,
+                self.next_sequence,
+                rpc.clone(),
+                executor.clone(),
+            ));
+            self.status.leader = None;
+        }
+    }
+
+    fn end_tenure(&mut self) {
+        if let Some(tenure) = self.tenure.take() {
+            self.next_sequence = tenure.next_sequence;
+            self.status.leader = None;
+            self.status.degraded_flow_count = 0;
+        }
+    }
+
+    /// Answers `request` if it does not need the leader, and returns it decoded otherwise.
+    fn serve_locally(
+        &mut self,
+        now_ns: u64,
+        request: IncomingRequest,
+    ) -> Option<(RelayId, ReplyHandle, PlannerRequest)> {
+        let IncomingRequest { relay, handle, body } = request;
+        let reply = match decode(&body)? {
+            PlannerRequest::Status => PlannerReply::Status(self.status.clone()),
+            PlannerRequest::LinkState { down_links } => {
+                self.link_state.handle_report(now_ns, &self.network, down_links);
+                PlannerReply::Accepted
+            }
+            request => return Some((relay, handle, request)),
+        };
+        self.resources.rpc.send_reply(handle, encode(&reply));
+        None
+    }
+
+    /// Passes `request` to the leader. Returns the reply unless the leader sends it later.
+    fn serve_as_leader(
+        &mut self,
+        context: &Context,
+        relay: RelayId,
+        handle: ReplyHandle,
+        request: PlannerRequest,
+    ) -> Option<PlannerReply> {
+        let Some(tenure) = &mut self.tenure else {
+            return Some(PlannerReply::NotLeader { leader: self.status.leader });
+        };
+        match (request, &mut tenure.leader) {
+            (PlannerRequest::Register { boot_id, after }, Some(leader)) => {
+                leader.handle_registration(context, PageRequest { handle, relay, boot_id, after });
+                None
+            }
+            (PlannerRequest::Submit { boot_id, operations }, Some(leader)) => {
+                for (token, operation) in operations {
+                    let requester = Requester { relay, boot_id, token };
+                    leader.handle_submission(context, Submission { requester, operation });
+                }
+                Some(PlannerReply::Accepted)
+            }
+            _ => Some(PlannerReply::Unavailable),
+        }
+    }
+
+    fn publish_status(&mut self, context: &Context) {
+        if let Some(leader) = self.tenure.as_ref().and_then(|tenure| tenure.leader.as_ref()) {
+            self.status.leader = Some(self.resources.id);
+            self.status.degraded_flow_count = leader.count_degraded_flows() as u64;
+        }
+        self.status.flow_count = context.state.count_open_flows() as u64;
+        self.status.network_version = context.state.get_network().version;
+        self.resources.status.lock().clone_from(&self.status);
+    }
+}

@@ -1,0 +1,192 @@
+//! One uninterrupted period in which this planner leads, and the I/O of its [`Leader`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flatwire_control::messages::{PlannerNotification, RelayReply, RelayRequest, decode, encode};
+use flatwire_model::{ControlPriority, NodeId, RelayId};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
+use openraft::raft::WriteOption;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::executor::Executor;
+use crate::leader::{Context, Delivery, Leader, OutgoingRequest, Output, SearchJob, SearchOutput};
+use crate::ledger::{AppliedBatch, Batch};
+use crate::raft::{LeaderId, Raft};
+use crate::rpc::RpcClient;
+
+const INSTRUCTION_TIMEOUT: Duration = Duration::from_secs(20);
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The completion of an operation that a tenure started.
+pub(super) enum TenureEvent {
+    Searched(SearchOutput),
+    Delivered {
+        delivery: Delivery,
+        is_applied: bool,
+    },
+    /// A batch was rejected or may be lost, so the speculative state is void.
+    ProposalFailed,
+}
+
+/// Dropping a tenure discards its tasks and their results.
+pub(super) struct Tenure {
+    pub leader_id: LeaderId,
+    /// `None` until the tenure's first batch, and so every earlier entry, is applied.
+    pub leader: Option<Leader>,
+    /// The sequence number of the next batch to propose.
+    pub next_sequence: u64,
+    /// The sequence number of the next batch to be applied.
+    expected_sequence: u64,
+    pub events: mpsc::UnboundedReceiver<TenureEvent>,
+    event_sender: mpsc::UnboundedSender<TenureEvent>,
+    batches: mpsc::UnboundedSender<Batch>,
+    tasks: JoinSet<()>,
+    rpc: RpcClient,
+    executor: Executor,
+}
+
+impl Tenure {
+    pub fn new(
+        raft: Raft,
+        leader_id: LeaderId,
+        sequence: u64,
+        rpc: RpcClient,
+        executor: Executor,
+    ) -> Self {
+        let (event_sender, events) = mpsc::unbounded_channel();
+        let (batches, batch_receiver) = mpsc::unbounded_channel();
+        let _ = batches.send(Batch { sequence, ..Batch::default() });
+        let mut tasks = JoinSet::new();
+        let failure_sender = event_sender.clone();
+        tasks.spawn(async move {
+            propose_batches(raft, leader_id, batch_receiver).await;
+            let _ = failure_sender.send(TenureEvent::ProposalFailed);
+        });
+        let (next_sequence, expected_sequence) = (sequence + 1, sequence);
+        Self {
+            leader_id,
+            leader: None,
+            next_sequence,
+            expected_sequence,
+            events,
+            event_sender,
+            batches,
+            tasks,
+            rpc,
+            executor,
+        }
+    }
+
+    /// Processes an applied batch. Returns `false` if it shows that the tenure cannot continue.
+    pub fn handle_applied(
+        &mut self,
+        context: &Context,
+        leader_id: LeaderId,
+        applied: AppliedBatch,
+    ) -> bool {
+        if (leader_id, applied.batch.sequence) != (self.leader_id, self.expected_sequence) {
+            return self.leader.is_none();
+        }
+        self.expected_sequence += 1;
+        match &mut self.leader {
+            Some(leader) => leader.handle_applied(context, applied),
+            None => {
+                self.leader = Some(Leader::new(context, self.next_sequence));
+                self.announce_leadership(context);
+            }
+        }
+        true
+    }
+
+    /// Processes `event`. Returns `false` if the tenure cannot continue.
+    pub fn handle_event(&mut self, context: &Context, event: TenureEvent) -> bool {
+        match (event, &mut self.leader) {
+            (TenureEvent::Searched(output), Some(leader)) => {
+                leader.handle_search_output(context, output)
+            }
+            (TenureEvent::Delivered { delivery, is_applied }, Some(leader)) => {
+                leader.handle_delivery(context, delivery, is_applied);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    pub fn flush_outputs(&mut self, context: &Context) {
+        let Some(leader) = &mut self.leader else { return };
+        for output in leader.poll_outputs(context) {
+            match output {
+                Output::Propose(batch) => {
+                    self.next_sequence = batch.sequence + 1;
+                    let _ = self.batches.send(batch);
+                }
+                Output::Search(job) => self.spawn_search(job),
+                Output::Send(request) => self.send_request(request),
+                Output::Reply(handle, reply) => self.rpc.send_reply(handle, encode(&reply)),
+            }
+        }
+    }
+
+    fn announce_leadership(&self, context: &Context) {
+        let body = encode(&RelayRequest::Notify(PlannerNotification::Leader {
+            term: self.leader_id.term,
+        }));
+        for index in 0..context.state.get_network().relays.len() {
+            let (relay, priority) =
+                (NodeId::Relay(RelayId::from_index(index)), ControlPriority::Restoration);
+            self.rpc.send_request(relay, priority, body.clone(), ANNOUNCEMENT_TIMEOUT, drop);
+        }
+    }
+
+    fn spawn_search(&mut self, job: SearchJob) {
+        while let Some(result) = self.tasks.try_join_next() {
+            result.expect("a task of the leader panicked");
+        }
+        let (executor, events) = (self.executor.clone(), self.event_sender.clone());
+        self.tasks.spawn(async move {
+            let output = executor.run_in_pool(|executor| job.run_searches(executor)).await;
+            let _ = events.send(TenureEvent::Searched(output));
+        });
+    }
+
+    fn send_request(&self, OutgoingRequest { request, delivery }: OutgoingRequest) {
+        let events = self.event_sender.clone();
+        let (relay, priority) = (NodeId::Relay(delivery.relay), delivery.priority);
+        self.rpc.send_request(
+            relay,
+            priority,
+            encode(&request),
+            INSTRUCTION_TIMEOUT,
+            move |reply| {
+                let is_applied = reply.is_ok_and(|body| decode(&body) == Some(RelayReply::Applied));
+                let _ = events.send(TenureEvent::Delivered { delivery, is_applied });
+            },
+        );
+    }
+}
+
+/// Appends `batches` to the log in order, without waiting for commits. Returns at the first failure.
+async fn propose_batches(
+    raft: Raft,
+    leader_id: LeaderId,
+    mut batches: mpsc::UnboundedReceiver<Batch>,
+) {
+    let mut results = FuturesOrdered::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some((result, _)) = results.next() => {
+                let Some(Ok(Ok(_))) = result else { return };
+            }
+            batch = batches.recv() => {
+                let Some(batch) = batch else { return };
+                let write = raft.client_write_many([Arc::new(batch)], WriteOption::expect_leader(leader_id));
+                let Ok(result_stream) = write.await else { return };
+                results.push_back(StreamExt::into_future(result_stream));
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! The redb database that holds one replica's vote, log and snapshot.
+
+pub(crate) mod tables;
+mod writer;
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::path::Path;
+use std::sync::Arc;
+
+use aws_lc_rs::digest::{SHA256, digest};
+use flatwire_control::messages::{decode, encode};
+use flatwire_model::Network;
+use openraft::impls::Membership;
+use redb::{Builder, Database, ReadableDatabase, ReadableTable, StorageBackend, WriteTransaction};
+use serde::de::DeserializeOwned;
+
+use crate::PlannerError;
+use crate::ledger::LedgerState;
+use crate::raft::{
+    Entry, LeaderId, LogId, Snapshot, SnapshotMeta, StoredMembership, Vote, list_members,
+};
+use tables::{LOG, METADATA, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_CHUNKS, SnapshotHeader};
+pub(crate) use writer::Writer;
+
+/// The version of the tables and of every encoding in them.
+pub const FORMAT_VERSION: u32 = 1;
+const DATABASE_FILE_NAME: &str = "ledger.redb";
+const CACHE_BYTES: usize = 16 << 20;
+
+/// A digest of a ledger's initial snapshot. Replicas with different values never form a group.
+pub(crate) type LedgerId = [u8; 8];
+
+/// An open database. It is empty until it is initialized or has joined an existing group.
+#[derive(Clone, Debug)]
+pub struct Storage {
+    database: Arc<Database>,
+}
+
+impl Storage {
+    /// Opens the database in `state_directory`, and creates an empty one if there is none.
+    pub fn open_directory(state_directory: impl AsRef<Path>) -> Result<Self, PlannerError> {
+        let state_directory = state_directory.as_ref();
+        fs::create_dir_all(state_directory)?;
+        let path = state_directory.join(DATABASE_FILE_NAME);
+        let database = Builder::new().set_cache_size(CACHE_BYTES).create(path);
+        let storage = Self::from_database(database.map_err(redb::Error::from)?)?;
+        // A power loss must not drop the directory entries that lead to the file.
+        for directory in [state_directory, &state_directory.join("..")] {
+            File::open(directory)?.sync_all()?;
+        }
+        Ok(storage)
+    }
+
+    /// Opens the database on `backend`, such as a simulated disk.
+    pub fn open_backend(backend: impl StorageBackend) -> Result<Self, PlannerError> {
+        let database = Builder::new().set_cache_size(CACHE_BYTES).create_with_backend(backend);
+        Self::from_database(database.map_err(redb::Error::from)?)
+    }
+
+    fn from_database(database: Database) -> Result<Self, PlannerError> {
+        let storage = Self { database: Arc::new(database) };
+        storage.write_transaction(tables::create_tables_if_empty)?;
+        match storage.read_value(tables::FORMAT_VERSION_KEY)? {
+            Some(FORMAT_VERSION) => Ok(storage),
+            version => Err(PlannerError::UnsupportedFormat(version.unwrap_or(0))),
+        }
+    }
+
+    /// Stores the empty ledger of a new deployment. Fails if the database already holds a ledger.
+    pub fn initialize(&self, network: &Network) -> Result<(), PlannerError> {
+        self.write_initial_state(&LedgerState::new(Arc::new(network.clone())), 0)
+    }
+
+    /// Stores `state` as the snapshot at the start of the log, in `term`.
+    pub(crate) fn write_initial_state(
+        &self,
+        state: &LedgerState,
+        term: u64,
+    ) -> Result<(), PlannerError> {
+        if self.read_value::<LedgerId>(tables::LEDGER_ID_KEY)?.is_some() {
+            return Err(PlannerError::AlreadyInitialized);
+        }
+        let log_id = LogId::new(LeaderId { term, node_id: Default::default() }, 0);
+        let voters = vec![list_members(state.get_network())];
+        let membership = Membership::new_with_defaults(voters, BTreeSet::new());
+        let last_membership = StoredMembership::new(Some(log_id), membership);
+        let meta = SnapshotMeta { last_log_id: Some(log_id), last_membership };
+        let image = encode(&state.to_image());
+        let hash = digest(&SHA256, &[&term.to_be_bytes(), image.as_slice()].concat());
+        let ledger_id: &LedgerId = hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
+        Ok(self.write_transaction(|transaction| {
+            for (chunk_index, chunk) in (0..).zip(image.chunks(SNAPSHOT_CHUNK_BYTES)) {
+                tables::write_snapshot_chunk(transaction, 0, chunk_index, chunk)?;
+            }
+            tables::commit_snapshot(transaction, &SnapshotHeader { generation: 0, meta })?;
+            tables::purge_entries(transaction, log_id)?;
+            tables::write_value(
+                transaction,
+                tables::VOTE_KEY,
+                &Vote::new(term, Default::default()),
+            )?;
+            tables::write_value(transaction, tables::LEDGER_ID_KEY, ledger_id)
+        })?)
+    }
+
+    /// Runs `write` in one transaction, which is durable when this returns.
+    pub(crate) fn write_transaction(
+        &self,
+        write: impl FnOnce(&WriteTransaction) -> Result<(), redb::Error>,
+    ) -> Result<(), redb::Error> {
+        let transaction = self.database.begin_write()?;
+        write(&transaction)?;
+        Ok(transaction.commit()?)
+    }
+
+    pub(crate) fn read_transaction<T>(
+        &self,
+        read: impl FnOnce(&redb::ReadTransaction) -> Result<T, redb::Error>,
+    ) -> Result<T, redb::Error> {
+        read(&self.database.begin_read()?)
+    }
+
+    pub(crate) fn read_value<T: DeserializeOwned>(
+        &self,
+        key: &'static str,
+    ) -> Result<Option<T>, PlannerError> {
+        let value = self.read_transaction(|transaction| {
+            Ok(transaction.open_table(METADATA)?.get(key)?.map(|bytes| decode(bytes.value())))
+        })?;
+        value.map(|value| value.ok_or(PlannerError::Malformed(key))).transpose()
+    }
+
+    pub(crate) fn read_entries(&self) -> Result<Vec<Entry>, PlannerError> {
+        let entries: Option<_> = self.read_transaction(|transaction| {
+            transaction.open_table(LOG)?.iter()?.map(|row| Ok(decode(row?.1.value()))).collect()
+        })?;
+        entries.ok_or(PlannerError::Malformed("log"))
+    }
+
+    /// Returns the current snapshot and its generation.
+    pub(crate) fn read_snapshot(&self) -> Result<Option<(u64, Snapshot)>, PlannerError> {
+        let Some(SnapshotHeader { generation, meta }) = self.read_value(tables::SNAPSHOT_KEY)?
+        else {
+            return Ok(None);
+        };
+        let image = self.read_transaction(|transaction| {
+            let mut image = Vec::new();
+            let chunks = transaction.open_table(SNAPSHOT_CHUNKS)?;
+            for row in chunks.range((generation, 0)..(generation + 1, 0))? {
+                image.extend_from_slice(row?.1.value());
+            }
+            Ok(image)
+        })?;
+        Ok(Some((generation, Snapshot { meta, snapshot: Arc::new(image) })))
+    }
+}

@@ -1,0 +1,98 @@
+//! The tables and the writes to them. Values are encoded with postcard.
+
+use flatwire_control::messages::encode;
+use redb::{Error, TableDefinition, WriteTransaction};
+use serde::{Deserialize, Serialize};
+
+use super::FORMAT_VERSION;
+use crate::raft::{Entry, LogId, SnapshotMeta};
+
+pub(super) const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
+/// Entries by log index.
+pub(super) const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+/// Parts of ledger images by generation and chunk index.
+pub(super) const SNAPSHOT_CHUNKS: TableDefinition<(u64, u64), &[u8]> =
+    TableDefinition::new("snapshot_chunks");
+
+/// Slightly below a power of two, to which redb rounds up a value and its page header.
+pub(crate) const SNAPSHOT_CHUNK_BYTES: usize = (256 << 10) - 256;
+
+pub(crate) const FORMAT_VERSION_KEY: &str = "format_version";
+pub(crate) const LEDGER_ID_KEY: &str = "ledger_id";
+pub(crate) const VOTE_KEY: &str = "vote";
+pub(crate) const PURGED_KEY: &str = "last_purged_log_id";
+pub(super) const SNAPSHOT_KEY: &str = "snapshot";
+
+/// Selects the chunks that form the current snapshot.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SnapshotHeader {
+    pub generation: u64,
+    pub meta: SnapshotMeta,
+}
+
+pub(super) fn create_tables_if_empty(transaction: &WriteTransaction) -> Result<(), Error> {
+    if transaction.list_tables()?.next().is_some() {
+        return Ok(());
+    }
+    transaction.open_table(LOG)?;
+    transaction.open_table(SNAPSHOT_CHUNKS)?;
+    write_value(transaction, FORMAT_VERSION_KEY, &FORMAT_VERSION)
+}
+
+pub(crate) fn write_value(
+    transaction: &WriteTransaction,
+    key: &str,
+    value: &impl Serialize,
+) -> Result<(), Error> {
+    transaction.open_table(METADATA)?.insert(key, encode(value).as_slice())?;
+    Ok(())
+}
+
+pub(crate) fn append_entries(
+    transaction: &WriteTransaction,
+    entries: &[Entry],
+) -> Result<(), Error> {
+    let mut log = transaction.open_table(LOG)?;
+    for entry in entries {
+        log.insert(entry.log_id.index, encode(entry).as_slice())?;
+    }
+    Ok(())
+}
+
+/// Deletes the entries from `first_index` on.
+pub(crate) fn truncate_entries(
+    transaction: &WriteTransaction,
+    first_index: u64,
+) -> Result<(), Error> {
+    Ok(transaction.open_table(LOG)?.retain_in(first_index.., |_, _| false)?)
+}
+
+/// Deletes the entries up to and including `log_id`.
+pub(crate) fn purge_entries(transaction: &WriteTransaction, log_id: LogId) -> Result<(), Error> {
+    transaction.open_table(LOG)?.retain_in(..=log_id.index, |_, _| false)?;
+    write_value(transaction, PURGED_KEY, &log_id)
+}
+
+pub(crate) fn write_snapshot_chunk(
+    transaction: &WriteTransaction,
+    generation: u64,
+    chunk_index: u64,
+    chunk: &[u8],
+) -> Result<(), Error> {
+    let mut chunks = transaction.open_table(SNAPSHOT_CHUNKS)?;
+    if chunk_index == 0 {
+        // A crash may have left chunks of an incomplete snapshot with this generation.
+        chunks.retain_in((generation, 0).., |_, _| false)?;
+    }
+    chunks.insert((generation, chunk_index), chunk)?;
+    Ok(())
+}
+
+/// Makes the chunks of `header.generation` the current snapshot and deletes earlier ones.
+pub(crate) fn commit_snapshot(
+    transaction: &WriteTransaction,
+    header: &SnapshotHeader,
+) -> Result<(), Error> {
+    transaction.open_table(SNAPSHOT_CHUNKS)?.retain_in(..(header.generation, 0), |_, _| false)?;
+    write_value(transaction, SNAPSHOT_KEY, header)
+}
