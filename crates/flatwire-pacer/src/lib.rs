@@ -1,1 +1,17 @@
-//! The real-time thread that sends and receives cells on schedule.
+//! The real-time thread that drives a [`Forwarder`](flatwire_proto::Forwarder) on UDP sockets.
+//!
+//! The thread takes no lock, writes no log and allocates only when links are reconfigured. It
+//! exchanges commands and events with the rest of the relay through two lock-free rings.
+
+mod clock;
+mod handle;
+mod options;
+mod port;
+mod scheduling;
+mod worker;
+
+pub use clock::RelayClock;
+pub use flatwire_sys::notifier::Notifier;
+pub use handle::{PacerHandle, PortAddress, start_pacer};
+pub use options::{PacerOptions, WaitStrategy};
+pub use scheduling::PacerStatus;

@@ -1,1 +1,9 @@
 //! System calls for batched UDP, timers and thread set-up.
+//!
+//! This is the only crate with `unsafe` code.
+#![allow(unsafe_code)]
+
+pub mod clock;
+pub mod notifier;
+pub mod thread;
+pub mod udp;

@@ -1,0 +1,148 @@
+//! Starting, controlling and stopping the pacer thread.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::{io, thread};
+
+use flatwire_model::PortIndex;
+use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
+use flatwire_sys::notifier::Notifier;
+use flatwire_sys::udp::CellSocket;
+use rtrb::{Consumer, Producer, PushError, RingBuffer};
+
+use crate::port::Port;
+use crate::scheduling::configure_thread;
+use crate::worker::{Channels, Worker};
+use crate::{PacerOptions, PacerStatus, RelayClock};
+
+/// Capacity of the command ring and of the event ring.
+const RING_CAPACITY: usize = 4_096;
+const PORT_UPDATE_CAPACITY: usize = 16;
+
+/// The UDP addresses of one link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PortAddress {
+    pub port: PortIndex,
+    pub local: SocketAddr,
+    pub peer: SocketAddr,
+}
+
+/// The owner's end of a running pacer. Dropping it stops the thread.
+#[derive(Debug)]
+pub struct PacerHandle {
+    commands: Producer<ForwarderCommand>,
+    events: Consumer<ForwarderEvent>,
+    port_updates: Producer<Vec<Port>>,
+    notifier: Arc<Notifier>,
+    /// The bound sockets by local address. The thread holds duplicates.
+    sockets: BTreeMap<SocketAddr, CellSocket>,
+    status: PacerStatus,
+    is_stopped: Arc<AtomicBool>,
+    thread: Option<thread::JoinHandle<()>>,
+}
+
+/// Binds a socket for each of `addresses` and starts a thread that drives `forwarder`.
+pub fn start_pacer(
+    forwarder: Forwarder,
+    clock: RelayClock,
+    addresses: &[PortAddress],
+    options: PacerOptions,
+) -> io::Result<PacerHandle> {
+    let (ports, sockets) = bind_ports(addresses, &BTreeMap::new())?;
+    let (commands, command_consumer) = RingBuffer::new(RING_CAPACITY);
+    let (event_producer, events) = RingBuffer::new(RING_CAPACITY);
+    let (port_updates, port_update_consumer) = RingBuffer::new(PORT_UPDATE_CAPACITY);
+    let notifier = Arc::new(Notifier::new()?);
+    let is_stopped = Arc::new(AtomicBool::new(false));
+    let channels = Channels {
+        commands: command_consumer,
+        events: event_producer,
+        port_updates: port_update_consumer,
+        notifier: Arc::clone(&notifier),
+        is_stopped: Arc::clone(&is_stopped),
+    };
+    let (status_sender, status_receiver) = mpsc::channel();
+    let thread = thread::Builder::new().name("pacer".to_owned()).spawn(move || {
+        let result = configure_thread(options, &channels.is_stopped);
+        let wait_strategy = result.as_ref().ok().map(|status| status.wait_strategy);
+        let _ = status_sender.send(result);
+        if let Some(wait_strategy) = wait_strategy {
+            Worker::new(forwarder, clock, ports, channels, wait_strategy).run_loop();
+        }
+    })?;
+    let status = status_receiver.recv().map_err(io::Error::other)??;
+    let thread = Some(thread);
+    Ok(PacerHandle {
+        commands,
+        events,
+        port_updates,
+        notifier,
+        sockets,
+        status,
+        is_stopped,
+        thread,
+    })
+}
+
+impl PacerHandle {
+    /// Queues `command`, or returns it if the ring is full. The thread empties the ring at least
+    /// once per millisecond.
+    #[expect(clippy::result_large_err, reason = "the caller retries with the returned command")]
+    pub fn send_command(&mut self, command: ForwarderCommand) -> Result<(), ForwarderCommand> {
+        self.commands.push(command).map_err(|PushError::Full(command)| command)
+    }
+
+    /// Returns the next event without waiting.
+    pub fn poll_event(&mut self) -> Option<ForwarderEvent> {
+        self.events.pop().ok()
+    }
+
+    /// Returns a file descriptor that becomes readable when events wait. Clear it first, then call
+    /// [`Self::poll_event`] until it returns `None`.
+    pub fn notifier(&self) -> Arc<Notifier> {
+        Arc::clone(&self.notifier)
+    }
+
+    /// Returns the wait strategy and priority in effect.
+    pub fn status(&self) -> PacerStatus {
+        self.status
+    }
+
+    /// Replaces the set of links that have a socket. A socket whose local address remains is kept,
+    /// with its queued cells. After an error nothing has changed.
+    pub fn set_addresses(&mut self, addresses: &[PortAddress]) -> io::Result<()> {
+        let (ports, sockets) = bind_ports(addresses, &self.sockets)?;
+        self.port_updates.push(ports).map_err(|_| {
+            io::Error::other(format!("{PORT_UPDATE_CAPACITY} address updates are already pending"))
+        })?;
+        self.sockets = sockets;
+        Ok(())
+    }
+}
+
+impl Drop for PacerHandle {
+    fn drop(&mut self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+        if let Some(thread) = self.thread.take() {
+            let _ = thread.join();
+        }
+    }
+}
+
+fn bind_ports(
+    addresses: &[PortAddress],
+    bound_sockets: &BTreeMap<SocketAddr, CellSocket>,
+) -> io::Result<(Vec<Port>, BTreeMap<SocketAddr, CellSocket>)> {
+    let bind_port = |&PortAddress { port, local, peer }: &PortAddress| {
+        let socket = match bound_sockets.get(&local) {
+            Some(socket) => socket.duplicate_for_peer(peer)?,
+            None => CellSocket::bind(local, peer).map_err(|error| {
+                io::Error::new(error.kind(), format!("cannot bind link address {local}: {error}"))
+            })?,
+        };
+        Ok((Port::new(port, socket.duplicate_for_peer(peer)?), (local, socket)))
+    };
+    addresses.iter().map(bind_port).collect()
+}

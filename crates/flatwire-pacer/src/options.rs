@@ -1,0 +1,42 @@
+//! Settings of the pacer thread.
+
+use serde::{Deserialize, Serialize};
+
+/// How the pacer waits for the next slot.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumString,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum WaitStrategy {
+    /// Chooses by the number of CPUs that the process may use.
+    #[default]
+    Auto,
+    /// Never sleeps, and takes a whole core.
+    Spin,
+    /// Like `Sleep`, while an idle-priority thread keeps the core from halting.
+    KeepAwake,
+    /// Sleeps until shortly before a release time, and spins for the rest.
+    Sleep,
+    /// Wakes once per slot time, then receives, fills and sends at once. It needs the least CPU, but
+    /// send times reveal the load, so it is only for labs in which relays outnumber cores.
+    Coalesce,
+}
+
+/// Settings for [`start_pacer`](crate::start_pacer).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PacerOptions {
+    pub wait_strategy: WaitStrategy,
+    /// The CPU to which the thread is pinned.
+    pub cpu: Option<usize>,
+}

@@ -1,0 +1,95 @@
+//! The socket and the send buffer of one link.
+
+use flatwire_model::{NS_PER_US, PortIndex};
+use flatwire_proto::{Forwarder, Slot};
+use flatwire_sys::udp::{CellSocket, ReceiveBatch};
+
+use crate::RelayClock;
+
+/// A link may read this multiple of its scheduled cells per slot, to clear a backlog.
+const RECEIVE_LIMIT_FACTOR: u64 = 2;
+/// Further cells per slot, which matter on slow links.
+const RECEIVE_LIMIT_MARGIN: u64 = 32;
+/// A larger change of the wall clock against the relay clock is a step.
+const WALL_STEP_THRESHOLD_NS: u64 = 20 * NS_PER_US;
+
+#[derive(Debug)]
+pub struct Port {
+    pub index: PortIndex,
+    /// The slot whose sealed cells wait in `cells`.
+    pub filled_slot: Option<Slot>,
+    cells: Vec<u8>,
+    socket: CellSocket,
+    /// Cells that may still be read before the next slot is filled.
+    receive_budget: u64,
+    /// Relay time less wall time when the socket was last empty.
+    wall_offset_ns: i64,
+}
+
+impl Port {
+    pub fn new(index: PortIndex, socket: CellSocket) -> Self {
+        Self {
+            index,
+            filled_slot: None,
+            cells: Vec::new(),
+            socket,
+            receive_budget: 0,
+            wall_offset_ns: 0,
+        }
+    }
+
+    /// Takes over everything but the socket from `previous`.
+    pub fn inherit_state(&mut self, previous: &mut Self) {
+        std::mem::swap(self, previous);
+        std::mem::swap(&mut self.socket, &mut previous.socket);
+    }
+
+    pub fn fill_slot(&mut self, now_ns: u64, forwarder: &mut Forwarder) {
+        self.filled_slot = forwarder.fill_slot(now_ns, self.index, &mut self.cells);
+        let expected_count = forwarder.count_inbound_cells_per_slot(self.index);
+        self.receive_budget = RECEIVE_LIMIT_FACTOR * expected_count + RECEIVE_LIMIT_MARGIN;
+    }
+
+    /// Waits for the release time of the filled slot and sends its cells.
+    pub fn release_slot(&mut self, clock: &RelayClock, forwarder: &mut Forwarder) {
+        let Some(slot) = self.filled_slot.take() else { return };
+        let sent_ns = clock.spin_until(slot.release_ns);
+        let result = self.socket.send_cells(&self.cells, slot.schedule.cell_bytes.into());
+        forwarder.record_send(&slot, sent_ns, result.is_err());
+    }
+
+    /// Passes waiting cells to `forwarder`. `wall_offset_ns` is relay time less wall time.
+    pub fn receive_cells(
+        &mut self,
+        clock: &RelayClock,
+        wall_offset_ns: i64,
+        batch: &mut ReceiveBatch,
+        forwarder: &mut Forwarder,
+    ) {
+        // A timestamp from before a step of the wall clock could claim an arrival that is too early.
+        let is_wall_clock_steady =
+            wall_offset_ns.abs_diff(self.wall_offset_ns) < WALL_STEP_THRESHOLD_NS;
+        while self.receive_budget > 0 {
+            let datagrams = self.socket.receive_datagrams(batch);
+            let is_drained = datagrams.len() < ReceiveBatch::CAPACITY;
+            let now_ns = clock.now_ns();
+            for datagram in datagrams {
+                let wall_time_ns = datagram.wall_time_ns.filter(|_| is_wall_clock_steady);
+                let arrival_ns = wall_time_ns.map_or(now_ns, |time_ns| {
+                    time_ns.saturating_add_signed(wall_offset_ns).min(now_ns)
+                });
+                for cell in datagram.iter_cells() {
+                    self.receive_budget = self.receive_budget.saturating_sub(1);
+                    forwarder.handle_cell(arrival_ns, self.index, cell);
+                }
+            }
+            if is_drained {
+                self.wall_offset_ns = wall_offset_ns;
+                return;
+            }
+            if self.receive_budget == 0 {
+                forwarder.record_receive_limit(self.index);
+            }
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! The loop of the pacer thread.
+//!
+//! Work whose duration depends on the payload (receiving, filling, waking other threads) is kept
+//! away from release times, so that the thread is always spinning when one arrives.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use flatwire_model::{NS_PER_MS, NS_PER_S, NS_PER_US};
+use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent, MAX_NOISE_NS, Slot};
+use flatwire_sys::clock::read_wall_time_ns;
+use flatwire_sys::notifier::Notifier;
+use flatwire_sys::udp::ReceiveBatch;
+use rtrb::{Consumer, Producer};
+
+use crate::port::Port;
+use crate::{RelayClock, WaitStrategy};
+
+/// No other work starts this close to a release time.
+const RELEASE_MARGIN_NS: u64 = 30 * NS_PER_US;
+/// Work that no slot is waiting for does not start this close to a release time.
+const BACKGROUND_MARGIN_NS: u64 = 300 * NS_PER_US;
+/// How long before a release time a sleeping pacer wakes.
+const WAKE_LEAD_NS: u64 = 300 * NS_PER_US;
+/// Longest time that an event waits for its notification while the thread is never idle.
+const MAX_NOTIFICATION_DELAY_NS: u64 = 250 * NS_PER_US;
+
+/// The thread's ends of the channels to its [`PacerHandle`](crate::PacerHandle).
+pub struct Channels {
+    pub commands: Consumer<ForwarderCommand>,
+    pub events: Producer<ForwarderEvent>,
+    pub port_updates: Consumer<Vec<Port>>,
+    pub notifier: Arc<Notifier>,
+    pub is_stopped: Arc<AtomicBool>,
+}
+
+pub struct Worker {
+    forwarder: Forwarder,
+    clock: RelayClock,
+    ports: Vec<Port>,
+    channels: Channels,
+    batch: ReceiveBatch,
+    wait_strategy: WaitStrategy,
+    wake_lead_ns: u64,
+    /// Everything that arrived before this time has been passed to the forwarder.
+    input_read_ns: u64,
+    /// Since when events wait in the ring without a notification.
+    unnotified_since_ns: Option<u64>,
+}
+
+/// The earliest pending release and fill, each as a time and an index into `Worker::ports`.
+struct Deadlines {
+    release: (u64, usize),
+    prepare: (u64, usize),
+    wake_ns: u64,
+}
+
+impl Worker {
+    pub fn new(
+        forwarder: Forwarder,
+        clock: RelayClock,
+        ports: Vec<Port>,
+        channels: Channels,
+        wait_strategy: WaitStrategy,
+    ) -> Self {
+        Self {
+            forwarder,
+            clock,
+            ports,
+            channels,
+            batch: ReceiveBatch::default(),
+            wait_strategy,
+            wake_lead_ns: 0,
+            input_read_ns: 0,
+            unnotified_since_ns: None,
+        }
+    }
+
+    pub fn run_loop(mut self) {
+        self.handle_link_change();
+        while !self.channels.is_stopped.load(Ordering::Relaxed) {
+            self.run_step();
+        }
+    }
+
+    fn run_step(&mut self) {
+        let Deadlines { release, prepare, wake_ns } = self.find_deadlines();
+        let now_ns = self.clock.now_ns();
+        let next_read_ns = self.input_read_ns + self.get_read_interval_ns();
+        if release.0 <= now_ns + RELEASE_MARGIN_NS {
+            self.ports[release.1].release_slot(&self.clock, &mut self.forwarder);
+        } else if prepare.0 <= self.input_read_ns {
+            self.ports[prepare.1].fill_slot(now_ns, &mut self.forwarder);
+        } else if prepare.0 <= now_ns {
+            self.notify_owner(now_ns - MAX_NOTIFICATION_DELAY_NS);
+            self.read_input(now_ns);
+        } else if release.0 <= now_ns + BACKGROUND_MARGIN_NS {
+            self.wait_until(now_ns, wake_ns);
+        } else if next_read_ns <= now_ns {
+            self.read_input(now_ns);
+        } else {
+            if release.0 == u64::MAX {
+                self.notify_owner(now_ns);
+            }
+            self.wait_until(now_ns, wake_ns.min(next_read_ns));
+        }
+    }
+
+    fn find_deadlines(&self) -> Deadlines {
+        let mut deadlines =
+            Deadlines { release: (u64::MAX, 0), prepare: (u64::MAX, 0), wake_ns: u64::MAX };
+        for (index, port) in self.ports.iter().enumerate() {
+            let Some(slot) = port.filled_slot.or_else(|| self.forwarder.get_next_slot(port.index))
+            else {
+                continue;
+            };
+            if port.filled_slot.is_some() {
+                deadlines.release = deadlines.release.min((slot.release_ns, index));
+            } else {
+                deadlines.prepare = deadlines.prepare.min((slot.prepare_ns, index));
+            }
+            deadlines.wake_ns = deadlines.wake_ns.min(self.compute_wake_ns(&slot));
+        }
+        deadlines
+    }
+
+    fn compute_wake_ns(&self, slot: &Slot) -> u64 {
+        match self.wait_strategy {
+            WaitStrategy::Coalesce => slot.release_ns.max(slot.slot_time_ns + MAX_NOISE_NS),
+            _ => slot.prepare_ns.max(slot.release_ns - self.wake_lead_ns),
+        }
+    }
+
+    /// Returns the longest idle time between reads. It delays records whose path ends here.
+    fn get_read_interval_ns(&self) -> u64 {
+        match self.wait_strategy {
+            WaitStrategy::Spin => 20 * NS_PER_US,
+            WaitStrategy::Coalesce => NS_PER_MS,
+            _ => 500 * NS_PER_US,
+        }
+    }
+
+    fn wait_until(&self, now_ns: u64, time_ns: u64) {
+        if self.wait_strategy != WaitStrategy::Spin && time_ns > now_ns {
+            self.clock.sleep_until(time_ns);
+        }
+    }
+
+    /// Passes commands and received cells to the forwarder, and its events to the ring.
+    fn read_input(&mut self, now_ns: u64) {
+        self.input_read_ns = now_ns;
+        self.read_commands(now_ns);
+        // The wall clock is read first, so that a stall between the reads makes arrivals later.
+        let wall_time_ns = read_wall_time_ns() as i64;
+        let wall_offset_ns = self.clock.now_ns() as i64 - wall_time_ns;
+        for port in &mut self.ports {
+            port.receive_cells(&self.clock, wall_offset_ns, &mut self.batch, &mut self.forwarder);
+        }
+        while !self.channels.events.is_full()
+            && let Some(event) = self.forwarder.poll_event()
+        {
+            self.channels.events.push(event).expect("the ring has a free entry");
+            self.unnotified_since_ns.get_or_insert(now_ns);
+        }
+    }
+
+    fn read_commands(&mut self, now_ns: u64) {
+        while let Ok(mut ports) = self.channels.port_updates.pop() {
+            for port in &mut ports {
+                if let Some(previous) = self.ports.iter_mut().find(|old| old.index == port.index) {
+                    port.inherit_state(previous);
+                }
+            }
+            self.ports = ports;
+        }
+        for _ in 0..self.channels.commands.slots() {
+            let Ok(command) = self.channels.commands.pop() else { break };
+            let changes_links = matches!(command, ForwarderCommand::SetNetwork(_));
+            self.forwarder.handle_command(now_ns, command);
+            if changes_links {
+                self.handle_link_change();
+            }
+        }
+    }
+
+    /// Wakes the owner if events have been waiting since `time_ns` or earlier.
+    fn notify_owner(&mut self, time_ns: u64) {
+        if self.unnotified_since_ns.take_if(|since_ns| *since_ns <= time_ns).is_some() {
+            self.channels.notifier.notify();
+        }
+    }
+
+    fn handle_link_change(&mut self) {
+        self.forwarder.reserve_memory();
+        let iter_periods_ns = || self.forwarder.iter_slots().map(|slot| slot.schedule.period_ns());
+        // With short periods the full lead would leave other threads on this core no time, so
+        // spinning is limited to a third of it.
+        self.wake_lead_ns = if iter_periods_ns().all(|period_ns| period_ns >= NS_PER_MS) {
+            WAKE_LEAD_NS
+        } else {
+            NS_PER_S / 3 / iter_periods_ns().map(|period_ns| NS_PER_S / period_ns).sum::<u64>()
+        };
+    }
+}

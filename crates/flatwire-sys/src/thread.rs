@@ -1,0 +1,51 @@
+//! Scheduling settings of the calling thread.
+
+use std::io;
+
+use nix::errno::Errno;
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::Pid;
+
+const CALLING_THREAD: Pid = Pid::from_raw(0);
+
+/// Returns the CPUs on which the thread may run, in increasing order.
+pub fn get_affinity() -> io::Result<Vec<usize>> {
+    let cpu_set = sched_getaffinity(CALLING_THREAD)?;
+    Ok((0..CpuSet::count()).filter(|cpu| cpu_set.is_set(*cpu) == Ok(true)).collect())
+}
+
+/// Restricts the thread, and threads that it creates later, to `cpus`.
+pub fn set_affinity(cpus: &[usize]) -> io::Result<()> {
+    let mut cpu_set = CpuSet::new();
+    cpus.iter().try_for_each(|cpu| cpu_set.set(*cpu))?;
+    Ok(sched_setaffinity(CALLING_THREAD, &cpu_set)?)
+}
+
+/// Selects `SCHED_FIFO` with `priority` (1 to 99). Needs `CAP_SYS_NICE` or `RLIMIT_RTPRIO`.
+pub fn set_realtime_priority(priority: i32) -> io::Result<()> {
+    set_policy(libc::SCHED_FIFO, priority)
+}
+
+/// Selects `SCHED_IDLE`, so that every other thread preempts this one.
+pub fn set_idle_priority() -> io::Result<()> {
+    set_policy(libc::SCHED_IDLE, 0)
+}
+
+/// Sets the nice value (-20 to 19). Lowering it needs `CAP_SYS_NICE` or `RLIMIT_NICE`.
+pub fn set_nice_value(nice_value: i32) -> io::Result<()> {
+    // SAFETY: the call takes no pointer.
+    Errno::result(unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, nice_value) })?;
+    Ok(())
+}
+
+/// Stops the kernel from delaying this thread's timers to merge them with others.
+pub fn disable_timer_slack() -> io::Result<()> {
+    Ok(nix::sys::prctl::set_timerslack(1)?)
+}
+
+fn set_policy(policy: libc::c_int, priority: i32) -> io::Result<()> {
+    let parameters = libc::sched_param { sched_priority: priority };
+    // SAFETY: `parameters` is valid for the duration of the call.
+    Errno::result(unsafe { libc::sched_setscheduler(0, policy, &parameters) })?;
+    Ok(())
+}

@@ -1,0 +1,127 @@
+//! Batched UDP with segmentation offload (GSO), receive offload (GRO) and kernel timestamps.
+//! Sending and receiving never block and never allocate.
+
+mod receive;
+mod send;
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+
+use nix::errno::Errno;
+pub use receive::{Datagram, ReceiveBatch};
+use socket2::{Domain, SockAddr, Socket, Type};
+
+/// Requested size of each socket buffer. The kernel caps it at `net.core.{r,w}mem_max`.
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+
+/// The socket of one link. It is unconnected, so ICMP errors from a dead neighbor cost no send.
+#[derive(Debug)]
+pub struct CellSocket {
+    socket: Socket,
+    peer: SockAddr,
+    is_gso_enabled: bool,
+}
+
+impl CellSocket {
+    /// Binds a socket to `local` that sends to `peer`.
+    pub fn bind(local: SocketAddr, peer: SocketAddr) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(local), Type::DGRAM.nonblocking(), None)?;
+        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+        let socket = Self { socket, peer: peer.into(), is_gso_enabled: true };
+        // Probe mode sets "don't fragment", which makes the IPv4 identification field constant, and
+        // ignores ICMP messages that lower the path MTU.
+        if local.is_ipv4() {
+            socket.set_option(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
+        } else {
+            socket.set_option(
+                libc::IPPROTO_IPV6,
+                libc::IPV6_MTU_DISCOVER,
+                libc::IPV6_PMTUDISC_PROBE,
+            )?;
+        }
+        socket.set_option(libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)?;
+        // Without GRO the kernel delivers the cells one at a time.
+        let _ = socket.set_option(libc::SOL_UDP, libc::UDP_GRO, 1);
+        socket.socket.bind(&local.into())?;
+        Ok(socket)
+    }
+
+    /// Returns another handle to this socket, which sends to `peer`.
+    pub fn duplicate_for_peer(&self, peer: SocketAddr) -> io::Result<Self> {
+        Ok(Self { socket: self.socket.try_clone()?, peer: peer.into(), ..*self })
+    }
+
+    /// Returns the bound address.
+    pub fn local_address(&self) -> io::Result<SocketAddr> {
+        Ok(self.socket.local_addr()?.as_socket().expect("the socket has an IP address"))
+    }
+
+    fn set_option(
+        &self,
+        level: libc::c_int,
+        name: libc::c_int,
+        value: libc::c_int,
+    ) -> io::Result<()> {
+        let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+        // SAFETY: `pointer` and `length` describe `value`.
+        Errno::result(unsafe {
+            libc::setsockopt(self.socket.as_raw_fd(), level, name, pointer, length)
+        })?;
+        Ok(())
+    }
+}
+
+/// Returns a message header for one buffer, without an address or control data.
+fn create_header(vector: &mut libc::iovec) -> libc::mmsghdr {
+    // SAFETY: `mmsghdr` holds only integers and raw pointers, for which zero is valid.
+    let mut header: libc::mmsghdr = unsafe { std::mem::zeroed() };
+    header.msg_hdr.msg_iov = vector;
+    header.msg_hdr.msg_iovlen = 1;
+    header
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use super::*;
+
+    const CELL_BYTES: usize = 200;
+
+    /// Sends more cells than fit in one GSO call, and checks that each arrives once and in order.
+    fn check_transfer(configure_sender: impl FnOnce(&CellSocket)) -> CellSocket {
+        let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
+        let receiver = CellSocket::bind(any_port, any_port).unwrap();
+        let mut sender = CellSocket::bind(any_port, receiver.local_address().unwrap()).unwrap();
+        configure_sender(&sender);
+        let cells: Vec<Vec<u8>> = (0..70).map(|index| vec![index; CELL_BYTES]).collect();
+        sender.send_cells(&cells.concat(), CELL_BYTES).unwrap();
+
+        let (mut batch, mut received, start) =
+            (ReceiveBatch::default(), Vec::new(), Instant::now());
+        while received.len() < cells.len() && start.elapsed() < Duration::from_secs(30) {
+            for datagram in receiver.receive_datagrams(&mut batch) {
+                assert!(datagram.wall_time_ns.is_some());
+                received.extend(datagram.iter_cells().map(<[u8]>::to_vec));
+            }
+        }
+        assert_eq!(received, cells);
+        sender
+    }
+
+    #[test]
+    fn cells_keep_their_boundaries() {
+        check_transfer(|_| {});
+    }
+
+    #[test]
+    fn gso_failure_falls_back_within_the_same_call() {
+        // The kernel refuses GSO on a socket without UDP checksums.
+        let sender = check_transfer(|sender| {
+            sender.set_option(libc::SOL_SOCKET, libc::SO_NO_CHECK, 1).unwrap();
+        });
+        assert!(!sender.is_gso_enabled);
+    }
+}

@@ -1,0 +1,125 @@
+//! Receiving batches of cells.
+
+use std::os::fd::AsRawFd;
+use std::{array, ptr};
+
+use super::{CellSocket, create_header};
+
+/// Space for the largest coalesced datagram. The excess over 64 KiB keeps the buffers from mapping
+/// to the same cache sets.
+const BUFFER_BYTES: usize = 65_536 + 576;
+
+/// Aligned space for a timestamp and a segment size.
+type ControlBuffer = [u64; 8];
+
+/// Buffers for [`CellSocket::receive_datagrams`], which several sockets can share.
+#[derive(Debug)]
+pub struct ReceiveBatch {
+    buffers: Vec<u8>,
+    metadata: [Metadata; Self::CAPACITY],
+}
+
+impl ReceiveBatch {
+    /// Most datagrams that one call returns.
+    pub const CAPACITY: usize = 32;
+}
+
+impl Default for ReceiveBatch {
+    fn default() -> Self {
+        Self { buffers: vec![0; Self::CAPACITY * BUFFER_BYTES], metadata: Default::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Metadata {
+    length: usize,
+    cell_bytes: usize,
+    wall_time_ns: Option<u64>,
+}
+
+/// One datagram, or several of equal size that GRO coalesced.
+#[derive(Debug)]
+pub struct Datagram<'a> {
+    bytes: &'a [u8],
+    cell_bytes: usize,
+    /// When the kernel received the datagram, on the wall clock.
+    pub wall_time_ns: Option<u64>,
+}
+
+impl<'a> Datagram<'a> {
+    /// Iterates over the datagrams as they were on the wire.
+    pub fn iter_cells(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let empty_datagram = self.bytes.is_empty().then_some(self.bytes);
+        self.bytes.chunks(self.cell_bytes.max(1)).chain(empty_datagram)
+    }
+}
+
+impl CellSocket {
+    /// Returns waiting datagrams from any source. A socket error gives an empty batch.
+    pub fn receive_datagrams<'a>(
+        &self,
+        batch: &'a mut ReceiveBatch,
+    ) -> impl ExactSizeIterator<Item = Datagram<'a>> + use<'a> {
+        let datagram_count = self.fill_batch(batch);
+        let buffers = batch.buffers.chunks_exact(BUFFER_BYTES);
+        buffers.zip(&batch.metadata[..datagram_count]).map(|(buffer, metadata)| Datagram {
+            bytes: &buffer[..metadata.length],
+            cell_bytes: metadata.cell_bytes,
+            wall_time_ns: metadata.wall_time_ns,
+        })
+    }
+
+    fn fill_batch(&self, batch: &mut ReceiveBatch) -> usize {
+        let base = batch.buffers.as_mut_ptr();
+        let mut vectors: [_; ReceiveBatch::CAPACITY] = array::from_fn(|index| libc::iovec {
+            iov_base: base.wrapping_add(index * BUFFER_BYTES).cast(),
+            iov_len: BUFFER_BYTES,
+        });
+        let mut controls = [ControlBuffer::default(); ReceiveBatch::CAPACITY];
+        let mut headers = vectors.each_mut().map(create_header);
+        for (header, control) in headers.iter_mut().zip(&mut controls) {
+            header.msg_hdr.msg_control = control.as_mut_ptr().cast();
+            header.msg_hdr.msg_controllen = size_of::<ControlBuffer>();
+        }
+        let (descriptor, capacity) = (self.socket.as_raw_fd(), headers.len() as u32);
+        // SAFETY: each header points to its own part of `batch.buffers` and `controls`, with the
+        // right lengths, and all of them outlive the call.
+        let result = unsafe {
+            libc::recvmmsg(descriptor, headers.as_mut_ptr(), capacity, 0, ptr::null_mut())
+        };
+        let datagram_count = usize::try_from(result).unwrap_or(0);
+        for (metadata, header) in batch.metadata.iter_mut().zip(&headers[..datagram_count]) {
+            // SAFETY: the kernel filled `header`, and `controls` is still alive.
+            *metadata = unsafe { read_metadata(header) };
+        }
+        datagram_count
+    }
+}
+
+/// # Safety
+/// `header` must point to live control data that the kernel wrote.
+unsafe fn read_metadata(header: &libc::mmsghdr) -> Metadata {
+    let length = header.msg_len as usize;
+    let mut metadata = Metadata { length, cell_bytes: length, wall_time_ns: None };
+    // SAFETY: the `CMSG_*` functions stay within the control data, which has space for both
+    // messages, and each message holds the type that its level and type fields name.
+    unsafe {
+        let mut message = libc::CMSG_FIRSTHDR(&header.msg_hdr);
+        while !message.is_null() {
+            let data = libc::CMSG_DATA(message);
+            match ((*message).cmsg_level, (*message).cmsg_type) {
+                (libc::SOL_UDP, libc::UDP_GRO) => {
+                    metadata.cell_bytes = data.cast::<libc::c_int>().read_unaligned() as usize;
+                }
+                (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
+                    let time = data.cast::<libc::timespec>().read_unaligned();
+                    metadata.wall_time_ns =
+                        Some(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64);
+                }
+                _ => {}
+            }
+            message = libc::CMSG_NXTHDR(&header.msg_hdr, message);
+        }
+    }
+    metadata
+}

@@ -1,0 +1,91 @@
+//! Sending the cells of a slot.
+
+use std::os::fd::AsRawFd;
+use std::{array, io};
+
+use nix::errno::Errno;
+
+use super::{CellSocket, create_header};
+
+/// Most segments of one GSO call that every kernel accepts.
+const MAX_SEGMENT_COUNT: usize = 64;
+const MAX_UDP_PAYLOAD_BYTES: usize = 65_507;
+
+/// A `UDP_SEGMENT` control message.
+#[repr(C)]
+struct SegmentOption {
+    header: libc::cmsghdr,
+    segment_bytes: u16,
+}
+
+impl CellSocket {
+    /// Sends each `cell_bytes` of `cells` as one datagram. If the device refuses GSO, the same call
+    /// sends the cells separately, and so do all later calls.
+    pub fn send_cells(&mut self, cells: &[u8], cell_bytes: usize) -> io::Result<()> {
+        let batch_bytes = MAX_SEGMENT_COUNT.min(MAX_UDP_PAYLOAD_BYTES / cell_bytes) * cell_bytes;
+        for batch in cells.chunks(batch_bytes) {
+            if batch.len() == cell_bytes {
+                self.socket.send_to(batch, &self.peer)?;
+                continue;
+            }
+            if self.is_gso_enabled {
+                match self.send_segmented(batch, cell_bytes) {
+                    Ok(()) => continue,
+                    Err(Errno::EIO | Errno::EINVAL | Errno::EOPNOTSUPP) => {
+                        self.is_gso_enabled = false
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            self.send_separately(batch, cell_bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Makes every later send pass separate datagrams to the kernel.
+    pub fn disable_gso(&mut self) {
+        self.is_gso_enabled = false;
+    }
+
+    fn send_segmented(&self, batch: &[u8], cell_bytes: usize) -> nix::Result<()> {
+        let mut option = SegmentOption {
+            header: libc::cmsghdr {
+                cmsg_len: size_of::<libc::cmsghdr>() + size_of::<u16>(),
+                cmsg_level: libc::SOL_UDP,
+                cmsg_type: libc::UDP_SEGMENT,
+            },
+            segment_bytes: cell_bytes as u16,
+        };
+        let mut vector = create_vector(batch);
+        let mut header = self.create_addressed_header(&mut vector).msg_hdr;
+        header.msg_control = (&raw mut option).cast();
+        header.msg_controllen = size_of::<SegmentOption>();
+        // SAFETY: the address, `vector`, `batch` and `option` outlive the call, which only reads them.
+        Errno::result(unsafe { libc::sendmsg(self.socket.as_raw_fd(), &header, 0) }).map(drop)
+    }
+
+    fn send_separately(&self, batch: &[u8], cell_bytes: usize) -> nix::Result<()> {
+        let mut cells = batch.chunks(cell_bytes);
+        let cell_count = cells.len().min(MAX_SEGMENT_COUNT) as u32;
+        let mut vectors: [_; MAX_SEGMENT_COUNT] =
+            array::from_fn(|_| create_vector(cells.next().unwrap_or_default()));
+        let mut headers = vectors.each_mut().map(|vector| self.create_addressed_header(vector));
+        // SAFETY: `headers` has at least `cell_count` entries, and what they point to outlives the
+        // call, which writes only to `headers`.
+        let sent_count = Errno::result(unsafe {
+            libc::sendmmsg(self.socket.as_raw_fd(), headers.as_mut_ptr(), cell_count, 0)
+        })?;
+        if sent_count as u32 == cell_count { Ok(()) } else { Err(Errno::ENOBUFS) }
+    }
+
+    fn create_addressed_header(&self, vector: &mut libc::iovec) -> libc::mmsghdr {
+        let mut header = create_header(vector);
+        header.msg_hdr.msg_name = self.peer.as_ptr().cast_mut().cast();
+        header.msg_hdr.msg_namelen = self.peer.len();
+        header
+    }
+}
+
+fn create_vector(bytes: &[u8]) -> libc::iovec {
+    libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() }
+}
