@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use flatwire_audit::capture::{CaptureReport, Schedule, Window, audit_capture, read_capture};
+use flatwire_audit::capture::{
+    Capture, CaptureReport, Schedule, Window, audit_capture, read_capture,
+};
 use flatwire_model::NS_PER_US;
 use flatwire_scenario::FileError;
 use flatwire_scenario::table::{parse_table, read_table, read_text};
@@ -57,14 +59,27 @@ pub fn audit_capture_files(
     schedules: &BTreeMap<String, Schedule>,
     windows: &[Window],
 ) -> Result<BTreeMap<String, CaptureReport>, FileError> {
-    let audit_file = |path: &PathBuf| {
+    map_capture_files(paths, schedules, |_, capture, schedule| {
+        audit_capture(&capture, schedule, windows)
+    })
+}
+
+/// Reads each `A__B.pcap` of `paths` in parallel, and passes its name, content and schedule to
+/// `convert_capture`. The result is keyed by `A__B`.
+pub fn map_capture_files<T: Send>(
+    paths: &[PathBuf],
+    schedules: &BTreeMap<String, Schedule>,
+    convert_capture: impl Fn(&str, Capture, &Schedule) -> T + Sync,
+) -> Result<BTreeMap<String, T>, FileError> {
+    let convert_file = |path: &PathBuf| {
         let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
         let schedule = schedules.get(&name).ok_or_else(|| {
             FileError::new(path, "the name is not A__B.pcap for a direction in schedule.csv")
         })?;
         let file = File::open(path).map_err(|error| FileError::new(path, error))?;
         let capture = read_capture(file).map_err(|error| FileError::new(path, error))?;
-        Ok((name, audit_capture(&capture, schedule, windows)))
+        let value = convert_capture(&name, capture, schedule);
+        Ok((name, value))
     };
-    paths.par_iter().map(audit_file).collect()
+    paths.par_iter().map(convert_file).collect()
 }

@@ -1,9 +1,11 @@
 //! Checks a capture of one link direction against promise P1.
 
+mod fields;
 mod fit;
 mod read;
 mod report;
 
+pub use fields::PacketFields;
 pub use fit::{Segment, fit_segments};
 pub use read::{Capture, CaptureError, Cell, read_capture};
 pub use report::{CaptureReport, MAX_SCHEDULE_ERROR_NS, PeriodReport, audit_capture};

@@ -8,6 +8,8 @@ use etherparse::{LaxNetSlice, LaxSlicedPacket, TransportSlice};
 use pcap_file::DataLink;
 use pcap_file::pcap::{PcapReadError, PcapReader};
 
+use super::PacketFields;
+
 const UDP_HEADER_BYTES: u16 = 8;
 
 /// The reason why a capture cannot be read.
@@ -20,12 +22,13 @@ pub enum CaptureError {
 }
 
 /// A UDP datagram between the link's two sockets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Cell {
     pub time_ns: u64,
     pub cell_index: u64,
     /// The size of the UDP payload on the wire, whatever the capture's snapshot length.
     pub size_bytes: u16,
+    pub fields: PacketFields,
 }
 
 /// The packets of one link direction.
@@ -38,7 +41,8 @@ pub struct Capture {
 
 fn parse_cell(frame: &[u8], time_ns: u64) -> Option<([SocketAddr; 2], Cell)> {
     let packet = LaxSlicedPacket::from_ethernet(frame).ok()?;
-    let [source, destination]: [IpAddr; 2] = match packet.net? {
+    let net = packet.net?;
+    let [source, destination]: [IpAddr; 2] = match &net {
         LaxNetSlice::Ipv4(ip) => [ip.header().source().into(), ip.header().destination().into()],
         LaxNetSlice::Ipv6(ip) => [ip.header().source().into(), ip.header().destination().into()],
         LaxNetSlice::Arp(_) => return None,
@@ -48,6 +52,7 @@ fn parse_cell(frame: &[u8], time_ns: u64) -> Option<([SocketAddr; 2], Cell)> {
         time_ns,
         cell_index: u64::from_be_bytes(*udp.payload().first_chunk()?),
         size_bytes: udp.length().checked_sub(UDP_HEADER_BYTES)?,
+        fields: PacketFields::new(&net, &udp),
     };
     Some(([(source, udp.source_port()).into(), (destination, udp.destination_port()).into()], cell))
 }

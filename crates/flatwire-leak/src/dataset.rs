@@ -1,0 +1,81 @@
+//! The feature matrix of one link at one window length.
+
+use std::ops::Range;
+
+use flatwire_audit::capture::Window;
+use nalgebra::{DMatrix, DVector};
+use rayon::prelude::*;
+
+use crate::features::extract_features;
+use crate::statistics::compute_ranks;
+use crate::trace::Trace;
+
+/// Standardized ranks of the features, which depend on no label and are robust to host stalls.
+pub(crate) struct Dataset {
+    /// One for each column. Constant features are left out.
+    pub feature_names: Vec<String>,
+    /// One row for each window.
+    pub matrix: DMatrix<f64>,
+    /// The rows of each block.
+    pub block_rows: Vec<Range<usize>>,
+}
+
+/// Divides `block` into equal windows, each at most 10% shorter than `window_ns`.
+pub(crate) fn split_block(
+    block: &Window,
+    window_ns: u64,
+) -> impl Iterator<Item = Range<u64>> + use<> {
+    let (start_ns, length_ns) = (block.start_ns, block.end_ns - block.start_ns);
+    let window_count = (length_ns + window_ns / 10) / window_ns;
+    let compute_edge_ns = move |index| start_ns + length_ns / window_count * index;
+    (0..window_count).map(move |index| compute_edge_ns(index)..compute_edge_ns(index + 1))
+}
+
+impl Dataset {
+    /// Extracts the windows of `blocks`, each of which has at least one. Returns `None` if every
+    /// feature is constant.
+    pub fn new(
+        trace: &Trace,
+        siblings: &[&Trace],
+        blocks: &[Window],
+        window_ns: u64,
+    ) -> Option<Self> {
+        let (mut windows, mut block_rows) = (Vec::new(), Vec::new());
+        for block in blocks {
+            let first_row = windows.len();
+            windows.extend(split_block(block, window_ns));
+            block_rows.push(first_row..windows.len());
+        }
+        let rows: Vec<Vec<f64>> = windows
+            .par_iter()
+            .map(|window| extract_features(trace, siblings, window).values)
+            .collect();
+        let names = extract_features(trace, siblings, &windows[0]).names;
+        let (feature_names, columns): (Vec<_>, Vec<_>) = names
+            .into_iter()
+            .enumerate()
+            .filter_map(|(index, (series, statistic))| {
+                let values: Vec<f64> = rows.iter().map(|row| row[index]).collect();
+                let column =
+                    DVector::from(compute_ranks(&values)).add_scalar(-0.5).try_normalize(1e-9)?;
+                Some((format!("{series}.{statistic}"), column * (rows.len() as f64).sqrt()))
+            })
+            .unzip();
+        (!columns.is_empty()).then(|| Self {
+            feature_names,
+            matrix: DMatrix::from_columns(&columns),
+            block_rows,
+        })
+    }
+
+    /// Repeats each block's label for each of its rows.
+    pub fn iter_row_labels<'a>(
+        &'a self,
+        block_labels: &'a [bool],
+    ) -> impl Iterator<Item = bool> + 'a {
+        self.block_rows
+            .iter()
+            .zip(block_labels)
+            .flat_map(|(rows, &label)| rows.clone().map(move |_| label))
+    }
+}

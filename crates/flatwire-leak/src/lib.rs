@@ -1,0 +1,21 @@
+//! A statistical test for whether captures reveal the storm.
+//!
+//! The labelled intervals of a run are its blocks. Each block is divided into windows of several
+//! lengths, and each window becomes a feature vector. Three detectors try to recover the labels.
+//! Their significance comes from permuting the labels of whole blocks, corrected over all links,
+//! window lengths and detectors by the maximum statistic. The test is exact if the labels were
+//! assigned at random.
+
+mod classifier;
+mod dataset;
+mod features;
+mod permutation;
+mod report;
+mod sensitivity;
+mod statistics;
+mod trace;
+
+pub use permutation::{MIN_BLOCK_COUNT, SIGNIFICANCE_LEVEL, run_leak_test};
+pub use report::{Auc, LeakReport, LeakVerdict, LinkResult};
+pub use sensitivity::find_smallest_detected_shift_ns;
+pub use trace::Trace;

@@ -1,0 +1,39 @@
+//! A capture with the schedule residual of each cell.
+
+use std::ops::Range;
+
+use flatwire_audit::capture::{Cell, Schedule, fit_segments};
+
+use crate::statistics::compute_median;
+
+/// What an observer recorded on one link direction.
+#[derive(Clone, Debug)]
+pub struct Trace {
+    pub(crate) name: String,
+    pub(crate) schedule: Schedule,
+    pub(crate) cells: Vec<Cell>,
+    pub(crate) residuals_ns: Vec<f64>,
+}
+
+impl Trace {
+    /// Fits `cells`, which are in time order, to `schedule`. `name` is `SENDER__RECEIVER`.
+    pub fn new(name: String, schedule: Schedule, cells: Vec<Cell>) -> Self {
+        let segments = fit_segments(&cells, &schedule);
+        let residuals_ns = segments.into_iter().flat_map(|segment| segment.residuals_ns).collect();
+        Self { name, schedule, cells, residuals_ns }
+    }
+
+    pub(crate) fn get_sender(&self) -> &str {
+        self.name.split_once("__").map_or(&self.name, |(sender, _)| sender)
+    }
+
+    /// Returns the indices of the cells captured in `interval_ns`.
+    pub(crate) fn find_cells(&self, interval_ns: &Range<u64>) -> Range<usize> {
+        let count_before = |limit_ns| self.cells.partition_point(|cell| cell.time_ns < limit_ns);
+        count_before(interval_ns.start)..count_before(interval_ns.end)
+    }
+
+    pub(crate) fn compute_median_residual_ns(&self, interval_ns: Range<u64>) -> f64 {
+        compute_median(self.residuals_ns[self.find_cells(&interval_ns)].to_vec())
+    }
+}

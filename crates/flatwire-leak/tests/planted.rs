@@ -1,0 +1,139 @@
+//! The test finds each planted leak and passes calm against calm.
+
+use flatwire_audit::capture::{Cell, Schedule, Window};
+use flatwire_leak::{LeakVerdict, Trace, find_smallest_detected_shift_ns, run_leak_test};
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const SCHEDULE: Schedule = Schedule { cell_bytes: 512, period_ns: 2_000_000, cells_per_slot: 2 };
+const BLOCK_NS: u64 = 200_000_000;
+
+fn create_blocks(block_count: u64, seed: u64) -> Vec<Window> {
+    let mut labels: Vec<bool> = (0..block_count).map(|index| index % 2 == 0).collect();
+    labels.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+    (0..)
+        .zip(labels)
+        .map(|(index, is_storm)| Window {
+            start_ns: index * BLOCK_NS,
+            end_ns: (index + 1) * BLOCK_NS,
+            is_storm,
+        })
+        .collect()
+}
+
+/// Creates an exact schedule and lets `alter_slot` change the cells of each slot.
+fn create_trace(
+    name: &str,
+    blocks: &[Window],
+    seed: u64,
+    mut alter_slot: impl FnMut(&mut Vec<Cell>, bool, &mut ChaCha8Rng),
+) -> Trace {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let cells = (0..blocks.len() as u64 * BLOCK_NS / SCHEDULE.period_ns).flat_map(|slot| {
+        let slot_ns = slot * SCHEDULE.period_ns + 500_000;
+        let mut cells = Vec::from_iter((0..2).map(|position| Cell {
+            time_ns: slot_ns + position * 5_000,
+            cell_index: slot * 2 + position,
+            size_bytes: 512,
+            fields: Default::default(),
+        }));
+        delay_slot(&mut cells, random.random_range(0..10_000));
+        alter_slot(&mut cells, blocks[(slot_ns / BLOCK_NS) as usize].is_storm, &mut random);
+        cells
+    });
+    Trace::new(name.to_owned(), SCHEDULE, cells.collect())
+}
+
+fn delay_slot(cells: &mut [Cell], delay_ns: u64) {
+    cells.iter_mut().for_each(|cell| cell.time_ns += delay_ns);
+}
+
+/// Asserts that `alter_storm_slot` is detected, and returns the feature that reveals it.
+fn detect_leak(alter_storm_slot: impl Fn(&mut Vec<Cell>, &mut ChaCha8Rng)) -> String {
+    let blocks = create_blocks(60, 1);
+    let trace = create_trace("a__b", &blocks, 2, |cells, is_storm, random| {
+        if is_storm {
+            alter_storm_slot(cells, random);
+        }
+    });
+    let clean_trace = create_trace("c__d", &blocks, 3, |_, _, _| {});
+    let report = run_leak_test(&[trace, clean_trace], &blocks);
+    assert_eq!(report.verdict, LeakVerdict::Leak, "{report}");
+    assert!(
+        report.results[0].auc.low > 0.6 && report.results[1].corrected_p_value > 0.01,
+        "{report}"
+    );
+    report.results[0].best_feature.clone()
+}
+
+#[test]
+fn detects_a_naive_pacer_that_sends_after_its_payload_work() {
+    let feature = detect_leak(|cells, random| delay_slot(cells, random.random_range(0..20) * 700));
+    assert!(
+        ["residual", "slot_gap", "spectrum"].iter().any(|series| feature.starts_with(series)),
+        "{feature}"
+    );
+}
+
+#[test]
+fn detects_a_two_microsecond_shift_without_dither() {
+    assert!(detect_leak(|cells, _| delay_slot(cells, 2_000)).starts_with("residual"));
+}
+
+#[test]
+fn detects_spacing_loss_header_and_byte_leaks() {
+    assert!(detect_leak(|cells, _| cells[1].time_ns += 50).starts_with("cell_spacing"));
+    let feature =
+        detect_leak(|cells, random| cells.truncate(2 - usize::from(random.random_bool(0.03))));
+    assert!(feature.starts_with("loss") || feature == "cells.rate", "{feature}");
+    assert!(detect_leak(|cells, _| cells[0].fields.header_hash = 1).starts_with("header_fields"));
+    assert!(detect_leak(|cells, _| cells[0].fields.ip_id = 1).starts_with("ip_id_step"));
+    assert!(detect_leak(|cells, _| cells[0].fields.one_bit_fraction = 0.5).starts_with("one_bits"));
+}
+
+#[test]
+fn detects_a_shift_that_appears_when_two_taps_cancel_shared_dither() {
+    let blocks = create_blocks(60, 1);
+    let traces = [("a__b", 300), ("a__c", 0)].map(|(name, shift_ns)| {
+        create_trace(name, &blocks, 2, |cells, is_storm, random| {
+            delay_slot(cells, random.random_range(0..200_000) + u64::from(is_storm) * shift_ns);
+        })
+    });
+    assert_eq!(run_leak_test(&traces[..1], &blocks).verdict, LeakVerdict::NoLeakFound);
+    assert_eq!(run_leak_test(&traces, &blocks).verdict, LeakVerdict::Leak);
+}
+
+#[test]
+fn calm_against_calm_gives_uniform_p_values_despite_wander() {
+    let p_values = Vec::from_iter((0..40).map(|seed| {
+        let blocks = create_blocks(30, seed);
+        let mut phase_ns = 0.0_f64;
+        let trace = create_trace("a__b", &blocks, 100 + seed, |cells, _, random| {
+            phase_ns = phase_ns * 0.999 + random.random_range(-2_000.0..2_000.0);
+            delay_slot(cells, (200_000.0 + phase_ns) as u64);
+        });
+        run_leak_test(&[trace], &blocks).p_value.unwrap()
+    }));
+    let count_below = |limit| p_values.iter().filter(|&&p_value| p_value <= limit).count();
+    assert!(count_below(0.01) <= 2 && (12..=28).contains(&count_below(0.5)), "{p_values:?}");
+}
+
+#[test]
+fn reports_insufficient_data() {
+    let blocks = create_blocks(18, 1);
+    let trace = create_trace("a__b", &blocks, 2, |_, _, _| {});
+    assert_eq!(run_leak_test(&[trace], &blocks).verdict, LeakVerdict::InsufficientData);
+}
+
+#[test]
+fn dither_raises_the_smallest_detected_shift() {
+    let blocks = create_blocks(60, 1);
+    let [plain_ns, dithered_ns] = [1, 200_000].map(|dither_ns| {
+        let trace = create_trace("a__b", &blocks, 2, |cells, _, random| {
+            delay_slot(cells, random.random_range(0..dither_ns))
+        });
+        find_smallest_detected_shift_ns(&[trace], &blocks).unwrap()
+    });
+    assert!(plain_ns <= 1_000 && dithered_ns >= 8 * plain_ns, "{plain_ns} {dithered_ns}");
+}

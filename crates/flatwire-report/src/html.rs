@@ -1,0 +1,99 @@
+//! `report.html`: one page with no outside assets.
+
+use flatwire_audit::history::TrafficBin;
+use flatwire_scenario::Scenario;
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use crate::plot::{PlotError, render_series};
+use crate::report::Report;
+
+/// Returns (center of the bin in seconds, value) for consecutive bins from `start_ns`.
+fn create_points(start_ns: i64, bin_ns: u64, values: impl Iterator<Item = f64>) -> Vec<(f64, f64)> {
+    let get_center_s =
+        |index: usize| (start_ns as f64 + (index as f64 + 0.5) * bin_ns as f64) / 1e9;
+    values.enumerate().map(|(index, value)| (get_center_s(index), value)).collect()
+}
+
+fn render_plots(scenario: &Scenario, report: &Report) -> Result<Markup, PlotError> {
+    let history = &report.history;
+    let create_traffic_points = |get_value: &dyn Fn(&TrafficBin) -> f64| {
+        create_points(0, history.bin_ns, history.traffic.iter().map(get_value))
+    };
+    let offered =
+        create_traffic_points(&|bin| bin.offered_count as f64 * 1e9 / history.bin_ns as f64);
+    let mut plots = vec![("Real traffic: messages offered per second".to_owned(), offered, None)];
+    let captures = report.captures.iter().map(|(name, link)| (name, &link.capture));
+    let longest_capture = captures.max_by_key(|(_, capture)| {
+        (capture.total.duration_ns / 1_000_000_000, capture.total.cell_count)
+    });
+    if let Some((name, capture)) = longest_capture {
+        let rates =
+            capture.cell_counts.iter().map(|&count| count as f64 * 1e9 / capture.bin_ns as f64);
+        let points = create_points(
+            capture.start_ns as i64 - history.replay_start_ns as i64,
+            capture.bin_ns,
+            rates,
+        );
+        plots.push((
+            format!(
+                "What the observer saw: packets per second from {}",
+                name.replace("__", " to ")
+            ),
+            points,
+            None,
+        ));
+    }
+    plots.push((
+        "Slowest trip in milliseconds, with the bound in red".to_owned(),
+        create_traffic_points(&|bin| bin.max_trip_latency_ns as f64 / 1e6)
+            .into_iter()
+            .filter(|point| point.1 > 0.0)
+            .collect(),
+        Some(history.get_class("trip").max_bound_ns as f64 / 1e6),
+    ));
+    Ok(html! {
+        @for (title, points, limit) in plots {
+            h2 { (title) }
+            (PreEscaped(render_series(scenario, points, limit)?))
+        }
+        p { "The storm is shaded. Each vertical red line is a fault." }
+    })
+}
+
+pub(crate) fn render_page(scenario: &Scenario, report: &Report) -> Result<String, PlotError> {
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { "flatwire report" }
+                style { (PreEscaped(include_str!("report.css"))) }
+            }
+            body {
+                h1 { "flatwire: " (report.format_title()) }
+                ul.verdicts {
+                    @for (promise, verdict) in report.list_verdicts() {
+                        li class=(verdict) { b { (verdict) } (promise) }
+                    }
+                }
+                @for failure in report.list_failures() { p.violated { (failure) } }
+                (render_plots(scenario, report)?)
+                h2 { "Figures" }
+                table { @for (label, value) in report.list_figures() { tr { th { (label) } td { (value) } } } }
+                h2 { "Faults" }
+                table {
+                    @for fault in &scenario.faults {
+                        tr { th { (fault.time_ns as f64 / 1e9) " s" } td { (fault.action.format_detail(&scenario.network)) } }
+                    }
+                }
+                details { summary { "History audit" } pre { (report.history) } }
+                details {
+                    summary { "Capture audit" }
+                    pre { @for (name, link) in &report.captures { (name) ": " (link.capture) } }
+                }
+            }
+        }
+    };
+    Ok(page.into_string())
+}

@@ -1,0 +1,109 @@
+//! Audits an output directory and writes `report.json` and `report.html`.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::ExitCode;
+
+use flatwire_audit::capture::{audit_capture, fit_segments};
+use flatwire_audit::history::HistoryReport;
+use flatwire_scenario::output::write_json;
+use flatwire_scenario::{FileError, Scenario};
+use serde::Serialize;
+
+use crate::captures::{list_captures, map_capture_files, read_schedules, read_windows};
+use crate::history::audit_history_files;
+use crate::run::RunInfo;
+use crate::stalls::StallSet;
+use crate::verdict::{LinkReport, Verdict, Verdicts};
+
+/// `report.json` lists this many of the longest stalls.
+const MAX_REPORTED_STALL_COUNT: usize = 100;
+
+/// The content of `report.json`. `Display` gives the summary for a terminal.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub verdicts: Verdicts,
+    pub relay_count: usize,
+    pub endpoint_count: usize,
+    pub history: HistoryReport,
+    /// Keyed by the capture name `A__B`.
+    pub captures: BTreeMap<String, LinkReport>,
+    pub run: RunInfo,
+}
+
+impl Report {
+    /// Returns the promises and the further checks with their verdicts.
+    pub(crate) fn list_verdicts(&self) -> Vec<(&str, Verdict)> {
+        let checks = self
+            .run
+            .checks
+            .iter()
+            .map(|check| (check.name.as_str(), Verdict::from_check(check.has_passed)));
+        self.verdicts.to_rows().into_iter().chain(checks).collect()
+    }
+
+    /// Returns whether no promise or check was violated.
+    pub fn has_passed(&self) -> bool {
+        self.list_verdicts().iter().all(|(_, verdict)| *verdict != Verdict::Violated)
+    }
+
+    /// Returns 0 if the run passed, and otherwise 1.
+    pub fn to_exit_code(&self) -> ExitCode {
+        ExitCode::from(u8::from(!self.has_passed()))
+    }
+}
+
+fn audit_links(
+    output_directory: &Path,
+    stalls: &StallSet,
+) -> Result<BTreeMap<String, LinkReport>, FileError> {
+    let capture_directory = output_directory.join("captures");
+    if !capture_directory.is_dir() {
+        return Ok(BTreeMap::new());
+    }
+    let schedules = read_schedules(&output_directory.join("schedule.csv"))?;
+    let windows = read_windows(&output_directory.join("windows.csv"))?;
+    map_capture_files(&list_captures(&capture_directory)?, &schedules, |_, capture, schedule| {
+        let segments = fit_segments(&capture.cells, schedule);
+        LinkReport {
+            capture: audit_capture(&capture, schedule, &windows),
+            unexplained_cell_count: segments
+                .iter()
+                .map(|segment| stalls.count_unexplained_cells(segment, schedule))
+                .sum(),
+        }
+    })
+}
+
+/// Audits the files in `output_directory` and writes the report beside them.
+pub fn write_report(
+    scenario: &Scenario,
+    output_directory: &Path,
+    mut run: RunInfo,
+) -> Result<Report, FileError> {
+    let stalls =
+        StallSet::new(run.timer_probe.iter().flat_map(|probe| probe.stalls.clone()).collect());
+    if let Some(probe) = &mut run.timer_probe {
+        probe.stalls.sort_unstable_by_key(|stall| std::cmp::Reverse(stall.end - stall.start));
+        probe.stalls.truncate(MAX_REPORTED_STALL_COUNT);
+    }
+    let (history, captures) = rayon::join(
+        || audit_history_files(scenario, output_directory, run.clock_error_ns),
+        || audit_links(output_directory, &stalls),
+    );
+    let (history, captures) = (history?, captures?);
+    let report = Report {
+        verdicts: Verdicts::new(&history, &captures),
+        relay_count: scenario.network.relays.len(),
+        endpoint_count: scenario.network.endpoints.len(),
+        history,
+        captures,
+        run,
+    };
+    write_json(&output_directory.join("report.json"), &report)?;
+    let html_path = output_directory.join("report.html");
+    let html = crate::html::render_page(scenario, &report)
+        .map_err(|error| FileError::new(&html_path, error))?;
+    std::fs::write(&html_path, html).map_err(|error| FileError::new(&html_path, error))?;
+    Ok(report)
+}
