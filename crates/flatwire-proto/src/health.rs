@@ -77,7 +77,11 @@ impl LinkHealth {
         let is_latency_tolerated =
             was_in_service && self.active_ns - self.last_good_latency_ns < HIGH_LATENCY_TIMEOUT_NS;
         let state_age_ns = self.active_ns - self.state_changed_ns;
-        let held_down_ns = if self.state == LinkState::HoldDown { state_age_ns } else { 0 };
+        // Only a received cell ends the hold-down: the link may be dead again before its timeout.
+        let held_down_ns = match self.state {
+            LinkState::HoldDown => self.last_cell_ns.saturating_sub(self.state_changed_ns),
+            _ => 0,
+        };
         let state = match failure {
             Some(state) => state,
             None if !has_good_latency && !is_latency_tolerated => LinkState::HighLatency,

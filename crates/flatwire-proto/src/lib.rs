@@ -8,6 +8,7 @@
 mod api;
 mod clock_filter;
 mod forwarder;
+pub mod fuzz;
 mod health;
 mod key_exchange;
 mod link;

@@ -1,7 +1,7 @@
 //! The slot, prepare and release times of one link direction. They depend on time alone.
 
 use flatwire_model::timing::{GUARD_NS, SEND_JITTER_NS};
-use flatwire_model::{NS_PER_MS, PortIndex, Schedule};
+use flatwire_model::{NS_PER_MS, PortIndex};
 
 use crate::Slot;
 use crate::link::LinkConfig;
@@ -32,8 +32,9 @@ impl SlotClock {
         let slot_time_ns = config.align_slot_time_ns(now_ns + GUARD_NS);
         let next_slot_index = slot_time_ns / schedule.period_ns();
         let mut clock = Self {
-            noise: ReleaseNoise::new(seed, port.0.into()),
-            timeline: create_timeline(schedule, next_slot_index, slot_time_ns),
+            // A link that is removed and added again must not repeat its noise.
+            noise: ReleaseNoise::new(seed, now_ns << 8 | u64::from(port.0)),
+            timeline: Timeline::new(schedule, next_slot_index, slot_time_ns),
             next_slot_index,
             next_slot: Slot { port, schedule, slot_time_ns, prepare_ns: 0, release_ns: 0 },
             serialization_ns: config.compute_serialization_ns(schedule),
@@ -54,7 +55,7 @@ impl SlotClock {
         let cell_index = self.next_cell_index();
         self.next_slot_index = cell_index.div_ceil(schedule.cells_per_slot.into());
         self.next_slot = Slot { schedule, slot_time_ns, ..self.next_slot };
-        self.timeline = create_timeline(schedule, self.next_slot_index, slot_time_ns);
+        self.timeline = Timeline::new(schedule, self.next_slot_index, slot_time_ns);
         self.timeline.unused_cell_count = (self.next_cell_index() - cell_index) as u16;
         self.advance_slots(0);
     }
@@ -105,16 +106,5 @@ impl SlotClock {
         let start_ns = slot.slot_time_ns.max(self.busy_until_ns);
         slot.prepare_ns = start_ns - GUARD_NS.min(period_ns / 2);
         slot.release_ns = start_ns + self.noise.sample_delay_ns(period_ns);
-    }
-}
-
-fn create_timeline(schedule: Schedule, first_slot_index: u64, first_slot_time_ns: u64) -> Timeline {
-    let Schedule { period_us, cells_per_slot, .. } = schedule;
-    Timeline {
-        first_slot_index,
-        first_slot_time_ns,
-        period_us,
-        cells_per_slot,
-        unused_cell_count: 0,
     }
 }

@@ -8,7 +8,6 @@ use crate::Slot;
 use crate::forwarder::EventQueue;
 use crate::session::{KeyRole, SessionTable};
 use crate::wire::cell::{CellWriter, Stream};
-use crate::wire::timeline::TIMELINE_BYTES;
 
 /// How long sent records are kept for retransmission, beyond two round trips.
 const RETENTION_MARGIN_NS: u64 = 30 * NS_PER_MS;
@@ -83,9 +82,7 @@ impl Link {
         let mut writer = CellWriter::new(SessionTable::get_plaintext(cell), send_delay_ns);
         let timeline = self.clock.timeline();
         if acknowledged_cell_index.is_none_or(|index| index <= timeline.first_cell_index()) {
-            writer.get_segment_buffer(usize::MAX)[..TIMELINE_BYTES]
-                .copy_from_slice(&timeline.encode());
-            self.queue.charge_control_share(writer.commit_segment(None, TIMELINE_BYTES, 0));
+            self.queue.charge_control_share(writer.write_timeline(&timeline));
         }
         if self.peer.is_some() {
             self.queue.fill_cell(&mut writer, cell_index, is_control_only);

@@ -3,6 +3,7 @@
 use flatwire_crypto::TAG_BYTES;
 use flatwire_model::{CELL_OVERHEAD_BYTES, NS_PER_US};
 
+use super::timeline::Timeline;
 use super::{Malformed, read_array};
 
 /// Size of the cleartext cell index.
@@ -70,6 +71,13 @@ impl<'a> CellWriter<'a> {
         plaintext.fill(0);
         plaintext[0] = u8::try_from(send_delay_ns / SEND_DELAY_QUANTUM_NS).unwrap_or(u8::MAX);
         Self { remaining: &mut plaintext[1..] }
+    }
+
+    /// Writes a timeline segment and returns its size with the header.
+    pub fn write_timeline(&mut self, timeline: &Timeline) -> usize {
+        let bytes = timeline.encode();
+        self.get_segment_buffer(usize::MAX)[..bytes.len()].copy_from_slice(&bytes);
+        self.commit_segment(None, bytes.len(), 0)
     }
 
     /// Returns the space for the next segment's bytes, if the segment and its header may take at

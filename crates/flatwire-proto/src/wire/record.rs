@@ -37,7 +37,7 @@ impl Timing {
     pub fn write_into(self, record: &mut [u8]) {
         let quantize = |time_ns: i64| {
             let quanta = (time_ns + QUANTUM_NS - 1).div_euclid(QUANTUM_NS);
-            quanta.clamp(-MAX_TIME_QUANTA, MAX_TIME_QUANTA) & ((1 << TIME_FIELD_BITS) - 1)
+            quanta.clamp(-MAX_TIME_QUANTA - 1, MAX_TIME_QUANTA) & ((1 << TIME_FIELD_BITS) - 1)
         };
         let age = self.age_ns.map_or(MAX_TIME_QUANTA, quantize);
         let bytes = (quantize(self.slack_ns) << TIME_FIELD_BITS | age).to_be_bytes();

@@ -1,7 +1,7 @@
 //! The mapping from cell indices to slot times on the sender's clock.
 
 use arrayvec::ArrayVec;
-use flatwire_model::NS_PER_US;
+use flatwire_model::{NS_PER_US, Schedule};
 
 use super::{MAX_WIRE_VALUE, Malformed, read_array, read_bounded_u64};
 
@@ -21,6 +21,17 @@ pub struct Timeline {
 }
 
 impl Timeline {
+    pub fn new(schedule: Schedule, first_slot_index: u64, first_slot_time_ns: u64) -> Self {
+        let Schedule { period_us, cells_per_slot, .. } = schedule;
+        Self {
+            first_slot_index,
+            first_slot_time_ns,
+            period_us,
+            cells_per_slot,
+            unused_cell_count: 0,
+        }
+    }
+
     pub fn first_cell_index(&self) -> u64 {
         self.first_slot_index.saturating_mul(self.cells_per_slot.into())
     }

@@ -1,0 +1,124 @@
+//! Entry points for the fuzz targets. Each panics only if it finds a bug.
+
+use flatwire_crypto::{SessionKeys, SymmetricKey};
+use flatwire_model::{
+    Link, MIN_CELL_BYTES, NS_PER_MS, NS_PER_S, Network, PortIndex, RelayId, Schedule, SiteId,
+};
+
+use crate::key_exchange::KeyAction;
+use crate::session::{KeyRole, Session, SessionTable};
+use crate::wire::cell::CellWriter;
+use crate::wire::link_message::{LinkMessage, Status};
+use crate::wire::record::{Record, RecordBytes};
+use crate::wire::timeline::Timeline;
+use crate::{Forwarder, ForwarderCommand, KeyExchangeCommand};
+
+const CELL_BYTES: usize = MIN_CELL_BYTES as usize;
+const PORTS: [PortIndex; 2] = [PortIndex(0), PortIndex(1)];
+
+/// Checks that whatever the record, link message and timeline decoders accept encodes to the same
+/// value again.
+pub fn fuzz_codecs(input: &[u8]) {
+    if let Ok(Some(record)) = Record::read_from(&mut &*input) {
+        let mut encoded = RecordBytes::new();
+        record.encode_into(&mut encoded);
+        assert!(input.starts_with(&encoded));
+    }
+    if let Ok(message) = LinkMessage::decode(input) {
+        assert_eq!(*message.encode(), *input);
+    }
+    if let Ok(timeline) = Timeline::decode(input) {
+        assert_eq!(*timeline.encode(), *input);
+    }
+}
+
+/// Acts as two neighbors that hold valid keys and seal arbitrary plaintext. `input` is a sequence
+/// of a selector byte (port, index step and elapsed time), a length byte and that much plaintext.
+/// Checks that the relay keeps its schedule, and that it sends only well-formed cells.
+pub fn fuzz_cells(mut input: &[u8]) {
+    let mut now_ns = 1_000 * NS_PER_S;
+    let [mut relay, mut observer] = [(); 2].map(|()| create_forwarder(now_ns));
+    let mut sessions = SessionTable::new();
+    sessions.replace_session(KeyRole::Current, Some(create_session()));
+    let greeting = create_greeting(&sessions);
+    PORTS.into_iter().for_each(|port| relay.handle_cell(now_ns, port, &greeting));
+
+    let (mut cell_index, mut cells) = (0_u64, Vec::new());
+    while let Some(&[selector, length]) = input.split_off(..2) {
+        let plaintext = input.split_off(..input.len().min(length.into())).unwrap_or_default();
+        let selector = usize::from(selector);
+        let index_step = [1, 1, 1, 2, 70_000, 1 << 59, 0, u64::MAX][selector >> 1 & 7];
+        cell_index = cell_index.wrapping_add(index_step);
+        now_ns += [0, 1, 5, 5_000][selector >> 4 & 3] * NS_PER_MS;
+        let mut cell = [0; CELL_BYTES];
+        let buffer = SessionTable::get_plaintext(&mut cell);
+        buffer.iter_mut().zip(plaintext).for_each(|(output, byte)| *output = *byte);
+        sessions.seal_cell(cell_index, &mut cell);
+        relay.handle_cell(now_ns, PORTS[selector & 1], plaintext);
+        relay.handle_cell(now_ns, PORTS[selector & 1], &cell);
+        while let Some(slot) = relay.poll_slot().filter(|slot| slot.prepare_ns <= now_ns) {
+            if relay.fill_slot(now_ns, slot.port, &mut cells).is_some() {
+                assert_eq!(cells.len(), CELL_BYTES);
+                observer.handle_cell(now_ns, slot.port, &cells);
+            }
+        }
+    }
+    for statistics in PORTS.into_iter().filter_map(|port| observer.get_statistics(port)) {
+        assert_eq!((statistics.malformed_cells, statistics.rejected_cells), (0, 0));
+    }
+}
+
+fn create_session() -> Box<Session> {
+    let key = SymmetricKey::from_bytes([0; 32]);
+    Session::new(&SessionKeys { send: key.clone(), receive: key }, 0)
+}
+
+fn create_forwarder(now_ns: u64) -> Forwarder {
+    let mut network = Network::default();
+    let relays =
+        ["a", "b", "c"].map(|name| network.add_relay(name, SiteId(0)).expect("a new name"));
+    let schedules = [Schedule { cell_bytes: MIN_CELL_BYTES, ..Schedule::default() }; 2];
+    for neighbor in &relays[1..] {
+        let link = Link { schedules, ..Link::new([relays[0], *neighbor], NS_PER_MS, 2_100_000) };
+        network.add_link(link).expect("a new link");
+    }
+    let mut forwarder = Forwarder::new(now_ns, &network, RelayId(0), [0; 32]);
+    for port in PORTS {
+        let action = KeyAction::Install(KeyRole::Current, create_session());
+        forwarder.handle_command(
+            now_ns,
+            ForwarderCommand::KeyExchange(KeyExchangeCommand { port, action }),
+        );
+    }
+    forwarder
+}
+
+/// Returns a cell that completes the link set-up, so that the input reaches the forwarding path.
+fn create_greeting(sessions: &SessionTable) -> [u8; CELL_BYTES] {
+    let mut cell = [0; CELL_BYTES];
+    let mut writer = CellWriter::new(SessionTable::get_plaintext(&mut cell), 0);
+    writer.write_timeline(&Timeline::new(Schedule::default(), 0, 1_000 * NS_PER_S));
+    let mut queue = crate::queue::SendQueue::default();
+    let status = Status { is_receiving: true, offset_ns: NS_PER_MS as i64, next_cell_index: 1 };
+    queue.push_link_message(&LinkMessage::Status(status));
+    queue.fill_cell(&mut writer, 0, true);
+    sessions.seal_cell(0, &mut cell);
+    cell
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+
+    #[test]
+    fn random_input_does_not_panic() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for length in 0..2_000 {
+            // Small values are more often valid lengths and types.
+            let input: Vec<u8> =
+                (0..length).map(|_| rng.random::<u8>() >> rng.random_range(0..8)).collect();
+            super::fuzz_codecs(&input);
+            super::fuzz_cells(&input);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! What an observer sees on a link, and what invalid cells can do.
+
+use flatwire_model::{ControlPriority, Schedule};
+use flatwire_proto::MAX_NOISE_NS;
+
+use crate::harness::{Harness, MS, create_line};
+
+fn read_cell_index(cell: &[u8]) -> u64 {
+    u64::from_be_bytes(*cell.first_chunk().unwrap())
+}
+
+#[test]
+fn send_times_sizes_and_indices_do_not_depend_on_the_load() {
+    let [calm, storm] = [0, 2_000].map(|record_count| {
+        let mut harness = Harness::connect_line(3);
+        harness.send_stream(&[0, 1, 2], 0..record_count, MS / 4);
+        harness.run_for(1_000 * MS - harness.now_ns);
+        let capture = harness.get_channel(1, 2).capture.iter();
+        capture
+            .map(|(time_ns, cell)| (*time_ns, cell.len(), read_cell_index(cell)))
+            .collect::<Vec<_>>()
+    });
+    assert_eq!(calm, storm);
+}
+
+#[test]
+fn release_noise_is_bounded_and_differs_between_links() {
+    let mut harness = Harness::connect_line(3);
+    harness.run_for(5_000 * MS);
+    let [left, right] = [0, 2].map(|neighbor| {
+        let capture = (0..).zip(&harness.get_channel(1, neighbor).capture);
+        capture.map(|(index, (time_ns, _))| (time_ns - index * MS) as i64).collect::<Vec<_>>()
+    });
+    let compute_range =
+        |values: &[i64]| values.iter().max().unwrap() - values.iter().min().unwrap();
+    assert!((100_000..=MAX_NOISE_NS as i64).contains(&compute_range(&left)));
+    let differences: Vec<_> = left.iter().zip(&right).map(|(left, right)| left - right).collect();
+    assert!(compute_range(&differences) > 100_000);
+}
+
+#[test]
+fn handshake_retries_look_like_other_cells() {
+    let mut harness = Harness::new(create_line(2, Schedule::default(), 100_000_000));
+    harness.get_channel(1, 0).loss_rate = 1.0;
+    harness.run_for(1_000 * MS);
+    harness.get_channel(1, 0).loss_rate = 0.0;
+    harness.run_for(200 * MS);
+    harness.assert_in_service(0, 1);
+    for (sender, receiver) in [(0, 1), (1, 0)] {
+        let capture = &harness.get_channel(sender, receiver).capture;
+        let mut blocks = std::collections::BTreeSet::new();
+        for (expected_index, (_, cell)) in (read_cell_index(&capture[0].1)..).zip(capture) {
+            assert_eq!((read_cell_index(cell), cell.len()), (expected_index, 512));
+            assert!(cell[8..].chunks(8).all(|block| blocks.insert(block)), "a block repeats");
+        }
+    }
+}
+
+#[test]
+fn modified_truncated_reflected_and_replayed_cells_change_nothing() {
+    let mut harness = Harness::connect_line(2);
+    harness.send_stream(&[0, 1], 0..100, MS);
+    harness.run_for(10 * MS);
+    let before = harness.get_statistics(1, 0);
+    let cells = harness.get_channel(0, 1).capture[..300].to_vec();
+    let reflected = harness.get_channel(1, 0).capture.last().unwrap().1.clone();
+    let in_flight = harness.get_channel(0, 1).capture.last().unwrap().1.clone();
+    for index in 0..in_flight.len() {
+        let mut modified = in_flight.clone();
+        modified[index] ^= 1;
+        harness.inject_cell(0, 1, &modified);
+        harness.inject_cell(0, 1, &in_flight[..index]);
+    }
+    harness.inject_cell(0, 1, &reflected);
+    harness.inject_cell(0, 1, &[0; 65_000]);
+    assert_eq!(harness.get_statistics(1, 0).rejected_cells - before.rejected_cells, 2 * 512 + 2);
+    cells.iter().for_each(|(_, cell)| harness.inject_cell(0, 1, cell));
+
+    let bound_ns = harness.send_stream(&[0, 1], 100..200, MS);
+    harness.assert_delivered(1, 200, bound_ns);
+    let after = harness.get_statistics(1, 0);
+    assert!(after.replayed_cells > 280);
+    assert_eq!((after.lost_cells, after.handshakes), (0, 1));
+    assert_eq!(harness.nodes[1].state_changes, []);
+}
+
+#[test]
+fn a_replayed_session_delivers_nothing_to_a_restarted_relay() {
+    let mut harness = Harness::connect_line(2);
+    harness.send_stream(&[0, 1], 0..100, MS);
+    harness.restart_relay(1);
+    for (_, cell) in harness.get_channel(0, 1).capture.clone() {
+        harness.inject_cell(0, 1, &cell);
+    }
+    harness.run_for(400 * MS);
+    harness.assert_in_service(0, 1);
+    assert!(harness.nodes[1].deliveries.is_empty());
+}
+
+#[test]
+fn control_keeps_its_share_of_a_saturated_link_and_divides_it_by_priority() {
+    let mut harness = Harness::connect_line(2);
+    for tag in 0..4_000 {
+        harness.send_record(&[0, 1], 40 * MS, tag, 300);
+    }
+    for priority in ControlPriority::ALL.into_iter().rev() {
+        (0..500).for_each(|_| harness.send_control(&[0, 1], priority, &[7; 97]));
+    }
+    let before = harness.get_statistics(0, 1);
+    harness.run_for(2_000 * MS);
+    let after = harness.get_statistics(0, 1);
+
+    let schedule = Schedule::default();
+    assert!(
+        after.guaranteed_bytes - before.guaranteed_bytes
+            >= 2_000 * schedule.slot_guaranteed_bytes()
+    );
+    assert_eq!(
+        after.control_bytes - before.control_bytes,
+        2_000 * (schedule.slot_control_bytes() - 3)
+    );
+    let records = &harness.nodes[1].control_records;
+    let counts = ControlPriority::ALL
+        .map(|priority| records.iter().filter(|record| record.0 == priority).count());
+    assert!(counts[..4].iter().all(|count| (135..=140).contains(count)), "{counts:?}");
+    assert_eq!(counts[4..], [0, 0]);
+}

@@ -1,0 +1,334 @@
+//! A deterministic driver for a line of relays.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use flatwire_crypto::PrivateKey;
+use flatwire_model::budget::BUDGET_GRID_NS;
+use flatwire_model::timing::HopTiming;
+use flatwire_model::*;
+use flatwire_proto::*;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub const MS: u64 = NS_PER_MS;
+pub const LATENCY_NS: u64 = 2 * MS;
+
+pub fn create_private_key(relay: usize) -> PrivateKey {
+    PrivateKey::from_bytes([relay as u8 + 1; 32])
+}
+
+/// Creates the line `0 - 1 - ... - (relay_count - 1)`.
+pub fn create_line(relay_count: usize, schedule: Schedule, capacity_bps: u64) -> Network {
+    let mut network = Network::default();
+    for index in 0..relay_count {
+        let relay = network.add_relay(&format!("r{index}"), SiteId(0)).unwrap();
+        network.relays[index].public_key = create_private_key(index).to_public_key();
+        if index > 0 {
+            let link = Link::new([RelayId(relay.0 - 1), relay], LATENCY_NS, capacity_bps);
+            network.add_link(Link { schedules: [schedule; 2], ..link }).unwrap();
+        }
+    }
+    network
+}
+
+/// The real behavior of one link direction.
+#[derive(Clone, Default)]
+pub struct Channel {
+    /// Added to the declared latency.
+    pub extra_latency_ns: i64,
+    pub loss_rate: f64,
+    /// Every cell sent, with its send time.
+    pub capture: Vec<(u64, Vec<u8>)>,
+    busy_until_ns: u64,
+}
+
+/// A guaranteed record at the end of its path.
+#[derive(Clone, Debug)]
+pub struct Delivery {
+    pub tag: u64,
+    pub reported_age_ns: u64,
+}
+
+pub struct Node {
+    pub forwarder: Forwarder,
+    pub exchange: LinkKeyExchange,
+    pub paused_until_ns: u64,
+    pub clock_offset_ns: u64,
+    pub drift_ppm: i64,
+    pub deliveries: Vec<Delivery>,
+    pub control_records: Vec<(ControlPriority, RecordBody)>,
+    pub state_changes: Vec<(u64, LinkState)>,
+}
+
+impl Node {
+    pub fn to_local_ns(&self, time_ns: u64) -> u64 {
+        (self.clock_offset_ns + time_ns)
+            .strict_add_signed(time_ns as i64 * self.drift_ppm / 1_000_000)
+    }
+
+    fn to_global_ns(&self, local_ns: u64) -> u64 {
+        let elapsed_ns = local_ns.saturating_sub(self.clock_offset_ns);
+        (elapsed_ns * 1_000_000).div_ceil((1_000_000 + self.drift_ppm) as u64)
+    }
+}
+
+pub struct Harness {
+    pub network: Arc<Network>,
+    pub nodes: Vec<Node>,
+    pub now_ns: u64,
+    channels: BTreeMap<(usize, usize), Channel>,
+    /// Keyed by arrival time and sequence number.
+    in_flight: BTreeMap<(u64, u64), (usize, PortIndex, Vec<u8>)>,
+    sequence: u64,
+    rng: ChaCha8Rng,
+}
+
+impl Harness {
+    pub fn new(network: Network) -> Self {
+        let mut harness = Self {
+            network: Arc::new(network),
+            nodes: Vec::new(),
+            now_ns: 0,
+            channels: BTreeMap::new(),
+            in_flight: BTreeMap::new(),
+            sequence: 0,
+            rng: ChaCha8Rng::seed_from_u64(1),
+        };
+        harness.nodes =
+            (0..harness.network.relays.len()).map(|relay| harness.create_node(relay)).collect();
+        harness
+    }
+
+    /// Starts `network` and waits until its links are in service.
+    pub fn connect_network(network: Network) -> Self {
+        let mut harness = Self::new(network);
+        harness.run_for(200 * MS);
+        (1..harness.nodes.len()).for_each(|relay| harness.assert_in_service(relay - 1, relay));
+        harness.nodes.iter_mut().for_each(|node| node.state_changes.clear());
+        harness
+    }
+
+    pub fn connect_line(relay_count: usize) -> Self {
+        Self::connect_network(create_line(relay_count, Schedule::default(), 100_000_000))
+    }
+
+    pub fn restart_relay(&mut self, relay: usize) {
+        self.nodes[relay] = self.create_node(relay);
+    }
+
+    pub fn get_channel(&mut self, sender: usize, receiver: usize) -> &mut Channel {
+        self.channels.entry((sender, receiver)).or_default()
+    }
+
+    pub fn get_statistics(&self, relay: usize, neighbor: usize) -> LinkStatistics {
+        self.nodes[relay].forwarder.get_statistics(self.get_port(relay, neighbor)).unwrap()
+    }
+
+    #[track_caller]
+    pub fn assert_in_service(&self, a: usize, b: usize) {
+        let states = [self.get_statistics(a, b).state, self.get_statistics(b, a).state];
+        assert_eq!(states, [LinkState::InService; 2]);
+    }
+
+    /// Passes `cell` to `receiver` as if it came from `sender`.
+    pub fn inject_cell(&mut self, sender: usize, receiver: usize, cell: &[u8]) {
+        let (port, now_ns) =
+            (self.get_port(receiver, sender), self.nodes[receiver].to_local_ns(self.now_ns));
+        self.nodes[receiver].forwarder.handle_cell(now_ns, port, cell);
+        self.process_events(receiver);
+    }
+
+    /// Sends a record along `relays` with one budget for every hop, and returns its delay bound.
+    pub fn send_record(
+        &mut self,
+        relays: &[usize],
+        budget_ns: u64,
+        tag: u64,
+        body_bytes: usize,
+    ) -> u64 {
+        let budget = BudgetIndex(BUDGET_GRID_NS.binary_search(&budget_ns).unwrap() as u8);
+        let directions = relays.windows(2).map(|pair| self.get_direction(pair[0], pair[1]));
+        let bound_ns = directions
+            .clone()
+            .map(|hop| HopTiming::new(&self.network, hop).total_ns() + budget_ns)
+            .sum();
+        let path =
+            directions.map(|hop| HopEntry { port: self.network.get_port(hop), budget }).collect();
+        let header = [tag, self.now_ns].map(u64::to_be_bytes).into_iter().flatten();
+        let body = header.chain(std::iter::repeat(tag as u8)).take(body_bytes).collect();
+        let now_ns = self.nodes[relays[0]].to_local_ns(self.now_ns);
+        let record = OutboundRecord::Guaranteed {
+            path,
+            origin_ns: now_ns,
+            nominal_start_ns: now_ns + 1,
+            body,
+        };
+        self.nodes[relays[0]].forwarder.handle_command(now_ns, ForwarderCommand::Send(record));
+        bound_ns
+    }
+
+    pub fn send_control(&mut self, relays: &[usize], priority: ControlPriority, body: &[u8]) {
+        let path = relays.windows(2).map(|pair| self.get_port(pair[0], pair[1])).collect();
+        let record = OutboundRecord::Control { path, priority, body: body.try_into().unwrap() };
+        let now_ns = self.nodes[relays[0]].to_local_ns(self.now_ns);
+        self.nodes[relays[0]].forwarder.handle_command(now_ns, ForwarderCommand::Send(record));
+    }
+
+    /// Sends one record of varying size per `interval_ns`, and returns their delay bound.
+    pub fn send_stream(
+        &mut self,
+        relays: &[usize],
+        tags: std::ops::Range<u64>,
+        interval_ns: u64,
+    ) -> u64 {
+        let mut bound_ns = 0;
+        for tag in tags {
+            let body_bytes = 16 + tag as usize * 37 % (MAX_RECORD_BODY_BYTES - 15);
+            bound_ns = self.send_record(relays, 4 * MS, tag, body_bytes);
+            self.run_for(interval_ns);
+        }
+        bound_ns
+    }
+
+    /// Checks that `relay` received each of the tags `0..record_count` once, within `bound_ns`.
+    #[track_caller]
+    pub fn assert_delivered(&mut self, relay: usize, record_count: u64, bound_ns: u64) {
+        self.run_for(200 * MS);
+        let mut deliveries = std::mem::take(&mut self.nodes[relay].deliveries);
+        deliveries.sort_by_key(|delivery| delivery.tag);
+        assert_eq!(deliveries.len() as u64, record_count);
+        for (tag, delivery) in (0..).zip(deliveries) {
+            assert!(
+                delivery.tag == tag && delivery.reported_age_ns <= bound_ns,
+                "{delivery:?}, {bound_ns}"
+            );
+        }
+    }
+
+    pub fn run_for(&mut self, duration_ns: u64) {
+        let end_ns = self.now_ns + duration_ns;
+        loop {
+            let arrival_ns = self.in_flight.first_key_value().map_or(u64::MAX, |(key, _)| key.0);
+            let slots = self.nodes.iter().enumerate().filter_map(|(relay, node)| {
+                let slot = node.forwarder.poll_slot()?;
+                Some((
+                    node.to_global_ns(slot.prepare_ns).max(node.paused_until_ns),
+                    relay,
+                    slot.port,
+                ))
+            });
+            let (fill_ns, relay, port) = slots.min().unwrap();
+            self.now_ns = self.now_ns.max(arrival_ns.min(fill_ns).min(end_ns));
+            if arrival_ns <= self.now_ns {
+                self.deliver_cell();
+            } else if fill_ns <= self.now_ns {
+                self.send_slot(relay, port);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn create_node(&mut self, relay: usize) -> Node {
+        let (id, clock_offset_ns) =
+            (RelayId::from_index(relay), self.rng.random_range(1 << 40..1 << 50));
+        Node {
+            forwarder: Forwarder::new(
+                clock_offset_ns + self.now_ns,
+                &self.network,
+                id,
+                self.rng.random(),
+            ),
+            exchange: LinkKeyExchange::new(self.network.clone(), id, create_private_key(relay)),
+            paused_until_ns: 0,
+            clock_offset_ns,
+            drift_ppm: 0,
+            deliveries: Vec::new(),
+            control_records: Vec::new(),
+            state_changes: Vec::new(),
+        }
+    }
+
+    fn get_direction(&self, sender: usize, receiver: usize) -> DirectedLinkId {
+        self.network
+            .find_direction(RelayId::from_index(sender), RelayId::from_index(receiver))
+            .unwrap()
+    }
+
+    fn get_port(&self, sender: usize, receiver: usize) -> PortIndex {
+        self.network.get_port(self.get_direction(sender, receiver))
+    }
+
+    fn deliver_cell(&mut self) {
+        let ((_, sequence), (relay, port, cell)) = self.in_flight.pop_first().unwrap();
+        let node = &mut self.nodes[relay];
+        if node.paused_until_ns > self.now_ns {
+            self.in_flight.insert((node.paused_until_ns, sequence), (relay, port, cell));
+            return;
+        }
+        node.forwarder.handle_cell(node.to_local_ns(self.now_ns), port, &cell);
+        self.process_events(relay);
+    }
+
+    fn send_slot(&mut self, relay: usize, port: PortIndex) {
+        self.process_events(relay);
+        let (node, mut cells) = (&mut self.nodes[relay], Vec::new());
+        let now_ns = node.to_local_ns(self.now_ns);
+        if node.forwarder.get_next_slot(port).is_none_or(|slot| slot.prepare_ns > now_ns + 1) {
+            return;
+        }
+        let Some(slot) = node.forwarder.fill_slot(now_ns, port, &mut cells) else { return };
+        let send_ns = node.to_global_ns(slot.release_ns);
+        let direction = self.network.relays[relay].ports[port.to_index()];
+        let (link, receiver) =
+            (self.network.get_link(direction), self.network.get_receiver(direction).to_index());
+        let cell_ns = Schedule { cells_per_slot: 1, ..slot.schedule }.slot_wire_bits() * NS_PER_S
+            / link.capacity_bps;
+        let channel = self.channels.entry((relay, receiver)).or_default();
+        for cell in cells.chunks(slot.schedule.cell_bytes.into()) {
+            channel.capture.push((send_ns, cell.to_vec()));
+            channel.busy_until_ns = channel.busy_until_ns.max(send_ns) + cell_ns;
+            let arrival_ns = (channel.busy_until_ns + link.latency_ns)
+                .strict_add_signed(channel.extra_latency_ns);
+            self.sequence += 1;
+            if !self.rng.random_bool(channel.loss_rate) {
+                let port = self.network.get_port(direction.to_reverse());
+                self.in_flight.insert((arrival_ns, self.sequence), (receiver, port, cell.to_vec()));
+            }
+        }
+    }
+
+    /// Also checks, in every test, that no record is corrupted or reported younger than it is.
+    fn process_events(&mut self, relay: usize) {
+        let node = &mut self.nodes[relay];
+        let local_ns = node.to_local_ns(self.now_ns);
+        while let Some(event) = node.forwarder.poll_event() {
+            match event {
+                ForwarderEvent::KeyExchange(event) => node.exchange.handle_event(event),
+                ForwarderEvent::LinkState { state, .. } => {
+                    node.state_changes.push((self.now_ns, state))
+                }
+                ForwarderEvent::Record(InboundRecord::Control { priority, body, .. }) => {
+                    node.control_records.push((priority, body));
+                }
+                ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, body }) => {
+                    let [tag, sent_ns] =
+                        [0, 1].map(|index| u64::from_be_bytes(body.as_chunks().0[index]));
+                    let (true_age_ns, reported_age_ns) =
+                        (self.now_ns - sent_ns, local_ns - origin_ns);
+                    assert!(body[16..].iter().all(|byte| *byte == tag as u8));
+                    assert!(
+                        reported_age_ns >= true_age_ns,
+                        "age {reported_age_ns} < {true_age_ns}"
+                    );
+                    node.deliveries.push(Delivery { tag, reported_age_ns });
+                }
+                ForwarderEvent::Statistics { .. } => {}
+            }
+        }
+        while let Some(command) = node.exchange.poll_command() {
+            node.forwarder.handle_command(local_ns, command);
+        }
+    }
+}

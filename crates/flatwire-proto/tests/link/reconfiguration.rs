@@ -1,0 +1,110 @@
+//! Changes of keys, schedules and topology while records flow.
+
+use std::sync::Arc;
+
+use flatwire_model::{AdminState, Link, Network, RelayId, Schedule};
+use flatwire_proto::LinkState;
+
+use crate::harness::{Harness, LATENCY_NS, MS, create_line, create_private_key};
+
+fn edit_network(harness: &mut Harness, edit: impl FnOnce(&mut Network)) {
+    edit(Arc::make_mut(&mut harness.network));
+}
+
+fn publish_network(harness: &mut Harness, relay: usize) {
+    harness.nodes[relay].exchange.handle_network(harness.network.clone());
+}
+
+/// Connects two relays with a low cell rate, for tests that span minutes.
+fn connect_slow_pair() -> Harness {
+    Harness::connect_network(create_line(
+        2,
+        Schedule { period_us: 4_000, ..Schedule::default() },
+        2_000_000,
+    ))
+}
+
+#[test]
+fn a_timed_rekey_loses_no_cell() {
+    let mut harness = connect_slow_pair();
+    harness.run_for(119_000 * MS);
+    let bound_ns = harness.send_stream(&[0, 1], 0..500, 4 * MS);
+    harness.assert_delivered(1, 500, bound_ns);
+    for statistics in [harness.get_statistics(0, 1), harness.get_statistics(1, 0)] {
+        assert_eq!((statistics.handshakes, statistics.lost_cells), (2, 0));
+    }
+}
+
+#[test]
+fn a_static_key_rotates_without_loss() {
+    for relay in [0, 1] {
+        let mut harness = connect_slow_pair();
+        let private_key = create_private_key(9);
+        edit_network(&mut harness, |network| {
+            network.relays[relay].public_key = private_key.to_public_key()
+        });
+        harness.nodes[relay].exchange.add_private_key(private_key);
+        publish_network(&mut harness, 0);
+        harness.send_stream(&[1, 0], 0..100, 30 * MS);
+        publish_network(&mut harness, 1);
+        let bound_ns = harness.send_stream(&[1, 0], 100..2_200, 30 * MS);
+        harness.assert_delivered(0, 2_200, bound_ns);
+        assert_eq!(harness.get_statistics(0, 1).handshakes, 2);
+        assert_eq!(harness.nodes[0].state_changes, []);
+    }
+}
+
+#[test]
+fn a_session_under_a_replaced_key_expires() {
+    let mut harness = connect_slow_pair();
+    edit_network(&mut harness, |network| {
+        network.relays[0].public_key = create_private_key(9).to_public_key()
+    });
+    publish_network(&mut harness, 1);
+    harness.run_for(61_000 * MS);
+    harness.send_stream(&[0, 1], 0..10, 4 * MS);
+    harness.assert_delivered(1, 0, 0);
+    assert!(!harness.get_statistics(1, 0).state.is_in_service());
+}
+
+#[test]
+fn the_ends_of_a_link_can_change_schedules_at_different_times() {
+    let mut harness = Harness::connect_line(3);
+    for (cell_bytes, period_us, cells_per_slot) in
+        [(256, 500, 7), (1_200, 2_000, 1), (512, 1_000, 3)]
+    {
+        let schedule = Schedule { cell_bytes, period_us, cells_per_slot };
+        edit_network(&mut harness, |network| network.links[0].schedules = [schedule; 2]);
+        let mut bound_ns = harness.send_stream(&[0, 1, 2], 0..100, MS);
+        for relay in [0, 1] {
+            publish_network(&mut harness, relay as usize);
+            bound_ns = harness.send_stream(&[0, 1, 2], 100 * (relay + 1)..100 * (relay + 2), MS);
+        }
+        harness.assert_delivered(2, 300, bound_ns);
+        assert_eq!(
+            harness.get_channel(1, 0).capture.last().unwrap().1.len(),
+            usize::from(cell_bytes)
+        );
+    }
+    assert_eq!(harness.get_statistics(1, 0).lost_cells, 0);
+    assert!(harness.nodes.iter().all(|node| node.state_changes.is_empty()));
+}
+
+#[test]
+fn links_are_added_and_removed_while_running() {
+    let mut harness = Harness::connect_line(3);
+    edit_network(&mut harness, |network| {
+        network.add_link(Link::new([RelayId(0), RelayId(2)], LATENCY_NS, 100_000_000)).unwrap();
+        network.relays[1].state = AdminState::Removed;
+    });
+    publish_network(&mut harness, 0);
+    publish_network(&mut harness, 2);
+    harness.run_for(100 * MS);
+    let cell_count = harness.get_channel(0, 1).capture.len();
+    // Relay 1 has not learned of its removal, and keeps sending.
+    harness.send_stream(&[1, 2], 0..10, MS);
+    let bound_ns = harness.send_stream(&[0, 2], 0..100, MS);
+    harness.assert_delivered(2, 100, bound_ns);
+    assert_eq!(harness.get_channel(0, 1).capture.len(), cell_count);
+    assert!(harness.nodes[0].state_changes.iter().any(|change| change.1 == LinkState::Removed));
+}
