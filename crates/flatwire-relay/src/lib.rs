@@ -1,1 +1,19 @@
 //! The relay daemon.
+//!
+//! The pacer has its own thread. Everything else runs on one single-threaded tokio runtime, whose
+//! tasks feed a shared [`RelayCore`](flatwire_node::RelayCore).
+
+mod api;
+mod daemon;
+mod driver;
+mod listener;
+mod logging;
+mod management;
+mod pacer;
+mod planner_socket;
+
+pub use api::access::compute_fingerprint;
+pub use daemon::run_relay;
+pub use flatwire_node::{LinkStatus, RelayStatus};
+pub use logging::start_logging;
+pub use management::ManagementClient;

@@ -14,8 +14,8 @@ pub mod proto {
 
 /// Most requests or events in one batch.
 pub const MAX_BATCH_ITEM_COUNT: usize = 64;
-/// Largest gRPC message that a relay accepts on an attachment. A full batch of full messages fits.
-pub const MAX_REQUEST_BATCH_BYTES: usize = 4 << 20;
+/// Largest gRPC message that a relay accepts. A full batch of full messages fits.
+pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 
 /// A protobuf field that is absent or out of range.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

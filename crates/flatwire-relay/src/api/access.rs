@@ -1,0 +1,110 @@
+//! Authentication of API callers.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anyhow::Context;
+use aws_lc_rs::digest::{SHA256, digest};
+use flatwire_model::{NamePattern, Network, Principal, Role};
+use nix::unistd::{Uid, User};
+use tonic::transport::server::UdsConnectInfo;
+use tonic::{Request, Status};
+
+/// What the transport has proved about a caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Identity {
+    UnixUser(u32),
+    Certificate([u8; 32]),
+}
+
+impl Identity {
+    /// Reads the identity from the connection of `request`.
+    pub fn from_request<T>(request: &Request<T>) -> Result<Self, Status> {
+        let identity = match request.extensions().get::<UdsConnectInfo>() {
+            Some(connection) => connection.peer_cred.map(|peer| Self::UnixUser(peer.uid())),
+            None => request
+                .peer_certs()
+                .and_then(|chain| Some(Self::Certificate(compute_fingerprint(chain.first()?)))),
+        };
+        identity.ok_or_else(|| Status::unauthenticated("the connection has no peer credentials"))
+    }
+}
+
+/// Returns the value by which a policy lists the DER-encoded `certificate`.
+pub fn compute_fingerprint(certificate: &[u8]) -> [u8; 32] {
+    digest(&SHA256, certificate).as_ref().try_into().expect("SHA-256 has 32 bytes")
+}
+
+/// The principals that may use the API.
+pub struct AccessTable(HashMap<Identity, Arc<Principal>>);
+
+impl AccessTable {
+    /// Root and the relay's own user can read the relay's key, so they have every permission
+    /// unless `unix_users` lists them.
+    pub fn new(unix_users: &[Principal], network: &Network) -> anyhow::Result<Self> {
+        let mut table = Self(HashMap::new());
+        for user_id in [0, Uid::effective().as_raw()] {
+            let endpoints = vec![NamePattern::new("*")];
+            let principal =
+                Principal { name: format!("uid {user_id}"), endpoints, role: Role::Operator };
+            table.0.insert(Identity::UnixUser(user_id), Arc::new(principal));
+        }
+        for principal in unix_users {
+            table.0.insert(
+                Identity::UnixUser(resolve_user_id(&principal.name)?),
+                Arc::new(principal.clone()),
+            );
+        }
+        table.load_credentials(network);
+        Ok(table)
+    }
+
+    /// Replaces the certificates with those of `network`.
+    pub fn load_credentials(&mut self, network: &Network) {
+        self.0.retain(|identity, _| matches!(identity, Identity::UnixUser(_)));
+        for credential in &network.policy.credentials {
+            self.0.insert(
+                Identity::Certificate(credential.fingerprint),
+                Arc::new(credential.principal.clone()),
+            );
+        }
+    }
+
+    /// Returns the principal that `identity` belongs to.
+    pub fn get_principal(&self, identity: Identity) -> Result<Arc<Principal>, Status> {
+        self.0.get(&identity).cloned().ok_or_else(|| {
+            let message = match identity {
+                Identity::UnixUser(user_id) => {
+                    format!("user ID {user_id} is not in api.unix_users")
+                }
+                Identity::Certificate(fingerprint) => format!(
+                    "certificate {} is not in the network's policy",
+                    hex::encode(fingerprint)
+                ),
+            };
+            tracing::warn!("authentication failed: {message}");
+            Status::unauthenticated(message)
+        })
+    }
+
+    /// Checks that `identity` may attach as `endpoint`. The error is the reason for the client.
+    pub fn check_attachment(&self, identity: Identity, endpoint: &str) -> Result<(), String> {
+        let principal =
+            self.get_principal(identity).map_err(|status| status.message().to_owned())?;
+        flatwire_model::validate_name("endpoint", endpoint)
+            .map_err(|_| "the endpoint name is not valid")?;
+        if !principal.may_attach(endpoint) {
+            return Err(format!("{:?} may not attach as endpoint {endpoint:?}", principal.name));
+        }
+        Ok(())
+    }
+}
+
+fn resolve_user_id(name: &str) -> anyhow::Result<u32> {
+    if let Ok(user_id) = name.parse() {
+        return Ok(user_id);
+    }
+    let user =
+        User::from_name(name)?.with_context(|| format!("api.unix_users: unknown user {name:?}"))?;
+    Ok(user.uid.as_raw())
+}

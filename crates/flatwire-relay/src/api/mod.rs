@@ -1,0 +1,113 @@
+//! The gRPC server.
+
+pub mod access;
+pub mod event_queue;
+mod tls;
+
+use std::io;
+use std::time::Duration;
+
+use flatwire_client::wire::proto::relay_server::{Relay, RelayServer};
+use flatwire_client::wire::proto::{EventBatch, JsonDocument, RequestBatch};
+use flatwire_client::wire::{MAX_BATCH_ITEM_COUNT, MAX_REQUEST_BYTES, decode_all};
+use flatwire_config::ApiConfig;
+use flatwire_node::ConnectionId;
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryFutureExt};
+use tokio::task::JoinSet;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::Server;
+use tonic::{Request, Response, Status, Streaming};
+
+use self::access::Identity;
+use crate::driver::SharedDriver;
+use crate::listener::bind_unix_listener;
+use crate::management::serve_management_request;
+
+/// A TLS client that stops answering HTTP/2 pings for this long is disconnected.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Binds the API's sockets and adds their servers to `tasks`.
+pub async fn start_api(
+    config: &ApiConfig,
+    driver: &SharedDriver,
+    tasks: &mut JoinSet<anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let service =
+        RelayServer::new(Service(driver.clone())).max_decoding_message_size(MAX_REQUEST_BYTES);
+    // The interceptor refuses an unknown caller before its request body is read.
+    let authenticator = driver.clone();
+    let service = InterceptedService::new(service, move |request: Request<()>| {
+        authenticator.lock().access.get_principal(Identity::from_request(&request)?)?;
+        Ok(request)
+    });
+    let mut server = Server::builder().max_concurrent_streams(None);
+    if let Some(tls) = &config.tls {
+        let connections = tls::bind_tls_listener(tls, driver.clone()).await?;
+        let mut server = server
+            .clone()
+            .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
+            .http2_keepalive_timeout(Some(KEEPALIVE_INTERVAL));
+        tasks
+            .spawn(server.add_service(service.clone()).serve_with_incoming(connections).err_into());
+    }
+    let connections = bind_unix_listener(&config.socket)?.map(io::Result::Ok);
+    tasks.spawn(server.add_service(service).serve_with_incoming(connections).err_into());
+    Ok(())
+}
+
+struct Service(SharedDriver);
+
+#[tonic::async_trait]
+impl Relay for Service {
+    type AttachStream = BoxStream<'static, Result<EventBatch, Status>>;
+
+    async fn attach(
+        &self,
+        request: Request<Streaming<RequestBatch>>,
+    ) -> Result<Response<Self::AttachStream>, Status> {
+        let driver = self.0.clone();
+        let (connection, events) =
+            driver.lock().open_attachment(Identity::from_request(&request)?)?;
+        tokio::spawn(async move {
+            let result = forward_requests(&driver, connection, request.into_inner()).await;
+            let status = result.err().unwrap_or_else(|| Status::ok(""));
+            driver.update(|driver| {
+                // The answers to the last requests precede the end of the stream.
+                driver.step_core();
+                driver.close_attachment(connection, status);
+            });
+        });
+        Ok(Response::new(events.into_stream().boxed()))
+    }
+
+    async fn manage(
+        &self,
+        request: Request<JsonDocument>,
+    ) -> Result<Response<JsonDocument>, Status> {
+        let principal = self.0.lock().access.get_principal(Identity::from_request(&request)?)?;
+        let json = serve_management_request(&self.0, &principal, &request.get_ref().json).await?;
+        Ok(Response::new(JsonDocument { json }))
+    }
+}
+
+async fn forward_requests(
+    driver: &SharedDriver,
+    connection: ConnectionId,
+    mut batches: Streaming<RequestBatch>,
+) -> Result<(), Status> {
+    while let Some(batch) = batches.message().await? {
+        if batch.requests.len() > MAX_BATCH_ITEM_COUNT {
+            return Err(Status::invalid_argument(format!(
+                "a batch holds at most {MAX_BATCH_ITEM_COUNT} requests"
+            )));
+        }
+        let requests = decode_all(batch.requests)?;
+        if !driver.update(|driver| driver.handle_requests(connection, requests)) {
+            break;
+        }
+        // One batch for each turn, so that a flooding client cannot delay the others.
+        tokio::task::yield_now().await;
+    }
+    Ok(())
+}

@@ -1,0 +1,127 @@
+//! Mutual TLS with pinned certificates. There is no issuer and no expiry, so neither a wrong wall
+//! clock nor an expired root can cut endpoints off; a new network version revokes a certificate.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use flatwire_config::TlsConfig;
+use futures_util::{Stream, StreamExt, stream};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::client::danger::HandshakeSignatureValid;
+use tokio_rustls::rustls::crypto::{self, WebPkiSupportedAlgorithms};
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use tokio_rustls::rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use tokio_rustls::rustls::{
+    self, CertificateError, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme,
+};
+use tokio_rustls::server::TlsStream;
+
+use super::access::{Identity, compute_fingerprint};
+use crate::driver::SharedDriver;
+use crate::listener::retry_accept;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_CONCURRENT_HANDSHAKE_COUNT: usize = 256;
+
+/// Listens as `config` says, and yields the connections of clients that the policy lists.
+pub async fn bind_tls_listener(
+    config: &TlsConfig,
+    driver: SharedDriver,
+) -> anyhow::Result<impl Stream<Item = io::Result<TlsStream<TcpStream>>> + use<>> {
+    let acceptor = create_acceptor(config, driver)?;
+    let listener = TcpListener::bind(config.listen_address).await;
+    let listener =
+        listener.with_context(|| format!("cannot listen on {}", config.listen_address))?;
+    let connections = stream::unfold(listener, async |listener| {
+        let (connection, _) = retry_accept(|| listener.accept()).await;
+        Some((connection, listener))
+    });
+    let handshakes =
+        connections.map(move |connection| complete_handshake(acceptor.clone(), connection));
+    Ok(handshakes.buffer_unordered(MAX_CONCURRENT_HANDSHAKE_COUNT).filter(|result| {
+        let result =
+            result.as_ref().inspect_err(|error| tracing::warn!(%error, "TLS handshake failed"));
+        std::future::ready(result.is_ok())
+    }))
+}
+
+async fn complete_handshake(
+    acceptor: TlsAcceptor,
+    connection: TcpStream,
+) -> io::Result<TlsStream<TcpStream>> {
+    connection.set_nodelay(true)?;
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(connection)).await?
+}
+
+fn create_acceptor(config: &TlsConfig, driver: SharedDriver) -> anyhow::Result<TlsAcceptor> {
+    let certificate = CertificateDer::from_pem_file(&config.certificate_file)
+        .with_context(|| config.certificate_file.display().to_string())?;
+    let private_key = PrivateKeyDer::from_pem_file(&config.private_key_file)
+        .with_context(|| config.private_key_file.display().to_string())?;
+    let provider = crypto::aws_lc_rs::default_provider();
+    let verifier =
+        PolicyVerifier { driver, algorithms: provider.signature_verification_algorithms };
+    let mut server = ServerConfig::builder_with_provider(Arc::new(provider))
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(Arc::new(verifier))
+        .with_single_cert(vec![certificate], private_key)
+        .context("api.tls: private_key_file does not fit certificate_file")?;
+    server.alpn_protocols = vec![b"h2".to_vec()];
+    Ok(Arc::new(server).into())
+}
+
+struct PolicyVerifier {
+    driver: SharedDriver,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl std::fmt::Debug for PolicyVerifier {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("PolicyVerifier")
+    }
+}
+
+impl ClientCertVerifier for PolicyVerifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        let identity = Identity::Certificate(compute_fingerprint(certificate));
+        match self.driver.lock().access.get_principal(identity) {
+            Ok(_) => Ok(ClientCertVerified::assertion()),
+            Err(_) => Err(CertificateError::ApplicationVerificationFailure.into()),
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        crypto::verify_tls13_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}

@@ -1,0 +1,119 @@
+//! Start-up and the main loop.
+
+use std::fs::{self, File};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use flatwire_config::RelayConfig;
+use flatwire_crypto::generate_seed;
+use flatwire_model::AdminState;
+use flatwire_node::RelayCore;
+use flatwire_pacer::RelayClock;
+use flatwire_proto::ForwarderCommand;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::api::access::AccessTable;
+use crate::api::start_api;
+use crate::driver::{Driver, SharedDriver};
+use crate::listener::bind_unix_listener;
+use crate::pacer::Pacer;
+use crate::planner_socket::serve_planners;
+
+const STATISTICS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Runs a relay on the calling thread until SIGTERM or SIGINT.
+pub fn run_relay(config: RelayConfig, clock: RelayClock) -> anyhow::Result<()> {
+    let _state_lock = lock_state_directory(&config)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let driver = start_driver(&config, clock)?;
+        let mut tasks = start_tasks(&config, &driver).await?;
+        tokio::select! {
+            Some(result) = tasks.join_next() => return result?,
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("relay stopped");
+        Ok(())
+    })
+}
+
+fn lock_state_directory(config: &RelayConfig) -> anyhow::Result<File> {
+    let directory = &config.node.state_directory;
+    let file =
+        fs::create_dir_all(directory).and_then(|()| File::create(directory.join("relay.lock")));
+    let file =
+        file.with_context(|| format!("cannot write to state_directory {}", directory.display()))?;
+    file.try_lock().with_context(|| format!("another relay is using {}", directory.display()))?;
+    Ok(file)
+}
+
+fn start_driver(config: &RelayConfig, clock: RelayClock) -> anyhow::Result<SharedDriver> {
+    let name = &config.node.name;
+    let network = config.node.load_network()?.get_network().clone();
+    let version = network.version;
+    let relay = network
+        .find_relay(name)
+        .with_context(|| format!("network version {version} has no relay {name:?}"))?;
+    let entry = network.get_relay(relay);
+    ensure!(
+        entry.state != AdminState::Removed,
+        "network version {version} has removed relay {name:?}"
+    );
+    let private_key = config.node.load_key(entry.public_key)?.to_private_key();
+    let access = AccessTable::new(&config.api.unix_users, &network)?;
+    let pacer = Pacer::start(config, &network, relay, &clock)?;
+    let core = RelayCore::new(clock.now_ns(), relay, network, private_key, generate_seed());
+    tracing::info!(name, network_version = version, "relay started");
+    Ok(SharedDriver::new(Driver::new(core, pacer, clock, access)))
+}
+
+async fn start_tasks(
+    config: &RelayConfig,
+    driver: &SharedDriver,
+) -> anyhow::Result<JoinSet<anyhow::Result<()>>> {
+    let mut tasks = JoinSet::new();
+    tasks.spawn(run_core(driver.clone()));
+    tasks.spawn(request_statistics(driver.clone()));
+    if let Some(path) = &config.api.planner_socket {
+        tasks.spawn(serve_planners(bind_unix_listener(path)?, driver.clone()));
+    }
+    start_api(&config.api, driver, &mut tasks).await?;
+    Ok(tasks)
+}
+
+/// Steps the core whenever the pacer has events, another task has changed it or a timer is due.
+async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
+    let notifier =
+        AsyncFd::with_interest(driver.lock().pacer.handle.notifier(), Interest::READABLE)?;
+    loop {
+        let delay = driver.lock().step_core();
+        if delay.is_zero() {
+            tokio::task::yield_now().await;
+            continue;
+        }
+        tokio::select! {
+            biased;
+            readable = notifier.readable() => {
+                readable?.clear_ready();
+                notifier.get_ref().clear();
+            }
+            () = driver.wait_for_update() => {}
+            () = sleep(delay) => {}
+        }
+    }
+}
+
+/// The interval is fixed, so that status queries cause no work on the pacer thread.
+async fn request_statistics(driver: SharedDriver) -> anyhow::Result<()> {
+    loop {
+        driver.update(|driver| driver.pacer.send_command(ForwarderCommand::ReportStatistics));
+        sleep(STATISTICS_INTERVAL).await;
+    }
+}

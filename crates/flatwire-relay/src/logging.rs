@@ -1,0 +1,99 @@
+//! Rate-limited, non-blocking logging to standard error.
+
+use std::collections::HashMap;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use tracing::callsite::Identifier;
+use tracing::level_filters::LevelFilter;
+use tracing::{Event, Subscriber};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::{Format, Writer};
+use tracing_subscriber::fmt::{FmtContext, FormatEvent, FormatFields};
+use tracing_subscriber::registry::LookupSpan;
+
+/// Lines that one log statement may write at once.
+const BURST_LINE_COUNT: u32 = 64;
+/// After its burst, a log statement writes one line in this time.
+const LINE_INTERVAL: Duration = Duration::from_secs(10);
+const QUEUE_LINE_COUNT: usize = 1_024;
+
+/// Starts logging at the level in `FLATWIRE_LOG`, by default `info`. A separate thread writes the
+/// lines, so a blocked standard error delays no message. Dropping the result flushes them.
+pub fn start_logging() -> WorkerGuard {
+    let (writer, guard) = NonBlockingBuilder::default()
+        .buffered_lines_limit(QUEUE_LINE_COUNT)
+        .finish(std::io::stderr());
+    let filter = EnvFilter::builder()
+        .with_default_directive(LevelFilter::INFO.into())
+        .with_env_var("FLATWIRE_LOG")
+        .from_env_lossy();
+    let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false);
+    subscriber.with_writer(writer).event_format(RateLimitedFormat::default()).init();
+    guard
+}
+
+#[derive(Default)]
+struct RateLimitedFormat(Mutex<HashMap<Identifier, TokenBucket>>);
+
+impl<S, N> FormatEvent<S, N> for RateLimitedFormat
+where
+    S: Subscriber + for<'a> LookupSpan<'a>,
+    N: for<'a> FormatFields<'a> + 'static,
+{
+    fn format_event(
+        &self,
+        context: &FmtContext<'_, S, N>,
+        mut writer: Writer<'_>,
+        event: &Event<'_>,
+    ) -> std::fmt::Result {
+        let now = Instant::now();
+        let mut buckets = self.0.lock().map_err(|_| std::fmt::Error)?;
+        let bucket = buckets.entry(event.metadata().callsite()).or_insert(TokenBucket::new(now));
+        let Some(suppressed_count) = bucket.take_token(now) else { return Ok(()) };
+        drop(buckets);
+        Format::default().with_target(false).format_event(context, writer.by_ref(), event)?;
+        if suppressed_count > 0 {
+            writeln!(writer, "  ({suppressed_count} similar lines were suppressed)")?;
+        }
+        Ok(())
+    }
+}
+
+struct TokenBucket {
+    full_at: Instant,
+    suppressed_count: u64,
+}
+
+impl TokenBucket {
+    fn new(now: Instant) -> Self {
+        Self { full_at: now, suppressed_count: 0 }
+    }
+
+    /// Returns the number of lines suppressed since the last token, or `None` if there is no token.
+    fn take_token(&mut self, now: Instant) -> Option<u64> {
+        let full_at = self.full_at.max(now) + LINE_INTERVAL;
+        if full_at > now + LINE_INTERVAL * BURST_LINE_COUNT {
+            self.suppressed_count += 1;
+            return None;
+        }
+        self.full_at = full_at;
+        Some(std::mem::take(&mut self.suppressed_count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hour_of_flooding_writes_few_lines_and_counts_the_rest() {
+        let start = Instant::now();
+        let mut bucket = TokenBucket::new(start);
+        let times = (0..=360_000).map(|index| start + Duration::from_millis(10) * index);
+        let suppressed_counts: Vec<u64> = times.filter_map(|now| bucket.take_token(now)).collect();
+        assert_eq!(suppressed_counts.len(), 64 + 360);
+        assert_eq!(suppressed_counts.iter().sum::<u64>(), 360_001 - 64 - 360);
+    }
+}

@@ -1,0 +1,82 @@
+//! The typed client of the `Manage` call.
+
+use std::time::Duration;
+
+use flatwire_client::{ConnectError, FlowInfo, RelayChannel};
+use flatwire_control::messages::PlannerStatus;
+use flatwire_model::Network;
+use flatwire_node::RelayStatus;
+use serde::de::DeserializeOwned;
+
+use super::{FlowPage, ManagementRequest};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Queries one relay and, through it, the rest of the network.
+#[derive(Clone, Debug)]
+pub struct ManagementClient {
+    channel: RelayChannel,
+    timeout: Duration,
+}
+
+impl ManagementClient {
+    /// Creates a client whose calls time out after 15 s.
+    pub fn new(channel: RelayChannel) -> Self {
+        Self { channel, timeout: DEFAULT_TIMEOUT }
+    }
+
+    /// Sets the timeout of each call.
+    #[must_use]
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Returns the status of the connected relay.
+    pub async fn get_status(&self) -> Result<RelayStatus, ConnectError> {
+        self.send_request(ManagementRequest::Status { relay: None }).await
+    }
+
+    /// Returns the status of any relay.
+    pub async fn get_relay_status(&self, relay: &str) -> Result<RelayStatus, ConnectError> {
+        self.send_request(ManagementRequest::Status { relay: Some(relay.to_owned()) }).await
+    }
+
+    /// Returns one planner's view of the Raft group and the ledger.
+    pub async fn get_planner_status(&self, planner: &str) -> Result<PlannerStatus, ConnectError> {
+        self.send_request(ManagementRequest::PlannerStatus { planner: planner.to_owned() }).await
+    }
+
+    /// Returns the network version that the connected relay uses.
+    pub async fn get_network(&self) -> Result<Network, ConnectError> {
+        self.send_request(ManagementRequest::Network).await
+    }
+
+    /// Lists every flow in the ledger.
+    pub async fn list_flows(&self) -> Result<Vec<FlowInfo>, ConnectError> {
+        let mut flows: Vec<FlowInfo> = Vec::new();
+        loop {
+            let after = flows.last().map(|info| info.flow);
+            let page: FlowPage = self.send_request(ManagementRequest::ListFlows { after }).await?;
+            flows.extend(page.flows);
+            if !page.has_more {
+                return Ok(flows);
+            }
+        }
+    }
+
+    async fn send_request<T: DeserializeOwned>(
+        &self,
+        request: ManagementRequest,
+    ) -> Result<T, ConnectError> {
+        let create_error = |cause| ConnectError::Unreachable {
+            address: self.channel.get_address().to_owned(),
+            cause,
+        };
+        let json = serde_json::to_string(&request).expect("a management request is serializable");
+        let reply = tokio::time::timeout(self.timeout, self.channel.call_management(json)).await;
+        let reply =
+            reply.map_err(|_| create_error(format!("no answer within {:?}", self.timeout)))??;
+        serde_json::from_str(&reply)
+            .map_err(|error| create_error(format!("unsupported reply: {error}")))
+    }
+}

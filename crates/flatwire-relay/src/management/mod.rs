@@ -1,0 +1,127 @@
+//! Status queries and operator commands. They reach other nodes inside cells.
+
+mod client;
+mod peer;
+
+use flatwire_control::messages::{
+    Operation, OperationResult, PlannerReply, PlannerRequest, PlannerStatus,
+};
+use flatwire_flow::api::FlowInfo;
+use flatwire_model::{FlowId, NS_PER_S, Principal, Role};
+use flatwire_node::{Query, QueryReply, RelayStatus};
+use serde::{Deserialize, Serialize};
+use tonic::Status;
+
+pub use self::client::ManagementClient;
+pub(crate) use self::peer::answer_peer_request;
+use self::peer::{PeerRequest, query_peer};
+use crate::driver::SharedDriver;
+
+const STATUS_TIMEOUT_NS: u64 = 2 * NS_PER_S;
+
+/// The JSON document of the `Manage` call.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(tag = "command", rename_all = "snake_case", deny_unknown_fields)]
+enum ManagementRequest {
+    /// Answered with the [`RelayStatus`] of `relay`, by default this one.
+    Status { relay: Option<String> },
+    /// Answered with a [`PlannerStatus`].
+    PlannerStatus { planner: String },
+    /// Answered with the [`Network`](flatwire_model::Network) in effect.
+    Network,
+    /// Answered with a [`FlowPage`].
+    ListFlows { after: Option<FlowId> },
+}
+
+impl ManagementRequest {
+    fn get_required_role(&self) -> Role {
+        match self {
+            Self::Status { .. }
+            | Self::PlannerStatus { .. }
+            | Self::Network
+            | Self::ListFlows { .. } => Role::Observer,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct FlowPage {
+    flows: Vec<FlowInfo>,
+    has_more: bool,
+}
+
+/// Authorizes and executes the request in `json`, and returns the reply in JSON.
+pub(crate) async fn serve_management_request(
+    driver: &SharedDriver,
+    principal: &Principal,
+    json: &str,
+) -> Result<String, Status> {
+    let request: ManagementRequest = serde_json::from_str(json).map_err(|error| {
+        Status::invalid_argument(format!("invalid management request: {error}"))
+    })?;
+    let role = request.get_required_role();
+    if principal.role < role {
+        tracing::warn!(principal = principal.name, %role, "management request denied");
+        return Err(Status::permission_denied(format!(
+            "{:?} lacks the {role} role",
+            principal.name
+        )));
+    }
+    match request {
+        ManagementRequest::Status { relay } => encode_reply(&get_status(driver, relay).await?),
+        ManagementRequest::PlannerStatus { planner } => {
+            encode_reply(&get_planner_status(driver, &planner).await?)
+        }
+        ManagementRequest::Network => {
+            let network = driver.lock().core.get_network().clone();
+            run_blocking(move || encode_reply(&network)).await
+        }
+        ManagementRequest::ListFlows { after } => list_flows(driver, after).await,
+    }
+}
+
+async fn get_status(driver: &SharedDriver, relay: Option<String>) -> Result<RelayStatus, Status> {
+    match relay {
+        Some(name) => query_peer(driver, &name, &PeerRequest::Status, STATUS_TIMEOUT_NS).await,
+        None => Ok(driver.lock().get_status()),
+    }
+}
+
+async fn get_planner_status(driver: &SharedDriver, name: &str) -> Result<PlannerStatus, Status> {
+    let planner = driver.lock().core.get_network().find_planner(name);
+    let planner =
+        planner.ok_or_else(|| Status::invalid_argument(format!("unknown planner {name:?}")))?;
+    let query = Query::Planner {
+        planner: Some(planner),
+        request: PlannerRequest::Status,
+        timeout_ns: STATUS_TIMEOUT_NS,
+    };
+    match driver.run_query(query).await? {
+        QueryReply::Planner(PlannerReply::Status(status)) => Ok(status),
+        _ => Err(Status::failed_precondition(format!("planner {name:?} reported no status"))),
+    }
+}
+
+async fn list_flows(driver: &SharedDriver, after: Option<FlowId>) -> Result<String, Status> {
+    let reply = driver.run_query(Query::Ledger(Operation::List { source: None, after })).await?;
+    let QueryReply::Ledger(OperationResult::Listed { grants, has_more }) = reply else {
+        return Err(Status::failed_precondition("no planner leader answered"));
+    };
+    let network = driver.lock().core.get_network().clone();
+    run_blocking(move || {
+        let flows = grants.iter().map(|grant| flatwire_edge::describe_grant(&network, grant));
+        encode_reply(&FlowPage { flows: flows.collect(), has_more })
+    })
+    .await
+}
+
+/// Runs work that takes milliseconds off the thread that carries messages.
+async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Status> + Send + 'static,
+) -> Result<T, Status> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| Status::internal(error.to_string()))?
+}
+
+fn encode_reply(reply: &impl Serialize) -> Result<String, Status> {
+    serde_json::to_string(reply).map_err(|error| Status::internal(error.to_string()))
+}

@@ -1,0 +1,54 @@
+//! The relay's side of the socket through which local planners reach the network.
+
+use std::pin::pin;
+
+use anyhow::ensure;
+use flatwire_config::planner_socket::{QUEUE_DATAGRAM_COUNT, exchange_datagrams, read_planner_id};
+use flatwire_model::{ControlDatagram, NodeId, Role};
+use futures_util::{Stream, StreamExt, TryFutureExt};
+use tokio::net::UnixStream;
+use tokio::sync::mpsc;
+
+use crate::api::access::Identity;
+use crate::driver::SharedDriver;
+
+const MAX_BATCH_DATAGRAM_COUNT: usize = 256;
+
+/// Serves each of `connections` in its own task.
+pub async fn serve_planners(
+    connections: impl Stream<Item = UnixStream>,
+    driver: SharedDriver,
+) -> anyhow::Result<()> {
+    let mut connections = pin!(connections);
+    while let Some(stream) = connections.next().await {
+        let log_error = |error| tracing::warn!(%error, "planner connection failed");
+        tokio::spawn(serve_planner(stream, driver.clone()).unwrap_or_else(log_error));
+    }
+    Ok(())
+}
+
+async fn serve_planner(mut stream: UnixStream, driver: SharedDriver) -> anyhow::Result<()> {
+    let principal =
+        driver.lock().access.get_principal(Identity::UnixUser(stream.peer_cred()?.uid()))?;
+    ensure!(principal.role == Role::Operator, "user {:?} lacks the operator role", principal.name);
+    let planner = NodeId::Planner(read_planner_id(&mut stream).await?);
+    let (outbound_sender, mut outbound) = mpsc::channel(QUEUE_DATAGRAM_COUNT);
+    let (inbound_sender, mut inbound) = mpsc::channel(MAX_BATCH_DATAGRAM_COUNT);
+    // Dropping the previous sender ends the planner's previous connection.
+    driver.lock().planners.insert(planner, outbound_sender);
+    let forward_datagrams = async {
+        let mut batch: Vec<ControlDatagram> = Vec::new();
+        while inbound.recv_many(&mut batch, MAX_BATCH_DATAGRAM_COUNT).await > 0 {
+            driver.update(|driver| {
+                let now_ns = driver.clock.now_ns();
+                for datagram in batch.drain(..).filter(|datagram| datagram.source == planner) {
+                    driver.core.handle_planner_datagram(now_ns, datagram);
+                }
+            });
+        }
+    };
+    tokio::select! {
+        result = exchange_datagrams(stream, &mut outbound, &inbound_sender) => Ok(result?),
+        () = forward_datagrams => Ok(()),
+    }
+}
