@@ -1,6 +1,7 @@
 //! The `flatwire` command line.
 
 mod commands;
+mod output;
 
 use std::process::ExitCode;
 

@@ -1,0 +1,141 @@
+//! `flatwire status`.
+
+use std::io::{self, Write, stdout};
+use std::process::ExitCode;
+
+use flatwire_control::messages::PlannerStatus;
+use flatwire_model::{AdminState, Network, PlannerId};
+use flatwire_relay::{ManagementClient, RelayStatus};
+use futures_util::future::join_all;
+use serde::Serialize;
+
+use super::connection::RelayArguments;
+use crate::output::{format_ms, print_json, print_table};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Another relay to query, through the overlay
+    name: Option<String>,
+    /// Print JSON, with all counters
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: RelayArguments,
+}
+
+#[derive(Serialize)]
+struct PlannerRow {
+    name: String,
+    role: &'static str,
+    status: Option<PlannerStatus>,
+}
+
+pub async fn print_status(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let client = arguments.connection.to_management_client()?;
+    let relay = match &arguments.name {
+        Some(name) => client.get_relay_status(name).await?,
+        None => client.get_status().await?,
+    };
+    let network = client.get_network().await?;
+    let planners = query_planners(&client, &network).await;
+    if arguments.json {
+        print_json(
+            &serde_json::json!({ "is_ready": relay.is_ready(), "relay": relay, "planners": planners }),
+        )?;
+    } else {
+        print_summary(&relay, &network)?;
+        print_links(&relay)?;
+        print_planners(planners)?;
+    }
+    Ok(if relay.is_ready() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn query_planners(client: &ManagementClient, network: &Network) -> Vec<PlannerRow> {
+    let planners = network.planners.iter().enumerate();
+    let planners = planners.filter(|(_, planner)| planner.state != AdminState::Removed);
+    join_all(planners.map(async |(index, planner)| {
+        let status = client.get_planner_status(&planner.name).await.ok();
+        let role = match &status {
+            None => "unreachable",
+            Some(status) if !status.is_trusted => "recovering",
+            Some(status) if status.leader == Some(PlannerId::from_index(index)) => "leader",
+            Some(_) => "follower",
+        };
+        PlannerRow { name: planner.name.clone(), role, status }
+    }))
+    .await
+}
+
+fn print_summary(relay: &RelayStatus, network: &Network) -> io::Result<()> {
+    let state = match (relay.control.incarnation, &relay.leader) {
+        (Some(_), Some(_)) => "ready",
+        (Some(_), None) => "carrying its flows, but no planner leader is reachable",
+        (None, _) => "forwarding only, until a planner leader supplies its flows",
+    };
+    let (edge, counters) = (&relay.edge, &relay.edge.counters);
+    let mut output = stdout().lock();
+    writeln!(output, "relay {}: {state}", relay.name)?;
+    writeln!(output, "uptime: {} s", relay.uptime_ns / flatwire_model::NS_PER_S)?;
+    let link_count = network.links.iter().filter(|link| link.state != AdminState::Removed).count();
+    let down_links =
+        relay.control.down_links.iter().filter_map(|link| network.links.get(link.to_index()));
+    let down_link_count = down_links.filter(|link| link.state != AdminState::Removed).count();
+    writeln!(
+        output,
+        "network: version {}, {down_link_count} of {link_count} links out of service",
+        relay.network_version
+    )?;
+    writeln!(output, "clients: {}", edge.connection_count)?;
+    writeln!(
+        output,
+        "flows: {} outgoing ({} degraded, {} down), {} incoming",
+        edge.ingress_flow_count,
+        edge.degraded_flow_count,
+        edge.down_flow_count,
+        edge.egress_flow_count
+    )?;
+    writeln!(
+        output,
+        "messages: {} accepted, {} rejected, {} confirmed, {} delivered",
+        counters.accepted_message_count,
+        counters.rejected_message_count,
+        counters.confirmed_message_count,
+        counters.delivered_message_count
+    )
+}
+
+fn print_links(relay: &RelayStatus) -> io::Result<()> {
+    let rows = relay.links.iter().map(|link| {
+        [
+            link.neighbor.clone(),
+            format!("{:?}", link.state),
+            link.schedule.cell_bytes.to_string(),
+            format!("{:.0}", link.schedule.cells_per_second()),
+            format_ms(link.statistics.round_trip_ns),
+            link.statistics.lost_cells.to_string(),
+            link.statistics.late_slots.to_string(),
+        ]
+    });
+    writeln!(stdout())?;
+    print_table(
+        ["NEIGHBOR", "STATE", "CELL_BYTES", "CELLS/S", "ROUND_TRIP_MS", "LOST_CELLS", "LATE_SLOTS"],
+        rows,
+    )
+}
+
+fn print_planners(planners: Vec<PlannerRow>) -> io::Result<()> {
+    let rows = planners.into_iter().map(|PlannerRow { name, role, status }| {
+        let format_field = |get_field: fn(&PlannerStatus) -> u64| {
+            status.as_ref().map_or("-".to_owned(), |status| get_field(status).to_string())
+        };
+        [
+            name,
+            role.to_owned(),
+            format_field(|status| status.version.term),
+            format_field(|status| status.flow_count),
+            format_field(|status| status.degraded_flow_count),
+        ]
+    });
+    writeln!(stdout())?;
+    print_table(["PLANNER", "ROLE", "TERM", "FLOWS", "DEGRADED"], rows)
+}
