@@ -1,11 +1,15 @@
 //! Reads `schedule.csv`, `windows.csv` and pcap files for the capture checker.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use flatwire_audit::capture::{
     Capture, CaptureReport, Schedule, Window, audit_capture, read_capture,
+};
+use flatwire_leak::{
+    LeakReport, LeakVerdict, Trace, find_smallest_detected_shift_ns, run_leak_test,
 };
 use flatwire_model::NS_PER_US;
 use flatwire_scenario::FileError;
@@ -53,20 +57,60 @@ pub fn list_captures(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
     Ok(paths)
 }
 
-/// Audits each `A__B.pcap` of `paths`, in parallel. The result is keyed by `A__B`.
+/// The schedule check of each capture, keyed by `A__B`, and the leak test over all of them.
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct CaptureAudit {
+    pub captures: BTreeMap<String, CaptureReport>,
+    pub leak_test: LeakReport,
+}
+
+impl CaptureAudit {
+    /// Returns whether every capture matches its schedule and no leak was found.
+    pub fn has_passed(&self) -> bool {
+        self.captures.values().all(CaptureReport::has_passed)
+            && self.leak_test.verdict != LeakVerdict::Leak
+    }
+}
+
+impl fmt::Display for CaptureAudit {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (name, report) in &self.captures {
+            write!(
+                formatter,
+                "{name}: {}, {report}",
+                if report.has_passed() { "passed" } else { "FAILED" }
+            )?;
+        }
+        self.leak_test.fmt(formatter)
+    }
+}
+
+/// Audits each `A__B.pcap` of `paths`. With `measures_sensitivity`, a leak test that finds nothing
+/// also reports the smallest shift that it would have found.
 pub fn audit_capture_files(
     paths: &[PathBuf],
     schedules: &BTreeMap<String, Schedule>,
     windows: &[Window],
-) -> Result<BTreeMap<String, CaptureReport>, FileError> {
-    map_capture_files(paths, schedules, |_, capture, schedule| {
-        audit_capture(&capture, schedule, windows)
-    })
+    measures_sensitivity: bool,
+) -> Result<CaptureAudit, FileError> {
+    let links = map_capture_files(paths, schedules, |name, capture, schedule| {
+        (
+            audit_capture(&capture, schedule, windows),
+            Trace::new(name.to_owned(), *schedule, capture.cells),
+        )
+    })?;
+    let (captures, traces): (_, Vec<Trace>) =
+        links.into_iter().map(|(name, (report, trace))| ((name, report), trace)).unzip();
+    let mut leak_test = run_leak_test(&traces, windows);
+    if measures_sensitivity && leak_test.verdict == LeakVerdict::NoLeakFound {
+        leak_test.smallest_detected_shift_ns = find_smallest_detected_shift_ns(&traces, windows);
+    }
+    Ok(CaptureAudit { captures, leak_test })
 }
 
 /// Reads each `A__B.pcap` of `paths` in parallel, and passes its name, content and schedule to
 /// `convert_capture`. The result is keyed by `A__B`.
-pub fn map_capture_files<T: Send>(
+pub(crate) fn map_capture_files<T: Send>(
     paths: &[PathBuf],
     schedules: &BTreeMap<String, Schedule>,
     convert_capture: impl Fn(&str, Capture, &Schedule) -> T + Sync,

@@ -9,7 +9,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
 
 use super::{GenerateOptions, Random, STORM_FACTOR};
-use crate::manifest::{Manifest, convert_to_seconds};
+use crate::manifest::convert_to_seconds;
 use crate::workload::{Flow, Message};
 
 /// Probability that an event also triggers other flows of the same class and site.
@@ -27,11 +27,12 @@ struct MessageGenerator<'a> {
     messages: Vec<Message>,
 }
 
-/// Returns the messages in time order.
+/// Returns the messages in time order. `storms_ns` is ordered, disjoint and not empty.
 pub(super) fn generate_messages(
     network: &Network,
     flows: &[Flow],
-    manifest: &Manifest,
+    duration_ns: u64,
+    storms_ns: &[Range<u64>],
     options: &GenerateOptions,
     random: &mut Random,
 ) -> Vec<Message> {
@@ -39,6 +40,8 @@ pub(super) fn generate_messages(
     let mut classes: BTreeMap<FlowClass, Vec<usize>> = BTreeMap::new();
     for (flow_index, flow) in flows.iter().enumerate() {
         match flow.close_time_ns {
+            Some(close_time_ns) if close_time_ns - flow.open_time_ns <= 2 * TRANSIENT_MARGIN_NS => {
+            }
             Some(close_time_ns) => generator.add_burst(
                 flow_index,
                 flow.open_time_ns + TRANSIENT_MARGIN_NS..close_time_ns - TRANSIENT_MARGIN_NS,
@@ -46,19 +49,23 @@ pub(super) fn generate_messages(
             None => classes.entry(flow.spec.class).or_default().push(flow_index),
         }
     }
-    let storm_ns = manifest.storm_ns();
     for (&class, flow_indices) in &classes {
         let calm_rate = options.get_calm_message_rate(class);
-        generator.add_events(flow_indices, 0..storm_ns.start, calm_rate);
-        generator.add_events(flow_indices, storm_ns.clone(), calm_rate * STORM_FACTOR);
-        generator.add_events(flow_indices, storm_ns.end..manifest.duration_ns(), calm_rate);
+        let mut calm_start_ns = 0;
+        for storm_ns in storms_ns {
+            generator.add_events(flow_indices, calm_start_ns..storm_ns.start, calm_rate);
+            generator.add_events(flow_indices, storm_ns.clone(), calm_rate * STORM_FACTOR);
+            calm_start_ns = storm_ns.end;
+        }
+        generator.add_events(flow_indices, calm_start_ns..duration_ns, calm_rate);
     }
+    let storm_ns = &storms_ns[0];
     let flood_ns =
         (storm_ns.start + (storm_ns.end - storm_ns.start) / 4).next_multiple_of(NS_PER_MS);
     generator.enforce_contracts();
     generator.add_alarm_flood(&classes[&FlowClass::Alarm], flood_ns);
     let mut messages = generator.messages;
-    messages.retain(|message| message.time_ns < manifest.duration_ns());
+    messages.retain(|message| message.time_ns < duration_ns);
     messages.sort_unstable();
     messages
 }

@@ -1,10 +1,12 @@
 //! The generator of grids with the reference load.
 
+mod blocks;
 mod capacity;
 mod flows;
 mod messages;
 mod topology;
 
+pub use blocks::generate_block_load;
 use flatwire_admission::PlanError;
 use flatwire_model::{FlowClass, Policy, RelayId};
 use rand::SeedableRng;
@@ -146,7 +148,14 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario, Generate
     let plan = capacity::size_links(&mut network, &flows, &mut random)?;
     Ok(Scenario {
         loss_rates: vec![options.loss_rate; network.links.len()],
-        messages: messages::generate_messages(&network, &flows, &manifest, options, &mut random),
+        messages: messages::generate_messages(
+            &network,
+            &flows,
+            manifest.duration_ns(),
+            &[manifest.storm_ns()],
+            options,
+            &mut random,
+        ),
         faults: create_faults(
             &manifest,
             capacity::find_busiest_relay(&plan, &flows),

@@ -15,6 +15,9 @@ pub struct Arguments {
     /// The calm and storm windows [default: windows.csv in or above PATH, if there is one]
     #[arg(long)]
     windows: Option<PathBuf>,
+    /// Also find the smallest planted shift that the leak test detects; takes five times as long
+    #[arg(long)]
+    sensitivity: bool,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -39,7 +42,7 @@ fn find_captures(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
 
 /// Prints a report for each capture and returns whether all passed.
 pub fn audit_captures(arguments: &Arguments) -> anyhow::Result<bool> {
-    let Arguments { path, schedule, windows, json } = arguments;
+    let Arguments { path, schedule, windows, sensitivity, json } = arguments;
     let paths = find_captures(path)?;
     let schedule_path = (schedule.clone().or_else(|| find_file(path, "schedule.csv")))
         .with_context(|| {
@@ -47,13 +50,12 @@ pub fn audit_captures(arguments: &Arguments) -> anyhow::Result<bool> {
         })?;
     let windows_path = windows.clone().or_else(|| find_file(path, "windows.csv"));
     let windows = windows_path.as_deref().map(read_windows).transpose()?.unwrap_or_default();
-    let reports = audit_capture_files(&paths, &read_schedules(&schedule_path)?, &windows)?;
+    let audit =
+        audit_capture_files(&paths, &read_schedules(&schedule_path)?, &windows, *sensitivity)?;
     if *json {
-        println!("{}", serde_json::to_string_pretty(&reports)?);
+        println!("{}", serde_json::to_string_pretty(&audit)?);
     } else {
-        for (name, report) in &reports {
-            print!("{name}: {}, {report}", if report.has_passed() { "passed" } else { "FAILED" });
-        }
+        print!("{audit}");
     }
-    Ok(reports.values().all(|report| report.has_passed()))
+    Ok(audit.has_passed())
 }

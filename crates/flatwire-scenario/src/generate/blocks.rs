@@ -1,0 +1,70 @@
+//! A load that switches between calm and storm in blocks of random order, for the leak test.
+
+use std::ops::Range;
+
+use flatwire_audit::capture::Window;
+use flatwire_model::NS_PER_MS;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+use super::messages::generate_messages;
+use super::{GenerateOptions, Random};
+use crate::manifest::{Manifest, convert_to_seconds};
+use crate::scenario::Scenario;
+use crate::workload::Flow;
+
+/// Short, so that few close requests fall into the next block.
+const TRANSIENT_LIFETIME_NS: u64 = 100 * NS_PER_MS;
+
+/// Replaces the messages and short-lived flows of a scenario that was generated with `options`.
+/// Half of the `block_count` blocks are storms. Returns the blocks, in replay time.
+pub fn generate_block_load(
+    scenario: &mut Scenario,
+    options: &GenerateOptions,
+    block_count: u64,
+    block_ns: u64,
+) -> Vec<Window> {
+    let mut random = Random::seed_from_u64(options.seed);
+    let mut labels: Vec<bool> = (0..block_count).map(|index| index % 2 == 0).collect();
+    labels.shuffle(&mut random);
+    let create_block = |(index, is_storm)| Window {
+        start_ns: index * block_ns,
+        end_ns: (index + 1) * block_ns,
+        is_storm,
+    };
+    let blocks: Vec<Window> = (0..block_count).zip(labels).map(create_block).collect();
+    let storms_ns: Vec<Range<u64>> = blocks
+        .iter()
+        .filter(|block| block.is_storm)
+        .map(|block| block.start_ns..block.end_ns)
+        .collect();
+
+    let templates: Vec<Flow> =
+        scenario.flows.extract_if(.., |flow| flow.close_time_ns.is_some()).collect();
+    let setups_per_block =
+        (convert_to_seconds(block_ns) * f64::from(options.get_setup_rate())) as usize;
+    for storm_ns in
+        storms_ns.iter().flat_map(|storm_ns| std::iter::repeat_n(storm_ns, setups_per_block))
+    {
+        let open_time_ns = random.random_range(storm_ns.start + 1..storm_ns.end);
+        scenario.flows.push(Flow {
+            name: format!("transient-{}", scenario.flows.len()),
+            open_time_ns,
+            close_time_ns: Some(open_time_ns + TRANSIENT_LIFETIME_NS),
+            ..templates.choose(&mut random).expect("a positive setup rate gave templates").clone()
+        });
+    }
+    scenario.flows.sort_by_key(|flow| flow.open_time_ns);
+    let duration_ns = block_count * block_ns;
+    scenario.messages = generate_messages(
+        &scenario.network,
+        &scenario.flows,
+        duration_ns,
+        &storms_ns,
+        options,
+        &mut random,
+    );
+    scenario.manifest =
+        Manifest { duration_s: convert_to_seconds(duration_ns), ..Manifest::default() };
+    blocks
+}
