@@ -1,1 +1,25 @@
-//! The production state machines in virtual time.
+//! Runs the production forwarder, relay core, client library and planner in virtual time.
+//!
+//! A scenario and a seed determine every event, whatever the number of threads.
+
+mod checks;
+mod clock;
+mod disk;
+mod options;
+mod partition;
+mod planner;
+mod planted;
+pub mod random;
+mod relay;
+mod result;
+mod shard;
+mod simulation;
+pub mod sweep;
+mod wire;
+
+pub use options::{HostTiming, SimulationOptions};
+pub use planted::PlantedBug;
+pub use result::{Counters, SimulationResult};
+pub use simulation::{Simulation, SimulationError, simulate_scenario};
+
+type Random = rand_chacha::ChaCha8Rng;

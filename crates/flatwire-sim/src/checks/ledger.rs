@@ -1,0 +1,77 @@
+//! Compares the leader's ledger with what the clients were told.
+
+use std::collections::BTreeMap;
+
+use flatwire_admission::{Ledger, Purpose};
+use flatwire_model::{Grant, RelayId};
+use flatwire_planner::{FlowPhase, LedgerState};
+use flatwire_scenario::Scenario;
+use flatwire_scenario::output::{AdmissionOutcome, AdmissionRow};
+
+/// Describes each dropped, duplicated or leaked reservation. Capacity may stay booked for a flow
+/// that has a home relay for which `is_reachable` is false, since that relay cannot confirm.
+pub(crate) fn find_ledger_errors(
+    state: &LedgerState,
+    scenario: &Scenario,
+    admissions: &[AdmissionRow],
+    is_reachable: impl Fn(RelayId) -> bool,
+) -> Vec<String> {
+    let can_release = |grant: &Grant| {
+        let endpoints = grant.spec.destinations.iter().chain([&grant.spec.source]);
+        endpoints
+            .flat_map(|&id| &scenario.network.get_endpoint(id).home_relays)
+            .all(|&relay| is_reachable(relay))
+    };
+    let (mut errors, mut open_flows) = (Vec::new(), BTreeMap::new());
+    for record in state.iter_flows() {
+        let (name, is_open) = (record.grant.name.as_str(), record.phase != FlowPhase::Stopping);
+        if is_open && open_flows.insert(name, can_release(&record.grant)).is_some() {
+            errors.push(format!("flow {name} is duplicated"));
+        }
+        let has_retired_routes =
+            record.iter_booked_routes().count() > record.grant.iter_routes().count();
+        if (record.phase != FlowPhase::Active || has_retired_routes) && can_release(&record.grant) {
+            errors.push(format!("flow {name} leaks capacity in phase {:?}", record.phase));
+        }
+    }
+    for (flow, row) in scenario.flows.iter().zip(admissions) {
+        let is_closed =
+            flow.close_time_ns.is_some_and(|time_ns| time_ns < scenario.manifest.duration_ns());
+        match (row.outcome, is_closed, open_flows.get(flow.name.as_str())) {
+            (AdmissionOutcome::Admitted, false, None) => {
+                errors.push(format!("flow {} was dropped", flow.name))
+            }
+            (AdmissionOutcome::Admitted, true, Some(true))
+            | (AdmissionOutcome::Refused, _, Some(_)) => {
+                errors.push(format!(
+                    "flow {} leaks: it was closed or refused, but is open",
+                    flow.name
+                ));
+            }
+            _ => {}
+        }
+    }
+    errors.extend(find_demand_errors(state));
+    errors
+}
+
+/// Books every record again in an empty ledger, and compares the demand of each link.
+fn find_demand_errors(state: &LedgerState) -> Vec<String> {
+    let (network, links) = (state.get_network(), state.get_links());
+    let mut expected = Ledger::new(network.clone());
+    for record in state.iter_flows() {
+        let routes = Vec::from_iter(record.iter_booked_routes());
+        if let Err(refusal) = expected.book_routes(&record.grant.spec, routes, Purpose::Restoration)
+        {
+            return vec![format!("flow {} is double-booked: {refusal}", record.grant.name)];
+        }
+    }
+    (network.iter_directions())
+        .filter(|&direction| {
+            links.compute_utilization(direction) != expected.compute_utilization(direction)
+        })
+        .map(|direction| {
+            format!("link {} has demand that no flow explains", network.format_direction(direction))
+        })
+        .collect()
+}

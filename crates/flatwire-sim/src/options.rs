@@ -1,0 +1,46 @@
+//! The parameters of a simulation.
+
+use flatwire_model::NS_PER_US;
+use flatwire_model::timing::CLOCK_DRIFT_PPM;
+use rand::RngExt;
+
+use crate::{PlantedBug, Random};
+
+/// How well the simulated hosts keep time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HostTiming {
+    /// Clock drift up to 20 ppm, sends up to 20 µs late, 60 µs between a client and its relay
+    #[default]
+    Typical,
+    /// Clock drift of ±100 ppm, sends up to 1 ms after the slot time, 300 µs to a client
+    Limit,
+}
+
+impl HostTiming {
+    pub(crate) fn draw_drift_ppm(self, random: &mut Random) -> f64 {
+        match self {
+            Self::Typical => random.random_range(-20.0..20.0),
+            Self::Limit => CLOCK_DRIFT_PPM as f64 * if random.random() { 1.0 } else { -1.0 },
+        }
+    }
+
+    /// Returns the one-way delay between a relay and its clients or its planner.
+    pub(crate) fn get_local_latency_ns(self) -> u64 {
+        NS_PER_US * if self == Self::Typical { 60 } else { 300 }
+    }
+}
+
+/// What determines a run, besides the scenario.
+#[derive(Clone, Copy, Debug, Default, clap::Args, serde::Serialize)]
+pub struct SimulationOptions {
+    /// Seed of every random choice; equal seeds give equal histories
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// How well the hosts keep time
+    #[arg(long, value_enum, default_value_t)]
+    pub host_timing: HostTiming,
+    /// A defect to inject, which a check must then detect
+    #[arg(long, value_enum)]
+    pub planted_bug: Option<PlantedBug>,
+}

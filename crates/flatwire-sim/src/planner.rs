@@ -1,0 +1,165 @@
+//! A planner's host: a disk and, while the planner runs, a tokio runtime with a paused clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flatwire_crypto::PrivateKey;
+use flatwire_model::{ControlDatagram, NS_PER_MS, Network, PlannerId};
+use flatwire_planner::{PlannerHandle, PlannerOptions, Storage, start_planner};
+use rand::{RngExt, SeedableRng};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::mpsc;
+
+use crate::disk::Disk;
+use crate::{PlantedBug, Random};
+
+/// The resolution of tokio's timers. A planner handles its input once per tick.
+const TICK_NS: u64 = NS_PER_MS;
+const CHANNEL_CAPACITY: usize = 65_536;
+
+struct Process {
+    handle: PlannerHandle,
+    inbound: mpsc::Sender<ControlDatagram>,
+    outbound: mpsc::Receiver<ControlDatagram>,
+    runtime: Runtime,
+    /// The virtual time that the runtime's clock shows.
+    clock_ns: u64,
+}
+
+impl Process {
+    /// Advances the clock to `now_ns`, then runs the tasks until all are idle.
+    fn run_tick(&mut self, now_ns: u64) {
+        let pause = Duration::from_nanos(now_ns.saturating_sub(self.clock_ns));
+        self.runtime.block_on(async {
+            if !pause.is_zero() {
+                tokio::time::advance(pause).await;
+            }
+            // A paused clock advances only when every task is idle.
+            tokio::time::sleep(Duration::from_nanos(TICK_NS)).await;
+        });
+        self.clock_ns = now_ns + TICK_NS;
+    }
+}
+
+pub(crate) struct PlannerHost {
+    pub id: PlannerId,
+    /// The index of the planner's relay in its shard.
+    pub relay_index: usize,
+    pub is_partitioned: bool,
+    /// When [`run_tick`](Self::run_tick) is next due.
+    pub wake_ns: u64,
+    network: Arc<Network>,
+    private_key: PrivateKey,
+    disk: Disk,
+    saved_image: Vec<u8>,
+    process: Option<Process>,
+}
+
+impl PlannerHost {
+    /// Creates a host whose disk holds the empty ledger.
+    pub fn new(
+        id: PlannerId,
+        relay_index: usize,
+        network: Arc<Network>,
+        private_key: PrivateKey,
+    ) -> Self {
+        let disk = Disk::new(Vec::new());
+        Storage::open_backend(disk.clone())
+            .and_then(|storage| storage.initialize(&network))
+            .expect("an empty simulated disk can be initialized");
+        Self {
+            id,
+            relay_index,
+            is_partitioned: false,
+            wake_ns: u64::MAX,
+            network,
+            private_key,
+            saved_image: disk.copy_image(),
+            disk,
+            process: None,
+        }
+    }
+
+    pub fn get_handle(&self) -> Option<&PlannerHandle> {
+        self.process.as_ref().map(|process| &process.handle)
+    }
+
+    pub fn start_process(
+        &mut self,
+        now_ns: u64,
+        planted_bug: Option<PlantedBug>,
+        random: &mut Random,
+    ) {
+        if planted_bug == Some(PlantedBug::IgnoredSync) {
+            self.disk.ignore_syncs();
+        }
+        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
+        let runtime = runtime.expect("a runtime without I/O needs no system resource");
+        let (inbound, inbound_receiver) = mpsc::channel(CHANNEL_CAPACITY);
+        let (outbound_sender, outbound) = mpsc::channel(CHANNEL_CAPACITY);
+        let options = PlannerOptions::new(
+            self.id,
+            self.network.clone(),
+            self.private_key.clone(),
+            random.random(),
+        );
+        let storage = Storage::open_backend(self.disk.clone())
+            .expect("the database must open after any power loss");
+        let handle = {
+            let _context = runtime.enter();
+            start_planner(options, storage, inbound_receiver, outbound_sender)
+        };
+        self.process = Some(Process { handle, inbound, outbound, runtime, clock_ns: now_ns });
+        self.wake_ns = now_ns;
+    }
+
+    /// Cuts the power. If the pending input causes a commit, that commit is torn.
+    pub fn crash_process(&mut self, random: &mut Random) {
+        let Some(mut process) = self.process.take() else { return };
+        self.disk.interrupt_next_sync(Random::from_seed(random.random()));
+        process.run_tick(process.clock_ns);
+        self.disk = Disk::new(self.disk.copy_image());
+        self.wake_ns = u64::MAX;
+    }
+
+    pub fn pause_process(&mut self, resume_ns: u64) {
+        self.wake_ns += resume_ns.saturating_sub(self.wake_ns).next_multiple_of(TICK_NS);
+    }
+
+    pub fn wipe_disk(&mut self) {
+        self.disk = Disk::new(Vec::new());
+    }
+
+    pub fn copy_disk(&mut self) {
+        self.saved_image = self.disk.copy_image();
+    }
+
+    pub fn revert_disk(&mut self) {
+        self.disk = Disk::new(self.saved_image.clone());
+    }
+
+    /// Queues `datagram` for the next tick. A partition, a crash or a full queue drops it.
+    pub fn push_datagram(&mut self, datagram: ControlDatagram) {
+        if let Some(process) = self.process.as_ref().filter(|_| !self.is_partitioned) {
+            process.inbound.try_send(datagram).ok();
+        }
+    }
+
+    /// Runs the planner and passes its output to `send_datagram`.
+    pub fn run_tick(&mut self, now_ns: u64, mut send_datagram: impl FnMut(ControlDatagram)) {
+        let Some(process) = &mut self.process else { return };
+        let _span = tracing::info_span!("planner", id = self.id.0, now_ns).entered();
+        process.run_tick(now_ns);
+        while let Ok(datagram) = process.outbound.try_recv() {
+            if !self.is_partitioned {
+                send_datagram(datagram);
+            }
+        }
+        assert!(
+            !process.inbound.is_closed(),
+            "planner {} stopped by itself at {now_ns} ns",
+            self.id
+        );
+        self.wake_ns = process.clock_ns;
+    }
+}

@@ -1,0 +1,111 @@
+//! Random scenarios: a seed determines the topology, the schedules, the load and the faults.
+
+mod faults;
+mod saturation;
+mod topology;
+mod workload;
+
+use std::ops::Range;
+
+use flatwire_model::NS_PER_MS;
+use flatwire_scenario::{Flow, Manifest, Scenario};
+use rand::{RngExt, SeedableRng};
+
+use self::faults::{DrawActions, draw_disk_actions, draw_network_actions, draw_planner_actions};
+use crate::Random;
+
+const DURATION_S: f64 = 4.5;
+/// Faults end this long before the replay does, so that the recovery carries traffic.
+const RECOVERY_NS: u64 = 1_300 * NS_PER_MS;
+
+/// What a random scenario stresses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Profile {
+    /// Links filled to the admission limit, worst-case bursts and no fault.
+    Saturation,
+    /// Faults of relays, sites, links, clocks and endpoints.
+    NetworkFaults,
+    /// Faults of planners and their disks, while flows open and close.
+    PlannerFaults,
+    AllFaults,
+}
+
+impl Profile {
+    /// Returns the profile of `seed`. Consecutive seeds take turns.
+    pub fn from_seed(seed: u64) -> Self {
+        [Self::Saturation, Self::NetworkFaults, Self::PlannerFaults, Self::AllFaults]
+            [(seed % 4) as usize]
+    }
+}
+
+fn choose_item<T: Copy>(items: &[T], random: &mut Random) -> T {
+    items[random.random_range(0..items.len())]
+}
+
+fn draw_log_uniform(range: Range<f64>, random: &mut Random) -> f64 {
+    random.random_range(range.start.ln()..range.end.ln()).exp()
+}
+
+/// Returns the scenario of `seed`. Its network has schedules.
+pub fn generate_random_scenario(seed: u64) -> Scenario {
+    let random = &mut Random::seed_from_u64(seed);
+    let network = topology::generate_network(random);
+    let mut scenario = Scenario {
+        loss_rates: vec![0.0; network.links.len()],
+        network,
+        manifest: Manifest { duration_s: DURATION_S, ..Manifest::default() },
+        ..Scenario::default()
+    };
+    match Profile::from_seed(seed) {
+        Profile::Saturation => saturation::fill_links(&mut scenario, random),
+        profile => {
+            add_load(&mut scenario, random);
+            let sources = choose_fault_sources(profile, random);
+            let end_ns = scenario.manifest.duration_ns() - RECOVERY_NS;
+            scenario.faults = faults::generate_faults(&scenario.network, &sources, end_ns, random);
+        }
+    }
+    scenario.messages.sort_by_key(|message| message.time_ns);
+    scenario
+}
+
+fn choose_fault_sources(profile: Profile, random: &mut Random) -> Vec<DrawActions> {
+    let mut sources = Vec::new();
+    let mut add_sources = |source: DrawActions, counts| {
+        sources.extend(std::iter::repeat_n(
+            source,
+            random.random_range::<usize, Range<usize>>(counts),
+        ));
+    };
+    if profile != Profile::PlannerFaults {
+        add_sources(draw_network_actions, 1..5);
+    }
+    if profile != Profile::NetworkFaults {
+        add_sources(draw_planner_actions, 1..3);
+        add_sources(draw_disk_actions, 0..2);
+    }
+    sources
+}
+
+/// Adds permanent flows, flows that open and close during the replay, and their messages.
+fn add_load(scenario: &mut Scenario, random: &mut Random) {
+    let duration_ns = scenario.manifest.duration_ns();
+    for index in 0..random.random_range(10..60) {
+        let mut flow: Flow = workload::generate_flow(&scenario.network, index, random);
+        if random.random_bool(0.6) {
+            flow.open_time_ns = random.random_range(1..duration_ns);
+            let lifetime_ns = draw_log_uniform(1.0..3_000.0, random) * NS_PER_MS as f64;
+            flow.close_time_ns = Some(flow.open_time_ns + lifetime_ns as u64)
+                .filter(|&close_ns| close_ns < duration_ns && random.random_bool(0.7));
+        }
+        let interval_ns = flow.open_time_ns..flow.close_time_ns.unwrap_or(duration_ns);
+        workload::add_random_messages(
+            &mut scenario.messages,
+            index as u32,
+            &flow.spec,
+            interval_ns,
+            random,
+        );
+        scenario.flows.push(flow);
+    }
+}

@@ -1,0 +1,78 @@
+//! Flows that fill the links to the admission limit, and their worst-case bursts.
+
+use std::sync::Arc;
+
+use flatwire_admission::{Ledger, Outages, Purpose, find_placement};
+use flatwire_model::timing::POLICING_TOLERANCE_NS;
+use flatwire_model::{DirectedLinkId, NS_PER_MS, Network, Path, Refusal};
+use flatwire_scenario::Scenario;
+
+use super::choose_item;
+use super::workload::{add_greedy_messages, generate_flow};
+use crate::Random;
+
+const MAX_REQUEST_COUNT: usize = 1_500;
+/// The links count as full after this many refusals for capacity.
+const REFUSAL_COUNT: usize = 100;
+/// Longer than the refill of any generated token bucket, plus `BURST_NS` and `MAX_LEAD_NS`.
+const ROUND_NS: u64 = 1_900 * NS_PER_MS;
+const BURST_NS: u64 = 200 * NS_PER_MS;
+/// Longest time by which a burst precedes its arrival at the target link.
+const MAX_LEAD_NS: u64 = 150 * NS_PER_MS;
+
+/// Returns the time from the nominal start at the ingress to the one on `target`.
+fn find_offset_ns(network: &Network, path: &Path, target: DirectedLinkId) -> Option<u64> {
+    let hop_index = path.hops.iter().position(|hop| hop.direction == target)?;
+    let hops = path.hops[..hop_index].iter();
+    Some(
+        hops.map(|hop| crate::checks::booking::compute_hop_ns(network, hop.direction, hop.budget))
+            .sum(),
+    )
+}
+
+/// Adds flows until admission refuses them. Then, in each round, every flow sends all that its
+/// contract allows, timed so that the bursts coincide on one of the links that caused a refusal.
+pub(super) fn fill_links(scenario: &mut Scenario, random: &mut Random) {
+    let network = &scenario.network;
+    let mut ledger = Ledger::new(Arc::new(network.clone()));
+    let (mut flow_paths, mut full_links) = (Vec::<Vec<Path>>::new(), Vec::new());
+    for index in 0..MAX_REQUEST_COUNT {
+        let flow = generate_flow(network, index, random);
+        match find_placement(&ledger, &Outages::default(), &flow.spec) {
+            Ok(placement) => {
+                let routes = placement.legs.iter().flat_map(|leg| &leg.routes);
+                ledger
+                    .book_routes(&flow.spec, routes.clone(), Purpose::Setup)
+                    .expect("the placement fits");
+                flow_paths.push(routes.flat_map(|route| route.paths.clone()).collect());
+                scenario.flows.push(flow);
+            }
+            Err(Refusal::Capacity { link }) => {
+                full_links.extend(
+                    network.iter_directions().find(|&id| network.format_direction(id) == link),
+                );
+            }
+            Err(_) => {}
+        }
+        if full_links.len() == REFUSAL_COUNT {
+            break;
+        }
+    }
+    full_links.push(DirectedLinkId(0));
+    let end_ns = scenario.manifest.duration_ns() - BURST_NS;
+    for round_ns in (MAX_LEAD_NS..end_ns).step_by(ROUND_NS as usize) {
+        let target = choose_item(&full_links, random);
+        let lead_ns = choose_item(&[0, POLICING_TOLERANCE_NS - NS_PER_MS], random);
+        for ((flow, paths), flow_index) in scenario.flows.iter().zip(&flow_paths).zip(0..) {
+            let offset_ns = paths.iter().find_map(|path| find_offset_ns(network, path, target));
+            let start_ns = round_ns - offset_ns.unwrap_or(0).min(MAX_LEAD_NS);
+            add_greedy_messages(
+                &mut scenario.messages,
+                flow_index,
+                &flow.spec,
+                start_ns..start_ns + BURST_NS,
+                lead_ns,
+            );
+        }
+    }
+}

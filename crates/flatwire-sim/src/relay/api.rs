@@ -1,0 +1,182 @@
+//! The driver of a [`RelayCore`](flatwire_node::RelayCore): client connections, planner and timers.
+
+use flatwire_flow::api::RelayEvent;
+use flatwire_model::{ControlDatagram, OutboundRecord};
+use flatwire_node::RelayOutput;
+use flatwire_proto::{ForwarderCommand, ForwarderEvent};
+use flatwire_replay::{ConnectionId, ReplayOutput};
+use tracing::{debug, trace};
+
+use super::{Process, RelayHost};
+use crate::checks::booking::add_jobs;
+use crate::shard::Environment;
+
+/// A core whose timeout stays due this many times in a row would spin on a real host.
+const MAX_OVERDUE_TIMEOUT_COUNT: u32 = 10_000;
+
+/// What reaches a relay from its own site.
+pub(crate) enum RelayInput {
+    Client(ReplayOutput),
+    Planner(ControlDatagram),
+}
+
+/// What reaches a client from a relay.
+pub(crate) enum ClientInput {
+    Connected,
+    Disconnected,
+    Event(RelayEvent),
+}
+
+fn to_core_id(connection: ConnectionId) -> flatwire_node::ConnectionId {
+    flatwire_node::ConnectionId(
+        u64::from(connection.generation) << 32 | u64::from(connection.endpoint.0),
+    )
+}
+
+impl Process {
+    fn close_connection(&mut self, local_ns: u64, connection: ConnectionId) {
+        if self.connections.remove(&to_core_id(connection).0).is_some() {
+            self.core.handle_client_disconnect(local_ns, to_core_id(connection));
+        }
+    }
+}
+
+impl RelayHost {
+    pub(super) fn handle_input(
+        &self,
+        process: Option<&mut Process>,
+        now_ns: u64,
+        input: RelayInput,
+        environment: &mut Environment,
+    ) {
+        let local_ns = self.clock.to_local_ns(now_ns);
+        let Some(process) = process else {
+            if let RelayInput::Client(ReplayOutput::Connect(connection)) = input {
+                environment.send_to_client(now_ns, connection, ClientInput::Disconnected);
+            }
+            return;
+        };
+        match input {
+            RelayInput::Planner(datagram) => {
+                process.core.handle_planner_datagram(local_ns, datagram)
+            }
+            RelayInput::Client(ReplayOutput::Connect(connection)) => {
+                process.connections.insert(to_core_id(connection).0, connection);
+                environment.send_to_client(now_ns, connection, ClientInput::Connected);
+            }
+            RelayInput::Client(ReplayOutput::Disconnect(connection)) => {
+                process.close_connection(local_ns, connection)
+            }
+            RelayInput::Client(ReplayOutput::Request(connection, request)) => {
+                trace!(now_ns, relay = self.id.0, endpoint = connection.endpoint.0, ?request);
+                if !process.connections.contains_key(&to_core_id(connection).0) {
+                    environment.send_to_client(now_ns, connection, ClientInput::Disconnected);
+                } else if !environment
+                    .options
+                    .planted_bug
+                    .is_some_and(|bug| bug.drops_request(&request))
+                {
+                    process.core.handle_client_request(local_ns, to_core_id(connection), request);
+                }
+            }
+        }
+    }
+
+    /// Passes the forwarder's events to the core, and returns whether there were any.
+    pub(super) fn forward_events(
+        &self,
+        process: &mut Process,
+        now_ns: u64,
+        environment: &mut Environment,
+    ) -> bool {
+        let mut has_event = false;
+        while let Some(mut event) = process.forwarder.poll_event() {
+            let local_ns = self.clock.to_local_ns(now_ns);
+            if let Some(bug) = environment.options.planted_bug {
+                bug.alter_forwarder_event(&mut event, local_ns);
+            }
+            if let ForwarderEvent::LinkState { port, state } = event {
+                let direction = environment.network.get_relay(self.id).ports[port.to_index()];
+                debug!(now_ns, link = environment.network.format_direction(direction), ?state);
+            }
+            process.core.handle_forwarder_event(local_ns, event);
+            has_event = true;
+        }
+        has_event
+    }
+
+    pub(super) fn run_core(
+        &self,
+        process: &mut Process,
+        now_ns: u64,
+        environment: &mut Environment,
+    ) {
+        let local_ns = self.clock.to_local_ns(now_ns);
+        if process.timeout_ns <= local_ns {
+            process.core.handle_timeout(local_ns);
+        }
+        while let Some(output) = process.core.poll_output(local_ns) {
+            match output {
+                RelayOutput::Forwarder(command) => {
+                    self.send_command(process, local_ns, command, environment)
+                }
+                RelayOutput::Client { connection, mut event } => {
+                    let Some(&connection) = process.connections.get(&connection.0) else {
+                        continue;
+                    };
+                    if let Some(bug) = environment.options.planted_bug {
+                        bug.alter_client_event(&mut event);
+                    }
+                    trace!(now_ns, relay = self.id.0, endpoint = connection.endpoint.0, ?event);
+                    let is_last = matches!(event, RelayEvent::Detached { .. });
+                    environment.send_to_client(now_ns, connection, ClientInput::Event(event));
+                    if is_last {
+                        process.close_connection(local_ns, connection);
+                        environment.send_to_client(now_ns, connection, ClientInput::Disconnected);
+                    }
+                }
+                RelayOutput::Planner(datagram) => environment.planner_datagrams.push(datagram),
+                _ => {}
+            }
+        }
+        process.timeout_ns = process.core.poll_timeout().unwrap_or(u64::MAX);
+        let is_overdue = process.timeout_ns <= local_ns;
+        process.overdue_timeout_count =
+            if is_overdue { process.overdue_timeout_count + 1 } else { 0 };
+        assert!(
+            process.overdue_timeout_count < MAX_OVERDUE_TIMEOUT_COUNT,
+            "the timeout of relay {} stays due after handle_timeout at {now_ns} ns",
+            self.id
+        );
+    }
+
+    fn send_command(
+        &self,
+        process: &mut Process,
+        local_ns: u64,
+        mut command: ForwarderCommand,
+        environment: &mut Environment,
+    ) {
+        if let (ForwarderCommand::Send(record), Some(bug)) =
+            (&mut command, environment.options.planted_bug)
+            && !bug.alter_record(record, local_ns, &mut process.planted_delay_ns)
+        {
+            return;
+        }
+        if let ForwarderCommand::Send(OutboundRecord::Guaranteed { path, nominal_start_ns, body, .. }) = &command
+            // An overdue record takes only spare capacity.
+            && *nominal_start_ns >= local_ns
+        {
+            let start_ns = self.clock.to_virtual_ns(*nominal_start_ns);
+            add_jobs(
+                &mut environment.jobs,
+                &environment.network,
+                self.id,
+                path,
+                start_ns,
+                body.len(),
+            );
+        }
+        process.forwarder.handle_command(local_ns, command);
+    }
+}

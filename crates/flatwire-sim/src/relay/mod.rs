@@ -1,0 +1,174 @@
+//! A relay's host: its clock, its wires and, while it runs, the relay process.
+
+mod api;
+mod pacer;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use flatwire_crypto::PrivateKey;
+use flatwire_model::{NS_PER_S, PortIndex, RelayId};
+use flatwire_node::RelayCore;
+use flatwire_proto::Forwarder;
+use flatwire_replay::ConnectionId;
+use rand::RngExt;
+
+pub(crate) use self::api::{ClientInput, RelayInput};
+use crate::checks::schedule::ScheduleMonitor;
+use crate::clock::Clock;
+use crate::shard::Environment;
+use crate::wire::{CellBatch, Wire};
+
+struct Process {
+    forwarder: Forwarder,
+    core: RelayCore,
+    monitors: Vec<ScheduleMonitor>,
+    /// Keyed by the core's connection identifier.
+    connections: BTreeMap<u64, ConnectionId>,
+    /// The next timeout of `core`, on the relay's clock.
+    timeout_ns: u64,
+    /// Consecutive timeouts after which the next one was already due.
+    overdue_timeout_count: u32,
+    /// See [`PlantedBug::LoadDependentSlots`](crate::PlantedBug::LoadDependentSlots).
+    planted_delay_ns: u64,
+}
+
+pub(crate) struct RelayHost {
+    pub id: RelayId,
+    /// Indexed by port.
+    pub wires: Vec<Wire>,
+    private_key: PrivateKey,
+    clock: Clock,
+    process: Option<Box<Process>>,
+    /// The cells in flight or in the socket buffer of each port.
+    inbound_cells: Vec<VecDeque<CellBatch>>,
+    /// The arrival time of the first cell in each queue of `inbound_cells`.
+    next_arrivals_ns: Vec<u64>,
+    inputs: VecDeque<(u64, RelayInput)>,
+    /// The end of the latest pause.
+    resume_ns: Option<u64>,
+    /// When [`run_events`](Self::run_events) is next due.
+    pub wake_ns: u64,
+}
+
+impl RelayHost {
+    pub fn new(
+        id: RelayId,
+        private_key: PrivateKey,
+        wires: Vec<Wire>,
+        environment: &mut Environment,
+    ) -> Self {
+        let uptime_ns = environment.random.random_range(10 * NS_PER_S..10_000_000 * NS_PER_S);
+        let drift_ppm = environment.options.host_timing.draw_drift_ppm(&mut environment.random);
+        Self {
+            id,
+            private_key,
+            clock: Clock::new(uptime_ns, drift_ppm),
+            process: None,
+            inbound_cells: wires.iter().map(|_| VecDeque::new()).collect(),
+            next_arrivals_ns: vec![u64::MAX; wires.len()],
+            wires,
+            inputs: VecDeque::new(),
+            resume_ns: None,
+            wake_ns: u64::MAX,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub fn is_link_in_service(&self, port: PortIndex) -> bool {
+        let statistics =
+            self.process.as_ref().and_then(|process| process.forwarder.get_statistics(port));
+        statistics.is_some_and(|statistics| statistics.state.is_in_service())
+    }
+
+    pub fn start_process(&mut self, now_ns: u64, environment: &mut Environment) {
+        let Environment { network, random, .. } = environment;
+        let local_ns = self.clock.to_local_ns(now_ns);
+        let ports = network.get_relay(self.id).ports.iter();
+        self.process = Some(Box::new(Process {
+            forwarder: Forwarder::new(local_ns, network, self.id, random.random()),
+            core: RelayCore::new(
+                local_ns,
+                self.id,
+                network.clone(),
+                self.private_key.clone(),
+                random.random(),
+            ),
+            monitors: ports
+                .map(|&direction| ScheduleMonitor::new(network.get_schedule(direction)))
+                .collect(),
+            connections: BTreeMap::new(),
+            timeout_ns: 0,
+            overdue_timeout_count: 0,
+            planted_delay_ns: 0,
+        }));
+        self.wake_ns = now_ns;
+    }
+
+    /// Kills the process. In half of the crashes the host loses power, so no connection is closed.
+    pub fn crash_process(&mut self, now_ns: u64, environment: &mut Environment) {
+        let Some(process) = self.process.take() else { return };
+        for port in (0..self.wires.len()).map(PortIndex::from_index) {
+            environment
+                .counters
+                .add_link(&process.forwarder.get_statistics(port).unwrap_or_default());
+        }
+        if environment.random.random() {
+            for &connection in process.connections.values() {
+                environment.send_to_client(now_ns, connection, ClientInput::Disconnected);
+            }
+        }
+        self.inbound_cells.iter_mut().for_each(VecDeque::clear);
+        self.next_arrivals_ns.fill(u64::MAX);
+        self.resume_ns = None;
+        self.wake_ns = now_ns;
+    }
+
+    pub fn pause_process(&mut self, resume_ns: u64) {
+        if self.is_running() {
+            self.resume_ns = self.resume_ns.max(Some(resume_ns));
+            self.wake_ns = self.wake_ns.max(resume_ns);
+        }
+    }
+
+    pub fn set_clock_drift(&mut self, now_ns: u64, drift_ppm: f64) {
+        self.clock.set_drift(now_ns, drift_ppm);
+        self.request_wake(now_ns);
+    }
+
+    /// Queues `input`, which arrives at `arrival_ns`. Arrival times never decrease.
+    pub fn push_input(&mut self, arrival_ns: u64, input: RelayInput) {
+        self.inputs.push_back((arrival_ns, input));
+        self.request_wake(arrival_ns);
+    }
+
+    fn request_wake(&mut self, time_ns: u64) {
+        self.wake_ns = self.wake_ns.min(time_ns).max(self.resume_ns.unwrap_or(0));
+    }
+
+    /// Runs everything that is due at `now_ns`.
+    pub fn run_events(&mut self, now_ns: u64, environment: &mut Environment) {
+        let mut process = self.process.take();
+        let mut has_input = false;
+        while let Some((_, input)) =
+            self.inputs.pop_front_if(|(arrival_ns, _)| *arrival_ns <= now_ns)
+        {
+            self.handle_input(process.as_deref_mut(), now_ns, input, environment);
+            has_input = true;
+        }
+        self.wake_ns = self.inputs.front().map_or(u64::MAX, |(arrival_ns, _)| *arrival_ns);
+        let Some(mut process) = process else { return };
+        let local_ns = self.clock.to_local_ns(now_ns);
+        let prepare_ns = self.run_pacer(&mut process, now_ns, environment);
+        has_input |= self.forward_events(&mut process, now_ns, environment);
+        if has_input || process.timeout_ns <= local_ns {
+            self.run_core(&mut process, now_ns, environment);
+        }
+        self.request_wake(
+            self.clock.to_virtual_ns(prepare_ns.min(process.timeout_ns)).max(now_ns + 1),
+        );
+        self.process = Some(process);
+    }
+}

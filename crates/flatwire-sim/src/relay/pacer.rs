@@ -1,0 +1,106 @@
+//! The pacer thread in virtual time. Like the real one, it reads its sockets only before a slot.
+
+use flatwire_model::{NS_PER_MS, PortIndex};
+use rand::RngExt;
+
+use super::{Process, RelayHost};
+use crate::shard::Environment;
+use crate::wire::CellBatch;
+
+/// Time after a pause in which slots may be late or skipped.
+const CATCH_UP_NS: u64 = 500 * NS_PER_MS;
+/// A paused relay's socket holds this many bytes, and drops later cells.
+const SOCKET_BUFFER_BYTES: usize = 1 << 20;
+const MAX_FREE_BUFFER_COUNT: usize = 1_024;
+
+impl RelayHost {
+    /// Queues cells that a neighbor has sent.
+    pub fn push_cells(&mut self, batch: CellBatch) {
+        let port_index = batch.destination.port.to_index();
+        let queue = &mut self.inbound_cells[port_index];
+        let is_full = Some(batch.arrival_ns) < self.resume_ns
+            && queue.len() * batch.buffer.len() > SOCKET_BUFFER_BYTES;
+        if self.process.is_some() && !is_full {
+            self.next_arrivals_ns[port_index] =
+                self.next_arrivals_ns[port_index].min(batch.arrival_ns);
+            queue.push_back(batch);
+        }
+    }
+
+    /// Sends the slots that are due, and returns the next prepare time on the relay's clock.
+    pub(super) fn run_pacer(
+        &mut self,
+        process: &mut Process,
+        now_ns: u64,
+        environment: &mut Environment,
+    ) -> u64 {
+        let local_ns = self.clock.to_local_ns(now_ns);
+        while let Some(slot) = process.forwarder.poll_slot() {
+            if slot.prepare_ns > local_ns {
+                return slot.prepare_ns;
+            }
+            for port_index in 0..self.next_arrivals_ns.len() {
+                while self.next_arrivals_ns[port_index] <= now_ns {
+                    self.receive_cell(process, port_index, environment);
+                }
+            }
+            self.send_slot(process, now_ns, slot.port, environment);
+        }
+        u64::MAX
+    }
+
+    fn receive_cell(
+        &mut self,
+        process: &mut Process,
+        port_index: usize,
+        environment: &mut Environment,
+    ) {
+        let queue = &mut self.inbound_cells[port_index];
+        let batch = &mut queue[0];
+        if batch.loss_rate == 0.0 || !environment.random.random_bool(batch.loss_rate) {
+            let cell = &batch.buffer[batch.offset..][..batch.cell_bytes];
+            process.forwarder.handle_cell(
+                self.clock.to_local_ns(batch.arrival_ns),
+                batch.destination.port,
+                cell,
+            );
+        }
+        batch.offset += batch.cell_bytes;
+        batch.arrival_ns += batch.cell_spacing_ns;
+        if let Some(batch) = queue.pop_front_if(|batch| batch.offset == batch.buffer.len())
+            && environment.free_buffers.len() < MAX_FREE_BUFFER_COUNT
+        {
+            environment.free_buffers.push(batch.buffer);
+        }
+        self.next_arrivals_ns[port_index] =
+            queue.front().map_or(u64::MAX, |batch| batch.arrival_ns);
+    }
+
+    fn send_slot(
+        &mut self,
+        process: &mut Process,
+        now_ns: u64,
+        port: PortIndex,
+        environment: &mut Environment,
+    ) {
+        let mut buffer = environment.free_buffers.pop().unwrap_or_default();
+        let local_ns = self.clock.to_local_ns(now_ns);
+        let Some(slot) = process.forwarder.fill_slot(local_ns, port, &mut buffer) else { return };
+        let wire = &mut self.wires[port.to_index()];
+        let send_ns =
+            wire.draw_send_time_ns(&slot, environment.options.host_timing, &mut environment.random)
+                + std::mem::take(&mut process.planted_delay_ns);
+        process.forwarder.record_send(&slot, send_ns, false);
+        let is_recovering =
+            self.resume_ns.is_some_and(|resume_ns| now_ns < resume_ns + CATCH_UP_NS);
+        let is_on_schedule =
+            process.monitors[port.to_index()].check_slot(&buffer, send_ns, is_recovering);
+        environment.counters.off_schedule_slots += u64::from(!is_on_schedule);
+        let send_ns = self.clock.to_virtual_ns(send_ns).max(now_ns);
+        environment.sent_cells.push(wire.send_cells(
+            send_ns,
+            slot.schedule.cell_bytes.into(),
+            buffer,
+        ));
+    }
+}

@@ -1,0 +1,117 @@
+//! The outcome of a simulation.
+
+use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
+
+use flatwire_audit::history::HistoryReport;
+use flatwire_proto::LinkStatistics;
+use flatwire_replay::{Observation, write_results};
+use flatwire_report::{Check, Report, RunInfo, write_report};
+use flatwire_scenario::output::{AdmissionRow, write_schedule};
+use flatwire_scenario::{FileError, Scenario};
+
+use crate::SimulationOptions;
+
+/// Totals over all relays, from the cold start to the end of the checks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize)]
+pub struct Counters {
+    pub virtual_time_ns: u64,
+    pub sent_cells: u64,
+    pub off_schedule_slots: u64,
+    pub guaranteed_bytes: u64,
+    pub control_bytes: u64,
+    pub overdue_records: u64,
+    pub retransmitted_records: u64,
+    pub dropped_records: u64,
+    /// The number of terms that had a leader.
+    pub leader_count: usize,
+    /// The largest share of its budget that a record needs on an ideal link, if none arrives early.
+    pub peak_link_load: f64,
+}
+
+impl Counters {
+    pub(crate) fn add_link(&mut self, link: &LinkStatistics) {
+        let LinkStatistics { sent_cells, guaranteed_bytes, control_bytes, .. } = *link;
+        let LinkStatistics { overdue_records, retransmitted_records, dropped_records, .. } = *link;
+        self.add_shard(&Self {
+            sent_cells,
+            guaranteed_bytes,
+            control_bytes,
+            overdue_records,
+            retransmitted_records,
+            dropped_records,
+            ..Self::default()
+        });
+    }
+
+    pub(crate) fn add_shard(&mut self, shard: &Self) {
+        self.sent_cells += shard.sent_cells;
+        self.off_schedule_slots += shard.off_schedule_slots;
+        self.guaranteed_bytes += shard.guaranteed_bytes;
+        self.control_bytes += shard.control_bytes;
+        self.overdue_records += shard.overdue_records;
+        self.retransmitted_records += shard.retransmitted_records;
+        self.dropped_records += shard.dropped_records;
+    }
+}
+
+/// What the clients saw, and the verdict of every check.
+pub struct SimulationResult {
+    pub scenario: Arc<Scenario>,
+    pub options: SimulationOptions,
+    /// In time order.
+    pub observations: Vec<Observation>,
+    /// One for each flow of the scenario.
+    pub admissions: Vec<AdmissionRow>,
+    pub history: HistoryReport,
+    pub checks: Vec<Check>,
+    pub counters: Counters,
+    /// From the start of all processes to the first answer to a flow request.
+    pub cold_start_ns: Option<u64>,
+}
+
+impl SimulationResult {
+    /// Returns the name and a description of each violated clause and each failed check.
+    pub fn list_failures(&self) -> Vec<(String, String)> {
+        let violations = self.history.violations.0.iter().map(|(kind, occurrences)| {
+            (
+                format!("{kind:?}"),
+                format!("{} times, such as: {}", occurrences.count, occurrences.examples[0]),
+            )
+        });
+        let checks = self.checks.iter().filter(|check| !check.has_passed);
+        violations.chain(checks.map(|check| (check.name.clone(), check.detail.clone()))).collect()
+    }
+
+    /// Writes the files of a lab run, apart from captures, to `output_directory`.
+    pub fn write_output(mut self, output_directory: &Path) -> Result<Report, FileError> {
+        std::fs::create_dir_all(output_directory)
+            .map_err(|error| FileError::new(output_directory, error))?;
+        write_schedule(output_directory, &self.scenario.network)?;
+        write_results(output_directory, &self.scenario, &mut self.observations)?;
+        drop(self.observations);
+        let run = RunInfo {
+            mode: "simulated".to_owned(),
+            cold_start_ns: self.cold_start_ns,
+            checks: self.checks,
+            details: serde_json::json!({ "options": self.options, "counters": self.counters }),
+            ..RunInfo::default()
+        };
+        write_report(&self.scenario, output_directory, run)
+    }
+}
+
+impl fmt::Display for SimulationResult {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.history)?;
+        for Check { name, has_passed, detail } in &self.checks {
+            writeln!(
+                formatter,
+                "{name} {}: {detail}",
+                if *has_passed { "held" } else { "VIOLATED" }
+            )?;
+        }
+        writeln!(formatter, "{:?}", self.counters)
+    }
+}

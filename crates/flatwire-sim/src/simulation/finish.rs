@@ -1,0 +1,167 @@
+//! The end of a run: the wait for outstanding answers and releases, and the checks.
+
+use std::collections::BTreeSet;
+
+use flatwire_model::{Grant, NS_PER_MS, NS_PER_S, NodeId, RelayId};
+use flatwire_replay::{History, create_admission_rows, get_drain_timeout_ns};
+use flatwire_report::Check;
+use flatwire_report::history::audit_history_rows;
+
+use super::{BOOT_NS, POLL_INTERVAL_NS, Simulation};
+use crate::checks::booking::find_peak_load;
+use crate::checks::ledger::find_ledger_errors;
+use crate::{Counters, SimulationResult};
+
+/// Time after the replay within which closed flows and replaced routes must be released.
+const RELEASE_TIMEOUT_NS: u64 = 15 * NS_PER_S;
+const RELEASE_POLL_INTERVAL_NS: u64 = 500 * NS_PER_MS;
+
+impl Simulation {
+    /// Returns the grants in the leader's ledger, or none if there is no leader.
+    pub fn list_grants(&self) -> Vec<Grant> {
+        let handle = self.find_leader().and_then(|(_, planner)| planner.get_handle());
+        let Some(handle) = handle else { return Vec::new() };
+        handle.read_state(|state| {
+            state.iter_flows().map(|record| Grant::clone(&record.grant)).collect()
+        })
+    }
+
+    /// Replays the rest of the scenario, waits for the outstanding answers and checks the run.
+    pub fn finish_replay(mut self) -> SimulationResult {
+        self.replay_until(self.scenario.manifest.duration_ns());
+        let drain_end_ns = self.now_ns + get_drain_timeout_ns(&self.scenario);
+        while self.now_ns < drain_end_ns
+            && !self.iter_progress().all(|progress| progress.is_drained())
+        {
+            self.advance_time(self.now_ns + POLL_INTERVAL_NS);
+        }
+        let ledger_check = self.wait_for_ledger();
+        let (counters, booking_check) = self.stop_relays();
+        let schedule_check = Check {
+            name: "link schedules".to_owned(),
+            has_passed: counters.off_schedule_slots == 0,
+            detail: format!(
+                "{} slots off schedule among {} cells",
+                counters.off_schedule_slots, counters.sent_cells
+            ),
+        };
+        let Self { scenario, options, observations, cold_start_ns, .. } = self;
+        let admissions = create_admission_rows(&scenario, &observations);
+        let history = audit_history_rows(
+            &scenario,
+            &admissions,
+            History::new(&scenario, &observations).iter_rows(),
+        )
+        .expect("the replay records only flows and messages of the scenario");
+        let checks = vec![schedule_check, booking_check, ledger_check];
+        SimulationResult {
+            scenario,
+            options,
+            observations,
+            admissions,
+            history,
+            checks,
+            counters,
+            cold_start_ns,
+        }
+    }
+
+    /// Returns the relays that `start` reaches over links that are in service at both ends.
+    fn find_reachable_relays(&self, start: RelayId) -> BTreeSet<RelayId> {
+        let network = &self.scenario.network;
+        let is_in_service = |direction| {
+            let (shard_index, relay_index) =
+                self.partition.locations[network.get_sender(direction).to_index()];
+            self.shards[shard_index].relays[relay_index]
+                .is_link_in_service(network.get_port(direction))
+        };
+        let (mut reachable, mut stack) = (BTreeSet::new(), vec![start]);
+        while let Some(relay) = stack.pop() {
+            if reachable.insert(relay) {
+                let ports = network.get_relay(relay).ports.iter();
+                let directions =
+                    ports.filter(|id| is_in_service(**id) && is_in_service(id.to_reverse()));
+                stack.extend(directions.map(|&direction| network.get_receiver(direction)));
+            }
+        }
+        reachable
+    }
+
+    /// Returns the errors of the leader's ledger, or `None` if a fault leaves the grid without one.
+    fn inspect_ledger(&mut self) -> Option<Vec<String>> {
+        for shard in &mut self.shards {
+            self.observations.extend(shard.replay.drain_observations());
+        }
+        self.observations.sort_by_key(|observation| observation.time_ns);
+        let get_relay = |id| self.scenario.network.get_host_relay(NodeId::Planner(id));
+        let Some((_, leader)) = self.find_leader() else {
+            let planners = Vec::from_iter(self.shards.iter().flat_map(|shard| &shard.planners));
+            let reachable = self.find_reachable_relays(get_relay(planners[0].id));
+            let is_leader_due = planners.iter().all(|planner| {
+                planner.get_handle().is_some()
+                    && !planner.is_partitioned
+                    && reachable.contains(&get_relay(planner.id))
+            });
+            return is_leader_due
+                .then(|| vec!["all planners are connected, but none leads".to_owned()]);
+        };
+        let reachable = self.find_reachable_relays(get_relay(leader.id));
+        let admissions = create_admission_rows(&self.scenario, &self.observations);
+        Some(leader.get_handle()?.read_state(|state| {
+            find_ledger_errors(state, &self.scenario, &admissions, |relay| {
+                reachable.contains(&relay)
+            })
+        }))
+    }
+
+    fn wait_for_ledger(&mut self) -> Check {
+        let end_ns = self.now_ns + RELEASE_TIMEOUT_NS;
+        let (has_passed, detail) = loop {
+            match self.inspect_ledger().as_deref() {
+                None => {
+                    break (true, "not checked: the faults leave no leader at the end".to_owned());
+                }
+                Some([]) => {
+                    break (true, "no dropped, duplicated or leaked reservation".to_owned());
+                }
+                Some(errors) if self.now_ns >= end_ns => {
+                    break (false, format!("{} errors, such as: {}", errors.len(), errors[0]));
+                }
+                Some(_) => self.advance_time(self.now_ns + RELEASE_POLL_INTERVAL_NS),
+            }
+        };
+        Check { name: "ledger".to_owned(), has_passed, detail }
+    }
+
+    /// Collects the counters and records of all relays, and checks the records for double-booking.
+    fn stop_relays(&mut self) -> (Counters, Check) {
+        let (mut counters, mut jobs) = (Counters::default(), Vec::new());
+        for mut shard in self.shards.drain(..) {
+            for relay in &mut shard.relays {
+                relay.crash_process(self.now_ns, &mut shard.environment);
+            }
+            counters.add_shard(&shard.environment.counters);
+            jobs.append(&mut shard.environment.jobs);
+        }
+        let network = &self.scenario.network;
+        let peak = find_peak_load(network, jobs);
+        counters.peak_link_load = peak.map_or(0.0, |(_, load)| load);
+        counters.leader_count = self.leaders.len();
+        counters.virtual_time_ns = self.now_ns - BOOT_NS;
+        let detail = peak.map_or("no record was sent".to_owned(), |(direction, load)| {
+            format!(
+                "the peak is {:.1}% of a budget, on {}",
+                load * 100.0,
+                network.format_direction(direction)
+            )
+        });
+        (
+            counters,
+            Check {
+                name: "link booking".to_owned(),
+                has_passed: counters.peak_link_load <= 1.0,
+                detail,
+            },
+        )
+    }
+}
