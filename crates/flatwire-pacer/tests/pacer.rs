@@ -132,6 +132,7 @@ fn exchange_records(nodes: &mut [Node; 2]) {
 #[test]
 fn every_wait_strategy_forwards_without_allocating_and_survives_junk_and_new_addresses() {
     use WaitStrategy::*;
+    IS_TEST_THREAD.set(true);
     for wait_strategy in [Coalesce, Sleep, KeepAwake, Spin] {
         let addresses = find_free_addresses();
         let mut nodes = start_pair(addresses, wait_strategy);
