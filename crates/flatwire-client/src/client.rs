@@ -135,6 +135,11 @@ impl Client {
         self.get_shared().wait_until(|state, _| state.events.pop_front()).await
     }
 
+    /// Returns whether at least one home relay is attached.
+    pub fn is_attached(&self) -> bool {
+        self.get_shared().lock_state().core.is_attached()
+    }
+
     /// Returns the endpoint's name.
     pub fn get_endpoint(&self) -> &str {
         &self.0.endpoint

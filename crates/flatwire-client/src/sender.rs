@@ -32,9 +32,22 @@ impl FlowSender {
 
     /// Sends a message without blocking, and returns a future of its outcomes.
     pub fn send_tracked(&self, payload: impl Into<Bytes>) -> Result<PendingMessage, Rejection> {
+        self.send_aged(payload, Duration::ZERO)
+    }
+
+    /// Like [`Self::send_tracked`], for a message that has already used `age` of its bound.
+    pub fn send_aged(
+        &self,
+        payload: impl Into<Bytes>,
+        age: Duration,
+    ) -> Result<PendingMessage, Rejection> {
+        if age >= Duration::from_nanos(self.info.bound_ns) {
+            return Err(Rejection::Expired);
+        }
         let payload = payload.into();
         self.client.get_shared().update_state(|state, now_ns| {
-            let sequence = self.submit_message(state, now_ns, payload)?;
+            let origin_ns = now_ns.saturating_sub(age.as_nanos() as u64);
+            let sequence = self.submit_message(state, origin_ns, payload)?;
             let (collector, pending) =
                 OutcomeCollector::new(sequence, self.info.spec.destinations.len());
             state.collectors.insert((self.info.flow, sequence), collector);

@@ -4,6 +4,7 @@
 #![allow(unsafe_code)]
 
 pub mod clock;
+pub mod ethernet;
 pub mod notifier;
 pub mod thread;
 pub mod udp;

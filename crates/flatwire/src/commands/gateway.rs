@@ -1,8 +1,30 @@
+//! `flatwire gateway`.
+
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-#[derive(clap::Subcommand)]
-pub enum Command {}
+use flatwire_gateway::{GatewayConfig, run_gateway};
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Carry GOOSE, UDP and TCP devices over flows
+    Gateway {
+        /// The gateway's configuration file
+        #[arg(long, value_name = "FILE", default_value = "/etc/flatwire/gateway.toml")]
+        config: PathBuf,
+        /// Validate the file, print the flows that it requests and exit
+        #[arg(long)]
+        check: bool,
+    },
+}
+
+pub fn run_command(Command::Gateway { config, check }: Command) -> anyhow::Result<ExitCode> {
+    let config = GatewayConfig::read(&config)?;
+    if check {
+        print!("{config}");
+    } else {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(run_gateway(config))?;
+    }
+    Ok(ExitCode::SUCCESS)
 }

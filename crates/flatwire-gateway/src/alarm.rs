@@ -1,0 +1,188 @@
+//! Alarms for the control room, since a device cannot be told that its message failed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt::Display;
+use std::io::Write;
+use std::os::unix::net::UnixDatagram;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, SystemTime};
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use serde::Serialize;
+use tokio::sync::broadcast;
+
+/// Alarms that a new reader of the event stream gets first.
+const HISTORY_CAPACITY: usize = 1_024;
+/// Least time between two events of one kind and service, except for changes of state.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum AlarmKind {
+    MessageRejected,
+    MessageFailed,
+    MessageUnexpected,
+    StreamReset,
+    DeviceError,
+    RelayRefused,
+    FlowUnavailable,
+    FlowDegraded,
+    FlowDown,
+    FlowProtected,
+    PartnerLost,
+    PartnerFound,
+    Active,
+    Standby,
+}
+
+impl AlarmKind {
+    fn is_notice(self) -> bool {
+        matches!(self, Self::FlowProtected | Self::PartnerFound | Self::Active | Self::Standby)
+    }
+
+    fn is_state_change(self) -> bool {
+        self.is_notice() || matches!(self, Self::FlowDegraded | Self::FlowDown | Self::PartnerLost)
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Alarm {
+    unix_time_ms: u128,
+    /// Empty for an alarm about the gateway as a whole.
+    service: String,
+    kind: AlarmKind,
+    detail: String,
+    /// Occurrences of this kind for this service since the start, suppressed ones included.
+    total_count: u64,
+}
+
+type Labels<const COUNT: usize> = [(&'static str, String); COUNT];
+
+#[derive(Default)]
+struct History {
+    alarms: VecDeque<Alarm>,
+    last_times: BTreeMap<(String, AlarmKind), Instant>,
+}
+
+/// The alarms and metrics of one gateway. Raising an alarm never blocks on a reader.
+pub(crate) struct Alarms {
+    history: Mutex<History>,
+    channel: broadcast::Sender<Alarm>,
+    alarm_counts: Family<Labels<2>, Counter>,
+    message_counts: Family<Labels<2>, Counter>,
+    flow_states: Family<Labels<1>, Gauge>,
+    is_active: Gauge,
+}
+
+impl Alarms {
+    pub fn new() -> Arc<Self> {
+        let (history, alarm_counts, message_counts, flow_states, is_active) = Default::default();
+        let channel = broadcast::Sender::new(HISTORY_CAPACITY);
+        Arc::new(Self { history, channel, alarm_counts, message_counts, flow_states, is_active })
+    }
+
+    pub fn raise(&self, service: &str, kind: AlarmKind, detail: impl Display) {
+        let total_count = self.update_metrics(service, kind);
+        let mut history = self.history.lock().expect("no holder of the lock panics");
+        let key = (service.to_owned(), kind);
+        if !kind.is_state_change()
+            && history.last_times.get(&key).is_some_and(|time| time.elapsed() < REPEAT_INTERVAL)
+        {
+            return;
+        }
+        history.last_times.insert(key, Instant::now());
+        let unix_time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+        let alarm = Alarm {
+            unix_time_ms,
+            service: service.to_owned(),
+            kind,
+            detail: format!("{detail:#}"),
+            total_count,
+        };
+        if history.alarms.len() == HISTORY_CAPACITY {
+            history.alarms.pop_front();
+        }
+        history.alarms.push_back(alarm.clone());
+        let _ = self.channel.send(alarm);
+    }
+
+    /// Returns the recent alarms and a receiver for the later ones.
+    pub fn subscribe(&self) -> (VecDeque<Alarm>, broadcast::Receiver<Alarm>) {
+        let history = self.history.lock().expect("no holder of the lock panics");
+        (history.alarms.clone(), self.channel.subscribe())
+    }
+
+    /// Returns the counter of the messages that `service` has `sent` or `received`.
+    pub fn get_message_counter(&self, service: &str, direction: &str) -> Counter {
+        self.message_counts
+            .get_or_create_owned(&[("service", service.into()), ("direction", direction.into())])
+    }
+
+    pub fn build_registry(&self) -> Registry {
+        let mut registry = Registry::with_prefix("flatwire_gateway");
+        registry.register("alarms", "Alarms by service and kind", self.alarm_counts.clone());
+        registry.register(
+            "messages",
+            "Messages to and from the overlay",
+            self.message_counts.clone(),
+        );
+        registry.register(
+            "flow_state",
+            "0 protected, 1 degraded, 2 down or not open",
+            self.flow_states.clone(),
+        );
+        registry.register("active", "1 if active, 0 if standby", self.is_active.clone());
+        registry
+    }
+
+    /// Starts a thread that copies each alarm to syslog and to standard error, which may block.
+    pub fn start_logger(&self, syslog_socket: PathBuf) -> std::io::Result<()> {
+        const DAEMON_WARNING: u8 = 28;
+        const DAEMON_NOTICE: u8 = 29;
+        let socket = UnixDatagram::unbound()?;
+        socket.set_write_timeout(Some(REPEAT_INTERVAL))?;
+        let mut receiver = self.channel.subscribe();
+        std::thread::spawn(move || {
+            while !receiver.is_closed() {
+                let Ok(Alarm { service, kind, detail, total_count, .. }) = receiver.blocking_recv()
+                else {
+                    continue;
+                };
+                let priority = if kind.is_notice() { DAEMON_NOTICE } else { DAEMON_WARNING };
+                let text = format!(
+                    "{kind} service={service:?} total_count={total_count} detail={detail:?}"
+                );
+                let line = format!("<{priority}>flatwire-gateway[{}]: {text}", std::process::id());
+                let _ = socket.send_to(line.as_bytes(), &syslog_socket);
+                let _ = writeln!(std::io::stderr(), "{text}");
+            }
+        });
+        Ok(())
+    }
+
+    /// Returns the new total of `kind` for `service`.
+    fn update_metrics(&self, service: &str, kind: AlarmKind) -> u64 {
+        let set_flow_state =
+            |value| self.flow_states.get_or_create(&[("service", service.into())]).set(value);
+        match kind {
+            AlarmKind::FlowProtected => set_flow_state(0),
+            AlarmKind::FlowDegraded => set_flow_state(1),
+            AlarmKind::FlowDown | AlarmKind::FlowUnavailable => set_flow_state(2),
+            AlarmKind::Active => self.is_active.set(1),
+            AlarmKind::Standby => {
+                self.flow_states.clear();
+                self.is_active.set(0)
+            }
+            _ => 0,
+        };
+        self.alarm_counts
+            .get_or_create(&[("service", service.into()), ("kind", kind.to_string())])
+            .inc()
+            + 1
+    }
+}

@@ -1,0 +1,171 @@
+//! The gateway's configuration file.
+
+mod profile;
+mod service;
+
+use std::fmt;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use flatwire_client::RelayAddress;
+use flatwire_config::file::{read_text, read_toml};
+use flatwire_config::{ConfigError, FormatVersion};
+use serde::Deserialize;
+use toml::Spanned;
+
+pub(crate) use self::service::{Device, Service};
+use self::service::{GooseTable, TcpTable, UdpTable};
+
+const DEFAULT_MONITOR_PORT: u16 = 9471;
+const DEFAULT_SYSLOG_SOCKET: &str = "/dev/log";
+const MAX_SERVICE_COUNT: usize = 4_096;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ConfigFile {
+    #[serde(rename = "format_version")]
+    _format_version: FormatVersion,
+    endpoint: String,
+    relays: Spanned<Vec<RelayAddress>>,
+    monitor_address: Option<SocketAddr>,
+    syslog_socket: Option<PathBuf>,
+    redundancy: Option<RedundancyConfig>,
+    #[serde(default)]
+    goose: Vec<Spanned<GooseTable>>,
+    #[serde(default)]
+    udp: Vec<Spanned<UdpTable>>,
+    #[serde(default)]
+    tcp: Vec<Spanned<TcpTable>>,
+}
+
+/// The UDP addresses between which a redundant pair exchanges heartbeats.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct RedundancyConfig {
+    pub listen: SocketAddr,
+    pub partner: SocketAddr,
+}
+
+/// A validated configuration. It displays as one line for each service.
+#[derive(Clone, Debug)]
+pub struct GatewayConfig {
+    pub(crate) endpoint: String,
+    pub(crate) relays: Vec<RelayAddress>,
+    pub(crate) monitor_address: SocketAddr,
+    pub(crate) syslog_socket: PathBuf,
+    pub(crate) redundancy: Option<RedundancyConfig>,
+    pub(crate) services: Vec<Service>,
+}
+
+/// A cause with the byte offset of the value that it refers to.
+type LocatedError = (usize, String);
+
+impl GatewayConfig {
+    /// Reads the file at `path`. Relative paths in it start at the file's directory.
+    pub fn read(path: &Path) -> Result<Self, ConfigError> {
+        Self::validate(read_toml(path)?, path.parent().unwrap_or(path)).or_else(
+            |(offset, cause)| {
+                let line =
+                    read_text(path)?.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+                Err(ConfigError::new(path, format!("line {line}: {cause}")))
+            },
+        )
+    }
+
+    fn validate(file: ConfigFile, directory: &Path) -> Result<Self, LocatedError> {
+        if !(1..=2).contains(&file.relays.get_ref().len()) {
+            return Err((file.relays.span().start, "relays must list 1 or 2 home relays".into()));
+        }
+        let mut config = Self {
+            endpoint: file.endpoint,
+            relays: file.relays.into_inner(),
+            monitor_address: file
+                .monitor_address
+                .unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_MONITOR_PORT).into()),
+            syslog_socket: directory
+                .join(file.syslog_socket.unwrap_or(DEFAULT_SYSLOG_SOCKET.into())),
+            redundancy: file.redundancy,
+            services: Vec::new(),
+        };
+        let paths = config.relays.iter_mut().flat_map(|relay| match relay {
+            RelayAddress::Unix(socket) => vec![socket],
+            RelayAddress::Tls(tls) => vec![
+                &mut tls.relay_certificate_file,
+                &mut tls.certificate_file,
+                &mut tls.private_key_file,
+            ],
+        });
+        paths.for_each(|path| *path = directory.join(&path));
+        config.add_services(file.goose)?;
+        config.add_services(file.udp)?;
+        config.add_services(file.tcp)?;
+        Ok(config)
+    }
+
+    fn add_services<T: TryInto<Service, Error = String>>(
+        &mut self,
+        tables: Vec<Spanned<T>>,
+    ) -> Result<(), LocatedError> {
+        tables.into_iter().try_for_each(|table| {
+            let offset = table.span().start;
+            table
+                .into_inner()
+                .try_into()
+                .and_then(|service| self.add_service(service))
+                .map_err(|cause| (offset, cause))
+        })
+    }
+
+    fn add_service(&mut self, service: Service) -> Result<(), String> {
+        if self.services.len() >= MAX_SERVICE_COUNT {
+            return Err(format!("the file exceeds the limit of {MAX_SERVICE_COUNT} services"));
+        }
+        if service.peers.contains(&self.endpoint) {
+            return Err(format!("peer {:?} is this gateway's own endpoint", self.endpoint));
+        }
+        for other in &self.services {
+            if other.name == service.name {
+                return Err(format!("service name {:?} is already defined", service.name));
+            }
+            if let (
+                Device::Goose { interface, filter },
+                Device::Goose { interface: other_interface, filter: other_filter },
+            ) = (&service.device, &other.device)
+                && interface == other_interface
+                && filter.overlaps(other_filter)
+                && let Some(peer) = service.peers.iter().find(|peer| other.peers.contains(peer))
+            {
+                return Err(format!(
+                    "service {:?} already carries these frames to {peer:?}",
+                    other.name
+                ));
+            }
+        }
+        self.services.push(service);
+        Ok(())
+    }
+}
+
+impl fmt::Display for GatewayConfig {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "endpoint {}", self.endpoint)?;
+        for Service { name, peers, flow, .. } in &self.services {
+            let peers = peers.join(", ");
+            let Some(flow) = flow else {
+                writeln!(formatter, "{name}: receives from {peers}")?;
+                continue;
+            };
+            writeln!(
+                formatter,
+                "{name}: {} flow to {peers}; {:?}, {} bytes, burst {}, {}/s, protection {}",
+                flow.class,
+                flow.deadline,
+                flow.max_message_bytes,
+                flow.burst_messages,
+                flow.peak_messages_per_second,
+                flow.protection
+            )?;
+        }
+        Ok(())
+    }
+}

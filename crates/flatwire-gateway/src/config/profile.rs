@@ -1,0 +1,78 @@
+//! Flow parameters for the supported protocols.
+
+use std::time::Duration;
+
+use flatwire_client::{FlowClass, FlowOptions, Protection};
+use flatwire_model::MAX_MESSAGE_BYTES;
+use serde::Deserialize;
+
+/// Smallest `max_message_bytes`, which leaves room for data after a TCP segment's header.
+const MIN_MESSAGE_BYTES: u32 = 16;
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Profile {
+    Goose,
+    Iec104,
+    Dnp3,
+    #[serde(alias = "c37.118")]
+    C37118,
+    Management,
+}
+
+/// A service's `flow` table, which overrides its profile.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct FlowOverrides {
+    class: Option<FlowClass>,
+    deadline_ms: Option<u32>,
+    max_message_bytes: Option<u32>,
+    burst_messages: Option<u32>,
+    peak_messages_per_second: Option<f64>,
+    protection: Option<Protection>,
+}
+
+impl FlowOverrides {
+    /// Returns the parameters of a flow that `device_count` devices of `profile` share.
+    pub fn apply(
+        &self,
+        profile: Profile,
+        device_count: u32,
+        peers: &[String],
+    ) -> Result<FlowOptions, String> {
+        let (class, deadline_ms, message_bytes, burst, rate) = match profile {
+            Profile::Goose => (FlowClass::Trip, 40, 512, 8, 100.0),
+            Profile::Iec104 => (FlowClass::Control, 100, 256, 12, 200.0),
+            Profile::Dnp3 => (FlowClass::Control, 100, 304, 8, 100.0),
+            Profile::C37118 => (FlowClass::Telemetry, 100, 512, 4, 120.0),
+            Profile::Management => (FlowClass::Other, 1_000, 1_024, 8, 50.0),
+        };
+        let options = FlowOptions {
+            destinations: peers.to_vec(),
+            class: self.class.unwrap_or(class),
+            deadline: Duration::from_millis(self.deadline_ms.unwrap_or(deadline_ms).into()),
+            max_message_bytes: self.max_message_bytes.unwrap_or(message_bytes),
+            burst_messages: self.burst_messages.unwrap_or(burst * device_count),
+            peak_messages_per_second: self
+                .peak_messages_per_second
+                .unwrap_or(rate * f64::from(device_count)),
+            protection: self.protection.unwrap_or_default(),
+        };
+        if !(MIN_MESSAGE_BYTES..=MAX_MESSAGE_BYTES).contains(&options.max_message_bytes) {
+            return Err(format!(
+                "max_message_bytes must be {MIN_MESSAGE_BYTES} to {MAX_MESSAGE_BYTES}"
+            ));
+        }
+        let rate = options.peak_messages_per_second;
+        if options.deadline.is_zero()
+            || options.burst_messages == 0
+            || !rate.is_finite()
+            || rate <= 0.0
+        {
+            return Err(
+                "deadline_ms, burst_messages and peak_messages_per_second must be positive".into(),
+            );
+        }
+        Ok(options)
+    }
+}

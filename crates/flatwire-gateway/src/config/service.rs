@@ -1,0 +1,144 @@
+//! The `[[goose]]`, `[[udp]]` and `[[tcp]]` tables.
+
+use std::net::SocketAddr;
+
+use flatwire_client::FlowOptions;
+use flatwire_model::{MAX_DESTINATION_COUNT, validate_name};
+use macaddr::MacAddr6;
+use serde::Deserialize;
+
+use super::profile::{FlowOverrides, Profile};
+use crate::goose::FrameFilter;
+
+/// One kind of device traffic. Its flows in both directions bear its name.
+#[derive(Clone, Debug)]
+pub(crate) struct Service {
+    pub name: String,
+    pub peers: Vec<String>,
+    /// `None` if the service only receives.
+    pub flow: Option<FlowOptions>,
+    pub device: Device,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Device {
+    Goose { interface: String, filter: FrameFilter },
+    Udp { listen: Option<SocketAddr>, connect: Option<SocketAddr> },
+    TcpListen(SocketAddr),
+    TcpConnect(SocketAddr),
+}
+
+impl Service {
+    fn new(
+        name: String,
+        peers: Vec<String>,
+        flow: Option<FlowOptions>,
+        device: Device,
+    ) -> Result<Self, String> {
+        validate_name("service", &name)
+            .and_then(|()| peers.iter().try_for_each(|peer| validate_name("endpoint", peer)))
+            .map_err(|error| error.to_string())?;
+        if !(1..=MAX_DESTINATION_COUNT).contains(&peers.len()) {
+            return Err(format!("peers must list 1 to {MAX_DESTINATION_COUNT} endpoints"));
+        }
+        Ok(Self { name, peers, flow, device })
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct GooseTable {
+    name: String,
+    peers: Vec<String>,
+    interface: String,
+    #[serde(default)]
+    groups: Vec<String>,
+    #[serde(default)]
+    publishers: Vec<String>,
+    #[serde(default)]
+    flow: FlowOverrides,
+}
+
+impl TryFrom<GooseTable> for Service {
+    type Error = String;
+
+    fn try_from(table: GooseTable) -> Result<Self, String> {
+        let GooseTable { name, peers, interface, groups, publishers, flow } = table;
+        if groups.is_empty() && !publishers.is_empty() {
+            return Err("publishers requires groups".into());
+        }
+        let device_count = groups.len().max(publishers.len()).max(1) as u32;
+        let flow =
+            Some(flow.apply(Profile::Goose, device_count, &peers)?).filter(|_| !groups.is_empty());
+        let filter = FrameFilter {
+            groups: parse_addresses(&groups, true)?,
+            publishers: parse_addresses(&publishers, false)?,
+        };
+        Self::new(name, peers, flow, Device::Goose { interface, filter })
+    }
+}
+
+fn parse_addresses(texts: &[String], is_multicast: bool) -> Result<Vec<[u8; 6]>, String> {
+    let parse_address = |text: &String| match text.trim().parse::<MacAddr6>() {
+        Ok(address) if address.is_multicast() == is_multicast => Ok(address.into_array()),
+        _ if is_multicast => {
+            Err(format!("group {text:?} is not a multicast MAC address such as 01:0c:cd:01:00:01"))
+        }
+        _ => Err(format!("publisher {text:?} is not a unicast MAC address")),
+    };
+    texts.iter().map(parse_address).collect()
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct UdpTable {
+    name: String,
+    peers: Vec<String>,
+    profile: Profile,
+    listen: Option<SocketAddr>,
+    connect: Option<SocketAddr>,
+    #[serde(default)]
+    receive_only: bool,
+    #[serde(default)]
+    flow: FlowOverrides,
+}
+
+impl TryFrom<UdpTable> for Service {
+    type Error = String;
+
+    fn try_from(table: UdpTable) -> Result<Self, String> {
+        let UdpTable { name, peers, profile, listen, connect, receive_only, flow } = table;
+        if listen.is_none() && connect.is_none() {
+            return Err("a UDP service requires listen, connect or both".into());
+        }
+        let flow = Some(flow.apply(profile, 1, &peers)?).filter(|_| !receive_only);
+        Self::new(name, peers, flow, Device::Udp { listen, connect })
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct TcpTable {
+    name: String,
+    peer: String,
+    profile: Profile,
+    listen: Option<SocketAddr>,
+    connect: Option<SocketAddr>,
+    #[serde(default)]
+    flow: FlowOverrides,
+}
+
+impl TryFrom<TcpTable> for Service {
+    type Error = String;
+
+    fn try_from(table: TcpTable) -> Result<Self, String> {
+        let device = match (table.listen, table.connect) {
+            (Some(address), None) => Device::TcpListen(address),
+            (None, Some(address)) => Device::TcpConnect(address),
+            _ => return Err("a TCP service requires either listen or connect".into()),
+        };
+        let peers = vec![table.peer];
+        let flow = table.flow.apply(table.profile, 1, &peers)?;
+        Self::new(table.name, peers, Some(flow), device)
+    }
+}

@@ -1,0 +1,41 @@
+//! The read-only HTTP interface: Prometheus metrics and the alarm event stream.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::routing::get;
+use tokio::net::TcpListener;
+use tokio_stream::StreamExt;
+use tokio_stream::wrappers::BroadcastStream;
+
+use crate::alarm::Alarms;
+
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Serves `/metrics` and `/alarms`. The stream of a reader that falls behind ends.
+pub(crate) async fn serve_monitor(
+    listener: TcpListener,
+    alarms: Arc<Alarms>,
+) -> std::io::Result<()> {
+    let registry = Arc::new(alarms.build_registry());
+    let get_metrics = async move || {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry)
+            .expect("writing to a String succeeds");
+        ([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], text)
+    };
+    let get_alarms = async move || {
+        let (history, receiver) = alarms.subscribe();
+        let alarms =
+            tokio_stream::iter(history).chain(BroadcastStream::new(receiver).map_while(Result::ok));
+        Sse::new(alarms.map(|alarm| Event::default().json_data(alarm)))
+            .keep_alive(KeepAlive::default())
+    };
+    axum::serve(
+        listener,
+        Router::new().route("/metrics", get(get_metrics)).route("/alarms", get(get_alarms)),
+    )
+    .await
+}

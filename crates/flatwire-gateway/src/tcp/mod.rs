@@ -1,0 +1,193 @@
+//! TCP connections, terminated at each gateway and multiplexed on one flow each way.
+
+mod segment;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use flatwire_client::{Bytes, Rejection};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Mutex, MutexGuard, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use self::segment::{Kind, Segment};
+use self::stream::{Stream, WINDOW_SEGMENTS};
+use crate::alarm::AlarmKind;
+use crate::uplink::Uplink;
+
+/// Most connections of one service.
+const MAX_STREAM_COUNT: usize = 32;
+/// Capacity of a stream's queue: a window of data segments, and as many status segments.
+const STREAM_QUEUE_CAPACITY: usize = 2 * WINDOW_SEGMENTS as usize;
+/// Capacity of a service's queue.
+pub(crate) const SERVICE_QUEUE_CAPACITY: usize = MAX_STREAM_COUNT * STREAM_QUEUE_CAPACITY;
+/// The limit on connecting to a device, and on waiting for the flow to open or reset a stream.
+const SETUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Detects a device that lost power, whose connection would otherwise occupy a stream for ever.
+const DEVICE_KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+
+/// The outgoing flow of a TCP service.
+pub(crate) trait MessageSink: Send + Sync + 'static {
+    fn wait_for_capacity(&self) -> impl Future<Output = ()> + Send;
+    fn send_message(&self, payload: Bytes) -> Result<(), Rejection>;
+    fn report_reset(&self, cause: anyhow::Error);
+}
+
+impl MessageSink for Arc<Uplink> {
+    async fn wait_for_capacity(&self) {
+        Uplink::wait_for_capacity(self).await;
+    }
+
+    fn send_message(&self, payload: Bytes) -> Result<(), Rejection> {
+        Uplink::send_message(self, payload, Duration::ZERO)
+    }
+
+    fn report_reset(&self, cause: anyhow::Error) {
+        self.raise_alarm(AlarmKind::StreamReset, cause);
+    }
+}
+
+/// The side of the device connections that this gateway has.
+pub(crate) enum Role {
+    Listen(TcpListener),
+    Connect(SocketAddr),
+}
+
+pub(crate) struct TcpAdapter<S> {
+    role: Role,
+    sink: S,
+    max_message_bytes: usize,
+    /// Serves the streams in FIFO order when the flow's rate is the limit.
+    send_lock: Mutex<()>,
+}
+
+/// The queues and tasks of a service's streams. Dropping it resets every connection.
+#[derive(Default)]
+struct Streams {
+    queues: BTreeMap<u32, mpsc::Sender<Segment>>,
+    tasks: JoinSet<()>,
+}
+
+impl<S: MessageSink> TcpAdapter<S> {
+    pub fn new(role: Role, sink: S, max_message_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { role, sink, max_message_bytes, send_lock: Mutex::new(()) })
+    }
+
+    /// Serves device connections and the peer's `messages` until that queue closes.
+    pub async fn run(self: Arc<Self>, mut messages: mpsc::Receiver<Bytes>) {
+        let mut streams = Streams::default();
+        // A random start keeps a restarted gateway's streams apart from those the peer still has.
+        let mut next_id: u32 = rand::random();
+        loop {
+            tokio::select! {
+                message = messages.recv() => match message.as_ref().map(Segment::decode) {
+                    Some(Some(segment)) => self.dispatch_segment(&mut streams, segment),
+                    Some(None) => self.sink.report_reset(anyhow!("the peer's service is not TCP")),
+                    None => return,
+                },
+                socket = self.accept_connection() => {
+                    next_id = next_id.wrapping_add(1);
+                    self.start_stream(&mut streams, next_id, self.clone().announce_stream(next_id, socket));
+                }
+                Some(_) = streams.tasks.join_next() => streams.queues.retain(|_, queue| !queue.is_closed()),
+            }
+        }
+    }
+
+    async fn accept_connection(&self) -> TcpStream {
+        let Role::Listen(listener) = &self.role else { return std::future::pending().await };
+        loop {
+            match listener.accept().await.and_then(|(socket, _)| configure_socket(socket)) {
+                Ok(socket) => return socket,
+                Err(error) => {
+                    self.sink.report_reset(anyhow!(error).context("cannot accept a connection"))
+                }
+            }
+            tokio::time::sleep(ACCEPT_BACKOFF).await;
+        }
+    }
+
+    async fn announce_stream(
+        self: Arc<Self>,
+        id: u32,
+        socket: TcpStream,
+    ) -> anyhow::Result<TcpStream> {
+        self.send_signal(Kind::Open, id).await.map(|()| socket)
+    }
+
+    fn dispatch_segment(self: &Arc<Self>, streams: &mut Streams, segment: Segment) {
+        let Segment { kind, stream_id: id, .. } = segment;
+        if let Some(queue) = streams.queues.get(&id) {
+            if queue.try_send(segment).is_err() {
+                streams.queues.remove(&id);
+            }
+        } else if let (Kind::Open, Role::Connect(address)) = (kind, &self.role) {
+            self.start_stream(streams, id, connect_device(*address));
+        } else if kind != Kind::Reset && streams.tasks.len() < 2 * MAX_STREAM_COUNT {
+            let adapter = self.clone();
+            streams.tasks.spawn(async move { drop(adapter.send_signal(Kind::Reset, id).await) });
+        }
+    }
+
+    fn start_stream(
+        self: &Arc<Self>,
+        streams: &mut Streams,
+        id: u32,
+        socket: impl Future<Output = anyhow::Result<TcpStream>> + Send + 'static,
+    ) {
+        if streams.queues.len() >= MAX_STREAM_COUNT {
+            return self.sink.report_reset(anyhow!(
+                "the service exceeds the limit of {MAX_STREAM_COUNT} connections"
+            ));
+        }
+        let (queue, segments) = mpsc::channel(STREAM_QUEUE_CAPACITY);
+        streams.queues.insert(id, queue);
+        let adapter = self.clone();
+        streams.tasks.spawn(async move {
+            if let Err(error) =
+                async { Stream::new(&adapter, id, socket.await?).run(segments).await }.await
+            {
+                adapter.sink.report_reset(error);
+                let _ = adapter.send_signal(Kind::Reset, id).await;
+            }
+        });
+    }
+
+    /// Waits until the holder of the result may send one message.
+    async fn reserve_capacity(&self) -> MutexGuard<'_, ()> {
+        let reservation = self.send_lock.lock().await;
+        self.sink.wait_for_capacity().await;
+        reservation
+    }
+
+    async fn send_signal(&self, kind: Kind, id: u32) -> anyhow::Result<()> {
+        let _reservation = timeout(SETUP_TIMEOUT, self.reserve_capacity())
+            .await
+            .context("the flow is not open")?;
+        Ok(self.sink.send_message(Segment::new(kind, id).encode())?)
+    }
+}
+
+async fn connect_device(address: SocketAddr) -> anyhow::Result<TcpStream> {
+    let connect =
+        async { configure_socket(timeout(SETUP_TIMEOUT, TcpStream::connect(address)).await??) };
+    connect.await.with_context(|| format!("cannot connect to {address}"))
+}
+
+/// With a zero linger time, closing the socket resets the connection.
+fn configure_socket(socket: TcpStream) -> std::io::Result<TcpStream> {
+    SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+    SockRef::from(&socket).set_tcp_keepalive(&DEVICE_KEEPALIVE)?;
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}

@@ -1,0 +1,42 @@
+//! The example configuration, and the errors for mistakes in it.
+
+use flatwire_gateway::GatewayConfig;
+
+const EXAMPLE: &str = include_str!("../gateway.example.toml");
+
+fn describe_config(text: &str) -> Result<String, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    GatewayConfig::read(file.path()).map(|config| config.to_string()).map_err(|error| error.message)
+}
+
+#[test]
+fn profiles_supply_the_parameters_that_are_not_overridden() {
+    let description = describe_config(EXAMPLE).unwrap();
+    let expected = "north-pmu: telemetry flow to center-gateway; 100ms, 512 bytes, burst 4, 120/s, protection relay\n";
+    assert!(description.contains(expected), "{description}");
+    let windows_text = format!("\u{feff}{}", EXAMPLE.replace('\n', "\r\n"));
+    assert_eq!(
+        describe_config(&windows_text.replace("01:0c:cd:01:00:01", "01-0C-CD-01-00-01")),
+        Ok(description)
+    );
+}
+
+#[test]
+fn errors_name_the_line_and_the_cause() {
+    let overlapping = "[[goose]]\nname = 'copy'\npeers = ['east-gateway']\ninterface = 'eth1'\ngroups = ['01:0c:cd:01:00:01']\n[[udp]]";
+    let cases = [
+        ("format_version = 1", "format_version = 2", "line 2: unsupported format_version"),
+        (r#"["/run/flatwire/api.sock"]"#, "[]", "line 6: relays must list"),
+        ("01:0c:cd", "00:0c:cd", "line 18: group"),
+        ("iec104", "modbus", "line 27: unknown variant"),
+        (r#"connect = "192.0.2.10:2404""#, "", "line 24: a TCP service requires"),
+        (r#"protection = "relay""#, "max_message_bytes = 1", "line 30: max_message_bytes must"),
+        ("north-monitor", "north-rtu", "line 38: service name"),
+        ("[[udp]]", overlapping, r#"line 30: service "intertrip" already carries"#),
+    ];
+    for (original, replacement, expected) in cases {
+        let message = describe_config(&EXAMPLE.replace(original, replacement)).unwrap_err();
+        assert!(message.starts_with(expected), "{message}");
+    }
+}
