@@ -9,6 +9,8 @@
 use flatwire_model::{AdminState, Network};
 use serde::{Deserialize, Serialize};
 
+use crate::messages::{PlannerReply, encode};
+
 /// A command for a planner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OperatorRequest {
@@ -71,4 +73,21 @@ pub fn build_transitional_network(current: &Network, next: &Network) -> Network 
         }
     }
     network
+}
+
+impl From<OperatorReply> for PlannerReply {
+    fn from(reply: OperatorReply) -> Self {
+        Self::Operator(encode(&reply))
+    }
+}
+
+/// Compresses the encoding of a signed network into the form that the `signed_network` fields carry.
+pub fn compress_network(bytes: &[u8]) -> Vec<u8> {
+    miniz_oxide::deflate::compress_to_vec(bytes, 6)
+}
+
+/// Reverses [`compress_network`], for at most 64 MiB of output.
+pub fn decompress_network(archive: &[u8]) -> Result<Vec<u8>, String> {
+    miniz_oxide::inflate::decompress_to_vec_with_limit(archive, 64 << 20)
+        .map_err(|error| format!("invalid network archive: {error}"))
 }

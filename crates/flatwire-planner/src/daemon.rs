@@ -77,6 +77,7 @@ fn load_options(
     Ok(PlannerOptions {
         search_thread_count: config.search_thread_count.or(Some(default_thread_count)),
         lost_planners: lost_planners.collect::<Result<BTreeSet<_>, _>>()?,
+        node_config: Some(config.node.clone()),
         ..PlannerOptions::new(id, network.clone(), private_key, flatwire_crypto::generate_seed())
     })
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use flatwire_config::NodeConfig;
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::{ReplyHandle, Transport};
 use flatwire_crypto::PrivateKey;
@@ -21,7 +22,7 @@ use crate::executor::Executor;
 use crate::raft::membership::reconcile_membership;
 use crate::raft::{LogStore, PeerServer, Raft, Runtime, SharedReplica, StateMachine, list_members};
 use crate::rpc::{RpcClient, RpcDriver};
-use crate::service::{IncomingRequest, Resources, Service};
+use crate::service::{IncomingRequest, NodeFiles, Resources, Service};
 use crate::storage::Writer;
 use crate::{LedgerState, PlannerError, Storage};
 
@@ -42,6 +43,8 @@ pub struct PlannerOptions {
     pub search_thread_count: Option<usize>,
     /// Planners whose state the boot rule does not wait for. Entries that only they hold are lost.
     pub lost_planners: BTreeSet<PlannerId>,
+    /// Where to store new network versions and find rotated keys. Needs a multi-threaded runtime.
+    pub node_config: Option<NodeConfig>,
 }
 
 impl PlannerOptions {
@@ -59,6 +62,7 @@ impl PlannerOptions {
             seed,
             search_thread_count: None,
             lost_planners: BTreeSet::new(),
+            node_config: None,
         }
     }
 }
@@ -104,8 +108,15 @@ pub fn start_planner(
     inbound: mpsc::Receiver<ControlDatagram>,
     outbound: mpsc::Sender<ControlDatagram>,
 ) -> PlannerHandle {
-    let PlannerOptions { id, network, private_key, seed, search_thread_count, lost_planners } =
-        options;
+    let PlannerOptions {
+        id,
+        network,
+        private_key,
+        seed,
+        search_thread_count,
+        lost_planners,
+        node_config,
+    } = options;
     let mut rng = ChaCha20Rng::from_seed(seed);
     let clock = Clock::new(search_thread_count.is_some());
     let executor = search_thread_count.map(Executor::with_threads).unwrap_or_default();
@@ -129,6 +140,7 @@ pub fn start_planner(
         clock,
         executor: executor.clone(),
         gate: gate.clone(),
+        files: node_config.map(|config| NodeFiles { config, stored_version: network.version }),
         replica: replica.clone(),
         rpc: rpc.clone(),
         status: Arc::clone(&status),

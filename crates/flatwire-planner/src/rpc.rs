@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_control::{ReplyHandle, RequestError, RequestId, Transport, TransportEvent};
+use flatwire_crypto::PrivateKey;
 use flatwire_model::{ControlDatagram, ControlPriority, Network, NodeId};
 use tokio::sync::{mpsc, oneshot};
 
@@ -25,7 +26,7 @@ enum Action {
         callback: ReplyCallback,
     },
     Reply(ReplyHandle, Vec<u8>),
-    SetNetwork(Arc<Network>),
+    SetNetwork(Arc<Network>, Option<PrivateKey>),
 }
 
 /// Queues messages for the transport task. Each caller limits its own outstanding requests.
@@ -63,8 +64,8 @@ impl RpcClient {
         let _ = self.0.send(Action::Reply(handle, body));
     }
 
-    pub fn set_network(&self, network: Arc<Network>) {
-        let _ = self.0.send(Action::SetNetwork(network));
+    pub fn set_network(&self, network: Arc<Network>, private_key: Option<PrivateKey>) {
+        let _ = self.0.send(Action::SetNetwork(network, private_key));
     }
 }
 
@@ -126,11 +127,14 @@ impl RpcDriver {
                 self.callbacks.insert(request, callback);
             }
             Action::Reply(handle, body) => self.transport.send_reply(now_ns, handle, body),
-            Action::SetNetwork(network) if network.version > self.network_version => {
+            Action::SetNetwork(network, private_key) if network.version > self.network_version => {
                 self.network_version = network.version;
+                if let Some(private_key) = private_key {
+                    self.transport.set_private_key(private_key);
+                }
                 self.transport.handle_network(now_ns, network);
             }
-            Action::SetNetwork(_) => {}
+            Action::SetNetwork(..) => {}
         }
     }
 

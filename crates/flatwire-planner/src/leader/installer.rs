@@ -183,6 +183,7 @@ impl Progress {
         let network = context.state.get_network();
         self.acknowledge_relays(context.now_ns, |relay| {
             network.get_relay(relay).state == AdminState::Removed
+                && context.state.get_network_update().target.is_none()
                 && context.outages.relays.contains(&relay)
         });
         if record.phase == FlowPhase::Booked {

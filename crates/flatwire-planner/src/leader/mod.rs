@@ -87,6 +87,11 @@ impl Leader {
         leader
     }
 
+    /// Appends a command that concerns no flow to the log.
+    pub fn propose_command(&mut self, command: Command) {
+        self.proposals.push_command(command);
+    }
+
     pub fn count_degraded_flows(&self) -> usize {
         self.repairs.count_flows()
     }

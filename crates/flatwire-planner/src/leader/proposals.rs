@@ -28,6 +28,7 @@ pub(super) struct Proposals {
     next_sequence: u64,
     start_ns: u64,
     start_clock_ms: u64,
+    network_version: u64,
 }
 
 impl Proposals {
@@ -39,6 +40,7 @@ impl Proposals {
             next_sequence: first_sequence,
             start_ns: context.now_ns,
             start_clock_ms: context.state.get_clock_ms(),
+            network_version: context.state.get_network().version,
         }
     }
 
@@ -65,6 +67,7 @@ impl Proposals {
             sequence: self.next_sequence,
             clock_ms: self.start_clock_ms + (context.now_ns - self.start_ns) / NS_PER_MS,
             unix_time_ms: context.unix_time_ms,
+            network_version: self.network_version,
             commands: self.commands.drain(..command_count).collect(),
         };
         self.next_sequence += 1;

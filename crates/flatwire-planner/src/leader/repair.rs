@@ -39,7 +39,7 @@ pub(super) struct RepairQueue {
 
 fn is_degraded(context: &Context, record: &FlowRecord) -> bool {
     record.phase == FlowPhase::Active
-        && needs_repair(context.state.get_network(), context.outages, &record.grant)
+        && needs_repair(context.state.get_committed_network(), context.outages, &record.grant)
 }
 
 impl RepairQueue {

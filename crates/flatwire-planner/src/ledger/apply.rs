@@ -43,6 +43,16 @@ impl LedgerState {
         self.tombstones.remove_expired(self.clock_ms);
         let mut released = Vec::new();
         let apply_command = |command: &Command| match command {
+            Command::Book(_) | Command::Reroute { .. }
+                if batch.network_version < self.network_update.version =>
+            {
+                Err(Rejection::Obsolete)
+            }
+            Command::UploadNetwork { offset, bytes } => self.append_upload(*offset, bytes),
+            Command::StageNetwork { is_forced, .. } => {
+                self.stage_network(*is_forced, &mut released)
+            }
+            Command::CompleteNetwork { version } => self.complete_network(*version),
             Command::Book(grant) => self.book_flow(grant),
             Command::Activate(flow) => self.activate_flow(*flow),
             Command::Abort { flow, .. } => self.abort_flow(*flow, &mut released),
@@ -101,7 +111,7 @@ impl LedgerState {
         }
     }
 
-    fn close_flow(
+    pub(super) fn close_flow(
         &mut self,
         flow: FlowId,
         released: &mut Vec<Reservation>,

@@ -38,6 +38,21 @@ pub(crate) enum Command {
         relay: RelayId,
         boot_id: u64,
     },
+    /// Writes a chunk of a compressed signed network, and discards what follows it.
+    UploadNetwork {
+        offset: usize,
+        bytes: Vec<u8>,
+    },
+    /// Commits the uploaded network, and switches the ledger to its transitional form.
+    StageNetwork {
+        version: u64,
+        operator: String,
+        is_forced: bool,
+    },
+    /// Ends the transition to `version`.
+    CompleteNetwork {
+        version: u64,
+    },
 }
 
 /// The commands of one log entry. An empty batch serves as a read barrier.
@@ -49,6 +64,8 @@ pub(crate) struct Batch {
     pub clock_ms: u64,
     /// The leader's wall clock. No decision depends on it.
     pub unix_time_ms: u64,
+    /// The network version on which the routes in `commands` were searched.
+    pub network_version: u64,
     pub commands: Vec<Command>,
 }
 

@@ -8,7 +8,7 @@ use flatwire_model::{FlowId, Network, Refusal, RelayId};
 use serde::{Deserialize, Serialize};
 
 use super::tombstones::Tombstone;
-use super::{FlowRecord, LedgerState, Registration};
+use super::{FlowRecord, LedgerState, NetworkUpdate, Registration};
 
 /// A [`LedgerState`] without the indices and link demand, which are derived from the rest.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -19,6 +19,7 @@ pub(crate) struct LedgerImage {
     registrations: BTreeMap<RelayId, Registration>,
     tombstones: Vec<Tombstone>,
     flows: Vec<FlowRecord>,
+    network_update: NetworkUpdate,
 }
 
 impl LedgerState {
@@ -30,6 +31,7 @@ impl LedgerState {
             registrations: self.registrations.clone(),
             tombstones: self.tombstones.iter().cloned().collect(),
             flows: self.flows.values().cloned().collect(),
+            network_update: self.network_update.clone(),
         }
     }
 
@@ -39,6 +41,7 @@ impl LedgerState {
             next_flow: image.next_flow,
             clock_ms: image.clock_ms,
             registrations: image.registrations,
+            network_update: image.network_update,
             ..Self::new(image.network)
         };
         image.tombstones.into_iter().for_each(|tombstone| state.tombstones.insert(tombstone));

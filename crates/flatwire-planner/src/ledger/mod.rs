@@ -3,6 +3,7 @@
 mod apply;
 mod command;
 mod image;
+pub(crate) mod network_update;
 mod record;
 mod tombstones;
 
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use apply::{AppliedBatch, Rejection};
 pub(crate) use command::{Batch, Command};
 
+use network_update::NetworkUpdate;
 pub(crate) use record::{FlowKey, Reservation, create_flow_key, iter_egresses, iter_source_relays};
 pub use record::{FlowPhase, FlowRecord};
 use tombstones::Tombstones;
@@ -37,6 +39,7 @@ pub struct LedgerState {
     clock_ms: u64,
     registrations: BTreeMap<RelayId, Registration>,
     tombstones: Tombstones,
+    network_update: NetworkUpdate,
     open_flows: HashMap<FlowKey, FlowId>,
     open_flow_counts: HashMap<(EndpointId, FlowClass), usize>,
     relay_flows: BTreeSet<(RelayId, FlowId)>,
@@ -51,6 +54,7 @@ impl LedgerState {
             clock_ms: 0,
             registrations: BTreeMap::new(),
             tombstones: Tombstones::default(),
+            network_update: NetworkUpdate::default(),
             open_flows: HashMap::new(),
             open_flow_counts: HashMap::new(),
             relay_flows: BTreeSet::new(),

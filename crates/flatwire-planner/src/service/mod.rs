@@ -1,6 +1,7 @@
 //! The task that serves relays, and runs the [`Leader`](crate::leader::Leader) while Raft says that
 //! this planner leads.
 
+mod network_update;
 mod outages;
 mod tenure;
 
@@ -10,12 +11,15 @@ use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{
     LedgerVersion, PlannerReply, PlannerRequest, PlannerStatus, decode, encode,
 };
+use flatwire_control::operator::OperatorRequest;
 use flatwire_model::{NS_PER_MS, Network, PlannerId, RelayId};
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+pub(crate) use network_update::NodeFiles;
+use network_update::{PendingUpdate, build_stage_commands, describe_network, list_flows_to_drain};
 use outages::LinkState;
 use tenure::{Tenure, TenureEvent};
 
@@ -23,6 +27,7 @@ use crate::boot::BootGate;
 use crate::clock::Clock;
 use crate::executor::Executor;
 use crate::leader::{Context, PageRequest, Requester, Submission};
+use crate::ledger::{Command, LedgerState};
 use crate::raft::{Replica, SharedReplica};
 use crate::rpc::RpcClient;
 
@@ -44,6 +49,7 @@ pub(crate) struct Resources {
     pub clock: Clock,
     pub executor: Executor,
     pub gate: BootGate,
+    pub files: Option<NodeFiles>,
     pub replica: SharedReplica,
     pub rpc: RpcClient,
     pub status: Arc<Mutex<PlannerStatus>>,
@@ -108,7 +114,7 @@ impl Service {
     ) {
         let now_ns = self.resources.clock.read_ns();
         let applied_batches = std::mem::take(&mut replica.applied_batches);
-        self.update_network(now_ns, replica.state.get_network());
+        self.update_network(now_ns, &replica.state);
         self.update_role(now_ns, replica);
         let requests: Vec<_> =
             requests.filter_map(|request| self.serve_locally(now_ns, request)).collect();
@@ -146,11 +152,14 @@ impl Service {
         self.publish_status(&context);
     }
 
-    fn update_network(&mut self, now_ns: u64, network: &Arc<Network>) {
+    fn update_network(&mut self, now_ns: u64, state: &LedgerState) {
+        let network = state.get_network();
         if !Arc::ptr_eq(network, &self.network) {
             self.network = network.clone();
             self.link_state.derive_outages(now_ns, network);
-            self.resources.rpc.set_network(network.clone());
+            let Resources { id, files, rpc, .. } = &mut self.resources;
+            let private_key = files.as_mut().and_then(|files| files.store_network(state, *id));
+            rpc.set_network(network.clone(), private_key);
         }
     }
 
@@ -217,6 +226,9 @@ impl Service {
         handle: ReplyHandle,
         request: PlannerRequest,
     ) -> Option<PlannerReply> {
+        if let PlannerRequest::Operator(body) = &request {
+            return self.serve_operator(context.state, handle, decode(body)?);
+        }
         let Some(tenure) = &mut self.tenure else {
             return Some(PlannerReply::NotLeader { leader: self.status.leader });
         };
@@ -231,6 +243,46 @@ impl Service {
                     leader.handle_submission(context, Submission { requester, operation });
                 }
                 Some(PlannerReply::Accepted)
+            }
+            _ => Some(PlannerReply::Unavailable),
+        }
+    }
+
+    /// Returns the reply to `request`, unless it follows a commit.
+    fn serve_operator(
+        &mut self,
+        state: &LedgerState,
+        handle: ReplyHandle,
+        request: OperatorRequest,
+    ) -> Option<PlannerReply> {
+        let commands = match request {
+            OperatorRequest::GetNetwork { known_version } => {
+                Err(describe_network(state, known_version))
+            }
+            _ if self.tenure.is_none() => {
+                return Some(PlannerReply::NotLeader { leader: self.status.leader });
+            }
+            OperatorRequest::ListFlowsToDrain => Err(list_flows_to_drain(state)),
+            OperatorRequest::CompleteNetwork { version } => {
+                Ok(vec![Command::CompleteNetwork { version }])
+            }
+            OperatorRequest::StageNetwork { signed_network, operator, is_forced } => {
+                build_stage_commands(state, &signed_network, operator, is_forced)
+            }
+        };
+        match (commands, &mut self.tenure) {
+            (Err(reply), _) => Some(reply.into()),
+            (
+                Ok(commands),
+                Some(Tenure { leader: Some(leader), network_update: update @ None, .. }),
+            ) => {
+                *update = Some(PendingUpdate::start(
+                    handle,
+                    commands,
+                    leader,
+                    self.resources.rpc.clone(),
+                ));
+                None
             }
             _ => Some(PlannerReply::Unavailable),
         }

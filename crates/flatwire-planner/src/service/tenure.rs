@@ -11,6 +11,7 @@ use openraft::raft::WriteOption;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use super::network_update::PendingUpdate;
 use crate::executor::Executor;
 use crate::leader::{Context, Delivery, Leader, OutgoingRequest, Output, SearchJob, SearchOutput};
 use crate::ledger::{AppliedBatch, Batch};
@@ -36,6 +37,7 @@ pub(super) struct Tenure {
     pub leader_id: LeaderId,
     /// `None` until the tenure's first batch, and so every earlier entry, is applied.
     pub leader: Option<Leader>,
+    pub network_update: Option<PendingUpdate>,
     /// The sequence number of the next batch to propose.
     pub next_sequence: u64,
     /// The sequence number of the next batch to be applied.
@@ -69,6 +71,7 @@ impl Tenure {
         Self {
             leader_id,
             leader: None,
+            network_update: None,
             next_sequence,
             expected_sequence,
             events,
@@ -92,7 +95,18 @@ impl Tenure {
         }
         self.expected_sequence += 1;
         match &mut self.leader {
-            Some(leader) => leader.handle_applied(context, applied),
+            Some(leader) => {
+                if let Some(update) = &mut self.network_update
+                    && let Some(is_network_replaced) = update.handle_applied(&applied, leader)
+                {
+                    self.network_update = None;
+                    if is_network_replaced {
+                        // The speculative ledger describes the earlier network.
+                        return false;
+                    }
+                }
+                leader.handle_applied(context, applied)
+            }
             None => {
                 self.leader = Some(Leader::new(context, self.next_sequence));
                 self.announce_leadership(context);

@@ -1,0 +1,152 @@
+//! The replacement of the ledger's network by a later signed version.
+
+use std::sync::Arc;
+
+use flatwire_admission::check_bound;
+use flatwire_config::SignedNetwork;
+use flatwire_control::operator::{build_transitional_network, decompress_network};
+use flatwire_model::{AdminState, EndpointId, FlowId, Grant, Network, Refusal, RelayId, Route};
+use serde::{Deserialize, Serialize};
+
+use super::{FlowPhase, LedgerState, Rejection, Reservation};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct NetworkUpdate {
+    /// The chunks of the archive that the next `StageNetwork` commits.
+    upload: Vec<u8>,
+    /// The latest committed version, or 0 while the ledger has its initial network.
+    pub version: u64,
+    /// The compressed signed form of `version`.
+    pub archive: Option<Arc<[u8]>>,
+    /// The committed network, while the ledger uses its transitional form.
+    pub target: Option<Arc<Network>>,
+}
+
+/// Parses a compressed signed network and verifies its signature.
+pub(crate) fn extract_network(archive: &[u8]) -> Result<SignedNetwork, String> {
+    SignedNetwork::from_bytes(&decompress_network(archive)?).map_err(|error| error.to_string())
+}
+
+impl LedgerState {
+    pub(crate) fn get_network_update(&self) -> &NetworkUpdate {
+        &self.network_update
+    }
+
+    /// Returns the latest committed network, in which only the operator's choices are draining.
+    pub(crate) fn get_committed_network(&self) -> &Arc<Network> {
+        self.network_update.target.as_ref().unwrap_or(self.get_network())
+    }
+
+    pub(super) fn append_upload(&mut self, offset: usize, bytes: &[u8]) -> Result<(), Rejection> {
+        self.network_update.upload.truncate(offset);
+        self.network_update.upload.extend(bytes);
+        Ok(())
+    }
+
+    pub(super) fn stage_network(
+        &mut self,
+        is_forced: bool,
+        released: &mut Vec<Reservation>,
+    ) -> Result<(), Rejection> {
+        let archive = std::mem::take(&mut self.network_update.upload);
+        let next = self.verify_archive(&archive).map_err(Refusal::InvalidRequest)?;
+        let transitional = build_transitional_network(self.get_network(), &next);
+        let links = self.links.with_network(Arc::new(transitional))?;
+        let denied_flows = self.check_flows(&next, is_forced).map_err(Refusal::InvalidRequest)?;
+        self.links = links;
+        self.network_update = NetworkUpdate {
+            upload: Vec::new(),
+            version: next.version,
+            archive: Some(archive.into()),
+            target: Some(next),
+        };
+        denied_flows.into_iter().try_for_each(|flow| self.close_flow(flow, released))
+    }
+
+    pub(super) fn complete_network(&mut self, version: u64) -> Result<(), Rejection> {
+        let target = self.network_update.target.clone().filter(|target| target.version == version);
+        self.links = self.links.with_network(target.ok_or(Rejection::Obsolete)?)?;
+        self.network_update.target = None;
+        Ok(())
+    }
+
+    /// Returns the network in `archive` if it may follow the committed one.
+    pub(crate) fn verify_archive(&self, archive: &[u8]) -> Result<Arc<Network>, String> {
+        let next = extract_network(archive)?;
+        next.check_successor(self.get_network()).map_err(|error| error.to_string())?;
+        Ok(next.get_network().clone())
+    }
+
+    /// Checks that every open flow keeps its bound and, unless `is_forced`, its routes and its
+    /// permission. Returns the flows that `next` no longer permits.
+    fn check_flows(&self, next: &Network, is_forced: bool) -> Result<Vec<FlowId>, String> {
+        let mut denied_flows = Vec::new();
+        for record in self.iter_flows().filter(|record| record.phase != FlowPhase::Stopping) {
+            let grant = &record.grant;
+            let create_error =
+                |cause: &str| Err(format!("flow {} {cause}", format_flow(next, grant)));
+            if !is_permitted(next, grant) {
+                if !is_forced {
+                    return create_error(
+                        "would lose an endpoint or its permission; close it, or use --force to close it",
+                    );
+                }
+                denied_flows.push(grant.flow);
+            } else if check_bound(next, grant).is_err() {
+                return create_error("would exceed its bound");
+            } else if !is_forced
+                && count_intact_routes(next, grant) < count_intact_routes(self.get_network(), grant)
+            {
+                return create_error(
+                    "would lose a route; drain the relay or link first, or use --force",
+                );
+            }
+        }
+        Ok(denied_flows)
+    }
+
+    /// Iterates over the flows that hold capacity on a draining link or through a draining relay.
+    pub(crate) fn iter_flows_to_drain(&self) -> impl Iterator<Item = &Grant> {
+        let network = self.get_committed_network();
+        let is_draining = move |route: &Route| {
+            route.iter_hops().any(|hop| {
+                let relay = network.get_receiver(hop.direction);
+                network.get_link(hop.direction).state == AdminState::Draining
+                    || relay != route.egress
+                        && network.get_relay(relay).state == AdminState::Draining
+            })
+        };
+        self.iter_flows()
+            .filter(move |record| record.iter_booked_routes().any(is_draining))
+            .map(|record| &*record.grant)
+    }
+}
+
+/// Formats a flow as `source/name`.
+pub(crate) fn format_flow(network: &Network, grant: &Grant) -> String {
+    format!("{}/{}", network.get_endpoint(grant.spec.source).name, grant.name)
+}
+
+fn is_permitted(network: &Network, grant: &Grant) -> bool {
+    let mut endpoints = grant.spec.destinations.iter().chain([&grant.spec.source]);
+    endpoints.all(|&endpoint| network.get_endpoint(endpoint).state != AdminState::Removed)
+        && network.check_policy(&grant.spec, 0).is_ok()
+}
+
+fn count_intact_routes(network: &Network, grant: &Grant) -> usize {
+    let is_present = |relay| network.get_relay(relay).state != AdminState::Removed;
+    let is_home = |endpoint: EndpointId, relay: RelayId| {
+        is_present(relay) && network.get_endpoint(endpoint).home_relays.contains(&relay)
+    };
+    let is_intact = |&(destination, route): &(EndpointId, &Route)| {
+        is_home(grant.spec.source, route.ingress)
+            && is_home(destination, route.egress)
+            && route.iter_hops().all(|hop| {
+                network.get_link(hop.direction).state != AdminState::Removed
+                    && is_present(network.get_receiver(hop.direction))
+            })
+    };
+    let routes =
+        grant.legs.iter().flat_map(|leg| leg.routes.iter().map(|route| (leg.destination, route)));
+    routes.filter(is_intact).count()
+}
