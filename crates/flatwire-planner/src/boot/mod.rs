@@ -2,6 +2,8 @@
 //! Raft until its peers have bounded what it may have forgotten. See `docs/planner.md`.
 
 mod gate;
+#[cfg(test)]
+mod model;
 mod poll;
 mod rule;
 

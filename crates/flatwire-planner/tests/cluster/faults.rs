@@ -1,0 +1,180 @@
+//! Crashes, partitions, and old or empty disks.
+
+use flatwire_control::messages::OperationResult;
+use flatwire_model::{NodeId, PlannerId};
+use flatwire_planner::{PlannerError, Storage};
+
+use crate::disk::Disk;
+use crate::harness::Cluster;
+use crate::workload::*;
+
+/// Injects `fault` into the leader during 2,000 opens a second. Each open must be granted once.
+async fn run_storm_with_fault(seed: u64, fault: fn(&mut Cluster, PlannerId)) -> Cluster {
+    let mut cluster = start_cluster(seed).await;
+    let mut tokens = Vec::new();
+    for time_ms in 0..1_200 {
+        if time_ms == 200 {
+            let leader = cluster.find_leader().unwrap();
+            fault(&mut cluster, leader);
+        }
+        tokens.extend(["a", "b"].map(|prefix| {
+            cluster.submit_operation(INGRESS, create_open(&format!("{prefix}{time_ms}")))
+        }));
+        cluster.advance_time(1).await;
+    }
+    let has_resumed = tokens[400..].iter().any(|token| cluster.results.contains_key(token));
+    assert!(has_resumed, "seed {seed}: no result within 1 s of the fault");
+    cluster.partitioned.clear();
+    let mut flows = Vec::new();
+    for token in tokens {
+        flows.push(expect_grant(cluster.wait_for_result(token).await));
+    }
+    cluster.assert_converged(flows).await;
+    assert_eq!(cluster.read_leader_records().len(), 2_400);
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn admission_resumes_within_a_second_of_a_leader_failure() {
+    for seed in 0..3 {
+        run_storm_with_fault(seed, Cluster::crash_planner).await;
+        run_storm_with_fault(seed, |cluster, leader| {
+            cluster.partitioned.extend([NodeId::Planner(leader)])
+        })
+        .await;
+    }
+}
+
+#[test]
+fn equal_seeds_produce_equal_traces() {
+    let record_trace = |seed| {
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+        runtime.unwrap().block_on(run_storm_with_fault(seed, Cluster::crash_planner)).trace
+    };
+    let trace = record_trace(11);
+    assert!(trace == record_trace(11));
+    assert!(trace != record_trace(12));
+}
+
+#[tokio::test(start_paused = true)]
+async fn minority_neither_grants_nor_refuses() {
+    let mut cluster = start_cluster(1).await;
+    cluster.partitioned = cluster.list_followers().into_iter().map(NodeId::Planner).collect();
+    let results = cluster.run_operations([create_open("a"), create_open("")].into_iter()).await;
+    assert_eq!(results, [OperationResult::Pending, OperationResult::Pending]);
+    assert!(cluster.relays.values().all(|relay| relay.flows.is_empty()));
+    cluster.partitioned.clear();
+    let flow = cluster.open_flow("a").await;
+    cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn admission_resumes_within_two_seconds_of_a_full_restart() {
+    for (seed, wiped) in (0..).zip([None, Some(0), Some(1), Some(2)]) {
+        let mut cluster = start_cluster(seed).await;
+        let first = cluster.open_flow("a").await;
+        cluster.list_planners().into_iter().for_each(|id| cluster.crash_planner(id));
+        cluster.disks.retain(|id, _| Some(id.0) != wiped);
+        cluster.advance_time(5_000).await;
+        cluster.list_planners().into_iter().for_each(|id| cluster.start_planner(id));
+        let restart_ms = cluster.now_ms;
+        let second = cluster.open_flow("b").await;
+        assert!(cluster.now_ms - restart_ms <= 2_000);
+        cluster.assert_converged([first, second]).await;
+    }
+}
+
+/// Plain Raft loses the flow here: the two planners that lack it form a quorum.
+#[tokio::test(start_paused = true)]
+async fn old_or_empty_disk_does_not_erase_a_grant() {
+    for is_empty in [false, true] {
+        let mut cluster = start_cluster(2).await;
+        let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+        let old_disk =
+            if is_empty { Disk::default() } else { cluster.disks[&followers[0]].copy_contents() };
+        cluster.partitioned.insert(NodeId::Planner(followers[1]));
+        let flow = cluster.open_flow("a").await;
+        cluster.crash_planner(leader);
+        cluster.crash_planner(followers[0]);
+        cluster.disks.insert(followers[0], old_disk);
+        cluster.start_planner(followers[0]);
+        cluster.advance_time(100).await;
+        cluster.partitioned.clear();
+        cluster.advance_time(5_000).await;
+        assert_eq!(cluster.find_leader(), None);
+        cluster.start_planner(leader);
+        cluster.assert_converged([flow]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wiped_planner_rejoins_five_while_another_is_down() {
+    let mut cluster = Cluster::start(create_network(5, 64), 3).await;
+    let flow = cluster.open_flow("a").await;
+    let followers = cluster.list_followers();
+    followers[..2].iter().for_each(|id| cluster.crash_planner(*id));
+    cluster.disks.remove(&followers[0]);
+    cluster.start_planner(followers[0]);
+    cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshots_restore_restarted_and_wiped_planners() {
+    let mut cluster = start_cluster(4).await;
+    let results =
+        cluster.run_operations((0..12_000).map(|index| create_open(&index.to_string()))).await;
+    cluster.advance_time(100).await;
+    cluster.list_planners().into_iter().for_each(|id| cluster.crash_planner(id));
+    cluster.disks.remove(&PlannerId(0));
+    cluster.start_planner(PlannerId(1));
+    cluster.advance_time(10).await;
+    assert!(cluster.read_records(PlannerId(1)).len() > 5_000, "no snapshot was stored");
+    [PlannerId(0), PlannerId(2)].into_iter().for_each(|id| cluster.start_planner(id));
+    cluster.assert_converged(results.into_iter().map(expect_grant)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_disks_are_never_initialized_implicitly() {
+    let mut cluster = start_cluster(5).await;
+    let flow = cluster.open_flow("a").await;
+    cluster.planners.clear();
+    cluster.disks.clear();
+    cluster.list_planners().into_iter().for_each(|id| cluster.start_planner(id));
+    cluster.advance_time(5_000).await;
+    assert_eq!(cluster.find_leader(), None);
+    assert!(cluster.relays[&INGRESS].flows[&flow].1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn declaring_a_planner_lost_resumes_admission_and_removes_unrecorded_flows() {
+    let mut cluster = start_cluster(6).await;
+    let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+    let recorded = cluster.open_flow("a").await;
+    cluster.advance_time(100).await;
+    let old_disks: Vec<_> =
+        followers.iter().map(|id| (*id, cluster.disks[id].copy_contents())).collect();
+    let unrecorded = cluster.open_flow("b").await;
+    cluster.planners.clear();
+    cluster.disks = old_disks.into_iter().collect();
+    cluster.lost_planners.insert(leader);
+    followers.iter().for_each(|id| cluster.start_planner(*id));
+    let new = cluster.open_flow("c").await;
+    assert!(new > unrecorded);
+    cluster.assert_converged([recorded, new]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn planner_with_another_ledger_stops() {
+    let mut cluster = start_cluster(7).await;
+    let follower = cluster.list_followers()[0];
+    cluster.crash_planner(follower);
+    let disk = Disk::default();
+    Storage::open_backend(disk.clone()).unwrap().initialize(&create_network(3, 2)).unwrap();
+    cluster.disks.insert(follower, disk);
+    cluster.start_planner(follower);
+    cluster.advance_time(1_000).await;
+    let error = cluster.planners.remove(&follower).unwrap().handle.wait_for_failure().await;
+    assert!(matches!(error, PlannerError::ForeignLedger(_)), "{error}");
+    cluster.assert_converged([]).await;
+}

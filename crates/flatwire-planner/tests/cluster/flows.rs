@@ -1,0 +1,185 @@
+//! The life cycle of flows under one leader.
+
+use flatwire_control::messages::{Operation, OperationResult};
+use flatwire_model::{
+    EndpointId, FlowClass, FlowSpec, Grant, NodeId, Protection, Refusal, RelayId,
+};
+use flatwire_planner::FlowPhase;
+
+use crate::harness::Cluster;
+use crate::workload::*;
+
+fn list_transit_relays(cluster: &Cluster, grant: &Grant) -> Vec<RelayId> {
+    let hops = grant.iter_routes().flat_map(|route| route.iter_hops());
+    hops.map(|hop| cluster.network.get_receiver(hop.direction))
+        .filter(|relay| *relay != EGRESS)
+        .collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_is_idempotent_and_installed_before_its_grant() {
+    let mut cluster = start_cluster(1).await;
+    let results = cluster.run_operations((0..3).map(|_| create_open("a"))).await;
+    let flow = expect_grant(results[0].clone());
+    assert!(cluster.relays[&INGRESS].flows[&flow].1);
+    assert!(cluster.relays[&EGRESS].flows.contains_key(&flow));
+    assert!(results.iter().all(|result| *result == results[0]));
+    assert_eq!(cluster.open_flow("a").await, flow);
+    let conflicting = create_open_with_spec("a", create_spec(FlowClass::Alarm));
+    assert_eq!(
+        cluster.run_operation(INGRESS, conflicting).await,
+        OperationResult::Refused(Refusal::Conflict)
+    );
+    let listed = cluster.run_operation(EGRESS, Operation::List { source: None, after: None }).await;
+    assert!(
+        matches!(listed, OperationResult::Listed { grants, has_more: false } if grants.len() == 1)
+    );
+    cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_open_does_not_reopen_a_closed_flow() {
+    let mut cluster = start_cluster(2).await;
+    let closed_flow = cluster.open_flow("a").await;
+    for was_open in [true, false] {
+        assert_eq!(
+            cluster.run_operation(INGRESS, create_close("a")).await,
+            OperationResult::Closed { was_open }
+        );
+    }
+    let result = cluster.run_operation(INGRESS, create_open("a")).await;
+    assert_eq!(result, OperationResult::StaleGeneration { closed_flow });
+    let spec = create_spec(FlowClass::Trip);
+    let reopen = Operation::Open { name: "a".into(), spec, closed_flow: Some(closed_flow) };
+    let flow = expect_grant(cluster.run_operation(INGRESS, reopen).await);
+    assert!(flow > closed_flow);
+    cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn invalid_requests_are_refused() {
+    let mut cluster = start_cluster(3).await;
+    let spec = create_spec(FlowClass::Trip);
+    let invalid_specs = [
+        FlowSpec { source: EndpointId(999), ..spec.clone() },
+        FlowSpec { source: EndpointId(2), ..spec.clone() },
+        FlowSpec { destinations: vec![EndpointId(999)], ..spec.clone() },
+        FlowSpec { destinations: Vec::new(), ..spec.clone() },
+        FlowSpec { message_interval_ns: 0, ..spec.clone() },
+        FlowSpec { burst_messages: u32::MAX, ..spec.clone() },
+        FlowSpec { deadline_ns: 1, ..spec },
+    ];
+    let opens = invalid_specs.into_iter().map(|spec| create_open_with_spec("a", spec));
+    for result in cluster.run_operations(opens.chain([create_open(""), create_open("a;b")])).await {
+        assert!(matches!(result, OperationResult::Refused(_)), "{result:?}");
+    }
+    cluster.assert_converged([]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn closed_capacity_is_admitted_again() {
+    let mut cluster = Cluster::start(create_network(3, 1), 4).await;
+    let mut grant_counts = Vec::new();
+    for round in 0..2 {
+        let names: Vec<_> = (0..1_000).map(|index| format!("{round}-{index}")).collect();
+        let results = cluster.run_operations(names.iter().map(|name| create_open(name))).await;
+        let (grants, refusals): (Vec<_>, Vec<_>) =
+            results.iter().partition(|result| matches!(result, OperationResult::Granted(_)));
+        assert!(!grants.is_empty() && !refusals.is_empty());
+        assert!(
+            refusals
+                .iter()
+                .all(|result| matches!(result, OperationResult::Refused(Refusal::Capacity { .. })))
+        );
+        grant_counts.push(grants.len());
+        cluster.run_operations(names.iter().map(|name| create_close(name))).await;
+        cluster.assert_converged([]).await;
+    }
+    assert_eq!(grant_counts[0], grant_counts[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_egress_aborts_the_open() {
+    let mut cluster = start_cluster(5).await;
+    cluster.partitioned.insert(NodeId::Relay(EGRESS));
+    let result = cluster.run_operation(INGRESS, create_open("a")).await;
+    assert_eq!(result, OperationResult::Refused(Refusal::Installation { relay: "r5".into() }));
+    assert_eq!(cluster.read_leader_records()[0].iter_booked_routes().count(), 0);
+    cluster.partitioned.clear();
+    cluster.assert_converged([]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn capacity_stays_booked_until_the_ingress_has_stopped() {
+    let mut cluster = start_cluster(6).await;
+    let flow = cluster.open_flow("a").await;
+    cluster.partitioned.insert(NodeId::Relay(INGRESS));
+    cluster.run_operation(EGRESS, create_close("a")).await;
+    cluster.crash_planner(cluster.find_leader().unwrap());
+    cluster.advance_time(10_000).await;
+    cluster.partitioned.clear();
+    cluster.wait_until(5_000, |cluster| !cluster.relays[&INGRESS].flows.contains_key(&flow)).await;
+    cluster.advance_time(100).await;
+    let record = cluster.read_leader_records().remove(0);
+    assert_eq!((record.phase, record.iter_booked_routes().count()), (FlowPhase::Stopping, 2));
+    cluster.assert_converged([]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_relay_reads_its_flows_under_a_new_incarnation() {
+    let mut cluster = start_cluster(7).await;
+    let results =
+        cluster.run_operations((0..1_500).map(|index| create_open(&index.to_string()))).await;
+    let old_incarnation = cluster.relays[&INGRESS].incarnation;
+    cluster.crash_relay(INGRESS);
+    cluster.advance_time(500).await;
+    cluster.start_relay(INGRESS);
+    cluster
+        .wait_until(2_000, |cluster| cluster.relays[&INGRESS].incarnation > old_incarnation)
+        .await;
+    assert_eq!(cluster.relays[&INGRESS].flows.len(), 1_500);
+    cluster.assert_converged(results.into_iter().map(expect_grant)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn crash_under_3000_flows_is_repaired_trips_first() {
+    let mut cluster = start_cluster(8).await;
+    let opens = (0..3_800).map(|index| {
+        let class = if index % 10 == 9 { FlowClass::Trip } else { FlowClass::Alarm };
+        create_open_with_spec(&index.to_string(), create_spec(class))
+    });
+    let results = cluster.run_operations(opens).await;
+    let count_flows = |cluster: &Cluster, relay, last_class| {
+        let grants = cluster.relays[&INGRESS].flows.values().map(|(grant, _)| grant);
+        grants
+            .filter(|grant| {
+                grant.spec.class <= last_class
+                    && list_transit_relays(cluster, grant).contains(&relay)
+            })
+            .count()
+    };
+    let crashed = RelayId(3);
+    let affected_count = count_flows(&cluster, crashed, FlowClass::Other);
+    assert!(affected_count >= 3_000, "only {affected_count} flows pass through the relay");
+    cluster.crash_relay(crashed);
+    cluster.wait_until(250, |cluster| count_flows(cluster, crashed, FlowClass::Trip) == 0).await;
+    assert!(count_flows(&cluster, crashed, FlowClass::Other) > affected_count / 2);
+    cluster.wait_until(750, |cluster| count_flows(cluster, crashed, FlowClass::Other) == 0).await;
+    cluster.assert_converged(results.into_iter().map(expect_grant)).await;
+    assert!(
+        cluster.read_leader_records().iter().all(|record| record.grant.iter_routes().count() == 2)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn unprotected_flow_gets_a_new_route() {
+    let mut cluster = start_cluster(9).await;
+    let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Telemetry) };
+    let flow = expect_grant(cluster.run_operation(INGRESS, create_open_with_spec("a", spec)).await);
+    let list_route =
+        |cluster: &Cluster| list_transit_relays(cluster, &cluster.relays[&INGRESS].flows[&flow].0);
+    let crashed = list_route(&cluster)[0];
+    cluster.crash_relay(crashed);
+    cluster.wait_until(250, |cluster| !list_route(cluster).contains(&crashed)).await;
+    cluster.assert_converged([flow]).await;
+}

@@ -1,0 +1,271 @@
+//! Real planners and relay control layers, joined in memory, in virtual time. A hop takes 1 ms.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use flatwire_control::messages::{
+    Instruction, Operation, OperationResult, OperationToken, PlannerReply,
+};
+use flatwire_control::{ControlOutput, EdgeInput, RelayControl};
+use flatwire_crypto::PrivateKey;
+use flatwire_model::{
+    ControlDatagram, FlowId, Grant, NS_PER_MS, Network, NodeId, OutboundRecord, PlannerId, RelayId,
+};
+use flatwire_planner::{PlannerHandle, PlannerOptions, Storage, start_planner};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::mpsc;
+
+use crate::disk::Disk;
+
+pub struct TestRelay {
+    pub control: RelayControl,
+    pub incarnation: Option<u64>,
+    /// The installed grants, and whether the ingress is enabled.
+    pub flows: BTreeMap<FlowId, (Arc<Grant>, bool)>,
+    pub planner_reply: Option<PlannerReply>,
+}
+
+pub struct TestPlanner {
+    pub handle: PlannerHandle,
+    inbound: mpsc::Sender<ControlDatagram>,
+    outbound: mpsc::Receiver<ControlDatagram>,
+}
+
+pub struct Cluster {
+    pub network: Arc<Network>,
+    pub now_ms: u64,
+    pub relays: BTreeMap<RelayId, TestRelay>,
+    pub planners: BTreeMap<PlannerId, TestPlanner>,
+    pub disks: BTreeMap<PlannerId, Disk>,
+    /// Nodes whose datagrams are dropped, with no change of the link state.
+    pub partitioned: BTreeSet<NodeId>,
+    pub lost_planners: BTreeSet<PlannerId>,
+    pub results: BTreeMap<OperationToken, OperationResult>,
+    /// The time, destination and size of every datagram that a planner sent.
+    pub trace: Vec<(u64, NodeId, usize)>,
+    records: Vec<(RelayId, OutboundRecord)>,
+    token_count: u64,
+    rng: ChaCha8Rng,
+}
+
+pub fn derive_key(node: NodeId) -> PrivateKey {
+    PrivateKey::from_bytes(match node {
+        NodeId::Relay(relay) => [relay.0 as u8 + 1; 32],
+        NodeId::Planner(planner) => [planner.0 + 101; 32],
+    })
+}
+
+impl Cluster {
+    /// Starts all relays and initialized planners, and waits until every relay has registered.
+    pub async fn start(network: Network, seed: u64) -> Self {
+        let mut cluster = Self {
+            network: Arc::new(network),
+            now_ms: 0,
+            relays: BTreeMap::new(),
+            planners: BTreeMap::new(),
+            disks: BTreeMap::new(),
+            partitioned: BTreeSet::new(),
+            lost_planners: BTreeSet::new(),
+            results: BTreeMap::new(),
+            trace: Vec::new(),
+            records: Vec::new(),
+            token_count: 0,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+        };
+        (0..cluster.network.relays.len())
+            .for_each(|index| cluster.start_relay(RelayId::from_index(index)));
+        for id in cluster.list_planners() {
+            let disk = cluster.disks.entry(id).or_default().clone();
+            Storage::open_backend(disk).unwrap().initialize(&cluster.network).unwrap();
+            cluster.start_planner(id);
+        }
+        cluster
+            .wait_until(2_000, |cluster| {
+                cluster.relays.values().all(|relay| relay.incarnation.is_some())
+            })
+            .await;
+        // Relays advertise no link as down during their first 500 ms.
+        cluster.advance_time(500).await;
+        cluster
+    }
+
+    pub fn list_planners(&self) -> Vec<PlannerId> {
+        (0..self.network.planners.len()).map(PlannerId::from_index).collect()
+    }
+
+    pub fn start_planner(&mut self, id: PlannerId) {
+        let storage = Storage::open_backend(self.disks.entry(id).or_default().clone()).unwrap();
+        let key = derive_key(NodeId::Planner(id));
+        let mut options = PlannerOptions::new(id, self.network.clone(), key, self.rng.random());
+        options.lost_planners = self.lost_planners.clone();
+        let (inbound, inbound_receiver) = mpsc::channel(8_192);
+        let (outbound_sender, outbound) = mpsc::channel(8_192);
+        let handle = start_planner(options, storage, inbound_receiver, outbound_sender);
+        self.planners.insert(id, TestPlanner { handle, inbound, outbound });
+    }
+
+    /// Stops a planner. What it writes while it shuts down does not reach its disk.
+    pub fn crash_planner(&mut self, id: PlannerId) {
+        self.disks.insert(id, self.disks[&id].copy_contents());
+        self.planners.remove(&id);
+    }
+
+    pub fn start_relay(&mut self, id: RelayId) {
+        let key = derive_key(NodeId::Relay(id));
+        let control =
+            RelayControl::new(self.get_now_ns(), id, self.network.clone(), key, self.rng.random());
+        let relay =
+            TestRelay { control, incarnation: None, flows: BTreeMap::new(), planner_reply: None };
+        self.relays.insert(id, relay);
+        self.report_links(id);
+    }
+
+    pub fn crash_relay(&mut self, id: RelayId) {
+        self.relays.remove(&id);
+        self.report_links(id);
+    }
+
+    fn report_links(&mut self, id: RelayId) {
+        let (network, now_ns) = (self.network.clone(), self.get_now_ns());
+        for direction in
+            network.get_relay(id).ports.iter().flat_map(|port| [*port, port.to_reverse()])
+        {
+            let is_in_service = self.relays.contains_key(&network.get_receiver(direction));
+            if let Some(relay) = self.relays.get_mut(&network.get_sender(direction)) {
+                relay.control.handle_link_state(now_ns, network.get_port(direction), is_in_service);
+            }
+        }
+    }
+
+    pub fn get_now_ns(&self) -> u64 {
+        self.now_ms * NS_PER_MS
+    }
+
+    /// Returns the ready leader with the highest term.
+    pub fn find_leader(&self) -> Option<PlannerId> {
+        let leaders = self.planners.iter().filter(|(_, planner)| planner.handle.is_leader());
+        leaders.max_by_key(|(_, planner)| planner.handle.get_status().version).map(|(id, _)| *id)
+    }
+
+    pub fn submit_operation(&mut self, relay: RelayId, operation: Operation) -> OperationToken {
+        self.token_count += 1;
+        let (token, now_ns) = (OperationToken(self.token_count), self.get_now_ns());
+        self.relays.get_mut(&relay).unwrap().control.submit_operation(now_ns, token, operation);
+        token
+    }
+
+    pub async fn wait_for_result(&mut self, token: OperationToken) -> OperationResult {
+        self.wait_until(60_000, |cluster| cluster.results.contains_key(&token)).await;
+        self.results[&token].clone()
+    }
+
+    pub async fn run_operation(&mut self, relay: RelayId, operation: Operation) -> OperationResult {
+        let token = self.submit_operation(relay, operation);
+        self.wait_for_result(token).await
+    }
+
+    #[track_caller]
+    pub fn wait_until(
+        &mut self,
+        timeout_ms: u64,
+        condition: impl Fn(&Self) -> bool,
+    ) -> impl Future<Output = ()> {
+        let (caller, deadline_ms) = (std::panic::Location::caller(), self.now_ms + timeout_ms);
+        async move {
+            while !condition(self) {
+                assert!(
+                    self.now_ms < deadline_ms,
+                    "{caller}: condition is false after {timeout_ms} ms"
+                );
+                self.advance_time(1).await;
+            }
+        }
+    }
+
+    pub async fn advance_time(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            self.now_ms += 1;
+            self.forward_records();
+            self.drain_planners();
+            self.relays
+                .keys()
+                .copied()
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|id| self.drain_relay(id));
+        }
+    }
+
+    fn forward_records(&mut self) {
+        let now_ns = self.get_now_ns();
+        for (sender, record) in std::mem::take(&mut self.records) {
+            let OutboundRecord::Control { mut path, priority, body } = record else { continue };
+            let direction = self.network.get_relay(sender).ports[path.remove(0).to_index()];
+            let receiver = self.network.get_receiver(direction);
+            let is_cut =
+                [sender, receiver].iter().any(|id| self.partitioned.contains(&NodeId::Relay(*id)));
+            let Some(relay) = self.relays.get_mut(&receiver).filter(|_| !is_cut) else { continue };
+            if path.is_empty() {
+                let port = self.network.get_port(direction.to_reverse());
+                relay.control.handle_record(now_ns, port, priority, &body);
+            } else {
+                self.records.push((receiver, OutboundRecord::Control { path, priority, body }));
+            }
+        }
+    }
+
+    fn drain_planners(&mut self) {
+        let now_ns = self.get_now_ns();
+        for planner in self.planners.values_mut() {
+            while let Ok(datagram) = planner.outbound.try_recv() {
+                self.trace.push((self.now_ms, datagram.destination, datagram.payload.len()));
+                let relay = self.relays.get_mut(&self.network.get_host_relay(datagram.source));
+                if let Some(relay) = relay.filter(|_| !self.partitioned.contains(&datagram.source))
+                {
+                    relay.control.handle_planner_datagram(now_ns, datagram);
+                }
+            }
+        }
+    }
+
+    fn drain_relay(&mut self, id: RelayId) {
+        let now_ns = self.get_now_ns();
+        let relay = self.relays.get_mut(&id).unwrap();
+        relay.control.handle_timeout(now_ns);
+        while let Some(output) = relay.control.poll_output(now_ns) {
+            match output {
+                ControlOutput::Record(record) => self.records.push((id, record)),
+                ControlOutput::PlannerDatagram(datagram) => {
+                    if let NodeId::Planner(planner) = datagram.destination
+                        && let Some(planner) = self.planners.get(&planner)
+                        && !self.partitioned.contains(&datagram.destination)
+                    {
+                        let _ = planner.inbound.try_send(datagram);
+                    }
+                }
+                ControlOutput::PlannerReply { result, .. } => relay.planner_reply = result.ok(),
+                ControlOutput::Edge(EdgeInput::OperationResult { token, result }) => {
+                    assert_eq!(self.results.insert(token, result), None);
+                }
+                ControlOutput::Edge(input) => relay.handle_input(input),
+                _ => {}
+            }
+        }
+    }
+}
+
+impl TestRelay {
+    fn handle_input(&mut self, input: EdgeInput) {
+        match input {
+            EdgeInput::Instruction(Instruction::Install { grant, is_ingress_enabled }) => {
+                self.flows.insert(grant.flow, (grant, is_ingress_enabled));
+            }
+            EdgeInput::Instruction(instruction) => drop(self.flows.remove(&instruction.get_flow())),
+            EdgeInput::Registered { incarnation, .. } => self.incarnation = Some(incarnation),
+            _ => {}
+        }
+    }
+}
