@@ -17,6 +17,11 @@ impl Observation {
     pub fn from_fault(time_ns: u64, detail: String) -> Self {
         Self { time_ns, kind: ObservationKind::Fault(detail.into()) }
     }
+
+    /// Returns whether the lab, and not a client, made the observation.
+    pub fn is_fault(&self) -> bool {
+        matches!(self.kind, ObservationKind::Fault(_))
+    }
 }
 
 /// The content of an [`Observation`]. It holds no instant, so only `time_ns` depends on the clock.

@@ -6,5 +6,6 @@
 pub mod clock;
 pub mod ethernet;
 pub mod notifier;
+pub mod supervision;
 pub mod thread;
 pub mod udp;

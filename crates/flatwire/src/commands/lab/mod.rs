@@ -6,6 +6,8 @@ mod simulate;
 
 use std::process::ExitCode;
 
+pub use cluster::run_and_print_report;
+
 #[derive(clap::Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "one value exists per process")]
 pub enum Command {

@@ -1,0 +1,177 @@
+//! The link emulator: a UDP proxy that adds latency, loss and a rate limit.
+//!
+//! Each direction has a primary thread, and every other thread serves it once it is overdue. A
+//! stalled thread therefore delays only the one direction whose lock it holds.
+
+mod direction;
+mod queue;
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddrV4, UdpSocket};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use anyhow::Context;
+use direction::Direction;
+pub use direction::EmulatorStatistics;
+use flatwire_model::{DirectedLinkId, LinkId};
+use flatwire_scenario::Scenario;
+use nix::sys::socket::{setsockopt, sockopt};
+pub(crate) use queue::Conditions;
+use queue::{DelayQueue, TICK_NS};
+
+use crate::capture::DatagramTap;
+use crate::clock::{get_time_until, read_clock_ns};
+use crate::cores::{ThreadRole, configure_thread};
+use crate::receive::{RECEIVE_BUFFER_BYTES, configure_receiver};
+use crate::threads::{StopFlag, ThreadGroup};
+use crate::wiring::Wiring;
+
+/// How long a direction is overdue before a thread other than its primary serves it.
+const TAKEOVER_DELAY_NS: u64 = 4 * TICK_NS;
+/// The slots a second, and the cells a second, that load one thread by about a third.
+const SLOT_RATE_PER_THREAD: f64 = 40_000.0;
+const CELL_RATE_PER_THREAD: f64 = 1_000_000.0;
+
+struct SharedDirection {
+    due_ns: AtomicU64,
+    state: Mutex<Direction>,
+}
+
+impl SharedDirection {
+    fn lock_state(&self) -> MutexGuard<'_, Direction> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+pub(crate) struct Emulator {
+    directions: Arc<[SharedDirection]>,
+    indices: BTreeMap<DirectedLinkId, usize>,
+    _threads: ThreadGroup<()>,
+}
+
+impl Emulator {
+    /// Starts the emulation of the links that `wiring` assigns to this host, on `cores`.
+    pub fn start(scenario: &Scenario, wiring: &Wiring, cores: &[usize]) -> anyhow::Result<Self> {
+        let directions =
+            wiring.run_in_emulator_namespace(|| create_directions(scenario, wiring))?;
+        let indices: BTreeMap<_, _> = directions.keys().copied().zip(0..).collect();
+        let directions: Arc<[_]> = directions
+            .into_values()
+            .map(|state| SharedDirection { due_ns: 0.into(), state: state.into() })
+            .collect();
+        let thread_count = choose_thread_count(scenario, &indices).min(cores.len());
+        let mut threads = ThreadGroup::new();
+        for thread_index in 0..thread_count {
+            let directions = directions.clone();
+            let core = cores[cores.len() - 1 - thread_index];
+            threads.spawn_thread("emulator", move |stop_flag| {
+                configure_thread(ThreadRole::Emulator, &[core]);
+                serve_directions(
+                    &directions,
+                    |index| index % thread_count == thread_index,
+                    &stop_flag,
+                );
+            })?;
+        }
+        Ok(Self { directions, indices, _threads: threads })
+    }
+
+    /// Changes the conditions of `direction`, if this host emulates it.
+    pub fn update_conditions(
+        &self,
+        direction: DirectedLinkId,
+        update: impl FnOnce(&mut Conditions),
+    ) {
+        if let Some(&index) = self.indices.get(&direction) {
+            update(&mut self.directions[index].lock_state().queue.conditions);
+        }
+    }
+
+    /// Copies every datagram that enters `direction` to `tap`.
+    pub fn attach_tap(&self, direction: DirectedLinkId, tap: DatagramTap) -> anyhow::Result<()> {
+        let index = self.indices.get(&direction).context("the captured link is not emulated")?;
+        self.directions[*index].lock_state().tap = Some(tap);
+        Ok(())
+    }
+
+    pub fn get_statistics(&self) -> EmulatorStatistics {
+        self.directions.iter().map(|direction| direction.lock_state().get_statistics()).sum()
+    }
+}
+
+fn choose_thread_count(scenario: &Scenario, indices: &BTreeMap<DirectedLinkId, usize>) -> usize {
+    let loads = indices.keys().map(|&direction| {
+        let schedule = scenario.network.get_schedule(direction);
+        1e6 / f64::from(schedule.period_us) / SLOT_RATE_PER_THREAD
+            + schedule.cells_per_second() / CELL_RATE_PER_THREAD
+    });
+    (loads.sum::<f64>().ceil() as usize).max(2).min(indices.len())
+}
+
+fn bind_socket(address: SocketAddrV4) -> anyhow::Result<Arc<UdpSocket>> {
+    let socket = UdpSocket::bind(address)
+        .with_context(|| format!("cannot bind the link emulator to {address}"))?;
+    configure_receiver(&socket)?;
+    setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
+    Ok(Arc::new(socket))
+}
+
+fn create_directions(
+    scenario: &Scenario,
+    wiring: &Wiring,
+) -> anyhow::Result<BTreeMap<DirectedLinkId, Direction>> {
+    let mut directions = BTreeMap::new();
+    for (link_index, (link, ends)) in scenario.network.links.iter().zip(&wiring.links).enumerate() {
+        let Some(addresses) = ends.emulator_addresses.filter(|_| ends.is_emulator_local) else {
+            continue;
+        };
+        let sockets = [bind_socket(addresses[0])?, bind_socket(addresses[1])?];
+        let conditions = Conditions {
+            latency_ns: link.latency_ns.saturating_sub(ends.network_latency_ns),
+            capacity_bps: link.capacity_bps,
+            loss_rate: scenario.loss_rates.get(link_index).copied().unwrap_or(0.0),
+            is_cut: false,
+        };
+        for id in LinkId::from_index(link_index).to_directions() {
+            let receiver_side = id.to_reverse().to_side();
+            let direction = Direction {
+                input: sockets[id.to_side()].clone(),
+                output: sockets[receiver_side].clone(),
+                destination: ends.relay_addresses[receiver_side],
+                queue: DelayQueue::new(conditions, rand::random()),
+                tap: None,
+                statistics: EmulatorStatistics::default(),
+                overflow_count: 0,
+            };
+            directions.insert(id, direction);
+        }
+    }
+    Ok(directions)
+}
+
+fn serve_directions(
+    directions: &[SharedDirection],
+    is_primary: impl Fn(usize) -> bool,
+    stop_flag: &StopFlag,
+) {
+    let mut buffer = vec![0; RECEIVE_BUFFER_BYTES];
+    let delays_ns: Vec<u64> = (0..directions.len())
+        .map(|index| if is_primary(index) { 0 } else { TAKEOVER_DELAY_NS })
+        .collect();
+    while !stop_flag.is_set() {
+        let now_ns = read_clock_ns();
+        let mut wake_ns = u64::MAX;
+        for (direction, delay_ns) in directions.iter().zip(&delays_ns) {
+            let mut due_ns = direction.due_ns.load(Ordering::Relaxed);
+            if due_ns + delay_ns <= now_ns
+                && let Ok(mut state) = direction.state.try_lock()
+            {
+                due_ns = state.forward_packets(&mut buffer);
+                direction.due_ns.store(due_ns, Ordering::Relaxed);
+            }
+            wake_ns = wake_ns.min(due_ns + delay_ns);
+        }
+        std::thread::sleep(get_time_until(wake_ns.max(now_ns + 1).next_multiple_of(TICK_NS)));
+    }
+}

@@ -1,0 +1,157 @@
+//! The model of one link direction: serialization, propagation and loss. It performs no I/O.
+
+use std::collections::VecDeque;
+
+use flatwire_model::{NS_PER_MS, NS_PER_S, NS_PER_US, PACKET_OVERHEAD_BYTES};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+/// Release times are rounded up to this grid, so that one wake-up serves many directions.
+pub(super) const TICK_NS: u64 = 50 * NS_PER_US;
+/// A packet may skip this much of its serialization delay to share a send call with earlier ones.
+/// It never skips any of the latency.
+const COALESCING_NS: u64 = 125 * NS_PER_US;
+/// Packets that would wait longer than this for the transmitter are dropped.
+const MAX_BACKLOG_NS: u64 = 100 * NS_PER_MS;
+/// The limits of one UDP GSO call.
+const MAX_BATCH_PACKET_COUNT: usize = 64;
+const MAX_BATCH_BYTES: usize = 65_000;
+
+/// The current properties of a direction.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Conditions {
+    pub latency_ns: u64,
+    pub capacity_bps: u64,
+    pub loss_rate: f64,
+    pub is_cut: bool,
+}
+
+/// Consecutive packets of one size that are released together.
+pub(super) struct Batch {
+    pub release_ns: u64,
+    pub segment_bytes: usize,
+    pub data: Vec<u8>,
+}
+
+impl Batch {
+    fn can_append(&self, packet: &[u8]) -> bool {
+        let max_bytes = MAX_BATCH_BYTES.min(MAX_BATCH_PACKET_COUNT * self.segment_bytes);
+        packet.len() == self.segment_bytes && self.data.len() + packet.len() <= max_bytes
+    }
+}
+
+pub(super) struct DelayQueue {
+    pub conditions: Conditions,
+    /// Packets dropped because the sender exceeded the capacity.
+    pub overrun_count: u64,
+    busy_until_ns: u64,
+    batches: VecDeque<Batch>,
+    spare_buffers: Vec<Vec<u8>>,
+    rng: SmallRng,
+}
+
+impl DelayQueue {
+    pub fn new(conditions: Conditions, seed: u64) -> Self {
+        Self {
+            conditions,
+            overrun_count: 0,
+            busy_until_ns: 0,
+            batches: VecDeque::new(),
+            spare_buffers: Vec::new(),
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn push_packet(&mut self, arrival_ns: u64, packet: &[u8]) {
+        let Conditions { latency_ns, capacity_bps, loss_rate, is_cut } = self.conditions;
+        if self.busy_until_ns > arrival_ns + MAX_BACKLOG_NS {
+            self.overrun_count += 1;
+            return;
+        }
+        let wire_bits = (packet.len() as u64 + PACKET_OVERHEAD_BYTES) * 8;
+        self.busy_until_ns =
+            self.busy_until_ns.max(arrival_ns) + wire_bits * NS_PER_S / capacity_bps;
+        if is_cut || self.rng.random_bool(loss_rate) {
+            return;
+        }
+        let due_ns = self.busy_until_ns + latency_ns;
+        let earliest_ns = due_ns.saturating_sub(COALESCING_NS).max(arrival_ns + latency_ns);
+        match self.batches.back_mut() {
+            Some(batch) if batch.release_ns >= earliest_ns && batch.can_append(packet) => {
+                batch.data.extend_from_slice(packet);
+            }
+            _ => {
+                let mut data = self.spare_buffers.pop().unwrap_or_default();
+                packet.clone_into(&mut data);
+                let release_ns = due_ns.next_multiple_of(TICK_NS);
+                self.batches.push_back(Batch { release_ns, segment_bytes: packet.len(), data });
+            }
+        }
+    }
+
+    pub fn release_batches(&mut self, now_ns: u64, mut send_batch: impl FnMut(&Batch)) {
+        while let Some(batch) = self.batches.pop_front_if(|batch| batch.release_ns <= now_ns) {
+            send_batch(&batch);
+            self.spare_buffers.push(batch.data);
+        }
+    }
+
+    pub fn get_next_release_ns(&self) -> Option<u64> {
+        self.batches.front().map(|batch| batch.release_ns)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PACKET: [u8; 434] = [7; 434];
+
+    fn create_queue(capacity_bps: u64, loss_rate: f64) -> DelayQueue {
+        DelayQueue::new(
+            Conditions { latency_ns: NS_PER_MS, capacity_bps, loss_rate, is_cut: false },
+            1,
+        )
+    }
+
+    /// Returns the release time and the packet count of each batch.
+    fn drain_queue(queue: &mut DelayQueue) -> Vec<(u64, usize)> {
+        let mut batches = Vec::new();
+        queue.release_batches(u64::MAX, |batch| {
+            batches.push((batch.release_ns, batch.data.len() / batch.segment_bytes))
+        });
+        batches
+    }
+
+    #[test]
+    fn slow_link_serializes_each_packet() {
+        let mut queue = create_queue(2_000_000, 0.0);
+        (0..2).for_each(|_| queue.push_packet(0, &PACKET));
+        assert_eq!(drain_queue(&mut queue), [(3 * NS_PER_MS, 1), (5 * NS_PER_MS, 1)]);
+    }
+
+    #[test]
+    fn fast_link_coalesces_without_shortening_the_latency() {
+        let mut queue = create_queue(NS_PER_S, 0.0);
+        (0..25).for_each(|_| queue.push_packet(0, &PACKET));
+        queue.push_packet(TICK_NS + 1, &PACKET);
+        assert_eq!(
+            drain_queue(&mut queue),
+            [(NS_PER_MS + TICK_NS, 25), (NS_PER_MS + 3 * TICK_NS, 1)]
+        );
+    }
+
+    #[test]
+    fn overload_is_dropped_at_the_backlog_limit() {
+        let mut queue = create_queue(2_000_000, 0.0);
+        (0..100).for_each(|_| queue.push_packet(0, &PACKET));
+        assert_eq!((drain_queue(&mut queue).len(), queue.overrun_count), (51, 49));
+    }
+
+    #[test]
+    fn loss_matches_the_configured_rate() {
+        let mut queue = create_queue(NS_PER_S, 0.1);
+        (0..10_000).for_each(|index| queue.push_packet(index * NS_PER_MS, &PACKET));
+        assert!((8_850..9_150).contains(&drain_queue(&mut queue).len()));
+    }
+}

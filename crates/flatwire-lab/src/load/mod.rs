@@ -1,0 +1,124 @@
+//! The load driver: shards of a [`Replay`], each on its own thread, on the relays' gRPC API.
+
+mod shard;
+
+use std::sync::Arc;
+
+use flatwire_client::RelayAddress;
+use flatwire_model::{EndpointId, RelayId};
+use flatwire_replay::{FaultStep, Observation, Replay, ReplayProgress};
+use shard::{Shard, ShardInput};
+use tokio::sync::{mpsc, watch};
+
+use crate::clock::read_clock_ns;
+use crate::cluster::Cluster;
+use crate::cores::{ThreadRole, configure_thread};
+use crate::threads::ThreadGroup;
+
+const MAX_SHARD_COUNT: usize = 16;
+
+/// Takes a shard's observations before the requests that follow from them are sent. Whatever it
+/// leaves in the vector is returned by [`LoadDriver::finish`].
+pub(crate) type ObservationSink =
+    Arc<dyn Fn(&mut Vec<Observation>) -> anyhow::Result<()> + Send + Sync>;
+
+/// The share of a scenario's load that one driver runs.
+pub(crate) struct LoadOptions {
+    /// Indexed by [`RelayId`].
+    pub relay_addresses: Vec<RelayAddress>,
+    /// Indexed by [`EndpointId`].
+    pub is_local_endpoint: Vec<bool>,
+    /// Messages and faults before this time in the scenario are omitted.
+    pub skipped_ns: u64,
+    pub sink: ObservationSink,
+}
+
+impl LoadOptions {
+    /// Runs the whole load on the relays' Unix sockets, and keeps the observations in memory.
+    pub fn new(cluster: &Cluster) -> Self {
+        let network = cluster.get_network();
+        let relays = (0..network.relays.len()).map(RelayId::from_index);
+        Self {
+            relay_addresses: relays.map(|relay| cluster.get_api_socket(relay).into()).collect(),
+            is_local_endpoint: vec![true; network.endpoints.len()],
+            skipped_ns: 0,
+            sink: Arc::new(|_| Ok(())),
+        }
+    }
+}
+
+pub(crate) struct LoadDriver {
+    shards: Vec<(mpsc::UnboundedSender<ShardInput>, watch::Receiver<ReplayProgress>)>,
+    threads: ThreadGroup<anyhow::Result<Vec<Observation>>>,
+}
+
+impl LoadDriver {
+    /// Connects the local endpoints and opens their initial flows.
+    pub fn start(cluster: &Cluster, options: &Arc<LoadOptions>) -> anyhow::Result<Self> {
+        let (network, cores) = (cluster.get_network(), &cluster.get_core_plan().shared_cores);
+        let shard_count = (cores.len() / 2).clamp(1, MAX_SHARD_COUNT);
+        // The endpoints of a relay share a shard, and so one connection.
+        let get_shard = |endpoint: EndpointId| {
+            let home = network.get_endpoint(endpoint).home_relays[0];
+            options.is_local_endpoint[endpoint.to_index()].then_some(home.to_index() % shard_count)
+        };
+        let mut driver = Self { shards: Vec::new(), threads: ThreadGroup::new() };
+        for mut replay in Replay::create_shards(
+            read_clock_ns(),
+            cluster.get_scenario(),
+            rand::random(),
+            shard_count,
+            get_shard,
+        ) {
+            replay.skip_until(options.skipped_ns);
+            let shard = Shard::new(replay, options.clone());
+            driver.shards.push(shard.get_handles());
+            let cores = cores.clone();
+            driver.threads.spawn_thread("load-driver", move |_| {
+                configure_thread(ThreadRole::Ordinary, &cores);
+                tokio::runtime::Builder::new_current_thread()
+                    .enable_all()
+                    .build()?
+                    .block_on(shard.run_until_stopped())
+            })?;
+        }
+        Ok(driver)
+    }
+
+    pub fn start_replay(&self, start_ns: u64) {
+        self.broadcast_input(|| ShardInput::Start(start_ns));
+    }
+
+    pub fn inject_fault(&self, step: FaultStep) {
+        self.broadcast_input(|| ShardInput::Fault(step));
+    }
+
+    pub fn iter_progress(&self) -> impl Iterator<Item = ReplayProgress> {
+        self.shards.iter().map(|(_, progress)| *progress.borrow())
+    }
+
+    /// Returns whether a shard has ended by itself; [`Self::finish`] then returns the cause.
+    pub fn has_failed(&self) -> bool {
+        self.shards.iter().any(|(inputs, _)| inputs.is_closed())
+    }
+
+    /// Disconnects the endpoints and returns their observations.
+    pub fn finish(mut self) -> anyhow::Result<Vec<Observation>> {
+        self.broadcast_input(|| ShardInput::Stop);
+        let parts: Vec<_> = self.threads.stop_threads().into_iter().collect::<Result<_, _>>()?;
+        Ok(parts.into_iter().flatten().collect())
+    }
+
+    fn broadcast_input(&self, create_input: impl Fn() -> ShardInput) {
+        for (inputs, _) in &self.shards {
+            // `has_failed` reports a shard that has ended.
+            inputs.send(create_input()).ok();
+        }
+    }
+}
+
+impl Drop for LoadDriver {
+    fn drop(&mut self) {
+        self.broadcast_input(|| ShardInput::Stop);
+    }
+}

@@ -1,0 +1,68 @@
+//! The parameters of a cluster.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use flatwire_config::{PlannerConfig, RelayConfig, WaitMode};
+use flatwire_model::{DirectedLinkId, PlannerId, RelayId};
+
+/// How the relays of one host are connected.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum NetworkMode {
+    /// UDP on the loopback interface; needs no privileges
+    #[default]
+    Loopback,
+    /// A network namespace per relay, rate-limited veth links and real captures; needs root
+    Netns,
+}
+
+/// A function that changes the configuration `C` of the node `I` before it is written.
+pub type ConfigEditor<I, C> = Arc<dyn Fn(I, &mut C) + Send + Sync>;
+
+/// The parameters of [`Cluster::start`](crate::Cluster::start).
+#[derive(Clone)]
+pub struct ClusterOptions {
+    /// The `flatwire` binary that runs the relays and planners.
+    pub executable: PathBuf,
+    pub network_mode: NetworkMode,
+    /// Holds configuration, keys, sockets and state. The default is a temporary directory.
+    pub work_directory: Option<PathBuf>,
+    /// Holds each process's log. The default is `logs` in the work directory.
+    pub log_directory: Option<PathBuf>,
+    /// The directions that [`Cluster::start_captures`](crate::Cluster::start_captures) records.
+    pub captured_directions: Vec<DirectedLinkId>,
+    /// The most bytes of each frame that a capture stores.
+    pub capture_snapshot_bytes: u16,
+    /// Also emulates lossless links of at most 0.1 ms that no fault of the scenario targets, so
+    /// that [`Cluster::inject_fault`](crate::Cluster::inject_fault) can change any link.
+    pub emulates_all_links: bool,
+    /// The wait mode of every pacer. By default, pacers that have a core each get the relay's own
+    /// default, and pacers that share cores never spin.
+    pub wait_mode: Option<WaitMode>,
+    /// Whether idle-priority threads keep the cores awake, since waking an idle virtual core causes
+    /// most stalls (journal/lab-host-stalls.md). The commands turn it on where the host has the
+    /// cores for it. It is off here because it makes every core look busy to other tests.
+    pub keeps_cores_awake: bool,
+    /// Runs after the lab's own settings, so it can pin a relay or set its wait mode.
+    pub edit_relay: ConfigEditor<RelayId, RelayConfig>,
+    pub edit_planner: ConfigEditor<PlannerId, PlannerConfig>,
+}
+
+impl ClusterOptions {
+    /// Creates the options of a loopback cluster without captures.
+    pub fn new(executable: impl Into<PathBuf>) -> Self {
+        Self {
+            executable: executable.into(),
+            network_mode: NetworkMode::Loopback,
+            work_directory: None,
+            log_directory: None,
+            captured_directions: Vec::new(),
+            capture_snapshot_bytes: u16::MAX,
+            emulates_all_links: false,
+            wait_mode: None,
+            keeps_cores_awake: false,
+            edit_relay: Arc::new(|_, _| {}),
+            edit_planner: Arc::new(|_, _| {}),
+        }
+    }
+}

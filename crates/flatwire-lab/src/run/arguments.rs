@@ -1,0 +1,92 @@
+//! The command-line options that `lab run`, `lab up` and `demo` share.
+
+use std::cmp::Reverse;
+
+use flatwire_admission::Plan;
+use flatwire_config::WaitMode;
+use flatwire_model::DirectedLinkId;
+use flatwire_scenario::{PlanArguments, Scenario, plan_schedules};
+use serde::Deserialize;
+use serde::de::value::StrDeserializer;
+
+use crate::options::{ClusterOptions, NetworkMode};
+
+/// A smaller host stalls for longer when all its cores are busy than when they sleep.
+const MIN_KEEP_AWAKE_CORE_COUNT: usize = 8;
+
+/// How to run a scenario on this host.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct ClusterArguments {
+    /// How the relays are connected
+    #[arg(long, value_enum, default_value_t)]
+    pub network: NetworkMode,
+    /// Capture the N link directions that carry the most flows
+    #[arg(long, value_name = "N")]
+    pub capture: Option<usize>,
+    #[command(flatten)]
+    pub plan: PlanArguments,
+    #[command(flatten)]
+    pub scheduling: SchedulingArguments,
+}
+
+/// How the lab uses this host's cores.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct SchedulingArguments {
+    /// The wait_mode of every pacer [default: sleep where relays outnumber cores, else auto]
+    #[arg(long, value_name = "MODE", value_parser = parse_wait_mode)]
+    pub wait_mode: Option<WaitMode>,
+    /// Keep idle cores from halting, which avoids most stalls [default: true with 8 or more cores]
+    #[arg(long, value_name = "BOOL")]
+    pub keep_cores_awake: Option<bool>,
+}
+
+fn parse_wait_mode(text: &str) -> Result<WaitMode, serde::de::value::Error> {
+    WaitMode::deserialize(StrDeserializer::new(text))
+}
+
+impl SchedulingArguments {
+    /// Returns the options of a loopback cluster that runs the current executable.
+    pub fn create_options(&self) -> std::io::Result<ClusterOptions> {
+        let core_count = std::thread::available_parallelism()?.get();
+        Ok(ClusterOptions {
+            wait_mode: self.wait_mode,
+            keeps_cores_awake: self
+                .keep_cores_awake
+                .unwrap_or(core_count >= MIN_KEEP_AWAKE_CORE_COUNT),
+            ..ClusterOptions::new(std::env::current_exe()?)
+        })
+    }
+}
+
+impl ClusterArguments {
+    /// Chooses the schedules of `scenario`, and returns options that run the current executable.
+    /// `default_capture_count` applies without `--capture`.
+    pub fn plan_cluster(
+        &self,
+        scenario: &mut Scenario,
+        default_capture_count: usize,
+    ) -> anyhow::Result<ClusterOptions> {
+        let plan = plan_schedules(scenario, &self.plan.to_options())?;
+        Ok(ClusterOptions {
+            network_mode: self.network,
+            captured_directions: find_busiest_directions(
+                &plan,
+                self.capture.unwrap_or(default_capture_count),
+            ),
+            ..self.scheduling.create_options()?
+        })
+    }
+}
+
+/// Returns the `count` directions that carry the most routes of `plan`.
+pub fn find_busiest_directions(plan: &Plan, count: usize) -> Vec<DirectedLinkId> {
+    let mut directions: Vec<_> = plan.network.iter_directions().collect();
+    let mut route_counts = vec![0_usize; directions.len()];
+    let routes = plan.outcomes.iter().flatten().flat_map(|placement| placement.iter_routes());
+    for hop in routes.flat_map(|route| route.iter_hops()) {
+        route_counts[hop.direction.to_index()] += 1;
+    }
+    directions.sort_by_key(|direction| Reverse(route_counts[direction.to_index()]));
+    directions.truncate(count);
+    directions
+}

@@ -1,0 +1,70 @@
+//! What a replay measured, and its conversion to an output directory.
+
+use std::path::Path;
+
+use flatwire_replay::{Observation, write_results};
+use flatwire_report::{ProbeResult, Report, RunInfo, write_report};
+use flatwire_scenario::output::{WindowRow, write_schedule, write_windows};
+use flatwire_scenario::table::write_table;
+use flatwire_scenario::{FileError, Manifest, Scenario};
+
+/// The measurements of a replay, on the clock of [`read_clock_ns`](crate::read_clock_ns).
+pub struct Recording {
+    /// The instant of the scenario's time 0.
+    pub start_ns: u64,
+    pub observations: Vec<Observation>,
+    pub run_info: RunInfo,
+}
+
+impl Recording {
+    /// Writes `schedule.csv`, `windows.csv`, `admissions.csv` and `history.csv`.
+    pub fn write_tables(
+        &mut self,
+        scenario: &Scenario,
+        output_directory: &Path,
+    ) -> anyhow::Result<()> {
+        write_schedule(output_directory, &scenario.network)?;
+        write_windows(output_directory, &create_windows(&scenario.manifest, self.start_ns))?;
+        Ok(write_results(output_directory, scenario, &mut self.observations)?)
+    }
+
+    /// Writes the tables, audits them and any captures, and writes the report.
+    pub fn write_report(
+        mut self,
+        scenario: &Scenario,
+        output_directory: &Path,
+    ) -> anyhow::Result<Report> {
+        self.write_tables(scenario, output_directory)?;
+        drop(self.observations);
+        Ok(write_report(scenario, output_directory, self.run_info)?)
+    }
+}
+
+/// Writes `stalls.csv` from each host's timer probe.
+pub(crate) fn write_stalls<'a>(
+    output_directory: &Path,
+    probes: impl Iterator<Item = (&'a str, &'a ProbeResult)>,
+) -> Result<(), FileError> {
+    let rows = probes.flat_map(|(host, probe)| {
+        probe.stalls.iter().map(move |stall| (host, stall.start, stall.end))
+    });
+    write_table(&output_directory.join("stalls.csv"), &["host", "start_ns", "end_ns"], rows)
+}
+
+fn create_windows(manifest: &Manifest, start_ns: u64) -> Vec<WindowRow> {
+    let Manifest { duration_s, storm_start_s, storm_end_s } = *manifest;
+    let origin_s = start_ns as f64 / 1e9;
+    [
+        (0.0, storm_start_s, false),
+        (storm_start_s, storm_end_s, true),
+        (storm_end_s, duration_s, false),
+    ]
+    .into_iter()
+    .filter(|(start_s, end_s, _)| start_s < end_s)
+    .map(|(start_s, end_s, is_storm)| WindowRow {
+        start_s: origin_s + start_s,
+        end_s: origin_s + end_s,
+        is_storm,
+    })
+    .collect()
+}

@@ -1,0 +1,197 @@
+//! The phases of a replay on this host's share of a cluster.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use flatwire_config::WaitMode;
+use flatwire_model::{NS_PER_MS, NodeId};
+use flatwire_relay::RelayStatus;
+use flatwire_replay::{Observation, ReplayProgress, get_drain_timeout_ns};
+use flatwire_report::{Check, RunInfo};
+use indicatif::ProgressBar;
+
+use super::Recording;
+use crate::clock::{read_clock_ns, sleep_until};
+use crate::cluster::{Cluster, ProcessUsage};
+use crate::load::{LoadDriver, LoadOptions};
+use crate::probe::TimerProbe;
+
+const POLL_INTERVAL_NS: u64 = 50 * NS_PER_MS;
+/// Opening the initial flows fails if nothing advances for this long.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time from the last initial flow's answer to the scenario's time 0.
+const START_DELAY_NS: u64 = 300 * NS_PER_MS;
+/// Captures and the timer probe start this long before time 0.
+const CAPTURE_LEAD_NS: u64 = 200 * NS_PER_MS;
+/// Receivers stay attached this long after the last outcome, so that a late duplicate is seen.
+const LINGER_NS: u64 = 100 * NS_PER_MS;
+
+pub(crate) struct Session<'a> {
+    cluster: &'a Cluster,
+    load: LoadDriver,
+    options: Arc<LoadOptions>,
+    progress: &'a ProgressBar,
+}
+
+impl<'a> Session<'a> {
+    /// Starts the load driver.
+    pub fn start(
+        cluster: &'a Cluster,
+        options: LoadOptions,
+        progress: &'a ProgressBar,
+    ) -> anyhow::Result<Self> {
+        let options = Arc::new(options);
+        Ok(Self { cluster, load: LoadDriver::start(cluster, &options)?, options, progress })
+    }
+
+    /// Waits for the answer to each initial flow, and returns the earliest suitable time 0.
+    pub async fn wait_for_initial_flows(&self) -> anyhow::Result<u64> {
+        let flows = &self.cluster.get_scenario().flows;
+        self.progress.set_length(flows.iter().filter(|flow| flow.open_time_ns == 0).count() as u64);
+        self.progress.set_message("opening flows");
+        let (mut latest, mut latest_time) = (Vec::new(), Instant::now());
+        while !self.load.has_failed() && !self.load.iter_progress().all(|shard| shard.is_ready()) {
+            self.cluster.check_processes()?;
+            let current: Vec<_> = self.load.iter_progress().collect();
+            if current != latest {
+                (latest, latest_time) = (current, Instant::now());
+            }
+            ensure!(
+                latest_time.elapsed() < PROGRESS_TIMEOUT,
+                "{} endpoints did not attach and {} flow requests had no answer within {PROGRESS_TIMEOUT:?}",
+                self.sum_progress(|shard| shard.connecting_count),
+                self.sum_progress(|shard| shard.outstanding_count),
+            );
+            self.progress.set_position(self.sum_progress(|shard| shard.decided_count) as u64);
+            sleep_until(read_clock_ns() + POLL_INTERVAL_NS).await;
+        }
+        Ok(read_clock_ns() + START_DELAY_NS)
+    }
+
+    /// Replays the scenario with its time 0 at `start_ns`.
+    pub async fn replay_from(
+        self,
+        start_ns: u64,
+        capture_directory: &Path,
+    ) -> anyhow::Result<Recording> {
+        let cluster = self.cluster;
+        let end_ns = start_ns + cluster.get_scenario().manifest.duration_ns();
+        self.load.start_replay(start_ns);
+        self.wait_until(start_ns, start_ns - CAPTURE_LEAD_NS).await;
+        let probe = TimerProbe::start(&cluster.get_core_plan().all_cores)?;
+        let captures = cluster.start_captures(capture_directory)?;
+        let (initial_usage, usage_start_ns) = (cluster.read_usage(), read_clock_ns());
+        let mut observations = self.inject_faults(start_ns).await?;
+        self.wait_until(start_ns, end_ns).await;
+        let processes =
+            compute_process_usage(cluster, &initial_usage, read_clock_ns() - usage_start_ns);
+        captures.finish()?;
+        self.wait_for_outcomes(end_ns).await;
+        let run_info =
+            RunInfo { timer_probe: Some(probe.finish()), processes, ..describe_run(cluster).await };
+        observations.append(&mut self.load.finish()?);
+        Ok(Recording { start_ns, observations, run_info })
+    }
+
+    async fn inject_faults(&self, start_ns: u64) -> anyhow::Result<Vec<Observation>> {
+        let scenario = self.cluster.get_scenario();
+        let mut observations = Vec::new();
+        for fault in scenario.faults.iter().filter(|fault| fault.time_ns >= self.options.skipped_ns)
+        {
+            self.wait_until(start_ns, start_ns + fault.time_ns).await;
+            let detail = fault.action.format_detail(&scenario.network);
+            self.progress.println(format!("{:6.2} s  {detail}", fault.time_ns as f64 / 1e9));
+            observations.push(Observation::from_fault(read_clock_ns(), detail));
+            (self.options.sink)(&mut observations)?;
+            for step in self.cluster.inject_fault(&fault.action)? {
+                self.load.inject_fault(step);
+            }
+        }
+        Ok(observations)
+    }
+
+    /// Sleeps until `time_ns` while it updates the progress bar.
+    async fn wait_until(&self, start_ns: u64, time_ns: u64) {
+        let manifest = &self.cluster.get_scenario().manifest;
+        self.progress.set_length(manifest.duration_ns());
+        while read_clock_ns() < time_ns && !self.load.has_failed() {
+            let offset_ns = read_clock_ns().saturating_sub(start_ns);
+            let phase = if manifest.storm_ns().contains(&offset_ns) { "storm" } else { "calm" };
+            let delivered_count = self.sum_progress(|shard| shard.delivered_count);
+            self.progress.set_position(offset_ns);
+            self.progress.set_message(format!("{phase}, {delivered_count} messages delivered"));
+            sleep_until(time_ns.min(read_clock_ns() + POLL_INTERVAL_NS)).await;
+        }
+    }
+
+    async fn wait_for_outcomes(&self, end_ns: u64) {
+        let deadline_ns = end_ns + get_drain_timeout_ns(self.cluster.get_scenario());
+        // A host cannot tell whether the senders on other hosts have all their outcomes.
+        let is_drained = || {
+            self.cluster.is_whole_grid()
+                && self.load.iter_progress().all(|shard| shard.is_drained())
+        };
+        while read_clock_ns() < deadline_ns && !is_drained() && !self.load.has_failed() {
+            sleep_until(read_clock_ns() + POLL_INTERVAL_NS).await;
+        }
+        sleep_until(read_clock_ns() + LINGER_NS).await;
+    }
+
+    fn sum_progress(&self, get_count: impl Fn(ReplayProgress) -> usize) -> usize {
+        self.load.iter_progress().map(get_count).sum()
+    }
+}
+
+async fn describe_run(cluster: &Cluster) -> RunInfo {
+    let exit = cluster.check_processes().err();
+    let check = exit.map(|error| Check {
+        name: "no unexpected process exit".to_owned(),
+        has_passed: false,
+        detail: error.to_string(),
+    });
+    let relays = &cluster.get_deployment().relays;
+    RunInfo {
+        mode: format!("{:?}", cluster.get_options().network_mode).to_lowercase(),
+        is_spinning: cluster
+            .get_local_relays()
+            .iter()
+            .all(|relay| relays[relay.to_index()].config.pacer.wait_mode != WaitMode::Sleep),
+        core_count: cluster.get_core_plan().all_cores.len(),
+        cold_start_ns: cluster.get_cold_start_ns(),
+        checks: check.into_iter().collect(),
+        details: serde_json::json!({ "emulator": cluster.get_emulator_statistics(), "relays": collect_relay_status(cluster).await }),
+        ..RunInfo::default()
+    }
+}
+
+/// Returns the counters of the relays that answer.
+async fn collect_relay_status(cluster: &Cluster) -> Vec<RelayStatus> {
+    let requests = cluster.get_local_relays().iter().map(async |&relay| {
+        cluster.connect_management(relay).ok()?.with_timeout(STATUS_TIMEOUT).get_status().await.ok()
+    });
+    futures_util::future::join_all(requests).await.into_iter().flatten().collect()
+}
+
+fn compute_process_usage(
+    cluster: &Cluster,
+    initial_usage: &BTreeMap<NodeId, ProcessUsage>,
+    elapsed_ns: u64,
+) -> Vec<flatwire_report::ProcessUsage> {
+    let network = cluster.get_network();
+    let usage =
+        cluster.read_usage().into_iter().map(|(node, usage)| flatwire_report::ProcessUsage {
+            name: match node {
+                NodeId::Relay(relay) => network.get_relay(relay).name.clone(),
+                NodeId::Planner(planner) => network.planners[planner.to_index()].name.clone(),
+            },
+            is_planner: matches!(node, NodeId::Planner(_)),
+            cpu_cores: usage.cpu_ns.saturating_sub(initial_usage[&node].cpu_ns) as f64
+                / elapsed_ns as f64,
+            peak_memory_bytes: usage.peak_memory_bytes,
+        });
+    usage.collect()
+}
