@@ -1,5 +1,6 @@
 //! `sites.csv`, `relays.csv`, `links.csv` and `endpoints.csv`.
 
+use std::collections::HashMap;
 use std::path::Path;
 
 use flatwire_model::{Link, Network, RelayId, Site, SiteId};
@@ -33,9 +34,10 @@ impl Inventory {
         let relays_path = directory.join("relays.csv");
         read_table(&relays_path, &["name", "site"], |row| add_relay(&mut network, row))?;
         add_planners(&mut network).map_err(|cause| FileError::new(&relays_path, cause))?;
-        let link_columns = ["a", "b", "latency_ms", "capacity_bps"];
+        let link_columns = ["a", "b", "latency_ms", "capacity_bps", "shared_risk_group"];
+        let mut group_spellings = HashMap::new();
         let loss_rates = read_table(&directory.join("links.csv"), &link_columns, |row| {
-            add_link(&mut network, row)?;
+            add_link(&mut network, &mut group_spellings, row)?;
             Ok(row.get_optional_number("loss_rate", 0.0..=1.0)?.unwrap_or(0.0))
         })?;
         read_table(&directory.join("endpoints.csv"), &["name", "home_relays"], |row| {
@@ -63,9 +65,8 @@ fn add_site(network: &mut Network, row: &Row<'_>) -> Result<SiteId, FileError> {
         |column| row.get_optional_number(column, -MAX_COORDINATE_KM..=MAX_COORDINATE_KM);
     let site = Site {
         name: row.get_text("name")?.to_owned(),
-        is_control_center: row
-            .get_optional_text("kind")
-            .is_some_and(|kind| normalize_keyword(kind) == CONTROL_CENTER_KIND),
+        is_control_center: [CONTROL_CENTER_KIND, "control_centre"]
+            .contains(&&*normalize_keyword(row.get_text("kind")?)),
         x_km: get_coordinate("x_km")?.unwrap_or(0.0),
         y_km: get_coordinate("y_km")?.unwrap_or(0.0),
     };
@@ -76,17 +77,16 @@ fn add_relay(network: &mut Network, row: &Row<'_>) -> Result<(), FileError> {
     let site = row.resolve_name("site", row.get_text("site")?, |name| network.find_site(name))?;
     let relay =
         network.add_relay(row.get_text("name")?, site).map_err(|error| row.create_error(error))?;
-    network.relays[relay.to_index()].transit = match row
-        .get_optional_text("transit")
-        .map(str::to_lowercase)
-        .as_deref()
-    {
-        None | Some("true" | "yes" | "1") => true,
-        Some("false" | "no" | "0") => false,
-        Some(value) => {
-            return Err(row.create_error(format!("transit {value:?} is neither true nor false")));
-        }
-    };
+    network.relays[relay.to_index()].transit =
+        match row.get_optional_text("transit").map(str::to_lowercase).as_deref() {
+            None | Some("true" | "yes" | "1") => true,
+            Some("false" | "no" | "0") => false,
+            Some(value) => {
+                return Err(
+                    row.create_error(format!("transit {value:?} is neither true nor false"))
+                );
+            }
+        };
     Ok(())
 }
 
@@ -107,14 +107,25 @@ pub(crate) fn add_planners(network: &mut Network) -> Result<(), String> {
     Ok(())
 }
 
-fn add_link(network: &mut Network, row: &Row<'_>) -> Result<(), FileError> {
+/// `group_spellings` maps each lower-case group name to its first spelling. No table defines the
+/// groups, so a second spelling would otherwise hide a shared risk.
+fn add_link(
+    network: &mut Network,
+    group_spellings: &mut HashMap<String, String>,
+    row: &Row<'_>,
+) -> Result<(), FileError> {
     let get_relay = |column| resolve_relay(network, row, row.get_text(column)?);
     let mut link = Link::new(
         [get_relay("a")?, get_relay("b")?],
         convert_to_ns(row.get_number("latency_ms", 0.0..=MAX_LATENCY_MS)? / 1e3),
         row.get_integer("capacity_bps", 64_000..=1_000_000_000_000)?,
     );
-    link.shared_risk_groups = row.iter_items("shared_risk_group").map(str::to_owned).collect();
+    link.shared_risk_groups = row
+        .iter_items("shared_risk_group")
+        .map(|group| {
+            group_spellings.entry(group.to_lowercase()).or_insert_with(|| group.to_owned()).clone()
+        })
+        .collect();
     network.add_link(link).map(drop).map_err(|error| row.create_error(error))
 }
 

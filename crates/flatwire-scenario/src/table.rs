@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use csv::StringRecord;
+use unicode_normalization::UnicodeNormalization;
 
 use crate::error::FileError;
 use crate::number::{infer_decimal_mark, parse_number};
@@ -15,7 +16,7 @@ pub const MAX_FILE_BYTES: u64 = 4 << 30;
 const MAX_HEADER_ROW_COUNT: usize = 50;
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
-/// Reads a UTF-8 file, or a UTF-16 file with a byte-order mark.
+/// Reads a UTF-8 file, or a UTF-16 file with a byte-order mark, in Unicode normal form C.
 pub fn read_text(path: &Path) -> Result<String, FileError> {
     let to_error = |error| FileError::new(path, error);
     let size_bytes = std::fs::metadata(path).map_err(to_error)?.len();
@@ -35,7 +36,7 @@ pub fn read_text(path: &Path) -> Result<String, FileError> {
             "invalid UTF-8; save the file as UTF-8",
         ));
     }
-    Ok(text.into_owned())
+    Ok(if text.is_ascii() { text.into_owned() } else { text.nfc().collect() })
 }
 
 /// Returns the one-based line of the first character at or after `offset` that ends no line.
@@ -46,6 +47,7 @@ fn find_line(text: &str, offset: usize) -> u64 {
 
 /// Converts a column name or keyword to snake case: `Latency (ms)` becomes `latency_ms`.
 pub fn normalize_keyword(text: &str) -> String {
+    let text: String = text.nfkc().collect();
     let words = text.split(|character: char| !character.is_alphanumeric());
     words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join("_").to_lowercase()
 }

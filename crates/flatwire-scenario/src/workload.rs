@@ -8,7 +8,7 @@ use flatwire_model::{EndpointId, FlowClass, FlowSpec, Network, Protection};
 
 use crate::error::FileError;
 use crate::manifest::{MAX_TIME_S, convert_to_ns, convert_to_seconds};
-use crate::table::{Row, read_table, write_table};
+use crate::table::{Row, normalize_keyword, read_table, write_table};
 
 /// Largest size in a scenario. It exceeds the overlay's own limit, so that refusals can be tested.
 const MAX_SCENARIO_MESSAGE_BYTES: u64 = 1 << 24;
@@ -86,7 +86,7 @@ fn parse_flow(network: &Network, row: &Row<'_>) -> Result<Flow, FileError> {
             .iter_items("destinations")
             .map(resolve_endpoint)
             .collect::<Result<_, _>>()?,
-        class: row.get_text("class")?.parse().unwrap_or(FlowClass::Other),
+        class: normalize_keyword(row.get_text("class")?).parse().unwrap_or(FlowClass::Other),
         deadline_ns: convert_to_ns(row.get_number("deadline_ms", 0.0..=MAX_TIME_S * 1e3)? / 1e3),
         max_message_bytes: row.get_integer("max_message_bytes", 1..=MAX_SCENARIO_MESSAGE_BYTES)?
             as u32,

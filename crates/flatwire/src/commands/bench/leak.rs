@@ -1,8 +1,140 @@
+//! `flatwire bench leak`.
+
+mod experiment;
+
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
+
+use experiment::{Experiment, create_experiment};
+use flatwire_audit::capture::CaptureReport;
+use flatwire_audit::history::{ClassReport, HistoryReport};
+use flatwire_lab::{Cluster, ClusterArguments, replay_scenario, run_until_interrupted};
+use flatwire_leak::LeakVerdict;
+use flatwire_report::RunInfo;
+use flatwire_report::captures::{
+    CaptureAudit, audit_capture_files, list_captures, read_schedules, read_windows,
+};
+use flatwire_report::history::audit_history_files;
+use flatwire_scenario::output::{WindowRow, write_windows};
+
+/// Longest run. Its load is generated in memory, at about 1 MiB a second.
+const MAX_DURATION_S: u64 = 4 * 3_600;
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Switch calm and storm at random on a real cluster, and test whether captures reveal which
+    Leak(Arguments),
+}
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Number of blocks, half of them storms
+    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(2..=MAX_DURATION_S))]
+    blocks: u64,
+    /// Length of a block
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=MAX_DURATION_S))]
+    block_s: u64,
+    /// Seed of the grid, the load and the order of the blocks [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Confine all threads of each relay to the core of its pacer
+    #[arg(long)]
+    one_core: bool,
+    /// Bytes stored of each captured frame
+    #[arg(long, default_value_t = 128, value_parser = clap::value_parser!(u16).range(64..))]
+    snapshot_bytes: u16,
+    /// Keeps captures/, schedule.csv, windows.csv and the history [default: a temporary directory]
+    #[arg(long, value_name = "DIR")]
+    output_directory: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+/// Runs the experiment and writes its captures and tables to `output_directory`.
+async fn record_experiment(
+    experiment: Experiment,
+    output_directory: &Path,
+) -> anyhow::Result<(RunInfo, HistoryReport)> {
+    let Experiment { scenario, blocks, options } = experiment;
+    let scenario = Arc::new(scenario);
+    let cluster = Cluster::start(scenario.clone(), options).await?;
+    let mut recording =
+        replay_scenario(&cluster, output_directory, &indicatif::ProgressBar::new(1)).await?;
+    cluster.check_processes()?;
+    drop(cluster);
+    recording.write_tables(&scenario, output_directory)?;
+    let convert_to_capture_s = |time_ns: u64| (recording.start_ns + time_ns) as f64 / 1e9;
+    let windows = blocks.iter().map(|block| WindowRow {
+        start_s: convert_to_capture_s(block.start_ns),
+        end_s: convert_to_capture_s(block.end_ns),
+        is_storm: block.is_storm,
+    });
+    write_windows(output_directory, &Vec::from_iter(windows))?;
+    Ok((recording.run_info, audit_history_files(&scenario, output_directory, 0)?))
+}
+
+pub fn run_command(Command::Leak(arguments): Command) -> anyhow::Result<ExitCode> {
+    let duration_s = arguments.blocks * arguments.block_s;
+    anyhow::ensure!(
+        duration_s <= MAX_DURATION_S,
+        "blocks * block_s is {duration_s}; the limit is {MAX_DURATION_S}"
+    );
+    let temporary_directory = tempfile::tempdir()?;
+    let output_directory =
+        arguments.output_directory.as_deref().unwrap_or(temporary_directory.path());
+    std::fs::create_dir_all(output_directory)?;
+    let seed = arguments.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let mut experiment = create_experiment(&arguments, seed)?;
+    experiment.options.log_directory = Some(output_directory.join("logs"));
+    let Some((run_info, history)) =
+        run_until_interrupted(record_experiment(experiment, output_directory))?
+    else {
+        anyhow::bail!("interrupted");
+    };
+    let audit = audit_capture_files(
+        &list_captures(&output_directory.join("captures"))?,
+        &read_schedules(&output_directory.join("schedule.csv"))?,
+        &read_windows(&output_directory.join("windows.csv"))?,
+        true,
+    )?;
+    let conditions = describe_conditions(seed, run_info, &history, &audit);
+    if arguments.json {
+        let mut object = serde_json::to_value(&audit.leak_test)?;
+        object["conditions"] = conditions;
+        println!("{object}");
+    } else {
+        print!("{conditions:#}\n{}", audit.leak_test);
+    }
+    Ok(ExitCode::from(u8::from(audit.leak_test.verdict == LeakVerdict::Leak)))
+}
+
+/// Returns the figures that show how much storm the relays carried and how the host kept time.
+fn describe_conditions(
+    seed: u64,
+    run_info: RunInfo,
+    history: &HistoryReport,
+    audit: &CaptureAudit,
+) -> serde_json::Value {
+    let sum_classes =
+        |get_count: fn(&ClassReport) -> u64| history.classes.values().map(get_count).sum::<u64>();
+    let sum_captures =
+        |get_count: fn(&CaptureReport) -> u64| audit.captures.values().map(get_count).sum::<u64>();
+    let probe = run_info.timer_probe.unwrap_or_default();
+    serde_json::json!({
+        "seed": seed,
+        "is_spinning": run_info.is_spinning,
+        "delivered_count": sum_classes(|class| class.latency.sample_count),
+        "grant_count": history.setup_latency.sample_count,
+        "refusal_count": history.refusal_latency.sample_count,
+        "restoration_count": sum_classes(|class| class.restoration_time.sample_count),
+        "cell_count": sum_captures(|capture| capture.total.cell_count),
+        "calm_late_cell_count": sum_captures(|capture| capture.calm.off_schedule_count),
+        "storm_late_cell_count": sum_captures(|capture| capture.storm.off_schedule_count),
+        "probe_tick_count": probe.tick_count,
+        "probe_late_tick_count": probe.late_tick_count,
+    })
 }

@@ -1,0 +1,108 @@
+//! The grid, load and faults of the leak benchmark.
+
+use std::sync::Arc;
+
+use flatwire_audit::capture::Window;
+use flatwire_lab::{ClusterOptions, CorePlan};
+use flatwire_model::{DirectedLinkId, EndpointId, NS_PER_MS, NS_PER_S, Network, RelayId};
+use flatwire_scenario::generate::{GenerateOptions, generate_block_load, generate_scenario};
+use flatwire_scenario::{Fault, FaultAction, Scenario};
+
+use super::Arguments;
+
+/// Five sites in a row, with relays `2 * site` and `2 * site + 1`. The even sites are control centers.
+const RELAY_COUNT: usize = 10;
+const INGRESS_RELAY: RelayId = RelayId(2);
+const CONTROL_CENTER_RELAY: RelayId = RelayId(4);
+const TRANSIT_RELAY: RelayId = RelayId(7);
+const WATCHED_RELAYS: [RelayId; 3] = [INGRESS_RELAY, CONTROL_CENTER_RELAY, TRANSIT_RELAY];
+const OUTAGE_NS: u64 = 400 * NS_PER_MS;
+
+pub struct Experiment {
+    /// Has its schedules.
+    pub scenario: Scenario,
+    /// In replay time.
+    pub blocks: Vec<Window>,
+    /// Captures two leased links of each watched relay.
+    pub options: ClusterOptions,
+}
+
+pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Experiment> {
+    let load_options = GenerateOptions {
+        relay_count: RELAY_COUNT,
+        seed,
+        duration_s: 1.0,
+        flow_scale: 4.0,
+        setups_per_second: Some(2_000),
+        ..GenerateOptions::default()
+    };
+    let mut scenario = generate_scenario(&load_options)?;
+    add_detours(&mut scenario.network)?;
+    scenario.loss_rates.resize(scenario.network.links.len(), 0.0);
+    let is_at_transit_relay = |endpoint: &EndpointId| {
+        scenario.network.get_endpoint(*endpoint).home_relays.contains(&TRANSIT_RELAY)
+    };
+    scenario.flows.retain(|flow| {
+        !flow.spec.destinations.iter().chain([&flow.spec.source]).any(is_at_transit_relay)
+    });
+    let mut options = arguments.cluster.plan_cluster(&mut scenario, 0)?;
+
+    let blocks = generate_block_load(
+        &mut scenario,
+        &load_options,
+        arguments.blocks,
+        arguments.block_s * NS_PER_S,
+    );
+    scenario.faults = create_outages(&scenario.network, &blocks);
+    let neighbor_pairs =
+        WATCHED_RELAYS.into_iter().flat_map(|relay| [(relay, relay.0 - 2), (relay, relay.0 + 2)]);
+    let watched_directions = neighbor_pairs
+        .filter_map(|(relay, neighbor)| scenario.network.find_direction(relay, RelayId(neighbor)));
+    options.captured_directions.extend(watched_directions);
+    options.captured_directions.sort_unstable();
+    options.captured_directions.dedup();
+    options.capture_snapshot_bytes = Some(arguments.snapshot_bytes.into());
+    if arguments.one_core {
+        anyhow::ensure!(
+            !CorePlan::new(RELAY_COUNT)?.pacer_cores.is_empty(),
+            "--one-core needs a core for each of {RELAY_COUNT} relays and 3 more"
+        );
+        options.edit_relay =
+            Arc::new(|_, config| config.pacer.other_cores = Vec::from_iter(config.pacer.core));
+    }
+    Ok(Experiment { scenario, blocks, options })
+}
+
+/// Adds a link to the far site's other relay beside each leased link, so that flows can be rerouted.
+fn add_detours(network: &mut Network) -> anyhow::Result<()> {
+    for mut link in
+        network.links.clone().into_iter().filter(|link| !link.shared_risk_groups.is_empty())
+    {
+        link.relays[1].0 ^= 1;
+        link.shared_risk_groups = vec![format!("detour-{}", network.links.len())];
+        network.add_link(link)?;
+    }
+    Ok(())
+}
+
+/// Cuts another unwatched link in each second of storm, which makes the planner reroute its flows.
+fn create_outages(network: &Network, blocks: &[Window]) -> Vec<Fault> {
+    let directions: Vec<DirectedLinkId> = (network.iter_directions())
+        .filter(|&direction| {
+            let link = network.get_link(direction);
+            !link.shared_risk_groups.is_empty()
+                && !WATCHED_RELAYS.iter().any(|relay| link.relays.contains(relay))
+        })
+        .collect();
+    let storms = blocks.iter().filter(|block| block.is_storm);
+    let start_times_ns =
+        storms.flat_map(|block| (block.start_ns..block.end_ns).step_by(NS_PER_S as usize));
+    let outages =
+        start_times_ns.zip(directions.into_iter().cycle()).flat_map(|(start_ns, direction)| {
+            [(start_ns, 1.0), (start_ns + OUTAGE_NS, 0.0)].map(|(time_ns, loss_rate)| Fault {
+                time_ns,
+                action: FaultAction::SetLossRate(direction, loss_rate),
+            })
+        });
+    outages.collect()
+}
