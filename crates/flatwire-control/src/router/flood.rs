@@ -55,8 +55,10 @@ impl Flood {
             let origins = self.database.keys().copied().collect();
             let round_trip_ns = 2 * network.get_link(direction).latency_ns;
             self.adjacencies.insert(port, Adjacency::new(origins, first_packet_id, round_trip_ns));
-        } else {
-            self.adjacencies.remove(&port);
+        } else if self.adjacencies.remove(&port).is_some() {
+            // The boot delay is for links that have yet to come up, not for those that fail.
+            self.next_origination_ns =
+                self.next_origination_ns.min(now_ns + MIN_ORIGINATION_INTERVAL_NS);
         }
     }
 

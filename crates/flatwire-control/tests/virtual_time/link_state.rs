@@ -69,3 +69,13 @@ fn a_restarted_planner_gets_the_link_state_and_later_changes() {
     }
     assert_eq!(reports, [&list_links(&grid, 8)[..1], &[]]);
 }
+
+#[test]
+fn a_link_failure_just_after_boot_is_advertised_without_the_boot_delay() {
+    let mut grid = Grid::new(3, 3, 2_000_000);
+    grid.start_relay(4);
+    let now_ns = grid.now_ns;
+    grid.get_relay(4).handle_link_state(now_ns, PortIndex(0), false);
+    grid.run_for_ms(50);
+    assert_down_links(&grid, &list_links(&grid, 4)[..1]);
+}
