@@ -92,6 +92,12 @@ impl RelayCore {
         self.control.handle_planner_datagram(now_ns, datagram);
     }
 
+    /// Supplies the static key that the next [`Self::handle_network`] lists for this relay.
+    pub fn set_private_key(&mut self, private_key: PrivateKey) {
+        self.key_exchange.add_private_key(private_key.clone());
+        self.control.set_private_key(private_key);
+    }
+
     /// Applies a later version of the network, which also reaches the forwarder as a command.
     pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
         self.key_exchange.handle_network(network.clone());

@@ -1,12 +1,13 @@
 //! Start-up and the main loop.
 
 use std::fs::{self, File};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use flatwire_config::RelayConfig;
 use flatwire_crypto::generate_seed;
-use flatwire_model::AdminState;
+use flatwire_model::{AdminState, Network};
 use flatwire_node::RelayCore;
 use flatwire_pacer::RelayClock;
 use flatwire_proto::ForwarderCommand;
@@ -20,6 +21,8 @@ use crate::api::access::AccessTable;
 use crate::api::start_api;
 use crate::driver::{Driver, SharedDriver};
 use crate::listener::bind_unix_listener;
+use crate::management::peer::serve_peer_requests;
+use crate::operations::{UpdateState, start_updates};
 use crate::pacer::Pacer;
 use crate::planner_socket::serve_planners;
 
@@ -32,8 +35,10 @@ pub fn run_relay(config: RelayConfig, clock: RelayClock) -> anyhow::Result<()> {
     runtime.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
-        let driver = start_driver(&config, clock)?;
+        let network = config.node.load_network()?;
+        let driver = start_driver(&config, network.get_network().clone(), clock)?;
         let mut tasks = start_tasks(&config, &driver).await?;
+        start_updates(&driver, network, &mut tasks);
         tokio::select! {
             Some(result) = tasks.join_next() => return result?,
             _ = terminate.recv() => {}
@@ -54,9 +59,12 @@ fn lock_state_directory(config: &RelayConfig) -> anyhow::Result<File> {
     Ok(file)
 }
 
-fn start_driver(config: &RelayConfig, clock: RelayClock) -> anyhow::Result<SharedDriver> {
+fn start_driver(
+    config: &RelayConfig,
+    network: Arc<Network>,
+    clock: RelayClock,
+) -> anyhow::Result<SharedDriver> {
     let name = &config.node.name;
-    let network = config.node.load_network()?.get_network().clone();
     let version = network.version;
     let relay = network
         .find_relay(name)
@@ -71,7 +79,7 @@ fn start_driver(config: &RelayConfig, clock: RelayClock) -> anyhow::Result<Share
     let pacer = Pacer::start(config, &network, relay, &clock)?;
     let core = RelayCore::new(clock.now_ns(), relay, network, private_key, generate_seed());
     tracing::info!(name, network_version = version, "relay started");
-    Ok(SharedDriver::new(Driver::new(core, pacer, clock, access)))
+    Ok(SharedDriver::new(Driver::new(core, pacer, clock, access, UpdateState::new(config.clone()))))
 }
 
 async fn start_tasks(
@@ -79,6 +87,7 @@ async fn start_tasks(
     driver: &SharedDriver,
 ) -> anyhow::Result<JoinSet<anyhow::Result<()>>> {
     let mut tasks = JoinSet::new();
+    tasks.spawn(serve_peer_requests(driver.clone()));
     tasks.spawn(run_core(driver.clone()));
     tasks.spawn(request_statistics(driver.clone()));
     if let Some(path) = &config.api.planner_socket {

@@ -4,7 +4,8 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use flatwire_control::RequestError;
+use flatwire_control::messages::decode;
+use flatwire_control::{ReplyHandle, RequestError};
 use flatwire_flow::api::{ClientRequest, RelayEvent};
 use flatwire_model::{ControlDatagram, NS_PER_MS, Network, NodeId, PortIndex};
 use flatwire_node::{
@@ -17,7 +18,8 @@ use tonic::Status;
 
 use crate::api::access::{AccessTable, Identity};
 use crate::api::event_queue::EventQueue;
-use crate::management::answer_peer_request;
+use crate::management::peer::PeerRequest;
+use crate::operations::UpdateState;
 use crate::pacer::Pacer;
 
 /// Most attachments of one relay.
@@ -75,6 +77,8 @@ pub struct Driver {
     pub pacer: Pacer,
     pub clock: RelayClock,
     pub access: AccessTable,
+    pub updates: Arc<UpdateState>,
+    pub peer_requests: Option<mpsc::Sender<(ReplyHandle, Option<PeerRequest>)>>,
     pub planners: HashMap<NodeId, mpsc::Sender<ControlDatagram>>,
     attachments: HashMap<ConnectionId, Attachment>,
     next_connection: ConnectionId,
@@ -82,12 +86,20 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(core: RelayCore, pacer: Pacer, clock: RelayClock, access: AccessTable) -> Self {
+    pub fn new(
+        core: RelayCore,
+        pacer: Pacer,
+        clock: RelayClock,
+        access: AccessTable,
+        updates: UpdateState,
+    ) -> Self {
         Self {
             core,
             pacer,
             clock,
             access,
+            updates: Arc::new(updates),
+            peer_requests: None,
             planners: HashMap::new(),
             attachments: HashMap::new(),
             next_connection: ConnectionId(0),
@@ -228,8 +240,9 @@ impl Driver {
                 }
             }
             RelayOutput::ManagementRequest { handle, body } => {
-                let reply = answer_peer_request(self, &body);
-                self.core.send_management_reply(self.clock.now_ns(), handle, reply);
+                if let Some(requests) = &self.peer_requests {
+                    let _ = requests.try_send((handle, decode(&body)));
+                }
             }
             output => tracing::error!(?output, "unhandled output of the relay core"),
         }

@@ -9,11 +9,15 @@ mod driver;
 mod listener;
 mod logging;
 mod management;
+mod operations;
 mod pacer;
 mod planner_socket;
+mod recent_log;
 
 pub use api::access::compute_fingerprint;
 pub use daemon::run_relay;
 pub use flatwire_node::{LinkStatus, RelayStatus};
 pub use logging::start_logging;
 pub use management::ManagementClient;
+pub use operations::UpdateProgress;
+pub use recent_log::{LogCursor, LogPage};

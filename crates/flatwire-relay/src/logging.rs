@@ -10,8 +10,11 @@ use tracing::{Event, Subscriber};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::{Format, Writer};
+use tracing_subscriber::fmt::writer::MakeWriterExt;
 use tracing_subscriber::fmt::{FmtContext, FormatEvent, FormatFields};
 use tracing_subscriber::registry::LookupSpan;
+
+use crate::recent_log::RecentLogWriter;
 
 /// Lines that one log statement may write at once.
 const BURST_LINE_COUNT: u32 = 64;
@@ -30,7 +33,10 @@ pub fn start_logging() -> WorkerGuard {
         .with_env_var("FLATWIRE_LOG")
         .from_env_lossy();
     let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false);
-    subscriber.with_writer(writer).event_format(RateLimitedFormat::default()).init();
+    subscriber
+        .with_writer(writer.and(|| RecentLogWriter))
+        .event_format(RateLimitedFormat::default())
+        .init();
     guard
 }
 

@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use flatwire_client::{ConnectError, FlowInfo, RelayChannel};
+use flatwire_config::SignedNetwork;
 use flatwire_control::messages::PlannerStatus;
 use flatwire_model::Network;
 use flatwire_node::RelayStatus;
 use serde::de::DeserializeOwned;
 
 use super::{FlowPage, ManagementRequest};
+use crate::operations::NetworkArchive;
+use crate::{LogCursor, LogPage, UpdateProgress};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -62,6 +65,30 @@ impl ManagementClient {
                 return Ok(flows);
             }
         }
+    }
+
+    /// Returns the log records of any relay from `cursor` on.
+    pub async fn get_log_page(
+        &self,
+        relay: &str,
+        cursor: LogCursor,
+    ) -> Result<LogPage, ConnectError> {
+        self.send_request(ManagementRequest::Logs { relay: relay.to_owned(), cursor }).await
+    }
+
+    /// Has the leader commit `network`. `is_forced` permits the removal of elements that are in use.
+    pub async fn publish_network(
+        &self,
+        network: &SignedNetwork,
+        is_forced: bool,
+    ) -> Result<(), ConnectError> {
+        let archive = NetworkArchive::from_network(network).compressed;
+        self.send_request(ManagementRequest::Publish { archive, is_forced }).await
+    }
+
+    /// Returns how far the latest committed network version has taken effect.
+    pub async fn get_update_progress(&self) -> Result<UpdateProgress, ConnectError> {
+        self.send_request(ManagementRequest::UpdateProgress).await
     }
 
     async fn send_request<T: DeserializeOwned>(

@@ -1,7 +1,7 @@
 //! Status queries and operator commands. They reach other nodes inside cells.
 
 mod client;
-mod peer;
+pub(crate) mod peer;
 
 use flatwire_control::messages::{
     Operation, OperationResult, PlannerReply, PlannerRequest, PlannerStatus,
@@ -13,11 +13,13 @@ use serde::{Deserialize, Serialize};
 use tonic::Status;
 
 pub use self::client::ManagementClient;
-pub(crate) use self::peer::answer_peer_request;
 use self::peer::{PeerRequest, query_peer};
 use crate::driver::SharedDriver;
+use crate::operations::{get_update_progress, publish_network};
+use crate::recent_log::{LogCursor, LogPage};
 
 const STATUS_TIMEOUT_NS: u64 = 2 * NS_PER_S;
+const LOG_TIMEOUT_NS: u64 = 10 * NS_PER_S;
 
 /// The JSON document of the `Manage` call.
 #[derive(Debug, Serialize, Deserialize)]
@@ -31,6 +33,16 @@ enum ManagementRequest {
     Network,
     /// Answered with a [`FlowPage`].
     ListFlows { after: Option<FlowId> },
+    /// Answered with a [`LogPage`] of `relay`.
+    Logs { relay: String, cursor: LogCursor },
+    /// Answered with an [`UpdateProgress`](crate::UpdateProgress).
+    UpdateProgress,
+    /// Commits a compressed signed network.
+    Publish {
+        #[serde(with = "hex")]
+        archive: Vec<u8>,
+        is_forced: bool,
+    },
 }
 
 impl ManagementRequest {
@@ -39,7 +51,10 @@ impl ManagementRequest {
             Self::Status { .. }
             | Self::PlannerStatus { .. }
             | Self::Network
-            | Self::ListFlows { .. } => Role::Observer,
+            | Self::ListFlows { .. }
+            | Self::Logs { .. }
+            | Self::UpdateProgress => Role::Observer,
+            Self::Publish { .. } => Role::Operator,
         }
     }
 }
@@ -77,6 +92,15 @@ pub(crate) async fn serve_management_request(
             run_blocking(move || encode_reply(&network)).await
         }
         ManagementRequest::ListFlows { after } => list_flows(driver, after).await,
+        ManagementRequest::Logs { relay, cursor } => {
+            let page: LogPage =
+                query_peer(driver, &relay, &PeerRequest::Logs(cursor), LOG_TIMEOUT_NS).await?;
+            encode_reply(&page)
+        }
+        ManagementRequest::UpdateProgress => encode_reply(&get_update_progress(driver).await?),
+        ManagementRequest::Publish { archive, is_forced } => {
+            encode_reply(&publish_network(driver, &principal.name, archive, is_forced).await?)
+        }
     }
 }
 
@@ -116,7 +140,7 @@ async fn list_flows(driver: &SharedDriver, after: Option<FlowId>) -> Result<Stri
 }
 
 /// Runs work that takes milliseconds off the thread that carries messages.
-async fn run_blocking<T: Send + 'static>(
+pub(crate) async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Status> + Send + 'static,
 ) -> Result<T, Status> {
     tokio::task::spawn_blocking(work).await.map_err(|error| Status::internal(error.to_string()))?

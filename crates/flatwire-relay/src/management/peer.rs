@@ -1,17 +1,34 @@
 //! Management requests between relays.
 
+use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{decode, encode};
+use flatwire_model::{PublicKey, RelayId};
 use flatwire_node::{Query, QueryReply};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 use tonic::Status;
 
-use crate::driver::{Driver, SharedDriver};
+use super::run_blocking;
+use crate::driver::SharedDriver;
+use crate::recent_log::{LogCursor, read_log_page};
+
+/// Most requests that wait for an answer. Further ones are dropped, and time out at their sender.
+const MAX_QUEUED_REQUEST_COUNT: usize = 256;
 
 /// Any node of the network may send these, so none of them changes state.
 #[derive(Serialize, Deserialize)]
 pub enum PeerRequest {
     Status,
+    Logs(LogCursor),
+    /// Answered with the `NetworkId` in effect, if that version is known to be committed.
+    CommittedNetwork,
+    /// Answered with that version, compressed.
+    NetworkArchive,
+    /// Prompts the relay to poll its neighbors for a later version.
+    AnnounceNetwork,
+    /// Asks whether the key directory holds the private half of this key.
+    HasKey(PublicKey),
 }
 
 /// Sends `request` to the relay `name` and decodes its reply.
@@ -23,20 +40,58 @@ pub async fn query_peer<T: DeserializeOwned>(
 ) -> Result<T, Status> {
     let relay = driver.lock().core.get_network().find_relay(name);
     let relay = relay.ok_or_else(|| Status::invalid_argument(format!("unknown relay {name:?}")))?;
+    query_relay(driver, relay, request, timeout_ns).await
+}
+
+/// Sends `request` to `relay` and decodes its reply.
+pub async fn query_relay<T: DeserializeOwned>(
+    driver: &SharedDriver,
+    relay: RelayId,
+    request: &PeerRequest,
+    timeout_ns: u64,
+) -> Result<T, Status> {
     let reply =
         match driver.run_query(Query::Relay { relay, body: encode(request), timeout_ns }).await? {
             QueryReply::Relay(body) => decode(&body),
             _ => None,
         };
-    reply.ok_or_else(|| {
-        Status::failed_precondition(format!("relay {name:?} sent an unsupported reply"))
-    })
+    reply.ok_or_else(|| Status::failed_precondition("the relay sent an unsupported reply"))
 }
 
-/// Returns the reply to the request in `body`; it is empty for an unknown request.
-pub fn answer_peer_request(driver: &Driver, body: &[u8]) -> Vec<u8> {
-    match decode(body) {
-        Some(PeerRequest::Status) => encode(&driver.get_status()),
+/// Answers the requests of other relays.
+pub async fn serve_peer_requests(driver: SharedDriver) -> anyhow::Result<()> {
+    let (sender, mut requests) = mpsc::channel::<(ReplyHandle, _)>(MAX_QUEUED_REQUEST_COUNT);
+    driver.lock().peer_requests = Some(sender);
+    while let Some((handle, request)) = requests.recv().await {
+        let reply = answer_peer_request(&driver, request).await;
+        driver.update(|driver| {
+            driver.core.send_management_reply(driver.clock.now_ns(), handle, reply)
+        });
+    }
+    Ok(())
+}
+
+/// Returns the reply to `request`; it is empty for an unknown request.
+async fn answer_peer_request(driver: &SharedDriver, request: Option<PeerRequest>) -> Vec<u8> {
+    let updates = driver.lock().updates.clone();
+    match request {
+        Some(PeerRequest::Status) => encode(&driver.lock().get_status()),
+        Some(PeerRequest::Logs(cursor)) => encode(&read_log_page(cursor)),
+        Some(PeerRequest::CommittedNetwork) => {
+            encode(&updates.get_committed().map(|archive| archive.id))
+        }
+        Some(PeerRequest::NetworkArchive) => {
+            updates.get_committed().map_or(Vec::new(), |archive| encode(&archive.compressed))
+        }
+        Some(PeerRequest::AnnounceNetwork) => {
+            updates.poll_request.notify_one();
+            Vec::new()
+        }
+        Some(PeerRequest::HasKey(public_key)) => {
+            let has_key =
+                run_blocking(move || Ok(updates.config.node.load_key(public_key).is_ok()));
+            encode(&has_key.await.unwrap_or(false))
+        }
         None => Vec::new(),
     }
 }

@@ -1,8 +1,29 @@
+//! The commands that change or inspect a running network.
+
+mod changes;
+mod logs;
+mod update;
+
 use std::process::ExitCode;
 
+use super::endpoint::connection::run_async;
+
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Put a new version of the signed network file into effect; exits 1 if it is committed but incomplete
+    Publish(update::PublishArguments),
+    /// Move all transit flows off a relay, and name the endpoints that stopping it would cut off
+    Drain(update::DrainArguments),
+    /// Print the recent log records of any relay
+    Logs(logs::Arguments),
+}
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+    run_async(async {
+        match command {
+            Command::Publish(arguments) => update::publish_file(arguments).await,
+            Command::Drain(arguments) => update::drain_relay(arguments).await,
+            Command::Logs(arguments) => logs::print_logs(arguments).await,
+        }
+    })
 }

@@ -1,0 +1,108 @@
+//! The operator's commands for a network update.
+
+use flatwire_control::operator::{OperatorReply, OperatorRequest};
+use flatwire_model::{AdminState, NS_PER_S, Network, RelayId};
+use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tonic::Status;
+
+use super::planner::call_leader;
+use super::rollout::survey_relays;
+use super::{NetworkArchive, create_refusal};
+use crate::driver::SharedDriver;
+use crate::management::peer::{PeerRequest, query_relay};
+use crate::management::run_blocking;
+
+const KEY_QUERY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
+
+/// How far the latest committed network version has taken effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpdateProgress {
+    pub version: u64,
+    /// Whether the ledger still withholds new routes from added and changed links.
+    pub is_transitional: bool,
+    /// The relays that answer but run an earlier version.
+    pub outdated_relays: Vec<String>,
+    pub unreachable_relays: Vec<String>,
+    /// The flows that still use a draining link or pass through a draining relay.
+    pub undrained_flow_count: u64,
+    /// The first of those flows, as `source/name`.
+    pub undrained_flows: Vec<String>,
+}
+
+/// Has the leader commit the network in `compressed`.
+pub async fn publish_network(
+    driver: &SharedDriver,
+    operator: &str,
+    compressed: Vec<u8>,
+    is_forced: bool,
+) -> Result<(), Status> {
+    let (network, signed_network) = run_blocking(move || {
+        let network = NetworkArchive::extract_network(&compressed)?;
+        Ok((network.get_network().clone(), compressed))
+    })
+    .await?;
+    let operator = format!("{operator} at {}", driver.lock().updates.config.node.name);
+    let request =
+        OperatorRequest::StageNetwork { signed_network, operator: operator.clone(), is_forced };
+    let stage_network = async {
+        if !is_forced {
+            check_replaced_keys(driver, &network).await?;
+        }
+        call_leader(driver, &request).await.map(drop)
+    };
+    let result = stage_network.await;
+    let outcome = result.as_ref().map_or_else(Status::message, |()| "committed");
+    tracing::info!(operator, version = network.version, is_forced, outcome, "publish command");
+    result
+}
+
+/// Refuses a version that would lock out a running relay, which lacks the key listed for it.
+async fn check_replaced_keys(driver: &SharedDriver, next: &Network) -> Result<(), Status> {
+    let current = driver.lock().core.get_network().clone();
+    let mut checks = Vec::new();
+    for (index, (old, new)) in current.relays.iter().zip(&next.relays).enumerate() {
+        if old.public_key == new.public_key || new.state == AdminState::Removed {
+            continue;
+        }
+        checks.push(async move {
+            let (relay, request) = (RelayId::from_index(index), PeerRequest::HasKey(new.public_key));
+            match query_relay(driver, relay, &request, KEY_QUERY_TIMEOUT_NS).await {
+                Ok(false) => Err(create_refusal(format!(
+                    "relay {:?} is running and lacks the private key for {}; use --force to revoke its present key",
+                    new.name, new.public_key
+                ))),
+                _ => Ok(()),
+            }
+        });
+    }
+    try_join_all(checks).await.map(drop)
+}
+
+/// Queries the leader and every relay.
+pub async fn get_update_progress(driver: &SharedDriver) -> Result<UpdateProgress, Status> {
+    let network =
+        call_leader(driver, &OperatorRequest::GetNetwork { known_version: u64::MAX }).await?;
+    let flows = call_leader(driver, &OperatorRequest::ListFlowsToDrain).await?;
+    let (
+        OperatorReply::Network { version, is_transitional, .. },
+        OperatorReply::Flows { flow_count, names },
+    ) = (network, flows)
+    else {
+        return Err(create_refusal("the leader sent an unsupported reply"));
+    };
+    let survey = survey_relays(driver, version).await;
+    let network = driver.lock().core.get_network().clone();
+    let list_names = |mut relays: Vec<RelayId>| {
+        relays.sort_unstable();
+        relays.into_iter().map(|relay| network.get_relay(relay).name.clone()).collect()
+    };
+    Ok(UpdateProgress {
+        version,
+        is_transitional,
+        outdated_relays: list_names(survey.outdated),
+        unreachable_relays: list_names(survey.unreachable),
+        undrained_flow_count: flow_count,
+        undrained_flows: names,
+    })
+}

@@ -1,0 +1,70 @@
+//! Ends the ledger's transition once the relays have the new version. This runs on the leader's
+//! relay, so it does not depend on the operator's command staying connected.
+
+use std::time::Duration;
+
+use flatwire_control::operator::{OperatorReply, OperatorRequest};
+use flatwire_model::{AdminState, NS_PER_S, RelayId};
+use futures_util::{StreamExt, stream};
+
+use super::NetworkId;
+use super::planner::{call_planner, list_local_planners};
+use crate::driver::SharedDriver;
+use crate::management::peer::{PeerRequest, query_relay};
+
+const PLANNER_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const SURVEY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
+const MAX_CONCURRENT_QUERY_COUNT: usize = 128;
+
+/// The relays that have not confirmed a version.
+#[derive(Default)]
+pub struct Survey {
+    pub outdated: Vec<RelayId>,
+    pub unreachable: Vec<RelayId>,
+}
+
+/// Asks every relay whether it has `version` in effect.
+pub async fn survey_relays(driver: &SharedDriver, version: u64) -> Survey {
+    let network = driver.lock().core.get_network().clone();
+    let mut relays: Vec<_> = (0..network.relays.len()).map(RelayId::from_index).collect();
+    relays.retain(|&relay| network.get_relay(relay).state != AdminState::Removed);
+    let queries = stream::iter(relays).map(|relay| async move {
+        let request = PeerRequest::CommittedNetwork;
+        (relay, query_relay::<Option<NetworkId>>(driver, relay, &request, SURVEY_TIMEOUT_NS).await)
+    });
+    let mut replies = queries.buffer_unordered(MAX_CONCURRENT_QUERY_COUNT);
+    let mut survey = Survey::default();
+    while let Some((relay, reply)) = replies.next().await {
+        match reply {
+            Ok(Some(id)) if id.version >= version => {}
+            Ok(_) => survey.outdated.push(relay),
+            Err(_) => survey.unreachable.push(relay),
+        }
+    }
+    survey
+}
+
+/// Starts the distribution of each version that a local planner commits, and completes it if that
+/// planner leads.
+pub async fn watch_local_planners(driver: SharedDriver) -> anyhow::Result<()> {
+    loop {
+        let planners = list_local_planners(&driver);
+        tokio::time::sleep(PLANNER_POLL_INTERVAL * if planners.is_empty() { 20 } else { 1 }).await;
+        for planner in planners.into_iter().map(Some) {
+            let request = OperatorRequest::GetNetwork { known_version: u64::MAX };
+            let reply = call_planner(&driver, planner, &request).await;
+            let Ok(OperatorReply::Network { version, is_transitional, .. }) = reply else {
+                continue;
+            };
+            if version > driver.lock().core.get_network().version {
+                driver.lock().updates.poll_request.notify_one();
+            } else if is_transitional
+                && driver.lock().get_status().control.leader == planner
+                && survey_relays(&driver, version).await.outdated.is_empty()
+            {
+                _ = call_planner(&driver, planner, &OperatorRequest::CompleteNetwork { version })
+                    .await;
+            }
+        }
+    }
+}

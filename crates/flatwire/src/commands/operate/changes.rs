@@ -1,0 +1,108 @@
+//! What differs between two network versions, as an operator needs to know it.
+
+use std::collections::BTreeSet;
+
+use flatwire_model::{AdminState, Link, Network, RelayId};
+
+/// Describes each element that `next` adds or changes.
+pub fn describe_changes(current: &Network, next: &Network) -> Vec<String> {
+    let format_link = |link: &Link| link.relays.map(|relay| &*next.get_relay(relay).name).join(">");
+    let settings = [
+        ("policy", current.policy != next.policy),
+        ("authority keys", current.authority_keys != next.authority_keys),
+    ];
+    compare_elements("relay", &current.relays, &next.relays, |relay| {
+        (relay.name.clone(), relay.state)
+    })
+    .chain(compare_elements("link", &current.links, &next.links, |link| {
+        (format_link(link), link.state)
+    }))
+    .chain(compare_elements("planner", &current.planners, &next.planners, |planner| {
+        (planner.name.clone(), planner.state)
+    }))
+    .chain(compare_elements("endpoint", &current.endpoints, &next.endpoints, |endpoint| {
+        (endpoint.name.clone(), endpoint.state)
+    }))
+    .chain(
+        settings
+            .iter()
+            .filter(|(_, is_changed)| *is_changed)
+            .map(|(name, _)| format!("change {name}")),
+    )
+    .collect()
+}
+
+fn compare_elements<T: PartialEq>(
+    kind: &str,
+    current: &[T],
+    next: &[T],
+    get_name_and_state: impl Fn(&T) -> (String, AdminState),
+) -> impl Iterator<Item = String> {
+    let changed =
+        next.iter().enumerate().filter(|&(index, element)| current.get(index) != Some(element));
+    changed.map(move |(index, element)| {
+        let (name, state) = get_name_and_state(element);
+        let verb = match (current.get(index).map(|old| get_name_and_state(old).1), state) {
+            (None, _) => "add",
+            (Some(old_state), _) if old_state == state => "change",
+            (_, AdminState::Active) => "activate",
+            (_, AdminState::Draining) => "drain",
+            (_, AdminState::Removed) => "remove",
+        };
+        format!("{verb} {kind} {name}")
+    })
+}
+
+/// Names the endpoints that have no home relay in the grid's largest connected part once all
+/// draining relays and links are switched off.
+pub fn list_cut_off_endpoints(network: &Network) -> Vec<&str> {
+    let components =
+        network.planners.iter().map(|planner| find_reachable_relays(network, planner.relay));
+    let connected = components.max_by_key(BTreeSet::len).unwrap_or_default();
+    (network.endpoints.iter())
+        .filter(|endpoint| endpoint.state != AdminState::Removed)
+        .filter(|endpoint| !endpoint.home_relays.iter().any(|relay| connected.contains(relay)))
+        .map(|endpoint| &*endpoint.name)
+        .collect()
+}
+
+fn find_reachable_relays(network: &Network, root: RelayId) -> BTreeSet<RelayId> {
+    let (mut reached, mut frontier) = (BTreeSet::new(), vec![root]);
+    while let Some(id) = frontier.pop() {
+        let relay = network.get_relay(id);
+        if relay.state == AdminState::Active && reached.insert(id) && (relay.transit || id == root)
+        {
+            let ports = relay
+                .ports
+                .iter()
+                .filter(|&&port| network.get_link(port).state == AdminState::Active);
+            frontier.extend(ports.map(|&port| network.get_receiver(port)));
+        }
+    }
+    reached
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::SiteId;
+
+    use super::*;
+
+    #[test]
+    fn draining_cuts_off_single_homed_endpoints_and_those_behind_the_relay() {
+        let mut current = Network::default();
+        let [a, b, c] = ["a", "b", "c"].map(|name| current.add_relay(name, SiteId(0)).unwrap());
+        current.add_planner("planner", a).unwrap();
+        for relays in [[a, b], [b, c]] {
+            current.add_link(Link::new(relays, 0, 0)).unwrap();
+        }
+        for (name, home_relays) in [("dual", &[a, b][..]), ("single", &[b]), ("behind", &[c])] {
+            current.add_endpoint(name, home_relays).unwrap();
+        }
+        let mut next = current.clone();
+        next.relays[b.to_index()].state = AdminState::Draining;
+        assert_eq!(describe_changes(&current, &next), ["drain relay b"]);
+        assert!(list_cut_off_endpoints(&current).is_empty());
+        assert_eq!(list_cut_off_endpoints(&next), ["single", "behind"]);
+    }
+}

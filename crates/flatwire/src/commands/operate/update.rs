@@ -1,0 +1,185 @@
+//! `flatwire publish` and `flatwire drain`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
+use flatwire_model::{AdminState, Network};
+use flatwire_relay::{ManagementClient, UpdateProgress};
+use indicatif::ProgressBar;
+
+use super::changes::{describe_changes, list_cut_off_endpoints};
+use crate::commands::endpoint::connection::RelayArguments;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+struct UpdateArguments {
+    /// Print the changes and the endpoints that they cut off, and publish nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Seconds to wait for the version to reach every relay and for flows to leave draining relays
+    #[arg(long, default_value_t = 60)]
+    wait_s: u32,
+    #[command(flatten)]
+    relay: RelayArguments,
+}
+
+#[derive(clap::Args)]
+pub struct PublishArguments {
+    /// The signed network file
+    network_file: PathBuf,
+    /// Remove relays, links and endpoints that flows still use, and revoke keys of running relays
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    update: UpdateArguments,
+}
+
+#[derive(clap::Args)]
+pub struct DrainArguments {
+    /// The relay to drain
+    name: String,
+    /// The signed network file in effect, which is replaced by the next version
+    #[arg(long, value_name = "FILE")]
+    network_file: PathBuf,
+    /// The key that signs the next version
+    #[arg(long, value_name = "FILE")]
+    authority_key: PathBuf,
+    /// Return the relay to service
+    #[arg(long)]
+    undo: bool,
+    #[command(flatten)]
+    update: UpdateArguments,
+}
+
+pub async fn publish_file(arguments: PublishArguments) -> anyhow::Result<ExitCode> {
+    let next = SignedNetwork::read(&arguments.network_file)?;
+    let client = arguments.update.relay.to_management_client()?;
+    review_changes(&client.get_network().await?, &next)?;
+    if arguments.update.dry_run {
+        return Ok(ExitCode::SUCCESS);
+    }
+    client.publish_network(&next, arguments.force).await?;
+    wait_for_completion(&client, next.get_network().version, arguments.update.wait_s).await
+}
+
+pub async fn drain_relay(arguments: DrainArguments) -> anyhow::Result<ExitCode> {
+    let DrainArguments { name, network_file, authority_key, undo, update } = arguments;
+    let authority_key = SecretKey::read(&authority_key, KeyKind::Authority)?;
+    let stored = SignedNetwork::read(&network_file)?;
+    let client = update.relay.to_management_client()?;
+    let current = client.get_network().await?;
+    let state = if undo { AdminState::Active } else { AdminState::Draining };
+    let next = match change_relay_state(stored.get_network(), &name, state)? {
+        Some(network) => SignedNetwork::sign(&network, &authority_key)?,
+        None => stored.clone(),
+    };
+    // `next` is already in effect if an earlier run was interrupted before it wrote the file.
+    ensure!(
+        [&stored, &next].iter().any(|signed| **signed.get_network() == current),
+        "{} differs from version {}, which is in effect",
+        network_file.display(),
+        current.version
+    );
+    review_changes(&current, &next)?;
+    if update.dry_run {
+        return Ok(ExitCode::SUCCESS);
+    }
+    if **next.get_network() != current {
+        client.publish_network(&next, false).await?;
+    }
+    next.write(&network_file)?;
+    wait_for_completion(&client, next.get_network().version, update.wait_s).await
+}
+
+/// Returns the next version, or `None` if the relay is already in `state`.
+fn change_relay_state(
+    network: &Network,
+    name: &str,
+    state: AdminState,
+) -> anyhow::Result<Option<Network>> {
+    let mut next = network.clone();
+    next.version += 1;
+    let relay = next
+        .relays
+        .iter_mut()
+        .find(|relay| relay.name == name && relay.state != AdminState::Removed);
+    let relay = relay.with_context(|| format!("the network has no relay {name:?}"))?;
+    Ok((std::mem::replace(&mut relay.state, state) != state).then_some(next))
+}
+
+/// Checks that `next` may follow `current`, and prints its effects.
+fn review_changes(current: &Network, next: &SignedNetwork) -> anyhow::Result<()> {
+    if **next.get_network() != *current {
+        next.check_successor(current)?;
+    }
+    print_list("changes", &describe_changes(current, next.get_network()))?;
+    let heading = "endpoints that are cut off while the draining relays and links are stopped";
+    Ok(print_list(heading, &list_cut_off_endpoints(next.get_network()))?)
+}
+
+async fn wait_for_completion(
+    client: &ManagementClient,
+    version: u64,
+    wait_s: u32,
+) -> anyhow::Result<ExitCode> {
+    writeln!(io::stdout(), "version {version} is committed")?;
+    let deadline = Instant::now() + Duration::from_secs(wait_s.into());
+    let spinner = ProgressBar::new_spinner();
+    let progress = loop {
+        let progress = client.get_update_progress().await;
+        if Instant::now() >= deadline
+            || progress.as_ref().is_ok_and(|progress| is_complete(progress, version))
+        {
+            break progress;
+        }
+        if let Ok(UpdateProgress { outdated_relays, undrained_flow_count, .. }) = progress {
+            spinner.set_message(format!(
+                "{} relays to update, {undrained_flow_count} flows to move",
+                outdated_relays.len()
+            ));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    spinner.finish_and_clear();
+    let progress = progress?;
+    print_list(
+        "unreachable relays, which update when they reconnect",
+        &progress.unreachable_relays,
+    )?;
+    print_list(
+        "relays that run an earlier version; see `flatwire logs`",
+        &progress.outdated_relays,
+    )?;
+    let heading =
+        format!("{} flows still use draining relays or links", progress.undrained_flow_count);
+    print_list(&heading, &progress.undrained_flows)?;
+    if is_complete(&progress, version) {
+        writeln!(io::stdout(), "version {version} is in effect")?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    writeln!(
+        io::stdout(),
+        "version {version} is incomplete after {wait_s} s; the update continues"
+    )?;
+    Ok(ExitCode::FAILURE)
+}
+
+fn is_complete(progress: &UpdateProgress, version: u64) -> bool {
+    progress.version >= version
+        && !progress.is_transitional
+        && progress.outdated_relays.is_empty()
+        && progress.undrained_flow_count == 0
+}
+
+/// Prints `items` under `heading`, unless there are none.
+fn print_list(heading: &str, items: &[impl AsRef<str>]) -> io::Result<()> {
+    if !items.is_empty() {
+        writeln!(io::stdout(), "{heading}:")?;
+    }
+    items.iter().try_for_each(|item| writeln!(io::stdout(), "  {}", item.as_ref()))
+}
