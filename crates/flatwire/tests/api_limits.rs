@@ -1,0 +1,165 @@
+//! Clients that use the gRPC API without the library and violate its rules.
+
+mod ring;
+
+use std::time::Instant;
+
+use flatwire_client::wire::proto::relay_client::RelayClient;
+use flatwire_client::wire::proto::{Request, RequestBatch};
+use flatwire_client::{
+    Bytes, ConnectError, EventStream, FlowClass, FlowOptions, Protection, Rejection, RelayChannel,
+};
+use flatwire_flow::api::{ClientRequest, Message, PROTOCOL_VERSION, RelayEvent};
+use ring::{
+    Ring, collect_deliveries, create_flow_options, open_flow, retry_until_ok, run_with_timeout,
+    send_until_confirmed,
+};
+use tokio::sync::mpsc;
+use tonic::Code;
+
+struct RawClient {
+    requests: mpsc::Sender<ClientRequest>,
+    events: EventStream,
+    /// An instant on the relay's clock, and a local instant no earlier than it.
+    attached: (u64, Instant),
+}
+
+impl RawClient {
+    async fn attach(ring: &Ring, relay_index: usize, endpoint: &str) -> Self {
+        let channel = RelayChannel::new(ring.get_socket(relay_index)).unwrap();
+        let (requests, mut events) = channel.open_stream().await.unwrap();
+        requests.try_send(create_attach(PROTOCOL_VERSION, endpoint)).unwrap();
+        let RelayEvent::Attached { relay_ns, .. } = events.receive_batch().await.unwrap()[0] else {
+            panic!("expected Attached")
+        };
+        Self { requests, events, attached: (relay_ns, Instant::now()) }
+    }
+
+    fn get_relay_ns(&self) -> u64 {
+        self.attached.0 + self.attached.1.elapsed().as_nanos() as u64
+    }
+}
+
+fn create_attach(protocol_version: u32, endpoint: &str) -> ClientRequest {
+    ClientRequest::Attach { protocol_version, endpoint: endpoint.into(), client_ns: 0 }
+}
+
+async fn check_conforming_flow(ring: &Ring) {
+    let receiver = ring.connect_receiver("breaker").await;
+    collect_deliveries(&receiver);
+    let sender = ring.connect_sender("scada").await;
+    send_until_confirmed(
+        &open_flow(&sender, "conforming", create_flow_options(&["breaker"])).await,
+    )
+    .await;
+    receiver.close().await;
+}
+
+#[tokio::test]
+async fn malformed_requests_end_only_their_own_stream() {
+    let ring = Ring::start().await;
+    let mut client = RelayClient::new(
+        tonic::transport::Endpoint::new(format!("unix://{}", ring.get_socket(0).display()))
+            .unwrap()
+            .connect_lazy(),
+    );
+    let ping = Request::from(ClientRequest::Ping { client_ns: 0 });
+    let cases = [
+        (vec![Request { kind: None }], Code::InvalidArgument),
+        (vec![ping.clone(); 65], Code::InvalidArgument),
+        (vec![ping], Code::PermissionDenied),
+        (vec![create_attach(2, "scada").into()], Code::PermissionDenied),
+        (vec![create_attach(1, "unknown").into()], Code::PermissionDenied),
+        (vec![create_attach(1, "breaker").into()], Code::PermissionDenied),
+        (vec![create_attach(1, &"x".repeat(5 << 20)).into()], Code::OutOfRange),
+    ];
+    for (requests, expected_code) in cases {
+        let mut events = client
+            .attach(futures_util::stream::iter([RequestBatch { requests }]))
+            .await
+            .unwrap()
+            .into_inner();
+        let status = loop {
+            match run_with_timeout(events.message()).await {
+                Ok(batch) => assert!(batch.is_some(), "expected {expected_code:?}"),
+                Err(status) => break status,
+            }
+        };
+        assert_eq!(status.code(), expected_code, "{status}");
+    }
+    let result = RelayChannel::new(ring.get_socket(0)).unwrap().call_management("{".into()).await;
+    assert!(matches!(result, Err(ConnectError::Refused { .. })), "{result:?}");
+    check_conforming_flow(&ring).await;
+}
+
+#[tokio::test]
+async fn ingress_polices_a_sender_that_bypasses_the_library() {
+    const MESSAGE_COUNT: usize = 20_000;
+    let ring = Ring::start().await;
+    let owner = ring.connect_sender("scada").await;
+    let flow = open_flow(&owner, "flood", create_flow_options(&["meter"])).await.get_info().flow;
+    let start = Instant::now();
+    let mut client = RawClient::attach(&ring, 0, "scada").await;
+    client
+        .requests
+        .try_send(ClientRequest::Claim { flow, session: 1, started_ns: client.get_relay_ns() })
+        .unwrap();
+    for sequence in 0..MESSAGE_COUNT as u64 {
+        let message = Message {
+            flow,
+            sequence,
+            predecessor_distance: 0,
+            origin_ns: client.get_relay_ns(),
+            payload: Bytes::new(),
+        };
+        client.requests.try_send(ClientRequest::Send(message)).unwrap();
+    }
+    check_conforming_flow(&ring).await;
+    let mut answers: Vec<Result<(), Rejection>> = Vec::new();
+    while answers.len() < MESSAGE_COUNT {
+        let events = run_with_timeout(client.events.receive_batch()).await.unwrap();
+        answers.extend(events.into_iter().filter_map(|event| match event {
+            RelayEvent::Accepted { .. } => Some(Ok(())),
+            RelayEvent::Rejected { rejection, .. } => Some(Err(rejection)),
+            _ => None,
+        }));
+    }
+    let limit = 8.0 + 200.0 * (start.elapsed().as_secs_f64() + 0.020);
+    assert!(answers.iter().flatten().count() as f64 <= limit);
+}
+
+#[tokio::test]
+async fn client_that_stops_reading_is_detached() {
+    let ring = Ring::start().await;
+    let mut client = RawClient::attach(&ring, 2, "meter").await;
+    client
+        .requests
+        .try_send(ClientRequest::Subscribe { session: 1, started_ns: client.get_relay_ns() })
+        .unwrap();
+    let options = FlowOptions {
+        class: FlowClass::Telemetry,
+        protection: Protection::None,
+        ..create_flow_options(&["meter"])
+    };
+    let unread_flow = open_flow(&ring.connect_sender("scada").await, "unread", options).await;
+    // Unread answers to pings fill the transport's window and then the relay's queue.
+    let flood = tokio::spawn(async move {
+        while client.requests.send(ClientRequest::Ping { client_ns: u64::MAX }).await.is_ok() {}
+    });
+    check_conforming_flow(&ring).await;
+    assert_ne!(
+        unread_flow.send_and_wait("unread").await,
+        Ok(vec![flatwire_client::Outcome::Confirmed])
+    );
+    let management = ring.create_management_client(2);
+    retry_until_ok(async || {
+        match management.get_status().await.map(|status| status.edge.connection_count) {
+            Ok(0) => Ok(()),
+            result => Err(result),
+        }
+    })
+    .await;
+    flood.abort();
+    run_with_timeout(async { while client.events.receive_batch().await.is_ok() {} }).await;
+    check_conforming_flow(&ring).await;
+}
