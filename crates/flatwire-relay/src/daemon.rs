@@ -4,10 +4,10 @@ use std::fs::{self, File};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use flatwire_config::RelayConfig;
-use flatwire_crypto::generate_seed;
-use flatwire_model::{AdminState, Network};
+use anyhow::Context;
+use flatwire_config::{RelayConfig, SignedNetwork};
+use flatwire_crypto::{PrivateKey, generate_seed};
+use flatwire_model::{AdminState, Network, RelayId};
 use flatwire_node::RelayCore;
 use flatwire_pacer::RelayClock;
 use flatwire_proto::ForwarderCommand;
@@ -18,12 +18,12 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::api::access::AccessTable;
-use crate::api::start_api;
+use crate::api::{check_api_config, start_api};
 use crate::driver::{Driver, SharedDriver};
 use crate::listener::bind_unix_listener;
 use crate::management::peer::serve_peer_requests;
 use crate::operations::{UpdateState, start_updates};
-use crate::pacer::Pacer;
+use crate::pacer::{Pacer, get_port_addresses};
 use crate::planner_socket::serve_planners;
 
 const STATISTICS_INTERVAL: Duration = Duration::from_secs(1);
@@ -59,6 +59,26 @@ fn lock_state_directory(config: &RelayConfig) -> anyhow::Result<File> {
     Ok(file)
 }
 
+/// Validates `config` and the files that it names, without binding a socket or writing a file.
+pub fn check_config(config: &RelayConfig) -> anyhow::Result<SignedNetwork> {
+    let signed = config.node.load_network()?;
+    let network = signed.get_network();
+    let (relay, _) = load_identity(config, network)?;
+    get_port_addresses(config, network, relay)?;
+    check_api_config(&config.api)?;
+    Ok(signed)
+}
+
+fn load_identity(config: &RelayConfig, network: &Network) -> anyhow::Result<(RelayId, PrivateKey)> {
+    let (name, version) = (&config.node.name, network.version);
+    let relay = network
+        .find_relay(name)
+        .filter(|&relay| network.get_relay(relay).state != AdminState::Removed);
+    let relay =
+        relay.with_context(|| format!("network version {version} has no relay {name:?}"))?;
+    Ok((relay, config.node.load_key(network.get_relay(relay).public_key)?.to_private_key()))
+}
+
 fn start_driver(
     config: &RelayConfig,
     network: Arc<Network>,
@@ -66,16 +86,8 @@ fn start_driver(
 ) -> anyhow::Result<SharedDriver> {
     let name = &config.node.name;
     let version = network.version;
-    let relay = network
-        .find_relay(name)
-        .with_context(|| format!("network version {version} has no relay {name:?}"))?;
-    let entry = network.get_relay(relay);
-    ensure!(
-        entry.state != AdminState::Removed,
-        "network version {version} has removed relay {name:?}"
-    );
-    let private_key = config.node.load_key(entry.public_key)?.to_private_key();
-    let access = AccessTable::new(&config.api.unix_users, &network)?;
+    let (relay, private_key) = load_identity(config, &network)?;
+    let access = AccessTable::new(&config.api.unix_users, &network);
     let pacer = Pacer::start(config, &network, relay, &clock)?;
     let core = RelayCore::new(clock.now_ns(), relay, network, private_key, generate_seed());
     tracing::info!(name, network_version = version, "relay started");
@@ -99,6 +111,7 @@ async fn start_tasks(
 
 /// Steps the core whenever the pacer has events, another task has changed it or a timer is due.
 async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
+    #[expect(deprecated, reason = "the notifier owns its descriptor, so registering it is sound")]
     let notifier =
         AsyncFd::with_interest(driver.lock().pacer.handle.notifier(), Interest::READABLE)?;
     loop {

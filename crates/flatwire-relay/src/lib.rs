@@ -15,7 +15,7 @@ mod planner_socket;
 mod recent_log;
 
 pub use api::access::compute_fingerprint;
-pub use daemon::run_relay;
+pub use daemon::{check_config, run_relay};
 pub use flatwire_node::{LinkStatus, RelayStatus};
 pub use logging::start_logging;
 pub use management::ManagementClient;

@@ -41,7 +41,7 @@ pub struct AccessTable(HashMap<Identity, Arc<Principal>>);
 impl AccessTable {
     /// Root and the relay's own user can read the relay's key, so they have every permission
     /// unless `unix_users` lists them.
-    pub fn new(unix_users: &[Principal], network: &Network) -> anyhow::Result<Self> {
+    pub fn new(unix_users: &[Principal], network: &Network) -> Self {
         let mut table = Self(HashMap::new());
         for user_id in [0, Uid::effective().as_raw()] {
             let endpoints = vec![NamePattern::new("*")];
@@ -50,13 +50,16 @@ impl AccessTable {
             table.0.insert(Identity::UnixUser(user_id), Arc::new(principal));
         }
         for principal in unix_users {
-            table.0.insert(
-                Identity::UnixUser(resolve_user_id(&principal.name)?),
-                Arc::new(principal.clone()),
-            );
+            match resolve_user_id(&principal.name) {
+                Ok(user_id) => {
+                    _ = table.0.insert(Identity::UnixUser(user_id), Arc::new(principal.clone()))
+                }
+                // A deleted account must not keep the relay from forwarding.
+                Err(error) => tracing::error!("{error}"),
+            }
         }
         table.load_credentials(network);
-        Ok(table)
+        table
     }
 
     /// Replaces the certificates with those of `network`.
@@ -100,7 +103,8 @@ impl AccessTable {
     }
 }
 
-fn resolve_user_id(name: &str) -> anyhow::Result<u32> {
+/// Converts an account name, or a number, to a user ID.
+pub fn resolve_user_id(name: &str) -> anyhow::Result<u32> {
     if let Ok(user_id) = name.parse() {
         return Ok(user_id);
     }

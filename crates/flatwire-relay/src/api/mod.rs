@@ -27,6 +27,12 @@ use crate::management::serve_management_request;
 /// A TLS client that stops answering HTTP/2 pings for this long is disconnected.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
+/// Checks that the accounts in `config` exist and that its TLS files are readable.
+pub fn check_api_config(config: &ApiConfig) -> anyhow::Result<()> {
+    config.tls.as_ref().map(tls::read_identity).transpose()?;
+    config.unix_users.iter().try_for_each(|user| access::resolve_user_id(&user.name).map(drop))
+}
+
 /// Binds the API's sockets and adds their servers to `tasks`.
 pub async fn start_api(
     config: &ApiConfig,

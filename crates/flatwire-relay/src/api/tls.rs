@@ -57,11 +57,19 @@ async fn complete_handshake(
     tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(connection)).await?
 }
 
-fn create_acceptor(config: &TlsConfig, driver: SharedDriver) -> anyhow::Result<TlsAcceptor> {
+/// Reads the relay's certificate and private key.
+pub fn read_identity(
+    config: &TlsConfig,
+) -> anyhow::Result<(CertificateDer<'static>, PrivateKeyDer<'static>)> {
     let certificate = CertificateDer::from_pem_file(&config.certificate_file)
         .with_context(|| config.certificate_file.display().to_string())?;
     let private_key = PrivateKeyDer::from_pem_file(&config.private_key_file)
         .with_context(|| config.private_key_file.display().to_string())?;
+    Ok((certificate, private_key))
+}
+
+fn create_acceptor(config: &TlsConfig, driver: SharedDriver) -> anyhow::Result<TlsAcceptor> {
+    let (certificate, private_key) = read_identity(config)?;
     let provider = crypto::aws_lc_rs::default_provider();
     let verifier =
         PolicyVerifier { driver, algorithms: provider.signature_verification_algorithms };

@@ -1,8 +1,208 @@
+//! `flatwire key`, `configure`, `check` and `schedule`.
+
+use std::io::{Write, stdout};
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use flatwire_config::file::read_toml;
+use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
+use flatwire_model::{AdminState, Network, PublicKey};
+use flatwire_scenario::PlanArguments;
+use flatwire_setup::{
+    ConfigureOptions, check_path, configure_network, create_certificate, read_fingerprint,
+};
+use serde::Serialize;
+
+use super::endpoint::connection::{RelayArguments, run_async};
+use crate::output::{print_json, print_table};
+
+const MAX_PRINTED_WARNING_COUNT: usize = 20;
+
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Create keys and certificates; an existing file is never overwritten
+    #[command(subcommand)]
+    Key(KeyCommand),
+    /// Turn an inventory into the next signed network version and the files of each host
+    Configure(ConfigureArguments),
+    /// Validate an inventory directory, a network file, relay.toml or planner.toml
+    Check {
+        /// The directory or file
+        path: PathBuf,
+    },
+    /// Print the published schedule of every link direction
+    Schedule {
+        /// A network file; by default, the version that the relay uses
+        network_file: Option<PathBuf>,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+        /// Print schedule.csv, as `audit capture` and `configure` read it
+        #[arg(long, conflicts_with = "json")]
+        csv: bool,
+        #[command(flatten)]
+        connection: RelayArguments,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum KeyCommand {
+    /// Create the key of a relay or planner, and print its public key
+    Generate {
+        /// The new file; a node finds it if it is in key_directory and ends in .key
+        file: PathBuf,
+        /// Create a key that signs network files instead
+        #[arg(long)]
+        authority: bool,
+    },
+    /// Print the public key of a key file
+    Show {
+        /// The key file
+        file: PathBuf,
+    },
+    /// Create a TLS certificate for a relay's API or for a client, and print its fingerprint
+    Certificate {
+        /// The new certificate, which is public
+        certificate_file: PathBuf,
+        /// The new private key
+        private_key_file: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct ConfigureArguments {
+    /// The directory of the CSV tables
+    inventory_directory: PathBuf,
+    /// Receives network.toml and hosts/; keep it, since the next run continues from its version
+    #[arg(long, value_name = "DIR")]
+    output_directory: PathBuf,
+    /// The key that signs this version
+    #[arg(long, value_name = "FILE", env = "FLATWIRE_AUTHORITY_KEY")]
+    authority_key: PathBuf,
+    /// Let this key sign later versions too
+    #[arg(long = "add-authority", value_name = "PUBLIC_KEY")]
+    added_authorities: Vec<PublicKey>,
+    /// Stop this key from signing later versions
+    #[arg(long = "remove-authority", value_name = "PUBLIC_KEY")]
+    removed_authorities: Vec<PublicKey>,
+    #[command(flatten)]
+    plan: PlanArguments,
+}
+
+#[derive(Serialize)]
+struct ScheduleRow<'a> {
+    a: &'a str,
+    b: &'a str,
+    cell_bytes: u16,
+    period_us: u32,
+    cells_per_slot: u16,
+    cover_bps: u64,
+    capacity_bps: u64,
+}
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+    match command {
+        Command::Key(command) => writeln!(stdout(), "{}", run_key_command(command)?)?,
+        Command::Configure(arguments) => write_configuration(arguments)?,
+        Command::Check { path } => {
+            let report = check_path(&path)?;
+            print_warnings(&report.warnings);
+            writeln!(stdout(), "valid: {}", report.summary)?;
+        }
+        Command::Schedule { network_file, json, csv, connection } => {
+            print_schedule(&load_network(network_file.as_deref(), &connection)?, json, csv)?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn run_key_command(command: KeyCommand) -> anyhow::Result<String> {
+    Ok(match command {
+        KeyCommand::Generate { file, authority } => {
+            let kind = if authority { KeyKind::Authority } else { KeyKind::Node };
+            SecretKey::create(&file, kind)?.to_public_key().to_string()
+        }
+        KeyCommand::Show { file } => read_toml::<SecretKey>(&file)?.to_public_key().to_string(),
+        KeyCommand::Certificate { certificate_file, private_key_file } => {
+            create_certificate(&certificate_file, &private_key_file)?;
+            hex::encode(read_fingerprint(&certificate_file)?)
+        }
+    })
+}
+
+fn write_configuration(arguments: ConfigureArguments) -> anyhow::Result<()> {
+    let options = ConfigureOptions {
+        authority_key: SecretKey::read(&arguments.authority_key, KeyKind::Authority)?,
+        added_authorities: arguments.added_authorities,
+        removed_authorities: arguments.removed_authorities,
+        plan: arguments.plan.to_options(),
+    };
+    let result =
+        configure_network(&arguments.inventory_directory, &arguments.output_directory, &options)?;
+    print_warnings(&result.warnings);
+    let version = result.network.get_network().version;
+    let note = if result.is_changed { "" } else { " (unchanged)" };
+    writeln!(stdout(), "network version {version}{note}: {}", result.network_file.display())?;
+    let hosts = arguments.output_directory.join("hosts");
+    Ok(writeln!(stdout(), "files for /etc/flatwire on each host: {}", hosts.display())?)
+}
+
+fn print_warnings(warnings: &[String]) {
+    for warning in warnings.iter().take(MAX_PRINTED_WARNING_COUNT) {
+        eprintln!("warning: {warning}");
+    }
+    if warnings.len() > MAX_PRINTED_WARNING_COUNT {
+        eprintln!("{} more warnings", warnings.len() - MAX_PRINTED_WARNING_COUNT);
+    }
+}
+
+fn load_network(
+    network_file: Option<&Path>,
+    connection: &RelayArguments,
+) -> anyhow::Result<Network> {
+    match network_file {
+        Some(path) => Ok(Network::clone(SignedNetwork::read(path)?.get_network())),
+        None => run_async(async { Ok(connection.to_management_client()?.get_network().await?) }),
+    }
+}
+
+fn print_schedule(network: &Network, json: bool, csv: bool) -> anyhow::Result<()> {
+    let directions = network
+        .iter_directions()
+        .filter(|&direction| network.get_link(direction).state != AdminState::Removed);
+    let mut rows = directions.map(|direction| {
+        let schedule = network.get_schedule(direction);
+        ScheduleRow {
+            a: &network.get_relay(network.get_sender(direction)).name,
+            b: &network.get_relay(network.get_receiver(direction)).name,
+            cell_bytes: schedule.cell_bytes,
+            period_us: schedule.period_us,
+            cells_per_slot: schedule.cells_per_slot,
+            cover_bps: schedule.wire_bps(),
+            capacity_bps: network.get_link(direction).capacity_bps,
+        }
+    });
+    if json {
+        return Ok(print_json(&rows.collect::<Vec<_>>())?);
+    }
+    if csv {
+        let mut writer = csv::Writer::from_writer(stdout());
+        rows.try_for_each(|row| writer.serialize(row))?;
+        return Ok(writer.flush()?);
+    }
+    let format_row = |row: ScheduleRow<'_>| {
+        let fields: [&dyn ToString; _] = [
+            &row.a,
+            &row.b,
+            &row.cell_bytes,
+            &row.period_us,
+            &row.cells_per_slot,
+            &row.cover_bps,
+            &row.capacity_bps,
+        ];
+        fields.map(ToString::to_string)
+    };
+    let header =
+        ["FROM", "TO", "CELL_BYTES", "PERIOD_US", "CELLS_PER_SLOT", "COVER_BPS", "CAPACITY_BPS"];
+    Ok(print_table(header, rows.map(format_row))?)
 }

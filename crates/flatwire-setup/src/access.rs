@@ -1,0 +1,142 @@
+//! `policy.csv` and `users.csv`.
+
+use std::path::Path;
+
+use flatwire_config::file::get_parent_directory;
+use flatwire_model::{Credential, FlowClass, FlowRule, NamePattern, Network, Principal, RelayId};
+use flatwire_scenario::FileError;
+use flatwire_scenario::table::{Row, read_table};
+
+use crate::certificate::read_fingerprint;
+
+/// An account that may use the Unix socket of `relay`.
+pub struct UnixUser {
+    pub relay: RelayId,
+    pub principal: Principal,
+}
+
+/// Reads the flow rules.
+pub fn read_rules(path: &Path, network: &Network) -> Result<Vec<FlowRule>, FileError> {
+    read_table(path, &["sources", "destinations", "classes"], |row| {
+        let read_endpoints = |column| {
+            row.get_text(column).and_then(|_| read_endpoint_patterns(row, column, network))
+        };
+        let read_quota = |column| {
+            let quota =
+                row.get_optional_text(column).map(|_| row.get_integer(column, 0..=u32::MAX.into()));
+            Ok(quota.transpose()?.map(|quota| quota as u32))
+        };
+        Ok(FlowRule {
+            sources: read_endpoints("sources")?,
+            destinations: read_endpoints("destinations")?,
+            classes: read_classes(row)?,
+            max_flows: read_quota("max_flows")?,
+            max_message_bytes: read_quota("max_message_bytes")?,
+            max_burst_messages: read_quota("max_burst_messages")?,
+            max_messages_per_second: read_quota("max_messages_per_second")?,
+        })
+    })
+}
+
+/// Stores the users that have a certificate in `network`, and returns those that have an account.
+pub fn read_users(path: &Path, network: &mut Network) -> Result<Vec<UnixUser>, FileError> {
+    let mut unix_users = Vec::new();
+    if !path.exists() {
+        return Ok(unix_users);
+    }
+    read_table(path, &["name", "endpoints"], |row| {
+        let role = row.get_optional_text("role").unwrap_or("endpoint");
+        let principal = Principal {
+            name: row.get_text("name")?.to_owned(),
+            endpoints: read_endpoint_patterns(row, "endpoints", network)?,
+            role: role.parse().map_err(|_| {
+                row.create_error(format!("role {role:?} is not endpoint, observer or operator"))
+            })?,
+        };
+        match (row.get_optional_text("certificate_file"), row.get_optional_text("relays")) {
+            (Some(file), None) => {
+                add_credential(row, network, &get_parent_directory(path).join(file), principal)
+            }
+            (None, Some(_)) => add_unix_user(row, network, &mut unix_users, &principal),
+            _ => Err(row.create_error(
+                "give either certificate_file (TLS) or relays (a Unix account on those hosts)",
+            )),
+        }
+    })?;
+    Ok(unix_users)
+}
+
+fn add_credential(
+    row: &Row<'_>,
+    network: &mut Network,
+    certificate_file: &Path,
+    principal: Principal,
+) -> Result<(), FileError> {
+    let fingerprint =
+        read_fingerprint(certificate_file).map_err(|error| row.create_error(error))?;
+    let credentials = &mut network.policy.credentials;
+    if credentials.iter().any(|credential| credential.fingerprint == fingerprint) {
+        return Err(row.create_error("an earlier row has the same certificate"));
+    }
+    credentials.push(Credential { fingerprint, principal });
+    Ok(())
+}
+
+fn add_unix_user(
+    row: &Row<'_>,
+    network: &Network,
+    users: &mut Vec<UnixUser>,
+    principal: &Principal,
+) -> Result<(), FileError> {
+    let patterns = read_patterns(row, "relays", network.relays.iter().map(|relay| &relay.name))?;
+    for (index, entry) in network.relays.iter().enumerate() {
+        if !patterns.iter().any(|pattern| pattern.matches(&entry.name)) {
+            continue;
+        }
+        let relay = RelayId::from_index(index);
+        if users.iter().any(|user| user.relay == relay && user.principal.name == principal.name) {
+            return Err(row.create_error(format!(
+                "an earlier row has this account on relay {:?}",
+                entry.name
+            )));
+        }
+        users.push(UnixUser { relay, principal: principal.clone() });
+    }
+    Ok(())
+}
+
+fn read_endpoint_patterns(
+    row: &Row<'_>,
+    column: &str,
+    network: &Network,
+) -> Result<Vec<NamePattern>, FileError> {
+    read_patterns(row, column, network.endpoints.iter().map(|endpoint| &endpoint.name))
+}
+
+/// A pattern that matches nothing is an error, since it is most likely misspelled.
+fn read_patterns<'a>(
+    row: &Row<'_>,
+    column: &str,
+    names: impl Iterator<Item = &'a String> + Clone,
+) -> Result<Vec<NamePattern>, FileError> {
+    let read_pattern = |text| match NamePattern::new(text) {
+        pattern if names.clone().any(|name| pattern.matches(name)) => Ok(pattern),
+        _ => Err(row
+            .create_error(format!("{column} {text:?} matches no name (names are case-sensitive)"))),
+    };
+    row.iter_items(column).map(read_pattern).collect()
+}
+
+fn read_classes(row: &Row<'_>) -> Result<Vec<FlowClass>, FileError> {
+    if row.get_text("classes")? == "*" {
+        return Ok(FlowRule::allow_all().classes);
+    }
+    let read_class = |text: &str| {
+        text.parse().map_err(|_| {
+            row.create_error(format!(
+                "class {text:?} is not trip, alarm, control, telemetry or other"
+            ))
+        })
+    };
+    row.iter_items("classes").map(read_class).collect()
+}

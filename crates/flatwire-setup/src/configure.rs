@@ -1,0 +1,101 @@
+//! `flatwire configure`: signs the next network version and writes the files of each host.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use flatwire_admission::PlanOptions;
+use flatwire_config::file::replace_file;
+use flatwire_config::{SecretKey, SignedNetwork};
+use flatwire_model::{Network, PublicKey, RelayId};
+
+use crate::DeploymentInventory;
+use crate::host_files::{NETWORK_FILE_NAME, escape_file_name, write_host_files};
+use crate::merge::merge_network;
+use crate::schedules::complete_schedules;
+
+/// The parameters of [`configure_network`].
+pub struct ConfigureOptions {
+    /// Signs this version.
+    pub authority_key: SecretKey,
+    /// Keys that may sign later versions, besides those that already may.
+    pub added_authorities: Vec<PublicKey>,
+    /// Keys that may not sign later versions.
+    pub removed_authorities: Vec<PublicKey>,
+    pub plan: PlanOptions,
+}
+
+/// The result of [`configure_network`].
+pub struct Configuration {
+    pub network: SignedNetwork,
+    pub network_file: PathBuf,
+    /// Whether the network differs from the previous version.
+    pub is_changed: bool,
+    pub warnings: Vec<String>,
+}
+
+/// Writes `network.toml` and `hosts/RELAY/` into `output_directory`. A `network.toml` that is
+/// already there is the previous version.
+pub fn configure_network(
+    inventory_directory: &Path,
+    output_directory: &Path,
+    options: &ConfigureOptions,
+) -> anyhow::Result<Configuration> {
+    let mut inventory = DeploymentInventory::read(inventory_directory)?;
+    let network_file = output_directory.join(NETWORK_FILE_NAME);
+    let previous = read_previous_version(&network_file, &options.authority_key)?;
+    let mut warnings = inventory.list_warnings();
+    warnings.extend(complete_schedules(&mut inventory, &previous, &options.plan)?);
+
+    let mut network = merge_network(&previous, &inventory.network, &inventory.planners)?;
+    update_authorities(&mut network.authority_keys, options)?;
+    let is_changed = network != previous;
+    network.version += u64::from(is_changed);
+    let network = SignedNetwork::sign(&network, &options.authority_key)?;
+    network
+        .check_signer(&previous.authority_keys)
+        .with_context(|| network_file.display().to_string())?;
+    network.write(&network_file)?;
+
+    let network_text = fs::read(&network_file)?;
+    for (index, relay) in inventory.network.relays.iter().enumerate() {
+        let directory = output_directory.join("hosts").join(escape_file_name(&relay.name));
+        replace_file(&directory.join(NETWORK_FILE_NAME), &network_text)?;
+        write_host_files(
+            &directory,
+            &inventory,
+            RelayId::from_index(index),
+            &[options.authority_key.to_public_key()],
+        )?;
+    }
+    Ok(Configuration { network, network_file, is_changed, warnings })
+}
+
+/// The first version follows an empty version 0 that trusts `authority_key`.
+fn read_previous_version(
+    network_file: &Path,
+    authority_key: &SecretKey,
+) -> anyhow::Result<Network> {
+    if network_file.exists() {
+        return Ok(Network::clone(SignedNetwork::read(network_file)?.get_network()));
+    }
+    let mut network = Network::default();
+    network.authority_keys.push(authority_key.to_public_key());
+    Ok(network)
+}
+
+fn update_authorities(keys: &mut Vec<PublicKey>, options: &ConfigureOptions) -> anyhow::Result<()> {
+    for key in &options.added_authorities {
+        if !keys.contains(key) {
+            keys.push(*key);
+        }
+    }
+    for key in &options.removed_authorities {
+        let index = keys.iter().position(|trusted| trusted == key);
+        keys.remove(
+            index.with_context(|| format!("{key} is not an authority key of this network"))?,
+        );
+    }
+    ensure!(!keys.is_empty(), "without an authority key, nobody could sign a later version");
+    Ok(())
+}

@@ -1,0 +1,18 @@
+//! From inventory spreadsheets to the signed network file and the files of each host.
+
+mod access;
+mod certificate;
+mod check;
+mod configure;
+mod firewall;
+mod host_files;
+mod inventory;
+mod links;
+mod merge;
+mod nodes;
+mod schedules;
+
+pub use certificate::{create_certificate, read_fingerprint};
+pub use check::{CheckReport, check_path};
+pub use configure::{Configuration, ConfigureOptions, configure_network};
+pub use inventory::DeploymentInventory;

@@ -1,0 +1,95 @@
+//! The addresses and interfaces in `links.csv`.
+
+use std::collections::HashSet;
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+
+use flatwire_model::Network;
+use flatwire_scenario::FileError;
+use flatwire_scenario::table::{Row, read_table};
+use macaddr::MacAddr6;
+
+use crate::inventory::parse_field;
+use crate::nodes::{read_state, resolve_relay};
+
+/// The UDP port of a link address that has none.
+const DEFAULT_LINK_PORT: u16 = 7_460;
+const MAX_INTERFACE_NAME_BYTES: usize = 15;
+
+/// The Ethernet interface at one end of a watched link.
+#[derive(Clone, Debug)]
+pub struct Interface {
+    pub name: String,
+    /// The address to which the other end sends its frames.
+    pub mac: MacAddr6,
+}
+
+/// Stores each link's addresses and state in `network`, and returns the interface of each direction.
+pub fn read_link_ends(
+    path: &Path,
+    network: &mut Network,
+) -> Result<Vec<Option<Interface>>, FileError> {
+    let mut bound_addresses = HashSet::new();
+    let interfaces = read_table(path, &["a", "b", "a_address", "b_address"], |row| {
+        let [a, b] = [resolve_relay(row, "a", network)?, resolve_relay(row, "b", network)?];
+        let addresses = [read_address(row, "a_address")?, read_address(row, "b_address")?];
+        if addresses[0] == addresses[1] {
+            return Err(row.create_error("a_address and b_address are equal"));
+        }
+        for (relay, address) in [a, b].into_iter().zip(addresses) {
+            if !bound_addresses.insert((relay, address)) {
+                return Err(
+                    row.create_error(format!("the relay already uses {address} for another link"))
+                );
+            }
+        }
+        let direction = network
+            .find_direction(a, b)
+            .ok_or_else(|| row.create_error("the file changed while it was read"))?;
+        let link = &mut network.links[direction.to_link().to_index()];
+        link.addresses = Some(addresses);
+        link.state = read_state(row)?;
+        read_interfaces(row, network.get_relay(a).site != network.get_relay(b).site)
+    })?;
+    Ok(interfaces.into_flattened())
+}
+
+fn read_address(row: &Row<'_>, column: &str) -> Result<SocketAddr, FileError> {
+    let address = match row.get_text(column)?.parse::<IpAddr>() {
+        Ok(address) => SocketAddr::new(address, DEFAULT_LINK_PORT),
+        Err(_) => parse_field(row, column)?,
+    };
+    if !address.is_ipv4()
+        || address.ip().is_unspecified()
+        || address.ip().is_multicast()
+        || address.port() == 0
+    {
+        return Err(
+            row.create_error(format!("{column} {address} is not a unicast IPv4 address and port"))
+        );
+    }
+    Ok(address)
+}
+
+/// A link between sites is watched, so it cannot do without the firewall and static neighbors.
+fn read_interfaces(row: &Row<'_>, is_watched: bool) -> Result<[Option<Interface>; 2], FileError> {
+    if ["a_interface", "b_interface"].iter().any(|column| row.get_optional_text(column).is_some()) {
+        return Ok([Some(read_interface(row, "a")?), Some(read_interface(row, "b")?)]);
+    }
+    if is_watched {
+        return Err(row.create_error("a link between two sites needs a_interface, a_mac, b_interface and b_mac for its firewall rules"));
+    }
+    Ok([None, None])
+}
+
+fn read_interface(row: &Row<'_>, side: &str) -> Result<Interface, FileError> {
+    let name = row.get_text(&format!("{side}_interface"))?.to_owned();
+    let is_allowed =
+        |character: char| character.is_ascii_alphanumeric() || "_-.".contains(character);
+    if name.len() > MAX_INTERFACE_NAME_BYTES || !name.chars().all(is_allowed) {
+        return Err(
+            row.create_error(format!("{side}_interface {name:?} is not a Linux interface name"))
+        );
+    }
+    Ok(Interface { name, mac: parse_field(row, &format!("{side}_mac"))? })
+}

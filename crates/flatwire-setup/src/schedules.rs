@@ -1,0 +1,92 @@
+//! The schedule of each direction: from `schedule.csv`, else from the previous version, else
+//! planned for `flows.csv`. An unrelated edit of the inventory therefore changes no schedule.
+
+use std::path::Path;
+
+use anyhow::{Context, anyhow};
+use flatwire_admission::PlanOptions;
+use flatwire_model::{DirectedLinkId, MAX_CELL_BYTES, MIN_CELL_BYTES, Network, Schedule};
+use flatwire_scenario::table::read_table;
+use flatwire_scenario::{FileError, Scenario, plan_schedules};
+
+use crate::DeploymentInventory;
+use crate::merge::find_same_direction;
+use crate::nodes::resolve_relay;
+
+/// Applies the optional table at `path` to `network`. Returns whether it lists each direction.
+pub fn read_schedules(path: &Path, network: &mut Network) -> Result<Vec<bool>, FileError> {
+    let mut is_scheduled = vec![false; network.iter_directions().len()];
+    if !path.exists() {
+        return Ok(is_scheduled);
+    }
+    read_table(path, &["a", "b", "cell_bytes", "period_us", "cells_per_slot"], |row| {
+        let direction = network
+            .find_direction(resolve_relay(row, "a", network)?, resolve_relay(row, "b", network)?);
+        let direction = direction.ok_or_else(|| row.create_error("links.csv has no such link"))?;
+        if std::mem::replace(&mut is_scheduled[direction.to_index()], true) {
+            return Err(row.create_error("an earlier row has the same direction"));
+        }
+        let schedule = Schedule {
+            cell_bytes: row
+                .get_integer("cell_bytes", MIN_CELL_BYTES.into()..=MAX_CELL_BYTES.into())?
+                as u16,
+            period_us: row.get_integer("period_us", 100..=50_000)? as u32,
+            cells_per_slot: row.get_integer("cells_per_slot", 1..=1_024)? as u16,
+        };
+        network.set_schedule(direction, schedule);
+        check_capacity(network, direction).map_err(|cause| row.create_error(cause))
+    })?;
+    Ok(is_scheduled)
+}
+
+/// Decides the schedules that `schedule.csv` omits. Returns a warning for each forecast flow that
+/// planning could not admit.
+pub fn complete_schedules(
+    inventory: &mut DeploymentInventory,
+    previous: &Network,
+    options: &PlanOptions,
+) -> anyhow::Result<Vec<String>> {
+    let network = &mut inventory.network;
+    let mut new_directions = Vec::new();
+    for direction in
+        network.iter_directions().filter(|direction| !inventory.is_scheduled[direction.to_index()])
+    {
+        let Some(previous_direction) = find_same_direction(previous, network, direction) else {
+            new_directions.push(direction);
+            continue;
+        };
+        network.set_schedule(direction, previous.get_schedule(previous_direction));
+        check_capacity(network, direction)
+            .map_err(|cause| anyhow!("{cause}; give a new schedule in schedule.csv"))?;
+    }
+    let Some(&first_direction) = new_directions.first() else { return Ok(Vec::new()) };
+    let flows = inventory.flows.clone().with_context(|| {
+        format!(
+            "link {} has no schedule; add a forecast in flows.csv, or a row in schedule.csv",
+            network.format_direction(first_direction)
+        )
+    })?;
+    let mut scenario = Scenario { network: network.clone(), flows, ..Scenario::default() };
+    let plan = plan_schedules(&mut scenario, options)?;
+    for direction in new_directions {
+        network.set_schedule(direction, plan.network.get_schedule(direction));
+    }
+    let outcomes = scenario.flows.iter().zip(plan.outcomes);
+    Ok(outcomes
+        .filter_map(|(flow, outcome)| {
+            Some(format!("flows.csv: flow {:?} would be refused: {}", flow.name, outcome.err()?))
+        })
+        .collect())
+}
+
+fn check_capacity(network: &Network, direction: DirectedLinkId) -> Result<(), String> {
+    let (wire_bps, capacity_bps) =
+        (network.get_schedule(direction).wire_bps(), network.get_link(direction).capacity_bps);
+    if wire_bps > capacity_bps {
+        let link = network.format_direction(direction);
+        return Err(format!(
+            "the schedule of {link} takes {wire_bps} bit/s, above capacity_bps {capacity_bps}"
+        ));
+    }
+    Ok(())
+}
