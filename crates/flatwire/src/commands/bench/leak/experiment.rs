@@ -61,7 +61,7 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
     options.captured_directions.extend(watched_directions);
     options.captured_directions.sort_unstable();
     options.captured_directions.dedup();
-    options.capture_snapshot_bytes = Some(arguments.snapshot_bytes.into());
+    options.capture_snapshot_bytes = arguments.snapshot_bytes;
     if arguments.one_core {
         anyhow::ensure!(
             !CorePlan::new(RELAY_COUNT)?.pacer_cores.is_empty(),
