@@ -5,7 +5,6 @@
 #[path = "../tests/admission/support.rs"]
 mod support;
 
-use flatwire_admission::MAX_BLOCKING_BYTES;
 use flatwire_admission::{Purpose, Traffic};
 use flatwire_model::timing::POLICING_TOLERANCE_NS;
 use flatwire_model::*;

@@ -67,17 +67,22 @@ impl PathDelay {
     }
 }
 
-/// Checks that every path of `grant` keeps its bound with the latencies and schedules of `network`.
-pub fn check_bound(network: &Network, grant: &Grant) -> Result<(), Refusal> {
-    let mut least_feasible_ns = 0;
-    for leg in &grant.legs {
+/// Returns the largest worst-case delay among the paths of `legs`.
+pub(crate) fn compute_max_delay_ns(network: &Network, spec: &FlowSpec, legs: &[Leg]) -> u64 {
+    let mut max_ns = 0;
+    for leg in legs {
         for route in &leg.routes {
             for path in &route.paths {
-                let delay = PathDelay::new(network, &grant.spec, leg, route, path);
-                least_feasible_ns = delay.total_ns.max(least_feasible_ns);
+                max_ns = PathDelay::new(network, spec, leg, route, path).total_ns.max(max_ns);
             }
         }
     }
+    max_ns
+}
+
+/// Checks that every path of `grant` keeps its bound with the latencies and schedules of `network`.
+pub fn check_bound(network: &Network, grant: &Grant) -> Result<(), Refusal> {
+    let least_feasible_ns = compute_max_delay_ns(network, &grant.spec, &grant.legs);
     if least_feasible_ns > grant.bound_ns {
         return Err(Refusal::Deadline { least_feasible_ns });
     }

@@ -13,9 +13,25 @@ pub(crate) const PPM: u64 = 1_000_000;
 /// The grid interval that holds every window longer than the last grid point.
 pub(crate) const TAIL_INDEX: usize = BUDGET_COUNT - 1;
 
+const TABLE_LENGTH: usize = (BUDGET_GRID_NS[TAIL_INDEX] / BUDGET_GRID_NS[0]) as usize;
+/// The grid interval of each multiple of the smallest grid step, up to the last grid point.
+static INTERVAL_TABLE: [u8; TABLE_LENGTH] = {
+    let mut table = [0; TABLE_LENGTH];
+    let mut multiple = 1;
+    while multiple < TABLE_LENGTH {
+        let next_point_ns = BUDGET_GRID_NS[table[multiple - 1] as usize + 1];
+        table[multiple] =
+            table[multiple - 1] + (next_point_ns <= multiple as u64 * BUDGET_GRID_NS[0]) as u8;
+        multiple += 1;
+    }
+    table
+};
+
 /// Returns the index of the grid interval that contains `window_ns`.
 pub(crate) fn find_interval(window_ns: u64) -> usize {
-    BUDGET_GRID_NS.partition_point(|&point_ns| point_ns <= window_ns).saturating_sub(1)
+    let entry = INTERVAL_TABLE.get((window_ns / BUDGET_GRID_NS[0]) as usize);
+    let index = entry.map_or(TAIL_INDEX - 1, |&index| index.into());
+    index + usize::from(BUDGET_GRID_NS[index + 1] <= window_ns)
 }
 
 /// The records that the policer lets onto one path of a route.

@@ -5,6 +5,7 @@
 
 mod bound;
 mod demand;
+mod explain;
 mod ledger;
 mod link;
 mod plan;
@@ -15,13 +16,14 @@ mod validation;
 
 pub use bound::{PathDelay, check_bound, compute_delay_limit_ns, compute_hop_uncertainty_ns};
 pub use demand::Traffic;
+pub use explain::BoundExplanation;
 pub use ledger::{Ledger, Purpose};
-pub use link::{MAX_BLOCKING_BYTES, MAX_RATE_PERCENT, RESERVED_PERCENT};
+pub use link::{MAX_RATE_PERCENT, RESERVED_PERCENT};
 pub use plan::{
-    ForecastFlow, Plan, PlanError, PlanOptions, Progress, RestorationGap, Upgrade,
-    choose_schedules, find_upgrades, fit_schedule,
+    ForecastFlow, Plan, PlanError, PlanOptions, Progress, RestorationGap, choose_schedules,
+    find_upgrades, fit_schedule,
 };
 pub use repair::{Repair, find_repair, needs_repair};
-pub use search::{Placement, find_best_protection, find_placement};
+pub use search::{Placement, find_best_protection, find_placement, refit_routes};
 pub use topology::Outages;
 pub use validation::{MAX_BURST_MESSAGES, MAX_MESSAGES_PER_SECOND, MAX_PATH_COUNT, validate_spec};

@@ -3,12 +3,10 @@
 use std::sync::OnceLock;
 
 use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
-use flatwire_model::{MAX_RECORD_BYTES, NS_PER_S, Schedule};
+use flatwire_model::{MAX_BLOCKING_BYTES, NS_PER_S, Schedule};
 
 use crate::demand::{HopDemand, TAIL_INDEX, find_interval};
 
-/// A record in progress, and a control record that overshoots its share.
-pub const MAX_BLOCKING_BYTES: usize = 2 * (MAX_RECORD_BYTES - 1);
 /// The part of each link's supply that only trips and replacement routes may use.
 pub const RESERVED_PERCENT: u64 = 10;
 /// The cap on the summed rate, which keeps busy periods finite.
@@ -191,7 +189,11 @@ impl LinkLedger {
     pub fn compute_price(&self, demand: &HopDemand, budget_index: usize) -> f32 {
         let prices = &self.profile().prices;
         let (mut price, mut priced_bytes) = (0.0, 0);
-        for (indices, bytes) in demand.iter_steps(budget_index) {
+        // Later steps hardly depend on the budget or the spacing.
+        let last_index = find_interval(2 * demand.traffic.bound_ns);
+        for (indices, bytes) in
+            demand.iter_steps(budget_index).take_while(|step| step.0.start <= last_index)
+        {
             price += (bytes - priced_bytes) as f32 * prices[indices.start];
             priced_bytes = bytes;
         }
@@ -235,7 +237,9 @@ const INTERVAL_WEIGHTS: [f32; BUDGET_COUNT] = {
     weights
 };
 
-/// An almost exponential function that, unlike `exp`, gives the same bits on every platform.
+/// The factor by which utilization raises a price. It is steep at every load, so the fullest link
+/// of a path gets most of the slack long before it is full. Unlike `powi`, repeated squaring gives
+/// the same bits on every platform.
 fn compute_scarcity(utilization: f32) -> f32 {
-    (0..4).fold(1.0 + utilization * 0.5, |value, _| value * value)
+    (0..4).fold(1.0 + 5.0 * utilization, |value, _| value * value)
 }

@@ -16,6 +16,6 @@ pub use error::FileError;
 pub use fault::{Fault, FaultAction, PlannerTarget};
 pub use inventory::Inventory;
 pub use manifest::Manifest;
-pub use plan::{PlanArguments, plan_schedules};
+pub use plan::{PlanArguments, plan_schedules, resolve_protection, write_plan};
 pub use scenario::Scenario;
 pub use workload::{Flow, Message, create_forecast, read_flows};

@@ -14,8 +14,10 @@ use crate::search::view::View;
 use crate::topology::Outages;
 use crate::validation::validate_spec;
 
-/// Covers the control share, the reserved share and what online admission loses to rounding.
+/// Covers the control share, the reserved share and the cap on the summed rate.
 const RATE_MARGIN: f64 = 1.4;
+/// A smaller budget takes much more rate at its link than it saves at the others.
+const MIN_BUDGET_NS: f64 = 1e6;
 /// Setups, link state and metrics between one relay and the leading planner, in each direction.
 const RELAY_CONTROL_BYTES_PER_SECOND: f64 = 8_000.0;
 
@@ -97,17 +99,18 @@ pub(super) fn estimate_flow_rates(paths: &[ReferencePath], rate_limits: &[f64]) 
             let weight_sum: f64 = path.directions.iter().map(|id| weights[id.to_index()]).sum();
             for index in path.directions.iter().map(|direction| direction.to_index()) {
                 // Spacing pays for the burst once, and for one record at each other hop.
-                let other_hops = weight_sum / weights[index] - 1.0;
+                let max_ratio = (path.slack_ns as f64 / MIN_BUDGET_NS).max(1.0);
+                let other_hops = (weight_sum / weights[index]).min(max_ratio) - 1.0;
                 let bytes = burst_bytes + demand.record_bytes as f64 * other_hops;
-                let rate = bytes * NS_PER_S as f64 / path.slack_ns as f64;
-                rates[index] += RATE_MARGIN * rate.max(demand.compute_bytes_per_second() as f64);
+                let rate = bytes * NS_PER_S as f64 / (path.slack_ns as f64).max(MIN_BUDGET_NS);
+                rates[index] += rate.max(RATE_MARGIN * demand.compute_bytes_per_second() as f64);
             }
         }
         rates
     };
     let mut weights: Vec<f64> =
         sum_rates(&vec![1.0; rate_limits.len()]).into_iter().map(f64::sqrt).collect();
-    for _ in 0..12 {
+    for _ in 0..6 {
         for (index, rate) in sum_rates(&weights).into_iter().enumerate() {
             weights[index] *= (rate / rate_limits[index]).clamp(1.0, 1.25);
         }

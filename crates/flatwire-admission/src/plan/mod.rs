@@ -9,7 +9,7 @@ mod solver;
 
 use std::sync::Arc;
 
-use flatwire_model::{FlowSpec, LinkId, Network, Refusal, RelayId};
+use flatwire_model::{FlowSpec, Network, Refusal, RelayId};
 
 pub use self::slots::fit_schedule;
 use self::solver::Solver;
@@ -38,13 +38,20 @@ pub struct PlanOptions {
     pub max_relay_cells_per_second: Option<u64>,
     /// Whether the schedules leave room to restore protection after any one relay failure.
     pub has_failure_headroom: bool,
+    /// The most replays of the forecast in which links may grow.
+    pub max_round_count: usize,
     /// Called from several threads as planning advances.
     pub on_progress: Option<Arc<dyn Fn(Progress) + Send + Sync>>,
 }
 
 impl Default for PlanOptions {
     fn default() -> Self {
-        Self { max_relay_cells_per_second: None, has_failure_headroom: true, on_progress: None }
+        Self {
+            max_relay_cells_per_second: None,
+            has_failure_headroom: true,
+            max_round_count: 3,
+            on_progress: None,
+        }
     }
 }
 
@@ -53,6 +60,8 @@ impl Default for PlanOptions {
 pub struct RestorationGap {
     pub relay: RelayId,
     pub flow_count: usize,
+    /// Those of the flows for which faster links would offer a replacement route within the bound.
+    pub capacity_limited_count: usize,
 }
 
 /// Schedules, and what the planner's admission does under them.
@@ -64,13 +73,6 @@ pub struct Plan {
     pub outcomes: Vec<Result<Placement, Refusal>>,
     /// Empty if [`PlanOptions::has_failure_headroom`] is false.
     pub restoration_gaps: Vec<RestorationGap>,
-}
-
-/// The capacity that a link needs, which is more than it has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Upgrade {
-    pub link: LinkId,
-    pub capacity_bps: u64,
 }
 
 /// The reason why no schedules exist, whatever the flows.
@@ -96,20 +98,17 @@ pub fn choose_schedules(
     Solver::new(network, forecast, options)?.find_plan()
 }
 
-/// Finds link capacities with which no flow of `forecast` is refused or left unprotected for lack
-/// of capacity. Returns them with the plan for the upgraded network.
+/// If `plan` refuses or cannot restore flows for lack of capacity, returns a plan whose network has
+/// the higher link capacities that they need.
 pub fn find_upgrades(
-    network: &Network,
+    plan: &Plan,
     forecast: &[ForecastFlow],
     options: &PlanOptions,
-) -> Result<(Vec<Upgrade>, Plan), PlanError> {
-    let plan = Solver::new(network, forecast, options)?.find_upgraded_plan()?;
-    let upgrades = (network.links.iter().zip(&plan.network.links).enumerate())
-        .filter(|(_, (old, new))| new.capacity_bps > old.capacity_bps)
-        .map(|(index, (_, new))| Upgrade {
-            link: LinkId::from_index(index),
-            capacity_bps: new.capacity_bps,
-        })
-        .collect();
-    Ok((upgrades, plan))
+) -> Result<Option<Plan>, PlanError> {
+    if solver::count_avoidable_refusals(plan, forecast) == (0, 0)
+        && plan.restoration_gaps.iter().all(|gap| gap.capacity_limited_count == 0)
+    {
+        return Ok(None);
+    }
+    Solver::new(&plan.network, forecast, options)?.find_upgraded_plan().map(Some)
 }

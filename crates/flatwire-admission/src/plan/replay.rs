@@ -2,19 +2,24 @@
 
 use std::collections::BTreeMap;
 
-use flatwire_model::{FlowId, FlowSpec, Grant, NS_PER_MS, Refusal, RelayId, Route};
+use flatwire_model::{
+    FlowId, FlowSpec, Grant, Leg, NS_PER_MS, Protection, Refusal, RelayId, Route,
+};
 use rayon::prelude::*;
 
-use super::sizer::Sizer;
+use super::sizer::{Growth, Sizer};
 use super::{ForecastFlow, RestorationGap};
 use crate::ledger::{Ledger, Purpose};
+use crate::link::Share;
 use crate::repair::{find_repair, needs_repair};
+use crate::search::routes::RouteRequest;
+use crate::search::view::View;
 use crate::search::{Placement, find_placement, search_placement};
 use crate::topology::Outages;
 
 /// Requests that are searched in parallel against one snapshot. It is constant, so that a plan
 /// does not depend on the number of cores.
-const BATCH_SIZE: usize = 64;
+const BATCH_SIZE: usize = 256;
 /// Allowance for the time from a close request until the ingress confirms that it has stopped.
 const STOP_DELAY_NS: u64 = 200 * NS_PER_MS;
 
@@ -38,14 +43,12 @@ pub(super) fn replay_setups(
         |ledger: &Ledger, spec| search_placement(ledger, &outages, spec).map(attach_routes);
     let mut outcomes = vec![Err(Refusal::Overloaded); forecast.len()];
     let mut releases: BTreeMap<(u64, usize), Vec<Route>> = BTreeMap::new();
-    let batches = order
-        .chunk_by(|&left, &right| forecast[left].open_ns == forecast[right].open_ns)
-        .flat_map(|simultaneous| simultaneous.chunks(BATCH_SIZE.min(order.len() / 200 + 1)));
-    for batch in batches {
+    for batch in order.chunks(BATCH_SIZE.min(order.len() / 50 + 1)) {
         let now_ns = forecast[batch[0]].open_ns;
         for ((_, index), routes) in releases.extract_if(..(now_ns, 0), |_, _| true) {
             sizer.release_routes(&forecast[index].spec, &routes);
         }
+        sizer.update_ceilings();
         // A refusal on the largest links is final, since the batch only adds demand.
         let propose = |&index: &usize| {
             let spec: &FlowSpec = &forecast[index].spec;
@@ -119,14 +122,20 @@ pub(super) fn replay_failures(
             }
         }
     }
+
     let replay = |(index, mut grants): (usize, Vec<&Grant>)| {
         grants.dedup_by(|left, right| std::ptr::eq(*left, *right));
         let (mut sizer, relay) = (sizer.clone(), RelayId::from_index(index));
         let outages = Outages { relays: [relay].into(), ..Outages::default() };
-        let flow_count =
-            grants.iter().filter(|grant| !repair_flow(&mut sizer, &outages, grant)).count();
+        let mut gap = RestorationGap { relay, flow_count: 0, capacity_limited_count: 0 };
+        let mut detours = DetourCache::new();
+        for grant in grants {
+            let result = repair_flow(&mut sizer, &outages, grant, &mut detours);
+            gap.flow_count += usize::from(result.is_err());
+            gap.capacity_limited_count += usize::from(result == Err(GapCause::Capacity));
+        }
         report_progress(1);
-        (RestorationGap { relay, flow_count }, sizer.slot_bytes)
+        (gap, sizer.slot_bytes)
     };
     let results: Vec<_> =
         relay_grants.into_par_iter().enumerate().with_max_len(1).map(replay).collect();
@@ -138,22 +147,51 @@ pub(super) fn replay_failures(
     results.into_iter().map(|(gap, _)| gap).filter(|gap| gap.flow_count > 0).collect()
 }
 
-/// Returns whether `grant` regains its protection, or has lost an endpoint and so needs none.
-fn repair_flow(sizer: &mut Sizer, outages: &Outages, grant: &Grant) -> bool {
+#[derive(PartialEq, Eq)]
+enum GapCause {
+    Topology,
+    Capacity,
+}
+
+/// Whether idle links offer routes, by source relays, target relays, protection and bound.
+type DetourCache = BTreeMap<(Vec<RelayId>, Vec<RelayId>, Protection, u64), bool>;
+
+/// Repairs the legs of `grant` whose endpoints are still attached.
+fn repair_flow(
+    sizer: &mut Sizer,
+    outages: &Outages,
+    grant: &Grant,
+    detours: &mut DetourCache,
+) -> Result<(), GapCause> {
     let spec = &grant.spec;
-    let is_cut_off =
-        |&endpoint: &_| outages.select_home_relays(sizer.ledger.network(), endpoint).is_empty();
-    if is_cut_off(&spec.source) || spec.destinations.iter().all(is_cut_off) {
-        return true;
-    }
-    let mut reachable = grant.clone();
-    reachable.legs.retain(|leg| !is_cut_off(&leg.destination));
+    let view = View::new(&sizer.ledger, outages, Share::Whole);
+    let mut result = Ok(());
+    let is_repairable = |leg: &&Leg| {
+        let request = RouteRequest::new(&view, spec, leg.destination);
+        let ends = request.terminals.clone();
+        if ends.sources.is_empty() || ends.targets.is_empty() {
+            return false;
+        }
+        let has_detour = *detours
+            .entry((ends.sources, ends.targets, ends.protection, grant.bound_ns))
+            .or_insert_with(|| request.find_idle_paths(&view, grant.bound_ns).is_some());
+        if !has_detour {
+            result = Err(GapCause::Topology);
+        }
+        has_detour
+    };
+    let legs = grant.legs.iter().filter(is_repairable).cloned().collect();
+    let mut grant = Grant { legs, spec: spec.clone(), name: String::new(), ..*grant };
     let search = |ledger: &Ledger| {
-        find_repair(ledger, outages, &reachable).map(|repair| (repair.legs, repair.added))
+        find_repair(ledger, outages, &grant).map(|repair| (repair.legs, repair.added))
     };
     if let Some((legs, routes)) = sizer.grow_until_found(spec, Purpose::Restoration, search) {
         sizer.book_routes(spec, &routes, Purpose::Restoration);
-        reachable.legs = legs;
+        grant.legs = legs;
     }
-    !needs_repair(sizer.ledger.network(), outages, &reachable)
+    if needs_repair(sizer.ledger.network(), outages, &grant) {
+        let upgraded_repair = find_repair(sizer.get_ceiling(Growth::WithUpgrades), outages, &grant);
+        return Err(upgraded_repair.map_or(GapCause::Topology, |_| GapCause::Capacity));
+    }
+    result
 }

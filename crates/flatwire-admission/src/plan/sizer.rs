@@ -26,15 +26,18 @@ struct Ceiling {
     get_limit_bytes: fn(&SlotFormat) -> u64,
 }
 
-/// Growth leaves a link's serialization time as it was. Only a replay without growth therefore
-/// proves that the slot sizes suffice.
+/// Growth leaves a link's serialization time as it was. Bounds must be checked again afterwards.
 #[derive(Clone)]
 pub(super) struct Sizer<'a> {
     pub ledger: Ledger,
     /// The slot payload of each direction.
     pub slot_bytes: Vec<u64>,
     formats: &'a [SlotFormat],
-    ceilings: Vec<Ceiling>,
+    growth: Option<Growth>,
+    /// One for each [`Growth`].
+    ceilings: [Ceiling; 2],
+    /// Whether each direction's demand has changed since it was copied to the ceilings.
+    is_stale: Vec<bool>,
 }
 
 /// Returns `network` with the schedules that have these formats and slot payloads.
@@ -70,42 +73,57 @@ impl<'a> Sizer<'a> {
         growth: Option<Growth>,
     ) -> Self {
         let ledger = Ledger::new(Arc::new(network));
-        let limits: &[fn(&SlotFormat) -> u64] = match growth {
-            None => &[],
-            Some(Growth::WithinCapacity) => &[|format| format.limit_bytes],
-            Some(Growth::WithUpgrades) => {
-                &[|format| format.limit_bytes, |format| format.upgraded_limit_bytes]
-            }
-        };
-        let create_ceiling = |&get_limit_bytes: &fn(&SlotFormat) -> u64| {
+        let create_ceiling = |get_limit_bytes: fn(&SlotFormat) -> u64| {
             let mut ledger = ledger.clone();
             for (link, format) in ledger.links.iter_mut().zip(formats) {
                 resize_link(link, get_limit_bytes(format));
             }
             Ceiling { ledger, get_limit_bytes }
         };
-        Self { ceilings: limits.iter().map(create_ceiling).collect(), ledger, slot_bytes, formats }
+        let ceilings = [
+            create_ceiling(|format| format.limit_bytes),
+            create_ceiling(|format| format.upgraded_limit_bytes),
+        ];
+        Self { ceilings, ledger, slot_bytes, formats, growth, is_stale: vec![true; formats.len()] }
     }
 
     /// Books `routes` if they pass the admission test, and returns whether they did.
     pub fn book_routes(&mut self, spec: &FlowSpec, routes: &[Route], purpose: Purpose) -> bool {
-        let is_booked = self.ledger.book_routes(spec, routes, purpose).is_ok();
-        for ceiling in self.ceilings.iter_mut().filter(|_| is_booked) {
-            ceiling.ledger.book_routes(spec, routes, purpose).expect("its links are no smaller");
-        }
-        is_booked
+        self.mark_stale(routes);
+        self.ledger.book_routes(spec, routes, purpose).is_ok()
     }
 
     pub fn release_routes(&mut self, spec: &FlowSpec, routes: &[Route]) {
+        self.mark_stale(routes);
         self.ledger.release_routes(spec, routes);
-        for ceiling in &mut self.ceilings {
-            ceiling.ledger.release_routes(spec, routes);
+    }
+
+    fn mark_stale(&mut self, routes: &[Route]) {
+        for hop in routes.iter().flat_map(Route::iter_hops) {
+            self.is_stale[hop.direction.to_index()] = true;
         }
     }
 
-    /// Returns the ledger with the largest links.
+    /// Copies the current demand to the ceilings. A link that has outgrown one replaces it.
+    pub fn update_ceilings(&mut self) {
+        for (index, link) in self.ledger.links.iter().enumerate() {
+            if std::mem::take(&mut self.is_stale[index]) {
+                for ceiling in &mut self.ceilings {
+                    let large = &mut ceiling.ledger.links[index];
+                    resize_link(large, link.schedule.slot_payload_bytes());
+                    *large = Arc::new(large.with_demand_of(link).expect("it supplies no less"));
+                }
+            }
+        }
+    }
+
+    /// Returns the ledger with the largest links that growth allows, as of the last update.
     pub fn get_largest_ledger(&self) -> &Ledger {
-        self.ceilings.last().map_or(&self.ledger, |ceiling| &ceiling.ledger)
+        self.growth.map_or(&self.ledger, |growth| self.get_ceiling(growth))
+    }
+
+    pub fn get_ceiling(&self, growth: Growth) -> &Ledger {
+        &self.ceilings[growth as usize].ledger
     }
 
     /// Grows links until `search` succeeds, and returns its result. If it never does, no link grows.
@@ -118,7 +136,8 @@ impl<'a> Sizer<'a> {
         if let Some(found) = search(&self.ledger) {
             return Some(found);
         }
-        for level in 0..self.ceilings.len() {
+        self.update_ceilings();
+        for level in 0..=self.growth? as usize {
             let Some((_, routes)) = search(&self.ceilings[level].ledger) else { continue };
             let get_limit_bytes = self.ceilings[level].get_limit_bytes;
             let mut undo_log = Vec::new();
@@ -129,12 +148,6 @@ impl<'a> Sizer<'a> {
                 self.slot_bytes[index] = (bytes + bytes / 4).min(get_limit_bytes(format));
                 resize_link(&mut self.ledger.links[index], self.slot_bytes[index]);
                 if let Some(found) = search(&self.ledger) {
-                    for (index, ..) in undo_log {
-                        resize_link(
-                            &mut self.ceilings[0].ledger.links[index],
-                            self.slot_bytes[index],
-                        );
-                    }
                     return Some(found);
                 }
             }

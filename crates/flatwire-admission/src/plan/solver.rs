@@ -1,22 +1,28 @@
 //! Starts from estimated slot sizes and replays the forecast until no link has to grow.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock};
 
-use flatwire_model::{FlowClass, MIN_CELL_BYTES, Network, Refusal, Schedule};
+use flatwire_model::{FlowClass, MIN_CELL_BYTES, Network, Schedule};
+use rayon::prelude::*;
 
 use super::estimate::{
     ReferencePath, estimate_control_rates, estimate_flow_rates, find_reference_paths,
 };
 use super::periods::{SlotFormat, choose_slot_formats, find_shortest_period_us};
-use super::replay::{Outcome, replay_failures, replay_setups};
+use super::replay::{replay_failures, replay_setups};
 use super::sizer::{Growth, Sizer, apply_schedules};
-use super::slots::{MAX_CAPACITY_PERCENT, MIN_SLOT_BYTES};
+use super::slots::{
+    MAX_CAPACITY_PERCENT, MAX_SLOT_BYTES, MIN_SLOT_BYTES, PERIODS_US, create_schedule,
+};
 use super::{ForecastFlow, Plan, PlanError, PlanOptions, Progress};
+use crate::bound::compute_max_delay_ns;
 use crate::ledger::Ledger;
+use crate::search::search_placement;
+use crate::topology::Outages;
 
-/// The most replays with growth before the schedules are taken as they are.
-const MAX_ROUND_COUNT: usize = 3;
+/// Replays end once the links grow by less than this part of their summed size.
+const SETTLED_GROWTH_PERCENT: u64 = 5;
 /// Receipts and acknowledgments take up to this fraction of the opposite direction's rate.
 const REVERSE_RATE_FRACTION: f64 = 1.0 / 16.0;
 /// Upgraded capacities are multiples of this.
@@ -37,6 +43,7 @@ struct Solution {
     formats: Vec<SlotFormat>,
     slot_bytes: Vec<u64>,
     plan: Plan,
+    includes_failures: bool,
 }
 
 impl<'a> Solver<'a> {
@@ -59,56 +66,57 @@ impl<'a> Solver<'a> {
 
     /// Tries shorter periods and larger slots for as long as that admits more flows.
     pub fn find_plan(mut self) -> Result<Plan, PlanError> {
-        let mut best = self.solve(1, Growth::WithinCapacity)?;
-        if self.count_refusals(&best.plan.outcomes).0 > 0 {
+        let has_headroom = self.options.has_failure_headroom;
+        let mut best = self.solve(1, Growth::WithinCapacity, has_headroom)?;
+        if count_avoidable_refusals(&best.plan, self.forecast).0 > 0 {
             let forecast = self.forecast;
             self.order.sort_by_key(|&index| {
                 (forecast[index].open_ns, forecast[index].spec.class != FlowClass::Trip)
             });
         }
         for scale in [2, 4] {
-            let refusal_counts = self.count_refusals(&best.plan.outcomes);
+            let refusal_counts = count_avoidable_refusals(&best.plan, self.forecast);
             if refusal_counts == (0, 0) {
                 break;
             }
-            let next = self.solve(scale, Growth::WithinCapacity)?;
-            if self.count_refusals(&next.plan.outcomes) >= refusal_counts {
+            let next = self.solve(scale, Growth::WithinCapacity, false)?;
+            if count_avoidable_refusals(&next.plan, self.forecast) >= refusal_counts {
                 break;
             }
             best = next;
         }
-        Ok(self.add_failure_headroom(best, Growth::WithinCapacity))
+        Ok(if best.includes_failures == has_headroom {
+            best.plan
+        } else {
+            self.add_failure_headroom(best)
+        })
     }
 
     pub fn find_upgraded_plan(self) -> Result<Plan, PlanError> {
-        Ok(self.add_failure_headroom(self.solve(2, Growth::WithUpgrades)?, Growth::WithUpgrades))
-    }
-
-    /// Counts the trips, and all flows, whose refusal other schedules might avoid.
-    fn count_refusals(&self, outcomes: &[Outcome]) -> (usize, usize) {
-        let refused = self.forecast.iter().zip(outcomes).filter(|(_, outcome)| {
-            matches!(outcome, Err(Refusal::Capacity { .. } | Refusal::Deadline { .. }))
-        });
-        let trips = refused.clone().filter(|(flow, _)| flow.spec.class == FlowClass::Trip);
-        (trips.count(), refused.count())
+        Ok(self.solve(2, Growth::WithUpgrades, self.options.has_failure_headroom)?.plan)
     }
 
     /// Sizes the links for the forecast, with periods divided and estimates multiplied by `scale`.
-    fn solve(&self, scale: u64, growth: Growth) -> Result<Solution, PlanError> {
+    fn solve(
+        &self,
+        scale: u64,
+        growth: Growth,
+        includes_failures: bool,
+    ) -> Result<Solution, PlanError> {
         let max_cell_rate = self.options.max_relay_cells_per_second;
         let formats = choose_slot_formats(self.network, &self.paths, 2 * scale, max_cell_rate)?;
         let slot_bytes = self.estimate_slot_bytes(&formats, scale as f64);
-        Ok(self.grow_slots(formats, slot_bytes, growth, false))
+        Ok(self.grow_slots(formats, slot_bytes, growth, includes_failures))
     }
 
-    fn add_failure_headroom(&self, solution: Solution, growth: Growth) -> Plan {
-        if !self.options.has_failure_headroom {
-            return solution.plan;
-        }
-        let Solution { formats, slot_bytes, plan } = solution;
-        let grown = self.grow_slots(formats.clone(), slot_bytes.clone(), growth, true);
+    fn add_failure_headroom(&self, solution: Solution) -> Plan {
+        let Solution { formats, slot_bytes, plan, .. } = solution;
+        let grown =
+            self.grow_slots(formats.clone(), slot_bytes.clone(), Growth::WithinCapacity, true);
         // Larger slots take longer to serialize. Headroom must not cost an admission that way.
-        if self.count_refusals(&grown.plan.outcomes) <= self.count_refusals(&plan.outcomes) {
+        if count_avoidable_refusals(&grown.plan, self.forecast)
+            <= count_avoidable_refusals(&plan, self.forecast)
+        {
             return grown.plan;
         }
         self.replay_forecast(&formats, slot_bytes, None, true).0
@@ -138,7 +146,7 @@ impl<'a> Solver<'a> {
         growth: Growth,
         includes_failures: bool,
     ) -> Solution {
-        let mut rounds = std::iter::repeat_n(growth, MAX_ROUND_COUNT);
+        let mut rounds = std::iter::repeat_n(growth, self.options.max_round_count);
         loop {
             let (plan, grown_bytes) = self.replay_forecast(
                 &formats,
@@ -146,14 +154,34 @@ impl<'a> Solver<'a> {
                 rounds.next(),
                 includes_failures,
             );
-            if grown_bytes == slot_bytes {
-                return Solution { formats, slot_bytes, plan };
-            }
+            let [old_sum, new_sum] =
+                [&slot_bytes, &grown_bytes].map(|sizes| sizes.iter().sum::<u64>());
+            let is_settled =
+                rounds.len() == 0 || (new_sum - old_sum) * 100 <= old_sum * SETTLED_GROWTH_PERCENT;
             slot_bytes = grown_bytes;
+            if is_settled && self.keeps_bounds(&plan) {
+                return Solution { formats, slot_bytes, plan, includes_failures };
+            }
         }
     }
 
-    /// Returns the plan, which is valid only if no link grew, and the slot sizes afterwards.
+    /// A link that grew after an admission takes longer to serialize a slot than was assumed then.
+    fn keeps_bounds(&self, plan: &Plan) -> bool {
+        self.forecast.iter().zip(&plan.outcomes).all(|(flow, outcome)| {
+            outcome.iter().all(|placement| {
+                compute_max_delay_ns(&plan.network, &flow.spec, &placement.legs)
+                    <= placement.bound_ns
+            })
+        })
+    }
+
+    fn create_network(&self, formats: &[SlotFormat], slot_bytes: &[u64]) -> Network {
+        let mut network = apply_schedules(self.network, formats, slot_bytes);
+        raise_capacities(&mut network);
+        network
+    }
+
+    /// Returns the plan and the slot sizes after any growth.
     fn replay_forecast(
         &self,
         formats: &[SlotFormat],
@@ -161,8 +189,7 @@ impl<'a> Solver<'a> {
         growth: Option<Growth>,
         includes_failures: bool,
     ) -> (Plan, Vec<u64>) {
-        let mut network = apply_schedules(self.network, formats, &slot_bytes);
-        raise_capacities(&mut network);
+        let network = self.create_network(formats, &slot_bytes);
         let mut sizer = Sizer::new(network.clone(), formats, slot_bytes, growth);
         let progress = self.start_stage("admitting flows", self.forecast.len());
         let outcomes = replay_setups(&mut sizer, self.forecast, &self.order, progress);
@@ -171,6 +198,7 @@ impl<'a> Solver<'a> {
             let progress = self.start_stage("failing relays", network.relays.len());
             restoration_gaps = replay_failures(&mut sizer, self.forecast, &outcomes, progress);
         }
+        let network = self.create_network(formats, &sizer.slot_bytes);
         (Plan { network, outcomes, restoration_gaps }, sizer.slot_bytes)
     }
 
@@ -184,6 +212,26 @@ impl<'a> Solver<'a> {
             }
         }
     }
+}
+
+/// Counts the refused trips, and all refused flows, that an idle network of fast links would admit.
+pub(super) fn count_avoidable_refusals(plan: &Plan, forecast: &[ForecastFlow]) -> (usize, usize) {
+    let fast_ledger = LazyLock::new(|| {
+        let mut network = plan.network.clone();
+        for link in &mut network.links {
+            link.schedules = [create_schedule(PERIODS_US[0], MAX_SLOT_BYTES); 2];
+            link.capacity_bps = u64::MAX;
+        }
+        Ledger::new(Arc::new(network))
+    });
+    let classes: Vec<FlowClass> = (forecast.par_iter().zip(&plan.outcomes))
+        .filter(|(flow, outcome)| {
+            outcome.is_err()
+                && search_placement(&fast_ledger, &Outages::default(), &flow.spec).is_some()
+        })
+        .map(|(flow, _)| flow.spec.class)
+        .collect();
+    (classes.iter().filter(|&&class| class == FlowClass::Trip).count(), classes.len())
 }
 
 /// Raises the capacity of each link whose schedules have outgrown it.

@@ -15,21 +15,41 @@ pub(crate) struct Rejection {
     pub resource: Option<Resource>,
 }
 
-/// Returns the first result of `evaluate` for `path_count` (1 or 2) disjoint paths that use no
+/// The cheapest path can force its partner onto a long detour. If an accepted pair is that
+/// unbalanced, this many further nodes are searched for a better one.
+const REFINEMENT_NODE_COUNT: usize = 4;
+
+/// The exclusion that a child node adds, after the index of the path that it applies to.
+type Branch = (usize, Resource);
+
+struct Search<'a, T, F> {
+    finder: &'a PathFinder<'a>,
+    evaluate: F,
+    best: Option<T>,
+    /// The summed squares of the path costs of `best`.
+    best_score: u128,
+    is_balanced: bool,
+}
+
+/// Returns the result of `evaluate` for `path_count` (1 or 2) cheap disjoint paths that use no
 /// `excluded` resource.
 pub(crate) fn find_disjoint_paths<T>(
     finder: &PathFinder,
     path_count: usize,
     excluded: &[Resource],
-    mut evaluate: impl FnMut(&[Candidate]) -> Result<T, Rejection>,
+    evaluate: impl FnMut(&[Candidate]) -> Result<T, Rejection>,
 ) -> Option<T> {
+    let mut search =
+        Search { finder, evaluate, best: None, best_score: u128::MAX, is_balanced: false };
     let mut queue = VecDeque::from([vec![excluded.to_vec(); path_count]]);
     let mut visited = BTreeSet::new();
+    let mut refinement_count = 0;
     while let Some(node) = queue.pop_front().filter(|_| !finder.has_reached_work_limit()) {
-        let branches = match expand_node(finder, &node, &mut evaluate) {
-            Ok(result) => return Some(result),
-            Err(branches) => branches,
-        };
+        let branches = search.expand_node(&node);
+        refinement_count += usize::from(search.best.is_some());
+        if search.is_balanced || refinement_count > REFINEMENT_NODE_COUNT {
+            break;
+        }
         for (path_index, resource) in branches {
             let mut child = node.clone();
             child[path_index].push(resource);
@@ -41,36 +61,43 @@ pub(crate) fn find_disjoint_paths<T>(
             }
         }
     }
-    None
+    search.best
 }
 
-/// Returns an accepted result, or the exclusion that each child node adds to one path.
-fn expand_node<T>(
-    finder: &PathFinder,
-    node: &[Vec<Resource>],
-    evaluate: &mut impl FnMut(&[Candidate]) -> Result<T, Rejection>,
-) -> Result<T, Vec<(usize, Resource)>> {
-    let to_branches = |rejection: Rejection| {
-        Vec::from_iter(rejection.resource.map(|resource| (rejection.path_index, resource)))
-    };
-    let first = finder.find_path(&node[0], &[]).ok_or_else(Vec::new)?;
-    let Some(second_excluded) = node.get(1) else {
-        return evaluate(&[first]).map_err(to_branches);
-    };
-    let first_resources = finder.list_resources(&first);
-    let mut branches = Vec::new();
-    // The detour around the first path may be too slow. The unconstrained second path then shows
-    // which resource the first path has to give up.
-    for avoided in [&first_resources[..], &[]] {
-        let Some(second) = finder.find_path(second_excluded, avoided) else { continue };
-        let mut second_resources = finder.list_resources(&second).into_iter();
-        if let Some(shared) = second_resources.find(|resource| first_resources.contains(resource)) {
-            return Err(vec![(0, shared), (1, shared)]);
+impl<T, F: FnMut(&[Candidate]) -> Result<T, Rejection>> Search<'_, T, F> {
+    fn expand_node(&mut self, node: &[Vec<Resource>]) -> Vec<Branch> {
+        let Some(first) = self.finder.find_path(&node[0], &[]) else { return Vec::new() };
+        let Some(second_excluded) = node.get(1) else {
+            return Vec::from_iter(self.offer_paths(&[first]));
+        };
+        let first_resources = self.finder.list_resources(&first);
+        let mut branch = None;
+        // The detour around the first path may be too slow. The unconstrained second path then
+        // shows which resource the first path has to give up.
+        for avoided in [&first_resources[..], &[]] {
+            let Some(second) = self.finder.find_path(second_excluded, avoided) else { continue };
+            let mut resources = self.finder.list_resources(&second).into_iter();
+            if let Some(shared) = resources.find(|resource| first_resources.contains(resource)) {
+                return vec![(0, shared), (1, shared)];
+            }
+            branch = self.offer_paths(&[first.clone(), second]);
+            if self.is_balanced {
+                break;
+            }
         }
-        match evaluate(&[first.clone(), second]) {
-            Ok(result) => return Ok(result),
-            Err(rejection) => branches = to_branches(rejection),
-        }
+        Vec::from_iter(branch)
     }
-    Err(branches)
+
+    /// Evaluates `paths` if they beat the best so far. Returns the branch that a rejection asks for.
+    fn offer_paths(&mut self, paths: &[Candidate]) -> Option<Branch> {
+        let score = paths.iter().map(|path| u128::from(path.cost).pow(2)).sum();
+        if score < self.best_score {
+            match (self.evaluate)(paths) {
+                Ok(result) => (self.best, self.best_score) = (Some(result), score),
+                Err(rejection) => return Some((rejection.path_index, rejection.resource?)),
+            }
+            self.is_balanced = paths[paths.len() - 1].cost * 2 <= paths[0].cost * 3;
+        }
+        None
+    }
 }

@@ -11,8 +11,10 @@ pub(crate) mod view;
 use flatwire_model::{FlowId, FlowSpec, Grant, Leg, Protection, Refusal, Route};
 use serde::{Deserialize, Serialize};
 
+use self::paths::Candidate;
 use self::routes::RouteRequest;
 use self::view::View;
+use crate::bound::compute_route_uncertainty_ns;
 use crate::demand::Traffic;
 use crate::ledger::{Ledger, Purpose};
 use crate::link::Share;
@@ -75,6 +77,22 @@ fn search_legs<E>(
         legs.push(Leg { destination, routes });
     }
     Ok(Placement { bound_ns: Traffic::new(spec, 1).bound_ns, legs })
+}
+
+/// Returns the unsplit routes of `leg` with spacing and budgets fitted to `ledger`.
+pub fn refit_routes(ledger: &Ledger, spec: &FlowSpec, leg: &Leg) -> Option<Vec<Route>> {
+    let outages = Outages::default();
+    let view = View::new(ledger, &outages, Purpose::Setup.to_share(spec.class));
+    let to_candidate = |route: &Route| Candidate {
+        ingress: route.ingress,
+        egress: route.egress,
+        directions: route.paths[0].hops.iter().map(|hop| hop.direction).collect(),
+        uncertainty_ns: compute_route_uncertainty_ns(ledger.network(), route),
+        cost: 0,
+    };
+    let paths: Vec<_> = leg.routes.iter().map(to_candidate).collect();
+    let priced = RouteRequest::new(&view, spec, leg.destination).fit_routes(&view, &paths).ok()?;
+    Some(priced.routes)
 }
 
 /// Returns the strongest protection that the topology offers to all destinations of `spec`,

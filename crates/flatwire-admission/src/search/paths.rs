@@ -43,6 +43,8 @@ pub(crate) struct Candidate {
     pub egress: RelayId,
     pub directions: Vec<DirectedLinkId>,
     pub uncertainty_ns: u64,
+    /// The cost under the metric of the search that found it.
+    pub cost: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -215,12 +217,12 @@ impl<'a> PathFinder<'a> {
                 }
             }
         }
-        best.map(|(_, egress)| self.trace_path(&frontier.labels, egress))
+        best.map(|(cost, egress)| self.trace_path(&frontier.labels, egress, cost))
     }
 
-    fn trace_path(&self, labels: &[Label], egress: RelayId) -> Candidate {
+    fn trace_path(&self, labels: &[Label], egress: RelayId, cost: u64) -> Candidate {
         let mut path =
-            Candidate { ingress: egress, egress, directions: Vec::new(), uncertainty_ns: 0 };
+            Candidate { ingress: egress, egress, directions: Vec::new(), uncertainty_ns: 0, cost };
         while let Some(direction) = labels[path.ingress.to_index()].arrival {
             let edge = &self.view.topology.edges[direction.to_index()];
             path.directions.push(direction);
@@ -249,6 +251,8 @@ struct Frontier<'a> {
     labels: Vec<Label>,
     queue: BinaryHeap<Reverse<(u64, RelayId)>>,
     target_distances_ns: Vec<&'a [u64]>,
+    /// The estimated cost of a nanosecond of remaining distance.
+    distance_factor: u64,
     delay_limit_ns: u64,
 }
 
@@ -262,6 +266,10 @@ impl<'a> Frontier<'a> {
             queue: BinaryHeap::with_capacity(64),
             target_distances_ns: targets.map(|&target| topology.get_distances_ns(target)).collect(),
             delay_limit_ns: finder.delay_limit_ns,
+            distance_factor: match finder.metric {
+                Metric::Delay => 1,
+                Metric::Price { .. } => 2,
+            },
         }
     }
 
@@ -278,7 +286,7 @@ impl<'a> Frontier<'a> {
         let label = &mut self.labels[relay.to_index()];
         if cost < label.cost && delay_ns + remaining_ns <= self.delay_limit_ns {
             *label = Label { cost, delay_ns, arrival, is_settled: false };
-            self.queue.push(Reverse((cost + remaining_ns, relay)));
+            self.queue.push(Reverse((cost + remaining_ns * self.distance_factor, relay)));
         }
     }
 

@@ -22,7 +22,12 @@ const PROBE_TRAFFIC: Traffic = Traffic {
 impl RouteRequest {
     /// Finds disjoint paths regardless of demand and deadline.
     pub fn find_topological_paths(&self, view: &View) -> Option<Vec<Candidate>> {
-        let probe = Self { traffic: PROBE_TRAFFIC, ..self.clone() };
+        self.find_idle_paths(view, MAX_BOUND_NS)
+    }
+
+    /// Finds disjoint paths on which idle links would carry the smallest flow within `bound_ns`.
+    pub fn find_idle_paths(&self, view: &View, bound_ns: u64) -> Option<Vec<Candidate>> {
+        let probe = Self { traffic: Traffic { bound_ns, ..PROBE_TRAFFIC }, ..self.clone() };
         probe.search_paths(&view.to_idle(), Metric::Delay, |paths| Ok(paths.to_vec()))
     }
 

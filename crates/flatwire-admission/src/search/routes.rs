@@ -11,7 +11,7 @@ use crate::demand::Traffic;
 use crate::topology::Resource;
 
 /// Below this utilization of all their links, the fastest routes are taken without comparison.
-const CONGESTED_UTILIZATION: f32 = 0.25;
+const CONGESTED_UTILIZATION: f32 = 0.7;
 
 /// The routes that one leg still needs.
 #[derive(Clone)]
@@ -114,7 +114,7 @@ impl RouteRequest {
         })
     }
 
-    fn fit_routes(&self, view: &View, paths: &[Candidate]) -> Result<PricedRoutes, Rejection> {
+    pub fn fit_routes(&self, view: &View, paths: &[Candidate]) -> Result<PricedRoutes, Rejection> {
         let mut priced = PricedRoutes { routes: Vec::with_capacity(paths.len()), price: 0.0 };
         for (path_index, problem) in self.iter_problems(view, paths).enumerate() {
             let Candidate { ingress, egress, uncertainty_ns, .. } = paths[path_index];

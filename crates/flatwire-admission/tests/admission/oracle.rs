@@ -1,7 +1,6 @@
 //! Compares the ledger with an oracle that has no demand formula: it runs greedy senders through
 //! a token bucket and a spacer, and checks the supply at every resulting deadline.
 
-use flatwire_admission::MAX_BLOCKING_BYTES;
 use flatwire_admission::{MAX_RATE_PERCENT, Purpose, Traffic};
 use flatwire_model::budget::BUDGET_GRID_NS;
 use flatwire_model::envelope::{compute_policed_interval_ns, iter_fragment_body_bytes};

@@ -67,13 +67,13 @@ fn slow_link_keeps_trips_and_is_named_for_upgrade() {
     assert!(count_admitted(&plan) < 108);
     assert!(plan.outcomes[100..].iter().all(Result::is_ok));
 
-    let (upgrades, upgraded_plan) =
-        find_upgrades(&network, &forecast, &PlanOptions::default()).unwrap();
-    assert_eq!(Vec::from_iter(upgrades.iter().map(|upgrade| upgrade.link)), [LinkId(1)]);
+    let upgraded_plan = find_upgrades(&plan, &forecast, &PlanOptions::default()).unwrap().unwrap();
+    let mut capacities_bps =
+        Vec::from_iter(upgraded_plan.network.links.iter().map(|link| link.capacity_bps));
+    let upgraded_bps = capacities_bps.remove(1);
+    assert_eq!(capacities_bps, [network.links[0].capacity_bps; 3]);
     assert_eq!(count_admitted(&upgraded_plan), 108);
-    for (capacity_bps, is_enough) in
-        [(upgrades[0].capacity_bps, true), (upgrades[0].capacity_bps / 2, false)]
-    {
+    for (capacity_bps, is_enough) in [(upgraded_bps, true), (upgraded_bps / 2, false)] {
         network.links[1].capacity_bps = capacity_bps;
         let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
         assert_eq!(count_admitted(&plan) == 108, is_enough, "capacity_bps {capacity_bps}");

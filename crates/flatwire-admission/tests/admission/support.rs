@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use flatwire_admission::MAX_BLOCKING_BYTES;
 use flatwire_admission::{Ledger, Outages, Purpose, check_bound, find_placement};
 use flatwire_model::budget::BUDGET_GRID_NS;
 use flatwire_model::envelope::compute_policed_interval_ns;

@@ -24,8 +24,12 @@ pub(super) fn size_links(
     flows: &[Flow],
     random: &mut Random,
 ) -> Result<Plan, GenerateError> {
-    let forecast = create_forecast(flows);
-    let unconstrained_plan = choose_schedules(network, &forecast, &PlanOptions::default())?;
+    // Transient flows come last. The headroom factors cover them.
+    let mut forecast = create_forecast(flows);
+    forecast.retain(|flow| flow.close_ns.is_none());
+    let sizing_options = PlanOptions { max_round_count: 1, ..PlanOptions::default() };
+    let checking_options = PlanOptions { has_failure_headroom: false, ..PlanOptions::default() };
+    let unconstrained_plan = choose_schedules(network, &forecast, &sizing_options)?;
     check_critical_flows(&unconstrained_plan, flows)?;
     for headroom_factor in HEADROOM_FACTORS {
         let mut sized_network = network.clone();
@@ -39,7 +43,7 @@ pub(super) fn size_links(
             link.capacity_bps =
                 rates_bps.find(|&rate_bps| rate_bps >= required_bps).unwrap_or(PORT_CAPACITY_BPS);
         }
-        let plan = choose_schedules(&sized_network, &forecast, &PlanOptions::default())?;
+        let plan = choose_schedules(&sized_network, &forecast, &checking_options)?;
         if check_critical_flows(&plan, flows).is_ok() {
             *network = sized_network;
             return Ok(plan);

@@ -8,12 +8,13 @@ mod topology;
 
 pub use blocks::generate_block_load;
 use flatwire_admission::PlanError;
-use flatwire_model::{FlowClass, Policy, RelayId};
+use flatwire_model::{FlowClass, Network, Policy, RelayId};
 use rand::SeedableRng;
 
 use crate::fault::{Fault, FaultAction, PlannerTarget};
 use crate::manifest::Manifest;
 use crate::scenario::Scenario;
+use crate::workload::Flow;
 
 /// The grid size that the reference counts apply to.
 const REFERENCE_RELAY_COUNT: usize = 400;
@@ -120,6 +121,17 @@ impl GenerateOptions {
 /// Scales a count of the reference grid to `relay_count`, rounding up.
 fn scale_count(reference_count: usize, relay_count: usize) -> usize {
     (reference_count * relay_count).div_ceil(REFERENCE_RELAY_COUNT)
+}
+
+/// Generates only the grid and its permanent flows. Every link has the capacity of a gigabit port.
+pub fn generate_unsized_grid(
+    options: &GenerateOptions,
+) -> Result<(Network, Vec<Flow>), GenerateError> {
+    options.validate()?;
+    let mut random = Random::seed_from_u64(options.seed);
+    let mut grid = topology::generate_grid(options.relay_count, &mut random);
+    let flows = flows::generate_flows(&mut grid, options, 0..0, &mut random);
+    Ok((grid.network, flows))
 }
 
 /// Generates a scenario whose links admit every trip and alarm with full protection. In the

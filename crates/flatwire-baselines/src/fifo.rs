@@ -1,0 +1,63 @@
+//! FIFO queues with one message per cell, as in NetCamo.
+//!
+//! Each link has a delay cap, so that an admission cannot break an earlier bound. A flow's burst
+//! grows by the caps upstream, and a link admits bursts for as long as it clears them within its
+//! cap. The caps are tuned with knowledge of the whole offered load.
+
+use flatwire_model::Route;
+use rayon::prelude::*;
+
+use crate::instance::Instance;
+use crate::links::{CellLinks, UNPACKED_CELL_BYTES};
+
+/// Returns the most flows admitted over all cell sizes and cap assignments.
+pub(crate) fn count_fifo_flows(instance: &Instance) -> usize {
+    let count_for_size = |cell_bytes| {
+        let links = CellLinks::new(instance, cell_bytes, false);
+        let mut best_count = 0;
+        for exponent in [0.5, 0.75, 1.0] {
+            for scale_ms in [0.125, 0.25, 0.5, 0.75, 1.0, 1.5] {
+                for max_ms in [3.0, 5.0, 7.0, 9.0, 12.0, 16.0, 20.0, 24.0] {
+                    // The cap grows with the time that the link needs for its whole offered load.
+                    let compute_cap_ns = |(bytes, cell_rate): (&f64, &f64)| {
+                        let offered_ms = bytes / 100.0 / cell_rate / 1e6;
+                        1e6 * (scale_ms * offered_ms.powf(exponent)).clamp(0.25, max_ms)
+                    };
+                    let caps_ns =
+                        instance.offered_bytes.iter().zip(&links.cell_rates).map(compute_cap_ns);
+                    best_count =
+                        admit_flows(instance, &links, &caps_ns.collect::<Vec<_>>()).max(best_count);
+                }
+            }
+        }
+        best_count
+    };
+    UNPACKED_CELL_BYTES.into_par_iter().map(count_for_size).max().unwrap_or_default()
+}
+
+fn admit_flows(instance: &Instance, links: &CellLinks, caps_ns: &[f64]) -> usize {
+    // Each queue starts with the cell that is being sent.
+    let mut queued_cells = vec![1.0; caps_ns.len()];
+    let mut bookings = Vec::new();
+    let mut admitted_count = 0;
+    for request in &instance.requests {
+        bookings.clear();
+        let mut fit_route = |route: &Route| {
+            let mut delay_ns = 0.0;
+            route.iter_hops().map(|hop| hop.direction.to_index()).all(|index| {
+                let message_count = request.traffic.count_records(delay_ns as u64) as f64;
+                let cell_count = message_count * links.count_message_cells(request);
+                bookings.push((index, cell_count));
+                delay_ns += caps_ns[index];
+                let supply =
+                    request.get_usable_fraction() * links.cell_rates[index] * caps_ns[index];
+                queued_cells[index] + cell_count <= supply
+            }) && delay_ns as u64 <= links.fixed_delays.compute_slack_ns(request, route)
+        };
+        if request.candidates[0].routes.iter().all(&mut fit_route) {
+            bookings.iter().for_each(|&(index, cell_count)| queued_cells[index] += cell_count);
+            admitted_count += 1;
+        }
+    }
+    admitted_count
+}

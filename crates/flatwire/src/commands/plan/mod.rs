@@ -1,0 +1,75 @@
+//! `flatwire plan`.
+
+mod dry_run;
+mod summary;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use flatwire_admission::{PlanOptions, Progress, choose_schedules, find_upgrades};
+
+use flatwire_scenario::{
+    Inventory, PlanArguments, create_forecast, read_flows, resolve_protection, write_plan,
+};
+use indicatif::{ProgressBar, ProgressStyle};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Choose schedules for a forecast of flows, and admit the flows offline
+    Plan(Arguments),
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Directory with sites.csv, relays.csv, links.csv, endpoints.csv and flows.csv
+    scenario: PathBuf,
+    /// Directory that receives schedule.csv, admissions.csv, upgrades.csv and restoration_gaps.csv
+    #[arg(
+        long,
+        value_name = "DIR",
+        required_unless_present = "dry_run",
+        conflicts_with = "dry_run"
+    )]
+    output_directory: Option<PathBuf>,
+    #[command(flatten)]
+    limits: PlanArguments,
+    /// Leave no capacity for restoring protection after a relay failure
+    #[arg(long)]
+    no_failure_headroom: bool,
+    #[command(flatten)]
+    request: dry_run::Request,
+}
+
+pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    let Command::Plan(arguments) = command;
+    let network = Inventory::read(&arguments.scenario)?.network;
+    let mut flows = read_flows(&arguments.scenario, &network)?;
+    resolve_protection(&network, &mut flows);
+    let forecast = create_forecast(&flows);
+
+    let style = ProgressStyle::with_template("{elapsed:>4} {msg:16} {wide_bar} {pos}/{len}")?;
+    let progress_bar = ProgressBar::no_length().with_style(style);
+    let shared_bar = progress_bar.clone();
+    let options = PlanOptions {
+        has_failure_headroom: !arguments.no_failure_headroom,
+        on_progress: Some(Arc::new(move |progress: Progress| {
+            shared_bar.set_message(progress.stage);
+            shared_bar.set_length(progress.total_count as u64);
+            shared_bar.set_position(progress.completed_count as u64);
+        })),
+        ..arguments.limits.to_options()
+    };
+    let plan = choose_schedules(&network, &forecast, &options)?;
+    let Some(output_directory) = arguments.output_directory else {
+        progress_bar.finish_and_clear();
+        return dry_run::run_request(&arguments.request, plan, &flows);
+    };
+    write_plan(&output_directory, &plan, &flows)?;
+    let upgrades = find_upgrades(&plan, &forecast, &options)?;
+    progress_bar.finish_and_clear();
+    summary::print_admissions(&plan, &flows);
+    summary::report_restoration_gaps(&output_directory, &plan)?;
+    summary::report_upgrades(&output_directory, &plan, upgrades.as_ref())?;
+    Ok(ExitCode::SUCCESS)
+}
