@@ -152,6 +152,16 @@ fn weaker_grants_are_detected() {
 }
 
 #[test]
+fn routes_may_share_a_home_relay_only_while_the_other_has_failed() {
+    assert_violations(&[RoutesNotDisjoint], |run| run.scenario.endpoints[1].home_relays.push(2));
+    assert_violations(&[], |run| {
+        run.scenario.relays.push(Relay { name: "e".into(), site: "e".into() });
+        run.scenario.endpoints[1].home_relays.push(4);
+        run.add_event(0, Event::Fault, "crash_relay e");
+    });
+}
+
+#[test]
 fn refusal_is_a_miss_and_needs_a_cause() {
     for (reason, expected) in [("link a>b is full", &[][..]), ("", &[RefusalWithoutCause])] {
         let trips = assert_violations(expected, |run| {

@@ -54,6 +54,15 @@ impl FlowAudit<'_> {
         {
             violations.add(ViolationKind::DroppedFlow, || format!("flow {name} ended down"));
         }
+        let legs = grant.legs.iter().filter(|leg| !leg.paths.is_empty());
+        let mut unused_homes = legs.flat_map(|leg| &leg.unused_homes);
+        if grant.protection != Protection::None
+            && unused_homes.any(|&home| self.was_available(home))
+        {
+            violations.add(ViolationKind::RoutesNotDisjoint, || {
+                format!("flow {name} uses only one of two working home relays")
+            });
+        }
         let mut outages = self.timeline.get_impairments(Element::Quorum).iter();
         if outages
             .any(|outage| outage.time_ns.start < requested_ns && decided_ns < outage.time_ns.end)
@@ -62,6 +71,19 @@ impl FlowAudit<'_> {
                 format!("flow {name} was granted at {decided_ns} ns")
             });
         }
+    }
+
+    /// Returns whether `relay` and all its links worked while the flow was being admitted.
+    fn was_available(&self, relay: usize) -> bool {
+        let time_ns =
+            self.record.requested_ns.saturating_sub(CONVERGENCE_NS)..self.record.decided_ns;
+        let links = self.auditor.scenario.links.iter().enumerate();
+        let links = links
+            .filter(|(_, link)| link.relays.contains(&relay))
+            .map(|(index, _)| Element::Link(index));
+        links
+            .chain([Element::Relay(relay)])
+            .all(|element| !self.timeline.is_impaired(element, &time_ns))
     }
 
     fn iter_restoration_times_ns(&self) -> impl Iterator<Item = u64> {

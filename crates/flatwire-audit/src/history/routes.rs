@@ -18,6 +18,8 @@ pub(super) struct Leg {
     pub paths: Vec<Path>,
     /// Whether each path is a whole route. The file does not say how split paths form routes.
     pub is_unsplit: bool,
+    /// The home relays of either endpoint at which no path starts or ends.
+    pub unused_homes: Vec<usize>,
 }
 
 /// Look-up tables for the relays and links of a scenario.
@@ -81,27 +83,39 @@ impl<'a> Topology<'a> {
                 if is_in_leg_order { &paths[index * route_count..][..route_count] } else { &paths };
             let paths: Vec<Path> =
                 candidates.iter().filter(|path| ends_at(path, destination)).cloned().collect();
+            let [source_homes, destination_homes] = [(flow.source, true), (destination, false)]
+                .map(|(endpoint, is_source)| {
+                    let get_end =
+                        |path: &Path| path.relays[if is_source { 0 } else { path.links.len() }];
+                    let homes = self.scenario.endpoints[endpoint].home_relays.iter();
+                    homes.partition::<Vec<usize>, _>(|&&home| {
+                        paths.iter().any(|path| get_end(path) == home)
+                    })
+                });
             if paths.is_empty() {
                 report(ViolationKind::InvalidPath);
-            } else if !self.has_protection(&paths, protection, [flow.source, destination]) {
+            } else if !self.has_protection(
+                &paths,
+                protection,
+                [source_homes.0, destination_homes.0],
+            ) {
                 report(ViolationKind::RoutesNotDisjoint);
             }
-            Leg { is_unsplit: paths.len() <= route_count, paths }
+            let unused_homes = [source_homes.1, destination_homes.1].concat();
+            Leg { is_unsplit: paths.len() <= route_count, paths, unused_homes }
         });
         legs.collect()
     }
 
-    /// Returns whether two of `paths` share nothing but the only home relay of an endpoint. A path
-    /// that consists of such a relay is disjoint from itself.
+    /// Returns whether two of `paths` share nothing but the only home relay that an endpoint uses.
+    /// A path that consists of such a relay is disjoint from itself.
     fn has_protection(
         &self,
         paths: &[Path],
         protection: Protection,
-        endpoints: [usize; 2],
+        used_homes: [Vec<usize>; 2],
     ) -> bool {
-        let is_only_home = |relay: usize| {
-            endpoints.iter().any(|&index| self.scenario.endpoints[index].home_relays == [relay])
-        };
+        let is_only_home = |relay: usize| used_homes.iter().any(|homes| *homes == [relay]);
         let can_fail_together = |first: usize, second: usize| {
             let [groups, other_groups] =
                 [first, second].map(|link| &self.scenario.links[link].shared_risk_groups);
