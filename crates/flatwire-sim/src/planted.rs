@@ -23,7 +23,7 @@ pub enum PlantedBug {
     LostClose,
     /// Planner disks acknowledge a sync without persisting anything
     IgnoredSync,
-    /// Each record that an ingress sends delays its next slot
+    /// Each record that an ingress sends delays its next slot by 1 ms
     LoadDependentSlots,
 }
 
@@ -47,7 +47,7 @@ impl PlantedBug {
         let OutboundRecord::Guaranteed { path, nominal_start_ns, .. } = record else { return true };
         match self {
             Self::NoSpacing => *nominal_start_ns = now_ns + NS_PER_MS,
-            Self::LoadDependentSlots => *slot_delay_ns += NS_PER_MS / 2,
+            Self::LoadDependentSlots => *slot_delay_ns += NS_PER_MS,
             _ => {}
         }
         self != Self::MissingRoute || path[0].port.0 != 1

@@ -1,0 +1,112 @@
+//! Faults of links, and control traffic on slow links.
+
+use flatwire_model::{FlowClass, Protection, Schedule};
+use flatwire_scenario::FaultAction::{self, *};
+use flatwire_sim::SimulationResult;
+
+use crate::grid::{FAST, Grid, MEDIUM, MS};
+use crate::results::{assert_no_missed_trip, measure_admission_gap_ms};
+
+/// Applies faults to the link from `d0` to `e0`, which carries a protected trip flow and an
+/// unprotected alarm flow. The trips must miss nothing, and both flows must leave the link once.
+#[track_caller]
+fn fail_link(create_faults: impl Fn(&Grid) -> Vec<(u64, FaultAction)>) -> SimulationResult {
+    let mut grid = Grid::create_ring(MEDIUM, 0.0);
+    let faults = create_faults(&grid);
+    grid.scenario.manifest.duration_s = faults.last().unwrap().0 as f64 / 1e3 + 2.0;
+    grid.add_flow("d", "f", 5);
+    let spec = &mut grid.add_flow("d0", "f0", 5).spec;
+    (spec.class, spec.protection) = (FlowClass::Alarm, Protection::None);
+    faults.into_iter().for_each(|(time_ms, action)| grid.add_fault(time_ms, action));
+    let result = grid.run_checked();
+    assert_no_missed_trip(&result);
+    for class in result.history.classes.values() {
+        assert_eq!((class.restoration_time.sample_count, class.unrestored_flow_count), (1, 0));
+        assert!(class.restoration_time.max_ns <= 1_000 * MS);
+    }
+    result
+}
+
+#[test]
+fn conduit_cut_costs_protected_flows_nothing() {
+    let result = fail_link(|_| vec![(200, CutGroup("d0".into()))]);
+    assert!(result.history.get_class("trip").restoration_time.max_ns <= 250 * MS);
+}
+
+#[test]
+fn one_way_loss_takes_the_link_out_of_service() {
+    for (sender, receiver, loss_rate) in [("d0", "e0", 1.0), ("e0", "d0", 1.0), ("d0", "e0", 0.6)] {
+        fail_link(|grid| vec![(200, SetLossRate(grid.get_direction(sender, receiver), loss_rate))]);
+    }
+}
+
+#[test]
+fn flapping_link_causes_one_reroute() {
+    let actions = [CutGroup("d0".into()), RestoreGroup("d0".into())];
+    fail_link(|_| (200..2_000).step_by(150).zip(actions.iter().cloned().cycle()).collect());
+}
+
+#[test]
+fn added_latency_takes_the_link_out_of_service() {
+    for latency_ms in [3.0, 60.0] {
+        fail_link(|grid| vec![(200, SetLatencyMs(grid.get_direction("d0", "e0"), latency_ms))]);
+    }
+}
+
+#[test]
+fn slowly_added_latency_is_not_taken_for_drift() {
+    // 400 ppm is within the slew limit of the clock filter.
+    fail_link(|grid| {
+        let direction = grid.get_direction("d0", "e0");
+        (0..80)
+            .map(|step| (step * 100, SetLatencyMs(direction, 1.0 + step as f64 * 0.04)))
+            .collect()
+    });
+}
+
+fn send_trips_over_lossy_links(flow_count: u64, duration_s: u64, schedule: Schedule) {
+    let mut grid = Grid::create_line(9, schedule, duration_s as f64);
+    grid.scenario.loss_rates = vec![0.01; grid.scenario.network.links.len()];
+    for _ in 0..flow_count / 2 {
+        grid.add_flow("a", "i", 4);
+        grid.add_flow("i", "a", 4);
+    }
+    let result = grid.run_checked();
+    assert_no_missed_trip(&result);
+    assert_eq!(
+        result.history.get_class("trip").eight_hop_latency.sample_count,
+        flow_count * duration_s * 250
+    );
+    assert!(result.counters.retransmitted_records > 0);
+}
+
+#[test]
+fn no_trip_is_missed_at_1_percent_loss() {
+    send_trips_over_lossy_links(8, 3, Schedule { cells_per_slot: 2, ..FAST });
+}
+
+#[test]
+#[ignore = "slow; .ci/suites/simulation.sh runs it"]
+fn no_trip_in_a_million_is_missed_at_1_percent_loss() {
+    send_trips_over_lossy_links(100, 40, FAST);
+}
+
+#[test]
+fn storm_on_2_mbit_links_delays_no_outcome_and_keeps_the_leader() {
+    let schedule = Schedule { cell_bytes: 384, period_us: 2_000, cells_per_slot: 1 };
+    assert!(schedule.wire_bps() * 11 / 10 <= 2_000_000);
+    let mut grid = Grid::create_ring(schedule, 6.0);
+    for (source, destination) in
+        [("a", "b"), ("b", "c"), ("c", "d"), ("d", "e"), ("e", "f"), ("f", "a")]
+    {
+        for _ in 0..5 {
+            grid.add_flow(source, destination, 6);
+            grid.add_flow(destination, source, 6);
+        }
+    }
+    grid.add_setups(200, 500..3_500);
+    let result = grid.run_checked();
+    assert_no_missed_trip(&result);
+    assert_eq!(result.counters.leader_count, 1);
+    assert!(measure_admission_gap_ms(&result, 500) <= 1_000);
+}

@@ -1,0 +1,10 @@
+//! One test for each fault and time target, in virtual time. `docs/faults.md` lists them.
+
+mod clients;
+mod grid;
+mod links;
+mod planners;
+mod planted;
+mod relays;
+mod results;
+mod sweep;

@@ -1,0 +1,52 @@
+//! Each planted bug must fail its check in a run that passes without it.
+
+use flatwire_model::Protection;
+use flatwire_scenario::FaultAction::*;
+use flatwire_scenario::PlannerTarget::All;
+use flatwire_sim::sweep::simulate_seed;
+use flatwire_sim::{PlantedBug, SimulationResult};
+
+use crate::grid::{Grid, MEDIUM};
+
+#[track_caller]
+fn assert_detected(
+    cases: &[(PlantedBug, &str)],
+    mut simulate: impl FnMut(Option<PlantedBug>) -> SimulationResult,
+) {
+    assert_eq!(simulate(None).list_failures(), []);
+    for &(bug, expected_check) in cases {
+        let failures = simulate(Some(bug)).list_failures();
+        assert!(failures.iter().any(|(name, _)| name == expected_check), "{bug:?}: {failures:?}");
+    }
+}
+
+#[test]
+fn capacity_bugs_are_detected_on_full_links() {
+    let cases =
+        [(PlantedBug::Overbooking, "link booking"), (PlantedBug::NoSpacing, "link booking")];
+    assert_detected(&cases, |bug| simulate_seed(0, bug).unwrap());
+}
+
+#[test]
+fn protocol_bugs_are_detected_under_faults() {
+    let mut grid = Grid::create_ring(MEDIUM, 2.0);
+    grid.add_flow("a", "c", 10);
+    grid.add_flow("f", "d", 10);
+    grid.add_flow("d1", "f1", 1).spec.protection = Protection::None;
+    grid.add_setups(20, 0..200);
+    grid.add_fault(300, SetLatencyMs(grid.get_direction("e1", "f1"), 45.0));
+    grid.add_fault(500, CrashRelay(grid.get_relay("e1")));
+    grid.add_fault(800, RestartPlanner(All));
+    let cases = [
+        (PlantedBug::MissingRoute, "OwedMiss"),
+        (PlantedBug::AgeReset, "LateDelivery"),
+        (PlantedBug::Truncation, "Corruption"),
+        (PlantedBug::LostClose, "ledger"),
+        (PlantedBug::IgnoredSync, "ledger"),
+        (PlantedBug::LoadDependentSlots, "link schedules"),
+    ];
+    assert_detected(&cases, |bug| {
+        grid.options.planted_bug = bug;
+        grid.start_simulation().finish_replay()
+    });
+}

@@ -1,0 +1,32 @@
+//! A few random scenarios. `flatwire lab sweep` runs any number.
+
+use flatwire_scenario::{FaultAction, PlannerTarget};
+use flatwire_sim::sweep::simulate_seed;
+
+use crate::grid::{FAST, Grid};
+
+#[test]
+fn random_scenarios_keep_every_promise() {
+    for seed in 0..12 {
+        assert_eq!(simulate_seed(seed, None).unwrap().list_failures(), [], "seed {seed}");
+    }
+}
+
+#[test]
+fn seed_determines_the_history_on_any_number_of_threads() {
+    let simulate = |seed| {
+        let mut grid = Grid::create_ring(FAST, 1.0);
+        grid.options.seed = seed;
+        grid.scenario.loss_rates = vec![0.01; grid.scenario.network.links.len()];
+        grid.add_flow("a", "d", 5);
+        grid.add_setups(100, 0..500);
+        grid.add_fault(100, FaultAction::RestartPlanner(PlannerTarget::Leader));
+        grid.add_fault(200, FaultAction::RestartRelay(grid.get_relay("b1")));
+        let result = grid.run_checked();
+        (result.observations, result.counters)
+    };
+    let parallel = simulate(1);
+    // Inside a thread pool, a simulation stays on its own thread.
+    assert!(parallel == rayon::scope(|_| simulate(1)));
+    assert!(parallel != simulate(2));
+}
