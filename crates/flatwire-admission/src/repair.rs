@@ -104,16 +104,18 @@ pub fn find_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<
         let Some(added) = find_replacements(&view, request, &health) else { continue };
         let is_kept =
             |route: &Route| added.len() < health.required_count && health.kept.contains(&route);
-        let mut replaced_indices =
-            (0..old_leg.routes.len()).filter(|&i| !is_kept(&old_leg.routes[i]));
-        for route in added.iter().cloned() {
-            match replaced_indices.next() {
-                Some(index) => {
-                    repair.removed.push(std::mem::replace(&mut leg.routes[index], route))
-                }
-                None => leg.routes.push(route),
+        // A failed route without a replacement is dropped too. It may overlap the new route, and
+        // would pass for protection once it is back in service.
+        let mut replacements = added.iter().cloned();
+        let replace_route = |route: &Route| {
+            if is_kept(route) {
+                return Some(route.clone());
             }
-        }
+            repair.removed.push(route.clone());
+            replacements.next()
+        };
+        leg.routes = old_leg.routes.iter().filter_map(replace_route).collect();
+        leg.routes.extend(replacements);
         repair.added.extend(added);
     }
     (!repair.added.is_empty()).then_some(repair)

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::budget::BudgetIndex;
-use crate::flow::FlowSpec;
+use crate::flow::{FlowSpec, Protection};
 use crate::ids::{DirectedLinkId, EndpointId, FlowId, RelayId};
 
 /// A reservation, as the ledger stores it and as ingress and egress relays install it.
@@ -22,6 +22,15 @@ pub struct Grant {
 }
 
 impl Grant {
+    /// Returns false while a protected leg is reduced to one route over the network.
+    pub fn has_all_routes(&self) -> bool {
+        self.spec.protection == Protection::None
+            || self
+                .legs
+                .iter()
+                .all(|leg| !matches!(&leg.routes[..], [only] if only.ingress != only.egress))
+    }
+
     /// Iterates over the routes of all legs.
     pub fn iter_routes(&self) -> impl Iterator<Item = &Route> {
         self.legs.iter().flat_map(|leg| &leg.routes)
@@ -29,7 +38,8 @@ impl Grant {
 }
 
 /// The routes to one destination. Every message is sent on all of them. A protected leg has two,
-/// unless both endpoints have the same single home relay. A failed route stays until it is replaced.
+/// unless both endpoints have the same single home relay, or both routes failed and only one
+/// replacement was found. Two routes of a leg are always disjoint, in service or not.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leg {
     pub destination: EndpointId,

@@ -48,7 +48,11 @@ fn flow_that_is_down_gets_one_route_if_two_do_not_exist() {
     let mut grant = admit_flow(&mut ledger, &create_spec(0, 1, Protection::Full)).unwrap();
     let repair = apply_repair(&mut ledger, &[2, 3], &mut grant).unwrap();
     assert_eq!(list_paths(&network, &repair.added), [[0, 4, 1]]);
-    assert!(needs_repair(&network, &fail_relays(&[2, 3]), &grant));
+    assert_eq!(repair.removed.len(), 2);
+    assert!(!grant.has_all_routes() && needs_repair(&network, &Outages::default(), &grant));
+    apply_repair(&mut ledger, &[], &mut grant).unwrap();
+    assert!(grant.has_all_routes());
+    assert_eq!(list_paths(&network, grant.iter_routes()), [[0, 2, 1], [0, 4, 1]]);
 }
 
 #[test]
