@@ -78,20 +78,11 @@ class Cluster:
         self.directory = directory
         write_scenario(directory / "scenario", hop_count)
         command = [FLATWIRE, "lab", "up", str(directory / "scenario"), *options]
-        self.processes = [
-            subprocess.Popen(
-                [*command, "--output-directory", directory], stdout=subprocess.DEVNULL
-            )
-        ]
-        summary_file = directory / "cluster.json"
-        wait_until(
-            lambda: (
-                summary_file.exists()
-                and summary_file.read_text().rstrip().endswith("\n}")
-            ),
-            60,
-        )
-        self.summary = json.loads(summary_file.read_text())
+        command += ["--output-directory", str(directory)]
+        lab = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+        assert any("is ready" in line for line in lab.stdout or []), "lab up exited"
+        self.processes: list[subprocess.Popen[Any]] = [lab]
+        self.summary = json.loads((directory / "cluster.json").read_text())
         self.transit_relay = self.summary["relays"][f"a{hop_count // 2}"]
 
     def crash_relay(self) -> None:
@@ -115,7 +106,7 @@ class Cluster:
             name,
             "--endpoint",
             endpoint,
-            "--socket",
+            "--relay",
             socket_path,
         ]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
