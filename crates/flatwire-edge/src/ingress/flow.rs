@@ -124,7 +124,9 @@ impl IngressFlow {
     pub fn compute_state(&self, context: &Context) -> FlowState {
         let is_down =
             |leg: &Leg| !leg.routes.iter().any(|route| context.is_route_in_service(route));
-        if self.grant.iter_routes().all(|route| context.is_route_in_service(route)) {
+        if self.grant.has_all_routes()
+            && self.grant.iter_routes().all(|route| context.is_route_in_service(route))
+        {
             FlowState::Protected
         } else if self.grant.legs.iter().any(is_down) {
             FlowState::Down

@@ -155,6 +155,15 @@ fn idle_flow_reports_each_state() {
 }
 
 #[test]
+fn protected_flow_that_has_one_route_at_open_is_degraded() {
+    let mut grant = build_dual_homed_grant();
+    grant.legs[0].routes.pop();
+    let harness = Harness::start(grant);
+    assert_eq!(harness.get_states(SENDER), [Degraded]);
+    assert_eq!(harness.relays[0].edge.get_status().degraded_flow_count, 1);
+}
+
+#[test]
 fn new_grant_version_moves_ingress_and_egress_without_loss() {
     let build_version =
         |path| build_grant("dual_source", vec![("dual_sink", vec![build_route(&[path])])]);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use flatwire_model::timing::{CLOCK_DRIFT_PPM, POLICING_TOLERANCE_NS};
-use flatwire_model::{FlowState, NS_PER_MS, NS_PER_S};
+use flatwire_model::{FlowState, NS_PER_MS, NS_PER_S, Protection};
 
 use super::home::Context;
 use super::{MAX_HOME_COUNT, SESSION_MARGIN_NS};
@@ -102,19 +102,24 @@ impl Session {
     pub fn compute_state(&self) -> FlowState {
         let mut state = FlowState::Protected;
         for (leg_index, destination) in self.info.spec.destinations.iter().enumerate() {
-            let granted_count =
-                self.info.routes.iter().filter(|route| route.destination == *destination).count();
             let route_count: usize = (0..MAX_HOME_COUNT)
                 .filter_map(|home_index| self.count_routes(home_index, leg_index))
                 .map(usize::from)
                 .sum();
             if route_count == 0 {
                 return FlowState::Down;
-            } else if route_count < granted_count {
+            } else if route_count < self.count_required_routes(destination) {
                 state = FlowState::Degraded;
             }
         }
         state
+    }
+
+    /// A protected leg needs two routes, unless it stays within one relay.
+    fn count_required_routes(&self, destination: &str) -> usize {
+        let routes = self.info.routes.iter().filter(|route| route.destination == destination);
+        let is_within_relay = routes.flat_map(|route| &route.paths).map(Vec::len).eq([1]);
+        if self.info.spec.protection == Protection::None || is_within_relay { 1 } else { 2 }
     }
 
     /// Counts the routes in service from one home. A paused relay cannot report its own failure, so
