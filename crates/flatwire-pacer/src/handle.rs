@@ -15,7 +15,7 @@ use rtrb::{Consumer, Producer, PushError, RingBuffer};
 use crate::port::Port;
 use crate::scheduling::configure_thread;
 use crate::worker::{Channels, Worker};
-use crate::{PacerOptions, PacerStatus, RelayClock};
+use crate::{PacerLoad, PacerOptions, PacerStatus, RelayClock};
 
 /// Capacity of the command ring and of the event ring.
 const RING_CAPACITY: usize = 4_096;
@@ -39,6 +39,7 @@ pub struct PacerHandle {
     /// The bound sockets by local address. The thread holds duplicates.
     sockets: BTreeMap<SocketAddr, CellSocket>,
     status: PacerStatus,
+    load: Arc<PacerLoad>,
     is_stopped: Arc<AtomicBool>,
     thread: Option<thread::JoinHandle<()>>,
 }
@@ -56,7 +57,9 @@ pub fn start_pacer(
     let (port_updates, port_update_consumer) = RingBuffer::new(PORT_UPDATE_CAPACITY);
     let notifier = Arc::new(Notifier::new()?);
     let is_stopped = Arc::new(AtomicBool::new(false));
+    let load = Arc::new(PacerLoad::default());
     let channels = Channels {
+        load: Arc::clone(&load),
         commands: command_consumer,
         events: event_producer,
         port_updates: port_update_consumer,
@@ -65,11 +68,12 @@ pub fn start_pacer(
     };
     let (status_sender, status_receiver) = mpsc::channel();
     let thread = thread::Builder::new().name("pacer".to_owned()).spawn(move || {
-        let result = configure_thread(options, &channels.is_stopped);
-        let wait_strategy = result.as_ref().ok().map(|status| status.wait_strategy);
-        let _ = status_sender.send(result);
-        if let Some(wait_strategy) = wait_strategy {
-            Worker::new(forwarder, clock, ports, channels, wait_strategy).run_loop();
+        match configure_thread(options, &channels.is_stopped) {
+            Ok((status, _cpu_lock)) => {
+                let _ = status_sender.send(Ok(status));
+                Worker::new(forwarder, clock, ports, channels, status.wait_strategy).run_loop();
+            }
+            Err(error) => drop(status_sender.send(Err(error))),
         }
     })?;
     let status = status_receiver.recv().map_err(io::Error::other)??;
@@ -81,6 +85,7 @@ pub fn start_pacer(
         notifier,
         sockets,
         status,
+        load,
         is_stopped,
         thread,
     })
@@ -108,6 +113,11 @@ impl PacerHandle {
     /// Returns the wait strategy and priority in effect.
     pub fn status(&self) -> PacerStatus {
         self.status
+    }
+
+    /// Returns the thread's time accounting.
+    pub fn load(&self) -> &PacerLoad {
+        &self.load
     }
 
     /// Replaces the set of links that have a socket. A socket whose local address remains is kept,

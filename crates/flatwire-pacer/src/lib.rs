@@ -5,6 +5,7 @@
 
 mod clock;
 mod handle;
+mod load;
 mod options;
 mod port;
 mod scheduling;
@@ -13,5 +14,6 @@ mod worker;
 pub use clock::RelayClock;
 pub use flatwire_sys::notifier::Notifier;
 pub use handle::{PacerHandle, PortAddress, start_pacer};
+pub use load::{Activity, PacerLoad};
 pub use options::{PacerOptions, WaitStrategy};
 pub use scheduling::PacerStatus;

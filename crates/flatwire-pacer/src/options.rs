@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum WaitStrategy {
-    /// Chooses by the number of CPUs that the process may use.
+    /// `Spin` if the pacer gets a CPU of its own, otherwise `Sleep`.
     #[default]
     Auto,
     /// Never sleeps, and takes a whole core.
@@ -37,6 +37,7 @@ pub enum WaitStrategy {
 #[serde(default, deny_unknown_fields)]
 pub struct PacerOptions {
     pub wait_strategy: WaitStrategy,
-    /// The CPU to which the thread is pinned.
+    /// The CPU to which the thread is pinned. Without it, a host with four or more CPUs gives the
+    /// pacer the highest one that no other pacer uses.
     pub cpu: Option<usize>,
 }

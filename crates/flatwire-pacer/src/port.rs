@@ -58,14 +58,16 @@ impl Port {
         forwarder.record_send(&slot, sent_ns, result.is_err());
     }
 
-    /// Passes waiting cells to `forwarder`. `wall_offset_ns` is relay time less wall time.
+    /// Passes waiting cells to `forwarder`, and returns whether there were any.
+    /// `wall_offset_ns` is relay time less wall time.
     pub fn receive_cells(
         &mut self,
         clock: &RelayClock,
         wall_offset_ns: i64,
         batch: &mut ReceiveBatch,
         forwarder: &mut Forwarder,
-    ) {
+    ) -> bool {
+        let initial_budget = self.receive_budget;
         // A timestamp from before a step of the wall clock could claim an arrival that is too early.
         let is_wall_clock_steady =
             wall_offset_ns.abs_diff(self.wall_offset_ns) < WALL_STEP_THRESHOLD_NS;
@@ -85,11 +87,12 @@ impl Port {
             }
             if is_drained {
                 self.wall_offset_ns = wall_offset_ns;
-                return;
+                break;
             }
             if self.receive_budget == 0 {
                 forwarder.record_receive_limit(self.index);
             }
         }
+        self.receive_budget < initial_budget
     }
 }

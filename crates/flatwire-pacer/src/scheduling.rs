@@ -1,5 +1,6 @@
 //! Priority and CPU affinity of the pacer thread.
 
+use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, thread};
@@ -12,47 +13,65 @@ use flatwire_sys::thread::{
 use crate::{PacerOptions, WaitStrategy};
 
 const REALTIME_PRIORITY: i32 = 50;
-/// A host whose cores all spin stalls for tens of milliseconds, so spinning needs spare cores.
-const MIN_SPIN_CPU_COUNT: usize = 4;
+/// A host whose cores all spin stalls for tens of milliseconds, so pacers leave this many alone.
+const MIN_SHARED_CPU_COUNT: usize = 3;
 
 /// The settings that the pacer thread obtained.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PacerStatus {
     /// Never [`WaitStrategy::Auto`].
     pub wait_strategy: WaitStrategy,
+    /// The CPU to which the thread is pinned. Other threads should avoid it.
+    pub cpu: Option<usize>,
     /// Whether the thread has a higher priority than the relay's other threads. Without it, their
     /// load can delay cells.
     pub has_priority: bool,
 }
 
-/// Applies `options` to the calling thread. Missing privileges are not an error.
+/// Applies `options` to the calling thread. Missing privileges are not an error. The returned file
+/// holds the claim on an automatically chosen CPU.
 pub fn configure_thread(
     options: PacerOptions,
     is_stopped: &Arc<AtomicBool>,
-) -> io::Result<PacerStatus> {
+) -> io::Result<(PacerStatus, Option<File>)> {
+    use WaitStrategy::{Auto, KeepAwake, Sleep, Spin};
+    let needs_cpu =
+        options.cpu.is_none() && matches!(options.wait_strategy, Auto | Spin | KeepAwake);
+    let (claimed_cpu, lock_file) = if needs_cpu { claim_cpu()?.unzip() } else { (None, None) };
+    let cpu = options.cpu.or(claimed_cpu);
+    let has_own_cpu = cpu.is_some() && get_affinity()? != cpu.as_slice();
     let wait_strategy = match options.wait_strategy {
-        WaitStrategy::Auto if thread::available_parallelism()?.get() >= MIN_SPIN_CPU_COUNT => {
-            WaitStrategy::Spin
-        }
-        WaitStrategy::Auto => WaitStrategy::Sleep,
+        Auto if has_own_cpu => Spin,
+        Auto => Sleep,
         wait_strategy => wait_strategy,
     };
-    let is_kept_awake = wait_strategy == WaitStrategy::KeepAwake;
-    if let Some(cpu) = options.cpu.or(get_affinity()?.pop().filter(|_| is_kept_awake)) {
+    if let Some(cpu) = cpu {
         set_affinity(&[cpu]).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot pin the pacer to cpu {cpu}: {error}"))
         })?;
     }
-    if is_kept_awake {
+    if wait_strategy == KeepAwake {
         start_idle_spinner(Arc::clone(is_stopped))?;
     }
     disable_timer_slack()?;
-    let priority_result = match wait_strategy {
-        // The kernel throttles a real-time thread that never sleeps for 50 ms of each second.
-        WaitStrategy::Spin => set_nice_value(-20),
-        _ => set_realtime_priority(REALTIME_PRIORITY),
+    let has_priority = match wait_strategy {
+        // The kernel takes 50 ms of each second from a real-time thread that never sleeps. On a
+        // shared CPU, even a low nice value would starve the relay's other threads.
+        Spin => has_own_cpu && set_nice_value(-20).is_ok(),
+        _ => set_realtime_priority(REALTIME_PRIORITY).is_ok(),
     };
-    Ok(PacerStatus { wait_strategy, has_priority: priority_result.is_ok() })
+    Ok((PacerStatus { wait_strategy, cpu, has_priority }, lock_file))
+}
+
+/// Returns the highest spare CPU that no other pacer on this host has claimed, with its lock file.
+fn claim_cpu() -> io::Result<Option<(usize, File)>> {
+    let cpu_count = thread::available_parallelism()?.get();
+    let spare_count = cpu_count.saturating_sub(MIN_SHARED_CPU_COUNT).min(cpu_count / 2);
+    Ok(get_affinity()?.into_iter().rev().take(spare_count).find_map(|cpu| {
+        let path = std::env::temp_dir().join(format!("flatwire-pacer-cpu{cpu}.lock"));
+        let file = File::create_new(&path).or_else(|_| File::open(&path)).ok()?;
+        file.try_lock().ok().map(|()| (cpu, file))
+    }))
 }
 
 /// Starts a thread that inherits the caller's affinity and uses all idle time of that CPU.

@@ -14,7 +14,7 @@ use flatwire_sys::udp::ReceiveBatch;
 use rtrb::{Consumer, Producer};
 
 use crate::port::Port;
-use crate::{RelayClock, WaitStrategy};
+use crate::{Activity, PacerLoad, RelayClock, WaitStrategy};
 
 /// No other work starts this close to a release time.
 const RELEASE_MARGIN_NS: u64 = 30 * NS_PER_US;
@@ -31,6 +31,7 @@ pub struct Channels {
     pub events: Producer<ForwarderEvent>,
     pub port_updates: Consumer<Vec<Port>>,
     pub notifier: Arc<Notifier>,
+    pub load: Arc<PacerLoad>,
     pub is_stopped: Arc<AtomicBool>,
 }
 
@@ -89,8 +90,10 @@ impl Worker {
         let next_read_ns = self.input_read_ns + self.get_read_interval_ns();
         if release.0 <= now_ns + RELEASE_MARGIN_NS {
             self.ports[release.1].release_slot(&self.clock, &mut self.forwarder);
+            self.record_activity(Activity::Send, release.0.max(now_ns));
         } else if prepare.0 <= self.input_read_ns {
             self.ports[prepare.1].fill_slot(now_ns, &mut self.forwarder);
+            self.record_activity(Activity::Fill, now_ns);
         } else if prepare.0 <= now_ns {
             self.notify_owner(now_ns - MAX_NOTIFICATION_DELAY_NS);
             self.read_input(now_ns);
@@ -149,12 +152,18 @@ impl Worker {
     /// Passes commands and received cells to the forwarder, and its events to the ring.
     fn read_input(&mut self, now_ns: u64) {
         self.input_read_ns = now_ns;
+        let mut has_input = !self.channels.commands.is_empty();
         self.read_commands(now_ns);
         // The wall clock is read first, so that a stall between the reads makes arrivals later.
         let wall_time_ns = read_wall_time_ns() as i64;
         let wall_offset_ns = self.clock.now_ns() as i64 - wall_time_ns;
         for port in &mut self.ports {
-            port.receive_cells(&self.clock, wall_offset_ns, &mut self.batch, &mut self.forwarder);
+            has_input |= port.receive_cells(
+                &self.clock,
+                wall_offset_ns,
+                &mut self.batch,
+                &mut self.forwarder,
+            );
         }
         while !self.channels.events.is_full()
             && let Some(event) = self.forwarder.poll_event()
@@ -162,6 +171,13 @@ impl Worker {
             self.channels.events.push(event).expect("the ring has a free entry");
             self.unnotified_since_ns.get_or_insert(now_ns);
         }
+        if has_input {
+            self.record_activity(Activity::Receive, now_ns);
+        }
+    }
+
+    fn record_activity(&self, activity: Activity, start_ns: u64) {
+        self.channels.load.add_time(activity, self.clock.now_ns().saturating_sub(start_ns));
     }
 
     fn read_commands(&mut self, now_ns: u64) {

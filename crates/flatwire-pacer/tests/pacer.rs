@@ -136,6 +136,9 @@ fn every_wait_strategy_forwards_without_allocating_and_survives_junk_and_new_add
     for wait_strategy in [Coalesce, Sleep, KeepAwake, Spin] {
         let addresses = find_free_addresses();
         let mut nodes = start_pair(addresses, wait_strategy);
+        for cpu in nodes.iter().filter_map(|node| node.pacer.status().cpu) {
+            flatwire_sys::thread::avoid_cpu(cpu).unwrap();
+        }
         exchange_records(&mut nodes);
 
         let allocator_calls = PACER_ALLOCATOR_CALLS.load(Ordering::Relaxed);

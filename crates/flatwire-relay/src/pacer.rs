@@ -43,6 +43,8 @@ impl Pacer {
         if !config.pacer.other_cores.is_empty() {
             flatwire_sys::thread::set_affinity(&config.pacer.other_cores)
                 .context("cannot apply pacer.other_cores")?;
+        } else if let Some(cpu) = handle.status().cpu {
+            flatwire_sys::thread::avoid_cpu(cpu).context("cannot leave the pacer's core")?;
         }
         Ok(Self { handle, backlog: VecDeque::new() })
     }

@@ -21,6 +21,13 @@ pub fn set_affinity(cpus: &[usize]) -> io::Result<()> {
     Ok(sched_setaffinity(CALLING_THREAD, &cpu_set)?)
 }
 
+/// Removes `cpu` from the thread's affinity, unless it is the only one.
+pub fn avoid_cpu(cpu: usize) -> io::Result<()> {
+    let mut cpus = get_affinity()?;
+    cpus.retain(|other| *other != cpu);
+    if cpus.is_empty() { Ok(()) } else { set_affinity(&cpus) }
+}
+
 /// Selects `SCHED_FIFO` with `priority` (1 to 99). Needs `CAP_SYS_NICE` or `RLIMIT_RTPRIO`.
 pub fn set_realtime_priority(priority: i32) -> io::Result<()> {
     set_policy(libc::SCHED_FIFO, priority)

@@ -1,8 +1,27 @@
+//! `flatwire bench relay`.
+
 use std::process::ExitCode;
 
-#[derive(clap::Subcommand)]
-pub enum Command {}
+use flatwire_relay_bench::{Options, run_benchmark};
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Measure the cell rate and schedule accuracy of one relay core (needs root).
+    Relay {
+        #[command(flatten)]
+        options: Options,
+        /// Print one JSON object.
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+pub fn run_command(Command::Relay { options, json }: Command) -> anyhow::Result<ExitCode> {
+    let report = run_benchmark(&options)?;
+    if json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        print!("{report}");
+    }
+    Ok(ExitCode::SUCCESS)
 }

@@ -1,0 +1,29 @@
+//! Where the pacer thread spends its time. CPU usage cannot tell, since the thread also spins.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+/// A kind of useful work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activity {
+    /// Reading commands and cells, opening the cells and queueing their records.
+    Receive,
+    /// Packing and sealing cells.
+    Fill,
+    /// The send system call, with the kernel work that it triggers on this core.
+    Send,
+}
+
+/// Time per [`Activity`] since the thread started.
+#[derive(Debug, Default)]
+pub struct PacerLoad([AtomicU64; 3]);
+
+impl PacerLoad {
+    /// Returns the total time spent on `activity`.
+    pub fn get_time_ns(&self, activity: Activity) -> u64 {
+        self.0[activity as usize].load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn add_time(&self, activity: Activity, duration_ns: u64) {
+        self.0[activity as usize].fetch_add(duration_ns, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,202 @@
+//! The results of the benchmark.
+
+use std::fmt;
+use std::time::Instant;
+
+use flatwire_proto::LinkStatistics;
+use serde::Serialize;
+
+use crate::host::{CpuTicks, ProbeResult};
+use crate::trial::Load;
+
+/// A rate is sustained if at most this fraction of the cells or records is late or missing.
+const SUSTAINED_TOLERANCE: f64 = 0.01;
+
+/// The cumulative counters at one instant.
+pub struct Snapshot {
+    pub time: Instant,
+    pub links: Vec<LinkStatistics>,
+    pub cells_per_slot: u64,
+    pub delivered_record_count: u64,
+    /// Receive, fill and send time.
+    pub activity_ns: [u64; 3],
+    pub cpu_ticks: CpuTicks,
+}
+
+/// Percentages of the measured core. `total` is divided in two ways: by the kernel's samples into
+/// `user`, `system` and `softirq`, and by the pacer's own timers into the rest.
+#[derive(Clone, Copy, Debug, Serialize)]
+struct CpuPercent {
+    total: f64,
+    user: f64,
+    system: f64,
+    softirq: f64,
+    receive: f64,
+    fill: f64,
+    send: f64,
+    spin: f64,
+}
+
+/// The result of one run. Cell rates are per direction, summed over the links.
+#[derive(Clone, Debug, Serialize)]
+pub struct Trial {
+    load: Load,
+    scheduled_cells_per_second: f64,
+    sent_cells_per_second: f64,
+    received_cells_per_second: f64,
+    offered_records_per_second: f64,
+    forwarded_records_per_second: f64,
+    /// Cells sent more than 1 ms after their slot time, or not at all.
+    late_cell_count: u64,
+    late_cells_per_million: f64,
+    /// Includes the warm-up.
+    max_lateness_us: u64,
+    cpu_percent: CpuPercent,
+    /// Absent if the host has no CPU to spare for it.
+    timer_probe: Option<ProbeResult>,
+}
+
+impl Trial {
+    /// `rates` are the scheduled cells and the offered records per second.
+    pub fn new(
+        load: Load,
+        rates: [f64; 2],
+        start: &Snapshot,
+        end: &Snapshot,
+        timer_probe: Option<ProbeResult>,
+    ) -> Self {
+        let duration_s = (end.time - start.time).as_secs_f64();
+        let count = |get: fn(&LinkStatistics) -> u64| {
+            end.links.iter().map(get).sum::<u64>() - start.links.iter().map(get).sum::<u64>()
+        };
+        let to_rate = |count: u64| (count as f64 / duration_s).round();
+        let late_slot_count = count(|link| link.late_slots + link.skipped_slots + link.send_errors);
+        let late_cell_count = late_slot_count * end.cells_per_slot;
+        Self {
+            load,
+            scheduled_cells_per_second: rates[0].round(),
+            sent_cells_per_second: to_rate(count(|link| link.sent_cells)),
+            received_cells_per_second: to_rate(count(|link| link.received_cells)),
+            offered_records_per_second: rates[1].round(),
+            forwarded_records_per_second: to_rate(
+                end.delivered_record_count - start.delivered_record_count,
+            ),
+            late_cell_count,
+            late_cells_per_million: (late_cell_count as f64 * 1e7 / (rates[0] * duration_s))
+                .round()
+                / 10.0,
+            max_lateness_us: end
+                .links
+                .iter()
+                .map(|link| link.max_lateness_ns / 1_000)
+                .max()
+                .unwrap_or(0),
+            cpu_percent: compute_cpu_percent(start, end),
+            timer_probe,
+        }
+    }
+
+    pub fn is_sustained(&self) -> bool {
+        let least_cell_rate = self.sent_cells_per_second.min(self.received_cells_per_second);
+        self.late_cells_per_million <= SUSTAINED_TOLERANCE * 1e6
+            && least_cell_rate >= self.scheduled_cells_per_second * (1.0 - SUSTAINED_TOLERANCE)
+            && self.forwarded_records_per_second
+                >= self.offered_records_per_second * (1.0 - SUSTAINED_TOLERANCE)
+    }
+}
+
+fn compute_cpu_percent(start: &Snapshot, end: &Snapshot) -> CpuPercent {
+    let to_percent = |part: u64, whole: u64| (part as f64 * 100.0 / whole.max(1) as f64).round();
+    let ticks: CpuTicks =
+        std::array::from_fn(|index| end.cpu_ticks[index].saturating_sub(start.cpu_ticks[index]));
+    let [user, system, softirq, idle] = ticks.map(|count| to_percent(count, ticks.iter().sum()));
+    let [receive, fill, send] = std::array::from_fn(|index| {
+        to_percent(
+            end.activity_ns[index] - start.activity_ns[index],
+            (end.time - start.time).as_nanos() as u64,
+        )
+    });
+    let total = 100.0 - idle;
+    CpuPercent {
+        total,
+        user,
+        system,
+        softirq,
+        receive,
+        fill,
+        send,
+        spin: (total - receive - fill - send).max(0.0),
+    }
+}
+
+impl fmt::Display for Trial {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let CpuPercent { total, softirq, receive, fill, send, spin, .. } = self.cpu_percent;
+        write!(
+            formatter,
+            "{:?} at {} cells/s: {} received, {} records/s; {} per million late, at most {} us; \
+             CPU {total}% (receive {receive}, fill {fill}, send {send}, spin {spin}; softirq {softirq})",
+            self.load,
+            self.scheduled_cells_per_second,
+            self.received_cells_per_second,
+            self.forwarded_records_per_second,
+            self.late_cells_per_million,
+            self.max_lateness_us,
+        )?;
+        self.timer_probe.map_or(Ok(()), |ProbeResult { late_per_million, max_lateness_us }| {
+            write!(formatter, "; probe {late_per_million:.1} per million, {max_lateness_us} us")
+        })
+    }
+}
+
+/// The output of `flatwire bench relay`. Figures that were not measured are `None`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// The highest rate sustained in each direction both with empty and with full cells.
+    max_cells_per_second: Option<f64>,
+    /// The worse of the two accuracy runs.
+    late_cells_per_million: f64,
+    ratio_to_boringtun: Option<f64>,
+    /// In each direction, on the same core.
+    boringtun_packets_per_second: Option<f64>,
+    accuracy_runs: [Trial; 2],
+    fastest_runs: [Option<Trial>; 2],
+}
+
+impl Report {
+    pub(crate) fn new(
+        accuracy_runs: [Trial; 2],
+        fastest_runs: [Option<Trial>; 2],
+        boringtun_rate: Option<f64>,
+    ) -> Self {
+        let [empty, full] =
+            fastest_runs.each_ref().map(|trial| Some(trial.as_ref()?.scheduled_cells_per_second));
+        let max_rate = empty.zip(full).map(|(empty, full)| empty.min(full));
+        Self {
+            max_cells_per_second: max_rate,
+            late_cells_per_million: accuracy_runs
+                .iter()
+                .map(|trial| trial.late_cells_per_million)
+                .fold(0.0, f64::max),
+            ratio_to_boringtun: max_rate.zip(boringtun_rate).map(|(own, other)| own / other),
+            boringtun_packets_per_second: boringtun_rate,
+            accuracy_runs,
+            fastest_runs,
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rows = [
+            ("Late cells per million", Some(self.late_cells_per_million), 1),
+            ("Most cells per second, each direction", self.max_cells_per_second, 0),
+            ("boringtun packets per second, each direction", self.boringtun_packets_per_second, 0),
+            ("Ratio to boringtun", self.ratio_to_boringtun, 1),
+        ];
+        rows.into_iter().try_for_each(|(label, value, precision)| match value {
+            Some(value) => writeln!(formatter, "{label:46}{value:.precision$}"),
+            None => writeln!(formatter, "{label:46}not measured"),
+        })
+    }
+}

@@ -1,0 +1,175 @@
+//! One run of the star topology at a fixed cell rate.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use flatwire_crypto::PrivateKey;
+use flatwire_lab::Namespace;
+use flatwire_model::{
+    Link, NS_PER_MS, Network, PortIndex, RelayId, Schedule, SiteId, compute_record_bytes,
+};
+use flatwire_pacer::{Activity, PacerOptions, RelayClock, WaitStrategy};
+use serde::Serialize;
+
+use crate::host::{CpuPlan, read_cpu_ticks, run_probe};
+use crate::node::{BODY_BYTES, Node};
+use crate::report::{Snapshot, Trial};
+use crate::wiring::create_namespaces;
+use crate::{CELL_BYTES, LINK_COUNT, Options};
+
+/// Length of each of the two phases before the measurement: connecting, and filling the queues.
+const WARM_UP_DURATION: Duration = Duration::from_millis(150);
+const POLL_INTERVAL: Duration = Duration::from_micros(100);
+
+/// What the cells carry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Load {
+    Empty,
+    /// Transit records fill the whole guaranteed share of every link, in both directions.
+    Full,
+}
+
+pub struct Testbed<'a> {
+    options: &'a Options,
+    cpus: &'a CpuPlan,
+    namespaces: [Namespace; 2],
+}
+
+impl<'a> Testbed<'a> {
+    pub fn create(options: &'a Options, cpus: &'a CpuPlan) -> anyhow::Result<Self> {
+        Ok(Self { options, cpus, namespaces: create_namespaces(LINK_COUNT, !options.no_gro)? })
+    }
+
+    pub fn run_trial(
+        &self,
+        cells_per_second: f64,
+        load: Load,
+        duration: Duration,
+    ) -> anyhow::Result<Trial> {
+        let period_us = self.options.period_us;
+        let cells_per_slot = cells_per_second * f64::from(period_us) / 1e6 / LINK_COUNT as f64;
+        let schedule = Schedule {
+            cell_bytes: CELL_BYTES,
+            period_us,
+            cells_per_slot: cells_per_slot.ceil() as u16,
+        };
+        let mut star = self.start_star(schedule)?;
+        star.run_for(WARM_UP_DURATION);
+        if load == Load::Full {
+            let record_count = schedule.slot_guaranteed_bytes() as f64
+                / compute_record_bytes(BODY_BYTES, 2) as f64;
+            star.records_per_second = record_count * 1e6 / f64::from(period_us);
+            star.load_start = Instant::now();
+        }
+        star.run_for(WARM_UP_DURATION);
+
+        let probe = self.cpus.probe.map(|cpu| thread::spawn(move || run_probe(cpu, duration)));
+        let start = star.take_snapshot(self.cpus.measured)?;
+        star.run_for(duration);
+        let end = star.take_snapshot(self.cpus.measured)?;
+        let probe =
+            probe.map(|thread| thread.join().expect("the probe does not panic")).transpose()?;
+        let rates = [schedule.cells_per_second(), star.records_per_second]
+            .map(|rate| rate * LINK_COUNT as f64);
+        let trial = Trial::new(load, rates, &start, &end, probe);
+        eprintln!("{trial}");
+        Ok(trial)
+    }
+
+    fn start_star(&self, schedule: Schedule) -> anyhow::Result<Star> {
+        let private_keys: Vec<_> = (0..=LINK_COUNT).map(|_| PrivateKey::generate()).collect();
+        let mut network = Network::default();
+        for (index, private_key) in private_keys.iter().enumerate() {
+            let relay = network.add_relay(&format!("relay{index}"), SiteId(0))?;
+            network.relays[index].public_key = private_key.to_public_key();
+            if index > 0 {
+                let link = Link::new([RelayId(0), relay], NS_PER_MS, 10_000_000_000);
+                network.add_link(Link { schedules: [schedule; 2], ..link })?;
+            }
+        }
+        let network = Arc::new(network);
+        let nodes = private_keys.into_iter().enumerate().map(|(index, private_key)| {
+            let start = || {
+                Node::start(
+                    &network,
+                    RelayId::from_index(index),
+                    private_key,
+                    self.get_pacer_options(index),
+                )
+            };
+            self.namespaces[index.min(1)].run_inside(start)
+        });
+        let nodes = nodes.collect::<anyhow::Result<_>>()?;
+        Ok(Star {
+            nodes,
+            schedule,
+            clock: RelayClock::new(),
+            load_start: Instant::now(),
+            records_per_second: 0.0,
+        })
+    }
+
+    fn get_pacer_options(&self, relay_index: usize) -> PacerOptions {
+        let (wait_strategy, cpu) =
+            match relay_index.checked_sub(1).map(|index| self.cpus.neighbors.get(index)) {
+                None => (self.options.wait_strategy, Some(self.cpus.measured)),
+                Some(Some(cpu)) => (WaitStrategy::Spin, Some(*cpu)),
+                Some(None) => (WaitStrategy::Coalesce, None),
+            };
+        PacerOptions { wait_strategy, cpu }
+    }
+}
+
+/// The measured relay, at index 0, and its neighbors.
+struct Star {
+    nodes: Vec<Node>,
+    schedule: Schedule,
+    clock: RelayClock,
+    load_start: Instant,
+    /// The rate at which each neighbor sends to the next one.
+    records_per_second: f64,
+}
+
+impl Star {
+    fn run_step(&mut self) {
+        let total_count =
+            (self.load_start.elapsed().as_secs_f64() * self.records_per_second) as u64;
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            node.process_events();
+            if index > 0 {
+                node.offer_records(
+                    self.clock.now_ns(),
+                    PortIndex::from_index(index % LINK_COUNT),
+                    total_count,
+                );
+            }
+        }
+        thread::sleep(POLL_INTERVAL);
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let start = Instant::now();
+        while start.elapsed() < duration {
+            self.run_step();
+        }
+    }
+
+    fn take_snapshot(&mut self, cpu: usize) -> anyhow::Result<Snapshot> {
+        self.nodes[0].request_statistics();
+        while self.nodes[0].pending_statistics_count > 0 {
+            self.run_step();
+        }
+        let activities = [Activity::Receive, Activity::Fill, Activity::Send];
+        Ok(Snapshot {
+            time: Instant::now(),
+            links: self.nodes[0].statistics.clone(),
+            cells_per_slot: self.schedule.cells_per_slot.into(),
+            delivered_record_count: self.nodes.iter().map(|node| node.delivered_record_count).sum(),
+            activity_ns: activities
+                .map(|activity| self.nodes[0].pacer.load().get_time_ns(activity)),
+            cpu_ticks: read_cpu_ticks(cpu)?,
+        })
+    }
+}
