@@ -6,8 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, thread};
 
 use flatwire_sys::thread::{
-    disable_timer_slack, get_affinity, set_affinity, set_idle_priority, set_nice_value,
-    set_realtime_priority,
+    disable_timer_slack, get_affinity, set_affinity, set_idle_priority, set_realtime_priority,
 };
 
 use crate::{PacerOptions, WaitStrategy};
@@ -54,12 +53,9 @@ pub fn configure_thread(
         start_idle_spinner(Arc::clone(is_stopped))?;
     }
     disable_timer_slack()?;
-    let has_priority = match wait_strategy {
-        // The kernel takes 50 ms of each second from a real-time thread that never sleeps. On a
-        // shared CPU, even a low nice value would starve the relay's other threads.
-        Spin => has_own_cpu && set_nice_value(-20).is_ok(),
-        _ => set_realtime_priority(REALTIME_PRIORITY).is_ok(),
-    };
+    // The kernel takes 50 ms of each second from a real-time thread that never sleeps. A low nice
+    // value is no substitute: it takes the control group's CPU share from the other threads.
+    let has_priority = wait_strategy != Spin && set_realtime_priority(REALTIME_PRIORITY).is_ok();
     Ok((PacerStatus { wait_strategy, cpu, has_priority }, lock_file))
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use flatwire_model::{NS_PER_MS, NS_PER_S, NS_PER_US};
-use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent, MAX_NOISE_NS, Slot};
+use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent, Slot};
 use flatwire_sys::clock::read_wall_time_ns;
 use flatwire_sys::notifier::Notifier;
 use flatwire_sys::udp::ReceiveBatch;
@@ -119,6 +119,9 @@ impl Worker {
             };
             if port.filled_slot.is_some() {
                 deadlines.release = deadlines.release.min((slot.release_ns, index));
+            } else if self.wait_strategy == WaitStrategy::Coalesce {
+                // Sleeping between the fill and the send would make the stated send delay too low.
+                deadlines.prepare = deadlines.prepare.min((slot.release_ns, index));
             } else {
                 deadlines.prepare = deadlines.prepare.min((slot.prepare_ns, index));
             }
@@ -129,7 +132,7 @@ impl Worker {
 
     fn compute_wake_ns(&self, slot: &Slot) -> u64 {
         match self.wait_strategy {
-            WaitStrategy::Coalesce => slot.release_ns.max(slot.slot_time_ns + MAX_NOISE_NS),
+            WaitStrategy::Coalesce => slot.release_ns,
             _ => slot.prepare_ns.max(slot.release_ns - self.wake_lead_ns),
         }
     }
@@ -208,6 +211,9 @@ impl Worker {
 
     fn handle_link_change(&mut self) {
         self.forwarder.reserve_memory();
+        if self.wait_strategy == WaitStrategy::Coalesce {
+            self.forwarder.disable_noise();
+        }
         let iter_periods_ns = || self.forwarder.iter_slots().map(|slot| slot.schedule.period_ns());
         // With short periods the full lead would leave other threads on this core no time, so
         // spinning is limited to a third of it.

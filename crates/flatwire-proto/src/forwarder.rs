@@ -111,6 +111,12 @@ impl Forwarder {
         }
     }
 
+    /// Releases later slots of all present links at their slot times. Then one wake-up can serve
+    /// all links, but send times reveal the load: use it only in labs (`journal/pacer.md`).
+    pub fn disable_noise(&mut self) {
+        self.links.0.iter_mut().flatten().for_each(|link| link.clock.disable_noise());
+    }
+
     /// Handles a request from the rest of the relay. A record for a removed link is dropped.
     pub fn handle_command(&mut self, now_ns: u64, command: ForwarderCommand) {
         match command {

@@ -38,13 +38,6 @@ pub fn set_idle_priority() -> io::Result<()> {
     set_policy(libc::SCHED_IDLE, 0)
 }
 
-/// Sets the nice value (-20 to 19). Lowering it needs `CAP_SYS_NICE` or `RLIMIT_NICE`.
-pub fn set_nice_value(nice_value: i32) -> io::Result<()> {
-    // SAFETY: the call takes no pointer.
-    Errno::result(unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, nice_value) })?;
-    Ok(())
-}
-
 /// Stops the kernel from delaying this thread's timers to merge them with others.
 pub fn disable_timer_slack() -> io::Result<()> {
     Ok(nix::sys::prctl::set_timerslack(1)?)
