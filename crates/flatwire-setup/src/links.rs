@@ -49,6 +49,10 @@ pub fn read_link_ends(
         let link = &mut network.links[direction.to_link().to_index()];
         link.addresses = Some(addresses);
         link.state = read_state(row)?;
+        // Unlike an emulated link, a real one may be any amount faster than its declared latency.
+        let min_latency_ms =
+            row.get_optional_number("min_latency_ms", 0.0..=link.latency_ns as f64 / 1e6)?;
+        link.min_latency_ns = (min_latency_ms.unwrap_or(0.0) * 1e6).round() as u64;
         read_interfaces(row, network.get_relay(a).site != network.get_relay(b).site)
     })?;
     Ok(interfaces.into_flattened())
