@@ -166,6 +166,11 @@ fn convert_status(address: &str, status: Status) -> ConnectError {
         | Code::PermissionDenied
         | Code::InvalidArgument
         | Code::FailedPrecondition => ConnectError::Refused { address, cause },
+        // The HTTP/2 layer keeps only the text of a TLS alert.
+        _ if cause.ends_with("alert: AccessDenied") => ConnectError::Refused {
+            address,
+            cause: "the certificate is not in the network's policy".to_owned(),
+        },
         _ => ConnectError::Unreachable { address, cause },
     }
 }

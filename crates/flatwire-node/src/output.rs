@@ -1,7 +1,7 @@
 //! What a [`RelayCore`](crate::RelayCore) asks of its driver, and the driver's own queries.
 
 use flatwire_control::messages::{
-    Operation, OperationResult, OperationToken, PlannerReply, PlannerRequest,
+    Instruction, Operation, OperationResult, OperationToken, PlannerReply, PlannerRequest,
 };
 use flatwire_control::{ReplyHandle, RequestError, RequestId};
 use flatwire_edge::ConnectionId;
@@ -24,6 +24,8 @@ pub enum RelayOutput {
     },
     /// For the local planner that is the datagram's destination.
     Planner(ControlDatagram),
+    /// An instruction that the edge has applied, for the event log.
+    Instruction(Instruction),
     /// Reported exactly once for each [`Query`].
     QueryResult {
         query: QueryId,

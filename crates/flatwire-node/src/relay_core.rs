@@ -229,6 +229,10 @@ impl RelayCore {
             {
                 complete_query(QueryId::Operation(token), Ok(QueryReply::Ledger(result)))
             }
+            ControlOutput::Edge(EdgeInput::Instruction(instruction)) => {
+                self.edge.handle_control(now_ns, EdgeInput::Instruction(instruction.clone()));
+                RelayOutput::Instruction(instruction)
+            }
             ControlOutput::Edge(input) => {
                 self.edge.handle_control(now_ns, input);
                 return None;

@@ -20,6 +20,7 @@ use tokio::time::sleep;
 use crate::api::access::AccessTable;
 use crate::api::{check_api_config, start_api};
 use crate::driver::{Driver, SharedDriver};
+use crate::event_log::{Recorder, WriterGuard, start_writer};
 use crate::listener::bind_unix_listener;
 use crate::management::peer::serve_peer_requests;
 use crate::operations::{UpdateState, start_updates};
@@ -36,7 +37,7 @@ pub fn run_relay(config: RelayConfig, clock: RelayClock) -> anyhow::Result<()> {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let network = config.node.load_network()?;
-        let driver = start_driver(&config, network.get_network().clone(), clock)?;
+        let (driver, _event_writer) = start_driver(&config, network.get_network().clone(), clock)?;
         let mut tasks = start_tasks(&config, &driver).await?;
         start_updates(&driver, network, &mut tasks);
         tokio::select! {
@@ -83,15 +84,20 @@ fn start_driver(
     config: &RelayConfig,
     network: Arc<Network>,
     clock: RelayClock,
-) -> anyhow::Result<SharedDriver> {
+) -> anyhow::Result<(SharedDriver, WriterGuard)> {
     let name = &config.node.name;
     let version = network.version;
     let (relay, private_key) = load_identity(config, &network)?;
     let access = AccessTable::new(&config.api.unix_users, &network);
     let pacer = Pacer::start(config, &network, relay, &clock)?;
+    // Threads that start after the pacer inherit `pacer.other_cores`.
+    let (entries, event_writer) = start_writer(&config.node.state_directory)?;
+    let recorder = Recorder::new(entries, network.clone());
     let core = RelayCore::new(clock.now_ns(), relay, network, private_key, generate_seed());
     tracing::info!(name, network_version = version, "relay started");
-    Ok(SharedDriver::new(Driver::new(core, pacer, clock, access, UpdateState::new(config.clone()))))
+    let driver =
+        Driver::new(core, pacer, clock, access, recorder, UpdateState::new(config.clone()));
+    Ok((SharedDriver::new(driver), event_writer))
 }
 
 async fn start_tasks(
@@ -101,7 +107,7 @@ async fn start_tasks(
     let mut tasks = JoinSet::new();
     tasks.spawn(serve_peer_requests(driver.clone()));
     tasks.spawn(run_core(driver.clone()));
-    tasks.spawn(request_statistics(driver.clone()));
+    tasks.spawn(run_periodic_work(driver.clone()));
     if let Some(path) = &config.api.planner_socket {
         tasks.spawn(serve_planners(bind_unix_listener(path)?, driver.clone()));
     }
@@ -132,10 +138,13 @@ async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
     }
 }
 
-/// The interval is fixed, so that status queries cause no work on the pacer thread.
-async fn request_statistics(driver: SharedDriver) -> anyhow::Result<()> {
+/// Statistics have a fixed interval, so that status queries cause no work on the pacer thread.
+async fn run_periodic_work(driver: SharedDriver) -> anyhow::Result<()> {
     loop {
-        driver.update(|driver| driver.pacer.send_command(ForwarderCommand::ReportStatistics));
+        driver.update(|driver| {
+            driver.pacer.send_command(ForwarderCommand::ReportStatistics);
+            driver.recorder.expire_trips(driver.clock.now_ns());
+        });
         sleep(STATISTICS_INTERVAL).await;
     }
 }

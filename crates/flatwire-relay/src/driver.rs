@@ -18,6 +18,7 @@ use tonic::Status;
 
 use crate::api::access::{AccessTable, Identity};
 use crate::api::event_queue::EventQueue;
+use crate::event_log::Recorder;
 use crate::management::peer::PeerRequest;
 use crate::operations::UpdateState;
 use crate::pacer::Pacer;
@@ -77,6 +78,7 @@ pub struct Driver {
     pub pacer: Pacer,
     pub clock: RelayClock,
     pub access: AccessTable,
+    pub recorder: Recorder,
     pub updates: Arc<UpdateState>,
     pub peer_requests: Option<mpsc::Sender<(ReplyHandle, Option<PeerRequest>)>>,
     pub planners: HashMap<NodeId, mpsc::Sender<ControlDatagram>>,
@@ -91,6 +93,7 @@ impl Driver {
         pacer: Pacer,
         clock: RelayClock,
         access: AccessTable,
+        recorder: Recorder,
         updates: UpdateState,
     ) -> Self {
         Self {
@@ -98,6 +101,7 @@ impl Driver {
             pacer,
             clock,
             access,
+            recorder,
             updates: Arc::new(updates),
             peer_requests: None,
             planners: HashMap::new(),
@@ -151,6 +155,7 @@ impl Driver {
     pub fn close_attachment(&mut self, connection: ConnectionId, status: Status) {
         if let Some(attachment) = self.attachments.remove(&connection) {
             attachment.events.close(status);
+            self.recorder.handle_disconnect(connection);
             self.core.handle_client_disconnect(self.clock.now_ns(), connection);
         }
     }
@@ -171,15 +176,16 @@ impl Driver {
                 }
                 attachment.endpoint.get_or_insert_with(|| endpoint.clone());
             }
+            self.recorder.handle_request(now_ns, connection, &request);
             self.core.handle_client_request(now_ns, connection, request);
         }
         true
     }
 
     /// Gives the core a later network version, and detaches the clients whose credentials it revokes.
-    #[allow(dead_code)]
     pub fn apply_network(&mut self, network: Arc<Network>) {
         self.access.load_credentials(&network);
+        self.recorder.handle_network(network.clone());
         self.core.handle_network(self.clock.now_ns(), network);
         let revocations = self.attachments.iter().filter_map(|(&connection, attachment)| {
             let result =
@@ -227,7 +233,11 @@ impl Driver {
     fn dispatch_output(&mut self, output: RelayOutput) {
         match output {
             RelayOutput::Forwarder(command) => self.pacer.send_command(command),
-            RelayOutput::Client { connection, event } => self.send_event(connection, event),
+            RelayOutput::Client { connection, event } => {
+                self.recorder.handle_event(self.clock.now_ns(), connection, &event);
+                self.send_event(connection, event);
+            }
+            RelayOutput::Instruction(instruction) => self.recorder.handle_instruction(instruction),
             RelayOutput::Planner(datagram) => {
                 // The sender retries a datagram that an absent or stalled planner misses.
                 if let Some(planner) = self.planners.get(&datagram.destination) {

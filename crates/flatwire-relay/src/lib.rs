@@ -6,6 +6,7 @@
 mod api;
 mod daemon;
 mod driver;
+pub mod event_log;
 mod listener;
 mod logging;
 mod management;

@@ -6,6 +6,7 @@ use anyhow::ensure;
 use flatwire_config::planner_socket::{QUEUE_DATAGRAM_COUNT, exchange_datagrams, read_planner_id};
 use flatwire_model::{ControlDatagram, NodeId, Role};
 use futures_util::{Stream, StreamExt, TryFutureExt};
+use nix::unistd::Uid;
 use tokio::net::UnixStream;
 use tokio::sync::mpsc;
 
@@ -28,9 +29,15 @@ pub async fn serve_planners(
 }
 
 async fn serve_planner(mut stream: UnixStream, driver: SharedDriver) -> anyhow::Result<()> {
-    let principal =
-        driver.lock().access.get_principal(Identity::UnixUser(stream.peer_cred()?.uid()))?;
-    ensure!(principal.role == Role::Operator, "user {:?} lacks the operator role", principal.name);
+    let user_id = stream.peer_cred()?.uid();
+    if user_id != Uid::effective().as_raw() {
+        let principal = driver.lock().access.get_principal(Identity::UnixUser(user_id))?;
+        ensure!(
+            principal.role == Role::Operator,
+            "user {:?} lacks the operator role",
+            principal.name
+        );
+    }
     let planner = NodeId::Planner(read_planner_id(&mut stream).await?);
     let (outbound_sender, mut outbound) = mpsc::channel(QUEUE_DATAGRAM_COUNT);
     let (inbound_sender, mut inbound) = mpsc::channel(MAX_BATCH_DATAGRAM_COUNT);

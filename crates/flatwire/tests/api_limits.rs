@@ -163,3 +163,19 @@ async fn client_that_stops_reading_is_detached() {
     run_with_timeout(async { while client.events.receive_batch().await.is_ok() {} }).await;
     check_conforming_flow(&ring).await;
 }
+
+#[tokio::test]
+async fn thousands_of_attachments_share_one_connection() {
+    let ring = Ring::start().await;
+    let channel = RelayChannel::new(ring.get_socket(0)).unwrap();
+    let attachments = (0..3_000).map(async |_| {
+        let (requests, mut events) = channel.open_stream().await.unwrap();
+        requests.try_send(create_attach(PROTOCOL_VERSION, "scada")).unwrap();
+        assert!(matches!(events.receive_batch().await.unwrap()[..], [RelayEvent::Attached { .. }]));
+        (requests, events)
+    });
+    let attachments = run_with_timeout(futures_util::future::join_all(attachments)).await;
+    let status = retry_until_ok(async || ring.create_management_client(0).get_status().await).await;
+    assert_eq!(status.edge.connection_count, attachments.len());
+    check_conforming_flow(&ring).await;
+}

@@ -10,6 +10,7 @@ use flatwire_node::RelayStatus;
 use serde::de::DeserializeOwned;
 
 use super::{FlowPage, ManagementRequest};
+use crate::event_log::{EventPage, EventQuery};
 use crate::operations::NetworkArchive;
 use crate::{LogCursor, LogPage, UpdateProgress};
 
@@ -74,6 +75,15 @@ impl ManagementClient {
         cursor: LogCursor,
     ) -> Result<LogPage, ConnectError> {
         self.send_request(ManagementRequest::Logs { relay: relay.to_owned(), cursor }).await
+    }
+
+    /// Returns one page of the event log of `relay`, by default the connected one.
+    pub async fn get_event_page(
+        &self,
+        relay: Option<String>,
+        query: EventQuery,
+    ) -> Result<EventPage, ConnectError> {
+        self.send_request(ManagementRequest::Events { relay, query }).await
     }
 
     /// Has the leader commit `network`. `is_forced` permits the removal of elements that are in use.

@@ -15,6 +15,7 @@ use tonic::Status;
 pub use self::client::ManagementClient;
 use self::peer::{PeerRequest, query_peer};
 use crate::driver::SharedDriver;
+use crate::event_log::{EventKind, EventPage, EventQuery, read_event_page};
 use crate::operations::{get_update_progress, publish_network};
 use crate::recent_log::{LogCursor, LogPage};
 
@@ -22,7 +23,8 @@ const STATUS_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 const LOG_TIMEOUT_NS: u64 = 10 * NS_PER_S;
 
 /// The JSON document of the `Manage` call.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 #[serde(tag = "command", rename_all = "snake_case", deny_unknown_fields)]
 enum ManagementRequest {
     /// Answered with the [`RelayStatus`] of `relay`, by default this one.
@@ -35,6 +37,8 @@ enum ManagementRequest {
     ListFlows { after: Option<FlowId> },
     /// Answered with a [`LogPage`] of `relay`.
     Logs { relay: String, cursor: LogCursor },
+    /// Answered with an [`EventPage`] of `relay`, by default this one.
+    Events { relay: Option<String>, query: EventQuery },
     /// Answered with an [`UpdateProgress`](crate::UpdateProgress).
     UpdateProgress,
     /// Commits a compressed signed network.
@@ -53,6 +57,7 @@ impl ManagementRequest {
             | Self::Network
             | Self::ListFlows { .. }
             | Self::Logs { .. }
+            | Self::Events { .. }
             | Self::UpdateProgress => Role::Observer,
             Self::Publish { .. } => Role::Operator,
         }
@@ -82,6 +87,28 @@ pub(crate) async fn serve_management_request(
             principal.name
         )));
     }
+    if role < Role::Operator {
+        return execute_request(driver, principal, request).await;
+    }
+    // The command is recorded first, because its caller may disconnect before the outcome.
+    let command = format!("{} by {:?}", <&str>::from(&request), principal.name);
+    let record_stage = |stage: &str| {
+        driver
+            .lock()
+            .recorder
+            .record_change(EventKind::OperatorCommand, &format!("{command}: {stage}"))
+    };
+    record_stage("requested");
+    let result = execute_request(driver, principal, request).await;
+    record_stage(result.as_ref().map_or_else(Status::message, |_| "done"));
+    result
+}
+
+async fn execute_request(
+    driver: &SharedDriver,
+    principal: &Principal,
+    request: ManagementRequest,
+) -> Result<String, Status> {
     match request {
         ManagementRequest::Status { relay } => encode_reply(&get_status(driver, relay).await?),
         ManagementRequest::PlannerStatus { planner } => {
@@ -96,6 +123,15 @@ pub(crate) async fn serve_management_request(
             let page: LogPage =
                 query_peer(driver, &relay, &PeerRequest::Logs(cursor), LOG_TIMEOUT_NS).await?;
             encode_reply(&page)
+        }
+        ManagementRequest::Events { relay, query } => {
+            let page = match relay {
+                Some(name) => {
+                    query_peer(driver, &name, &PeerRequest::Events(query), LOG_TIMEOUT_NS).await?
+                }
+                None => read_local_events(driver, query, usize::MAX).await,
+            };
+            run_blocking(move || encode_reply(&page.map_err(Status::failed_precondition)?)).await
         }
         ManagementRequest::UpdateProgress => encode_reply(&get_update_progress(driver).await?),
         ManagementRequest::Publish { archive, is_forced } => {
@@ -137,6 +173,17 @@ async fn list_flows(driver: &SharedDriver, after: Option<FlowId>) -> Result<Stri
         encode_reply(&FlowPage { flows: flows.collect(), has_more })
     })
     .await
+}
+
+/// The error is text, so that it can be sent to another relay.
+async fn read_local_events(
+    driver: &SharedDriver,
+    query: EventQuery,
+    max_row_count: usize,
+) -> Result<EventPage, String> {
+    let directory = driver.lock().updates.config.node.state_directory.clone();
+    let result = run_blocking(move || Ok(read_event_page(&directory, &query, max_row_count))).await;
+    result.map_err(|status| status.message().to_owned())?.map_err(|error| format!("{error:#}"))
 }
 
 /// Runs work that takes milliseconds off the thread that carries messages.

@@ -9,12 +9,14 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tonic::Status;
 
-use super::run_blocking;
+use super::{read_local_events, run_blocking};
 use crate::driver::SharedDriver;
+use crate::event_log::EventQuery;
 use crate::recent_log::{LogCursor, read_log_page};
 
 /// Most requests that wait for an answer. Further ones are dropped, and time out at their sender.
 const MAX_QUEUED_REQUEST_COUNT: usize = 256;
+const MAX_EVENT_ROW_COUNT: usize = 512;
 
 /// Any node of the network may send these, so none of them changes state.
 #[derive(Serialize, Deserialize)]
@@ -29,6 +31,7 @@ pub enum PeerRequest {
     AnnounceNetwork,
     /// Asks whether the key directory holds the private half of this key.
     HasKey(PublicKey),
+    Events(EventQuery),
 }
 
 /// Sends `request` to the relay `name` and decodes its reply.
@@ -91,6 +94,9 @@ async fn answer_peer_request(driver: &SharedDriver, request: Option<PeerRequest>
             let has_key =
                 run_blocking(move || Ok(updates.config.node.load_key(public_key).is_ok()));
             encode(&has_key.await.unwrap_or(false))
+        }
+        Some(PeerRequest::Events(query)) => {
+            encode(&read_local_events(driver, query, MAX_EVENT_ROW_COUNT).await)
         }
         None => Vec::new(),
     }

@@ -1,6 +1,7 @@
 //! The commands that use a relay's API.
 
 pub mod connection;
+mod events;
 mod flow;
 mod receive;
 mod send;
@@ -19,6 +20,8 @@ pub enum Command {
     Receive(receive::Arguments),
     /// Show the state of a relay, its links and the planners; exits 1 unless the relay is ready
     Status(status::Arguments),
+    /// Export a relay's record of trip outcomes, admissions or changes
+    Events(events::Arguments),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -27,6 +30,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             Command::Flow(command) => flow::run_command(command).await,
             Command::Send(arguments) => send::send_messages(arguments).await,
             Command::Receive(arguments) => receive::receive_messages(arguments).await,
+            Command::Events(arguments) => events::export_events(arguments).await,
             Command::Status(arguments) => status::print_status(arguments).await,
         }
     })

@@ -1,0 +1,12 @@
+//! The durable, bounded record of trip outcomes, admissions and changes in a relay's state directory.
+
+mod entry;
+mod query;
+mod recorder;
+mod segments;
+mod writer;
+
+pub use self::entry::{EventKind, EventRow, EventStream};
+pub use self::query::{EventCursor, EventPage, EventQuery, read_event_page};
+pub(crate) use self::recorder::Recorder;
+pub(crate) use self::writer::{WriterGuard, start_writer};

@@ -1,0 +1,277 @@
+//! Derives events from the requests, events and instructions that pass through the driver.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use flatwire_control::messages::Instruction;
+use flatwire_flow::api::{
+    Acknowledgement, ClientRequest, FlowOperation, OperationReply, RelayEvent, RequestId, Verdict,
+};
+use flatwire_model::{EndpointId, FlowClass, FlowId, Grant, MAX_NAME_BYTES, NS_PER_S, Network};
+use flatwire_node::ConnectionId;
+use jiff::Timestamp;
+
+use super::entry::{Entry, EventKind, EventStream, Fields};
+use super::writer::EntryQueue;
+
+/// How long after its bound a trip waits for its outcome.
+const OUTCOME_TIMEOUT_NS: u64 = NS_PER_S;
+/// Most rejections of one flow between two calls of `expire_trips`, so a flood cannot fill the record.
+const MAX_REJECTION_COUNT: u32 = 16;
+const MAX_DETAIL_BYTES: usize = 1_024;
+
+/// A message's flow, destination and sequence number.
+type TripKey = (FlowId, EndpointId, u64);
+
+struct PendingTrip {
+    grant: Arc<Grant>,
+    origin_ns: u64,
+}
+
+struct Client {
+    endpoint: EndpointId,
+    /// The flow name of each unanswered `Open`.
+    opens: HashMap<RequestId, String>,
+}
+
+pub struct Recorder {
+    queue: EntryQueue,
+    network: Arc<Network>,
+    grants: HashMap<FlowId, Arc<Grant>>,
+    clients: HashMap<ConnectionId, Client>,
+    sent_trips: BTreeMap<TripKey, PendingTrip>,
+    received_trips: BTreeMap<TripKey, PendingTrip>,
+    rejection_counts: HashMap<FlowId, u32>,
+}
+
+impl Recorder {
+    pub fn new(queue: EntryQueue, network: Arc<Network>) -> Self {
+        let recorder = Self {
+            queue,
+            network,
+            grants: HashMap::new(),
+            clients: HashMap::new(),
+            sent_trips: BTreeMap::new(),
+            received_trips: BTreeMap::new(),
+            rejection_counts: HashMap::new(),
+        };
+        recorder.record_change(EventKind::NetworkApplied, "relay started");
+        recorder
+    }
+
+    pub fn handle_network(&mut self, network: Arc<Network>) {
+        self.network = network;
+        self.record_change(EventKind::NetworkApplied, "");
+    }
+
+    /// Adds an event to [`EventStream::Changes`].
+    pub fn record_change(&self, event: EventKind, detail: &str) {
+        let detail = truncate_text(detail, MAX_DETAIL_BYTES);
+        self.push_entry(EventStream::Changes, event, Fields { detail, ..Fields::default() });
+    }
+
+    pub fn handle_instruction(&mut self, instruction: Instruction) {
+        let (event, grant) = match instruction {
+            Instruction::Install { grant, .. } => {
+                let previous = self.grants.insert(grant.flow, grant.clone());
+                let is_new = previous.is_none_or(|previous| previous.version != grant.version);
+                (EventKind::Installed, is_new.then_some(grant))
+            }
+            Instruction::Remove(flow) => (EventKind::Removed, self.grants.remove(&flow)),
+            Instruction::Stop(_) => return,
+        };
+        if grant.is_some() {
+            self.push_entry(EventStream::Admissions, event, Fields { grant, ..Fields::default() });
+        }
+    }
+
+    /// Takes each request that the driver has authorized.
+    pub fn handle_request(
+        &mut self,
+        now_ns: u64,
+        connection: ConnectionId,
+        request: &ClientRequest,
+    ) {
+        match (request, self.clients.get_mut(&connection)) {
+            (ClientRequest::Attach { endpoint, .. }, None) => {
+                let client = self
+                    .network
+                    .find_endpoint(endpoint)
+                    .map(|endpoint| Client { endpoint, opens: HashMap::new() });
+                self.clients.extend(client.map(|client| (connection, client)));
+            }
+            (
+                ClientRequest::Operation { request, operation: FlowOperation::Open { name, .. } },
+                Some(client),
+            ) => {
+                client.opens.insert(*request, truncate_text(name, MAX_NAME_BYTES));
+            }
+            (ClientRequest::Acknowledge(ranges), Some(&mut Client { endpoint, .. })) => {
+                ranges
+                    .iter()
+                    .for_each(|range| self.handle_acknowledgement(now_ns, endpoint, range));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, connection: ConnectionId) {
+        self.clients.remove(&connection);
+    }
+
+    pub fn handle_event(&mut self, now_ns: u64, connection: ConnectionId, event: &RelayEvent) {
+        match *event {
+            RelayEvent::Accepted { flow, sequence } => {
+                self.handle_acceptance(now_ns, flow, sequence)
+            }
+            RelayEvent::Rejected { flow, sequence, rejection } => {
+                let Some(grant) = self.find_trip_grant(flow) else { return };
+                let count = self.rejection_counts.entry(flow).or_default();
+                *count += 1;
+                if *count <= MAX_REJECTION_COUNT {
+                    let fields = Fields {
+                        detail: rejection.to_string(),
+                        ..describe_message(grant, sequence)
+                    };
+                    self.push_entry(EventStream::Trips, EventKind::Rejected, fields);
+                }
+            }
+            RelayEvent::Receipt { flow, sequence, leg_index, verdict } => {
+                self.handle_receipt(flow, sequence, leg_index.into(), verdict)
+            }
+            RelayEvent::Deliver(ref message) => {
+                if let Some((grant, client)) =
+                    self.find_trip_grant(message.flow).zip(self.clients.get(&connection))
+                {
+                    let trip = PendingTrip { grant, origin_ns: message.origin_ns };
+                    self.received_trips
+                        .insert((message.flow, client.endpoint, message.sequence), trip);
+                }
+            }
+            RelayEvent::Reply { request, ref reply } => {
+                self.handle_reply(connection, request, reply)
+            }
+            _ => {}
+        }
+    }
+
+    /// Records the trips whose outcome is overdue, and the rejections that were only counted.
+    pub fn expire_trips(&mut self, now_ns: u64) {
+        let is_overdue = |_: &TripKey, trip: &mut PendingTrip| {
+            trip.origin_ns + trip.grant.bound_ns + OUTCOME_TIMEOUT_NS < now_ns
+        };
+        let trips = self
+            .sent_trips
+            .extract_if(.., is_overdue)
+            .chain(self.received_trips.extract_if(.., is_overdue));
+        for (key, trip) in trips.collect::<Vec<_>>() {
+            self.record_outcome(EventKind::Unconfirmed, key, trip.grant, None);
+        }
+        for (flow, count) in std::mem::take(&mut self.rejection_counts) {
+            if count > MAX_REJECTION_COUNT {
+                let detail = format!("{} more messages", count - MAX_REJECTION_COUNT);
+                self.push_entry(
+                    EventStream::Trips,
+                    EventKind::Rejected,
+                    Fields { grant: self.find_trip_grant(flow), detail, ..Fields::default() },
+                );
+            }
+        }
+    }
+
+    fn handle_acceptance(&mut self, now_ns: u64, flow: FlowId, sequence: u64) {
+        let Some(grant) = self.find_trip_grant(flow) else { return };
+        for leg in &grant.legs {
+            self.sent_trips.insert(
+                (flow, leg.destination, sequence),
+                PendingTrip { grant: grant.clone(), origin_ns: now_ns },
+            );
+        }
+        self.push_entry(EventStream::Trips, EventKind::Accepted, describe_message(grant, sequence));
+    }
+
+    fn handle_receipt(&mut self, flow: FlowId, sequence: u64, leg_index: usize, verdict: Verdict) {
+        let Some(grant) = self.find_trip_grant(flow) else { return };
+        let event = match verdict {
+            Verdict::Delivered => EventKind::Confirmed,
+            // The copy that the other ingress sent may still be delivered.
+            Verdict::Discarded
+                if self.network.get_endpoint(grant.spec.source).home_relays.len() > 1 =>
+            {
+                return;
+            }
+            Verdict::NotDelivered | Verdict::Discarded => EventKind::NotDelivered,
+        };
+        let key = (flow, grant.spec.destinations[leg_index], sequence);
+        if self.sent_trips.remove(&key).is_some() {
+            self.record_outcome(event, key, grant, None);
+        }
+    }
+
+    fn handle_acknowledgement(
+        &mut self,
+        now_ns: u64,
+        endpoint: EndpointId,
+        range: &Acknowledgement,
+    ) {
+        let end_sequence = range.first_sequence.saturating_add(range.count.into());
+        let keys =
+            (range.flow, endpoint, range.first_sequence)..(range.flow, endpoint, end_sequence);
+        let event = if range.is_delivered { EventKind::Delivered } else { EventKind::NotDelivered };
+        for (key, trip) in self.received_trips.extract_if(keys, |_, _| true).collect::<Vec<_>>() {
+            // The application took the message before this acknowledgement, and within the bound.
+            let age_ns = now_ns.saturating_sub(trip.origin_ns).min(trip.grant.bound_ns);
+            self.record_outcome(event, key, trip.grant, range.is_delivered.then_some(age_ns));
+        }
+    }
+
+    fn handle_reply(
+        &mut self,
+        connection: ConnectionId,
+        request: RequestId,
+        reply: &OperationReply,
+    ) {
+        let client = self.clients.get_mut(&connection);
+        let request =
+            client.and_then(|client| Some((client.endpoint, client.opens.remove(&request)?)));
+        if let (Some(_), OperationReply::Refused(refusal)) = (&request, reply) {
+            let detail = truncate_text(&refusal.to_string(), MAX_DETAIL_BYTES);
+            self.push_entry(
+                EventStream::Admissions,
+                EventKind::Refused,
+                Fields { request, detail, ..Fields::default() },
+            );
+        }
+    }
+
+    fn find_trip_grant(&self, flow: FlowId) -> Option<Arc<Grant>> {
+        self.grants.get(&flow).filter(|grant| grant.spec.class == FlowClass::Trip).cloned()
+    }
+
+    fn record_outcome(
+        &self,
+        event: EventKind,
+        (_, destination, sequence): TripKey,
+        grant: Arc<Grant>,
+        age_ns: Option<u64>,
+    ) {
+        let fields =
+            Fields { destination: Some(destination), age_ns, ..describe_message(grant, sequence) };
+        self.push_entry(EventStream::Trips, event, fields);
+    }
+
+    fn push_entry(&self, stream: EventStream, event: EventKind, fields: Fields) {
+        self.queue.push_entry(
+            stream,
+            Entry { time: Timestamp::now(), network: self.network.clone(), event, fields },
+        );
+    }
+}
+
+fn describe_message(grant: Arc<Grant>, sequence: u64) -> Fields {
+    Fields { grant: Some(grant), sequence: Some(sequence), ..Fields::default() }
+}
+
+fn truncate_text(text: &str, max_bytes: usize) -> String {
+    text[..text.floor_char_boundary(max_bytes)].to_owned()
+}
