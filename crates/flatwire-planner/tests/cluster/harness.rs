@@ -86,8 +86,6 @@ impl Cluster {
                 cluster.relays.values().all(|relay| relay.incarnation.is_some())
             })
             .await;
-        // Relays advertise no link as down during their first 500 ms.
-        cluster.advance_time(500).await;
         cluster
     }
 
