@@ -27,6 +27,7 @@ mod cores;
 mod emulator;
 mod ladder;
 mod load;
+pub mod multihost;
 mod options;
 mod probe;
 mod receive;

@@ -1,12 +1,16 @@
-//! `flatwire lab run` and `flatwire lab up`.
+//! The lab commands that run real processes.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
+use flatwire_lab::multihost::{
+    BundleArguments, HostArguments, MergeArguments, merge_results, run_host, write_bundle,
+};
 use flatwire_lab::{
     Cluster, ClusterArguments, ClusterOptions, run_scenario, run_until_interrupted,
 };
+use flatwire_report::Report;
 use flatwire_scenario::Scenario;
 use flatwire_scenario::output::{write_json, write_schedule};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -37,10 +41,29 @@ pub enum Command {
         #[command(flatten)]
         cluster: ClusterArguments,
     },
+    /// Divide a scenario among several hosts
+    Bundle(BundleArguments),
+    /// Run this host's share of a bundle from an agreed start time
+    Host(HostArguments),
+    /// Join the results of a bundle's hosts on one clock, and check the promises
+    Merge(MergeArguments),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Bundle(arguments) => {
+            write_bundle(&arguments)?;
+            let directory = arguments.output_directory.display();
+            println!("Copy {directory} to every host and run `flatwire lab host` there.");
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Host(arguments) => {
+            let result = run_until_interrupted(run_host(&arguments, &create_progress_bar()?))?;
+            Ok(result.map_or(ExitCode::from(EXIT_INTERRUPTED), |()| ExitCode::SUCCESS))
+        }
+        Command::Merge(arguments) => {
+            Ok(print_report(&merge_results(&arguments)?, &arguments.output_directory))
+        }
         Command::Run { scenario, output_directory, cluster } => {
             run_and_print_report(Scenario::read(&scenario)?, &cluster, &output_directory)
         }
@@ -61,18 +84,27 @@ pub fn run_and_print_report(
     arguments: &ClusterArguments,
     output_directory: &Path,
 ) -> anyhow::Result<ExitCode> {
-    let style = ProgressStyle::with_template("{elapsed:>4} {bar:30} {msg}")?;
-    let progress = ProgressBar::new(1).with_style(style).with_message("choosing schedules");
-    progress.enable_steady_tick(Duration::from_millis(200));
+    let progress = create_progress_bar()?.with_message("choosing schedules");
     let options = arguments.plan_cluster(&mut scenario, DEFAULT_RUN_CAPTURE_COUNT)?;
     let Some(report) =
         run_until_interrupted(run_scenario(scenario, options, output_directory, &progress))?
     else {
         return Ok(ExitCode::from(EXIT_INTERRUPTED));
     };
+    Ok(print_report(&report, output_directory))
+}
+
+fn create_progress_bar() -> anyhow::Result<ProgressBar> {
+    let style = ProgressStyle::with_template("{elapsed:>4} {bar:30} {msg}")?;
+    let progress = ProgressBar::new(1).with_style(style);
+    progress.enable_steady_tick(Duration::from_millis(200));
+    Ok(progress)
+}
+
+fn print_report(report: &Report, output_directory: &Path) -> ExitCode {
     println!("{report}");
     println!("Report: {}", output_directory.join("report.html").display());
-    Ok(report.to_exit_code())
+    report.to_exit_code()
 }
 
 async fn serve_cluster(

@@ -1,0 +1,277 @@
+//! The directory that every host of a run gets.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use flatwire_config::file::create_secret_file;
+use flatwire_config::{FormatVersion, write_deployment};
+use flatwire_model::{Credential, DirectedLinkId, NamePattern, Principal, RelayId, Role, Schedule};
+use flatwire_scenario::output::write_json;
+use flatwire_scenario::{PlanArguments, Scenario, plan_schedules};
+use flatwire_setup::{create_certificate, read_fingerprint};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::hosts::{Host, assign_endpoints, assign_relays, list_host_indices, read_hosts};
+use crate::options::ClusterOptions;
+use crate::run::find_busiest_directions;
+use crate::wiring::{HOST_LATENCY_NS, LinkEnds, Wiring, select_emulated_links};
+
+/// The TLS identities in a work directory.
+pub(super) const RELAY_IDENTITY: &str = "relay-api";
+pub(super) const LOAD_IDENTITY: &str = "load-driver";
+/// Every host measures its clock against this many, so that the run survives the restart of one.
+const REFERENCE_HOST_COUNT: usize = 2;
+const PORTS_PER_LINK: usize = 4;
+
+/// The options of `lab bundle`.
+#[derive(Debug, clap::Args)]
+pub struct BundleArguments {
+    /// The scenario directory
+    pub scenario: PathBuf,
+    /// CSV with the columns address and, optionally, role (relays or load)
+    #[arg(long, value_name = "FILE")]
+    pub hosts: PathBuf,
+    /// Receives the bundle, which holds the private keys of every node
+    #[arg(long, value_name = "DIR")]
+    pub output_directory: PathBuf,
+    /// Upper limit of half the least round trip between two hosts. A link between hosts is
+    /// declared with at least this latency, and only the rest is emulated
+    #[arg(long, value_name = "US", default_value_t = 500)]
+    pub network_latency_us: u32,
+    /// Also emulate, and so rate-limit, the links that need no added latency or loss
+    #[arg(long)]
+    pub emulate_all_links: bool,
+    /// The first of the consecutive ports that the hosts use
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u16).range(1..))]
+    pub first_port: u16,
+    /// Capture one direction each of the N links that carry the most flows
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    pub capture: usize,
+    #[command(flatten)]
+    pub plan: PlanArguments,
+}
+
+/// `bundle.json`. Hosts are referred to by their index.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Layout {
+    format_version: FormatVersion,
+    /// Distinguishes the journals and echo packets of different bundles.
+    pub id: u64,
+    pub hosts: Vec<Host>,
+    pub relay_hosts: Vec<usize>,
+    pub endpoint_hosts: Vec<usize>,
+    pub captured_directions: Vec<DirectedLinkId>,
+    schedules: Vec<[Schedule; 2]>,
+    network_latency_ns: u64,
+    emulates_all_links: bool,
+    first_port: u16,
+    load_credential: Credential,
+}
+
+/// `secrets.json`: the path in a work directory, and the content, of each key and certificate.
+type Secrets = Vec<(PathBuf, String)>;
+
+/// Plans the scenario, divides it among the hosts and writes the bundle.
+pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<()> {
+    let mut scenario = Scenario::read(&arguments.scenario)?;
+    let hosts = read_hosts(&arguments.hosts)?;
+    let network = &mut scenario.network;
+    let port_count = (1 + PORTS_PER_LINK * network.links.len()).max(network.relays.len());
+    let first_port = arguments.first_port;
+    ensure!(
+        usize::from(first_port) + port_count <= 1 << 16,
+        "--first-port {first_port} leaves fewer than {port_count} ports"
+    );
+    let relay_hosts = assign_relays(network, &hosts);
+    let network_latency_ns = u64::from(arguments.network_latency_us) * 1_000;
+    for link in &mut network.links {
+        if relay_hosts[link.relays[0].to_index()] != relay_hosts[link.relays[1].to_index()] {
+            link.latency_ns = link.latency_ns.max(network_latency_ns);
+            link.min_latency_ns = link.min_latency_ns.min(link.latency_ns - network_latency_ns);
+        }
+    }
+    let plan = plan_schedules(&mut scenario, &arguments.plan.to_options())?;
+    let directory = &arguments.output_directory;
+    scenario.write(&directory.join("scenario"))?;
+    let layout = Layout {
+        format_version: FormatVersion,
+        id: rand::random(),
+        endpoint_hosts: assign_endpoints(&scenario.network, &hosts, &relay_hosts),
+        hosts,
+        relay_hosts,
+        captured_directions: select_one_per_link(
+            find_busiest_directions(&plan, usize::MAX),
+            arguments.capture,
+        ),
+        schedules: scenario.network.links.iter().map(|link| link.schedules).collect(),
+        network_latency_ns,
+        emulates_all_links: arguments.emulate_all_links,
+        first_port,
+        load_credential: write_secrets(&scenario, &directory.join("secrets.json"))?,
+    };
+    Ok(write_json(&directory.join("bundle.json"), &layout)?)
+}
+
+/// A link has one emulator, and only on the sender's host does it see the send times.
+fn select_one_per_link(directions: Vec<DirectedLinkId>, count: usize) -> Vec<DirectedLinkId> {
+    let mut links = std::collections::HashSet::new();
+    directions
+        .into_iter()
+        .filter(|direction| links.insert(direction.to_link()))
+        .take(count)
+        .collect()
+}
+
+/// Returns the certificate file and the private key file of a TLS identity.
+pub(super) fn get_identity_files(work_directory: &Path, name: &str) -> [PathBuf; 2] {
+    ["crt", "pem"].map(|extension| work_directory.join(name).with_extension(extension))
+}
+
+/// Generates every key and certificate, and returns the credential of the load driver.
+fn write_secrets(scenario: &Scenario, path: &Path) -> anyhow::Result<Credential> {
+    let directory = tempfile::tempdir()?;
+    let deployment = write_deployment(&scenario.network, directory.path(), |_, _| {}, |_, _| {})?;
+    let nodes = deployment.relays.iter().map(|files| &files.config.node);
+    let nodes = nodes.chain(deployment.planners.iter().map(|files| &files.config.node));
+    let mut files = Vec::from_iter(nodes.map(|node| node.key_directory.join("node.key")));
+    files.push(deployment.authority_key_file.clone());
+    for name in [RELAY_IDENTITY, LOAD_IDENTITY] {
+        let [certificate_file, private_key_file] = get_identity_files(directory.path(), name);
+        create_certificate(&certificate_file, &private_key_file)?;
+        files.extend([certificate_file, private_key_file]);
+    }
+    let fingerprint = read_fingerprint(&get_identity_files(directory.path(), LOAD_IDENTITY)[0])?;
+    let mut secrets = Secrets::new();
+    for file in files {
+        secrets.push((
+            file.strip_prefix(directory.path())?.to_owned(),
+            std::fs::read_to_string(&file)?,
+        ));
+    }
+    if path.exists() {
+        std::fs::remove_file(path)?;
+    }
+    create_secret_file(path, &serde_json::to_vec(&secrets)?)?;
+    let principal = Principal {
+        name: LOAD_IDENTITY.to_owned(),
+        endpoints: vec![NamePattern::new("*")],
+        role: Role::Endpoint,
+    };
+    Ok(Credential { fingerprint, principal })
+}
+
+fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    let text = flatwire_scenario::table::read_text(path)?;
+    serde_json::from_str(&text).with_context(|| path.display().to_string())
+}
+
+pub(super) struct Bundle {
+    directory: PathBuf,
+    pub layout: Layout,
+    /// Has the planned schedules.
+    pub scenario: Arc<Scenario>,
+}
+
+impl Bundle {
+    pub fn read(directory: &Path) -> anyhow::Result<Self> {
+        let layout: Layout = read_json(&directory.join("bundle.json"))?;
+        let mut scenario = Scenario::read(&directory.join("scenario"))?;
+        let network = &mut scenario.network;
+        ensure!(
+            [layout.schedules.len(), layout.relay_hosts.len(), layout.endpoint_hosts.len()]
+                == [network.links.len(), network.relays.len(), network.endpoints.len()],
+            "{}: the scenario was changed after the bundle was written",
+            directory.display()
+        );
+        for (link, schedules) in network.links.iter_mut().zip(&layout.schedules) {
+            link.schedules = *schedules;
+        }
+        network.policy.credentials.push(layout.load_credential.clone());
+        Ok(Self { directory: directory.to_owned(), layout, scenario: scenario.into() })
+    }
+
+    /// Writes the keys and certificates that `work_directory` lacks.
+    pub fn install_secrets(&self, work_directory: &Path) -> anyhow::Result<()> {
+        for (relative_path, content) in read_json::<Secrets>(&self.directory.join("secrets.json"))?
+        {
+            let path = work_directory.join(relative_path);
+            if !path.exists() {
+                std::fs::create_dir_all(path.parent().unwrap_or(work_directory))?;
+                create_secret_file(&path, content.as_bytes())?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_relay_host(&self, relay: RelayId) -> usize {
+        self.layout.relay_hosts[relay.to_index()]
+    }
+
+    /// Returns the hosts whose clocks the others measure, in order of preference.
+    pub fn list_reference_hosts(&self) -> Vec<usize> {
+        let hosts = [true, false]
+            .into_iter()
+            .flat_map(|is_load_host| list_host_indices(&self.layout.hosts, is_load_host));
+        hosts.take(REFERENCE_HOST_COUNT).collect()
+    }
+
+    /// Returns the UDP port of the echo service.
+    pub fn get_echo_port(&self) -> u16 {
+        self.layout.first_port
+    }
+
+    /// Returns the TCP address of the relay's API. `addresses` is indexed by host.
+    pub fn get_api_address(&self, addresses: &[Ipv4Addr], relay: RelayId) -> SocketAddrV4 {
+        SocketAddrV4::new(addresses[self.get_relay_host(relay)], self.layout.first_port + relay.0)
+    }
+
+    /// Returns the wiring as `host` sees it. `addresses` is indexed by host.
+    pub fn create_wiring(&self, addresses: &[Ipv4Addr], host: usize) -> Wiring {
+        let (layout, network) = (&self.layout, &self.scenario.network);
+        let get_hosts = |link_index: usize| {
+            network.links[link_index].relays.map(|relay| self.get_relay_host(relay))
+        };
+        let get_latency_ns = |link_index| match get_hosts(link_index) {
+            [first, second] if first == second => HOST_LATENCY_NS,
+            _ => layout.network_latency_ns,
+        };
+        let options = ClusterOptions {
+            captured_directions: layout.captured_directions.clone(),
+            emulates_all_links: layout.emulates_all_links,
+            ..ClusterOptions::new("")
+        };
+        let is_emulated = select_emulated_links(&self.scenario, &options, get_latency_ns);
+        let links = is_emulated.into_iter().enumerate().map(|(link_index, is_emulated)| {
+            let hosts = get_hosts(link_index);
+            let captured = layout
+                .captured_directions
+                .iter()
+                .find(|direction| direction.to_link().to_index() == link_index);
+            let emulator_host =
+                hosts[captured.map_or(link_index % 2, |direction| direction.to_side())];
+            let get_address = |host: usize, offset: usize| {
+                SocketAddrV4::new(
+                    addresses[host],
+                    layout.first_port + (1 + PORTS_PER_LINK * link_index + offset) as u16,
+                )
+            };
+            LinkEnds {
+                relay_addresses: [0, 1].map(|side| get_address(hosts[side], side)),
+                emulator_addresses: is_emulated
+                    .then(|| [2, 3].map(|offset| get_address(emulator_host, offset))),
+                is_emulator_local: emulator_host == host,
+                network_latency_ns: get_latency_ns(link_index),
+            }
+        });
+        let relays = (0..network.relays.len()).map(RelayId::from_index);
+        Wiring {
+            links: links.collect(),
+            local_relays: relays.filter(|&relay| self.get_relay_host(relay) == host).collect(),
+            namespaces: None,
+            _reservation: None,
+        }
+    }
+}

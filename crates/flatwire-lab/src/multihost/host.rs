@@ -1,0 +1,271 @@
+//! One host's share of a run.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use flatwire_client::{RelayAddress, TlsAddress};
+use flatwire_config::TlsConfig;
+use flatwire_model::{NS_PER_MS, NS_PER_S, RelayId};
+use flatwire_report::Check;
+use indicatif::ProgressBar;
+
+use super::bundle::{Bundle, LOAD_IDENTITY, RELAY_IDENTITY, get_identity_files};
+use super::echo::{EchoService, Peer};
+use super::journal::{Journal, Record};
+use crate::clock::{get_time_until, read_clock_ns, sleep_until};
+use crate::cluster::{Cluster, raise_file_limit};
+use crate::load::LoadOptions;
+use crate::options::ClusterOptions;
+use crate::run::session::Session;
+use crate::run::{Recording, SchedulingArguments};
+use crate::threads::ThreadGroup;
+
+/// Preparation ends this long before the start time, which covers the difference between clocks.
+const PREPARATION_MARGIN_NS: u64 = NS_PER_S;
+const SYNC_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The options of `lab host`.
+#[derive(Debug, clap::Args)]
+pub struct HostArguments {
+    /// The bundle directory
+    pub bundle: PathBuf,
+    /// This host's address in the host list
+    #[arg(long, value_name = "ADDRESS")]
+    pub host: String,
+    /// The scenario's time 0 as Unix time, equal on all hosts. Flows are opened before it
+    #[arg(long, value_name = "SECONDS")]
+    pub start_time: u32,
+    /// Receives this host's journal, captures and logs
+    #[arg(long, value_name = "DIR")]
+    pub output_directory: PathBuf,
+    /// Holds the nodes' keys and disks. After a power loss, repeat the command to resume from it
+    #[arg(long, value_name = "DIR")]
+    pub work_directory: PathBuf,
+    #[command(flatten)]
+    pub scheduling: SchedulingArguments,
+}
+
+struct HostRun<'a> {
+    arguments: &'a HostArguments,
+    bundle: Arc<Bundle>,
+    host: usize,
+    /// Indexed by host.
+    addresses: Arc<[Ipv4Addr]>,
+    agreed_start_ns: u64,
+    /// The number of earlier starts of this host in this run.
+    attempt: usize,
+    work_directory: PathBuf,
+    output_directory: PathBuf,
+    journal: Arc<Journal>,
+}
+
+/// Runs this host's relays, planners, endpoints and faults, and records what they see.
+pub async fn run_host(arguments: &HostArguments, progress: &ProgressBar) -> anyhow::Result<()> {
+    raise_file_limit()?;
+    let run = HostRun::prepare(arguments)?;
+    let mut sync_thread = start_journal_sync(run.journal.clone())?;
+    let echo = run.start_echo_service()?;
+    let wiring = run.bundle.create_wiring(&run.addresses, run.host);
+    let cluster =
+        Cluster::launch(run.bundle.scenario.clone(), run.create_cluster_options()?, wiring)?;
+    run.journal.append_record(&Record::Launched { time_ns: read_clock_ns() })?;
+    let mut run_info = run.replay_share(&cluster, &echo, progress).await?.run_info;
+    run_info.details["round_trips"] = serde_json::to_value(echo.finish()?)?;
+    let mut probe = run_info.timer_probe.take().unwrap_or_default();
+    if cluster.get_options().captured_directions.is_empty() {
+        probe.stalls.retain(|stall| stall.end - stall.start > NS_PER_MS);
+    }
+    run.journal
+        .append_record(&Record::Finished { run_info: serde_json::to_string(&run_info)?, probe })?;
+    sync_thread.stop_threads().swap_remove(0)?;
+    progress.finish_and_clear();
+    run.journal.sync_to_disk()
+}
+
+fn start_journal_sync(journal: Arc<Journal>) -> std::io::Result<ThreadGroup<anyhow::Result<()>>> {
+    let mut threads = ThreadGroup::new();
+    threads.spawn_thread("journal-sync", move |stop_flag| {
+        while !stop_flag.is_set() {
+            journal.sync_to_disk()?;
+            std::thread::sleep(SYNC_INTERVAL);
+        }
+        Ok(())
+    })?;
+    Ok(threads)
+}
+
+impl<'a> HostRun<'a> {
+    fn prepare(arguments: &'a HostArguments) -> anyhow::Result<Self> {
+        let HostArguments { host: address, start_time, .. } = arguments;
+        let bundle = Arc::new(Bundle::read(&arguments.bundle)?);
+        let hosts = &bundle.layout.hosts;
+        let host = hosts.iter().position(|host| host.address.eq_ignore_ascii_case(address));
+        let host =
+            host.with_context(|| format!("--host {address} is not in the bundle's host list"))?;
+        let addresses =
+            hosts.iter().map(|host| host.resolve_address()).collect::<Result<_, _>>()?;
+        let agreed_start_ns = u64::from(*start_time) * NS_PER_S;
+        let end_ns = agreed_start_ns + bundle.scenario.manifest.duration_ns();
+        ensure!(
+            read_clock_ns() < end_ns,
+            "the run with --start-time {start_time} has already ended"
+        );
+        let get_directory =
+            |attempt| arguments.output_directory.join(format!("{start_time}-host{host}-{attempt}"));
+        let attempt =
+            (0..usize::MAX).take_while(|&attempt| get_directory(attempt).exists()).count();
+        let output_directory = get_directory(attempt);
+        std::fs::create_dir_all(&output_directory)
+            .with_context(|| output_directory.display().to_string())?;
+        let journal = Arc::new(Journal::create(&output_directory)?);
+        journal.append_record(&Record::Header {
+            bundle_id: bundle.layout.id,
+            agreed_start_ns,
+            host,
+            attempt,
+        })?;
+        let work_directory = std::path::absolute(&arguments.work_directory)?
+            .join(format!("{start_time}-host{host}"));
+        bundle.install_secrets(&work_directory)?;
+        Ok(Self {
+            arguments,
+            bundle,
+            host,
+            addresses,
+            agreed_start_ns,
+            attempt,
+            work_directory,
+            output_directory,
+            journal,
+        })
+    }
+
+    fn start_echo_service(&self) -> anyhow::Result<EchoService> {
+        let (bundle, network) = (&self.bundle, &self.bundle.scenario.network);
+        let get_address =
+            |host: usize| SocketAddrV4::new(self.addresses[host], bundle.get_echo_port());
+        let mut peers = BTreeMap::new();
+        for host in bundle.list_reference_hosts() {
+            peers.entry(host).or_insert_with(|| Peer::new(get_address(host))).is_reference = true;
+        }
+        let outgoing = network
+            .iter_directions()
+            .filter(|&direction| self.is_local(network.get_sender(direction)));
+        for host in outgoing.map(|direction| bundle.get_relay_host(network.get_receiver(direction)))
+        {
+            peers.entry(host).or_insert_with(|| Peer::new(get_address(host))).is_neighbor = true;
+        }
+        peers.remove(&self.host);
+        EchoService::start(
+            bundle.layout.id,
+            get_address(self.host),
+            peers,
+            &self.journal,
+            self.agreed_start_ns,
+        )
+    }
+
+    fn is_local(&self, relay: RelayId) -> bool {
+        self.bundle.get_relay_host(relay) == self.host
+    }
+
+    fn create_cluster_options(&self) -> anyhow::Result<ClusterOptions> {
+        let (bundle, addresses) = (self.bundle.clone(), self.addresses.clone());
+        let captured = bundle.layout.captured_directions.iter().copied();
+        let identity_files = get_identity_files(&self.work_directory, RELAY_IDENTITY);
+        Ok(ClusterOptions {
+            work_directory: Some(self.work_directory.clone()),
+            log_directory: Some(self.output_directory.join("logs")),
+            captured_directions: captured
+                .filter(|&direction| self.is_local(bundle.scenario.network.get_sender(direction)))
+                .collect(),
+            edit_relay: Arc::new(move |relay, config| {
+                let [certificate_file, private_key_file] = identity_files.clone();
+                let listen_address = bundle.get_api_address(&addresses, relay).into();
+                config.api.tls =
+                    Some(TlsConfig { listen_address, certificate_file, private_key_file });
+            }),
+            ..self.arguments.scheduling.create_options()?
+        })
+    }
+
+    fn create_load_options(&self, cluster: &Cluster) -> LoadOptions {
+        let mut options = LoadOptions::new(cluster);
+        let relays = (0..options.relay_addresses.len()).map(RelayId::from_index);
+        for relay in relays.filter(|&relay| !self.is_local(relay)) {
+            let [relay_certificate_file, _] =
+                get_identity_files(&self.work_directory, RELAY_IDENTITY);
+            let [certificate_file, private_key_file] =
+                get_identity_files(&self.work_directory, LOAD_IDENTITY);
+            let address = self.bundle.get_api_address(&self.addresses, relay).to_string();
+            options.relay_addresses[relay.to_index()] = RelayAddress::Tls(TlsAddress {
+                address,
+                relay_certificate_file,
+                certificate_file,
+                private_key_file,
+            });
+        }
+        options.is_local_endpoint =
+            self.bundle.layout.endpoint_hosts.iter().map(|&host| host == self.host).collect();
+        if self.attempt > 0 {
+            options.skipped_ns =
+                (read_clock_ns() + PREPARATION_MARGIN_NS).saturating_sub(self.agreed_start_ns);
+        }
+        let journal = self.journal.clone();
+        options.sink = Arc::new(move |observations| {
+            if observations.is_empty() {
+                return Ok(());
+            }
+            journal.append_record(&Record::Observations(std::mem::take(observations)))
+        });
+        options
+    }
+
+    /// Prepares until shortly before the start time, and then replays whether or not it is ready.
+    async fn replay_share(
+        &self,
+        cluster: &Cluster,
+        echo: &EchoService,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<Recording> {
+        let deadline_ns = self.agreed_start_ns.saturating_sub(PREPARATION_MARGIN_NS);
+        progress.set_message("waiting for the other hosts");
+        let readiness =
+            tokio::time::timeout(get_time_until(deadline_ns), cluster.wait_until_ready()).await;
+        let session = Session::start(cluster, self.create_load_options(cluster), progress)?;
+        let opening =
+            tokio::time::timeout(get_time_until(deadline_ns), session.wait_for_initial_flows())
+                .await;
+        let error = match (readiness, opening) {
+            (Ok(Err(error)), _) | (_, Ok(Err(error))) => Some(format!("{error:#}")),
+            (Err(_), _) => {
+                Some("the relays were not ready; choose a later --start-time".to_owned())
+            }
+            (_, Err(_)) => {
+                Some("the initial flows were not open; choose a later --start-time".to_owned())
+            }
+            _ => None,
+        };
+        sleep_until(deadline_ns).await;
+        // The start time is read on the first reference host's clock, so that bursts coincide.
+        let sample =
+            echo.best_samples.borrow().get(&self.bundle.list_reference_hosts()[0]).copied();
+        let start_ns = sample.map_or(self.agreed_start_ns, |sample| {
+            self.agreed_start_ns + sample.local_ns - sample.remote_ns
+        });
+        let mut recording =
+            session.replay_from(start_ns, &self.output_directory.join("captures")).await?;
+        let name = format!("host {} ready at the start time", self.arguments.host);
+        let error = error.filter(|_| self.attempt == 0);
+        recording.run_info.checks.extend(error.map(|detail| Check {
+            name,
+            has_passed: false,
+            detail,
+        }));
+        Ok(recording)
+    }
+}

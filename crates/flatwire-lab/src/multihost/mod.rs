@@ -1,0 +1,16 @@
+//! A run on several hosts: [`write_bundle`] divides a scenario among them, [`run_host`] runs one
+//! host's share from an agreed start time, and [`merge_results`] joins what the hosts recorded.
+
+mod bundle;
+mod echo;
+mod host;
+mod hosts;
+mod incarnation;
+mod journal;
+mod merge;
+mod outages;
+mod timebase;
+
+pub use bundle::{BundleArguments, write_bundle};
+pub use host::{HostArguments, run_host};
+pub use merge::{MergeArguments, merge_results};
