@@ -5,6 +5,8 @@ mod describe;
 mod edge;
 mod egress;
 mod envelope;
+#[doc(hidden)]
+pub mod fuzz;
 mod ingress;
 mod keys;
 mod operations;

@@ -5,7 +5,7 @@ use flatwire_model::envelope::compute_fragment_payload_bytes;
 
 use crate::envelope::Fragment;
 
-pub(super) enum Content {
+pub(crate) enum Content {
     Partial {
         buffer: Vec<u8>,
         /// One bit for each fragment that may still be missing.

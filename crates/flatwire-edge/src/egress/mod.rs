@@ -9,7 +9,8 @@ use std::sync::Arc;
 use flatwire_flow::api::{RelayEvent, Verdict};
 use flatwire_model::{EndpointId, FlowId, Grant, NS_PER_MS, RecordBody, RelayId};
 
-use self::message::{Content, EgressMessage};
+pub(crate) use self::message::Content;
+use self::message::EgressMessage;
 use self::subscription::Subscription;
 use crate::EdgeOutput;
 use crate::context::{Context, RETENTION_NS};

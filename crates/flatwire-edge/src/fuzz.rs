@@ -1,0 +1,20 @@
+//! Entry points for fuzzing the parsers that read from a link.
+
+use crate::egress::Content;
+use crate::envelope::Header;
+use crate::receipt::decode_batch;
+
+/// Decodes `data` as a receipt batch, and reassembles it as a series of fragment headers.
+pub fn fuzz_messages(data: &[u8]) {
+    let _ = decode_batch(data);
+    let Some((&limit, data)) = data.split_first_chunk() else { return };
+    let max_message_bytes = usize::from(u16::from_le_bytes(limit)) / 4 + 1;
+    let mut content = Content::EMPTY;
+    for bytes in data.as_chunks().0 {
+        let header = Header::decode(bytes);
+        assert_eq!(header.encode(), *bytes);
+        let payload = vec![0; header.nonce as usize % flatwire_model::MAX_RECORD_BODY_BYTES];
+        content.add_fragment(max_message_bytes, header.fragment, &payload);
+    }
+    assert!(!matches!(content, Content::Complete(payload) if payload.len() > max_message_bytes));
+}
