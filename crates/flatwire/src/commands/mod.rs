@@ -4,9 +4,11 @@ mod audit;
 mod bench;
 mod console;
 mod demo;
+mod doctor;
 mod endpoint;
 mod gateway;
 mod lab;
+mod manual;
 mod operate;
 mod plan;
 mod planner;
@@ -33,6 +35,8 @@ pub enum Command {
     #[command(flatten)]
     Setup(setup::Command),
     #[command(flatten)]
+    Doctor(doctor::Command),
+    #[command(flatten)]
     Operate(operate::Command),
     #[command(flatten)]
     Plan(plan::Command),
@@ -44,6 +48,8 @@ pub enum Command {
     /// Run a benchmark
     #[command(subcommand)]
     Bench(bench::Command),
+    #[command(flatten)]
+    Manual(manual::Command),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -59,6 +65,8 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Plan(command) => plan::run_command(command),
         Command::Audit(command) => audit::run_command(command),
         Command::Lab(command) => lab::run_command(command),
+        Command::Doctor(command) => doctor::run_command(command),
+        Command::Manual(command) => manual::run_command(command),
         Command::Bench(command) => bench::run_command(command),
     }
 }

@@ -1,0 +1,57 @@
+//! The sending side of a flow.
+
+use flatwire_client::{FlowSender, MessageResult, Outcome};
+use pyo3::prelude::*;
+
+use crate::blocking::run_future;
+use crate::errors::convert_rejection;
+use crate::values::FlowInfo;
+
+#[pyclass(module = "flatwire", frozen)]
+pub struct Flow(pub FlowSender);
+
+#[pymethods]
+impl Flow {
+    #[getter]
+    fn get_info(&self) -> FlowInfo {
+        self.0.get_info().into()
+    }
+
+    #[getter]
+    fn get_state(&self) -> String {
+        self.0.get_state().map_or_else(|| "closed".to_owned(), |state| state.to_string())
+    }
+
+    fn send(&self, payload: &[u8]) -> PyResult<PendingMessage> {
+        let future = self.0.send_tracked(payload.to_vec()).map_err(convert_rejection)?;
+        Ok(PendingMessage { future, result: None })
+    }
+
+    #[pyo3(signature = (timeout_s=None))]
+    fn wait_for_capacity(&self, python: Python<'_>, timeout_s: Option<f64>) -> PyResult<()> {
+        run_future(python, timeout_s, self.0.wait_for_capacity())
+    }
+}
+
+#[pyclass(module = "flatwire")]
+pub struct PendingMessage {
+    future: flatwire_client::PendingMessage,
+    result: Option<MessageResult>,
+}
+
+#[pymethods]
+impl PendingMessage {
+    #[getter]
+    fn get_sequence(&self) -> u64 {
+        self.future.sequence
+    }
+
+    fn wait_for_outcomes(&mut self, python: Python<'_>) -> PyResult<Vec<&'static str>> {
+        let result = match self.result.take() {
+            Some(result) => result,
+            None => run_future(python, None, &mut self.future)?,
+        };
+        let outcomes = self.result.insert(result).clone().map_err(convert_rejection)?;
+        Ok(outcomes.into_iter().map(Outcome::as_str).collect())
+    }
+}

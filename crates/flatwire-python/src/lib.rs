@@ -1,0 +1,19 @@
+//! The Python client: bindings to the Rust client library. `python/flatwire/_native.pyi` has the
+//! types and the documentation that Python users see.
+
+mod blocking;
+mod client;
+mod errors;
+mod flow;
+mod values;
+
+#[pyo3::pymodule(name = "_native")]
+mod native {
+    #[pymodule_export]
+    use crate::{
+        client::Client,
+        errors::{ConnectError, FlatwireError, PendingError, RefusedError, RejectedError},
+        flow::{Flow, PendingMessage},
+        values::{FlowInfo, Message, TlsAddress},
+    };
+}

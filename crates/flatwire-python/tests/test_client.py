@@ -1,0 +1,111 @@
+"""The Python client and both examples against a real cluster."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import flatwire
+import pytest
+
+SENDER = "cc00-ied0"
+RECEIVER = "cc02-ied0"
+
+
+@pytest.fixture
+def sender(cluster):
+    with flatwire.Client(SENDER, cluster["endpoints"][SENDER]) as client:
+        yield client
+
+
+@pytest.fixture
+def receiver(cluster):
+    with flatwire.Client(
+        RECEIVER, cluster["endpoints"][RECEIVER], receive=True
+    ) as client:
+        yield client
+
+
+def open_trip_flow(sender, name, deadline_ms=1000):
+    return sender.open_flow(
+        name, [RECEIVER], flow_class="trip", deadline_ms=deadline_ms
+    )
+
+
+def assert_delivery(flow, receiver, payload):
+    flow.wait_for_capacity()
+    pending = flow.send(payload)
+    message = receiver.receive(timeout_s=5)
+    assert (message.source, message.sequence, message.payload) == (
+        SENDER,
+        pending.sequence,
+        payload,
+    )
+    assert 0 < message.age_ms <= flow.info.bound_ms
+    assert pending.wait_for_outcomes() == pending.wait_for_outcomes() == ["confirmed"]
+
+
+def test_flow_life_cycle(sender, receiver):
+    flow = open_trip_flow(sender, "life-cycle")
+    assert (flow.info.protection, len(flow.info.paths)) == ("full", 2)
+    assert "life-cycle" in [info.name for info in sender.list_flows()]
+    assert_delivery(flow, receiver, bytes(range(250)))
+    assert_delivery(sender.attach_flow("life-cycle"), receiver, b"")
+    assert sender.close_flow("life-cycle")
+    assert not sender.close_flow("life-cycle")
+
+
+def test_stale_message_is_not_delivered(sender, receiver):
+    pending = open_trip_flow(sender, "stale", deadline_ms=300).send(b"OPEN")
+    time.sleep(0.4)
+    with pytest.raises(TimeoutError):
+        receiver.receive(timeout_s=0.1)
+    assert pending.wait_for_outcomes() in (["not_delivered"], ["unconfirmed"])
+
+
+def test_errors_name_their_cause(sender, tmp_path):
+    with pytest.raises(flatwire.RefusedError, match="least feasible deadline"):
+        open_trip_flow(sender, "too-fast", deadline_ms=1)
+    with pytest.raises(flatwire.RejectedError, match="max_message_bytes"):
+        open_trip_flow(sender, "oversized").send(bytes(251))
+    with pytest.raises(ValueError, match="deadline_ms"):
+        open_trip_flow(sender, "negative", deadline_ms=-1)
+    with pytest.raises(flatwire.FlatwireError, match="receive=True"):
+        sender.receive()
+    with pytest.raises(flatwire.ConnectError, match="absent.sock"):
+        flatwire.Client(SENDER, [tmp_path / "absent.sock"])
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        [sys.executable, Path(__file__).parents[1] / "examples/trip.py"],
+        [
+            "cargo",
+            "run",
+            "--quiet",
+            "--package",
+            "flatwire-client",
+            "--example",
+            "trip",
+            "--",
+        ],
+    ],
+    ids=["python", "rust"],
+)
+def test_example(cluster, command):
+    sockets = cluster["endpoints"]
+    arguments = [
+        item for name in ("cc00-rtu0", "cc02-rtu0") for item in (name, *sockets[name])
+    ]
+    output = subprocess.check_output([*command, *arguments], text=True)
+    assert output.startswith("received OPEN") and output.endswith("\nconfirmed\n")
+
+
+def test_dual_homed_flow_survives_an_ingress_crash(cluster, sender, receiver):
+    flow = open_trip_flow(sender, "crash")
+    os.kill(cluster["relays"]["cc00-r1"]["pid"], signal.SIGKILL)
+    for index in range(10):
+        assert_delivery(flow, receiver, bytes([index]))

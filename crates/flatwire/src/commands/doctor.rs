@@ -1,0 +1,59 @@
+//! `flatwire doctor`.
+
+mod findings;
+mod pacing;
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use findings::{Severity, check_host, check_pacing};
+
+use crate::output::{print_json, print_table};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Measure whether this host can keep a relay's schedule; run it before starting the relay
+    Doctor {
+        /// Cells a second to emit; `flatwire schedule` gives a relay's rate
+        #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+        cells_per_second: u32,
+        /// Length of the measurement; rare stalls need minutes to show
+        #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=600))]
+        duration_s: u64,
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+pub fn run_command(
+    Command::Doctor { cells_per_second, duration_s, json }: Command,
+) -> anyhow::Result<ExitCode> {
+    eprintln!("Running the pacer on loopback for {duration_s} s.");
+    let (pacer, links) = pacing::measure_pacing(cells_per_second, Duration::from_secs(duration_s))?;
+    let findings = Vec::from_iter(check_pacing(&links).into_iter().chain(check_host(pacer)?));
+    let verdict = findings.iter().map(|finding| finding.severity).max().unwrap_or(Severity::Ok);
+    if json {
+        print_json(&serde_json::json!({ "verdict": verdict, "findings": findings }))?;
+    } else {
+        let rows = findings.into_iter().map(|finding| {
+            [
+                finding.check.to_owned(),
+                format!("{:?}", finding.severity).to_lowercase(),
+                finding.detail,
+            ]
+        });
+        print_table(["CHECK", "RESULT", "DETAIL"], rows)?;
+        println!(
+            "{}",
+            match verdict {
+                Severity::Ok =>
+                    "This host met the assumptions of the promises throughout the measurement.",
+                Severity::Warning =>
+                    "This host can run a relay, but cannot promise 1 ms at all times. Use protected flows.",
+                Severity::Failure => "This host cannot keep the promises at this cell rate.",
+            }
+        );
+    }
+    Ok(ExitCode::from(u8::from(verdict == Severity::Failure)))
+}

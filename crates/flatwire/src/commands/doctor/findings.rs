@@ -1,0 +1,133 @@
+//! Turns measurements and host settings into findings.
+
+use std::net::UdpSocket;
+
+use flatwire_audit::capture::{CaptureReport, MAX_SCHEDULE_ERROR_NS};
+use flatwire_pacer::PacerStatus;
+use nix::sys::socket::{setsockopt, sockopt};
+use serde::Serialize;
+
+use crate::output::format_ms;
+
+/// A stall of this length can use up the slack of a 40 ms route.
+const MAX_TOLERATED_STALL_NS: u64 = 20_000_000;
+const MAX_TOLERATED_LATE_CELLS_PER_MILLION: u64 = 1_000;
+const RECOMMENDED_SOCKET_BUFFER_BYTES: u64 = 4 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    Ok,
+    Warning,
+    Failure,
+}
+
+#[derive(Serialize)]
+pub struct Finding {
+    pub check: &'static str,
+    pub severity: Severity,
+    pub detail: String,
+}
+
+fn classify_jitter(max_error_ns: u64, late_cells_per_million: u64) -> Severity {
+    if max_error_ns <= MAX_SCHEDULE_ERROR_NS {
+        Severity::Ok
+    } else if max_error_ns < MAX_TOLERATED_STALL_NS
+        && late_cells_per_million <= MAX_TOLERATED_LATE_CELLS_PER_MILLION
+    {
+        Severity::Warning
+    } else {
+        Severity::Failure
+    }
+}
+
+pub fn check_pacing(links: &[CaptureReport]) -> [Finding; 2] {
+    let totals = links.iter().map(|link| &link.total);
+    let cell_count: u64 = totals.clone().map(|total| total.cell_count).sum();
+    let late_count: u64 = totals.clone().map(|total| total.off_schedule_count).sum();
+    let p99_error_ns = totals.clone().map(|total| total.schedule_error.p99_ns).max().unwrap_or(0);
+    let max_error_ns = totals.clone().map(|total| total.schedule_error.max_ns).max().unwrap_or(0);
+    let has_rate = links.iter().all(|link| link.has_only_cells() && link.has_constant_rate());
+    [
+        Finding {
+            check: "cell rate",
+            severity: if has_rate { Severity::Ok } else { Severity::Failure },
+            detail: format!(
+                "{:.0} sealed cells a second",
+                totals.map(|total| total.cells_per_second).sum::<f64>()
+            ),
+        },
+        Finding {
+            check: "timer jitter",
+            severity: classify_jitter(max_error_ns, late_count * 1_000_000 / cell_count.max(1)),
+            detail: format!(
+                "p99 {} ms, max {} ms, dither included; {late_count} of {cell_count} cells over 1 ms",
+                format_ms(p99_error_ns),
+                format_ms(max_error_ns)
+            ),
+        },
+    ]
+}
+
+/// Warns with `remedy` unless the host has the capability.
+fn check_capability(check: &'static str, is_available: bool, remedy: &str) -> Finding {
+    let (severity, detail) =
+        if is_available { (Severity::Ok, "available") } else { (Severity::Warning, remedy) };
+    Finding { check, severity, detail: detail.to_owned() }
+}
+
+pub fn check_host(pacer: PacerStatus) -> anyhow::Result<Vec<Finding>> {
+    let socket = UdpSocket::bind("127.0.0.1:0")?;
+    let has_offloads = setsockopt(&socket, sockopt::UdpGsoSegment, &512)
+        .and(setsockopt(&socket, sockopt::UdpGroSegment, &true))
+        .is_ok();
+    let has_aes =
+        std::fs::read_to_string("/proc/cpuinfo")?.split_whitespace().any(|flag| flag == "aes");
+    let buffer_bytes = std::fs::read_to_string("/proc/sys/net/core/rmem_max")
+        .ok()
+        .and_then(|text| text.trim().parse().ok());
+    let has_realtime =
+        std::thread::spawn(|| flatwire_sys::thread::set_realtime_priority(50).is_ok())
+            .join()
+            .unwrap_or(false);
+    Ok(vec![
+        check_capability(
+            "pacer core",
+            pacer.cpu.is_some(),
+            "the pacer shares its core; use a host with 4 or more cores",
+        ),
+        check_capability(
+            "real-time priority",
+            has_realtime,
+            "not permitted; use the systemd unit, or grant CAP_SYS_NICE",
+        ),
+        check_capability(
+            "UDP GSO and GRO",
+            has_offloads,
+            "missing, so each cell costs a system call; use Linux 5.0 or later",
+        ),
+        check_capability(
+            "AES instructions",
+            has_aes,
+            "missing, so sealing is slow; expose them to the virtual machine",
+        ),
+        check_capability(
+            "socket buffers",
+            buffer_bytes >= Some(RECOMMENDED_SOCKET_BUFFER_BYTES),
+            "a stall can overflow them; set net.core.rmem_max to 4194304",
+        ),
+    ])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_or_frequent_stalls_fail_and_rare_short_ones_warn() {
+        assert_eq!(classify_jitter(900_000, 0), Severity::Ok);
+        assert_eq!(classify_jitter(3_000_000, 50), Severity::Warning);
+        assert_eq!(classify_jitter(3_000_000, 5_000), Severity::Failure);
+        assert_eq!(classify_jitter(41_000_000, 50), Severity::Failure);
+    }
+}

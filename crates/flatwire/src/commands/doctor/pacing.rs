@@ -1,0 +1,94 @@
+//! Runs the production pacer toward loopback sockets and audits what arrives.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use flatwire_audit::capture::{self, Capture, CaptureReport, Cell, audit_capture};
+use flatwire_model::{Link, NS_PER_MS, Network, PortIndex, RelayId, Schedule, SiteId};
+use flatwire_pacer::{PacerOptions, PacerStatus, PortAddress, RelayClock, start_pacer};
+use flatwire_proto::Forwarder;
+use flatwire_sys::udp::{CellSocket, ReceiveBatch};
+
+const LINK_COUNT: usize = 4;
+const LINK_CAPACITY_BPS: u64 = 10_000_000_000;
+
+/// Creates a network in which relay 0 has [`LINK_COUNT`] links with `schedule`.
+fn create_star_network(schedule: Schedule) -> anyhow::Result<Network> {
+    let mut network = Network::default();
+    let hub = network.add_relay("hub", SiteId(0))?;
+    for index in 0..LINK_COUNT {
+        let neighbor = network.add_relay(&index.to_string(), SiteId(0))?;
+        network.add_link(Link {
+            schedules: [schedule; 2],
+            ..Link::new([hub, neighbor], NS_PER_MS, LINK_CAPACITY_BPS)
+        })?;
+    }
+    Ok(network)
+}
+
+/// Appends the cells that are queued in `socket` to `capture`.
+fn receive_cells(socket: &CellSocket, batch: &mut ReceiveBatch, capture: &mut Capture) {
+    let mut is_batch_full = true;
+    while is_batch_full {
+        let datagrams = socket.receive_datagrams(batch);
+        is_batch_full = datagrams.len() == ReceiveBatch::CAPACITY;
+        for datagram in datagrams {
+            capture.cells.extend(datagram.iter_cells().filter_map(|cell| {
+                Some(Cell {
+                    time_ns: datagram.wall_time_ns?,
+                    cell_index: u64::from_be_bytes(*cell.first_chunk()?),
+                    size_bytes: cell.len() as u16,
+                    ..Cell::default()
+                })
+            }));
+        }
+    }
+}
+
+/// Emits at least `cells_per_second` with default settings, and returns a report for each link.
+pub fn measure_pacing(
+    cells_per_second: u32,
+    duration: Duration,
+) -> anyhow::Result<(PacerStatus, Vec<CaptureReport>)> {
+    let cells_per_slot = cells_per_second.div_ceil(1_000 * LINK_COUNT as u32).try_into()?;
+    let schedule = Schedule { period_us: 1_000, cells_per_slot, ..Schedule::default() };
+    let (mut sinks, mut addresses) = (Vec::new(), Vec::new());
+    for index in 0..LINK_COUNT as u8 {
+        let local = SocketAddr::from((Ipv4Addr::new(127, 0, 0, 1 + index), 0));
+        let socket = CellSocket::bind(local, local)?;
+        addresses.push(PortAddress {
+            port: PortIndex(index),
+            local,
+            peer: socket.local_address()?,
+        });
+        sinks.push((socket, Capture::default()));
+    }
+    let (clock, network) = (RelayClock::new(), Arc::new(create_star_network(schedule)?));
+    let forwarder =
+        Forwarder::new(clock.now_ns(), &network, RelayId(0), flatwire_crypto::generate_seed());
+    let pacer = start_pacer(forwarder, clock, &addresses, PacerOptions::default())?;
+    pacer.status().cpu.map(flatwire_sys::thread::avoid_cpu).transpose()?;
+
+    let mut batch = ReceiveBatch::default();
+    // The first phase covers the start of the thread, and is discarded.
+    for phase_duration in [Duration::from_millis(200), duration] {
+        sinks.iter_mut().for_each(|(_, capture)| capture.cells.clear());
+        let start = Instant::now();
+        while start.elapsed() < phase_duration {
+            std::thread::sleep(Duration::from_millis(2));
+            sinks
+                .iter_mut()
+                .for_each(|(socket, capture)| receive_cells(socket, &mut batch, capture));
+        }
+    }
+    let schedule = capture::Schedule {
+        cell_bytes: schedule.cell_bytes.into(),
+        period_ns: schedule.period_ns(),
+        cells_per_slot: cells_per_slot.into(),
+    };
+    Ok((
+        pacer.status(),
+        sinks.iter().map(|(_, capture)| audit_capture(capture, &schedule, &[])).collect(),
+    ))
+}
