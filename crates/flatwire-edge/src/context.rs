@@ -26,6 +26,8 @@ pub(crate) struct Context {
     pub is_registered: bool,
     /// In increasing order.
     pub down_links: Arc<[flatwire_model::LinkId]>,
+    /// The relays that have restarted and cannot deliver yet, in increasing order.
+    pub starting_relays: Arc<[RelayId]>,
     pub keys: MessageKeys,
     pub counters: EdgeCounters,
     pub outputs: VecDeque<EdgeOutput>,
@@ -47,6 +49,10 @@ impl Context {
             .map_or(&[], |endpoint| &endpoint.home_relays)
     }
 
+    pub fn is_starting(&self, relay: RelayId) -> bool {
+        self.starting_relays.binary_search(&relay).is_ok()
+    }
+
     pub fn is_path_in_service(&self, path: &Path) -> bool {
         path.hops.iter().all(|hop| self.is_link_in_service(hop.direction))
     }
@@ -57,6 +63,7 @@ impl Context {
             relay.ports.iter().any(|&port| self.is_link_in_service(port))
         };
         route.paths.iter().all(|path| self.is_path_in_service(path))
+            && !self.is_starting(route.egress)
             && (route.ingress == self.relay
                 || self.network.relays.get(route.ingress.to_index()).is_some_and(has_link))
     }

@@ -36,6 +36,7 @@ impl Edge {
             boot_ns: now_ns,
             is_registered: false,
             down_links: Arc::default(),
+            starting_relays: Arc::default(),
             keys: Default::default(),
             counters: Default::default(),
             outputs: VecDeque::new(),
@@ -118,6 +119,13 @@ impl Edge {
                 }
             }
         }
+    }
+
+    /// Takes the sorted list of the restarted relays that cannot deliver yet. Routes that end at one
+    /// are out of service.
+    pub fn handle_starting_relays(&mut self, now_ns: u64, relays: Arc<[RelayId]>) {
+        self.context.starting_relays = relays;
+        self.ingress.report_all_statuses(&mut self.context, now_ns);
     }
 
     /// Adopts a new network description and detaches the endpoints that it no longer homes here.

@@ -185,7 +185,7 @@ pub enum IngressStatus {
 pub struct RouteHealth {
     /// The grant version that the counts refer to.
     pub version: u32,
-    /// Whether this relay has a message key for each of its routes that is in service.
+    /// False while a route from this relay awaits a message key or the start of its egress.
     pub has_keys: bool,
     /// Routes that start at this relay.
     pub local_route_counts: Vec<u8>,

@@ -147,7 +147,10 @@ impl IngressFlow {
         };
         let mut health = RouteHealth {
             version: grant.version,
-            has_keys: true,
+            has_keys: !self
+                .routes
+                .iter()
+                .any(|route| context.is_starting(route.get_route(grant).egress)),
             local_route_counts: vec![0; grant.legs.len()],
             remote_route_counts: grant.legs.iter().map(count_remote_routes).collect(),
         };

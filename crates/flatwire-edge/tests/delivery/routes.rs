@@ -164,6 +164,23 @@ fn protected_flow_that_has_one_route_at_open_is_degraded() {
 }
 
 #[test]
+fn silent_ingress_and_starting_egress_are_reported_as_down() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.pause_relay(0, 500);
+    harness.send(SENDER, "unanswered").unwrap();
+    harness.run_ms(410);
+    assert_eq!(harness.get_states(SENDER), [Down]);
+    harness.run_ms(100);
+    let ingress = &mut harness.relays[0];
+    ingress.edge.handle_starting_relays(
+        harness.now_ns + ingress.offset_ns,
+        [flatwire_model::RelayId(2)].into(),
+    );
+    harness.run_ms(1);
+    assert_eq!(harness.get_states(SENDER), [Down, Protected, Down]);
+}
+
+#[test]
 fn new_grant_version_moves_ingress_and_egress_without_loss() {
     let build_version =
         |path| build_grant("dual_source", vec![("dual_sink", vec![build_route(&[path])])]);

@@ -51,6 +51,11 @@ impl EndpointCore {
 
     /// Processes an event. `now_ns` must be read after the event was received.
     pub fn handle_relay_event(&mut self, now_ns: u64, home_index: usize, event: RelayEvent) {
+        let was_responsive = self.context.is_responsive(home_index);
+        self.context.record_activity(home_index);
+        if !was_responsive {
+            self.sender.update_sessions(&mut self.context, now_ns);
+        }
         match event {
             RelayEvent::Attached { home_count, client_ns, relay_ns, .. } => {
                 self.context.handle_round_trip(now_ns, home_index, client_ns, relay_ns);
@@ -74,9 +79,12 @@ impl EndpointCore {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now_ns: u64) {
         for home_index in 0..self.context.homes.len() {
+            let was_responsive = self.context.is_responsive(home_index);
             if self.context.handle_timeout(now_ns, home_index) {
                 self.handle_disconnected(now_ns, home_index);
                 self.context.outputs.push_back(EndpointOutput::Reconnect { home_index });
+            } else if was_responsive && !self.context.is_responsive(home_index) {
+                self.sender.update_sessions(&mut self.context, now_ns);
             }
         }
         self.operations.handle_timeout(&mut self.context, now_ns);

@@ -9,22 +9,36 @@ use crate::api::ClientRequest;
 use crate::clock::ClockOffset;
 
 /// The ping interval once the clock offset is precise. Drift adds 0.4 ms to an age in this time.
-const MAX_PING_INTERVAL_NS: u64 = 2 * NS_PER_S;
+const SENDER_PING_INTERVAL_NS: u64 = 2 * NS_PER_S;
+/// An idle receiver learns only from a ping that its relay lost power, and must have reconnected
+/// by the time that the restarted relay is in service.
+const RECEIVER_PING_INTERVAL_NS: u64 = 250 * NS_PER_MS;
 const MIN_PING_INTERVAL_NS: u64 = 8 * NS_PER_MS;
 /// The clock uncertainty above which the next ping is sent early.
 const TARGET_UNCERTAINTY_NS: u64 = 1_000 * NS_PER_US;
-const REPLY_TIMEOUT_NS: u64 = NS_PER_S;
+/// The time after which an unanswered request is followed by a ping.
+const REPLY_TIMEOUT_NS: u64 = 200 * NS_PER_MS;
+/// Consecutive reply timeouts after which a home's routes count as out of service.
+const UNRESPONSIVE_TIMEOUT_COUNT: u8 = 2;
 /// Consecutive reply timeouts that end a connection. A stall of the client itself counts as one.
-const MAX_TIMEOUT_COUNT: u8 = 4;
+const MAX_TIMEOUT_COUNT: u8 = 20;
 
 #[derive(Debug)]
 pub(super) struct Connection {
     /// `None` until the relay has answered `Attach`.
     offset: Option<ClockOffset>,
-    timeout_ns: u64,
+    next_ping_ns: u64,
     ping_interval_ns: u64,
-    /// Reply timeouts since the outstanding `Attach` or `Ping`; `None` if there is none.
-    timeout_count: Option<u8>,
+    /// Set while no event has followed a request that needs an answer.
+    reply_timeout_ns: Option<u64>,
+    /// Reply timeouts since the last event.
+    timeout_count: u8,
+}
+
+impl Connection {
+    fn get_timeout_ns(&self) -> u64 {
+        self.next_ping_ns.min(self.reply_timeout_ns.unwrap_or(u64::MAX))
+    }
 }
 
 #[derive(Debug)]
@@ -42,12 +56,15 @@ pub(super) struct Context {
     pub homes: Vec<Home>,
     pub outputs: VecDeque<EndpointOutput>,
     pub events: VecDeque<EndpointEvent>,
+    max_ping_interval_ns: u64,
 }
 
 impl Context {
-    pub fn new(home_count: usize) -> Self {
+    pub fn new(home_count: usize, is_receiver: bool) -> Self {
+        let max_ping_interval_ns =
+            if is_receiver { RECEIVER_PING_INTERVAL_NS } else { SENDER_PING_INTERVAL_NS };
         let homes = (0..home_count.clamp(1, MAX_HOME_COUNT)).map(|_| Home::Connecting).collect();
-        Self { homes, outputs: VecDeque::new(), events: VecDeque::new() }
+        Self { homes, outputs: VecDeque::new(), events: VecDeque::new(), max_ping_interval_ns }
     }
 
     /// Returns the clock offset of a home if it is attached.
@@ -76,9 +93,10 @@ impl Context {
     pub fn open_connection(&mut self, now_ns: u64, home_index: usize) {
         self.homes[home_index] = Home::Connected(Connection {
             offset: None,
-            timeout_ns: now_ns + REPLY_TIMEOUT_NS,
+            next_ping_ns: u64::MAX,
+            reply_timeout_ns: Some(now_ns + REPLY_TIMEOUT_NS),
             ping_interval_ns: MIN_PING_INTERVAL_NS,
-            timeout_count: Some(0),
+            timeout_count: 0,
         });
     }
 
@@ -99,35 +117,57 @@ impl Context {
         let sample = ClockOffset::measure(client_ns, relay_ns, now_ns);
         let offset = connection.offset.get_or_insert(sample);
         offset.merge(sample);
-        connection.timeout_count = None;
+
         if offset.get_uncertainty_ns(now_ns) <= TARGET_UNCERTAINTY_NS {
-            connection.timeout_ns = now_ns + MAX_PING_INTERVAL_NS;
+            connection.next_ping_ns = now_ns + self.max_ping_interval_ns;
             connection.ping_interval_ns = MIN_PING_INTERVAL_NS;
         } else {
-            connection.timeout_ns = now_ns + connection.ping_interval_ns;
+            connection.next_ping_ns = now_ns + connection.ping_interval_ns;
             connection.ping_interval_ns =
-                (2 * connection.ping_interval_ns).min(MAX_PING_INTERVAL_NS);
+                (2 * connection.ping_interval_ns).min(self.max_ping_interval_ns);
         }
     }
 
-    /// Sends a ping if one is due. Returns whether the relay has stopped answering.
+    /// Returns whether a home is connected and answers in time.
+    pub fn is_responsive(&self, home_index: usize) -> bool {
+        matches!(self.homes.get(home_index), Some(Home::Connected(connection))
+            if connection.timeout_count < UNRESPONSIVE_TIMEOUT_COUNT)
+    }
+
+    /// Starts the reply timeout of each connection on which it is not running.
+    pub fn expect_replies(&mut self, now_ns: u64) {
+        for home in &mut self.homes {
+            if let Home::Connected(connection) = home {
+                connection.reply_timeout_ns.get_or_insert(now_ns + REPLY_TIMEOUT_NS);
+            }
+        }
+    }
+
+    /// Records that a home has sent an event.
+    pub fn record_activity(&mut self, home_index: usize) {
+        if let Home::Connected(connection) = &mut self.homes[home_index] {
+            (connection.reply_timeout_ns, connection.timeout_count) = (None, 0);
+        }
+    }
+
+    /// Sends a ping if one is due. Returns whether the connection must be replaced.
     pub fn handle_timeout(&mut self, now_ns: u64, home_index: usize) -> bool {
         let Home::Connected(connection) = &mut self.homes[home_index] else { return false };
-        if connection.timeout_ns > now_ns {
+        if connection.get_timeout_ns() > now_ns {
             return false;
         }
-        let timeout_count = connection.timeout_count.map_or(0, |count| count + 1);
-        connection.timeout_ns = now_ns + REPLY_TIMEOUT_NS;
-        connection.timeout_count = Some(timeout_count);
-        if timeout_count == 0 {
-            self.send_request(home_index, ClientRequest::Ping { client_ns: now_ns });
-        }
-        timeout_count >= MAX_TIMEOUT_COUNT
+        connection.timeout_count +=
+            u8::from(connection.reply_timeout_ns.is_some_and(|time_ns| time_ns <= now_ns));
+        connection.reply_timeout_ns = Some(now_ns + REPLY_TIMEOUT_NS);
+        connection.next_ping_ns = now_ns + self.max_ping_interval_ns;
+        let has_failed = connection.timeout_count >= MAX_TIMEOUT_COUNT;
+        self.send_request(home_index, ClientRequest::Ping { client_ns: now_ns });
+        has_failed
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
         let get_timeout = |home: &Home| match home {
-            Home::Connected(connection) => Some(connection.timeout_ns),
+            Home::Connected(connection) => Some(connection.get_timeout_ns()),
             Home::Connecting | Home::Unreachable => None,
         };
         self.homes.iter().filter_map(get_timeout).min()

@@ -44,7 +44,7 @@ impl EndpointCore {
     pub fn new(now_ns: u64, config: EndpointConfig, seed: [u8; 32]) -> Self {
         let mut rng = ChaCha8Rng::from_seed(seed);
         Self {
-            context: Context::new(config.home_count),
+            context: Context::new(config.home_count, config.is_receiver),
             startup: Startup::AwaitingFirstHome,
             operations: Operations::default(),
             sender: Sender::default(),

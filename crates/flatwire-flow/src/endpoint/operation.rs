@@ -160,8 +160,9 @@ impl Operations {
         let attached_homes = context.iter_attached().map(|(index, _)| index);
         if let Some(operation) = self.operations.get_mut(&request)
             && operation.home_index.is_none()
-            && let Some(home_index) =
-                attached_homes.min_by_key(|&index| index != self.preferred_home_index)
+            && let Some(home_index) = attached_homes.min_by_key(|&index| {
+                (!context.is_responsive(index), index != self.preferred_home_index)
+            })
         {
             operation.home_index = Some(home_index);
             operation.was_sent = true;

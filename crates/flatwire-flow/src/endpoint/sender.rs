@@ -96,6 +96,7 @@ impl Sender {
             return Err(Rejection::Disconnected);
         }
         session.policer.take_token(now_ns);
+        context.expect_replies(now_ns);
         let sequence = session.next_sequence;
         session.next_sequence += 1;
         self.outcomes.send(
@@ -126,6 +127,13 @@ impl Sender {
     pub fn handle_disconnected(&mut self, context: &mut Context, now_ns: u64, home_index: usize) {
         for flow in self.sessions.keys().copied().collect::<Vec<_>>() {
             self.handle_status(context, now_ns, home_index, flow, None);
+        }
+    }
+
+    /// Reports the changes of state that follow from a home's change of responsiveness.
+    pub fn update_sessions(&mut self, context: &mut Context, now_ns: u64) {
+        for flow in self.sessions.keys().copied().collect::<Vec<_>>() {
+            self.update_session(context, now_ns, flow);
         }
     }
 
@@ -194,7 +202,7 @@ impl Sender {
                 self.update_session(context, now_ns, flow);
             }
             Phase::Active => {
-                let state = session.compute_state();
+                let state = session.compute_state(context);
                 if std::mem::replace(&mut session.reported_state, state) != state {
                     context.events.push_back(EndpointEvent::FlowState { flow, state });
                 }

@@ -75,9 +75,9 @@ impl Session {
             Some(IngressStatus::Accepting(health)) => health.has_keys,
             Some(IngressStatus::Starting | IngressStatus::Closed) => false,
             // The installation may still be on its way to this home.
-            Some(IngressStatus::Absent) => self.compute_state() == FlowState::Protected,
+            Some(IngressStatus::Absent) => self.compute_state(context) == FlowState::Protected,
         });
-        let wait_ns = match self.compute_state() {
+        let wait_ns = match self.compute_state(context) {
             FlowState::Down if !is_settled || statuses.iter().all(Option::is_none) => {
                 START_TIMEOUT_NS
             }
@@ -99,11 +99,11 @@ impl Session {
             || statuses.iter().all(|status| *status == Some(IngressStatus::Absent))
     }
 
-    pub fn compute_state(&self) -> FlowState {
+    pub fn compute_state(&self, context: &Context) -> FlowState {
         let mut state = FlowState::Protected;
         for (leg_index, destination) in self.info.spec.destinations.iter().enumerate() {
             let route_count: usize = (0..MAX_HOME_COUNT)
-                .filter_map(|home_index| self.count_routes(home_index, leg_index))
+                .filter_map(|home_index| self.count_routes(context, home_index, leg_index))
                 .map(usize::from)
                 .sum();
             if route_count == 0 {
@@ -124,19 +124,21 @@ impl Session {
 
     /// Counts the routes in service from one home. A paused relay cannot report its own failure, so
     /// the other home's view also applies, unless that home is itself cut off.
-    fn count_routes(&self, home_index: usize, leg_index: usize) -> Option<u8> {
-        let health = self.get_health(home_index)?;
+    fn count_routes(&self, context: &Context, home_index: usize, leg_index: usize) -> Option<u8> {
+        let health = self.get_health(context, home_index)?;
         let observed_count = self
-            .get_health(1 - home_index)
+            .get_health(context, 1 - home_index)
             .filter(|other| other.version == health.version)
             .filter(|other| other.local_route_counts.iter().any(|&count| count > 0))
             .and_then(|other| other.remote_route_counts.get(leg_index));
         Some(*health.local_route_counts.get(leg_index)?.min(observed_count.unwrap_or(&u8::MAX)))
     }
 
-    fn get_health(&self, home_index: usize) -> Option<&RouteHealth> {
+    fn get_health(&self, context: &Context, home_index: usize) -> Option<&RouteHealth> {
         match &self.statuses[home_index] {
-            Some(IngressStatus::Accepting(health)) => Some(health),
+            Some(IngressStatus::Accepting(health)) if context.is_responsive(home_index) => {
+                Some(health)
+            }
             _ => None,
         }
     }
