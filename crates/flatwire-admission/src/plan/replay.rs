@@ -140,9 +140,7 @@ pub(super) fn replay_failures(
     let results: Vec<_> =
         relay_grants.into_par_iter().enumerate().with_max_len(1).map(replay).collect();
     for (_, slot_bytes) in &results {
-        for (bytes, &needed_bytes) in sizer.slot_bytes.iter_mut().zip(slot_bytes) {
-            *bytes = needed_bytes.max(*bytes);
-        }
+        sizer.raise_sizes(slot_bytes);
     }
     results.into_iter().map(|(gap, _)| gap).filter(|gap| gap.flow_count > 0).collect()
 }

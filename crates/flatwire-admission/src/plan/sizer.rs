@@ -10,6 +10,12 @@ use super::slots::create_schedule;
 use crate::demand::iter_route_demands;
 use crate::ledger::{Ledger, Purpose};
 use crate::link::LinkLedger;
+use crate::search::refit_in_view;
+use crate::search::view::View;
+use crate::topology::Outages;
+
+/// The forecast fills a link to at most this, so that it also fits when it arrives in another order.
+const TARGET_UTILIZATION: f32 = 0.7;
 
 /// How far the links may grow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,6 +132,23 @@ impl<'a> Sizer<'a> {
         &self.ceilings[growth as usize].ledger
     }
 
+    /// Returns the slot sizes at which no link is fuller than [`TARGET_UTILIZATION`].
+    pub fn compute_sizes_with_spare(&self) -> Vec<u64> {
+        let compute_size = |(link, format): (&Arc<LinkLedger>, &SlotFormat)| {
+            let factor = link.profile().utilization / TARGET_UTILIZATION;
+            ((link.schedule.slot_payload_bytes() as f32 * factor) as u64).min(format.limit_bytes)
+        };
+        let links = self.ledger.links.iter().zip(self.formats);
+        links.filter(|_| self.growth.is_some()).map(compute_size).collect()
+    }
+
+    /// Raises the resulting sizes to `slot_bytes`, without changing the ledger.
+    pub fn raise_sizes(&mut self, slot_bytes: &[u64]) {
+        for (bytes, &needed_bytes) in self.slot_bytes.iter_mut().zip(slot_bytes) {
+            *bytes = needed_bytes.max(*bytes);
+        }
+    }
+
     /// Grows links until `search` succeeds, and returns its result. If it never does, no link grows.
     pub fn grow_until_found<T>(
         &mut self,
@@ -137,6 +160,7 @@ impl<'a> Sizer<'a> {
             return Some(found);
         }
         self.update_ceilings();
+        let outages = Outages::default();
         for level in 0..=self.growth? as usize {
             let Some((_, routes)) = search(&self.ceilings[level].ledger) else { continue };
             let get_limit_bytes = self.ceilings[level].get_limit_bytes;
@@ -147,9 +171,16 @@ impl<'a> Sizer<'a> {
                 undo_log.push((index, bytes, Arc::clone(&self.ledger.links[index])));
                 self.slot_bytes[index] = (bytes + bytes / 4).min(get_limit_bytes(format));
                 resize_link(&mut self.ledger.links[index], self.slot_bytes[index]);
-                if let Some(found) = search(&self.ledger) {
+                // A search that fails costs far more than fitting the known routes.
+                let view = View::new(&self.ledger, &outages, purpose.to_share(spec.class));
+                if refit_in_view(&view, spec, &routes).is_some()
+                    && let Some(found) = search(&self.ledger)
+                {
                     return Some(found);
                 }
+            }
+            if let Some(found) = search(&self.ledger) {
+                return Some(found);
             }
             for (index, bytes, link) in undo_log.into_iter().rev() {
                 (self.slot_bytes[index], self.ledger.links[index]) = (bytes, link);

@@ -193,11 +193,13 @@ impl<'a> Solver<'a> {
         let mut sizer = Sizer::new(network.clone(), formats, slot_bytes, growth);
         let progress = self.start_stage("admitting flows", self.forecast.len());
         let outcomes = replay_setups(&mut sizer, self.forecast, &self.order, progress);
+        let spare_bytes = sizer.compute_sizes_with_spare();
         let mut restoration_gaps = Vec::new();
         if includes_failures {
             let progress = self.start_stage("failing relays", network.relays.len());
             restoration_gaps = replay_failures(&mut sizer, self.forecast, &outcomes, progress);
         }
+        sizer.raise_sizes(&spare_bytes);
         let network = self.create_network(formats, &sizer.slot_bytes);
         (Plan { network, outcomes, restoration_gaps }, sizer.slot_bytes)
     }

@@ -82,16 +82,24 @@ fn search_legs<E>(
 /// Returns the unsplit routes of `leg` with spacing and budgets fitted to `ledger`.
 pub fn refit_routes(ledger: &Ledger, spec: &FlowSpec, leg: &Leg) -> Option<Vec<Route>> {
     let outages = Outages::default();
-    let view = View::new(ledger, &outages, Purpose::Setup.to_share(spec.class));
+    refit_in_view(
+        &View::new(ledger, &outages, Purpose::Setup.to_share(spec.class)),
+        spec,
+        &leg.routes,
+    )
+}
+
+pub(crate) fn refit_in_view(view: &View, spec: &FlowSpec, routes: &[Route]) -> Option<Vec<Route>> {
     let to_candidate = |route: &Route| Candidate {
         ingress: route.ingress,
         egress: route.egress,
         directions: route.paths[0].hops.iter().map(|hop| hop.direction).collect(),
-        uncertainty_ns: compute_route_uncertainty_ns(ledger.network(), route),
+        uncertainty_ns: compute_route_uncertainty_ns(&view.topology.network, route),
         cost: 0,
     };
-    let paths: Vec<_> = leg.routes.iter().map(to_candidate).collect();
-    let priced = RouteRequest::new(&view, spec, leg.destination).fit_routes(&view, &paths).ok()?;
+    let paths: Vec<_> = routes.iter().map(to_candidate).collect();
+    let priced =
+        RouteRequest::new(view, spec, spec.destinations[0]).fit_routes(view, &paths).ok()?;
     Some(priced.routes)
 }
 

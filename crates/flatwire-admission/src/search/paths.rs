@@ -17,7 +17,7 @@ const AVOIDANCE_COST: u64 = 1 << 48;
 /// The cost per hop that makes the search prefer the fewest hops. It also caps a link's cost.
 const HOP_COST: u64 = 1 << 36;
 /// The number of search steps after which a finder reports that its work limit is reached.
-const WORK_LIMIT: usize = 20_000;
+const WORK_LIMIT: usize = 10_000;
 
 /// The relays at which the routes of a leg may start and end, and what they must not share.
 #[derive(Clone, Debug)]
