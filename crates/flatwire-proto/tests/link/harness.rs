@@ -47,6 +47,7 @@ pub struct Channel {
 #[derive(Clone, Debug)]
 pub struct Delivery {
     pub tag: u64,
+    pub true_age_ns: u64,
     pub reported_age_ns: u64,
 }
 
@@ -322,7 +323,7 @@ impl Harness {
                         reported_age_ns >= true_age_ns,
                         "age {reported_age_ns} < {true_age_ns}"
                     );
-                    node.deliveries.push(Delivery { tag, reported_age_ns });
+                    node.deliveries.push(Delivery { tag, true_age_ns, reported_age_ns });
                 }
                 ForwarderEvent::Statistics { .. } => {}
             }
