@@ -9,4 +9,4 @@ cp Cargo.lock fuzz/Cargo.lock
 options=(--sanitizer none --debug-assertions --codegen-units 16)
 cargo fuzz build "${options[@]}"
 cargo fuzz list | xargs -P "$(nproc)" -I TARGET cargo fuzz run "${options[@]}" TARGET -- \
-    -max_total_time="${FUZZ_SECONDS:-5}" -verbosity=0 -print_final_stats=1
+    -max_total_time="${FUZZ_SECONDS:-5}" -verbosity=0 -print_funcs=0 -print_final_stats=1

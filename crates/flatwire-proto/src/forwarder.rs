@@ -19,6 +19,9 @@ use crate::{ForwarderCommand, ForwarderEvent, LinkState, LinkStatistics, Slot};
 /// Records are dropped when this many events wait.
 const RECORD_EVENT_LIMIT: usize = 32_768;
 const EVENT_LIMIT: usize = RECORD_EVENT_LIMIT + 1_024;
+const MIN_RESIDENT_RECORDS: usize = 256;
+/// Gives room for 40 ms of cells with three records each.
+const CELL_RATE_PER_RESIDENT_RECORD: usize = 8;
 /// Time after which a queued control record is dropped. Its sender has retried by then.
 const CONTROL_EXPIRY_NS: u64 = 2 * NS_PER_S;
 
@@ -107,7 +110,10 @@ impl Forwarder {
     pub fn reserve_memory(&mut self) {
         self.events.0.reserve_exact(EVENT_LIMIT.saturating_sub(self.events.0.len()));
         for link in self.links.0.iter_mut().flatten() {
-            link.queue.reserve_memory();
+            let cell_count = link.clock.next_slot().schedule.cells_per_second() as usize;
+            link.queue.reserve_memory(
+                MIN_RESIDENT_RECORDS.max(cell_count / CELL_RATE_PER_RESIDENT_RECORD),
+            );
         }
     }
 

@@ -15,6 +15,8 @@ use crate::wire::timeline::Timeline;
 
 const MIN_STATUS_INTERVAL_NS: u64 = 50 * NS_PER_MS;
 const STATUS_INTERVAL_PERIODS: u64 = 16;
+/// Frequent acknowledgements keep the send history of a fast link within the CPU cache.
+const STATUS_INTERVAL_CELLS: u64 = 48;
 /// A retransmission request is sent in this many consecutive slots, since it can be lost too.
 const REQUEST_REPEAT_COUNT: u8 = 3;
 const MAX_PENDING_REQUESTS: usize = 32;
@@ -28,7 +30,7 @@ pub struct Peer {
     pub filter: ClockFilter,
     /// The neighbor's latest status says that it receives this relay's cells.
     pub is_receiving: bool,
-    /// `Status::next_cell_index` of the latest status that said so. Once it is set, the neighbor
+    /// `Status::acknowledged_cell_index` of the latest status that said so. Once it is set, the neighbor
     /// can compute the ages of guaranteed records.
     pub acknowledged_cell_index: Option<u64>,
     /// The neighbor announces its timeline and waits for a status.
@@ -89,7 +91,7 @@ impl Peer {
         self.filter.add_report(status.offset_ns, peer_time_ns);
         self.is_receiving = status.is_receiving;
         if status.is_receiving {
-            self.acknowledged_cell_index = Some(status.next_cell_index);
+            self.acknowledged_cell_index = Some(status.acknowledged_cell_index);
         }
     }
 
@@ -115,11 +117,16 @@ impl Peer {
         let status = Status {
             is_receiving: !is_silent && self.filter.has_report(),
             offset_ns: self.filter.compute_report_ns(now_ns),
-            next_cell_index: self.next_cell_index,
+            acknowledged_cell_index: self
+                .requests
+                .first()
+                .map_or(self.next_cell_index, |(cells, _)| cells.start),
         };
         let interval_ns = MIN_STATUS_INTERVAL_NS.max(STATUS_INTERVAL_PERIODS * period_ns);
         let is_due = self.sent_status.is_none_or(|(sent, sent_ns)| {
             now_ns >= sent_ns + interval_ns
+                || status.acknowledged_cell_index
+                    >= sent.acknowledged_cell_index + STATUS_INTERVAL_CELLS
                 || sent.is_receiving != status.is_receiving
                 || sent.offset_ns.abs_diff(status.offset_ns) > FILTER_ERROR_NS
         });

@@ -133,7 +133,10 @@ impl Link {
                     route_record(RoutedRecord::Control { priority, path, body }, events);
                 }
                 Record::Link { body } => match LinkMessage::decode(body)? {
-                    LinkMessage::Status(status) => peer.handle_status(status, start_ns),
+                    LinkMessage::Status(status) => {
+                        peer.handle_status(status, start_ns);
+                        self.queue.acknowledge_cells(status.acknowledged_cell_index);
+                    }
                     LinkMessage::Retransmit(cells) => self.queue.retransmit_cells(cells),
                     LinkMessage::Handshake(message) => handshake_message = Some(message),
                 },

@@ -5,10 +5,19 @@ use std::collections::BinaryHeap;
 
 use super::pool::RecordHandle;
 
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Entry {
+    key: u64,
+    sequence: u32,
+    handle: RecordHandle,
+    /// A copy of `HopTimes::eligible_ns`, so that a scan need not touch the records.
+    eligible_ns: u64,
+}
+
 /// Returns records in increasing order of their keys, and in insertion order among equal keys.
 #[derive(Debug, Default)]
 pub struct DeadlineQueue<const LIMIT: usize> {
-    heap: BinaryHeap<Reverse<(u64, u32, RecordHandle)>>,
+    heap: BinaryHeap<Reverse<Entry>>,
     sequence: u32,
 }
 
@@ -22,20 +31,27 @@ impl<const LIMIT: usize> DeadlineQueue<LIMIT> {
     }
 
     /// Returns `false` if the queue is full.
-    pub fn push_record(&mut self, key: u64, handle: RecordHandle) -> bool {
+    pub fn push_record(&mut self, key: u64, eligible_ns: u64, handle: RecordHandle) -> bool {
         if self.heap.len() >= LIMIT {
             return false;
         }
         self.sequence = self.sequence.wrapping_add(1);
-        self.heap.push(Reverse((key, self.sequence, handle)));
+        self.heap.push(Reverse(Entry { key, sequence: self.sequence, handle, eligible_ns }));
         true
     }
 
     pub fn pop_record(&mut self) -> Option<RecordHandle> {
-        self.heap.pop().map(|Reverse((_, _, handle))| handle)
+        self.heap.pop().map(|Reverse(entry)| entry.handle)
     }
 
-    pub fn retain_records(&mut self, mut predicate: impl FnMut(RecordHandle) -> bool) {
-        self.heap.retain(|Reverse((_, _, handle))| predicate(*handle));
+    /// Removes the records that are eligible at `time_ns`, and passes each with its key to `consume`.
+    pub fn remove_eligible(&mut self, time_ns: u64, mut consume: impl FnMut(u64, RecordHandle)) {
+        self.heap.retain(|Reverse(entry)| {
+            let is_eligible = entry.eligible_ns <= time_ns;
+            if is_eligible {
+                consume(entry.key, entry.handle);
+            }
+            !is_eligible
+        });
     }
 }

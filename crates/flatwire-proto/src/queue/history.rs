@@ -48,6 +48,13 @@ impl SendHistory {
         }
     }
 
+    /// Frees the records that end before `cell_index`.
+    pub fn acknowledge_cells(&mut self, cell_index: u64, pool: &mut RecordPool) {
+        while self.records.front().is_some_and(|record| record.cells.end <= cell_index) {
+            self.free_oldest(pool);
+        }
+    }
+
     /// Removes the records that overlap `cells`, newest first. A repeated request finds none.
     pub fn take_records(&mut self, cells: Range<u64>) -> impl Iterator<Item = RecordHandle> {
         let start = self.records.partition_point(|record| record.cells.end <= cells.start);

@@ -41,10 +41,12 @@ pub struct SendQueue {
 }
 
 impl SendQueue {
-    /// Allocates the capacity of every queue, so that no later call allocates.
-    pub fn reserve_memory(&mut self) {
+    /// Allocates the capacity of every queue, so that no later call allocates, and makes the
+    /// storage of `resident_count` records resident.
+    pub fn reserve_memory(&mut self, resident_count: usize) {
         // One more record is stored before a full queue refuses it.
         self.pool.reserve_memory(Scheduler::LIMIT + SendHistory::LIMIT + Stream::ALL.len() + 1);
+        self.pool.prefault_records(resident_count.min(Scheduler::LIMIT));
         self.scheduler.reserve_memory();
         self.history.reserve_memory();
     }
@@ -70,6 +72,11 @@ impl SendQueue {
         self.scheduler.update_statistics(statistics);
         [statistics.control_bytes, statistics.guaranteed_bytes, statistics.spare_bytes] =
             self.sent_bytes;
+    }
+
+    /// Forgets the records that end before `cell_index`.
+    pub fn acknowledge_cells(&mut self, cell_index: u64) {
+        self.history.acknowledge_cells(cell_index, &mut self.pool);
     }
 
     /// Queues again each record that the neighbor discarded because it lost `cells`.

@@ -51,6 +51,14 @@ impl RecordPool {
         self.free_handles.reserve_exact(record_count - self.free_handles.len());
     }
 
+    /// Creates free entries until there are `record_count`. A page fault can take tens of
+    /// microseconds in a virtual machine, so a burst must not be the first to touch them.
+    pub fn prefault_records(&mut self, record_count: usize) {
+        let indices = self.records.len()..record_count.max(self.records.len());
+        self.records.resize_with(indices.end, StoredRecord::default);
+        self.free_handles.extend(indices.rev().map(|index| RecordHandle(index as u32)));
+    }
+
     pub fn store_record(&mut self, record: &Record, class: RecordClass) -> RecordHandle {
         let handle = self.free_handles.pop().unwrap_or_else(|| {
             self.records.push(StoredRecord::default());

@@ -65,14 +65,18 @@ impl Scheduler {
         self.retransmitted_count += u64::from(is_retransmission);
         let is_queued = match pool[handle].class {
             RecordClass::Guaranteed(times) if is_retransmission => {
-                self.spare.push_record(times.deadline_ns, handle)
+                self.spare.push_record(times.deadline_ns, times.eligible_ns, handle)
             }
             RecordClass::Guaranteed(times) if times.eligible_ns <= self.served_until_ns => {
                 self.overdue_count += 1;
-                self.spare.push_record(OVERDUE_KEY_OFFSET + times.deadline_ns, handle)
+                self.spare.push_record(
+                    OVERDUE_KEY_OFFSET + times.deadline_ns,
+                    times.eligible_ns,
+                    handle,
+                )
             }
             RecordClass::Guaranteed(times) => {
-                self.guaranteed.push_record(times.deadline_ns, handle)
+                self.guaranteed.push_record(times.deadline_ns, times.eligible_ns, handle)
             }
             RecordClass::Control { priority, .. } => {
                 self.control.push_record(handle, Some(priority), is_retransmission)
@@ -115,17 +119,12 @@ impl Scheduler {
     /// claim on it.
     pub fn demote_records(&mut self, time_ns: u64, pool: &mut RecordPool) {
         self.start_slot(time_ns);
-        let mut guaranteed = std::mem::take(&mut self.guaranteed);
-        guaranteed.retain_records(|handle| {
-            let is_overdue = matches!(
-                pool[handle].class,
-                RecordClass::Guaranteed(times) if times.eligible_ns <= time_ns
-            );
-            if is_overdue {
-                self.push_record(handle, false, pool);
+        self.guaranteed.remove_eligible(time_ns, |deadline_ns, handle| {
+            self.overdue_count += 1;
+            if !self.spare.push_record(OVERDUE_KEY_OFFSET + deadline_ns, time_ns, handle) {
+                self.dropped_count += 1;
+                pool.free_record(handle);
             }
-            !is_overdue
         });
-        self.guaranteed = guaranteed;
     }
 }

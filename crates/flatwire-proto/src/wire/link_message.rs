@@ -18,8 +18,8 @@ pub struct Status {
     pub is_receiving: bool,
     /// The filtered minimum of arrival time less send time, each on its own relay's clock.
     pub offset_ns: i64,
-    /// One more than the highest cell index received.
-    pub next_cell_index: u64,
+    /// No cell below this index will be requested again.
+    pub acknowledged_cell_index: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,7 +37,7 @@ impl LinkMessage {
             Self::Status(status) => {
                 output.extend([TYPE_STATUS, status.is_receiving.into()]);
                 output.extend(status.offset_ns.to_be_bytes());
-                output.extend(status.next_cell_index.to_be_bytes());
+                output.extend(status.acknowledged_cell_index.to_be_bytes());
             }
             Self::Retransmit(cells) => {
                 // Only the newest cells of a longer range can still be in the neighbor's history.
@@ -63,8 +63,8 @@ impl LinkMessage {
                 if flag > 1 || offset_ns.unsigned_abs() > MAX_WIRE_VALUE {
                     return Err(Malformed);
                 }
-                let next_cell_index = read_bounded_u64(input)?;
-                Self::Status(Status { is_receiving: flag == 1, offset_ns, next_cell_index })
+                let acknowledged_cell_index = read_bounded_u64(input)?;
+                Self::Status(Status { is_receiving: flag == 1, offset_ns, acknowledged_cell_index })
             }
             [TYPE_RETRANSMIT] => {
                 let end = read_bounded_u64(input)?;
