@@ -4,4 +4,5 @@ mod disk;
 mod faults;
 mod flows;
 mod harness;
+mod network;
 mod workload;

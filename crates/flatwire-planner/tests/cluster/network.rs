@@ -1,0 +1,152 @@
+//! Replacing the network of a running ledger.
+
+use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
+use flatwire_control::messages::{OperationResult, PlannerReply, PlannerRequest, decode, encode};
+use flatwire_control::operator::{OperatorReply, OperatorRequest, compress_network};
+use flatwire_model::{AdminState, Link, NS_PER_MS, NS_PER_S, Network, Policy, RelayId};
+
+use crate::harness::Cluster;
+use crate::workload::*;
+
+async fn start_signed_cluster() -> (Cluster, SecretKey) {
+    let key = SecretKey::generate(KeyKind::Authority);
+    let mut network = create_network(3, 16);
+    (network.version, network.authority_keys) = (1, vec![key.to_public_key()]);
+    (Cluster::start(network, 1).await, key)
+}
+
+fn send_request(cluster: &mut Cluster, request: &OperatorRequest) {
+    let (now_ns, leader) = (cluster.get_now_ns(), cluster.find_leader());
+    let relay = cluster.relays.get_mut(&INGRESS).unwrap();
+    relay.planner_reply = None;
+    relay.control.send_planner_request(
+        now_ns,
+        leader,
+        &PlannerRequest::Operator(encode(request)),
+        2 * NS_PER_S,
+    );
+}
+
+async fn call_leader(cluster: &mut Cluster, request: OperatorRequest) -> OperatorReply {
+    cluster.wait_until(2_000, |cluster| cluster.find_leader().is_some()).await;
+    send_request(cluster, &request);
+    cluster.wait_until(2_000, |cluster| cluster.relays[&INGRESS].planner_reply.is_some()).await;
+    match &cluster.relays[&INGRESS].planner_reply {
+        Some(PlannerReply::Operator(body)) => decode(body).unwrap(),
+        reply => panic!("unexpected reply {reply:?}"),
+    }
+}
+
+fn create_next_version(
+    cluster: &Cluster,
+    key: &SecretKey,
+    apply_change: impl FnOnce(&mut Network),
+) -> SignedNetwork {
+    let mut network = (*cluster.network).clone();
+    network.version += 1;
+    apply_change(&mut network);
+    SignedNetwork::sign(&network, key).unwrap()
+}
+
+fn create_stage(network: &SignedNetwork, is_forced: bool) -> OperatorRequest {
+    OperatorRequest::StageNetwork {
+        signed_network: compress_network(&network.to_bytes()),
+        operator: "test".into(),
+        is_forced,
+    }
+}
+
+fn update_relays(cluster: &mut Cluster, network: &SignedNetwork) {
+    cluster.network = network.get_network().clone();
+    let now_ns = cluster.get_now_ns();
+    for relay in cluster.relays.values_mut() {
+        relay.control.handle_network(now_ns, cluster.network.clone());
+    }
+}
+
+fn raise_latencies(network: &mut Network) {
+    network.links.iter_mut().for_each(|link| link.latency_ns = 30 * NS_PER_MS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn force_closes_a_denied_flow_but_never_breaks_a_bound() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let flow = cluster.open_flow("a").await;
+    let slower = create_next_version(&cluster, &key, raise_latencies);
+    let reply = call_leader(&mut cluster, create_stage(&slower, true)).await;
+    assert_eq!(reply, OperatorReply::Refused("flow e1/a would exceed its bound".into()));
+    let denying = create_next_version(&cluster, &key, |network| network.policy = Policy::default());
+    let reply = call_leader(&mut cluster, create_stage(&denying, false)).await;
+    assert!(matches!(reply, OperatorReply::Refused(_)));
+    cluster.assert_converged([flow]).await;
+    assert_eq!(call_leader(&mut cluster, create_stage(&denying, true)).await, OperatorReply::Done);
+    cluster.assert_converged([]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_and_a_version_that_breaks_its_bound_never_both_succeed() {
+    for delay_ms in 0..24 {
+        let (mut cluster, key) = start_signed_cluster().await;
+        let stage = create_stage(&create_next_version(&cluster, &key, raise_latencies), false);
+        send_request(&mut cluster, &stage);
+        cluster.advance_time(delay_ms).await;
+        let result = cluster.run_operation(INGRESS, create_open("a")).await;
+        cluster.advance_time(100).await;
+        let is_committed =
+            cluster.relays[&INGRESS].planner_reply == Some(OperatorReply::Done.into());
+        assert_ne!(
+            matches!(result, OperationResult::Granted(_)),
+            is_committed,
+            "delay_ms {delay_ms}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_link_is_unused_until_completion_even_across_a_restart() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let next = create_next_version(&cluster, &key, |network| {
+        network.add_link(Link { relays: [INGRESS, EGRESS], ..network.links[0].clone() }).unwrap();
+        // Makes the archive span several log entries.
+        for index in 0..12_000 {
+            network.add_endpoint(&format!("added{index}"), &[EGRESS]).unwrap();
+        }
+    });
+    assert_eq!(call_leader(&mut cluster, create_stage(&next, false)).await, OperatorReply::Done);
+    for id in cluster.list_planners() {
+        cluster.crash_planner(id);
+        cluster.start_planner(id);
+    }
+    update_relays(&mut cluster, &next);
+    // Brings the new link into service.
+    cluster.start_relay(EGRESS);
+    cluster.advance_time(2_000).await;
+    cluster.open_flow("before").await;
+    call_leader(&mut cluster, OperatorRequest::CompleteNetwork { version: 2 }).await;
+    cluster.open_flow("after").await;
+    let records = cluster.read_leader_records();
+    let uses_new_link = records
+        .iter()
+        .map(|record| record.grant.iter_routes().any(|route| route.iter_hops().count() == 1));
+    assert!(uses_new_link.eq([false, true]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_version_replaces_the_leader_with_a_new_member() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let first = cluster.open_flow("a").await;
+    let (replaced, remaining) = (cluster.find_leader().unwrap(), cluster.list_followers());
+    let next = create_next_version(&cluster, &key, |network| {
+        network.planners[replaced.to_index()].state = AdminState::Removed;
+        add_planner(network, RelayId(6));
+    });
+    assert_eq!(call_leader(&mut cluster, create_stage(&next, false)).await, OperatorReply::Done);
+    update_relays(&mut cluster, &next);
+    cluster.start_planner(cluster.list_planners()[3]);
+    cluster.advance_time(5_000).await;
+    // A majority now needs the new member.
+    cluster.crash_planner(replaced);
+    cluster.crash_planner(remaining[0]);
+    let second = cluster.open_flow("b").await;
+    cluster.assert_converged([first, second]).await;
+}

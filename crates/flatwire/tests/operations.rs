@@ -1,0 +1,289 @@
+//! Network updates on real processes, while a protected trip flow runs.
+//!
+//! With `FLATWIRE_TEST_QUIET_HOST` set, the tests also require that no message is rejected or
+//! unconfirmed, which a host stall can violate.
+
+mod ring;
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use flatwire_client::{Client, Delivery, FlowSender, Outcome};
+use flatwire_config::{KeyKind, SecretKey, SignedNetwork, WaitMode, write_deployment};
+use flatwire_model::{AdminState, DirectedLinkId, Link, Network, PublicKey, RelayId, Schedule};
+use ring::*;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+
+/// A message every 10 ms from `scada` at r0 to `breaker` at r2, through r1 and r3.
+struct Traffic {
+    _sender: Client,
+    receiver: Client,
+    flow: FlowSender,
+    deliveries: JoinHandle<Vec<Delivery>>,
+    stop: oneshot::Sender<()>,
+    /// For each offered message, its sequence number if it was confirmed.
+    outcomes: JoinHandle<Vec<Option<u64>>>,
+}
+
+impl Traffic {
+    async fn start(ring: &Ring) -> Self {
+        let (sender, receiver) =
+            (ring.connect_sender("scada").await, ring.connect_receiver("breaker").await);
+        let deliveries = collect_deliveries(&receiver);
+        let flow = open_flow(&sender, "trip", create_flow_options(&["breaker"])).await;
+        send_until_confirmed(&flow).await;
+        let (stop, mut stopped) = oneshot::channel();
+        let sending_flow = flow.clone();
+        let outcomes = tokio::spawn(async move {
+            let mut outcomes = Vec::new();
+            while tokio::time::timeout(Duration::from_millis(10), &mut stopped).await.is_err() {
+                let pending = sending_flow.send_tracked("trip");
+                outcomes.push(async {
+                    let pending = pending.ok()?;
+                    let sequence = pending.sequence;
+                    (pending.await.ok()? == [Outcome::Confirmed]).then_some(sequence)
+                });
+            }
+            futures_util::future::join_all(outcomes).await
+        });
+        Self { _sender: sender, receiver, flow, deliveries, stop, outcomes }
+    }
+
+    /// Checks that the flow still works, and that each confirmed message arrived once and in order.
+    async fn check_history(self) {
+        send_until_confirmed(&self.flow).await;
+        drop(self.stop);
+        let outcomes = self.outcomes.await.unwrap();
+        self.receiver.close().await;
+        let delivered: Vec<u64> =
+            self.deliveries.await.unwrap().iter().map(|delivery| delivery.sequence).collect();
+        assert!(delivered.is_sorted_by(|a, b| a < b));
+        assert!(outcomes.iter().flatten().all(|sequence| delivered.contains(sequence)));
+        let missed_count = outcomes.iter().filter(|outcome| outcome.is_none()).count();
+        println!("{missed_count} of {} trips missed", outcomes.len());
+        assert!(missed_count == 0 || std::env::var_os("FLATWIRE_TEST_QUIET_HOST").is_none());
+    }
+}
+
+async fn run_in_background(mut command: Command) -> CommandResult {
+    tokio::task::spawn_blocking(move || run_command(&mut command, "")).await.unwrap()
+}
+
+/// Signs the version in effect at r0 with `apply_change` applied, and returns its file.
+async fn write_next_version(ring: &Ring, apply_change: impl FnOnce(&mut Network)) -> PathBuf {
+    let mut network = ring.create_management_client(0).get_network().await.unwrap();
+    network.version += 1;
+    apply_change(&mut network);
+    let key = SecretKey::read(&ring.deployment.authority_key_file, KeyKind::Authority).unwrap();
+    let file = ring.directory.path().join("next.toml");
+    SignedNetwork::sign(&network, &key).unwrap().write(&file).unwrap();
+    file
+}
+
+/// Runs `flatwire COMMAND FILE` at r2, which has no planner.
+async fn try_change(
+    ring: &Ring,
+    command: &str,
+    apply_change: impl FnOnce(&mut Network),
+) -> CommandResult {
+    let mut command = ring.create_client_command(2, command);
+    command.arg(write_next_version(ring, apply_change).await);
+    run_in_background(command).await
+}
+
+async fn publish_change(ring: &Ring, apply_change: impl FnOnce(&mut Network)) {
+    let result = try_change(ring, "publish", apply_change).await;
+    assert_eq!(result.exit_code, 0, "{result:?}");
+}
+
+async fn assert_refused(ring: &Ring, expected: &str, apply_change: impl FnOnce(&mut Network)) {
+    let result = try_change(ring, "publish", apply_change).await;
+    assert!(result.exit_code == 2 && result.stderr.contains(expected), "{result:?}");
+}
+
+async fn wait_for_version(ring: &Ring, relay: usize, version: u64) {
+    let client = ring.create_management_client(relay);
+    retry_until_ok(async || match client.get_status().await {
+        Ok(status) if status.network_version == version => Ok(()),
+        result => Err(format!("{result:?}")),
+    })
+    .await;
+}
+
+fn add_link(network: &mut Network, relays: [u16; 2]) {
+    let addresses = Some([create_loopback_address(), create_loopback_address()]);
+    network
+        .add_link(Link { relays: relays.map(RelayId), addresses, ..network.links[0].clone() })
+        .unwrap();
+}
+
+fn create_key(node: &flatwire_config::NodeConfig) -> PublicKey {
+    SecretKey::create(&node.key_directory.join("next.key"), KeyKind::Node).unwrap().to_public_key()
+}
+
+#[tokio::test]
+async fn a_schedule_changes_under_traffic_unless_a_bound_would_break() {
+    let mut ring = Ring::start().await;
+    let traffic = Traffic::start(&ring).await;
+    let slow = Schedule { cell_bytes: 192, period_us: 20_000, cells_per_slot: 1 };
+    assert_refused(&ring, "r0>r1", |network| network.set_schedule(DirectedLinkId(0), slow)).await;
+    assert_refused(&ring, "scada/trip", |network| network.links[0].state = AdminState::Removed)
+        .await;
+
+    // r3 misses the update, so the only route is the one whose schedule changes.
+    ring.relays[3] = None;
+    let schedule = Schedule { cell_bytes: 1_000, period_us: 2_000, cells_per_slot: 20 };
+    publish_change(&ring, |network| network.links[0].schedules = [schedule; 2]).await;
+    wait_for_version(&ring, 1, 2).await;
+    let client = ring.create_management_client(2);
+    let status = retry_until_ok(async || client.get_relay_status("r1").await).await;
+    assert_eq!(status.links[0].schedule, schedule);
+    ring.restart_relay(3);
+    wait_for_version(&ring, 3, 2).await;
+    traffic.check_history().await;
+}
+
+#[tokio::test]
+async fn the_leader_refuses_a_version_that_no_authority_signed() {
+    let ring = Ring::start().await;
+    let client = ring.create_management_client(2);
+    let mut network = client.get_network().await.unwrap();
+    let key = SecretKey::generate(KeyKind::Authority);
+    (network.version, network.authority_keys) = (2, vec![key.to_public_key()]);
+    let error = client
+        .publish_network(&SignedNetwork::sign(&network, &key).unwrap(), true)
+        .await
+        .unwrap_err();
+    assert!(error.to_string().contains("not among the trusted"), "{error}");
+}
+
+#[tokio::test]
+async fn a_relay_is_added_and_another_drained_and_removed_under_traffic() {
+    let mut ring = Ring::start().await;
+    let traffic = Traffic::start(&ring).await;
+    let create_drain_command = |ring: &Ring, arguments| {
+        let mut command = ring.create_client_command(2, arguments);
+        command.arg("--network-file").arg(&ring.deployment.network_file);
+        command.arg("--authority-key").arg(&ring.deployment.authority_key_file);
+        command
+    };
+    let result = run_in_background(create_drain_command(&ring, "drain r2 --dry-run")).await;
+    assert!(result.stdout.ends_with("stopped:\n  breaker\n  meter\n"), "{result:?}");
+    // The ring has no third route, so the flow cannot leave r1 yet.
+    let result = run_in_background(create_drain_command(&ring, "drain r1 --wait-s 1")).await;
+    assert!(result.exit_code == 1 && result.stdout.contains("scada/trip"), "{result:?}");
+
+    wait_for_version(&ring, 0, 2).await;
+    let mut network = ring.create_management_client(0).get_network().await.unwrap();
+    network.version += 1;
+    network.add_relay("r4", network.relays[0].site).unwrap();
+    add_link(&mut network, [0, 4]);
+    add_link(&mut network, [4, 2]);
+    ring.deployment = write_deployment(
+        &network,
+        ring.directory.path(),
+        |_, config| config.pacer.wait_mode = WaitMode::Sleep,
+        |_, _| {},
+    )
+    .unwrap();
+    ring.relays.push(None);
+    ring.restart_relay(4);
+    publish_change(&ring, |network| network.clone_from(ring.deployment.network.get_network()))
+        .await;
+
+    ring.relays[1] = None;
+    publish_change(&ring, |network| {
+        network.relays[1].state = AdminState::Removed;
+        network.links[..2].iter_mut().for_each(|link| link.state = AdminState::Removed);
+        network
+            .endpoints
+            .iter_mut()
+            .for_each(|endpoint| endpoint.home_relays.retain(|&home| home != RelayId(1)));
+    })
+    .await;
+    // Only the route through the new relay remains.
+    ring.relays[3] = None;
+    traffic.check_history().await;
+}
+
+#[tokio::test]
+async fn relay_and_planner_keys_rotate_under_traffic() {
+    let mut ring = Ring::start().await;
+    let traffic = Traffic::start(&ring).await;
+    let foreign_key = SecretKey::generate(KeyKind::Node).to_public_key();
+    assert_refused(&ring, "lacks the private key", |network| {
+        network.relays[2].public_key = foreign_key
+    })
+    .await;
+    publish_change(&ring, |network| {
+        for (relay, files) in network.relays.iter_mut().zip(&ring.deployment.relays) {
+            relay.public_key = create_key(&files.config.node);
+        }
+        network.planners[0].public_key = create_key(&ring.deployment.planners[0].config.node);
+    })
+    .await;
+    // The restarted relay has only the new key, and needs new handshakes with every peer.
+    wait_for_version(&ring, 1, 2).await;
+    std::fs::remove_file(ring.deployment.relays[1].config.node.key_directory.join("node.key"))
+        .unwrap();
+    ring.restart_relay(1);
+    ring.wait_until_ready(1).await;
+    traffic.check_history().await;
+}
+
+#[tokio::test]
+async fn a_revoked_relay_loses_its_links_and_blank_hardware_replaces_it() {
+    let mut ring = Ring::start().await;
+    let traffic = Traffic::start(&ring).await;
+    let key_file = ring.directory.path().join("replacement.key");
+    let public_key = SecretKey::create(&key_file, KeyKind::Node).unwrap().to_public_key();
+    let result = try_change(&ring, "publish --force", |network| {
+        network.relays[1].state = AdminState::Removed
+    })
+    .await;
+    assert_eq!(result.exit_code, 0, "{result:?}");
+    let client = ring.create_management_client(0);
+    retry_until_ok(async || match client.get_status().await {
+        Ok(status) if status.network_version == 2 && !status.links[0].state.is_in_service() => {
+            Ok(())
+        }
+        result => Err(format!("{result:?}")),
+    })
+    .await;
+
+    ring.relays[1] = None;
+    publish_change(&ring, |network| {
+        network.relays[1].state = AdminState::Active;
+        network.relays[1].public_key = public_key;
+    })
+    .await;
+    let node = &ring.deployment.relays[1].config.node;
+    std::fs::remove_dir_all(&node.state_directory).unwrap();
+    std::fs::rename(key_file, node.key_directory.join("node.key")).unwrap();
+    std::fs::copy(ring.directory.path().join("next.toml"), &node.network_file).unwrap();
+    ring.restart_relay(1);
+    ring.wait_until_ready(1).await;
+    ring.relays[3] = None;
+    traffic.check_history().await;
+}
+
+#[tokio::test]
+async fn log_records_of_a_remote_relay_arrive_inside_cells() {
+    let mut ring = Ring::start().await;
+    ring.relays[2] = None;
+    let mut relay = create_command();
+    relay
+        .args(["relay", "--config"])
+        .arg(&ring.deployment.relays[2].config_file)
+        .env("FLATWIRE_LOG", "info");
+    ring.relays[2] = Some(Process(relay.stderr(std::process::Stdio::null()).spawn().unwrap()));
+    retry_until_ok(async || {
+        match run_in_background(ring.create_client_command(0, "logs r2")).await {
+            result if result.stdout.contains(r#"relay started name="r2""#) => Ok(()),
+            result => Err(result),
+        }
+    })
+    .await;
+}
