@@ -3,6 +3,7 @@
 use flatwire_model::{AdminState, FlowSpec, Grant, Leg, Network, Protection, RelayId, Route};
 use serde::{Deserialize, Serialize};
 
+use crate::bound::compute_route_uncertainty_ns;
 use crate::ledger::Ledger;
 use crate::link::Share;
 use crate::search::routes::RouteRequest;
@@ -17,6 +18,9 @@ pub struct Repair {
     pub legs: Vec<Leg>,
     pub added: Vec<Route>,
     pub removed: Vec<Route>,
+    /// Least time from this repair's installation at the ingress to the flow's next repair. It is
+    /// nonzero if budgets were cut, since messages under the old budgets are that much slower.
+    pub settle_ns: u64,
 }
 
 /// The routes of one leg, judged against the outages and the operator's intent.
@@ -87,7 +91,8 @@ pub fn needs_repair(network: &Network, outages: &Outages, grant: &Grant) -> bool
 }
 
 /// Finds replacement routes for as many legs of `grant` as the ledger has room for. Returns `None`
-/// if nothing can be improved. The result may be partial, so [`needs_repair`] can remain true.
+/// if nothing can be improved. The result may be partial, or only prepare
+/// the live routes for a much longer partner, so [`needs_repair`] can remain true.
 pub fn find_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<Repair> {
     let spec = &grant.spec;
     let mut view = View::new(ledger, outages, Share::Whole);
@@ -101,14 +106,16 @@ pub fn find_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<
         view.add_routes(spec, &repair.added[viewed_count..]);
         viewed_count = repair.added.len();
         let request = RouteRequest::new(&view, spec, leg.destination);
-        let Some(added) = find_replacements(&view, request, &health) else { continue };
-        let is_kept =
-            |route: &Route| added.len() < health.required_count && health.kept.contains(&route);
+        let Some((kept, added)) =
+            find_replacements(&view, request, old_leg, &health, &mut repair.settle_ns)
+        else {
+            continue;
+        };
         // A failed route without a replacement is dropped too. It may overlap the new route, and
         // would pass for protection once it is back in service.
         let mut replacements = added.iter().cloned();
         let replace_route = |route: &Route| {
-            if is_kept(route) {
+            if kept.contains(&route) {
                 return Some(route.clone());
             }
             repair.removed.push(route.clone());
@@ -121,21 +128,52 @@ pub fn find_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<
     (!repair.added.is_empty()).then_some(repair)
 }
 
-/// Tries a partner for the kept route, then a new pair, then one route for a leg that is down.
-fn find_replacements(
+/// Returns the routes of `leg` that stay, and those to add.
+///
+/// Messages in flight on a live route are resequenced with those on the new routes, so its bound
+/// must allow for their age uncertainty. If it does not, the live routes get smaller budgets first.
+fn find_replacements<'a>(
     view: &View,
     mut request: RouteRequest,
-    health: &LegHealth,
-) -> Option<Vec<Route>> {
-    // Messages in flight on a live route are resequenced with those on the new routes.
+    leg: &'a Leg,
+    health: &LegHealth<'a>,
+    settle_ns: &mut u64,
+) -> Option<(Vec<&'a Route>, Vec<Route>)> {
     for route in &health.live {
         request.allow_for_route(view, route);
     }
+    let mut unlimited = RouteRequest { max_uncertainty_ns: u64::MAX, ..request.clone() };
+    let found = find_new_routes(view, &unlimited, health)?;
+    let uncertainty_ns = (found.1.iter())
+        .map(|route| compute_route_uncertainty_ns(&view.topology.network, route))
+        .fold(0, u64::max);
+    if uncertainty_ns <= request.max_uncertainty_ns {
+        return Some(found);
+    }
+    find_new_routes(view, &request, health).or_else(|| {
+        unlimited.other_uncertainty_ns = uncertainty_ns.max(request.other_uncertainty_ns);
+        let tightened = unlimited.refit_routes(view, health.live.iter().copied())?;
+        *settle_ns = (uncertainty_ns - request.max_uncertainty_ns).max(*settle_ns);
+        Some((leg.routes.iter().filter(|route| !health.live.contains(route)).collect(), tightened))
+    })
+}
+
+/// Tries a partner for the kept route, then a new pair, then one route for a leg that is down.
+fn find_new_routes<'a>(
+    view: &View,
+    request: &RouteRequest,
+    health: &LegHealth<'a>,
+) -> Option<(Vec<&'a Route>, Vec<Route>)> {
     let mut single = RouteRequest { route_count: 1, ..request.clone() };
-    if let Some(kept) = health.kept.first() {
+    if let Some(&kept) = health.kept.first() {
         single.exclude_route(view, kept);
-        return single.find_routes(view).or_else(|| request.find_routes(view));
+        if let Some(partner) = single.find_routes(view) {
+            return Some((vec![kept], partner));
+        }
     }
     let accepts_single = health.live.is_empty() && request.route_count > 1;
-    request.find_routes(view).or_else(|| accepts_single.then(|| single.find_routes(view))?)
+    let routes = request
+        .find_routes(view)
+        .or_else(|| accepts_single.then(|| single.find_routes(view))?)?;
+    Some((Vec::new(), routes))
 }

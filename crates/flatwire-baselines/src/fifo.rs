@@ -4,7 +4,7 @@
 //! grows by the caps upstream, and a link admits bursts for as long as it clears them within its
 //! cap. The caps are tuned with knowledge of the whole offered load.
 
-use flatwire_model::Route;
+use flatwire_model::{DirectedLinkId, Route};
 use rayon::prelude::*;
 
 use crate::instance::Instance;
@@ -28,6 +28,25 @@ pub(crate) fn count_fifo_flows(instance: &Instance) -> usize {
                     best_count =
                         admit_flows(instance, &links, &caps_ns.collect::<Vec<_>>()).max(best_count);
                 }
+            }
+        }
+        best_count
+    };
+    UNPACKED_CELL_BYTES.into_par_iter().map(count_for_size).max().unwrap_or_default()
+}
+
+/// Returns the most flows admitted with one cap for all leased links and one for all others.
+pub(crate) fn count_uniform_fifo_flows(instance: &Instance) -> usize {
+    let count_for_size = |cell_bytes| {
+        let links = CellLinks::new(instance, cell_bytes, false);
+        let mut best_count = 0;
+        for site_ms in [0.25, 0.5, 1.0] {
+            for leased_ms in (1..=24).map(f64::from) {
+                let directions = (0..links.cell_rates.len()).map(DirectedLinkId::from_index);
+                let caps_ns = directions
+                    .map(|id| 1e6 * if instance.is_leased(id) { leased_ms } else { site_ms });
+                best_count =
+                    admit_flows(instance, &links, &caps_ns.collect::<Vec<_>>()).max(best_count);
             }
         }
         best_count

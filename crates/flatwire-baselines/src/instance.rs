@@ -137,7 +137,7 @@ impl Instance {
         }
     }
 
-    fn is_leased(&self, direction: DirectedLinkId) -> bool {
+    pub fn is_leased(&self, direction: DirectedLinkId) -> bool {
         let [a, b] =
             self.network.get_link(direction).relays.map(|id| self.network.get_relay(id).site);
         a != b

@@ -64,10 +64,12 @@ fn count_admitted_flows(instance: &Instance, scheme: Scheme) -> usize {
         MIN_SLOT_SIZES.into_par_iter().map(run).max().unwrap_or_default()
     };
     match scheme {
+        Scheme::FifoWithUniformCaps => fifo::count_uniform_fifo_flows(instance),
         Scheme::Fifo => fifo::count_fifo_flows(instance),
         Scheme::Wfq => count_wfq(false, false),
         Scheme::WfqWithPacking => count_wfq(true, false),
-        Scheme::WfqWithPackingAndRouteChoice => count_wfq(true, true),
+        // Under overload, detours can cost more flows than they admit.
+        Scheme::WfqWithPackingAndRouteChoice => count_wfq(true, true).max(count_wfq(true, false)),
         Scheme::Flatwire => count_edf(|run| run.count_flows(|_, _| {})),
         Scheme::Yardstick => count_edf(|run| run.count_yardstick_flows()),
         Scheme::LpBound => upper_bound::compute_lp_bound(instance),

@@ -11,6 +11,8 @@ use crate::instance::CoverModel;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Scheme {
+    FifoWithUniformCaps,
+    /// With a delay cap fitted to each link's offered load.
     Fifo,
     Wfq,
     WfqWithPacking,
@@ -32,7 +34,8 @@ pub enum Scheme {
 
 impl Scheme {
     /// The production scheme, the baselines and the limits.
-    pub const COMPARISONS: [Self; 6] = [
+    pub const COMPARISONS: [Self; 7] = [
+        Self::FifoWithUniformCaps,
         Self::Fifo,
         Self::Wfq,
         Self::WfqWithPackingAndRouteChoice,
@@ -66,6 +69,7 @@ pub struct GridResult {
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Ratios {
     pub ratio_to_fifo: f64,
+    pub ratio_to_fifo_with_uniform_caps: f64,
     pub ratio_to_wfq: f64,
     pub ratio_to_wfq_with_packing_and_route_choice: f64,
     pub ratio_to_yardstick: f64,
@@ -107,6 +111,7 @@ impl CapacityReport {
             let compute = |scheme| compute_ratio(&grids, model, scheme);
             Ratios {
                 ratio_to_fifo: compute(Scheme::Fifo),
+                ratio_to_fifo_with_uniform_caps: compute(Scheme::FifoWithUniformCaps),
                 ratio_to_wfq: compute(Scheme::Wfq),
                 ratio_to_wfq_with_packing_and_route_choice: compute(
                     Scheme::WfqWithPackingAndRouteChoice,

@@ -180,10 +180,18 @@ fn repair_flow(
     };
     let legs = grant.legs.iter().filter(is_repairable).cloned().collect();
     let mut grant = Grant { legs, spec: spec.clone(), name: String::new(), ..*grant };
-    let search = |ledger: &Ledger| {
-        find_repair(ledger, outages, &grant).map(|repair| (repair.legs, repair.added))
-    };
-    if let Some((legs, routes)) = sizer.grow_until_found(spec, Purpose::Restoration, search) {
+    // The first repair may only prepare the surviving route for its new partner.
+    for _ in 0..2 {
+        let search = |ledger: &Ledger| {
+            find_repair(ledger, outages, &grant).map(|repair| (repair.legs, repair.added))
+        };
+        if !needs_repair(sizer.ledger.network(), outages, &grant) {
+            return result;
+        }
+        let Some((legs, routes)) = sizer.grow_until_found(spec, Purpose::Restoration, search)
+        else {
+            break;
+        };
         sizer.book_routes(spec, &routes, Purpose::Restoration);
         grant.legs = legs;
     }

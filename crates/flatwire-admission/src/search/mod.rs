@@ -11,10 +11,9 @@ pub(crate) mod view;
 use flatwire_model::{FlowId, FlowSpec, Grant, Leg, Protection, Refusal, Route};
 use serde::{Deserialize, Serialize};
 
-use self::paths::Candidate;
 use self::routes::RouteRequest;
 use self::view::View;
-use crate::bound::compute_route_uncertainty_ns;
+
 use crate::demand::Traffic;
 use crate::ledger::{Ledger, Purpose};
 use crate::link::Share;
@@ -90,17 +89,7 @@ pub fn refit_routes(ledger: &Ledger, spec: &FlowSpec, leg: &Leg) -> Option<Vec<R
 }
 
 pub(crate) fn refit_in_view(view: &View, spec: &FlowSpec, routes: &[Route]) -> Option<Vec<Route>> {
-    let to_candidate = |route: &Route| Candidate {
-        ingress: route.ingress,
-        egress: route.egress,
-        directions: route.paths[0].hops.iter().map(|hop| hop.direction).collect(),
-        uncertainty_ns: compute_route_uncertainty_ns(&view.topology.network, route),
-        cost: 0,
-    };
-    let paths: Vec<_> = routes.iter().map(to_candidate).collect();
-    let priced =
-        RouteRequest::new(view, spec, spec.destinations[0]).fit_routes(view, &paths).ok()?;
-    Some(priced.routes)
+    RouteRequest::new(view, spec, spec.destinations[0]).refit_routes(view, routes)
 }
 
 /// Returns the strongest protection that the topology offers to all destinations of `spec`,

@@ -114,7 +114,24 @@ impl RouteRequest {
         })
     }
 
-    pub fn fit_routes(&self, view: &View, paths: &[Candidate]) -> Result<PricedRoutes, Rejection> {
+    /// Fits new spacing and budgets to the first path of each of `routes`.
+    pub fn refit_routes<'a>(
+        &self,
+        view: &View,
+        routes: impl IntoIterator<Item = &'a Route>,
+    ) -> Option<Vec<Route>> {
+        let to_candidate = |route: &Route| Candidate {
+            ingress: route.ingress,
+            egress: route.egress,
+            directions: route.paths[0].hops.iter().map(|hop| hop.direction).collect(),
+            uncertainty_ns: compute_route_uncertainty_ns(&view.topology.network, route),
+            cost: 0,
+        };
+        let paths: Vec<_> = routes.into_iter().map(to_candidate).collect();
+        Some(self.fit_routes(view, &paths).ok()?.routes)
+    }
+
+    fn fit_routes(&self, view: &View, paths: &[Candidate]) -> Result<PricedRoutes, Rejection> {
         let mut priced = PricedRoutes { routes: Vec::with_capacity(paths.len()), price: 0.0 };
         for (path_index, problem) in self.iter_problems(view, paths).enumerate() {
             let Candidate { ingress, egress, uncertainty_ns, .. } = paths[path_index];

@@ -4,4 +4,5 @@ mod cells;
 mod delay_bound;
 mod faults;
 mod harness;
+mod queue_key;
 mod reconfiguration;
