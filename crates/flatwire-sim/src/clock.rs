@@ -20,6 +20,10 @@ impl Clock {
         *self = Self { anchor_ns: now_ns, ..Self::new(self.to_local_ns(now_ns), drift_ppm) };
     }
 
+    pub fn get_drift_ppm(self) -> f64 {
+        self.rate_error * 1e6
+    }
+
     /// Returns the reading at virtual time `time_ns`.
     pub fn to_local_ns(self, time_ns: u64) -> u64 {
         let elapsed_ns = time_ns.wrapping_sub(self.anchor_ns) as i64;

@@ -46,6 +46,7 @@ pub(crate) struct Wire {
     pub is_cut: bool,
     pub loss_rate: f64,
     pub latency_ns: u64,
+    declared_latency_ns: u64,
     /// The lookahead, if the wire leaves its shard.
     min_latency_ns: u64,
     destination: Destination,
@@ -72,6 +73,7 @@ impl Wire {
             is_cut: false,
             loss_rate,
             latency_ns: link.latency_ns,
+            declared_latency_ns: link.latency_ns,
             min_latency_ns: if is_internal { 0 } else { partition.lookahead_ns },
             destination: Destination {
                 shard_index,
@@ -84,6 +86,10 @@ impl Wire {
             jitter_pattern: JitterPattern::Small,
             episode_end_ns: 0,
         }
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        !self.is_cut && self.loss_rate == 0.0 && self.latency_ns <= self.declared_latency_ns
     }
 
     /// Returns when the host sends `slot`, on its own clock.

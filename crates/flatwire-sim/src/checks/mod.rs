@@ -2,4 +2,5 @@
 
 pub(crate) mod booking;
 pub(crate) mod ledger;
+pub(crate) mod recovery;
 pub(crate) mod schedule;

@@ -28,11 +28,16 @@ pub enum Profile {
     /// Faults of planners and their disks, while flows open and close.
     PlannerFaults,
     AllFaults,
+    /// Several times as many faults, most of which overlap.
+    DenseFaults,
 }
 
 impl Profile {
     /// Returns the profile of `seed`. Consecutive seeds take turns.
     pub fn from_seed(seed: u64) -> Self {
+        if seed % 32 == 15 {
+            return Self::DenseFaults;
+        }
         [Self::Saturation, Self::NetworkFaults, Self::PlannerFaults, Self::AllFaults]
             [(seed % 4) as usize]
     }
@@ -83,6 +88,10 @@ fn choose_fault_sources(profile: Profile, random: &mut Random) -> Vec<DrawAction
     if profile != Profile::NetworkFaults {
         add_sources(draw_planner_actions, 1..3);
         add_sources(draw_disk_actions, 0..2);
+    }
+    if profile == Profile::DenseFaults {
+        add_sources(draw_network_actions, 5..20);
+        add_sources(draw_planner_actions, 1..6);
     }
     sources
 }

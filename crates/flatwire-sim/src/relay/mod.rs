@@ -6,6 +6,7 @@ mod pacer;
 use std::collections::{BTreeMap, VecDeque};
 
 use flatwire_crypto::PrivateKey;
+use flatwire_model::timing::CLOCK_DRIFT_PPM;
 use flatwire_model::{NS_PER_S, PortIndex, RelayId};
 use flatwire_node::RelayCore;
 use flatwire_proto::Forwarder;
@@ -73,8 +74,11 @@ impl RelayHost {
         }
     }
 
-    pub fn is_running(&self) -> bool {
+    /// Returns whether no lasting fault affects the relay or its outgoing wires.
+    pub fn is_healthy(&self) -> bool {
         self.process.is_some()
+            && self.clock.get_drift_ppm().abs() as u64 <= CLOCK_DRIFT_PPM
+            && self.wires.iter().all(Wire::is_healthy)
     }
 
     pub fn is_link_in_service(&self, port: PortIndex) -> bool {
@@ -127,7 +131,7 @@ impl RelayHost {
     }
 
     pub fn pause_process(&mut self, resume_ns: u64) {
-        if self.is_running() {
+        if self.process.is_some() {
             self.resume_ns = self.resume_ns.max(Some(resume_ns));
             self.wake_ns = self.wake_ns.max(resume_ns);
         }

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use flatwire_model::{Grant, NS_PER_MS, NS_PER_S, NodeId, RelayId};
+use flatwire_model::{DirectedLinkId, Grant, NS_PER_MS, NS_PER_S, NodeId, RelayId};
+use flatwire_planner::LedgerState;
 use flatwire_replay::{History, create_admission_rows, get_drain_timeout_ns};
 use flatwire_report::Check;
 use flatwire_report::history::audit_history_rows;
@@ -10,6 +11,8 @@ use flatwire_report::history::audit_history_rows;
 use super::{BOOT_NS, POLL_INTERVAL_NS, Simulation};
 use crate::checks::booking::find_peak_load;
 use crate::checks::ledger::find_ledger_errors;
+use crate::checks::recovery::find_recovery_errors;
+use crate::relay::RelayHost;
 use crate::{Counters, SimulationResult};
 
 /// Time after the replay within which closed flows and replaced routes must be released.
@@ -35,7 +38,7 @@ impl Simulation {
         {
             self.advance_time(self.now_ns + POLL_INTERVAL_NS);
         }
-        let ledger_check = self.wait_for_ledger();
+        let state_check = self.wait_for_final_state();
         let (counters, booking_check) = self.stop_relays();
         let schedule_check = Check {
             name: "link schedules".to_owned(),
@@ -53,7 +56,7 @@ impl Simulation {
             History::new(&scenario, &observations).iter_rows(),
         )
         .expect("the replay records only flows and messages of the scenario");
-        let checks = vec![schedule_check, booking_check, ledger_check];
+        let checks = vec![schedule_check, booking_check, state_check];
         SimulationResult {
             scenario,
             options,
@@ -66,29 +69,48 @@ impl Simulation {
         }
     }
 
-    /// Returns the relays that `start` reaches over links that are in service at both ends.
-    fn find_reachable_relays(&self, start: RelayId) -> BTreeSet<RelayId> {
+    /// Returns whether both ends of the link of `direction` have it in service.
+    fn is_in_service(&self, direction: DirectedLinkId) -> bool {
         let network = &self.scenario.network;
-        let is_in_service = |direction| {
+        [direction, direction.to_reverse()].into_iter().all(|direction| {
             let (shard_index, relay_index) =
                 self.partition.locations[network.get_sender(direction).to_index()];
             self.shards[shard_index].relays[relay_index]
                 .is_link_in_service(network.get_port(direction))
-        };
+        })
+    }
+
+    /// Describes what has not recovered although every relay and wire is healthy.
+    fn list_recovery_errors(&self, ledger: &LedgerState) -> Vec<String> {
+        if !self.shards.iter().flat_map(|shard| &shard.relays).all(RelayHost::is_healthy) {
+            return Vec::new();
+        }
+        let network = &self.scenario.network;
+        (network.iter_directions())
+            .filter(|&direction| !self.is_in_service(direction))
+            .map(|direction| {
+                format!("link {} stays out of service", network.format_direction(direction))
+            })
+            .chain(find_recovery_errors(ledger, &self.scenario, &self.observations))
+            .collect()
+    }
+
+    /// Returns the relays that `start` reaches over links in service.
+    fn find_reachable_relays(&self, start: RelayId) -> BTreeSet<RelayId> {
+        let network = &self.scenario.network;
         let (mut reachable, mut stack) = (BTreeSet::new(), vec![start]);
         while let Some(relay) = stack.pop() {
             if reachable.insert(relay) {
                 let ports = network.get_relay(relay).ports.iter();
-                let directions =
-                    ports.filter(|id| is_in_service(**id) && is_in_service(id.to_reverse()));
+                let directions = ports.filter(|&&direction| self.is_in_service(direction));
                 stack.extend(directions.map(|&direction| network.get_receiver(direction)));
             }
         }
         reachable
     }
 
-    /// Returns the errors of the leader's ledger, or `None` if a fault leaves the grid without one.
-    fn inspect_ledger(&mut self) -> Option<Vec<String>> {
+    /// Returns the errors of the grid's state, or `None` if a fault leaves it without a leader.
+    fn inspect_final_state(&mut self) -> Option<Vec<String>> {
         for shard in &mut self.shards {
             self.observations.extend(shard.replay.drain_observations());
         }
@@ -108,16 +130,17 @@ impl Simulation {
         let reachable = self.find_reachable_relays(get_relay(leader.id));
         let admissions = create_admission_rows(&self.scenario, &self.observations);
         Some(leader.get_handle()?.read_state(|state| {
-            find_ledger_errors(state, &self.scenario, &admissions, |relay| {
+            let ledger_errors = find_ledger_errors(state, &self.scenario, &admissions, |relay| {
                 reachable.contains(&relay)
-            })
+            });
+            [ledger_errors, self.list_recovery_errors(state)].concat()
         }))
     }
 
-    fn wait_for_ledger(&mut self) -> Check {
+    fn wait_for_final_state(&mut self) -> Check {
         let end_ns = self.now_ns + RELEASE_TIMEOUT_NS;
         let (has_passed, detail) = loop {
-            match self.inspect_ledger().as_deref() {
+            match self.inspect_final_state().as_deref() {
                 None => {
                     break (true, "not checked: the faults leave no leader at the end".to_owned());
                 }
@@ -130,7 +153,7 @@ impl Simulation {
                 Some(_) => self.advance_time(self.now_ns + RELEASE_POLL_INTERVAL_NS),
             }
         };
-        Check { name: "ledger".to_owned(), has_passed, detail }
+        Check { name: "final state".to_owned(), has_passed, detail }
     }
 
     /// Collects the counters and records of all relays, and checks the records for double-booking.

@@ -41,8 +41,8 @@ fn protocol_bugs_are_detected_under_faults() {
         (PlantedBug::MissingRoute, "OwedMiss"),
         (PlantedBug::AgeReset, "LateDelivery"),
         (PlantedBug::Truncation, "Corruption"),
-        (PlantedBug::LostClose, "ledger"),
-        (PlantedBug::IgnoredSync, "ledger"),
+        (PlantedBug::LostClose, "final state"),
+        (PlantedBug::IgnoredSync, "final state"),
         (PlantedBug::LoadDependentSlots, "link schedules"),
     ];
     assert_detected(&cases, |bug| {
