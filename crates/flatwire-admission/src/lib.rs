@@ -8,6 +8,7 @@ mod demand;
 mod explain;
 mod ledger;
 mod link;
+mod moves;
 mod plan;
 mod repair;
 mod search;
@@ -19,6 +20,7 @@ pub use demand::Traffic;
 pub use explain::BoundExplanation;
 pub use ledger::{Ledger, Purpose};
 pub use link::{MAX_RATE_PERCENT, RESERVED_PERCENT};
+pub use moves::{MoveCandidates, find_moves};
 pub use plan::{
     ForecastFlow, Plan, PlanError, PlanOptions, Progress, RestorationGap, choose_schedules,
     find_upgrades, fit_schedule,

@@ -1,0 +1,92 @@
+//! Makes room for a refused flow by moving admitted flows off its limiting link, make before break.
+
+use std::sync::Arc;
+
+use flatwire_model::{DirectedLinkId, FlowSpec, Grant, Network, Refusal};
+
+use crate::{
+    Ledger, Outages, Purpose, Repair, check_bound, find_placement, find_repair, needs_repair,
+};
+
+/// Most flows for which other routes are searched on behalf of one request.
+const MAX_CANDIDATE_COUNT: usize = 32;
+
+/// A limiting link direction and the flows that could leave it.
+#[derive(Clone, Debug)]
+pub struct MoveCandidates {
+    direction: DirectedLinkId,
+    grants: Vec<Arc<Grant>>,
+}
+
+impl MoveCandidates {
+    /// Selects those of `grants` with the smallest budgets on the link that `refusal` names, since
+    /// their demand counts in the most windows. Returns `None` if `refusal` names no link.
+    pub fn select<'a>(
+        network: &Network,
+        refusal: &Refusal,
+        grants: impl Iterator<Item = &'a Arc<Grant>>,
+    ) -> Option<Self> {
+        let Refusal::Capacity { link } = refusal else { return None };
+        let (sender, receiver) = link.split_once('>')?;
+        let direction =
+            network.find_direction(network.find_relay(sender)?, network.find_relay(receiver)?)?;
+        let find_budget = |grant: &'a Arc<Grant>| {
+            let mut hops = grant.iter_routes().flat_map(|route| route.iter_hops());
+            hops.find(|hop| hop.direction == direction).map(|hop| (hop.budget.0, grant))
+        };
+        let mut users: Vec<_> = grants.filter_map(find_budget).collect();
+        users.sort_by_key(|(budget, _)| *budget);
+        let grants = users.into_iter().take(MAX_CANDIDATE_COUNT).map(|(_, grant)| grant.clone());
+        Some(Self { direction, grants: grants.collect() })
+    }
+}
+
+/// Finds reroutes after whose hold time `spec` fits. Their added routes fit together, beside the
+/// routes that they replace, and each flow keeps its bound and its protection.
+pub fn find_moves(
+    ledger: &Ledger,
+    outages: &Outages,
+    spec: &FlowSpec,
+    candidates: &MoveCandidates,
+) -> Option<Vec<(Arc<Grant>, Repair)>> {
+    let mut avoided = outages.clone();
+    avoided.directions.insert(candidates.direction);
+    let (mut during_hold, mut after_hold) = (ledger.clone(), ledger.clone());
+    let mut moves = Vec::new();
+    for grant in &candidates.grants {
+        let Some(repair) = find_repair(&during_hold, &avoided, grant) else { continue };
+        if !preserves_guarantees(ledger.network(), &avoided, grant, &repair)
+            || during_hold.book_routes(&grant.spec, &repair.added, Purpose::Setup).is_err()
+        {
+            continue;
+        }
+        after_hold.book_routes(&grant.spec, &repair.added, Purpose::Setup).ok()?;
+        after_hold.release_routes(&grant.spec, &repair.removed);
+        moves.push((grant.clone(), repair));
+        if find_placement(&after_hold, outages, spec).is_ok() {
+            return Some(moves);
+        }
+    }
+    None
+}
+
+/// Unlike a failed route, a replaced one still delivers messages, which the egress resequences with
+/// those of the new routes. The bound must therefore hold for all of them together.
+fn preserves_guarantees(
+    network: &Network,
+    avoided: &Outages,
+    grant: &Grant,
+    repair: &Repair,
+) -> bool {
+    let mut moved = Grant { legs: repair.legs.clone(), ..grant.clone() };
+    if needs_repair(network, avoided, &moved)
+        || repair.added.iter().any(|route| route.paths.len() > 1)
+    {
+        return false;
+    }
+    for (leg, old_leg) in moved.legs.iter_mut().zip(&grant.legs) {
+        leg.routes
+            .extend(old_leg.routes.iter().filter(|route| repair.removed.contains(route)).cloned());
+    }
+    check_bound(network, &moved).is_ok()
+}
