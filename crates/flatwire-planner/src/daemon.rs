@@ -11,6 +11,7 @@ use flatwire_model::{Network, PlannerId};
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::backup::{BackupServer, send_backup};
 use crate::{PlannerError, PlannerHandle, PlannerOptions, Storage, start_planner};
 
 /// The file in the state directory that holds the [`RoleStatus`].
@@ -47,10 +48,12 @@ pub fn run_planner(
         let mut interrupt = signal(SignalKind::interrupt())?;
         let (outbound, inbound) = connect_to_relay(config.relay_socket.clone(), options.id);
         let mut planner = start_planner(options, storage, inbound, outbound);
+        let backup_server = BackupServer::bind(&config.node.state_directory)?;
         let mut status = RoleStatus::default();
         loop {
             tokio::select! {
                 error = planner.wait_for_failure() => return Err(error),
+                Ok(stream) = backup_server.accept_client() => send_backup(&planner, stream),
                 _ = terminate.recv() => return Ok(()),
                 _ = interrupt.recv() => return Ok(()),
                 () = tokio::time::sleep(STATUS_INTERVAL) => {}

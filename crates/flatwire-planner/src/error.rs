@@ -23,6 +23,16 @@ pub enum PlannerError {
     Malformed(&'static str),
     #[error("the stored flows do not pass the admission test")]
     Overbooked(#[from] Refusal),
+    #[error("the file is not a ledger backup, or is truncated or damaged")]
+    InvalidBackup,
+    #[error("the backup does not fit network version {version}: {refusal}")]
+    IncompatibleBackup { version: u64, refusal: Refusal },
+    #[error("cannot connect to the running planner")]
+    NotRunning(#[source] io::Error),
+    #[error(
+        "the planner sent no backup: it has not caught up with a leader, or the caller is neither root nor the owner of the state directory"
+    )]
+    BackupRefused,
     #[error("database error")]
     Database(#[from] redb::Error),
     #[error("consensus stopped: {0}")]

@@ -3,12 +3,15 @@
 //! [`start_planner`] runs one replica on the caller's tokio runtime, with a [`Storage`] and a pair
 //! of datagram channels. `docs/planner.md` describes the protocol.
 
+mod backup;
 mod boot;
 mod clock;
 mod daemon;
 mod epoch;
 mod error;
 mod executor;
+#[doc(hidden)]
+pub mod fuzz;
 mod leader;
 mod ledger;
 mod node;
@@ -17,6 +20,7 @@ mod rpc;
 mod service;
 mod storage;
 
+pub use backup::Backup;
 pub use daemon::{RoleStatus, STATUS_FILE_NAME, run_planner};
 pub use error::PlannerError;
 pub use ledger::{FlowPhase, FlowRecord, LedgerState};

@@ -24,7 +24,7 @@ use crate::raft::{LogStore, PeerServer, Raft, Runtime, SharedReplica, StateMachi
 use crate::rpc::{RpcClient, RpcDriver};
 use crate::service::{IncomingRequest, NodeFiles, Resources, Service};
 use crate::storage::Writer;
-use crate::{LedgerState, PlannerError, Storage};
+use crate::{Backup, LedgerState, PlannerError, Storage};
 
 /// Further requests are dropped, and their senders retry after a timeout.
 const MAX_QUEUED_REQUEST_COUNT: usize = 16_384;
@@ -92,6 +92,16 @@ impl PlannerHandle {
         read(&self.replica.lock().state)
     }
 
+    /// Copies the ledger. Returns `None` until the planner has caught up with a leader.
+    pub fn create_backup(&self) -> Option<Backup> {
+        let status = self.get_status();
+        let replica = self.replica.lock();
+        let term = replica.last_applied?.leader_id.term;
+        let is_current =
+            status.is_trusted && status.leader.is_some() && term == status.version.term;
+        is_current.then(|| Backup { term, image: replica.state.to_image() })
+    }
+
     /// Waits until the planner stops by itself, and returns the cause.
     pub async fn wait_for_failure(&mut self) -> PlannerError {
         match self.consensus_task.join_next().await {
@@ -141,13 +151,14 @@ pub fn start_planner(
         executor: executor.clone(),
         gate: gate.clone(),
         files: node_config.map(|config| NodeFiles { config, stored_version: network.version }),
+        refusals: Default::default(),
         replica: replica.clone(),
         rpc: rpc.clone(),
         status: Arc::clone(&status),
     };
     tasks.spawn(Runtime::scope(rng.random(), Service::new(resources).run(relay_requests)));
 
-    let poller = Poller { id, network, rpc, lost_planners };
+    let poller = Poller { id, clock, network, rpc, lost_planners };
     let consensus = run_consensus(poller, gate, storage, replica.clone(), executor);
     let mut consensus_task = JoinSet::new();
     consensus_task.spawn(Runtime::scope(rng.random(), async {

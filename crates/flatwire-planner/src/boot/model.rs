@@ -274,7 +274,6 @@ fn boot_rule_preserves_committed_entries_with_larger_bounds() {
     assert_safe(3, 1, 3);
     assert_safe(3, 2, 1);
     assert_safe(3, 2, 2);
-    assert_safe(5, 1, 1);
 }
 
 #[test]

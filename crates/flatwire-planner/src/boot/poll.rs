@@ -10,6 +10,7 @@ use futures_util::stream::FuturesUnordered;
 
 use super::MemberReport;
 use super::rule::{Clearance, derive_clearance, is_quorum_lost};
+use crate::clock::Clock;
 use crate::raft::{LeaderId, LogId, PeerClient, PeerRequest, list_members};
 use crate::rpc::RpcClient;
 use crate::storage::LedgerId;
@@ -20,6 +21,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) struct Poller {
     pub id: PlannerId,
+    pub clock: Clock,
     pub network: Arc<Network>,
     pub rpc: RpcClient,
     /// Members that the operator has declared lost.
@@ -52,7 +54,7 @@ impl Poller {
                     tracing::warn!(
                         "committed entries may be lost; relays will read their flows again"
                     );
-                    advance_epoch(&mut clearance);
+                    advance_epoch(&mut clearance, self.clock);
                 }
                 return Ok((ledger_id, clearance));
             }
@@ -101,7 +103,7 @@ impl Poller {
         let names: Vec<_> = missing.map(|id| self.get_name(*id)).collect();
         if names.is_empty() {
             tracing::warn!(
-                "no planner holds a ledger; run `flatwire planner init` or `flatwire planner restore`"
+                "no planner holds a ledger; run `flatwire planner init` in a new deployment, else `flatwire planner restore`"
             );
         } else {
             tracing::warn!(
@@ -112,7 +114,7 @@ impl Poller {
 }
 
 /// Moves the vote into the epoch after that of the most advanced log.
-fn advance_epoch(clearance: &mut Clearance<LeaderId, LogId>) {
-    let term = epoch::to_first_value(epoch::from_term(clearance.floor.leader_id.term) + 1);
+fn advance_epoch(clearance: &mut Clearance<LeaderId, LogId>, clock: Clock) {
+    let term = epoch::select_next_term(clearance.floor.leader_id.term, clock.read_unix_time_ms());
     clearance.vote = clearance.vote.max(LeaderId { term, node_id: PlannerId::default() });
 }

@@ -25,7 +25,7 @@ pub(crate) use operations::Submission;
 use outbox::Outbox;
 pub(crate) use outbox::{Delivery, OutgoingRequest, Requester};
 use proposals::{Continuation, Proposals};
-use refusals::RecentRefusals;
+pub(crate) use refusals::RecentRefusals;
 pub(crate) use registration::PageRequest;
 use repair::RepairQueue;
 use search::SearchResult;
@@ -68,11 +68,11 @@ pub(crate) struct Leader {
 impl Leader {
     /// Takes over a ledger that holds every entry of earlier leaders. Batches are numbered from
     /// `first_sequence`.
-    pub fn new(context: &Context, first_sequence: u64) -> Self {
+    pub fn new(context: &Context, first_sequence: u64, refusals: RecentRefusals) -> Self {
         let mut leader = Self {
             proposals: Proposals::new(context, first_sequence),
             pending_changes: HashMap::new(),
-            refusals: RecentRefusals::default(),
+            refusals,
             sequencer: Sequencer::new(context.state),
             repairs: RepairQueue::default(),
             installer: Installer::default(),
@@ -171,9 +171,14 @@ impl Leader {
                     self.proposals.push_command(Command::Book(Arc::new(grant)));
                 }
                 SearchResult::Refused(open, refusal) => {
-                    if let Some(open) = self.sequencer.postpone_open(context, open, &refusal) {
+                    if let Some(open) = self.sequencer.postpone_open(context, open, &refusal)
+                        && let Some(open) = self.sequencer.request_moves(context, open, &refusal)
+                    {
                         self.start_refusal(open.name, open.spec, refusal);
                     }
+                }
+                SearchResult::Unmovable(open, refusal) => {
+                    self.start_refusal(open.name, open.spec, refusal)
                 }
                 SearchResult::Repaired(grant, repair) => {
                     let (flow, version) = (grant.flow, grant.version);

@@ -42,11 +42,7 @@ impl Leader {
     ) {
         let requester = submission.requester;
         if let Some(refusal) = self.refusals.get(&requester) {
-            return self.outbox.queue_result(
-                requester,
-                OperationResult::Refused(refusal.clone()),
-                None,
-            );
+            return self.outbox.queue_result(requester, OperationResult::Refused(refusal), None);
         }
         let key = match &submission.operation {
             Operation::Open { name, spec, .. } => (spec.source, name.clone()),
@@ -112,9 +108,12 @@ impl Leader {
         self.pending_changes.insert(key, PendingChange { requester, deferred: Vec::new() });
         let verdict = check_request(context.state, requester.relay, &name, &spec);
         match verdict.and_then(|()| self.sequencer.check_queue_length(spec.class)) {
-            Ok(()) => {
-                self.sequencer.push_open(QueuedOpen { name, spec, arrival_ns: context.now_ns })
-            }
+            Ok(()) => self.sequencer.push_open(QueuedOpen {
+                name,
+                spec,
+                arrival_ns: context.now_ns,
+                has_moved_flows: false,
+            }),
             Err(refusal) => self.start_refusal(name, spec, refusal),
         }
     }

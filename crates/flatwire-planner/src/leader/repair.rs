@@ -51,6 +51,10 @@ impl RepairQueue {
         !self.urgent.is_empty()
     }
 
+    pub fn is_in_progress(&self, flow: FlowId) -> bool {
+        self.in_progress.contains_key(&flow)
+    }
+
     pub fn note_release(&mut self, has_released_capacity: bool) {
         self.has_released_capacity |= has_released_capacity;
     }
@@ -131,6 +135,10 @@ impl RepairQueue {
     }
 
     pub fn start_reroute(&mut self, added: Reservation) {
+        // A flow that is moved for another may be queued. It is checked again after the reroute.
+        for queue in [&mut self.urgent, &mut self.retrying, &mut self.deferred] {
+            queue.remove(&(added.grant.spec.class, added.grant.flow));
+        }
         self.in_progress.insert(added.grant.flow, Some(added));
     }
 

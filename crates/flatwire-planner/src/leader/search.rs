@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use flatwire_admission::{
-    Ledger, Outages, Placement, Purpose, Repair, find_placement, find_repair,
+    Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, find_moves, find_placement,
+    find_repair,
 };
 use flatwire_model::{FlowSpec, Grant, Refusal};
 
@@ -19,6 +20,8 @@ pub(super) struct QueuedOpen {
     pub name: String,
     pub spec: FlowSpec,
     pub arrival_ns: u64,
+    /// Whether other flows were rerouted for it, so that it waits for their old routes' release.
+    pub has_moved_flows: bool,
 }
 
 pub(super) enum SearchTask {
@@ -26,9 +29,18 @@ pub(super) enum SearchTask {
     Repair(Arc<Grant>),
 }
 
+/// A search for reroutes that make room for an open that would otherwise get `refusal`.
+pub(super) struct MoveTask {
+    pub open: QueuedOpen,
+    pub refusal: Refusal,
+    pub candidates: Option<MoveCandidates>,
+}
+
 pub(super) enum SearchResult {
     Placed(QueuedOpen, Placement),
     Refused(QueuedOpen, Refusal),
+    /// No reroutes make room for the open.
+    Unmovable(QueuedOpen, Refusal),
     Repaired(Arc<Grant>, Repair),
     Unrepaired(Arc<Grant>),
 }
@@ -39,6 +51,7 @@ pub(crate) struct SearchJob {
     pub(super) released: Vec<Reservation>,
     pub(super) outages: Arc<Outages>,
     pub(super) tasks: Vec<SearchTask>,
+    pub(super) move_task: Option<Box<MoveTask>>,
 }
 
 /// The speculative ledger with every successful result booked.
@@ -49,7 +62,7 @@ pub(crate) struct SearchOutput {
 
 impl SearchJob {
     pub fn run_searches(self, executor: &Executor) -> SearchOutput {
-        let Self { mut ledger, released, outages, tasks } = self;
+        let Self { mut ledger, released, outages, tasks, move_task } = self;
         for Reservation { grant, routes } in &released {
             ledger.release_routes(&grant.spec, routes);
         }
@@ -67,7 +80,25 @@ impl SearchJob {
                 results.push(result);
             }
         }
+        if let Some(task) = move_task {
+            task.search_moves(&mut ledger, &outages, &mut results);
+        }
         SearchOutput { ledger, results }
+    }
+}
+
+impl MoveTask {
+    fn search_moves(self, ledger: &mut Ledger, outages: &Outages, results: &mut Vec<SearchResult>) {
+        let Self { open, refusal, candidates } = self;
+        let moves =
+            candidates.and_then(|candidates| find_moves(ledger, outages, &open.spec, &candidates));
+        let Some(moves) = moves else {
+            return results.push(SearchResult::Unmovable(open, refusal));
+        };
+        let reroutes =
+            moves.into_iter().map(|(grant, repair)| SearchResult::Repaired(grant, repair));
+        results.extend(reroutes.filter(|reroute| reroute.book_routes(ledger).is_ok()));
+        results.push(SearchResult::Refused(QueuedOpen { has_moved_flows: true, ..open }, refusal));
     }
 }
 
@@ -103,7 +134,7 @@ impl SearchResult {
             Self::Repaired(grant, repair) => {
                 ledger.book_routes(&grant.spec, &repair.added, Purpose::Restoration)
             }
-            Self::Refused(..) | Self::Unrepaired(_) => Ok(()),
+            Self::Refused(..) | Self::Unmovable(..) | Self::Unrepaired(_) => Ok(()),
         }
     }
 }

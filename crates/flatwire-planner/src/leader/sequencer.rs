@@ -3,12 +3,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use flatwire_admission::Ledger;
+use flatwire_admission::{Ledger, MoveCandidates};
 use flatwire_model::{FlowClass, FlowId, NS_PER_MS, NS_PER_S, Refusal};
 
 use super::Context;
 use super::repair::RepairQueue;
-use super::search::{QueuedOpen, SearchJob, SearchTask};
+use super::search::{MoveTask, QueuedOpen, SearchJob, SearchTask};
 use crate::epoch;
 use crate::ledger::{LedgerState, Reservation};
 
@@ -23,6 +23,11 @@ const SETTLING_TIME_NS: u64 = 500 * NS_PER_MS;
 const POSTPONEMENT_NS: u64 = 100 * NS_PER_MS;
 const MAX_TOTAL_POSTPONEMENT_NS: u64 = 2 * NS_PER_S;
 
+/// A search for moves scans all flows and costs up to 64 route searches, so its rate is limited.
+const MOVE_INTERVAL_NS: u64 = 50 * NS_PER_MS;
+/// Further trips and alarms are refused without a search for moves.
+const MAX_MOVE_REQUEST_COUNT: usize = 4;
+
 pub(super) struct Sequencer {
     /// `None` while a job has the ledger.
     ledger: Option<Ledger>,
@@ -30,6 +35,9 @@ pub(super) struct Sequencer {
     released: Vec<Reservation>,
     queues: BTreeMap<FlowClass, VecDeque<QueuedOpen>>,
     postponed: VecDeque<(u64, QueuedOpen)>,
+    move_requests: VecDeque<(QueuedOpen, Refusal)>,
+    next_move_ns: u64,
+    move_timer_ns: Option<u64>,
     next_flow: u64,
 }
 
@@ -40,6 +48,9 @@ impl Sequencer {
             released: Vec::new(),
             queues: BTreeMap::new(),
             postponed: VecDeque::new(),
+            move_requests: VecDeque::new(),
+            next_move_ns: 0,
+            move_timer_ns: None,
             next_flow: state.get_next_flow().0,
         }
     }
@@ -55,42 +66,89 @@ impl Sequencer {
         self.queues.entry(open.spec.class).or_default().push_back(open);
     }
 
-    /// Schedules another search if `refusal` may be due to an outage that is about to end, as while
-    /// links come up after a cold start. Otherwise returns `open`.
+    /// Schedules another search if `refusal` may be temporary: links may be about to enter service,
+    /// as after a cold start, or moved flows about to release capacity. Otherwise returns `open`.
     pub fn postpone_open(
         &mut self,
         context: &Context,
         open: QueuedOpen,
         refusal: &Refusal,
     ) -> Option<QueuedOpen> {
-        let depends_on_outages = match refusal {
-            Refusal::NoRoute { .. } | Refusal::Deadline { .. } => true,
-            Refusal::Capacity { .. } => open.spec.class <= FlowClass::Alarm,
+        let is_urgent = open.spec.class <= FlowClass::Alarm;
+        let has_outages = !context.outages.directions.is_empty();
+        let is_unsettled = context.now_ns < context.outage_change_ns + SETTLING_TIME_NS;
+        let may_be_temporary = match refusal {
+            Refusal::NoRoute { .. } | Refusal::Deadline { .. } => {
+                is_unsettled || is_urgent && has_outages
+            }
+            Refusal::Capacity { .. } => is_urgent && is_unsettled || open.has_moved_flows,
             _ => false,
         };
-        let last_attempt_ns = (context.outage_change_ns + SETTLING_TIME_NS)
-            .min(open.arrival_ns + MAX_TOTAL_POSTPONEMENT_NS);
-        if !depends_on_outages || context.now_ns >= last_attempt_ns {
+        if !may_be_temporary || context.now_ns >= open.arrival_ns + MAX_TOTAL_POSTPONEMENT_NS {
             return Some(open);
         }
         self.postponed.push_back((context.now_ns + POSTPONEMENT_NS, open));
         None
     }
 
+    /// Schedules a search for reroutes that make room for a trip or alarm. Otherwise returns `open`.
+    pub fn request_moves(
+        &mut self,
+        context: &Context,
+        open: QueuedOpen,
+        refusal: &Refusal,
+    ) -> Option<QueuedOpen> {
+        let is_eligible = open.spec.class <= FlowClass::Alarm
+            && matches!(refusal, Refusal::Capacity { .. })
+            && !open.has_moved_flows;
+        let has_time = context.now_ns < open.arrival_ns + MAX_TOTAL_POSTPONEMENT_NS;
+        if !is_eligible || !has_time || self.move_requests.len() >= MAX_MOVE_REQUEST_COUNT {
+            return Some(open);
+        }
+        self.move_requests.push_back((open, refusal.clone()));
+        None
+    }
+
+    /// Takes the next request for moves. Only flows with no change in progress are candidates.
+    fn take_move_task(
+        &mut self,
+        context: &Context,
+        repairs: &RepairQueue,
+    ) -> Option<Box<MoveTask>> {
+        let is_due = context.now_ns >= self.next_move_ns && !repairs.has_urgent_flows();
+        let (open, refusal) = self.move_requests.pop_front_if(|_| is_due)?;
+        self.next_move_ns = context.now_ns + MOVE_INTERVAL_NS;
+        let settled = context.state.iter_flows().filter(|record| {
+            record.unconfirmed_relays.is_empty() && !repairs.is_in_progress(record.grant.flow)
+        });
+        let candidates = MoveCandidates::select(
+            context.state.get_network(),
+            &refusal,
+            settled.map(|record| &record.grant),
+        );
+        Some(Box::new(MoveTask { open, refusal, candidates }))
+    }
+
     /// Queues the postponed opens that are due.
     pub fn resume_opens(&mut self, now_ns: u64) {
+        let is_waiting = !self.move_requests.is_empty() && now_ns < self.next_move_ns;
+        self.move_timer_ns = is_waiting.then_some(self.next_move_ns);
         while let Some((_, open)) = self.postponed.pop_front_if(|(due_ns, _)| *due_ns <= now_ns) {
             self.push_open(open);
         }
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.postponed.front().map(|(due_ns, _)| *due_ns)
+        self.postponed
+            .front()
+            .map(|(due_ns, _)| *due_ns)
+            .into_iter()
+            .chain(self.move_timer_ns)
+            .min()
     }
 
     pub fn allocate_flow(&mut self, context: &Context) -> FlowId {
-        let flow =
-            self.next_flow.max(epoch::to_first_value(epoch::from_term(context.version.term)));
+        let flow = self.next_flow.max(epoch::to_first_flow(epoch::from_term(context.version.term)));
         self.next_flow = flow + 1;
         FlowId(flow)
     }
@@ -116,7 +174,8 @@ impl Sequencer {
             let open_count = queue.len().min(max_task_count - tasks.len());
             tasks.extend(queue.drain(..open_count).map(SearchTask::Open));
         }
-        if tasks.is_empty() && self.released.len() < MAX_JOB_TASK_COUNT {
+        let move_task = self.take_move_task(context, repairs);
+        if tasks.is_empty() && move_task.is_none() && self.released.len() < MAX_JOB_TASK_COUNT {
             return None;
         }
         let released = std::mem::take(&mut self.released);
@@ -124,6 +183,7 @@ impl Sequencer {
             ledger: self.ledger.take()?,
             released,
             outages: context.outages.clone(),
+            move_task,
             tasks,
         })
     }

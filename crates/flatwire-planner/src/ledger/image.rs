@@ -8,7 +8,7 @@ use flatwire_model::{FlowId, Network, Refusal, RelayId};
 use serde::{Deserialize, Serialize};
 
 use super::tombstones::Tombstone;
-use super::{FlowRecord, LedgerState, NetworkUpdate, Registration};
+use super::{FlowPhase, FlowRecord, LedgerState, NetworkUpdate, Registration};
 
 /// A [`LedgerState`] without the indices and link demand, which are derived from the rest.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +20,12 @@ pub(crate) struct LedgerImage {
     tombstones: Vec<Tombstone>,
     flows: Vec<FlowRecord>,
     network_update: NetworkUpdate,
+}
+
+impl LedgerImage {
+    pub fn count_open_flows(&self) -> usize {
+        self.flows.iter().filter(|record| record.phase != FlowPhase::Stopping).count()
+    }
 }
 
 impl LedgerState {

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use apply::{AppliedBatch, Rejection};
 pub(crate) use command::{Batch, Command};
 
+pub(crate) use image::LedgerImage;
 use network_update::NetworkUpdate;
 pub(crate) use record::{FlowKey, Reservation, create_flow_key, iter_egresses, iter_source_relays};
 pub use record::{FlowPhase, FlowRecord};

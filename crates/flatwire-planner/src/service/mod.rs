@@ -26,7 +26,7 @@ use tenure::{Tenure, TenureEvent};
 use crate::boot::BootGate;
 use crate::clock::Clock;
 use crate::executor::Executor;
-use crate::leader::{Context, PageRequest, Requester, Submission};
+use crate::leader::{Context, PageRequest, RecentRefusals, Requester, Submission};
 use crate::ledger::{Command, LedgerState};
 use crate::raft::{Replica, SharedReplica};
 use crate::rpc::RpcClient;
@@ -50,6 +50,7 @@ pub(crate) struct Resources {
     pub executor: Executor,
     pub gate: BootGate,
     pub files: Option<NodeFiles>,
+    pub refusals: RecentRefusals,
     pub replica: SharedReplica,
     pub rpc: RpcClient,
     pub status: Arc<Mutex<PlannerStatus>>,
@@ -179,14 +180,7 @@ impl Service {
                 metrics.current_leader.filter(|leader| *leader != self.resources.id);
         }
         if is_leader && self.tenure.is_none() && now_ns >= self.next_tenure_ns {
-            let Resources { rpc, executor, .. } = &self.resources;
-            self.tenure = Some(Tenure::new(
-                raft,
-                leader_id,
-                self.next_sequence,
-                rpc.clone(),
-                executor.clone(),
-            ));
+            self.tenure = Some(Tenure::new(raft, leader_id, self.next_sequence, &self.resources));
             self.status.leader = None;
         }
     }

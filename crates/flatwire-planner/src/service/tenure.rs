@@ -11,9 +11,12 @@ use openraft::raft::WriteOption;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use super::Resources;
 use super::network_update::PendingUpdate;
 use crate::executor::Executor;
-use crate::leader::{Context, Delivery, Leader, OutgoingRequest, Output, SearchJob, SearchOutput};
+use crate::leader::{
+    Context, Delivery, Leader, OutgoingRequest, Output, RecentRefusals, SearchJob, SearchOutput,
+};
 use crate::ledger::{AppliedBatch, Batch};
 use crate::raft::{LeaderId, Raft};
 use crate::rpc::RpcClient;
@@ -48,16 +51,11 @@ pub(super) struct Tenure {
     tasks: JoinSet<()>,
     rpc: RpcClient,
     executor: Executor,
+    refusals: RecentRefusals,
 }
 
 impl Tenure {
-    pub fn new(
-        raft: Raft,
-        leader_id: LeaderId,
-        sequence: u64,
-        rpc: RpcClient,
-        executor: Executor,
-    ) -> Self {
+    pub fn new(raft: Raft, leader_id: LeaderId, sequence: u64, resources: &Resources) -> Self {
         let (event_sender, events) = mpsc::unbounded_channel();
         let (batches, batch_receiver) = mpsc::unbounded_channel();
         let _ = batches.send(Batch { sequence, ..Batch::default() });
@@ -78,8 +76,9 @@ impl Tenure {
             event_sender,
             batches,
             tasks,
-            rpc,
-            executor,
+            rpc: resources.rpc.clone(),
+            executor: resources.executor.clone(),
+            refusals: resources.refusals.clone(),
         }
     }
 
@@ -108,7 +107,7 @@ impl Tenure {
                 leader.handle_applied(context, applied)
             }
             None => {
-                self.leader = Some(Leader::new(context, self.next_sequence));
+                self.leader = Some(Leader::new(context, self.next_sequence, self.refusals.clone()));
                 self.announce_leadership(context);
             }
         }

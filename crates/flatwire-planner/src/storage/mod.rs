@@ -72,7 +72,7 @@ impl Storage {
         self.write_initial_state(&LedgerState::new(Arc::new(network.clone())), 0)
     }
 
-    /// Stores `state` as the snapshot at the start of the log, in `term`.
+    /// Stores `state` as the snapshot at the start of the log. Elections continue from `term`.
     pub(crate) fn write_initial_state(
         &self,
         state: &LedgerState,
@@ -81,13 +81,13 @@ impl Storage {
         if self.read_value::<LedgerId>(tables::LEDGER_ID_KEY)?.is_some() {
             return Err(PlannerError::AlreadyInitialized);
         }
-        let log_id = LogId::new(LeaderId { term, node_id: Default::default() }, 0);
+        let log_id = LogId::new(LeaderId { term: 0, node_id: Default::default() }, 0);
         let voters = vec![list_members(state.get_network())];
         let membership = Membership::new_with_defaults(voters, BTreeSet::new());
         let last_membership = StoredMembership::new(Some(log_id), membership);
         let meta = SnapshotMeta { last_log_id: Some(log_id), last_membership };
         let image = encode(&state.to_image());
-        let hash = digest(&SHA256, &[&term.to_be_bytes(), image.as_slice()].concat());
+        let hash = digest(&SHA256, &image);
         let ledger_id: &LedgerId = hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
         Ok(self.write_transaction(|transaction| {
             for (chunk_index, chunk) in (0..).zip(image.chunks(SNAPSHOT_CHUNK_BYTES)) {

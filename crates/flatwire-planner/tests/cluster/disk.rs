@@ -9,14 +9,22 @@ use redb::{BackendError, StorageBackend};
 pub struct Disk(Arc<InMemoryBackend>);
 
 impl Disk {
-    /// Returns an independent disk with the same contents.
-    pub fn copy_contents(&self) -> Self {
-        let copy = Self::default();
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let disk = Self::default();
+        disk.set_len(bytes.len() as u64).unwrap();
+        disk.write(0, bytes).unwrap();
+        disk
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = vec![0; self.len().unwrap() as usize];
         self.read(0, &mut bytes).unwrap();
-        copy.set_len(bytes.len() as u64).unwrap();
-        copy.write(0, &bytes).unwrap();
-        copy
+        bytes
+    }
+
+    /// Returns an independent disk with the same contents.
+    pub fn copy_contents(&self) -> Self {
+        Self::from_bytes(&self.to_bytes())
     }
 }
 

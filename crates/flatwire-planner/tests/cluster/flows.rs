@@ -2,7 +2,7 @@
 
 use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_model::{
-    EndpointId, FlowClass, FlowSpec, Grant, NodeId, Protection, Refusal, RelayId,
+    EndpointId, FlowClass, FlowSpec, Grant, NS_PER_MS, NodeId, Protection, Refusal, RelayId,
 };
 use flatwire_planner::FlowPhase;
 
@@ -182,4 +182,39 @@ async fn unprotected_flow_gets_a_new_route() {
     cluster.crash_relay(crashed);
     cluster.wait_until(250, |cluster| !list_route(cluster).contains(&crashed)).await;
     cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn admitted_flows_are_moved_to_make_room_for_an_alarm() {
+    let mut cluster = Cluster::start(create_network(1, 1), 10).await;
+    let spec = FlowSpec {
+        destinations: vec![EndpointId(3)],
+        message_interval_ns: 10 * NS_PER_MS,
+        protection: Protection::None,
+        ..create_spec(FlowClass::Telemetry)
+    };
+    // With the detours down, the telemetry flows fill the direct link.
+    let detours = [2, 4, 5].map(RelayId);
+    detours.iter().for_each(|relay| cluster.crash_relay(*relay));
+    cluster.advance_time(1_000).await;
+    let opens = (0..50).map(|index| create_open_with_spec(&index.to_string(), spec.clone()));
+    let results = cluster.run_operations(opens).await;
+    assert!(matches!(results[49], OperationResult::Refused(Refusal::Capacity { .. })));
+    detours.iter().for_each(|relay| cluster.start_relay(*relay));
+    cluster.advance_time(2_000).await;
+
+    // This deadline permits only the direct link.
+    let urgent = |class| {
+        create_open_with_spec(
+            "urgent",
+            FlowSpec { class, deadline_ns: 12 * NS_PER_MS, ..spec.clone() },
+        )
+    };
+    let refused = cluster.run_operation(INGRESS, urgent(FlowClass::Control)).await;
+    assert_eq!(refused, OperationResult::Refused(Refusal::Capacity { link: "r1>r3".into() }));
+    let flow_count = cluster.read_leader_records().len();
+    expect_grant(cluster.run_operation(INGRESS, urgent(FlowClass::Alarm)).await);
+    let installed = &cluster.relays[&INGRESS].flows;
+    assert_eq!(installed.len(), flow_count + 1);
+    assert!(installed.values().any(|(grant, _)| grant.version > 1));
 }

@@ -5,4 +5,5 @@ mod faults;
 mod flows;
 mod harness;
 mod network;
+mod stored_format;
 mod workload;

@@ -1,11 +1,12 @@
 //! `flatwire planner`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
 use flatwire_config::PlannerConfig;
-use flatwire_planner::Storage;
+use flatwire_config::file::create_secret_file;
+use flatwire_planner::{Backup, Storage};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -31,6 +32,20 @@ pub enum Command {
 pub enum Action {
     /// Create the empty ledger of a new deployment; a planner that joins a running group needs none
     Init,
+    /// Write the ledger of the running planner to a new file
+    Backup {
+        /// The file to create
+        file: PathBuf,
+    },
+    /// Create a ledger from a backup, with all planners stopped and their ledger.redb files removed
+    Restore {
+        /// A file that `flatwire planner backup` wrote
+        #[arg(required_unless_present = "empty")]
+        file: Option<PathBuf>,
+        /// Restore no flows, which closes all flows on the relays
+        #[arg(long, conflicts_with = "file")]
+        empty: bool,
+    },
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -62,6 +77,27 @@ fn run_action(
             Storage::open_directory(state_directory)?.initialize(network.get_network())?;
             println!("Created an empty ledger in {}.", state_directory.display());
         }
+        Some(Action::Backup { file }) => {
+            let backup = Backup::fetch_from_planner(state_directory)?;
+            create_secret_file(&file, &backup.to_bytes())?;
+            println!("Wrote {} flows to {}.", backup.count_open_flows(), file.display());
+        }
+        Some(Action::Restore { file, empty: _ }) => {
+            let network = config.node.load_network()?;
+            let backup = match file {
+                Some(file) => read_backup(&file).with_context(|| file.display().to_string())?,
+                None => Backup::create_empty(network.get_network().clone()),
+            };
+            let flow_count = backup.count_open_flows();
+            Storage::open_directory(state_directory)?.restore_backup(backup, &network)?;
+            println!(
+                "Restored {flow_count} flows. Start all planners; the others copy this ledger."
+            );
+        }
     }
     Ok(())
+}
+
+fn read_backup(file: &Path) -> anyhow::Result<Backup> {
+    Ok(Backup::from_bytes(&std::fs::read(file)?)?)
 }

@@ -1,0 +1,148 @@
+//! Backups of a running planner's ledger, and restoring them.
+//!
+//! A backup file is [`MAGIC`], the format version (4 bytes, big-endian), the SHA-256 of the rest,
+//! and the term and ledger image in postcard encoding.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+use flatwire_config::SignedNetwork;
+use flatwire_control::messages::{decode, encode};
+use flatwire_control::operator::compress_network;
+use flatwire_model::Network;
+use tokio::io::AsyncWriteExt;
+use tokio::net::UnixListener;
+
+use crate::clock::Clock;
+use crate::ledger::{Batch, Command, LedgerImage, Rejection};
+use crate::storage::FORMAT_VERSION;
+use crate::{LedgerState, PlannerError, PlannerHandle, Storage, epoch};
+
+const MAGIC: &[u8] = b"flatwire ledger backup\n";
+const SOCKET_FILE_NAME: &str = "backup.sock";
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A consistent copy of a ledger.
+pub struct Backup {
+    pub(crate) term: u64,
+    pub(crate) image: LedgerImage,
+}
+
+impl Backup {
+    /// Creates a backup without flows, for a deployment that has lost every ledger and backup.
+    pub fn create_empty(network: Arc<Network>) -> Self {
+        Self { term: 0, image: LedgerState::new(network).to_image() }
+    }
+
+    /// Obtains a backup from the running planner that owns `state_directory`.
+    pub fn fetch_from_planner(state_directory: &Path) -> Result<Self, PlannerError> {
+        let directory = File::open(state_directory)?;
+        let mut stream = UnixStream::connect(format_socket_path(&directory))
+            .map_err(PlannerError::NotRunning)?;
+        stream.set_read_timeout(Some(TRANSFER_TIMEOUT))?;
+        let mut bytes = Vec::new();
+        if stream.read_to_end(&mut bytes)? == 0 {
+            return Err(PlannerError::BackupRefused);
+        }
+        Self::from_bytes(&bytes)
+    }
+
+    /// Parses a backup file.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, PlannerError> {
+        let header = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
+        let (version, rest) = header.ok_or(PlannerError::InvalidBackup)?;
+        if u32::from_be_bytes(*version) != FORMAT_VERSION {
+            return Err(PlannerError::UnsupportedFormat(u32::from_be_bytes(*version)));
+        }
+        let parts = rest.split_at_checked(SHA256_OUTPUT_LEN);
+        let verified = parts.filter(|(checksum, body)| digest(&SHA256, body).as_ref() == *checksum);
+        let (term, image) =
+            verified.and_then(|(_, body)| decode(body)).ok_or(PlannerError::InvalidBackup)?;
+        Ok(Self { term, image })
+    }
+
+    /// Returns the contents of a backup file.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let body = encode(&(self.term, &self.image));
+        [MAGIC, &FORMAT_VERSION.to_be_bytes(), digest(&SHA256, &body).as_ref(), &body].concat()
+    }
+
+    /// Counts the flows that are booked or active.
+    pub fn count_open_flows(&self) -> usize {
+        self.image.count_open_flows()
+    }
+}
+
+impl Storage {
+    /// Stores `backup` as the ledger of a new epoch. If the relays' `network` is later than the
+    /// backup's, the ledger adopts it. Fails if the database already holds a ledger.
+    pub fn restore_backup(
+        &self,
+        backup: Backup,
+        network: &SignedNetwork,
+    ) -> Result<(), PlannerError> {
+        let mut state = LedgerState::from_image(backup.image)?;
+        let version = network.get_network().version;
+        if version > state.get_network().version {
+            let commands = vec![
+                Command::UploadNetwork { offset: 0, bytes: compress_network(&network.to_bytes()) },
+                Command::StageNetwork { version, operator: String::new(), is_forced: true },
+            ];
+            let applied = state.apply_batch(Arc::new(Batch { commands, ..Batch::default() }), 0);
+            if let Some(Err(Rejection::Refused(refusal))) = applied.results.into_iter().last() {
+                return Err(PlannerError::IncompatibleBackup { version, refusal });
+            }
+        }
+        let term = epoch::select_next_term(backup.term, Clock::new(true).read_unix_time_ms());
+        self.write_initial_state(&state, term)
+    }
+}
+
+/// Addresses the socket through the directory's descriptor, since a socket path has at most 107 bytes.
+fn format_socket_path(state_directory: &File) -> String {
+    format!("/proc/self/fd/{}/{SOCKET_FILE_NAME}", state_directory.as_raw_fd())
+}
+
+/// Sends a backup to each connection from root or from the owner of the state directory.
+pub(crate) struct BackupServer {
+    listener: UnixListener,
+    owner_uid: u32,
+}
+
+impl BackupServer {
+    /// The caller holds the database's lock, so an existing socket file is stale.
+    pub fn bind(state_directory: &Path) -> io::Result<Self> {
+        let directory = File::open(state_directory)?;
+        let path = format_socket_path(&directory);
+        fs::remove_file(&path).ok();
+        Ok(Self { listener: UnixListener::bind(path)?, owner_uid: directory.metadata()?.uid() })
+    }
+
+    /// Waits for an authorized connection.
+    pub async fn accept_client(&self) -> io::Result<tokio::net::UnixStream> {
+        loop {
+            let (stream, _) = self.listener.accept().await?;
+            let uid = stream.peer_cred()?.uid();
+            let is_authorized = [0, self.owner_uid].contains(&uid);
+            tracing::info!(uid, is_authorized, "ledger backup requested");
+            if is_authorized {
+                return Ok(stream);
+            }
+        }
+    }
+}
+
+/// Writes a backup of `planner` to `stream` in the background, or closes `stream` if there is none.
+pub(crate) fn send_backup(planner: &PlannerHandle, mut stream: tokio::net::UnixStream) {
+    let Some(backup) = planner.create_backup() else { return };
+    tokio::spawn(tokio::time::timeout(TRANSFER_TIMEOUT, async move {
+        stream.write_all(&tokio::task::spawn_blocking(move || backup.to_bytes()).await?).await
+    }));
+}
