@@ -54,6 +54,9 @@ pub enum EdgeInput {
     LinkState {
         down_links: Arc<[LinkId]>,
     },
+    /// The relays that forward but cannot deliver messages yet, in increasing order. Initially none.
+    /// A restarted relay is listed before its links are reported in service.
+    StartingRelays(Arc<[RelayId]>),
     /// The body of a peer's [`RelayControl::send_to_relay`](crate::RelayControl::send_to_relay).
     PeerMessage {
         peer: RelayId,

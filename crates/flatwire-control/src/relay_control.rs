@@ -69,7 +69,9 @@ impl RelayControl {
         body: &[u8],
     ) {
         match decode_body(priority, body) {
-            Some(ControlBody::Flood(packet)) => self.router.handle_flood_packet(port, packet),
+            Some(ControlBody::Flood { is_starting, packet }) => {
+                self.router.handle_flood_packet(port, is_starting, packet)
+            }
             Some(ControlBody::Datagram(datagram)) if self.is_local(datagram.destination) => {
                 self.route_datagram(now_ns, datagram);
             }
@@ -326,5 +328,8 @@ impl RelayControl {
         }
         self.link_reporter.handle_reply(now_ns, request, result == Ok(PlannerReply::Accepted));
         self.agent.handle_reply(now_ns, request, result);
+        if self.agent.is_registered() {
+            self.router.handle_registration();
+        }
     }
 }

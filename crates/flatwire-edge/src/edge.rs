@@ -104,6 +104,7 @@ impl Edge {
             EdgeInput::OperationResult { token, result } => {
                 self.operations.handle_result(context, ingress, token, result)
             }
+            EdgeInput::StartingRelays(relays) => self.handle_starting_relays(now_ns, relays),
             EdgeInput::LinkState { down_links } => {
                 context.down_links = down_links;
                 ingress.report_all_statuses(context, now_ns);

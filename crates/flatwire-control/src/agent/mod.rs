@@ -72,6 +72,10 @@ impl Agent {
         }
     }
 
+    pub fn is_registered(&self) -> bool {
+        self.registration.incarnation.is_some()
+    }
+
     /// Returns the presumed leader.
     pub fn find_target(&self) -> Option<PlannerId> {
         self.leader.find_target(&self.transport)

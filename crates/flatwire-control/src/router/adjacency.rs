@@ -23,6 +23,8 @@ struct SentUpdate {
 /// superseded advertisement is never sent.
 pub struct Adjacency {
     pub unsent_origins: BTreeSet<RelayId>,
+    /// Whether a packet has arrived, and with it the neighbor's `is_starting`.
+    pub is_confirmed: bool,
     in_flight: VecDeque<SentUpdate>,
     pending_acks: Vec<u32>,
     is_sync_due: bool,
@@ -39,6 +41,7 @@ impl Adjacency {
     ) -> Self {
         Self {
             unsent_origins,
+            is_confirmed: false,
             in_flight: VecDeque::new(),
             pending_acks: Vec::new(),
             next_packet_id: first_packet_id,

@@ -1,7 +1,7 @@
 //! The link-state database and its flooding.
 //!
-//! A link is in service unless one of its ends advertises otherwise, so a healthy grid floods
-//! nothing, not even at a cold start.
+//! A link is in service unless one of its ends advertises otherwise, so routes exist from the
+//! first moment of a cold start.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -11,7 +11,8 @@ use flatwire_model::{AdminState, LinkId, NS_PER_MS, Network, PortIndex, RelayId}
 use super::adjacency::Adjacency;
 use super::wire::{Advertisement, FloodPacket};
 
-/// After boot, links have this long to enter service before they are advertised as down.
+/// After boot, links have this long to enter service before they are advertised as down, and
+/// receivers have this long to reconnect before the relay is advertised as ready.
 const BOOT_DELAY_NS: u64 = 500 * NS_PER_MS;
 const MIN_ORIGINATION_INTERVAL_NS: u64 = 10 * NS_PER_MS;
 
@@ -20,6 +21,9 @@ pub struct Flood {
     database: BTreeMap<RelayId, Advertisement>,
     /// One entry for each port that is in service.
     adjacencies: BTreeMap<PortIndex, Adjacency>,
+    /// The end of the boot delay, until it has passed.
+    boot_end_ns: Option<u64>,
+    is_registered: bool,
     is_origination_due: bool,
     next_origination_ns: u64,
     /// Whether the database changed since the owner last cleared this flag.
@@ -32,6 +36,8 @@ impl Flood {
             relay,
             database: BTreeMap::new(),
             adjacencies: BTreeMap::new(),
+            boot_end_ns: Some(now_ns + BOOT_DELAY_NS),
+            is_registered: false,
             is_origination_due: true,
             next_origination_ns: now_ns + BOOT_DELAY_NS,
             is_changed: false,
@@ -48,6 +54,9 @@ impl Flood {
         let Some(&direction) = network.get_relay(self.relay).ports.get(port.to_index()) else {
             return;
         };
+        if is_in_service == self.adjacencies.contains_key(&port) {
+            return;
+        }
         self.is_origination_due = true;
         if is_in_service {
             // Differs from the identifiers of the last adjacency, whose acknowledgements may be late.
@@ -55,7 +64,8 @@ impl Flood {
             let origins = self.database.keys().copied().collect();
             let round_trip_ns = 2 * network.get_link(direction).latency_ns;
             self.adjacencies.insert(port, Adjacency::new(origins, first_packet_id, round_trip_ns));
-        } else if self.adjacencies.remove(&port).is_some() {
+        } else {
+            self.adjacencies.remove(&port);
             // The boot delay is for links that have yet to come up, not for those that fail.
             self.next_origination_ns =
                 self.next_origination_ns.min(now_ns + MIN_ORIGINATION_INTERVAL_NS);
@@ -65,6 +75,40 @@ impl Flood {
     /// Schedules a comparison of the relay's own advertisement with the state of its ports.
     pub fn request_origination(&mut self) {
         self.is_origination_due = true;
+    }
+
+    pub fn handle_registration(&mut self) {
+        self.is_origination_due |= !std::mem::replace(&mut self.is_registered, true);
+    }
+
+    pub fn is_starting(&self) -> bool {
+        !self.is_registered || self.boot_end_ns.is_some()
+    }
+
+    /// Advertises a starting neighbor on its behalf. Its own advertisement would arrive after the
+    /// news that its link is up, because it must first learn its last sequence number.
+    pub fn handle_neighbor_state(&mut self, network: &Network, port: PortIndex, is_starting: bool) {
+        let Some(adjacency) = self.adjacencies.get_mut(&port) else { return };
+        self.is_origination_due |= !std::mem::replace(&mut adjacency.is_confirmed, true);
+        let neighbor = network.get_receiver(network.get_relay(self.relay).ports[port.to_index()]);
+        let stored = self.database.get(&neighbor).copied().unwrap_or_default();
+        if is_starting && !stored.is_starting {
+            let sequence_number = stored.sequence_number.saturating_add(1);
+            self.merge_advertisement(
+                None,
+                neighbor,
+                Advertisement { sequence_number, is_starting, ..stored },
+            );
+        }
+    }
+
+    /// Returns the relays that are advertised as starting, in increasing order.
+    pub fn list_starting_relays(&self) -> Vec<RelayId> {
+        self.database
+            .iter()
+            .filter(|(_, entry)| entry.is_starting)
+            .map(|(&relay, _)| relay)
+            .collect()
     }
 
     pub fn handle_packet(&mut self, port: PortIndex, packet: FloodPacket) {
@@ -117,11 +161,19 @@ impl Flood {
 
     /// Returns the local ports that are out of service now, whether or not that is advertised.
     pub fn compute_down_ports(&self, network: &Network) -> u64 {
+        self.select_ports(network, |adjacency| adjacency.is_none())
+    }
+
+    fn select_ports(
+        &self,
+        network: &Network,
+        is_match: impl Fn(Option<&Adjacency>) -> bool,
+    ) -> u64 {
         let ports = network.get_relay(self.relay).ports.iter().enumerate();
         ports
             .filter(|&(index, &direction)| {
                 network.get_link(direction).state != AdminState::Removed
-                    && !self.adjacencies.contains_key(&PortIndex::from_index(index))
+                    && is_match(self.adjacencies.get(&PortIndex::from_index(index)))
             })
             .fold(0, |mask, (index, _)| mask | 1 << index)
     }
@@ -139,7 +191,10 @@ impl Flood {
     pub fn poll_timeout(&self) -> Option<u64> {
         let timeouts = self.adjacencies.values().map(Adjacency::poll_timeout);
         crate::find_earliest(
-            timeouts.chain([self.is_origination_due.then_some(self.next_origination_ns)]),
+            timeouts.chain([
+                self.boot_end_ns,
+                self.is_origination_due.then_some(self.next_origination_ns),
+            ]),
         )
     }
 
@@ -148,25 +203,29 @@ impl Flood {
         &mut self,
         now_ns: u64,
         network: &Network,
-        mut send_packet: impl FnMut(PortIndex, FloodPacket),
+        mut send_packet: impl FnMut(PortIndex, (bool, FloodPacket)),
     ) {
+        self.is_origination_due |= self.boot_end_ns.take_if(|end_ns| *end_ns <= now_ns).is_some();
+        let is_starting = self.is_starting();
         if self.is_origination_due && now_ns >= self.next_origination_ns {
             self.is_origination_due = false;
             let stored = self.database.get(&self.relay).copied().unwrap_or_default();
-            let down_ports = self.compute_down_ports(network);
-            if down_ports != stored.down_ports {
+            let down_ports = self.select_ports(network, |adjacency| {
+                adjacency.is_none_or(|adjacency| !adjacency.is_confirmed)
+            });
+            if (down_ports, is_starting) != (stored.down_ports, stored.is_starting) {
                 let sequence_number = stored.sequence_number.saturating_add(1);
                 self.merge_advertisement(
                     None,
                     self.relay,
-                    Advertisement { sequence_number, down_ports },
+                    Advertisement { sequence_number, down_ports, is_starting },
                 );
                 self.next_origination_ns = now_ns + MIN_ORIGINATION_INTERVAL_NS;
             }
         }
         for (&port, adjacency) in &mut self.adjacencies {
             while let Some(packet) = adjacency.poll_packet(now_ns, &self.database) {
-                send_packet(port, packet);
+                send_packet(port, (is_starting, packet));
             }
         }
     }

@@ -33,6 +33,7 @@ pub struct Router {
     flood: Flood,
     routes: Routes,
     down_links: Arc<[LinkId]>,
+    starting_relays: Arc<[RelayId]>,
     next_report_ns: u64,
     search_limit: RateLimit,
 }
@@ -45,6 +46,7 @@ impl Router {
             flood: Flood::new(now_ns, relay),
             routes: Routes::new(relay, Vec::new()),
             down_links: Arc::default(),
+            starting_relays: Arc::default(),
             next_report_ns: 0,
             search_limit: SEARCH_LIMIT,
         }
@@ -59,8 +61,13 @@ impl Router {
         self.reset_routes();
     }
 
-    pub fn handle_flood_packet(&mut self, port: PortIndex, packet: FloodPacket) {
+    pub fn handle_flood_packet(&mut self, port: PortIndex, is_starting: bool, packet: FloodPacket) {
+        self.flood.handle_neighbor_state(&self.network, port, is_starting);
         self.flood.handle_packet(port, packet);
+    }
+
+    pub fn handle_registration(&mut self) {
+        self.flood.handle_registration();
     }
 
     pub fn handle_network(&mut self, network: Arc<Network>) {
@@ -120,6 +127,13 @@ impl Router {
             return None;
         }
         self.next_report_ns = now_ns + MIN_REPORT_INTERVAL_NS;
+        let starting_relays = self.flood.list_starting_relays();
+        if *starting_relays != *self.starting_relays {
+            self.starting_relays = starting_relays.into();
+            outputs.push_back(ControlOutput::Edge(EdgeInput::StartingRelays(
+                self.starting_relays.clone(),
+            )));
+        }
         let down_links: Arc<[LinkId]> = self.flood.compute_down_links(&self.network).into();
         if down_links == self.down_links {
             return None;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::messages::decode;
 
 /// Most bytes of a [`FloodPacket::Update`] that are not advertisements.
-pub const UPDATE_HEADER_BYTES: usize = 8;
+pub const UPDATE_HEADER_BYTES: usize = 10;
 /// Addresses from this value on are planners.
 const FIRST_PLANNER_ADDRESS: u16 = 0xff00;
 
@@ -16,9 +16,11 @@ pub struct Advertisement {
     pub sequence_number: u64,
     /// Bit `i` is set if the link on port `i` is out of service.
     pub down_ports: u64,
+    /// Whether the relay forwards but cannot deliver messages yet.
+    pub is_starting: bool,
 }
 
-/// The body of a one-hop record of priority [`ControlPriority::LinkState`].
+/// Follows the sender's `is_starting` in a one-hop record of priority [`ControlPriority::LinkState`].
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FloodPacket {
     Update {
@@ -35,7 +37,7 @@ pub enum FloodPacket {
 
 /// The content of a control record.
 pub enum ControlBody {
-    Flood(FloodPacket),
+    Flood { is_starting: bool, packet: FloodPacket },
     Datagram(ControlDatagram),
 }
 
@@ -67,7 +69,8 @@ pub fn encode_datagram(datagram: &ControlDatagram) -> Option<RecordBody> {
 /// Parses a record body. Returns `None` if it is malformed.
 pub fn decode_body(priority: ControlPriority, body: &[u8]) -> Option<ControlBody> {
     if priority == ControlPriority::LinkState {
-        return decode(body).map(ControlBody::Flood);
+        return decode(body)
+            .map(|(is_starting, packet)| ControlBody::Flood { is_starting, packet });
     }
     let (&source, body) = body.split_first_chunk()?;
     let (&destination, body) = body.split_first_chunk()?;

@@ -91,7 +91,10 @@ fn create_registered_grid() -> (Grid, u64) {
 }
 
 fn take_inputs(grid: &mut Grid) -> Vec<EdgeInput> {
-    grid.edge_inputs[RELAY].drain(..).filter(|input| !matches!(input, EdgeInput::Key(_))).collect()
+    grid.edge_inputs[RELAY]
+        .drain(..)
+        .filter(|input| !matches!(input, EdgeInput::Key(_) | EdgeInput::StartingRelays(_)))
+        .collect()
 }
 
 fn submit_operation(grid: &mut Grid) {
@@ -226,4 +229,22 @@ fn a_grant_is_reported_only_after_the_key_for_its_egress() {
             EdgeInput::OperationResult { .. }
         ]
     ));
+}
+
+#[test]
+fn a_restarted_relay_is_reported_as_starting_before_its_links_are_up() {
+    let (mut grid, _) = create_registered_grid();
+    grid.relays[RELAY] = None;
+    grid.notify_neighbors(RELAY, false);
+    grid.run_for_ms(100);
+    grid.edge_inputs[5].clear();
+    grid.start_relay(RELAY);
+    grid.notify_neighbors(RELAY, true);
+    grid.run_for_ms(100);
+    let [EdgeInput::StartingRelays(relays), .., EdgeInput::LinkState { down_links }] =
+        &grid.edge_inputs[5][..]
+    else {
+        panic!("unexpected inputs {:?}", grid.edge_inputs[5]);
+    };
+    assert!(relays.contains(&RelayId::from_index(RELAY)) && down_links.is_empty());
 }
