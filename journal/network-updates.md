@@ -1,0 +1,44 @@
+# Network updates under traffic
+
+## Problem
+
+The ledger and hundreds of relays cannot switch versions at one instant. If the ledger goes first,
+it books capacity that a link does not supply yet. If the relays go first, a smaller schedule can
+undercut flows that were admitted in between.
+
+## Decisions
+
+- **Two phases.** The ledger first checks its demand against the new schedules and books nothing on
+  changed links; it opens them once the relays have the version. Marking those links as draining
+  needed no change to admission. Pausing all admission was rejected, because one slow relay would
+  then refuse trips everywhere.
+- **The check runs when the entry is applied.** Bookings pipelined behind it were searched on the
+  old network, so each batch names its version and replicas reject the stale ones.
+- **The file enters the log in 8 KiB chunks**, one commit after another. 100 kB in one entry would
+  hold heartbeats back for 0.4 s at 2 Mbit/s. That is arithmetic; the single entry was not tried.
+- **Neighbors pull.** A push from the leader would send one copy for each relay over the control
+  center's links. A relay offers a version only once it knows that it is committed, since a signed
+  file copied onto one host might have been refused.
+- **The leader's relay completes the update**, not the command line, so an interrupted command
+  leaves no link closed.
+
+## Results
+
+`crates/flatwire/tests/operations.rs`: four or five relay processes, a trip every 10 ms, a 1 s
+deadline, on a heavily loaded host. One run each.
+
+| Change | Missed trips |
+|---|---|
+| New schedule on the flow's only live route | 0 of 430 |
+| Add a relay; drain, stop and remove another | 0 of 490 |
+| Rotate every relay's key and the planner's in one version | 0 of 123 |
+| Revoke a relay and replace its hardware | 0 of 502 |
+
+A wrong guess: revocation was first "publish another key for the relay". The old relay then kept its
+links for about a minute, because a rotation must overlap keys and the two cases look alike.
+Revocation is now a removal, which acts at once, and the same test fell from 61 s to 6 s.
+
+## Not solved
+
+A relay that is unreachable during a schedule change sends on its old schedule until it has fetched
+the version, while the ledger already assumes the new one.
