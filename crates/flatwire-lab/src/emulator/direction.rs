@@ -14,8 +14,7 @@ use crate::capture::DatagramTap;
 use crate::clock::{read_clock_ns, read_wall_clock_ns};
 use crate::receive::receive_packet;
 
-/// An idle direction is polled once per latency, within these limits.
-const MIN_POLL_INTERVAL_NS: u64 = 2 * TICK_NS;
+/// Bounds what accumulates in a socket buffer on a link with a long latency.
 const MAX_POLL_INTERVAL_NS: u64 = 5 * NS_PER_MS;
 /// Keeps a flooded direction from starving the others of its thread.
 const MAX_RECEIVE_COUNT: usize = 1_024;
@@ -53,16 +52,34 @@ pub(super) struct Direction {
     pub tap: Option<DatagramTap>,
     pub statistics: EmulatorStatistics,
     pub overflow_count: u32,
+    /// When the input socket was last drained.
+    pub received_ns: u64,
 }
 
 impl Direction {
-    /// Receives what is queued, sends what is due and returns the time of the next call.
+    /// Sends what is due, refills an empty queue from the socket, and returns the time of the next call.
     ///
     /// The kernel timestamps each arrival, and nothing that arrives from now on is due before the
     /// latency has passed. So no thread has to wake when a packet arrives.
     pub fn forward_packets(&mut self, buffer: &mut [u8]) -> u64 {
         let poll_ns = read_clock_ns();
-        self.receive_packets(buffer);
+        self.send_due_batches();
+        if self.queue.get_next_release_ns().is_none()
+            || self.received_ns + MAX_POLL_INTERVAL_NS <= poll_ns
+        {
+            self.received_ns = poll_ns;
+            self.receive_packets(buffer);
+            self.send_due_batches();
+        }
+        let interval_ns = self.queue.conditions.latency_ns.max(TICK_NS);
+        let next_poll_ns = (poll_ns + interval_ns) / TICK_NS * TICK_NS;
+        self.queue
+            .get_next_release_ns()
+            .unwrap_or(next_poll_ns)
+            .min(self.received_ns + MAX_POLL_INTERVAL_NS)
+    }
+
+    fn send_due_batches(&mut self) {
         let now_ns = read_clock_ns();
         self.queue.release_batches(now_ns, |batch| {
             let packet_count = (batch.data.len() / batch.segment_bytes) as u64;
@@ -74,9 +91,6 @@ impl Direction {
             statistics.error_count +=
                 u64::from(send_batch(&self.output, self.destination, batch).is_err());
         });
-        let interval_ns = self.queue.conditions.latency_ns.max(MIN_POLL_INTERVAL_NS);
-        let next_poll_ns = (poll_ns + interval_ns) / TICK_NS * TICK_NS;
-        self.queue.get_next_release_ns().unwrap_or(next_poll_ns).min(poll_ns + MAX_POLL_INTERVAL_NS)
     }
 
     pub fn get_statistics(&self) -> EmulatorStatistics {

@@ -28,7 +28,7 @@ use crate::threads::{StopFlag, ThreadGroup};
 use crate::wiring::Wiring;
 
 /// How long a direction is overdue before a thread other than its primary serves it.
-const TAKEOVER_DELAY_NS: u64 = 4 * TICK_NS;
+const TAKEOVER_DELAY_NS: u64 = 2 * TICK_NS;
 /// The slots a second, and the cells a second, that load one thread by about a third.
 const SLOT_RATE_PER_THREAD: f64 = 40_000.0;
 const CELL_RATE_PER_THREAD: f64 = 1_000_000.0;
@@ -143,6 +143,7 @@ fn create_directions(
                 tap: None,
                 statistics: EmulatorStatistics::default(),
                 overflow_count: 0,
+                received_ns: 0,
             };
             directions.insert(id, direction);
         }

@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 /// Release times are rounded up to this grid, so that one wake-up serves many directions.
-pub(super) const TICK_NS: u64 = 50 * NS_PER_US;
+pub(super) const TICK_NS: u64 = 125 * NS_PER_US;
 /// A packet may skip this much of its serialization delay to share a send call with earlier ones.
 /// It never skips any of the latency.
 const COALESCING_NS: u64 = 125 * NS_PER_US;
@@ -137,7 +137,7 @@ mod tests {
         queue.push_packet(TICK_NS + 1, &PACKET);
         assert_eq!(
             drain_queue(&mut queue),
-            [(NS_PER_MS + TICK_NS, 25), (NS_PER_MS + 3 * TICK_NS, 1)]
+            [(NS_PER_MS + TICK_NS, 25), (NS_PER_MS + 2 * TICK_NS, 1)]
         );
     }
 

@@ -15,7 +15,7 @@ pub(crate) use veth::Namespaces;
 use crate::options::{ClusterOptions, NetworkMode};
 
 /// What the emulator's tick and two passes through the kernel add to a packet's delay on average.
-pub(crate) const HOST_LATENCY_NS: u64 = 50 * NS_PER_US;
+pub(crate) const HOST_LATENCY_NS: u64 = 100 * NS_PER_US;
 
 /// How the two ends of a link reach each other. Arrays are indexed by side.
 pub(crate) struct LinkEnds {
@@ -136,7 +136,7 @@ pub(crate) fn select_emulated_links(
             }
             _ => false,
         });
-        link.latency_ns > get_network_latency_ns(index) + HOST_LATENCY_NS
+        link.latency_ns > get_network_latency_ns(index)
             || scenario.loss_rates.get(index).is_some_and(|&loss_rate| loss_rate > 0.0)
             || is_fault_target
             || options.emulates_all_links
