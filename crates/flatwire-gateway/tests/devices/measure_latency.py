@@ -34,7 +34,9 @@ def print_latency(name: str, send: Callable[[bytes], object], receiver: socket.s
         sent_ns = time.time_ns()
         send(frame)
         with contextlib.suppress(TimeoutError):
-            controls = receiver.recvmsg(2048, 256)[1]
+            packet = b""
+            while packet != frame:
+                packet, controls, _, _ = receiver.recvmsg(2048, 256)
             data = next(data for level, _, data in controls if level == socket.SOL_SOCKET)
             seconds, nanoseconds = struct.unpack("qq", data)
             delays_us.append((seconds * 10**9 + nanoseconds - sent_ns) / 1e3)

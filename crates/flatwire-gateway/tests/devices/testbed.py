@@ -46,7 +46,7 @@ def write_scenario(directory: Path, hop_count: int) -> None:
         "relays": ["name,site"]
         + [f"{row}{index},s{index}" for row in "ba" for index in columns],
         "links": ["a,b,latency_ms,capacity_bps,shared_risk_group,loss_rate"]
-        + [f"{link},1,20000000,,0" for link in links],
+        + [f"{link},0.5,100000000,,0" for link in links],
         "endpoints": [
             "name,home_relays",
             "west,a0;b0",
@@ -58,8 +58,8 @@ def write_scenario(directory: Path, hop_count: int) -> None:
         "flows": [
             "name,source,destinations,class,deadline_ms,max_message_bytes,"
             + "burst_messages,peak_messages_per_second,open_time_s,close_time_s",
-            "eastward,west,east,trip,40,512,24,1500,0,",
-            "westward,east,west,trip,40,512,24,1500,0,",
+            "eastward,west,east,trip,40,512,10,600,0,",
+            "westward,east,west,trip,40,512,10,600,0,",
         ],
         "messages": ["time_s,flow,bytes"],
         "faults": ["time_s,action,target,value"],
