@@ -9,11 +9,13 @@ use std::{io, thread};
 use flatwire_model::PortIndex;
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
 use flatwire_sys::notifier::Notifier;
+use flatwire_sys::thread::get_affinity;
 use flatwire_sys::udp::CellSocket;
 use rtrb::{Consumer, Producer, PushError, RingBuffer};
 
 use crate::port::Port;
-use crate::scheduling::configure_thread;
+use crate::scheduling::{configure_thread, run_threads};
+use crate::threads::SharedWorker;
 use crate::worker::{Channels, Worker};
 use crate::{PacerLoad, PacerOptions, PacerStatus, RelayClock};
 
@@ -64,14 +66,15 @@ pub fn start_pacer(
         events: event_producer,
         port_updates: port_update_consumer,
         notifier: Arc::clone(&notifier),
-        is_stopped: Arc::clone(&is_stopped),
     };
+    let (stop_flag, allowed_cpus) = (Arc::clone(&is_stopped), get_affinity()?);
     let (status_sender, status_receiver) = mpsc::channel();
     let thread = thread::Builder::new().name("pacer".to_owned()).spawn(move || {
-        match configure_thread(options, &channels.is_stopped) {
+        match configure_thread(options, &stop_flag) {
             Ok((status, _cpu_lock)) => {
                 let _ = status_sender.send(Ok(status));
-                Worker::new(forwarder, clock, ports, channels, status.wait_strategy).run_loop();
+                let worker = Worker::new(forwarder, clock.clone(), ports, channels, status);
+                run_threads(&SharedWorker::new(worker, clock, &stop_flag), status, &allowed_cpus);
             }
             Err(error) => drop(status_sender.send(Err(error))),
         }

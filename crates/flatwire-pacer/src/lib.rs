@@ -1,6 +1,6 @@
 //! The real-time thread that drives a [`Forwarder`](flatwire_proto::Forwarder) on UDP sockets.
 //!
-//! The thread takes no lock, writes no log and allocates only when links are reconfigured. It
+//! The thread blocks on no lock, writes no log and allocates only when links are reconfigured. It
 //! exchanges commands and events with the rest of the relay through two lock-free rings.
 
 mod clock;
@@ -9,6 +9,8 @@ mod load;
 mod options;
 mod port;
 mod scheduling;
+mod threads;
+mod waiting;
 mod worker;
 
 pub use clock::RelayClock;

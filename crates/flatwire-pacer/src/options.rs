@@ -18,10 +18,10 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum WaitStrategy {
-    /// `Spin` if the pacer gets a CPU of its own, otherwise `Sleep`.
+    /// `KeepAwake` if the pacer gets a CPU of its own, otherwise `Sleep`.
     #[default]
     Auto,
-    /// Never sleeps, and takes a whole core.
+    /// Never sleeps. It cannot have real-time priority, so it suits only an isolated core.
     Spin,
     /// Like `Sleep`, while an idle-priority thread keeps the core from halting.
     KeepAwake,
@@ -40,4 +40,6 @@ pub struct PacerOptions {
     /// The CPU to which the thread is pinned. Without it, a host with four or more CPUs gives the
     /// pacer the highest one that no other pacer uses.
     pub cpu: Option<usize>,
+    /// Omits the thread that takes over while the CPU of the pacer is stalled.
+    pub disable_standby: bool,
 }

@@ -6,9 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, thread};
 
 use flatwire_sys::thread::{
-    disable_timer_slack, get_affinity, set_affinity, set_idle_priority, set_realtime_priority,
+    avoid_cpu, disable_timer_slack, get_affinity, set_affinity, set_idle_priority,
+    set_realtime_priority,
 };
 
+use crate::threads::SharedWorker;
 use crate::{PacerOptions, WaitStrategy};
 
 const REALTIME_PRIORITY: i32 = 50;
@@ -16,12 +18,16 @@ const REALTIME_PRIORITY: i32 = 50;
 const MIN_SHARED_CPU_COUNT: usize = 3;
 
 /// The settings that the pacer thread obtained.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PacerStatus {
     /// Never [`WaitStrategy::Auto`].
     pub wait_strategy: WaitStrategy,
     /// The CPU to which the thread is pinned. Other threads should avoid it.
     pub cpu: Option<usize>,
+    /// Whether the relay's other threads can run on other CPUs than `cpu`.
+    pub has_own_cpu: bool,
+    /// Whether a standby thread covers stalls of `cpu`.
+    pub has_standby: bool,
     /// Whether the thread has a higher priority than the relay's other threads. Without it, their
     /// load can delay cells.
     pub has_priority: bool,
@@ -40,7 +46,7 @@ pub fn configure_thread(
     let cpu = options.cpu.or(claimed_cpu);
     let has_own_cpu = cpu.is_some() && get_affinity()? != cpu.as_slice();
     let wait_strategy = match options.wait_strategy {
-        Auto if has_own_cpu => Spin,
+        Auto if has_own_cpu => KeepAwake,
         Auto => Sleep,
         wait_strategy => wait_strategy,
     };
@@ -56,7 +62,24 @@ pub fn configure_thread(
     // The kernel takes 50 ms of each second from a real-time thread that never sleeps. A low nice
     // value is no substitute: it takes the control group's CPU share from the other threads.
     let has_priority = wait_strategy != Spin && set_realtime_priority(REALTIME_PRIORITY).is_ok();
-    Ok((PacerStatus { wait_strategy, cpu, has_priority }, lock_file))
+    let has_standby = has_own_cpu && has_priority && !options.disable_standby;
+    Ok((PacerStatus { wait_strategy, cpu, has_own_cpu, has_standby, has_priority }, lock_file))
+}
+
+/// Runs `worker` on the calling thread, with a standby thread on the other `allowed_cpus` if
+/// `status` has one.
+pub fn run_threads(worker: &SharedWorker, status: PacerStatus, allowed_cpus: &[usize]) {
+    thread::scope(|scope| {
+        if let Some(cpu) = status.cpu.filter(|_| status.has_standby) {
+            // The thread inherits the priority and the affinity. The pacer also works without it.
+            let _ = set_affinity(allowed_cpus).and_then(|()| avoid_cpu(cpu)).and_then(|()| {
+                let builder = thread::Builder::new().name("pacer-standby".to_owned());
+                builder.spawn_scoped(scope, || worker.run_standby())
+            });
+            let _ = set_affinity(&[cpu]);
+        }
+        worker.run_primary();
+    });
 }
 
 /// Returns the highest spare CPU that no other pacer on this host has claimed, with its lock file.

@@ -1,27 +1,25 @@
-//! The loop of the pacer thread.
+//! The steps of the pacer.
 //!
 //! Work whose duration depends on the payload (receiving, filling, waking other threads) is kept
 //! away from release times, so that the thread is always spinning when one arrives.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use flatwire_model::{NS_PER_MS, NS_PER_S, NS_PER_US};
-use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent, Slot};
+use flatwire_model::NS_PER_US;
+use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
 use flatwire_sys::clock::read_wall_time_ns;
 use flatwire_sys::notifier::Notifier;
 use flatwire_sys::udp::ReceiveBatch;
 use rtrb::{Consumer, Producer};
 
 use crate::port::Port;
-use crate::{Activity, PacerLoad, RelayClock, WaitStrategy};
+use crate::waiting::{Wait, WaitPolicy};
+use crate::{Activity, PacerLoad, PacerStatus, RelayClock, WaitStrategy};
 
 /// No other work starts this close to a release time.
 const RELEASE_MARGIN_NS: u64 = 30 * NS_PER_US;
 /// Work that no slot is waiting for does not start this close to a release time.
 const BACKGROUND_MARGIN_NS: u64 = 300 * NS_PER_US;
-/// How long before a release time a sleeping pacer wakes.
-const WAKE_LEAD_NS: u64 = 300 * NS_PER_US;
 /// Longest time that an event waits for its notification while the thread is never idle.
 const MAX_NOTIFICATION_DELAY_NS: u64 = 250 * NS_PER_US;
 
@@ -32,7 +30,6 @@ pub struct Channels {
     pub port_updates: Consumer<Vec<Port>>,
     pub notifier: Arc<Notifier>,
     pub load: Arc<PacerLoad>,
-    pub is_stopped: Arc<AtomicBool>,
 }
 
 pub struct Worker {
@@ -41,8 +38,7 @@ pub struct Worker {
     ports: Vec<Port>,
     channels: Channels,
     batch: ReceiveBatch,
-    wait_strategy: WaitStrategy,
-    wake_lead_ns: u64,
+    policy: WaitPolicy,
     /// Everything that arrived before this time has been passed to the forwarder.
     input_read_ns: u64,
     /// Since when events wait in the ring without a notification.
@@ -52,7 +48,7 @@ pub struct Worker {
 /// The earliest pending release and fill, each as a time and an index into `Worker::ports`.
 struct Deadlines {
     release: (u64, usize),
-    prepare: (u64, usize),
+    fill: (u64, usize),
     wake_ns: u64,
 }
 
@@ -62,56 +58,53 @@ impl Worker {
         clock: RelayClock,
         ports: Vec<Port>,
         channels: Channels,
-        wait_strategy: WaitStrategy,
+        status: PacerStatus,
     ) -> Self {
-        Self {
+        let mut worker = Self {
             forwarder,
             clock,
             ports,
             channels,
             batch: ReceiveBatch::default(),
-            wait_strategy,
-            wake_lead_ns: 0,
+            policy: WaitPolicy::new(status),
             input_read_ns: 0,
             unnotified_since_ns: None,
-        }
+        };
+        worker.handle_link_change();
+        worker
     }
 
-    pub fn run_loop(mut self) {
-        self.handle_link_change();
-        while !self.channels.is_stopped.load(Ordering::Relaxed) {
-            self.run_step();
-        }
-    }
-
-    fn run_step(&mut self) {
-        let Deadlines { release, prepare, wake_ns } = self.find_deadlines();
+    /// Does the most urgent piece of work.
+    pub fn run_step(&mut self) -> Wait {
+        let Deadlines { release, fill, wake_ns } = self.find_deadlines();
         let now_ns = self.clock.now_ns();
-        let next_read_ns = self.input_read_ns + self.get_read_interval_ns();
+        let is_release_pending = release.0 <= now_ns + BACKGROUND_MARGIN_NS;
+        let next_read_ns = self.input_read_ns + self.policy.get_read_interval_ns();
         if release.0 <= now_ns + RELEASE_MARGIN_NS {
             self.ports[release.1].release_slot(&self.clock, &mut self.forwarder);
             self.record_activity(Activity::Send, release.0.max(now_ns));
-        } else if prepare.0 <= self.input_read_ns {
-            self.ports[prepare.1].fill_slot(now_ns, &mut self.forwarder);
+        } else if fill.0 <= self.input_read_ns {
+            self.ports[fill.1].fill_slot(now_ns, &mut self.forwarder);
             self.record_activity(Activity::Fill, now_ns);
-        } else if prepare.0 <= now_ns {
+        } else if !is_release_pending && let Some(wait) = self.policy.plan_forced_sleep(now_ns) {
+            return wait;
+        } else if fill.0 <= now_ns || (next_read_ns <= now_ns && !is_release_pending) {
             self.notify_owner(now_ns - MAX_NOTIFICATION_DELAY_NS);
             self.read_input(now_ns);
-        } else if release.0 <= now_ns + BACKGROUND_MARGIN_NS {
-            self.wait_until(now_ns, wake_ns);
-        } else if next_read_ns <= now_ns {
-            self.read_input(now_ns);
+        } else if wake_ns <= now_ns {
+            return Wait::SpinUntil(fill.0.min(release.0 - RELEASE_MARGIN_NS));
+        } else if is_release_pending {
+            return self.policy.plan_wait(now_ns, wake_ns);
         } else {
-            if release.0 == u64::MAX {
-                self.notify_owner(now_ns);
-            }
-            self.wait_until(now_ns, wake_ns.min(next_read_ns));
+            self.notify_owner(now_ns);
+            return self.policy.plan_wait(now_ns, wake_ns.min(next_read_ns));
         }
+        Wait::SpinUntil(now_ns)
     }
 
     fn find_deadlines(&self) -> Deadlines {
         let mut deadlines =
-            Deadlines { release: (u64::MAX, 0), prepare: (u64::MAX, 0), wake_ns: u64::MAX };
+            Deadlines { release: (u64::MAX, 0), fill: (u64::MAX, 0), wake_ns: u64::MAX };
         for (index, port) in self.ports.iter().enumerate() {
             let Some(slot) = port.filled_slot.or_else(|| self.forwarder.get_next_slot(port.index))
             else {
@@ -119,37 +112,12 @@ impl Worker {
             };
             if port.filled_slot.is_some() {
                 deadlines.release = deadlines.release.min((slot.release_ns, index));
-            } else if self.wait_strategy == WaitStrategy::Coalesce {
-                // Sleeping between the fill and the send would make the stated send delay too low.
-                deadlines.prepare = deadlines.prepare.min((slot.release_ns, index));
             } else {
-                deadlines.prepare = deadlines.prepare.min((slot.prepare_ns, index));
+                deadlines.fill = deadlines.fill.min((self.policy.compute_fill_ns(&slot), index));
             }
-            deadlines.wake_ns = deadlines.wake_ns.min(self.compute_wake_ns(&slot));
+            deadlines.wake_ns = deadlines.wake_ns.min(self.policy.compute_wake_ns(&slot));
         }
         deadlines
-    }
-
-    fn compute_wake_ns(&self, slot: &Slot) -> u64 {
-        match self.wait_strategy {
-            WaitStrategy::Coalesce => slot.release_ns,
-            _ => slot.prepare_ns.max(slot.release_ns - self.wake_lead_ns),
-        }
-    }
-
-    /// Returns the longest idle time between reads. It delays records whose path ends here.
-    fn get_read_interval_ns(&self) -> u64 {
-        match self.wait_strategy {
-            WaitStrategy::Spin => 20 * NS_PER_US,
-            WaitStrategy::Coalesce => NS_PER_MS,
-            _ => 500 * NS_PER_US,
-        }
-    }
-
-    fn wait_until(&self, now_ns: u64, time_ns: u64) {
-        if self.wait_strategy != WaitStrategy::Spin && time_ns > now_ns {
-            self.clock.sleep_until(time_ns);
-        }
     }
 
     /// Passes commands and received cells to the forwarder, and its events to the ring.
@@ -211,16 +179,9 @@ impl Worker {
 
     fn handle_link_change(&mut self) {
         self.forwarder.reserve_memory();
-        if self.wait_strategy == WaitStrategy::Coalesce {
+        if self.policy.strategy == WaitStrategy::Coalesce {
             self.forwarder.disable_noise();
         }
-        let iter_periods_ns = || self.forwarder.iter_slots().map(|slot| slot.schedule.period_ns());
-        // With short periods the full lead would leave other threads on this core no time, so
-        // spinning is limited to a third of it.
-        self.wake_lead_ns = if iter_periods_ns().all(|period_ns| period_ns >= NS_PER_MS) {
-            WAKE_LEAD_NS
-        } else {
-            NS_PER_S / 3 / iter_periods_ns().map(|period_ns| NS_PER_S / period_ns).sum::<u64>()
-        };
+        self.policy.shortest_period_ns = self.forwarder.find_shortest_period_ns();
     }
 }

@@ -11,6 +11,7 @@ use flatwire_model::{
 
 use crate::clock_filter::scale_by_ppm;
 use crate::link::{Link, LinkConfig, RoutedRecord};
+use crate::noise::compute_noise_range_ns;
 use crate::queue::{HopTimes, RecordClass};
 use crate::session::PlaintextBuffer;
 use crate::wire::record::{Record, Timing};
@@ -120,7 +121,12 @@ impl Forwarder {
     /// Releases later slots of all present links at their slot times. Then one wake-up can serve
     /// all links, but send times reveal the load: use it only in labs (`journal/pacer.md`).
     pub fn disable_noise(&mut self) {
-        self.links.0.iter_mut().flatten().for_each(|link| link.clock.disable_noise());
+        self.set_noise_range(0);
+    }
+
+    /// Returns the shortest send period of any link, or `u64::MAX` if there is no link.
+    pub fn find_shortest_period_ns(&self) -> u64 {
+        self.iter_slots().map(|slot| slot.schedule.period_ns()).min().unwrap_or(u64::MAX)
     }
 
     /// Handles a request from the rest of the relay. A record for a removed link is dropped.
@@ -263,6 +269,11 @@ impl Forwarder {
                 (None, None) => {}
             }
         }
+        self.set_noise_range(compute_noise_range_ns(self.find_shortest_period_ns()));
+    }
+
+    fn set_noise_range(&mut self, range_ns: u64) {
+        self.links.0.iter_mut().flatten().for_each(|link| link.clock.noise.range_ns = range_ns);
     }
 }
 

@@ -6,16 +6,26 @@ use rand_chacha::ChaCha12Rng;
 
 /// Largest delay from a slot time to its release time.
 pub const MAX_NOISE_NS: u64 = 250 * NS_PER_US;
-const MAX_DITHER_NS: u64 = 100 * NS_PER_US;
-/// Largest step of the wander at a period of 1 ms. It gives a correlation time of a few seconds.
-const WANDER_STEP_NS: u64 = 2 * NS_PER_US;
+/// The dither's part of the noise range. The wander has the rest.
+const DITHER_SHARE: f64 = 0.3;
+/// Largest step of the wander at a period of 1 ms, as a fraction of its range. It gives a
+/// correlation time of about 3 s.
+const WANDER_STEP: f64 = 0.014;
+
+/// Returns the noise range of a relay's links. It ends before the next cut-off of the fastest link,
+/// so that payload-dependent work never competes with a release.
+pub fn compute_noise_range_ns(shortest_period_ns: u64) -> u64 {
+    MAX_NOISE_NS.min(shortest_period_ns / 5 * 2)
+}
 
 /// White dither, which hides changes in the spread of send times, plus a reflected random walk,
 /// which hides changes in their mean.
 #[derive(Debug)]
 pub struct ReleaseNoise {
+    pub range_ns: u64,
     rng: ChaCha12Rng,
-    wander_ns: i64,
+    /// Between 0 and 1.
+    wander: f64,
 }
 
 impl ReleaseNoise {
@@ -23,21 +33,16 @@ impl ReleaseNoise {
     pub fn new(seed: [u8; 32], stream: u64) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
         rng.set_stream(stream);
-        let wander_ns = rng.random_range(0..=MAX_NOISE_NS - MAX_DITHER_NS) as i64;
-        Self { rng, wander_ns }
+        Self { range_ns: MAX_NOISE_NS, wander: rng.random(), rng }
     }
 
     /// Returns the delay of the next slot.
     pub fn sample_delay_ns(&mut self, period_ns: u64) -> u64 {
-        // A slot is filled after the previous one is sent, so the dither must leave time for that.
-        let dither_range_ns = MAX_DITHER_NS.min(period_ns / 4);
-        let wander_range_ns = (MAX_NOISE_NS - MAX_DITHER_NS) as i64;
-        let step_ns = (WANDER_STEP_NS.pow(2) / NS_PER_MS * period_ns).isqrt() as i64;
-        let step_ns = step_ns.min(wander_range_ns);
-        let wander_ns = (self.wander_ns + self.rng.random_range(-step_ns..=step_ns)).abs();
-        self.wander_ns = wander_range_ns - (wander_range_ns - wander_ns).abs();
-        // The sum of two uniform samples has no sharp edge from which to read a small shift.
-        let mut sample_half = || self.rng.random_range(0..=dither_range_ns / 2);
-        sample_half() + sample_half() + self.wander_ns as u64
+        let max_step = (WANDER_STEP * (period_ns as f64 / NS_PER_MS as f64).sqrt()).min(1.0);
+        let wander = self.wander + max_step * self.rng.random_range(-1.0..1.0);
+        self.wander = 1.0 - (1.0 - wander.abs()).abs();
+        // The mean of two uniform samples has no sharp edge from which to read a small shift.
+        let dither = f64::midpoint(self.rng.random(), self.rng.random());
+        ((DITHER_SHARE * dither + (1.0 - DITHER_SHARE) * self.wander) * self.range_ns as f64) as u64
     }
 }

@@ -15,7 +15,7 @@ const MAX_CATCH_UP_NS: u64 = 250 * NS_PER_MS;
 
 #[derive(Debug)]
 pub struct SlotClock {
-    noise: Option<ReleaseNoise>,
+    pub noise: ReleaseNoise,
     timeline: Timeline,
     next_slot_index: u64,
     next_slot: Slot,
@@ -33,7 +33,7 @@ impl SlotClock {
         let next_slot_index = slot_time_ns / schedule.period_ns();
         let mut clock = Self {
             // A link that is removed and added again must not repeat its noise.
-            noise: Some(ReleaseNoise::new(seed, now_ns << 8 | u64::from(port.0))),
+            noise: ReleaseNoise::new(seed, now_ns << 8 | u64::from(port.0)),
             timeline: Timeline::new(schedule, next_slot_index, slot_time_ns),
             next_slot_index,
             next_slot: Slot { port, schedule, slot_time_ns, prepare_ns: 0, release_ns: 0 },
@@ -58,10 +58,6 @@ impl SlotClock {
         self.timeline = Timeline::new(schedule, self.next_slot_index, slot_time_ns);
         self.timeline.unused_cell_count = (self.next_cell_index() - cell_index) as u16;
         self.advance_slots(0);
-    }
-
-    pub fn disable_noise(&mut self) {
-        self.noise = None;
     }
 
     pub fn timeline(&self) -> Timeline {
@@ -109,7 +105,6 @@ impl SlotClock {
         slot.slot_time_ns += slot_count * period_ns;
         let start_ns = slot.slot_time_ns.max(self.busy_until_ns);
         slot.prepare_ns = start_ns - GUARD_NS.min(period_ns / 2);
-        slot.release_ns =
-            start_ns + self.noise.as_mut().map_or(0, |noise| noise.sample_delay_ns(period_ns));
+        slot.release_ns = start_ns + self.noise.sample_delay_ns(period_ns);
     }
 }

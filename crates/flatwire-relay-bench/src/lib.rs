@@ -36,6 +36,9 @@ pub struct Options {
     /// How the measured pacer waits: auto, spin, keep_awake, sleep or coalesce.
     #[arg(long, default_value_t)]
     pub wait_strategy: WaitStrategy,
+    /// Runs the standby thread on a second core, as a relay does. It is off so that one core does all work.
+    #[arg(long)]
+    pub standby: bool,
     /// Turns off generic receive offload on all interfaces.
     #[arg(long)]
     pub no_gro: bool,

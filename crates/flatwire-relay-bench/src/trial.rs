@@ -118,7 +118,7 @@ impl<'a> Testbed<'a> {
                 Some(Some(cpu)) => (WaitStrategy::Spin, Some(*cpu)),
                 Some(None) => (WaitStrategy::Coalesce, None),
             };
-        PacerOptions { wait_strategy, cpu }
+        PacerOptions { wait_strategy, cpu, disable_standby: !self.options.standby }
     }
 }
 

@@ -35,7 +35,7 @@ impl Pacer {
             WaitMode::KeepAwake => WaitStrategy::KeepAwake,
             WaitMode::Spin => WaitStrategy::Spin,
         };
-        let options = PacerOptions { wait_strategy, cpu: config.pacer.core };
+        let options = PacerOptions { wait_strategy, cpu: config.pacer.core, ..Default::default() };
         let addresses = get_port_addresses(config, network, relay)?;
         let forwarder = Forwarder::new(clock.now_ns(), network, relay, generate_seed());
         let handle = start_pacer(forwarder, clock.clone(), &addresses, options)

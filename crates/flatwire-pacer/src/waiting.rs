@@ -1,0 +1,115 @@
+//! When the pacer sleeps and when it spins.
+
+use flatwire_model::{NS_PER_MS, NS_PER_US};
+use flatwire_proto::Slot;
+
+use crate::{PacerStatus, RelayClock, WaitStrategy};
+
+/// Longest time before a release at which a pacer on a shared CPU wakes.
+const MAX_SHARED_WAKE_LEAD_NS: u64 = 300 * NS_PER_US;
+/// The kernel stops a real-time thread that uses over 95% of a second for the rest of that second.
+/// The pacer prevents that by sleeping for at least this part of the time.
+const MIN_SLEEP_PERCENT: u64 = 7;
+const MIN_SLEEP_NS: u64 = 20 * NS_PER_US;
+/// How far back and ahead sleep is counted.
+const SLEEP_WINDOW_NS: u64 = 4 * NS_PER_MS;
+
+/// What to do before the next step of the worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    SpinUntil(u64),
+    SleepUntil(u64),
+}
+
+impl Wait {
+    pub fn end_ns(self) -> u64 {
+        let (Self::SpinUntil(time_ns) | Self::SleepUntil(time_ns)) = self;
+        time_ns
+    }
+
+    pub fn block_thread(self, clock: &RelayClock) {
+        match self {
+            Self::SpinUntil(time_ns) => _ = clock.spin_until(time_ns),
+            Self::SleepUntil(time_ns) => clock.sleep_until(time_ns),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct WaitPolicy {
+    pub strategy: WaitStrategy,
+    pub shortest_period_ns: u64,
+    has_own_cpu: bool,
+    /// The time up to which past sleeps satisfy [`MIN_SLEEP_PERCENT`].
+    sleep_credit_end_ns: u64,
+}
+
+impl WaitPolicy {
+    pub fn new(PacerStatus { wait_strategy, has_own_cpu, .. }: PacerStatus) -> Self {
+        Self { strategy: wait_strategy, shortest_period_ns: 0, has_own_cpu, sleep_credit_end_ns: 0 }
+    }
+
+    /// Returns when to fill `slot`.
+    pub fn compute_fill_ns(&self, slot: &Slot) -> u64 {
+        // Sleeping between the fill and the send would make the cell's stated send delay too low.
+        if self.strategy == WaitStrategy::Coalesce { slot.release_ns } else { slot.prepare_ns }
+    }
+
+    /// Returns the time from which the thread stays awake for `slot`.
+    pub fn compute_wake_ns(&self, slot: &Slot) -> u64 {
+        if self.has_own_cpu {
+            return self.compute_fill_ns(slot);
+        }
+        // The lead and the noise together leave about half of the CPU to the other threads.
+        let lead_ns = MAX_SHARED_WAKE_LEAD_NS.min(self.shortest_period_ns * 3 / 10);
+        self.compute_fill_ns(slot).max(slot.release_ns - lead_ns)
+    }
+
+    /// Returns the longest idle time between reads. It delays records whose path ends here.
+    pub fn get_read_interval_ns(&self) -> u64 {
+        match self.strategy {
+            WaitStrategy::Coalesce => NS_PER_MS,
+            _ if self.has_own_cpu => 100 * NS_PER_US,
+            _ => 500 * NS_PER_US,
+        }
+    }
+
+    /// Returns how to pass the idle time until `wake_ns`.
+    pub fn plan_wait(&mut self, now_ns: u64, wake_ns: u64) -> Wait {
+        if self.strategy == WaitStrategy::Spin || wake_ns < now_ns + MIN_SLEEP_NS {
+            return Wait::SpinUntil(wake_ns);
+        }
+        let credit_ns = (wake_ns - now_ns) * 100 / MIN_SLEEP_PERCENT;
+        let start_ns = self.sleep_credit_end_ns.max(now_ns - SLEEP_WINDOW_NS);
+        self.sleep_credit_end_ns = (start_ns + credit_ns).min(wake_ns + SLEEP_WINDOW_NS);
+        Wait::SleepUntil(wake_ns)
+    }
+
+    /// Returns a short sleep if the thread has been too busy to find one.
+    pub fn plan_forced_sleep(&mut self, now_ns: u64) -> Option<Wait> {
+        let is_exempt = matches!(self.strategy, WaitStrategy::Spin | WaitStrategy::Coalesce);
+        let busy_ns = now_ns.saturating_sub(self.sleep_credit_end_ns).min(SLEEP_WINDOW_NS);
+        let sleep_ns = busy_ns * MIN_SLEEP_PERCENT / 100;
+        (!is_exempt && sleep_ns >= MIN_SLEEP_NS).then(|| self.plan_wait(now_ns, now_ns + sleep_ns))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_that_is_never_idle_sleeps_just_enough_to_avoid_throttling() {
+        let mut policy = WaitPolicy::new(PacerStatus {
+            wait_strategy: WaitStrategy::Sleep,
+            ..Default::default()
+        });
+        let (mut now_ns, mut slept_ns) = (1_000 * NS_PER_MS, 0);
+        while now_ns < 2_000 * NS_PER_MS {
+            let end_ns = policy.plan_forced_sleep(now_ns).map_or(now_ns, Wait::end_ns);
+            slept_ns += end_ns - now_ns;
+            now_ns = end_ns + 250 * NS_PER_US;
+        }
+        assert!((60..80).contains(&(slept_ns / NS_PER_MS)), "slept_ns = {slept_ns}");
+    }
+}
