@@ -19,7 +19,9 @@ pub(crate) struct NetworkDocument {
     relays: Vec<RelayEntry>,
     planners: Vec<PlannerEntry>,
     links: Vec<LinkEntry>,
-    endpoints: Vec<EndpointEntry>,
+    /// Each is `name|home;home|state`. A TOML table for each of 12,000 endpoints would dominate a
+    /// relay's start-up time and memory.
+    endpoints: Vec<String>,
     policy: Policy,
 }
 
@@ -55,14 +57,6 @@ struct LinkEntry {
     schedules: [Schedule; 2],
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct EndpointEntry {
-    name: String,
-    home_relays: Vec<String>,
-    state: AdminState,
-}
-
 impl NetworkDocument {
     pub(crate) fn from_network(network: &Network) -> Self {
         let get_name = |relay: RelayId| network.get_relay(relay).name.clone();
@@ -89,10 +83,9 @@ impl NetworkDocument {
             state: link.state,
             schedules: link.schedules,
         });
-        let endpoints = network.endpoints.iter().map(|endpoint| EndpointEntry {
-            name: endpoint.name.clone(),
-            home_relays: endpoint.home_relays.iter().copied().map(get_name).collect(),
-            state: endpoint.state,
+        let endpoints = network.endpoints.iter().map(|endpoint| {
+            let homes: Vec<_> = endpoint.home_relays.iter().copied().map(get_name).collect();
+            format!("{}|{}|{}", endpoint.name, homes.join(";"), endpoint.state)
         });
         Self {
             version: network.version,
@@ -135,10 +128,7 @@ impl NetworkDocument {
             network.add_link(entry.into_link(&network)?)?;
         }
         for entry in self.endpoints {
-            let homes = entry.home_relays.iter().map(|name| resolve_relay(&network, name));
-            let homes = homes.collect::<Result<Vec<_>, _>>()?;
-            let index = network.add_endpoint(&entry.name, &homes)?.to_index();
-            network.endpoints[index].state = entry.state;
+            add_endpoint(&mut network, &entry)?;
         }
         Ok(network)
     }
@@ -171,6 +161,16 @@ impl LinkEntry {
             state: self.state,
         })
     }
+}
+
+fn add_endpoint(network: &mut Network, entry: &str) -> DocumentResult<()> {
+    let [name, homes, state] = entry.split('|').collect::<Vec<_>>()[..] else {
+        return Err(format!("endpoint {entry:?} is not name|home_relays|state").into());
+    };
+    let homes = homes.split(';').map(|name| resolve_relay(network, name));
+    let index = network.add_endpoint(name, &homes.collect::<Result<Vec<_>, _>>()?)?.to_index();
+    network.endpoints[index].state = state.parse()?;
+    Ok(())
 }
 
 fn resolve_relay(network: &Network, name: &str) -> Result<RelayId, String> {
