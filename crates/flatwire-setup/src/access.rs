@@ -3,11 +3,24 @@
 use std::path::Path;
 
 use flatwire_config::file::get_parent_directory;
-use flatwire_model::{Credential, FlowClass, FlowRule, NamePattern, Network, Principal, RelayId};
+use flatwire_model::{
+    Credential, FlowClass, FlowRule, NamePattern, Network, Principal, RelayId, validate_name,
+};
 use flatwire_scenario::FileError;
 use flatwire_scenario::table::{Row, read_table};
 
 use crate::certificate::read_fingerprint;
+
+/// The quota columns are required, because a misspelled one would otherwise mean "unlimited".
+const RULE_COLUMNS: [&str; 7] = [
+    "sources",
+    "destinations",
+    "classes",
+    "max_flows",
+    "max_message_bytes",
+    "max_burst_messages",
+    "max_messages_per_second",
+];
 
 /// An account that may use the Unix socket of `relay`.
 pub struct UnixUser {
@@ -17,7 +30,7 @@ pub struct UnixUser {
 
 /// Reads the flow rules.
 pub fn read_rules(path: &Path, network: &Network) -> Result<Vec<FlowRule>, FileError> {
-    read_table(path, &["sources", "destinations", "classes"], |row| {
+    read_table(path, &RULE_COLUMNS, |row| {
         let read_endpoints = |column| {
             row.get_text(column).and_then(|_| read_endpoint_patterns(row, column, network))
         };
@@ -53,6 +66,7 @@ pub fn read_users(path: &Path, network: &mut Network) -> Result<Vec<UnixUser>, F
                 row.create_error(format!("role {role:?} is not endpoint, observer or operator"))
             })?,
         };
+        validate_name("user", &principal.name).map_err(|error| row.create_error(error))?;
         match (row.get_optional_text("certificate_file"), row.get_optional_text("relays")) {
             (Some(file), None) => {
                 add_credential(row, network, &get_parent_directory(path).join(file), principal)

@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use flatwire_admission::PlanOptions;
-use flatwire_config::file::replace_file;
 use flatwire_config::{SecretKey, SignedNetwork};
 use flatwire_model::{Network, PublicKey, RelayId};
 
@@ -57,10 +56,10 @@ pub fn configure_network(
         .with_context(|| network_file.display().to_string())?;
     network.write(&network_file)?;
 
-    let network_text = fs::read(&network_file)?;
     for (index, relay) in inventory.network.relays.iter().enumerate() {
         let directory = output_directory.join("hosts").join(escape_file_name(&relay.name));
-        replace_file(&directory.join(NETWORK_FILE_NAME), &network_text)?;
+        link_network_file(&network_file, &directory)
+            .with_context(|| directory.display().to_string())?;
         write_host_files(
             &directory,
             &inventory,
@@ -69,6 +68,16 @@ pub fn configure_network(
         )?;
     }
     Ok(Configuration { network, network_file, is_changed, warnings })
+}
+
+/// Uses a hard link, since a copy for each host grows with the square of the grid's size.
+fn link_network_file(network_file: &Path, host_directory: &Path) -> std::io::Result<()> {
+    let link = host_directory.join(NETWORK_FILE_NAME);
+    fs::create_dir_all(host_directory)?;
+    if link.exists() {
+        fs::remove_file(&link)?;
+    }
+    fs::hard_link(network_file, link)
 }
 
 /// The first version follows an empty version 0 that trusts `authority_key`.
