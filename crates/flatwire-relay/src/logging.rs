@@ -5,7 +5,6 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use tracing::callsite::Identifier;
-use tracing::level_filters::LevelFilter;
 use tracing::{Event, Subscriber};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
@@ -20,6 +19,7 @@ use crate::recent_log::RecentLogWriter;
 const BURST_LINE_COUNT: u32 = 64;
 /// After its burst, a log statement writes one line in this time.
 const LINE_INTERVAL: Duration = Duration::from_secs(10);
+const DEFAULT_FILTER: &str = "info,openraft=warn";
 const QUEUE_LINE_COUNT: usize = 1_024;
 
 /// Starts logging at the level in `FLATWIRE_LOG`, by default `info`. A separate thread writes the
@@ -28,10 +28,7 @@ pub fn start_logging() -> WorkerGuard {
     let (writer, guard) = NonBlockingBuilder::default()
         .buffered_lines_limit(QUEUE_LINE_COUNT)
         .finish(std::io::stderr());
-    let filter = EnvFilter::builder()
-        .with_default_directive(LevelFilter::INFO.into())
-        .with_env_var("FLATWIRE_LOG")
-        .from_env_lossy();
+    let filter = EnvFilter::new(std::env::var("FLATWIRE_LOG").as_deref().unwrap_or(DEFAULT_FILTER));
     let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false);
     subscriber
         .with_writer(writer.and(|| RecentLogWriter))
