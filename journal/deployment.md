@@ -1,0 +1,35 @@
+# Configuration and trust
+
+## Problem
+
+Operators keep spreadsheets, and sort them. The protocol uses indices that must never change meaning. Keys
+must be replaceable while traffic runs, and similar systems have been cut off by an expired root or a wrong
+wall clock.
+
+## Decisions
+
+| Question | Choice | Alternative, not built |
+|---|---|---|
+| What the signature covers | The binary encoding of the parsed file. CRLF conversion does not break it, and the compact form that crosses links has the same signature. | The file's bytes: the TOML text would have to cross every link. |
+| Identifiers | Each version is merged into the previous one by name. A deleted row stays as `removed`, and returns with its old index. | Row order. Sorting a sheet would renumber every relay. |
+| Schedules | An existing link keeps its schedule unless `schedule.csv` says otherwise. | Planning on every run: adding a user could change what observers see. |
+| TLS trust | Pinned self-signed certificates, listed in the signed network, without expiry. Revocation is a new version. | A certificate authority: a second key hierarchy, revocation lists and a dependency on the wall clock. The price of the choice is that a forgotten certificate stays valid. |
+| Where quotas are checked | In the ledger. | At the ingress, which cannot count a dual-homed source's flows. |
+| Firewall | `netdev` hooks with static neighbors. | `inet` hooks, which do not see ARP or LLDP. |
+
+## What the trials showed
+
+- `configure` on a generated 400-relay grid wrote 552 MB, because each host got a copy of the network file.
+  With hard links and the next change it writes 7.2 MB.
+- A TOML table for each of 12,000 endpoints dominated an idle relay's memory. One string for each endpoint
+  cut the file from 1.43 to 0.74 MB, the peak resident size from 54 to 26 MB, and the anonymous memory after
+  start-up from 23 to 10 MB (test profile, one run each).
+- A real link may be faster than declared, so `min_latency_ms` defaults to 0 in a deployment, where the lab
+  uses the declared latency. On that grid, 2 of the trip flows then no longer fit in 40 ms (40.587 ms).
+  `configure` names them; stating the lower limit is the remedy.
+- Saving the tables in other encodings, delimiters and layouts gave no silent misreading. Reading those
+  results did show that a misspelled quota column would mean "unlimited", so these columns are now required.
+- The first namespace trial took 33 s to become ready, and the second never did.
+  They had run at nice 19 on a host with a load average near 100; at normal priority on other cores it took under 1 s.
+- The IEC 104 master (`c104` 2.2.1) hung when it connected before the RTU listened: the gateway accepts the
+  connection and then resets it. The suite now waits for the RTU.
