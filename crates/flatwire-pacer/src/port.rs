@@ -12,6 +12,8 @@ const RECEIVE_LIMIT_FACTOR: u64 = 2;
 const RECEIVE_LIMIT_MARGIN: u64 = 32;
 /// A larger change of the wall clock against the relay clock is a step.
 const WALL_STEP_THRESHOLD_NS: u64 = 20 * NS_PER_US;
+/// A timestamp that precedes the previous read of an empty socket by more than this is ignored.
+const MAX_ENQUEUE_DELAY_NS: u64 = 100 * NS_PER_US;
 
 #[derive(Debug)]
 pub struct Port {
@@ -24,6 +26,8 @@ pub struct Port {
     receive_budget: u64,
     /// Relay time less wall time when the socket was last empty.
     wall_offset_ns: i64,
+    /// No waiting cell arrived much before this time.
+    drained_ns: u64,
 }
 
 impl Port {
@@ -35,6 +39,7 @@ impl Port {
             socket,
             receive_budget: 0,
             wall_offset_ns: 0,
+            drained_ns: 0,
         }
     }
 
@@ -77,16 +82,19 @@ impl Port {
             let now_ns = clock.now_ns();
             for datagram in datagrams {
                 let wall_time_ns = datagram.wall_time_ns.filter(|_| is_wall_clock_steady);
-                let arrival_ns = wall_time_ns.map_or(now_ns, |time_ns| {
-                    time_ns.saturating_add_signed(wall_offset_ns).min(now_ns)
-                });
+                let arrival_ns = wall_time_ns
+                    .map(|time_ns| time_ns.saturating_add_signed(wall_offset_ns))
+                    .filter(|time_ns| {
+                        *time_ns >= self.drained_ns.saturating_sub(MAX_ENQUEUE_DELAY_NS)
+                    })
+                    .map_or(now_ns, |time_ns| time_ns.min(now_ns));
                 for cell in datagram.iter_cells() {
                     self.receive_budget = self.receive_budget.saturating_sub(1);
                     forwarder.handle_cell(arrival_ns, self.index, cell);
                 }
             }
             if is_drained {
-                self.wall_offset_ns = wall_offset_ns;
+                (self.wall_offset_ns, self.drained_ns) = (wall_offset_ns, now_ns);
                 break;
             }
             if self.receive_budget == 0 {
