@@ -126,7 +126,6 @@ fn describe_conditions(
     let probe = run_info.timer_probe.unwrap_or_default();
     serde_json::json!({
         "seed": seed,
-        "is_spinning": run_info.is_spinning,
         "delivered_count": sum_classes(|class| class.latency.sample_count),
         "grant_count": history.setup_latency.sample_count,
         "refusal_count": history.refusal_latency.sample_count,

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use flatwire_audit::capture::Window;
-use flatwire_lab::{ClusterOptions, CorePlan};
+use flatwire_config::WaitMode;
+use flatwire_lab::ClusterOptions;
 use flatwire_model::{DirectedLinkId, EndpointId, NS_PER_MS, NS_PER_S, Network, RelayId};
 use flatwire_scenario::generate::{GenerateOptions, generate_block_load, generate_scenario};
 use flatwire_scenario::{Fault, FaultAction, Scenario};
+use flatwire_sys::thread::{get_affinity, set_affinity};
 
 use super::Arguments;
 
@@ -16,6 +18,7 @@ const INGRESS_RELAY: RelayId = RelayId(2);
 const CONTROL_CENTER_RELAY: RelayId = RelayId(4);
 const TRANSIT_RELAY: RelayId = RelayId(7);
 const WATCHED_RELAYS: [RelayId; 3] = [INGRESS_RELAY, CONTROL_CENTER_RELAY, TRANSIT_RELAY];
+const MIN_LAB_CORE_COUNT: usize = 2;
 const OUTAGE_NS: u64 = 400 * NS_PER_MS;
 
 pub struct Experiment {
@@ -62,15 +65,40 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
     options.captured_directions.sort_unstable();
     options.captured_directions.dedup();
     options.capture_snapshot_bytes = arguments.snapshot_bytes;
-    if arguments.one_core {
-        anyhow::ensure!(
-            !CorePlan::new(RELAY_COUNT)?.pacer_cores.is_empty(),
-            "--one-core needs a core for each of {RELAY_COUNT} relays and 3 more"
-        );
-        options.edit_relay =
-            Arc::new(|_, config| config.pacer.other_cores = Vec::from_iter(config.pacer.core));
-    }
+    isolate_watched_relays(&mut options, arguments.one_core)?;
     Ok(Experiment { scenario, blocks, options })
+}
+
+/// Gives each watched relay cores of its own, as a host of its own would, and restricts the calling
+/// thread, and so the rest of the lab, to the remaining cores.
+fn isolate_watched_relays(options: &mut ClusterOptions, has_one_core: bool) -> anyhow::Result<()> {
+    let cores_per_relay = if has_one_core { 1 } else { 2 };
+    let isolated_count = cores_per_relay * WATCHED_RELAYS.len();
+    let mut lab_cores = get_affinity()?;
+    let required_count = isolated_count + MIN_LAB_CORE_COUNT;
+    anyhow::ensure!(
+        lab_cores.len() >= required_count,
+        "the benchmark needs {required_count} cores and has {}",
+        lab_cores.len()
+    );
+    let isolated_cores = lab_cores.split_off(lab_cores.len() - isolated_count);
+    set_affinity(&lab_cores)?;
+    // `Hybrid` is what `Auto` selects on a host with one core.
+    let wait_mode = options.wait_mode.take().unwrap_or(if has_one_core {
+        WaitMode::Hybrid
+    } else {
+        WaitMode::Auto
+    });
+    options.edit_relay = Arc::new(move |relay, config| {
+        let mut assignments =
+            WATCHED_RELAYS.into_iter().zip(isolated_cores.chunks(cores_per_relay));
+        if let Some((_, cores)) = assignments.find(|(watched_relay, _)| *watched_relay == relay) {
+            config.pacer.wait_mode = wait_mode;
+            config.pacer.core = cores.last().copied();
+            config.pacer.other_cores = vec![cores[0]];
+        }
+    });
+    Ok(())
 }
 
 /// Adds a link to the far site's other relay beside each leased link, so that flows can be rerouted.
