@@ -150,6 +150,9 @@ impl Leader {
                 }
                 *flow
             }
+            (Command::Confirm { flow, .. }, Ok(())) => {
+                return self.repairs.check_flow(context, *flow);
+            }
             _ => return,
         };
         self.track_flow(context, flow);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_admission::{Outages, needs_repair};
-use flatwire_model::{FlowClass, FlowId, Grant, NS_PER_MS};
+use flatwire_model::{FlowClass, FlowId, Grant, Hop, NS_PER_MS};
 
 use super::Context;
 use crate::ledger::{FlowPhase, FlowRecord, Reservation};
@@ -42,6 +42,21 @@ fn is_degraded(context: &Context, record: &FlowRecord) -> bool {
         && needs_repair(context.state.get_committed_network(), context.outages, &record.grant)
 }
 
+/// Returns whether a route's budgets were changed in preparation for a longer partner, and records
+/// with the old budgets may still be in flight. The next repair waits for their release.
+fn is_settling(context: &Context, record: &FlowRecord) -> bool {
+    let to_direction = |hop: &Hop| hop.direction;
+    let mut live_routes = record.retired_routes.iter().filter(|retired| {
+        !context.outages.relays.contains(&retired.ingress)
+            && retired.iter_hops().all(|hop| !context.outages.directions.contains(&hop.direction))
+    });
+    live_routes.any(|retired| {
+        record.grant.iter_routes().any(|route| {
+            route.iter_hops().map(to_direction).eq(retired.iter_hops().map(to_direction))
+        })
+    })
+}
+
 impl RepairQueue {
     pub fn count_flows(&self) -> usize {
         self.urgent.len() + self.retrying.len() + self.deferred.len() + self.in_progress.len()
@@ -71,7 +86,9 @@ impl RepairQueue {
         self.retrying.remove(&key);
         self.deferred.remove(&key);
         if is_degraded(context, record) && !self.in_progress.contains_key(&key.1) {
-            self.urgent.insert(key);
+            let queue =
+                if is_settling(context, record) { &mut self.deferred } else { &mut self.urgent };
+            queue.insert(key);
         }
     }
 
@@ -112,11 +129,14 @@ impl RepairQueue {
             [(&mut self.urgent, max_count), (&mut self.retrying, MAX_JOB_RETRY_COUNT)]
         {
             while grants.len() < limit
-                && let Some((_, flow)) = queue.pop_first()
+                && let Some(key @ (_, flow)) = queue.pop_first()
             {
                 let record =
                     context.state.get_flow(flow).filter(|record| is_degraded(context, record));
-                grants.extend(record.map(|record| record.grant.clone()));
+                match record {
+                    Some(record) if is_settling(context, record) => self.deferred.extend([key]),
+                    record => grants.extend(record.map(|record| record.grant.clone())),
+                }
             }
         }
         self.in_progress.extend(grants.iter().map(|grant| (grant.flow, None)));

@@ -25,7 +25,7 @@ const MAX_TOTAL_POSTPONEMENT_NS: u64 = 2 * NS_PER_S;
 
 /// A search for moves scans all flows and costs up to 64 route searches, so its rate is limited.
 const MOVE_INTERVAL_NS: u64 = 50 * NS_PER_MS;
-/// Further trips and alarms are refused without a search for moves.
+/// Further trips are refused without a search for moves.
 const MAX_MOVE_REQUEST_COUNT: usize = 4;
 
 pub(super) struct Sequencer {
@@ -91,14 +91,14 @@ impl Sequencer {
         None
     }
 
-    /// Schedules a search for reroutes that make room for a trip or alarm. Otherwise returns `open`.
+    /// Schedules a search for reroutes that make room for a trip. Otherwise returns `open`.
     pub fn request_moves(
         &mut self,
         context: &Context,
         open: QueuedOpen,
         refusal: &Refusal,
     ) -> Option<QueuedOpen> {
-        let is_eligible = open.spec.class <= FlowClass::Alarm
+        let is_eligible = open.spec.class == FlowClass::Trip
             && matches!(refusal, Refusal::Capacity { .. })
             && !open.has_moved_flows;
         let has_time = context.now_ns < open.arrival_ns + MAX_TOTAL_POSTPONEMENT_NS;

@@ -185,15 +185,15 @@ async fn unprotected_flow_gets_a_new_route() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn admitted_flows_are_moved_to_make_room_for_an_alarm() {
+async fn admitted_flows_are_moved_to_make_room_for_a_trip() {
     let mut cluster = Cluster::start(create_network(1, 1), 10).await;
     let spec = FlowSpec {
         destinations: vec![EndpointId(3)],
         message_interval_ns: 10 * NS_PER_MS,
         protection: Protection::None,
-        ..create_spec(FlowClass::Telemetry)
+        ..create_spec(FlowClass::Trip)
     };
-    // With the detours down, the telemetry flows fill the direct link.
+    // With the detours down, flows with long deadlines fill the direct link.
     let detours = [2, 4, 5].map(RelayId);
     detours.iter().for_each(|relay| cluster.crash_relay(*relay));
     cluster.advance_time(1_000).await;
@@ -213,7 +213,7 @@ async fn admitted_flows_are_moved_to_make_room_for_an_alarm() {
     let refused = cluster.run_operation(INGRESS, urgent(FlowClass::Control)).await;
     assert_eq!(refused, OperationResult::Refused(Refusal::Capacity { link: "r1>r3".into() }));
     let flow_count = cluster.read_leader_records().len();
-    expect_grant(cluster.run_operation(INGRESS, urgent(FlowClass::Alarm)).await);
+    expect_grant(cluster.run_operation(INGRESS, urgent(FlowClass::Trip)).await);
     let installed = &cluster.relays[&INGRESS].flows;
     assert_eq!(installed.len(), flow_count + 1);
     assert!(installed.values().any(|(grant, _)| grant.version > 1));
