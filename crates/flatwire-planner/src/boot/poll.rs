@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use flatwire_model::{Network, PlannerId};
+use flatwire_model::{ControlPriority, Network, PlannerId};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
@@ -84,7 +84,8 @@ impl Poller {
         peer: PlannerId,
         is_fence: bool,
     ) -> (PlannerId, bool, MemberReport) {
-        let client = PeerClient { rpc: self.rpc.clone(), peer };
+        let client =
+            PeerClient { rpc: self.rpc.clone(), peer, priority: ControlPriority::Consensus };
         loop {
             let request = if is_fence { PeerRequest::Fence } else { PeerRequest::Report };
             let retry = tokio::time::sleep(RETRY_INTERVAL);

@@ -234,6 +234,7 @@ impl Leader {
         let deadlines_ns = [
             self.installer.poll_timeout(),
             self.outbox.poll_timeout(),
+            self.proposals.poll_timeout(),
             self.repairs.poll_timeout(),
             self.sequencer.poll_timeout(),
         ];

@@ -2,14 +2,17 @@
 
 use std::collections::VecDeque;
 
-use flatwire_model::{FlowId, FlowSpec, NS_PER_MS, Refusal};
+use flatwire_model::{FlowId, FlowSpec, NS_PER_MS, NS_PER_US, Refusal};
 
 use super::{Context, PageRequest, Submission};
 use crate::ledger::{Batch, Command, FlowKey};
 
 const MAX_BATCH_COMMAND_COUNT: usize = 1_024;
 /// Commands that arise while this many batches are not yet applied share the next one.
-const MAX_IN_FLIGHT_BATCH_COUNT: usize = 8;
+const MAX_IN_FLIGHT_BATCH_COUNT: usize = 32;
+/// Each batch in flight delays the next by this much. Without it, a burst of small batches fills the
+/// window, and the commands that follow wait for a whole commit.
+const SPACING_PER_BATCH_NS: u64 = 100 * NS_PER_US;
 
 /// Work that waits for a commit. The commit proves that no other leader had taken over when the
 /// work was queued, which makes the reads and refusals that follow linearizable.
@@ -26,6 +29,7 @@ pub(super) struct Proposals {
     /// The continuations of each batch that is proposed and not yet applied.
     in_flight: VecDeque<Vec<Continuation>>,
     next_sequence: u64,
+    last_proposal_ns: u64,
     start_ns: u64,
     start_clock_ms: u64,
     network_version: u64,
@@ -38,6 +42,7 @@ impl Proposals {
             continuations: Vec::new(),
             in_flight: VecDeque::new(),
             next_sequence: first_sequence,
+            last_proposal_ns: 0,
             start_ns: context.now_ns,
             start_clock_ms: context.state.get_clock_ms(),
             network_version: context.state.get_network().version,
@@ -57,11 +62,17 @@ impl Proposals {
         self.commands.len() >= MAX_BATCH_COMMAND_COUNT / 2
     }
 
-    pub fn poll_batch(&mut self, context: &Context) -> Option<Batch> {
+    /// Returns the time from which the next batch may be proposed.
+    pub fn poll_timeout(&self) -> Option<u64> {
         let is_idle = self.commands.is_empty() && self.continuations.is_empty();
-        if is_idle || self.in_flight.len() >= MAX_IN_FLIGHT_BATCH_COUNT {
-            return None;
-        }
+        let spacing_ns = SPACING_PER_BATCH_NS * self.in_flight.len() as u64;
+        (!is_idle && self.in_flight.len() < MAX_IN_FLIGHT_BATCH_COUNT)
+            .then_some(self.last_proposal_ns + spacing_ns)
+    }
+
+    pub fn poll_batch(&mut self, context: &Context) -> Option<Batch> {
+        self.poll_timeout().filter(|due_ns| *due_ns <= context.now_ns)?;
+        self.last_proposal_ns = context.now_ns;
         let command_count = self.commands.len().min(MAX_BATCH_COMMAND_COUNT);
         let batch = Batch {
             sequence: self.next_sequence,

@@ -5,6 +5,8 @@ use std::time::Duration;
 use flatwire_control::RequestError;
 use flatwire_control::messages::{decode, encode};
 use flatwire_model::{ControlPriority, NodeId, PlannerId};
+use futures_util::future::BoxFuture;
+use futures_util::stream::{BoxStream, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -21,6 +23,8 @@ use crate::rpc::RpcClient;
 const BASE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Extends the timeout of a request so that it completes at 10 kB/s, the control share of a slow link.
 const TIMEOUT_PER_BYTE: Duration = Duration::from_micros(100);
+/// Most unanswered replication requests to one follower.
+const PIPELINE_DEPTH: u32 = 16;
 const TRANSFER_CHUNK_BYTES: usize = 64 << 10;
 
 /// A request between planners. The reply is an `Option` of the type named at each variant, and
@@ -28,7 +32,11 @@ const TRANSFER_CHUNK_BYTES: usize = 64 << 10;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
     /// [`AppendReply`].
-    Append(AppendEntriesRequest<Types>),
+    Append {
+        request: AppendEntriesRequest<Types>,
+        /// Whether the preceding request may still be in flight.
+        is_pipelined: bool,
+    },
     /// [`VoteResponse`].
     Vote(VoteRequest<Types>),
     /// [`VoteResponse`].
@@ -98,6 +106,8 @@ impl From<PeerError> for RPCError<Types> {
 pub(crate) struct PeerClient {
     pub rpc: RpcClient,
     pub peer: PlannerId,
+    /// Each priority is first in, first out, so bulk data must not share one with heartbeats.
+    pub priority: ControlPriority,
 }
 
 impl PeerClient {
@@ -106,19 +116,26 @@ impl PeerClient {
         &self,
         request: PeerRequest,
     ) -> Result<T, PeerError> {
-        // Each priority is first in, first out, so bulk data must not share one with heartbeats.
-        let priority = match &request {
-            PeerRequest::Append(append) if !append.entries.is_empty() => {
-                ControlPriority::Restoration
-            }
-            PeerRequest::Snapshot(_) => ControlPriority::Setup,
-            _ => ControlPriority::Consensus,
-        };
+        let is_pipelined = matches!(request, PeerRequest::Append { is_pipelined: true, .. });
+        let base_timeout = if is_pipelined { BASE_TIMEOUT * PIPELINE_DEPTH } else { BASE_TIMEOUT };
+        let is_election = matches!(request, PeerRequest::Vote(_) | PeerRequest::PreVote(_));
+        let priority = if is_election { ControlPriority::Consensus } else { self.priority };
         let body = encode(&request);
-        let timeout = BASE_TIMEOUT + TIMEOUT_PER_BYTE * body.len() as u32;
+        let timeout = base_timeout + TIMEOUT_PER_BYTE * body.len() as u32;
         let reply = self.rpc.call_node(NodeId::Planner(self.peer), priority, body, timeout).await?;
         let reply: Option<T> = decode(&reply).ok_or(RequestError::MalformedReply)?;
         reply.ok_or(PeerError::Unavailable)
+    }
+
+    async fn send_entries(
+        &self,
+        request: AppendEntriesRequest<Types>,
+        is_pipelined: bool,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        Ok(self
+            .call_peer::<AppendReply>(PeerRequest::Append { request, is_pipelined })
+            .await?
+            .into_result())
     }
 
     async fn send_snapshot(
@@ -145,7 +162,15 @@ impl RaftNetworkFactory<Types> for RpcClient {
     type Network = PeerClient;
 
     async fn new_client(&mut self, peer: PlannerId, _node: &EmptyNode) -> PeerClient {
-        PeerClient { rpc: self.clone(), peer }
+        PeerClient { rpc: self.clone(), peer, priority: ControlPriority::Restoration }
+    }
+
+    async fn new_snapshot_client(&mut self, peer: PlannerId, _node: &EmptyNode) -> PeerClient {
+        PeerClient { rpc: self.clone(), peer, priority: ControlPriority::Setup }
+    }
+
+    async fn new_heartbeat_client(&mut self, peer: PlannerId, _node: &EmptyNode) -> PeerClient {
+        PeerClient { rpc: self.clone(), peer, priority: ControlPriority::Consensus }
     }
 }
 
@@ -157,7 +182,25 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: AppendEntriesRequest<Types>,
         _option: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        Ok(self.call_peer::<AppendReply>(PeerRequest::Append(request)).await?.into_result())
+        self.send_entries(request, false).await
+    }
+
+    /// Sends requests without waiting for replies. openraft drops the stream at the first failure.
+    fn stream_append<'a, S>(
+        &'a mut self,
+        requests: S,
+        _option: RPCOption,
+    ) -> BoxFuture<
+        'a,
+        Result<BoxStream<'a, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>,
+    >
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let client: &Self = self;
+        let calls =
+            requests.enumerate().map(|(index, request)| client.send_entries(request, index > 0));
+        Box::pin(std::future::ready(Ok(calls.buffered(PIPELINE_DEPTH as usize).boxed())))
     }
 
     async fn vote(

@@ -1,14 +1,19 @@
 //! Serves the requests of other planners, subject to the boot rule.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use flatwire_control::messages::{decode, encode};
-use openraft::raft::{SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest, VoteResponse};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 
 use super::client::{AppendReply, PeerRequest, SnapshotChunk};
-use super::{LogId, Snapshot, Types, Vote};
+use super::{LeaderId, LogId, Snapshot, Types, Vote};
 use crate::boot::BootGate;
+
+const REORDER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The chunks received so far of the snapshot that `transfer` identifies.
 #[derive(Default)]
@@ -20,11 +25,19 @@ struct PartialSnapshot {
 pub(crate) struct PeerServer {
     gate: BootGate,
     partial_snapshot: Mutex<PartialSnapshot>,
+    /// The greatest vote and last log identifier of the append requests passed to Raft.
+    submitted: Mutex<Option<(LeaderId, Option<LogId>)>>,
+    submission: Notify,
 }
 
 impl PeerServer {
     pub fn new(gate: BootGate) -> Self {
-        Self { gate, partial_snapshot: Mutex::default() }
+        Self {
+            gate,
+            partial_snapshot: Mutex::default(),
+            submitted: Mutex::default(),
+            submission: Notify::new(),
+        }
     }
 
     /// Returns the encoded reply to an encoded [`PeerRequest`].
@@ -32,7 +45,11 @@ impl PeerServer {
         match (decode(body), self.gate.get_raft()) {
             (Some(PeerRequest::Report), _) => encode(&self.gate.read_report().await),
             (Some(PeerRequest::Fence), _) => encode(&self.gate.commit_fence().await),
-            (Some(PeerRequest::Append(request)), Some(raft)) => {
+            (Some(PeerRequest::Append { request, is_pipelined }), Some(raft)) => {
+                if is_pipelined {
+                    self.wait_for_predecessor(&request).await;
+                }
+                self.record_submission(&request);
                 encode(&raft.append_entries(request).await.ok().map(AppendReply::from_result))
             }
             (Some(PeerRequest::Vote(request)), Some(raft)) if self.may_support(&request) => {
@@ -46,6 +63,26 @@ impl PeerServer {
             }
             _ => encode(&None::<VoteResponse<Types>>),
         }
+    }
+
+    /// Restores the order of pipelined requests, which a retransmission changes. A request that
+    /// proceeds out of order is rejected by Raft, which costs only time.
+    async fn wait_for_predecessor(&self, request: &AppendEntriesRequest<Types>) {
+        let predecessor = Some((request.vote.leader_id, request.prev_log_id));
+        let deadline = Instant::now() + REORDER_TIMEOUT;
+        loop {
+            let submission = self.submission.notified();
+            let is_next = *self.submitted.lock() >= predecessor;
+            if is_next || timeout_at(deadline, submission).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    fn record_submission(&self, request: &AppendEntriesRequest<Types>) {
+        let mut submitted = self.submitted.lock();
+        *submitted = submitted.max(Some((request.vote.leader_id, request.last_log_id())));
+        self.submission.notify_waiters();
     }
 
     fn may_support(&self, request: &VoteRequest<Types>) -> bool {
