@@ -150,12 +150,13 @@ fn find_replacements<'a>(
     if uncertainty_ns <= request.max_uncertainty_ns {
         return Some(found);
     }
-    find_new_routes(view, &request, health).or_else(|| {
-        unlimited.other_uncertainty_ns = uncertainty_ns.max(request.other_uncertainty_ns);
-        let tightened = unlimited.refit_routes(view, health.live.iter().copied())?;
-        *settle_ns = (uncertainty_ns - request.max_uncertainty_ns).max(*settle_ns);
-        Some((leg.routes.iter().filter(|route| !health.live.contains(route)).collect(), tightened))
-    })
+
+    unlimited.other_uncertainty_ns = uncertainty_ns.max(request.other_uncertainty_ns);
+    let Some(tightened) = unlimited.refit_routes(view, health.live.iter().copied()) else {
+        return find_new_routes(view, &request, health);
+    };
+    *settle_ns = (uncertainty_ns - request.max_uncertainty_ns).max(*settle_ns);
+    Some((leg.routes.iter().filter(|route| !health.live.contains(route)).collect(), tightened))
 }
 
 /// Tries a partner for the kept route, then a new pair, then one route for a leg that is down.

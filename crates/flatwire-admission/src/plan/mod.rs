@@ -105,10 +105,12 @@ pub fn find_upgrades(
     forecast: &[ForecastFlow],
     options: &PlanOptions,
 ) -> Result<Option<Plan>, PlanError> {
-    if solver::count_avoidable_refusals(plan, forecast) == (0, 0)
-        && plan.restoration_gaps.iter().all(|gap| gap.capacity_limited_count == 0)
-    {
-        return Ok(None);
+    let create_solver = || Solver::new(&plan.network, forecast, options);
+    if solver::count_avoidable_refusals(plan, forecast) != (0, 0) {
+        create_solver()?.find_upgraded_plan().map(Some)
+    } else if plan.restoration_gaps.iter().any(|gap| gap.capacity_limited_count > 0) {
+        create_solver()?.upgrade_for_failures().map(Some)
+    } else {
+        Ok(None)
     }
-    Solver::new(&plan.network, forecast, options)?.find_upgraded_plan().map(Some)
 }

@@ -9,6 +9,7 @@ use rayon::prelude::*;
 
 use super::sizer::{Growth, Sizer};
 use super::{ForecastFlow, RestorationGap};
+use crate::bound::compute_max_delay_ns;
 use crate::ledger::{Ledger, Purpose};
 use crate::link::Share;
 use crate::repair::{find_repair, needs_repair};
@@ -31,11 +32,12 @@ fn attach_routes(placement: Placement) -> (Placement, Vec<Route>) {
 }
 
 /// Admits the flows at the indices in `order`, releasing those that close on the way. Returns the
-/// outcomes in the order of `forecast`.
+/// outcomes in the order of `forecast`. A placement in `previous` is reused if it keeps its bound.
 pub(super) fn replay_setups(
     sizer: &mut Sizer,
     forecast: &[ForecastFlow],
     order: &[usize],
+    previous: &[Outcome],
     report_progress: impl Fn(usize),
 ) -> Vec<Outcome> {
     let outages = Outages::default();
@@ -52,7 +54,11 @@ pub(super) fn replay_setups(
         // A refusal on the largest links is final, since the batch only adds demand.
         let propose = |&index: &usize| {
             let spec: &FlowSpec = &forecast[index].spec;
-            match search(&sizer.ledger, spec) {
+            let reused =
+                (previous.get(index).and_then(|outcome| outcome.as_ref().ok())).filter(|old| {
+                    compute_max_delay_ns(sizer.ledger.network(), spec, &old.legs) <= old.bound_ns
+                });
+            match reused.cloned().map(attach_routes).or_else(|| search(&sizer.ledger, spec)) {
                 Some(found) => Ok(Some(found)),
                 None => find_placement(sizer.get_largest_ledger(), &outages, spec).map(|_| None),
             }

@@ -16,7 +16,7 @@ use super::slots::{
     MAX_CAPACITY_PERCENT, MAX_SLOT_BYTES, MIN_SLOT_BYTES, PERIODS_US, create_schedule,
 };
 use super::{ForecastFlow, Plan, PlanError, PlanOptions, Progress};
-use crate::bound::compute_max_delay_ns;
+
 use crate::ledger::Ledger;
 use crate::search::search_placement;
 use crate::topology::Outages;
@@ -92,6 +92,28 @@ impl<'a> Solver<'a> {
         })
     }
 
+    /// Grows the network's present schedules, which admit all flows, for restoration alone.
+    pub fn upgrade_for_failures(self) -> Result<Plan, PlanError> {
+        let schedules = self.network.links.iter().flat_map(|link| link.schedules);
+        for scale in [1, 2, 4] {
+            let formats = self.choose_formats(scale)?;
+            if schedules
+                .clone()
+                .map(|old| old.period_us)
+                .eq(formats.iter().map(|new| new.period_us))
+            {
+                let slot_bytes = schedules.map(|schedule| schedule.slot_payload_bytes()).collect();
+                return Ok(self.grow_slots(formats, slot_bytes, Growth::WithUpgrades, true).plan);
+            }
+        }
+        self.find_upgraded_plan()
+    }
+
+    fn choose_formats(&self, scale: u64) -> Result<Vec<SlotFormat>, PlanError> {
+        let max_cell_rate = self.options.max_relay_cells_per_second;
+        choose_slot_formats(self.network, &self.paths, 2 * scale, max_cell_rate)
+    }
+
     pub fn find_upgraded_plan(self) -> Result<Plan, PlanError> {
         Ok(self.solve(2, Growth::WithUpgrades, self.options.has_failure_headroom)?.plan)
     }
@@ -103,8 +125,7 @@ impl<'a> Solver<'a> {
         growth: Growth,
         includes_failures: bool,
     ) -> Result<Solution, PlanError> {
-        let max_cell_rate = self.options.max_relay_cells_per_second;
-        let formats = choose_slot_formats(self.network, &self.paths, 2 * scale, max_cell_rate)?;
+        let formats = self.choose_formats(scale)?;
         let slot_bytes = self.estimate_slot_bytes(&formats, scale as f64);
         Ok(self.grow_slots(formats, slot_bytes, growth, includes_failures))
     }
@@ -148,7 +169,7 @@ impl<'a> Solver<'a> {
     ) -> Solution {
         let mut rounds = std::iter::repeat_n(growth, self.options.max_round_count);
         loop {
-            let (plan, grown_bytes) = self.replay_forecast(
+            let (mut plan, grown_bytes) = self.replay_forecast(
                 &formats,
                 slot_bytes.clone(),
                 rounds.next(),
@@ -159,20 +180,28 @@ impl<'a> Solver<'a> {
             let is_settled =
                 rounds.len() == 0 || (new_sum - old_sum) * 100 <= old_sum * SETTLED_GROWTH_PERCENT;
             slot_bytes = grown_bytes;
-            if is_settled && self.keeps_bounds(&plan) {
+            if new_sum == old_sum
+                || (is_settled && self.confirm_outcomes(&formats, &slot_bytes, &mut plan))
+            {
                 return Solution { formats, slot_bytes, plan, includes_failures };
             }
         }
     }
 
     /// A link that grew after an admission takes longer to serialize a slot than was assumed then.
-    fn keeps_bounds(&self, plan: &Plan) -> bool {
-        self.forecast.iter().zip(&plan.outcomes).all(|(flow, outcome)| {
-            outcome.iter().all(|placement| {
-                compute_max_delay_ns(&plan.network, &flow.spec, &placement.legs)
-                    <= placement.bound_ns
-            })
-        })
+    /// Places the flows again whose bounds that breaks, and returns whether none was lost.
+    fn confirm_outcomes(
+        &self,
+        formats: &[SlotFormat],
+        slot_bytes: &[u64],
+        plan: &mut Plan,
+    ) -> bool {
+        let mut sizer = Sizer::new(plan.network.clone(), formats, slot_bytes.to_vec(), None);
+        let progress = self.start_stage("checking bounds", self.forecast.len());
+        let outcomes =
+            replay_setups(&mut sizer, self.forecast, &self.order, &plan.outcomes, progress);
+        let previous = std::mem::replace(&mut plan.outcomes, outcomes);
+        previous.iter().zip(&plan.outcomes).all(|(old, new)| old.is_err() || new.is_ok())
     }
 
     fn create_network(&self, formats: &[SlotFormat], slot_bytes: &[u64]) -> Network {
@@ -192,7 +221,7 @@ impl<'a> Solver<'a> {
         let network = self.create_network(formats, &slot_bytes);
         let mut sizer = Sizer::new(network.clone(), formats, slot_bytes, growth);
         let progress = self.start_stage("admitting flows", self.forecast.len());
-        let outcomes = replay_setups(&mut sizer, self.forecast, &self.order, progress);
+        let outcomes = replay_setups(&mut sizer, self.forecast, &self.order, &[], progress);
         let spare_bytes = sizer.compute_sizes_with_spare();
         let mut restoration_gaps = Vec::new();
         if includes_failures {
