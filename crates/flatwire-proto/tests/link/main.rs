@@ -4,5 +4,6 @@ mod cells;
 mod delay_bound;
 mod faults;
 mod harness;
+mod latency;
 mod queue_key;
 mod reconfiguration;
