@@ -33,3 +33,10 @@ wall clock.
   They had run at nice 19 on a host with a load average near 100; at normal priority on other cores it took under 1 s.
 - The IEC 104 master (`c104` 2.2.1) hung when it connected before the RTU listened: the gateway accepts the
   connection and then resets it. The suite now waits for the RTU.
+- Under `faketime 2090-01-01` a relay's links never entered service. The tool shifts the wall clock in user
+  space but not the kernel's receive timestamps, and the pacer trusted a timestamp of any age. With a lower
+  limit on them, the unchanged test passes in 2090 and then in 1971.
+
+## Not tried
+
+The guide's systemd step was not run: the namespaces have no init system.

@@ -1,0 +1,126 @@
+#!/usr/bin/env bash
+# Follows docs/deployment.md on three hosts, each a network and mount namespace, up to an IEC 104
+# command. Then checks the firewall against a capture, and wrong wall clocks. Needs root.
+set -euo pipefail
+
+if [[ ${1-} != --isolated ]]; then
+    if ! type nft tcpdump faketime >/dev/null 2>&1; then
+        apt-get update -qq && apt-get install -qq -y nftables tcpdump faketime
+    fi
+    work=$(mktemp -d)
+    trap 'rm -rf "$work"' EXIT
+    python3 -m venv "$work/venv"
+    "$work/venv/bin/pip" install --quiet --disable-pip-version-check c104==2.2.1
+    ln -s "$(realpath "${FLATWIRE_BINARY:-target/release/flatwire}")" "$work/venv/bin/flatwire"
+    cp -r examples/inventory examples/iec104 "$0" "$work"
+    cd "$work"
+    # Every process and namespace ends with the PID namespace.
+    PATH=$work/venv/bin:$PATH unshare --net --pid --mount-proc --kill-child bash deployment.sh --isolated
+    exit
+fi
+
+hosts=(center-1 north-1 east-1)
+declare -A host_pids
+trap '(($? == 0)) || tail -n 20 ./*.log' EXIT
+
+run_on() {
+    nsenter --target "${host_pids[$1]}" --net --mount --wd="$PWD" "${@:2}"
+}
+
+wait_until() {
+    local deadline=$((SECONDS + 60))
+    until "$@" >attempt.log 2>&1; do
+        ((SECONDS < deadline)) || { echo "timeout: $*" && return 1; }
+        sleep 0.1
+    done
+    cat attempt.log
+}
+
+# Gives a host its own /etc, /run and /var/lib.
+create_host() {
+    mkdir "$1"
+    unshare --net --mount sh -ec "
+        mount -t tmpfs none $1 && mkdir $1/upper $1/work
+        mount -t overlay none -o lowerdir=/etc,upperdir=$1/upper,workdir=$1/work /etc
+        mount -t tmpfs none /run && mount -t tmpfs none /var/lib
+        mkdir -p /etc/flatwire && mount -t tmpfs none /etc/flatwire
+        ip link set lo up && touch $1.ready && exec sleep infinity" &
+    host_pids[$1]=$!
+    wait_until test -e "$1.ready"
+}
+
+configure_interface() {
+    run_on "$1" ip address add "$2/30" dev "$3"
+    run_on "$1" ip link set "$3" address "$4" up
+}
+
+for host in "${hosts[@]}"; do create_host "$host"; done
+while IFS=, read -r a b _ _ _ a_address a_interface a_mac b_address b_interface b_mac; do
+    ip link add "$a_interface" netns "${host_pids[$a]}" type veth peer "$b_interface" netns "${host_pids[$b]}"
+    configure_interface "$a" "$a_address" "$a_interface" "$a_mac"
+    configure_interface "$b" "$b_address" "$b_interface" "$b_mac"
+done < <(tail -n +2 inventory/links.csv)
+
+echo "--- 1. Create the keys"
+flatwire key generate --authority authority.key
+for site in center north east; do
+    key=$(run_on "$site-1" flatwire key generate /etc/flatwire/keys/relay.key)
+    sed -i "s/${site^^}_KEY/$key/" inventory/relays.csv
+done
+key=$(run_on center-1 flatwire key generate /etc/flatwire/keys/planner.key)
+sed -i "s/PLANNER_KEY/$key/" inventory/planners.csv
+
+echo "--- 2. Describe and sign the network"
+flatwire check inventory
+flatwire configure inventory --authority-key authority.key --output-directory deployment
+flatwire schedule deployment/network.toml
+
+echo "--- 3. Install and start"
+for host in "${hosts[@]}"; do
+    run_on "$host" cp deployment/hosts/"$host"/* /etc/flatwire/
+    run_on "$host" flatwire check /etc/flatwire/relay.toml
+    run_on "$host" nft -f /etc/flatwire/firewall.nft
+    run_on "$host" ip -batch /etc/flatwire/neighbors.ip
+    run_on "$host" sh -c "echo \$\$ >$host.pid && exec flatwire relay" 2>"$host.log" &
+done
+run_on center-1 flatwire planner init --config /etc/flatwire/planner.toml
+run_on center-1 flatwire planner --config /etc/flatwire/planner.toml 2>planner.log &
+wait_until run_on north-1 flatwire status
+
+echo "--- 4. Carry an IEC 104 command"
+run_on north-1 flatwire gateway --config iec104/north-gateway.toml 2>north-gateway.log &
+run_on center-1 flatwire gateway --config iec104/center-gateway.toml 2>center-gateway.log &
+run_on north-1 python iec104/device.py rtu >rtu.log &
+wait_until grep listening rtu.log
+for site in center north; do wait_until grep -m 1 flow_protected "$site-gateway.log"; done
+wait_until run_on center-1 timeout -s KILL 10 python iec104/device.py master
+wait_until grep "breaker opened" rtu.log
+wait_until run_on center-1 flatwire flow list
+
+echo "--- The policy denies what it does not list"
+wait_until run_on center-1 sh -c \
+    "flatwire flow open trip --endpoint center-gateway --to north-gateway --class trip 2>&1 | grep 'denied by policy'"
+
+echo "--- Only cells cross a watched link"
+# Makes center-1 attempt UDP, ARP and IPv6 on its link to north-1, and prints what arrives there.
+capture_foreign_packets() {
+    rm -f tcpdump.log
+    run_on north-1 timeout 2 tcpdump -i wan0 -nl --immediate-mode 'not udp port 7460' 2>tcpdump.log &
+    wait_until grep -q listening tcpdump.log
+    run_on center-1 bash -c 'for host in 10.1.0.2 10.1.0.0 ff02::1%wan0; do echo >/dev/udp/$host/9; done' 2>/dev/null || true
+    wait $! || true
+}
+has_foreign_packets() { [[ -n $(capture_foreign_packets) ]]; }
+if has_foreign_packets; then echo "a foreign packet passed the firewall" && exit 1; fi
+run_on center-1 nft delete table netdev flatwire
+wait_until has_foreign_packets
+run_on center-1 nft -f /etc/flatwire/firewall.nft
+
+echo "--- Links and control come up under any wall clock"
+for date in 2090-01-01 1971-01-01; do
+    kill "$(<north-1.pid)"
+    wait_until test ! -e "/proc/$(<north-1.pid)"
+    run_on north-1 faketime -m --exclude-monotonic "$date" sh -c 'echo $$ >north-1.pid && exec flatwire relay' 2>north-1.log &
+    wait_until grep -m 1 "^${date%%-*}.*relay started" north-1.log
+    wait_until run_on center-1 timeout -s KILL 10 python iec104/device.py master
+done
