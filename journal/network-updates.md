@@ -40,5 +40,6 @@ Revocation is now a removal, which acts at once, and the same test fell from 61 
 
 ## Not solved
 
-A relay that is unreachable during a schedule change sends on its old schedule until it has fetched
-the version, while the ledger already assumes the new one.
+A relay that was unreachable during a schedule change returns with its old schedules, so updated
+neighbors keep its links advertised as down until it has the version. That does not cover a link
+between two relays that both missed the version, for flows that use only such links.

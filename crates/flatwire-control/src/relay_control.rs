@@ -69,8 +69,8 @@ impl RelayControl {
         body: &[u8],
     ) {
         match decode_body(priority, body) {
-            Some(ControlBody::Flood { is_starting, packet }) => {
-                self.router.handle_flood_packet(port, is_starting, packet)
+            Some(ControlBody::Flood { sender, packet }) => {
+                self.router.handle_flood_packet(port, sender, packet)
             }
             Some(ControlBody::Datagram(datagram)) if self.is_local(datagram.destination) => {
                 self.route_datagram(now_ns, datagram);

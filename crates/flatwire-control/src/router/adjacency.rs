@@ -23,11 +23,11 @@ struct SentUpdate {
 /// superseded advertisement is never sent.
 pub struct Adjacency {
     pub unsent_origins: BTreeSet<RelayId>,
-    /// Whether a packet has arrived, and with it the neighbor's `is_starting`.
+    /// Whether the neighbor has reported its state, with a current network version.
     pub is_confirmed: bool,
     in_flight: VecDeque<SentUpdate>,
     pending_acks: Vec<u32>,
-    is_sync_due: bool,
+    pub is_sync_due: bool,
     next_packet_id: u32,
     next_send_ns: u64,
     round_trip_ns: u64,

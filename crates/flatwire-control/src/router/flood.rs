@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use flatwire_model::{AdminState, LinkId, NS_PER_MS, Network, PortIndex, RelayId};
 
 use super::adjacency::Adjacency;
-use super::wire::{Advertisement, FloodPacket};
+use super::wire::{Advertisement, FloodPacket, NeighborState};
 
 /// After boot, links have this long to enter service before they are advertised as down, and
 /// receivers have this long to reconnect before the relay is advertised as ready.
@@ -72,8 +72,9 @@ impl Flood {
         }
     }
 
-    /// Schedules a comparison of the relay's own advertisement with the state of its ports.
-    pub fn request_origination(&mut self) {
+    /// Tells the neighbors of the new network version, and advertises any added ports.
+    pub fn handle_network_change(&mut self) {
+        self.adjacencies.values_mut().for_each(|adjacency| adjacency.is_sync_due = true);
         self.is_origination_due = true;
     }
 
@@ -87,9 +88,18 @@ impl Flood {
 
     /// Advertises a starting neighbor on its behalf. Its own advertisement would arrive after the
     /// news that its link is up, because it must first learn its last sequence number.
-    pub fn handle_neighbor_state(&mut self, network: &Network, port: PortIndex, is_starting: bool) {
+    pub fn handle_neighbor_state(
+        &mut self,
+        network: &Network,
+        port: PortIndex,
+        state: NeighborState,
+    ) {
+        let NeighborState { is_starting, network_version } = state;
         let Some(adjacency) = self.adjacencies.get_mut(&port) else { return };
-        self.is_origination_due |= !std::mem::replace(&mut adjacency.is_confirmed, true);
+        // A neighbor that missed an update may not supply the schedule that the ledger assumes.
+        if network_version >= network.version {
+            self.is_origination_due |= !std::mem::replace(&mut adjacency.is_confirmed, true);
+        }
         let neighbor = network.get_receiver(network.get_relay(self.relay).ports[port.to_index()]);
         let stored = self.database.get(&neighbor).copied().unwrap_or_default();
         if is_starting && !stored.is_starting {
@@ -203,7 +213,7 @@ impl Flood {
         &mut self,
         now_ns: u64,
         network: &Network,
-        mut send_packet: impl FnMut(PortIndex, (bool, FloodPacket)),
+        mut send_packet: impl FnMut(PortIndex, (NeighborState, FloodPacket)),
     ) {
         self.is_origination_due |= self.boot_end_ns.take_if(|end_ns| *end_ns <= now_ns).is_some();
         let is_starting = self.is_starting();
@@ -225,7 +235,10 @@ impl Flood {
         }
         for (&port, adjacency) in &mut self.adjacencies {
             while let Some(packet) = adjacency.poll_packet(now_ns, &self.database) {
-                send_packet(port, (is_starting, packet));
+                send_packet(
+                    port,
+                    (NeighborState { is_starting, network_version: network.version }, packet),
+                );
             }
         }
     }

@@ -15,7 +15,7 @@ use flatwire_model::{
 
 use self::flood::{Flood, iter_port_links};
 use self::routes::Routes;
-pub use self::wire::{ControlBody, FloodPacket, decode_body};
+pub use self::wire::{ControlBody, FloodPacket, NeighborState, decode_body};
 use crate::messages::encode;
 use crate::rate_limit::RateLimit;
 use crate::{ControlOutput, EdgeInput};
@@ -61,8 +61,13 @@ impl Router {
         self.reset_routes();
     }
 
-    pub fn handle_flood_packet(&mut self, port: PortIndex, is_starting: bool, packet: FloodPacket) {
-        self.flood.handle_neighbor_state(&self.network, port, is_starting);
+    pub fn handle_flood_packet(
+        &mut self,
+        port: PortIndex,
+        sender: NeighborState,
+        packet: FloodPacket,
+    ) {
+        self.flood.handle_neighbor_state(&self.network, port, sender);
         self.flood.handle_packet(port, packet);
     }
 
@@ -72,7 +77,7 @@ impl Router {
 
     pub fn handle_network(&mut self, network: Arc<Network>) {
         self.network = network;
-        self.flood.request_origination();
+        self.flood.handle_network_change();
         self.flood.is_changed = true;
         self.reset_routes();
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::messages::decode;
 
 /// Most bytes of a [`FloodPacket::Update`] that are not advertisements.
-pub const UPDATE_HEADER_BYTES: usize = 10;
+pub const UPDATE_HEADER_BYTES: usize = 20;
 /// Addresses from this value on are planners.
 const FIRST_PLANNER_ADDRESS: u16 = 0xff00;
 
@@ -20,7 +20,14 @@ pub struct Advertisement {
     pub is_starting: bool,
 }
 
-/// Follows the sender's `is_starting` in a one-hop record of priority [`ControlPriority::LinkState`].
+/// What a relay says about itself in every flood record.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NeighborState {
+    pub is_starting: bool,
+    pub network_version: u64,
+}
+
+/// Follows the [`NeighborState`] in a one-hop record of priority [`ControlPriority::LinkState`].
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FloodPacket {
     Update {
@@ -37,7 +44,7 @@ pub enum FloodPacket {
 
 /// The content of a control record.
 pub enum ControlBody {
-    Flood { is_starting: bool, packet: FloodPacket },
+    Flood { sender: NeighborState, packet: FloodPacket },
     Datagram(ControlDatagram),
 }
 
@@ -69,8 +76,7 @@ pub fn encode_datagram(datagram: &ControlDatagram) -> Option<RecordBody> {
 /// Parses a record body. Returns `None` if it is malformed.
 pub fn decode_body(priority: ControlPriority, body: &[u8]) -> Option<ControlBody> {
     if priority == ControlPriority::LinkState {
-        return decode(body)
-            .map(|(is_starting, packet)| ControlBody::Flood { is_starting, packet });
+        return decode(body).map(|(sender, packet)| ControlBody::Flood { sender, packet });
     }
     let (&source, body) = body.split_first_chunk()?;
     let (&destination, body) = body.split_first_chunk()?;

@@ -79,3 +79,22 @@ fn a_link_failure_just_after_boot_is_advertised_without_the_boot_delay() {
     grid.run_for_ms(50);
     assert_down_links(&grid, &list_links(&grid, 4)[..1]);
 }
+
+#[test]
+fn links_of_a_returning_relay_stay_down_until_it_has_the_current_network() {
+    let mut grid = Grid::new(3, 3, 2_000_000);
+    grid.notify_neighbors(8, false);
+    std::sync::Arc::make_mut(&mut grid.network).version += 1;
+    for relay in grid.relays[..8].iter_mut().flatten() {
+        relay.handle_network(grid.now_ns, grid.network.clone());
+    }
+    grid.notify_neighbors(8, true);
+    grid.send_to_relay(8, 7, b"control traffic passes");
+    grid.run_for_ms(1_000);
+    assert_down_links(&grid, &list_links(&grid, 8));
+    assert_eq!(grid.list_peer_messages(7).len(), 1);
+    let (now_ns, network) = (grid.now_ns, grid.network.clone());
+    grid.get_relay(8).handle_network(now_ns, network);
+    grid.run_for_ms(100);
+    assert_down_links(&grid, &[]);
+}
