@@ -60,7 +60,10 @@ pub(super) fn choose_slot_formats(
     let needs = collect_needs(network, paths);
     let mut formats = Vec::new();
     for (direction, need) in network.iter_directions().zip(&needs) {
-        let max_period_us = (need.hop_slack_us / slots_per_hop)
+        // Serializing a slot takes most of a period on a link that its schedule nearly fills.
+        let half_capacity_bps = network.get_link(direction).capacity_bps as f64 / 2.0;
+        let is_busy = 8.0 * need.bytes_per_second > half_capacity_bps;
+        let max_period_us = (need.hop_slack_us / (slots_per_hop + u64::from(is_busy)))
             .min((MAX_SLOT_BYTES as f64 * 1e6 / (2.0 * need.bytes_per_second)) as u64)
             .min(PREFERRED_PERIOD_US);
         let period_us = (PERIODS_US.into_iter())
