@@ -13,7 +13,15 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from testbed import PORTS, Cluster, Gateway, build_frame, create_lan, format_table, open_raw_socket
+from testbed import (
+    PORTS,
+    Cluster,
+    Gateway,
+    build_frame,
+    create_lan,
+    format_table,
+    open_raw_socket,
+)
 
 SO_TIMESTAMPNS = 35
 SAMPLE_COUNT = 2_000
@@ -23,7 +31,9 @@ HOST = "127.0.0.1"
 FLOW = "flow.peak_messages_per_second = 500\n"
 
 
-def print_latency(name: str, send: Callable[[bytes], object], receiver: socket.socket) -> None:
+def print_latency(
+    name: str, send: Callable[[bytes], object], receiver: socket.socket
+) -> None:
     """Print quantiles of the time from `send` to the kernel's receive timestamp."""
     receiver.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
     receiver.settimeout(1)
@@ -37,11 +47,15 @@ def print_latency(name: str, send: Callable[[bytes], object], receiver: socket.s
             packet = b""
             while packet != frame:
                 packet, controls, _, _ = receiver.recvmsg(2048, 256)
-            data = next(data for level, _, data in controls if level == socket.SOL_SOCKET)
+            data = next(
+                data for level, _, data in controls if level == socket.SOL_SOCKET
+            )
             seconds, nanoseconds = struct.unpack("qq", data)
             delays_us.append((seconds * 10**9 + nanoseconds - sent_ns) / 1e3)
     quantiles = statistics.quantiles(delays_us, n=100)
-    print(f"{name}: p50 {quantiles[49]:.0f} us, p99 {quantiles[98]:.0f} us, max {max(delays_us):.0f} us, lost {SAMPLE_COUNT - len(delays_us)}")
+    print(
+        f"{name}: p50 {quantiles[49]:.0f} us, p99 {quantiles[98]:.0f} us, max {max(delays_us):.0f} us, lost {SAMPLE_COUNT - len(delays_us)}"
+    )
 
 
 def main() -> None:
@@ -56,18 +70,32 @@ def main() -> None:
         stack.callback(cluster.close)
         for endpoint, peer, interface, groups, address in sides:
             tables = [
-                format_table("[[goose]]", name="goose", peers=[peer], interface=interface, groups=groups),
-                format_table("[[udp]]", name="udp", peers=[peer], profile="dnp3", **address),
-                format_table("[[tcp]]", name="tcp", peer=peer, profile="iec104", **address),
+                format_table(
+                    "[[goose]]",
+                    name="goose",
+                    peers=[peer],
+                    interface=interface,
+                    groups=groups,
+                ),
+                format_table(
+                    "[[udp]]", name="udp", peers=[peer], profile="dnp3", **address
+                ),
+                format_table(
+                    "[[tcp]]", name="tcp", peer=peer, profile="iec104", **address
+                ),
             ]
             gateway = Gateway(cluster, endpoint, FLOW.join(tables) + FLOW)
             stack.callback(gateway.close)
             gateway.wait_until_protected()
         time.sleep(1)
-        print_latency("goose", open_raw_socket(west_lan[1]).send, open_raw_socket(east_lan[1]))
+        print_latency(
+            "goose", open_raw_socket(west_lan[1]).send, open_raw_socket(east_lan[1])
+        )
         device = socket.socket(type=socket.SOCK_DGRAM)
         device.bind((HOST, device_port))
-        print_latency("udp", lambda data: device.sendto(data, (HOST, gateway_port)), device)
+        print_latency(
+            "udp", lambda data: device.sendto(data, (HOST, gateway_port)), device
+        )
         listener = socket.create_server((HOST, device_port))
         client = socket.create_connection((HOST, gateway_port))
         client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -153,6 +153,11 @@ def test_libiec61850_subscriber_gets_each_state_once(
         publisher.set_dst_mac(bytes.fromhex(WEST_GROUP.replace(":", "")))
         publisher.set_vlan(7)
         publisher.start()
+        # The subscriber listens on all interfaces until its first frame, and loses frames while
+        # it binds, also without a gateway.
+        wait_until(lambda: publisher.publish([255]) or received)
+        time.sleep(0.5)
+        received.clear()
         replay_packets(
             states,
             lambda state: publisher.publish(list(state)),
