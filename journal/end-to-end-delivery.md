@@ -66,3 +66,17 @@ sequence number would save 4 more, but a client could then force nonce reuse in 
 
 A cumulative "all up to n" cannot say which messages failed, and is wrong across a receiver restart. Receipts are ranges
 with a verdict, on the reliable control transport, batched for each pair of relays.
+
+## A host that loses power closes no stream
+
+I first pinged every 2 s, enough for the clock offset. The simulator cuts power in half of its relay crashes, and 15 of
+600 seeds then missed an owed message, for three reasons:
+
+| Cause | Fix |
+|---|---|
+| An idle receiver stayed on its half-open stream for up to 2 s after its relay was back. | Receivers ping every 250 ms. |
+| A sender saw no change of state for up to 6 s. | An unanswered message or ping marks the home down after 400 ms. |
+| A restarted egress had links but no grants, and its routes counted as in service. | Link state marks a relay as starting until it has read its flows. |
+
+Idle senders still ping every 2 s: 250 ms for 12,000 of them would be 48,000 round trips a second. Withholding the message
+key until the egress is ready would not have fixed the third cause, because the ingress still holds the old key.
