@@ -17,6 +17,8 @@ use crate::Random;
 const DURATION_S: f64 = 4.5;
 /// Faults end this long before the replay does, so that the recovery carries traffic.
 const RECOVERY_NS: u64 = 1_300 * NS_PER_MS;
+const PROBE_COUNT: usize = 5;
+const PROBE_INTERVAL_NS: u64 = 4 * NS_PER_MS;
 
 /// What a random scenario stresses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +70,7 @@ pub fn generate_random_scenario(seed: u64) -> Scenario {
             let sources = choose_fault_sources(profile, random);
             let end_ns = scenario.manifest.duration_ns() - RECOVERY_NS;
             scenario.faults = faults::generate_faults(&scenario.network, &sources, end_ns, random);
+            add_probes(&mut scenario, random);
         }
     }
     scenario.messages.sort_by_key(|message| message.time_ns);
@@ -114,6 +117,25 @@ fn add_load(scenario: &mut Scenario, random: &mut Random) {
             &flow.spec,
             interval_ns,
             random,
+        );
+        scenario.flows.push(flow);
+    }
+}
+
+/// Adds flows that send often enough to reveal an outage of a few milliseconds.
+fn add_probes(scenario: &mut Scenario, random: &mut Random) {
+    for _ in 0..PROBE_COUNT {
+        let index = scenario.flows.len();
+        let mut flow = workload::generate_flow(&scenario.network, index, random);
+        (flow.spec.max_message_bytes, flow.spec.message_interval_ns) = (8, PROBE_INTERVAL_NS);
+        let interval_ns =
+            random.random_range(0..PROBE_INTERVAL_NS)..scenario.manifest.duration_ns();
+        workload::add_greedy_messages(
+            &mut scenario.messages,
+            index as u32,
+            &flow.spec,
+            interval_ns,
+            0,
         );
         scenario.flows.push(flow);
     }

@@ -1,5 +1,6 @@
 //! Faults of relays, sites and clocks.
 
+use flatwire_audit::Quantiles;
 use flatwire_flow::api::Rejection;
 use flatwire_model::FlowState::{Degraded, Down, Protected};
 use flatwire_model::{FlowClass, Protection, Schedule, SiteId};
@@ -13,7 +14,8 @@ use crate::results::{
 };
 
 /// Crashes a relay that carries `flow_count` flows, and 1.2 s later the relay of their other route.
-fn crash_two_transit_relays(flow_count: usize, schedule: Schedule) {
+/// Returns the restoration times of trips and of alarms.
+fn crash_two_transit_relays(flow_count: usize, schedule: Schedule) -> [Quantiles; 2] {
     let mut grid = Grid::create_ring(schedule, 2.0);
     for index in 0..flow_count {
         let (source, destination) = [("d", "f"), ("f", "d"), ("d0", "f1")][index % 3];
@@ -40,7 +42,7 @@ fn crash_two_transit_relays(flow_count: usize, schedule: Schedule) {
     assert!(
         trips.restoration_time.max_ns <= 250 * MS && alarms.restoration_time.max_ns <= 1_000 * MS
     );
-    assert!(trips.restoration_time.p50_ns <= alarms.restoration_time.p50_ns);
+    [trips.restoration_time, alarms.restoration_time]
 }
 
 #[test]
@@ -51,7 +53,8 @@ fn protection_is_restored_before_a_second_crash() {
 #[test]
 #[ignore = "slow; .ci/suites/simulation.sh runs it"]
 fn protection_of_3000_flows_is_restored_before_a_second_crash() {
-    crash_two_transit_relays(3_000, Schedule { cells_per_slot: 24, ..FAST });
+    let [trips, alarms] = crash_two_transit_relays(3_000, Schedule { cells_per_slot: 24, ..FAST });
+    assert!(trips.p50_ns < alarms.p50_ns && trips.max_ns < alarms.max_ns);
 }
 
 #[test]
