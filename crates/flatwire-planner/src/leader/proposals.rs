@@ -59,7 +59,7 @@ impl Proposals {
     }
 
     pub fn is_backlogged(&self) -> bool {
-        self.commands.len() >= MAX_BATCH_COMMAND_COUNT / 2
+        self.commands.len() >= MAX_BATCH_COMMAND_COUNT
     }
 
     /// Returns the time from which the next batch may be proposed.

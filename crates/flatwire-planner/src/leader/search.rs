@@ -13,6 +13,8 @@ use crate::ledger::Reservation;
 
 /// More searches per snapshot keep the threads busier, but more of their results conflict.
 const TASKS_PER_THREAD: usize = 4;
+/// In a smaller network a search costs less than waking a thread (journal/setup-storm.md).
+const MIN_PARALLEL_LINK_COUNT: usize = 64;
 
 /// An open that awaits its route search.
 #[derive(Clone)]
@@ -67,7 +69,9 @@ impl SearchJob {
             ledger.release_routes(&grant.spec, routes);
         }
         let mut results = Vec::with_capacity(tasks.len());
-        for chunk in tasks.chunks(1 + (executor.count_threads() - 1) * TASKS_PER_THREAD) {
+        let is_parallel = ledger.network().links.len() >= MIN_PARALLEL_LINK_COUNT;
+        let other_thread_count = if is_parallel { executor.count_threads() - 1 } else { 0 };
+        for chunk in tasks.chunks(1 + other_thread_count * TASKS_PER_THREAD) {
             let candidates =
                 executor.map_items(chunk, |task| task.search_routes(&ledger, &outages));
             for (task, mut result) in chunk.iter().zip(candidates) {

@@ -12,8 +12,10 @@ use super::search::{MoveTask, QueuedOpen, SearchJob, SearchTask};
 use crate::epoch;
 use crate::ledger::{LedgerState, Reservation};
 
-/// Most opens, and most repairs, in one job. It bounds the wait of a trip that arrives during one.
-const MAX_JOB_TASK_COUNT: usize = 128;
+/// Most opens in one job. It bounds the wait of a trip that arrives during one.
+const MAX_JOB_OPEN_COUNT: usize = 512;
+/// Smaller, so that the first new routes, which are those of trips, are proposed early.
+const MAX_JOB_REPAIR_COUNT: usize = 128;
 /// The number of queued opens at which further trips and alarms are refused.
 const MAX_URGENT_QUEUE_LENGTH: usize = 65_536;
 /// The number of queued opens at which further flows of the other classes are refused.
@@ -164,9 +166,9 @@ impl Sequencer {
         repairs: &mut RepairQueue,
     ) -> Option<SearchJob> {
         self.ledger.as_ref()?;
-        let grants = repairs.take_grants(context, MAX_JOB_TASK_COUNT);
+        let grants = repairs.take_grants(context, MAX_JOB_REPAIR_COUNT);
         let mut tasks: Vec<_> = grants.into_iter().map(SearchTask::Repair).collect();
-        let max_task_count = tasks.len() + MAX_JOB_TASK_COUNT;
+        let max_task_count = tasks.len() + MAX_JOB_OPEN_COUNT;
         // While admitted flows wait for new routes, only new trips compete with them.
         let last_class =
             if repairs.has_urgent_flows() { FlowClass::Trip } else { FlowClass::Other };
@@ -175,7 +177,7 @@ impl Sequencer {
             tasks.extend(queue.drain(..open_count).map(SearchTask::Open));
         }
         let move_task = self.take_move_task(context, repairs);
-        if tasks.is_empty() && move_task.is_none() && self.released.len() < MAX_JOB_TASK_COUNT {
+        if tasks.is_empty() && move_task.is_none() && self.released.len() < MAX_JOB_OPEN_COUNT {
             return None;
         }
         let released = std::mem::take(&mut self.released);
