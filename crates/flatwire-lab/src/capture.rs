@@ -100,6 +100,7 @@ fn write_capture(
     stop_flag: &StopFlag,
 ) -> anyhow::Result<()> {
     let mut buffer = vec![0; RECEIVE_BUFFER_BYTES];
+    let mut initial_overflow_count = None;
     let mut is_last_round = false;
     while !is_last_round {
         std::thread::sleep(POLL_INTERVAL);
@@ -107,7 +108,9 @@ fn write_capture(
         match source {
             CaptureSource::Interface(socket) => {
                 while let Some(frame) = receive_packet(socket, &mut buffer) {
-                    let drop_count = frame.overflow_count;
+                    // Before it was bound, the socket may have dropped frames of other interfaces.
+                    let drop_count = frame.overflow_count
+                        - *initial_overflow_count.get_or_insert(frame.overflow_count);
                     ensure!(drop_count == 0, "the capture socket dropped {drop_count} packets");
                     write_frame(&mut writer, frame.timestamp_ns, frame.data.len(), frame.data)?;
                 }

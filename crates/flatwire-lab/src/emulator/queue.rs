@@ -6,8 +6,9 @@ use flatwire_model::{NS_PER_MS, NS_PER_S, NS_PER_US, PACKET_OVERHEAD_BYTES};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-/// Release times are rounded up to this grid, so that one wake-up serves many directions.
-pub(super) const TICK_NS: u64 = 125 * NS_PER_US;
+/// Release times are rounded up to this grid, so that one wake-up serves many directions. It does
+/// not divide a slot period, so the rounding varies and the least delay equals the latency.
+pub(super) const TICK_NS: u64 = 127 * NS_PER_US;
 /// A packet may skip this much of its serialization delay to share a send call with earlier ones.
 /// It never skips any of the latency.
 const COALESCING_NS: u64 = 125 * NS_PER_US;
@@ -83,7 +84,8 @@ impl DelayQueue {
             _ => {
                 let mut data = self.spare_buffers.pop().unwrap_or_default();
                 packet.clone_into(&mut data);
-                let release_ns = due_ns.next_multiple_of(TICK_NS);
+                let release_ns =
+                    due_ns.saturating_sub(TICK_NS / 2).max(earliest_ns).next_multiple_of(TICK_NS);
                 self.batches.push_back(Batch { release_ns, segment_bytes: packet.len(), data });
             }
         }
@@ -127,7 +129,7 @@ mod tests {
     fn slow_link_serializes_each_packet() {
         let mut queue = create_queue(2_000_000, 0.0);
         (0..2).for_each(|_| queue.push_packet(0, &PACKET));
-        assert_eq!(drain_queue(&mut queue), [(3 * NS_PER_MS, 1), (5 * NS_PER_MS, 1)]);
+        assert_eq!(drain_queue(&mut queue), [(3_048_000, 1), (4_953_000, 1)]);
     }
 
     #[test]
@@ -135,10 +137,7 @@ mod tests {
         let mut queue = create_queue(NS_PER_S, 0.0);
         (0..25).for_each(|_| queue.push_packet(0, &PACKET));
         queue.push_packet(TICK_NS + 1, &PACKET);
-        assert_eq!(
-            drain_queue(&mut queue),
-            [(NS_PER_MS + TICK_NS, 25), (NS_PER_MS + 2 * TICK_NS, 1)]
-        );
+        assert_eq!(drain_queue(&mut queue), [(1_016_000, 25), (1_143_000, 1)]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::hosts::{Host, assign_endpoints, assign_relays, list_host_indices, read_hosts};
 use crate::options::ClusterOptions;
 use crate::run::find_busiest_directions;
-use crate::wiring::{HOST_LATENCY_NS, LinkEnds, Wiring, select_emulated_links};
+use crate::wiring::{LinkEnds, Wiring, declare_min_latency, select_emulated_links};
 
 /// The TLS identities in a work directory.
 pub(super) const RELAY_IDENTITY: &str = "relay-api";
@@ -88,10 +88,10 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<()> {
     let relay_hosts = assign_relays(network, &hosts);
     let network_latency_ns = u64::from(arguments.network_latency_us) * 1_000;
     for link in &mut network.links {
-        if relay_hosts[link.relays[0].to_index()] != relay_hosts[link.relays[1].to_index()] {
-            link.latency_ns = link.latency_ns.max(network_latency_ns);
-            link.min_latency_ns = link.min_latency_ns.min(link.latency_ns - network_latency_ns);
-        }
+        let [first_host, second_host] = link.relays.map(|relay| relay_hosts[relay.to_index()]);
+        let latency_ns = if first_host == second_host { 0 } else { network_latency_ns };
+        link.latency_ns = link.latency_ns.max(latency_ns);
+        declare_min_latency(link, latency_ns);
     }
     let plan = plan_schedules(&mut scenario, &arguments.plan.to_options())?;
     let directory = &arguments.output_directory;
@@ -235,7 +235,7 @@ impl Bundle {
             network.links[link_index].relays.map(|relay| self.get_relay_host(relay))
         };
         let get_latency_ns = |link_index| match get_hosts(link_index) {
-            [first, second] if first == second => HOST_LATENCY_NS,
+            [first, second] if first == second => 0,
             _ => layout.network_latency_ns,
         };
         let options = ClusterOptions {

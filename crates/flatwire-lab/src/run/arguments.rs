@@ -10,6 +10,7 @@ use serde::Deserialize;
 use serde::de::value::StrDeserializer;
 
 use crate::options::{ClusterOptions, NetworkMode};
+use crate::wiring::declare_min_latency;
 
 /// A smaller host stalls for longer when all its cores are busy than when they sleep.
 const MIN_KEEP_AWAKE_CORE_COUNT: usize = 8;
@@ -66,6 +67,7 @@ impl ClusterArguments {
         scenario: &mut Scenario,
         default_capture_count: usize,
     ) -> anyhow::Result<ClusterOptions> {
+        scenario.network.links.iter_mut().for_each(|link| declare_min_latency(link, 0));
         let plan = plan_schedules(scenario, &self.plan.to_options())?;
         Ok(ClusterOptions {
             network_mode: self.network,

@@ -7,15 +7,15 @@ mod veth;
 use std::net::{SocketAddrV4, UdpSocket};
 
 use flatwire_config::LinkOverride;
-use flatwire_model::{DirectedLinkId, LinkId, NS_PER_US, Network, RelayId};
+use flatwire_model::{DirectedLinkId, Link, LinkId, NS_PER_US, Network, RelayId};
 use flatwire_scenario::{FaultAction, Scenario};
 pub use namespace::Namespace;
 pub(crate) use veth::Namespaces;
 
 use crate::options::{ClusterOptions, NetworkMode};
 
-/// What the emulator's tick and two passes through the kernel add to a packet's delay on average.
-pub(crate) const HOST_LATENCY_NS: u64 = 100 * NS_PER_US;
+/// A link with at most this latency needs no emulator: the host's own delay is of the same order.
+const MAX_DIRECT_LATENCY_NS: u64 = 100 * NS_PER_US;
 
 /// How the two ends of a link reach each other. Arrays are indexed by side.
 pub(crate) struct LinkEnds {
@@ -23,7 +23,7 @@ pub(crate) struct LinkEnds {
     /// The emulator socket that faces each relay; absent if the relays exchange cells directly.
     pub emulator_addresses: Option<[SocketAddrV4; 2]>,
     pub is_emulator_local: bool,
-    /// The part of the declared latency that is left to the host, or to a real network.
+    /// The part of the declared latency that is left to a real network between hosts.
     pub network_latency_ns: u64,
 }
 
@@ -35,7 +35,7 @@ impl LinkEnds {
             relay_addresses: [0, 1].map(|side| get_address(side, false)),
             emulator_addresses: is_emulated.then(|| [0, 1].map(|side| get_address(side, true))),
             is_emulator_local: true,
-            network_latency_ns: HOST_LATENCY_NS,
+            network_latency_ns: 0,
         }
     }
 
@@ -62,7 +62,7 @@ impl Wiring {
     /// Wires every relay of `scenario` on this host.
     pub fn create(scenario: &Scenario, options: &ClusterOptions) -> anyhow::Result<Self> {
         let network = &scenario.network;
-        let is_emulated = select_emulated_links(scenario, options, |_| HOST_LATENCY_NS);
+        let is_emulated = select_emulated_links(scenario, options, |_| 0);
         let local_relays = (0..network.relays.len()).map(RelayId::from_index).collect();
         Ok(match options.network_mode {
             NetworkMode::Loopback => {
@@ -86,10 +86,7 @@ impl Wiring {
         let mut network = network.clone();
         for (link, ends) in network.links.iter_mut().zip(&self.links) {
             link.addresses = Some(ends.relay_addresses.map(Into::into));
-            let emulated_ns = ends
-                .emulator_addresses
-                .map_or(0, |_| link.latency_ns.saturating_sub(ends.network_latency_ns));
-            link.min_latency_ns = link.min_latency_ns.min(emulated_ns);
+            declare_min_latency(link, ends.network_latency_ns);
         }
         network
     }
@@ -118,6 +115,14 @@ impl Wiring {
     }
 }
 
+/// Lowers the link's `min_latency_ns` to what the lab ensures. Schedules depend on it, so it is
+/// applied before they are chosen.
+pub(crate) fn declare_min_latency(link: &mut Link, network_latency_ns: u64) {
+    let emulated_ns = link.latency_ns.saturating_sub(network_latency_ns);
+    let ensured_ns = if emulated_ns > MAX_DIRECT_LATENCY_NS { emulated_ns } else { 0 };
+    link.min_latency_ns = link.min_latency_ns.min(ensured_ns);
+}
+
 /// Returns, for each link, whether its cells pass through the emulator. `get_network_latency_ns`
 /// maps a link's index to its [`LinkEnds::network_latency_ns`].
 pub(crate) fn select_emulated_links(
@@ -136,7 +141,7 @@ pub(crate) fn select_emulated_links(
             }
             _ => false,
         });
-        link.latency_ns > get_network_latency_ns(index)
+        link.latency_ns > get_network_latency_ns(index) + MAX_DIRECT_LATENCY_NS
             || scenario.loss_rates.get(index).is_some_and(|&loss_rate| loss_rate > 0.0)
             || is_fault_target
             || options.emulates_all_links
