@@ -24,9 +24,11 @@ wall clock.
 - A TOML table for each of 12,000 endpoints dominated an idle relay's memory. One string for each endpoint
   cut the file from 1.43 to 0.74 MB, the peak resident size from 54 to 26 MB, and the anonymous memory after
   start-up from 23 to 10 MB (test profile, one run each).
-- A real link may be faster than declared, so `min_latency_ms` defaults to 0 in a deployment, where the lab
-  uses the declared latency. On that grid, 2 of the trip flows then no longer fit in 40 ms (40.587 ms).
-  `configure` names them; stating the lower limit is the remedy.
+- A real link may be faster than declared, so `min_latency_ms` first defaulted to 0 in `configure`, while
+  `plan` ignored the column and assumed a constant latency. On that grid, 2 trip flows that `plan` admitted
+  then no longer fitted in 40 ms (40.587 ms). Both now share one reader, and `configure` requires the
+  column. A common default of 0 would triple the propagation term of every scenario; a common default
+  of `latency_ms` would sign an assumption that nobody checked.
 - Saving the tables in other encodings, delimiters and layouts gave no silent misreading. Reading those
   results did show that a misspelled quota column would mean "unlimited", so these columns are now required.
 - The first namespace trial took 33 s to become ready, and the second never did.

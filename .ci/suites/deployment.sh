@@ -55,7 +55,7 @@ configure_interface() {
 }
 
 for host in "${hosts[@]}"; do create_host "$host"; done
-while IFS=, read -r a b _ _ _ a_address a_interface a_mac b_address b_interface b_mac; do
+while IFS=, read -r a b _ _ _ _ a_address a_interface a_mac b_address b_interface b_mac; do
     ip link add "$a_interface" netns "${host_pids[$a]}" type veth peer "$b_interface" netns "${host_pids[$b]}"
     configure_interface "$a" "$a_address" "$a_interface" "$a_mac"
     configure_interface "$b" "$b_address" "$b_interface" "$b_mac"

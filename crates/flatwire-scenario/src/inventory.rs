@@ -115,11 +115,15 @@ fn add_link(
     row: &Row<'_>,
 ) -> Result<(), FileError> {
     let get_relay = |column| resolve_relay(network, row, row.get_text(column)?);
+    let latency_ms = row.get_number("latency_ms", 0.0..=MAX_LATENCY_MS)?;
     let mut link = Link::new(
         [get_relay("a")?, get_relay("b")?],
-        convert_to_ns(row.get_number("latency_ms", 0.0..=MAX_LATENCY_MS)? / 1e3),
+        convert_to_ns(latency_ms / 1e3),
         row.get_integer("capacity_bps", 64_000..=1_000_000_000_000)?,
     );
+    if let Some(min_latency_ms) = row.get_optional_number("min_latency_ms", 0.0..=latency_ms)? {
+        link.min_latency_ns = convert_to_ns(min_latency_ms / 1e3);
+    }
     link.shared_risk_groups = row
         .iter_items("shared_risk_group")
         .map(|group| {
@@ -155,9 +159,18 @@ pub(crate) fn write_inventory(
             link.capacity_bps,
             link.shared_risk_groups.join(";"),
             loss_rate,
+            link.min_latency_ns as f64 / 1e6,
         )
     });
-    let link_columns = ["a", "b", "latency_ms", "capacity_bps", "shared_risk_group", "loss_rate"];
+    let link_columns = [
+        "a",
+        "b",
+        "latency_ms",
+        "capacity_bps",
+        "shared_risk_group",
+        "loss_rate",
+        "min_latency_ms",
+    ];
     write_table(&directory.join("links.csv"), &link_columns, links)?;
     let endpoints = network.endpoints.iter().map(|endpoint| {
         (&endpoint.name, endpoint.home_relays.iter().map(get_name).collect::<Vec<_>>().join(";"))

@@ -49,10 +49,12 @@ pub fn read_link_ends(
         let link = &mut network.links[direction.to_link().to_index()];
         link.addresses = Some(addresses);
         link.state = read_state(row)?;
-        // Unlike an emulated link, a real one may be any amount faster than its declared latency.
-        let min_latency_ms =
-            row.get_optional_number("min_latency_ms", 0.0..=link.latency_ns as f64 / 1e6)?;
-        link.min_latency_ns = (min_latency_ms.unwrap_or(0.0) * 1e6).round() as u64;
+        // The scenario default, a constant latency, would be an unchecked assumption about a real link.
+        if row.get_optional_text("min_latency_ms").is_none() {
+            return Err(row.create_error(
+                "min_latency_ms is missing; enter the least one-way latency, or 0 if it is unknown",
+            ));
+        }
         read_interfaces(row, network.get_relay(a).site != network.get_relay(b).site)
     })?;
     Ok(interfaces.into_flattened())

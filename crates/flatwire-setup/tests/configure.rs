@@ -150,6 +150,8 @@ fn errors_name_the_file_line_and_cause() {
     let cases = [
         ("links", "10.2.0.2", "10.2.0.256", "line 3: b_address"),
         ("links", "10.2.0.1", "10.1.0.1", "line 3: the relay already uses 10.1.0.1:7460"),
+        ("links", ",2,0,", ",2,,", "line 2: min_latency_ms is missing"),
+        ("links", ",2,0,", ",2,3,", "line 2: min_latency_ms"),
         ("links", "wan0", "", "line 2: a link between two sites needs"),
         ("links", "wan1", "wan 1", "line 3: a_interface"),
         ("links", ":03:02", "", "line 4: b_mac"),
@@ -166,5 +168,17 @@ fn errors_name_the_file_line_and_cause() {
         workspace.edit_table(table, |text| text.replace(old, new));
         let message = check_path(workspace.directory.path()).unwrap_err().to_string();
         assert!(message.contains(&format!("{table}.csv, {expected}")), "{message}");
+    }
+}
+
+#[test]
+fn plan_and_configure_read_the_same_latency_limits() {
+    let workspace = Workspace::create();
+    workspace.edit_table("links", |text| text.replacen(",2,0,", ",2,1.5,", 1));
+    let planned = flatwire_scenario::Inventory::read(workspace.directory.path()).unwrap().network;
+    let configured = workspace.configure_network().unwrap().network;
+    for network in [&planned, &**configured.get_network()] {
+        let limits_ns: Vec<_> = network.links.iter().map(|link| link.min_latency_ns).collect();
+        assert_eq!(limits_ns, [1_500_000, 0, 0]);
     }
 }

@@ -131,14 +131,17 @@ fn run_key_command(command: KeyCommand) -> anyhow::Result<String> {
 }
 
 fn write_configuration(arguments: ConfigureArguments) -> anyhow::Result<()> {
-    let options = ConfigureOptions {
+    let mut options = ConfigureOptions {
         authority_key: SecretKey::read(&arguments.authority_key, KeyKind::Authority)?,
         added_authorities: arguments.added_authorities,
         removed_authorities: arguments.removed_authorities,
         plan: arguments.plan.to_options(),
     };
+    let progress_bar = super::plan::attach_progress_bar(&mut options.plan)?;
     let result =
-        configure_network(&arguments.inventory_directory, &arguments.output_directory, &options)?;
+        configure_network(&arguments.inventory_directory, &arguments.output_directory, &options);
+    progress_bar.finish_and_clear();
+    let result = result?;
     print_warnings(&result.warnings);
     let version = result.network.get_network().version;
     let note = if result.is_changed { "" } else { " (unchanged)" };

@@ -48,18 +48,11 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     resolve_protection(&network, &mut flows);
     let forecast = create_forecast(&flows);
 
-    let style = ProgressStyle::with_template("{elapsed:>4} {msg:16} {wide_bar} {pos}/{len}")?;
-    let progress_bar = ProgressBar::no_length().with_style(style);
-    let shared_bar = progress_bar.clone();
-    let options = PlanOptions {
+    let mut options = PlanOptions {
         has_failure_headroom: !arguments.no_failure_headroom,
-        on_progress: Some(Arc::new(move |progress: Progress| {
-            shared_bar.set_message(progress.stage);
-            shared_bar.set_length(progress.total_count as u64);
-            shared_bar.set_position(progress.completed_count as u64);
-        })),
         ..arguments.limits.to_options()
     };
+    let progress_bar = attach_progress_bar(&mut options)?;
     let plan = choose_schedules(&network, &forecast, &options)?;
     let Some(output_directory) = arguments.output_directory else {
         progress_bar.finish_and_clear();
@@ -72,4 +65,17 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     summary::report_restoration_gaps(&output_directory, &plan)?;
     summary::report_upgrades(&output_directory, &plan, upgrades.as_ref())?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns a progress bar that follows the planning done with `options`.
+pub(super) fn attach_progress_bar(options: &mut PlanOptions) -> anyhow::Result<ProgressBar> {
+    let style = ProgressStyle::with_template("{elapsed:>4} {msg:16} {wide_bar} {pos}/{len}")?;
+    let progress_bar = ProgressBar::no_length().with_style(style);
+    let shared_bar = progress_bar.clone();
+    options.on_progress = Some(Arc::new(move |progress: Progress| {
+        shared_bar.set_message(progress.stage);
+        shared_bar.set_length(progress.total_count as u64);
+        shared_bar.set_position(progress.completed_count as u64);
+    }));
+    Ok(progress_bar)
 }
