@@ -1,7 +1,7 @@
 //! The gRPC connection to one relay, and the raw streams on it.
 
 use std::fmt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +10,11 @@ use futures_util::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status, Streaming};
 
 use crate::error::{ConnectError, describe_root_cause};
+use crate::tls::{PinnedVerifier, read_identity};
 use crate::wire::proto::relay_client::RelayClient;
 use crate::wire::proto::{EventBatch, JsonDocument, RequestBatch};
 use crate::wire::{decode_all, encode_batches};
@@ -44,6 +45,7 @@ pub enum RelayAddress {
 pub struct TlsAddress {
     /// `host:port`.
     pub address: String,
+    /// The certificates that the relay may present. It is read at each handshake.
     pub relay_certificate_file: PathBuf,
     /// The client's certificate, which the network's policy must list.
     pub certificate_file: PathBuf,
@@ -80,13 +82,17 @@ impl RelayChannel {
         let endpoint = match &address {
             RelayAddress::Unix(_) => Endpoint::from_shared(format!("unix://{address}")),
             RelayAddress::Tls(tls) => {
-                let config = read_tls_config(tls)?;
+                let verifier = PinnedVerifier::new(&tls.relay_certificate_file)?;
+                let config = ClientTlsConfig::new()
+                    .domain_name(TLS_SERVER_NAME)
+                    .timeout(TCP_TIMEOUT)
+                    .identity(read_identity(tls)?);
                 Endpoint::from_shared(format!("https://{address}")).and_then(|endpoint| {
                     endpoint
                         .connect_timeout(TCP_TIMEOUT)
                         .http2_keep_alive_interval(TCP_TIMEOUT)
                         .keep_alive_timeout(TCP_TIMEOUT)
-                        .tls_config(config)
+                        .tls_config_with_verifier(config, verifier)
                 })
             }
         };
@@ -140,21 +146,6 @@ impl EventStream {
         });
         events.map_err(|status| convert_status(&self.address, status))
     }
-}
-
-fn read_tls_config(tls: &TlsAddress) -> Result<ClientTlsConfig, ConnectError> {
-    let read_file = |path: &Path| {
-        std::fs::read(path)
-            .map_err(|error| ConnectError::File { path: path.to_owned(), cause: error.to_string() })
-    };
-    Ok(ClientTlsConfig::new()
-        .domain_name(TLS_SERVER_NAME)
-        .timeout(TCP_TIMEOUT)
-        .ca_certificate(Certificate::from_pem(read_file(&tls.relay_certificate_file)?))
-        .identity(Identity::from_pem(
-            read_file(&tls.certificate_file)?,
-            read_file(&tls.private_key_file)?,
-        )))
 }
 
 fn convert_status(address: &str, status: Status) -> ConnectError {

@@ -74,15 +74,14 @@ impl Client {
     }
 
     /// Opens the flow `name` unless it is open, and becomes its sender, which fences the previous one.
+    /// Dropping the future does not withdraw the request, but leaves no sender session behind.
     pub async fn open_flow(
         &self,
         name: &str,
         options: FlowOptions,
     ) -> Result<FlowSender, OperationError> {
         let spec = self.create_spec(options)?;
-        let info =
-            self.request_flow(|core, now_ns| core.open_flow(now_ns, name.to_owned(), spec)).await?;
-        Ok(FlowSender::new(self.clone(), info))
+        self.start_sender(name, |core, now_ns| core.open_flow(now_ns, name.to_owned(), spec)).await
     }
 
     /// Opens the flow `name` unless it is open, without becoming its sender.
@@ -92,14 +91,14 @@ impl Client {
         options: FlowOptions,
     ) -> Result<Arc<FlowInfo>, OperationError> {
         let spec = self.create_spec(options)?;
-        self.request_flow(|core, now_ns| core.reserve_flow(now_ns, name.to_owned(), spec)).await
+        let reserve =
+            |core: &mut EndpointCore, now_ns| core.reserve_flow(now_ns, name.to_owned(), spec);
+        extract_open_result(self.run_operation(reserve).await?)
     }
 
     /// Becomes the sender of a flow that is already open. Needs no planner.
     pub async fn attach_flow(&self, name: &str) -> Result<FlowSender, OperationError> {
-        let info =
-            self.request_flow(|core, now_ns| core.attach_flow(now_ns, name.to_owned())).await?;
-        Ok(FlowSender::new(self.clone(), info))
+        self.start_sender(name, |core, now_ns| core.attach_flow(now_ns, name.to_owned())).await
     }
 
     /// Closes the flow `name` and frees its reservation. Returns whether it was open.
@@ -159,28 +158,64 @@ impl Client {
         options.into_spec(self.get_endpoint()).map_err(OperationError::Refused)
     }
 
-    async fn request_flow(
+    async fn start_sender(
         &self,
+        name: &str,
         start: impl FnOnce(&mut EndpointCore, u64) -> RequestId,
-    ) -> Result<Arc<FlowInfo>, OperationError> {
-        match self.run_operation(start).await? {
-            EndpointEvent::Opened { result, .. } => result,
-            event => unreachable!("a flow request completed with {event:?}"),
-        }
+    ) -> Result<FlowSender, OperationError> {
+        let receiver = self.start_operation(|state, now_ns| {
+            let request = start(&mut state.core, now_ns);
+            state.references.start_open(request, name);
+            request
+        });
+        let mut pending = PendingSender { client: self, receiver };
+        let event = (&mut pending.receiver).await.map_err(|_| OperationError::Disconnected)?;
+        Ok(FlowSender::new(self.clone(), extract_open_result(event)?))
     }
 
     async fn run_operation(
         &self,
         start: impl FnOnce(&mut EndpointCore, u64) -> RequestId,
     ) -> Result<EndpointEvent, OperationError> {
+        let receiver = self.start_operation(|state, now_ns| start(&mut state.core, now_ns));
+        receiver.await.map_err(|_| OperationError::Disconnected)
+    }
+
+    fn start_operation(
+        &self,
+        start: impl FnOnce(&mut State, u64) -> RequestId,
+    ) -> oneshot::Receiver<EndpointEvent> {
         let shared = self.get_shared();
         let (sender, receiver) = oneshot::channel();
         shared.update_state(|state, now_ns| {
             if !shared.closed.is_cancelled() {
-                state.operations.insert(start(&mut state.core, now_ns), sender);
+                let request = start(state, now_ns);
+                state.operations.insert(request, sender);
             }
         });
-        receiver.await.map_err(|_| OperationError::Disconnected)
+        receiver
+    }
+}
+
+/// Releases the session reference in a result that arrived but was never taken.
+struct PendingSender<'a> {
+    client: &'a Client,
+    receiver: oneshot::Receiver<EndpointEvent>,
+}
+
+impl Drop for PendingSender<'_> {
+    fn drop(&mut self) {
+        self.receiver.close();
+        if let Ok(Ok(info)) = self.receiver.try_recv().map(extract_open_result) {
+            drop(FlowSender::new(self.client.clone(), info));
+        }
+    }
+}
+
+fn extract_open_result(event: EndpointEvent) -> Result<Arc<FlowInfo>, OperationError> {
+    match event {
+        EndpointEvent::Opened { result, .. } => result,
+        event => unreachable!("a flow request completed with {event:?}"),
     }
 }
 

@@ -17,9 +17,11 @@ mod client;
 mod error;
 mod options;
 mod outcome;
+mod references;
 mod sender;
 mod state;
 mod tasks;
+mod tls;
 pub mod wire;
 
 pub use channel::{

@@ -20,8 +20,8 @@ pub struct FlowSender {
 }
 
 impl FlowSender {
+    /// Takes over one counted reference to the session.
     pub(crate) fn new(client: Client, info: Arc<FlowInfo>) -> Self {
-        *client.get_shared().lock_state().sender_counts.entry(info.flow).or_default() += 1;
         Self { client, info }
     }
 
@@ -103,21 +103,19 @@ impl FlowSender {
 
 impl Clone for FlowSender {
     fn clone(&self) -> Self {
+        self.client
+            .get_shared()
+            .lock_state()
+            .references
+            .add_reference(&self.info.name, self.info.flow);
         Self::new(self.client.clone(), self.info.clone())
     }
 }
 
 impl Drop for FlowSender {
     fn drop(&mut self) {
-        let flow = self.info.flow;
-        self.client.get_shared().update_state(|state, now_ns| {
-            match state.sender_counts.get_mut(&flow) {
-                Some(count @ 2..) => *count -= 1,
-                _ => {
-                    state.sender_counts.remove(&flow);
-                    state.core.release_flow(now_ns, flow);
-                }
-            }
+        self.client.get_shared().update_state(|state, _| {
+            state.references.remove_reference(&self.info.name, self.info.flow)
         });
     }
 }

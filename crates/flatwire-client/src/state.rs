@@ -15,6 +15,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::error::ConnectError;
 use crate::outcome::OutcomeCollector;
+use crate::references::SessionReferences;
 
 /// Unread events at which `send` fails with `EventQueueFull`.
 pub const EVENT_QUEUE_CAPACITY: usize = 65_536;
@@ -43,8 +44,7 @@ pub(crate) struct State {
     pub homes: Vec<Home>,
     pub operations: HashMap<RequestId, oneshot::Sender<EndpointEvent>>,
     pub collectors: HashMap<(FlowId, u64), OutcomeCollector>,
-    /// The number of live `FlowSender`s of each flow.
-    pub sender_counts: HashMap<FlowId, usize>,
+    pub references: SessionReferences,
     pub events: VecDeque<EndpointEvent>,
     pub is_ready: bool,
     pub is_receiving: bool,
@@ -70,7 +70,7 @@ impl Shared {
                 .collect(),
             operations: HashMap::new(),
             collectors: HashMap::new(),
-            sender_counts: HashMap::new(),
+            references: SessionReferences::default(),
             events: VecDeque::new(),
             is_ready: false,
             timer_ns: u64::MAX,
@@ -124,10 +124,14 @@ impl Shared {
         let mut state = self.lock_state();
         let now_ns = read_clock_ns();
         let result = change(&mut state, now_ns);
-        state.flush_outputs(now_ns);
-        while let Some(event) = state.core.poll_event() {
-            state.dispatch_event(event);
-            self.changed.notify_waiters();
+        loop {
+            state.flush_outputs(now_ns);
+            while let Some(event) = state.core.poll_event() {
+                state.dispatch_event(event);
+                self.changed.notify_waiters();
+            }
+            let Some(flow) = state.references.pop_unreferenced_flow() else { break };
+            state.core.release_flow(now_ns, flow);
         }
         if let Some(timeout_ns) =
             state.core.poll_timeout().filter(|&timeout_ns| timeout_ns < state.timer_ns)
@@ -168,9 +172,16 @@ impl State {
     fn dispatch_event(&mut self, event: EndpointEvent) {
         match event {
             EndpointEvent::Ready => self.is_ready = true,
-            EndpointEvent::Opened { request, .. }
-            | EndpointEvent::Closed { request, .. }
-            | EndpointEvent::Listed { request, .. } => {
+            EndpointEvent::Opened { request, ref result } => {
+                let info = result.clone().ok().filter(|_| self.references.is_pending_open(request));
+                self.references.complete_open(request, info.as_ref().map(|info| info.flow));
+                let waiter = self.operations.remove(&request);
+                let is_cancelled = waiter.is_none_or(|waiter| waiter.send(event).is_err());
+                if is_cancelled && let Some(info) = info {
+                    self.references.remove_reference(&info.name, info.flow);
+                }
+            }
+            EndpointEvent::Closed { request, .. } | EndpointEvent::Listed { request, .. } => {
                 if let Some(waiter) = self.operations.remove(&request) {
                     let _ = waiter.send(event);
                 }

@@ -2,78 +2,18 @@
 
 mod ring;
 
-use std::net::SocketAddr;
-
 use flatwire_client::{
-    Client, ConnectError, ConnectOptions, EndpointEvent, OperationError, Refusal, RelayAddress,
-    RelayChannel, TlsAddress,
+    ConnectError, ConnectOptions, EndpointEvent, OperationError, Refusal, RelayChannel,
 };
-use flatwire_config::{KeyKind, SecretKey, SignedNetwork, TlsConfig};
-use flatwire_model::{Credential, FlowRule, NamePattern, Network, Principal, RelayId, Role};
+use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
+use flatwire_model::{FlowRule, NamePattern, Network};
 use flatwire_relay::ManagementClient;
 use flatwire_relay::event_log::{EventKind, EventRow};
-use flatwire_setup::{create_certificate, read_fingerprint};
+use ring::certificates::{Certificates, create_principal, expect_connect_error};
 use ring::{
-    Ring, collect_deliveries, connect_client, create_flow_options, create_loopback_address,
-    create_network, open_flow, retry_until_ok, run_command, run_with_timeout, send_until_confirmed,
+    Ring, collect_deliveries, connect_client, create_flow_options, create_network, open_flow,
+    retry_until_ok, run_command, run_with_timeout, send_until_confirmed,
 };
-use tempfile::TempDir;
-
-struct Certificates {
-    directory: TempDir,
-    listen_address: SocketAddr,
-}
-
-impl Certificates {
-    fn create(names: &[&str]) -> Self {
-        let certificates =
-            Self { directory: TempDir::new().unwrap(), listen_address: create_loopback_address() };
-        for config in names.iter().map(|name| certificates.get_config(name)) {
-            create_certificate(&config.certificate_file, &config.private_key_file).unwrap();
-        }
-        certificates
-    }
-
-    fn get_config(&self, name: &str) -> TlsConfig {
-        let path = self.directory.path().join(name);
-        TlsConfig {
-            listen_address: self.listen_address,
-            certificate_file: path.with_extension("crt"),
-            private_key_file: path.with_extension("pem"),
-        }
-    }
-
-    fn create_channel(&self, client: &str, expected_relay: &str) -> RelayChannel {
-        let TlsConfig { listen_address, certificate_file, private_key_file } =
-            self.get_config(client);
-        let relay_certificate_file = self.get_config(expected_relay).certificate_file;
-        RelayChannel::new(RelayAddress::Tls(TlsAddress {
-            address: listen_address.to_string(),
-            relay_certificate_file,
-            certificate_file,
-            private_key_file,
-        }))
-        .unwrap()
-    }
-}
-
-fn create_principal(name: &str, endpoint: &str) -> Principal {
-    Principal {
-        name: name.into(),
-        endpoints: vec![NamePattern::new(endpoint)],
-        role: Role::Observer,
-    }
-}
-
-async fn expect_connect_error(endpoint: &str, channel: RelayChannel, expected_text: &str) {
-    retry_until_ok(async || {
-        let result =
-            Client::connect(ConnectOptions::from_channels(endpoint, vec![channel.clone()])).await;
-        let message = result.err().expect("the client must not attach").to_string();
-        message.contains(expected_text).then_some(()).ok_or(message)
-    })
-    .await;
-}
 
 /// Waits until `flatwire events ARGUMENTS --json` at `r0` prints a row that matches.
 async fn wait_for_event(
@@ -96,16 +36,7 @@ async fn wait_for_event(
 #[tokio::test]
 async fn certificate_grants_only_its_permissions_until_it_is_revoked() {
     let certificates = Certificates::create(&["relay", "scada", "unlisted"]);
-    let fingerprint = read_fingerprint(&certificates.get_config("scada").certificate_file).unwrap();
-    let mut network = create_network();
-    network
-        .policy
-        .credentials
-        .push(Credential { fingerprint, principal: create_principal("scada-host", "scada") });
-    let ring = Ring::start_with(network, |relay, config| {
-        config.api.tls = (relay == RelayId(0)).then(|| certificates.get_config("relay"))
-    })
-    .await;
+    let ring = certificates.start_ring().await;
     let channel = certificates.create_channel("scada", "relay");
     expect_connect_error(
         "scada",

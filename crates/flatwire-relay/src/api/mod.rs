@@ -49,7 +49,7 @@ pub async fn start_api(
     });
     let mut server = Server::builder().max_concurrent_streams(None);
     if let Some(tls) = &config.tls {
-        let connections = tls::bind_tls_listener(tls, driver.clone()).await?;
+        let connections = tls::bind_tls_listener(tls, driver.clone(), tasks).await?;
         let mut server = server
             .clone()
             .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))

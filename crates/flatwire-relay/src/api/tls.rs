@@ -9,6 +9,8 @@ use anyhow::Context;
 use flatwire_config::TlsConfig;
 use futures_util::{Stream, StreamExt, stream};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::client::danger::HandshakeSignatureValid;
 use tokio_rustls::rustls::crypto::{self, WebPkiSupportedAlgorithms};
@@ -25,14 +27,17 @@ use crate::driver::SharedDriver;
 use crate::listener::retry_accept;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_HANDSHAKE_COUNT: usize = 256;
 
 /// Listens as `config` says, and yields the connections of clients that the policy lists.
 pub async fn bind_tls_listener(
     config: &TlsConfig,
     driver: SharedDriver,
+    tasks: &mut JoinSet<anyhow::Result<()>>,
 ) -> anyhow::Result<impl Stream<Item = io::Result<TlsStream<TcpStream>>> + use<>> {
-    let acceptor = create_acceptor(config, driver)?;
+    let (acceptor_sender, acceptor) = watch::channel(create_acceptor(config, driver.clone())?);
+    tasks.spawn(reload_certificate(config.clone(), driver, acceptor_sender));
     let listener = TcpListener::bind(config.listen_address).await;
     let listener =
         listener.with_context(|| format!("cannot listen on {}", config.listen_address))?;
@@ -40,13 +45,29 @@ pub async fn bind_tls_listener(
         let (connection, _) = retry_accept(|| listener.accept()).await;
         Some((connection, listener))
     });
-    let handshakes =
-        connections.map(move |connection| complete_handshake(acceptor.clone(), connection));
+    let handshakes = connections
+        .map(move |connection| complete_handshake(acceptor.borrow().clone(), connection));
     Ok(handshakes.buffer_unordered(MAX_CONCURRENT_HANDSHAKE_COUNT).filter(|result| {
         let result =
             result.as_ref().inspect_err(|error| tracing::warn!(%error, "TLS handshake failed"));
         std::future::ready(result.is_ok())
     }))
+}
+
+/// Follows changes of the certificate files. Established connections keep their session.
+async fn reload_certificate(
+    config: TlsConfig,
+    driver: SharedDriver,
+    acceptor: watch::Sender<TlsAcceptor>,
+) -> anyhow::Result<()> {
+    loop {
+        tokio::time::sleep(RELOAD_INTERVAL).await;
+        let (config, driver) = (config.clone(), driver.clone());
+        match spawn_blocking(move || create_acceptor(&config, driver)).await? {
+            Ok(next) => _ = acceptor.send_replace(next),
+            Err(error) => tracing::warn!("the previous TLS certificate stays in use: {error:#}"),
+        }
+    }
 }
 
 async fn complete_handshake(
@@ -79,6 +100,8 @@ fn create_acceptor(config: &TlsConfig, driver: SharedDriver) -> anyhow::Result<T
         .with_single_cert(vec![certificate], private_key)
         .context("api.tls: private_key_file does not fit certificate_file")?;
     server.alpn_protocols = vec![b"h2".to_vec()];
+    // A resumed session would skip the check of the pinned certificates at both ends.
+    server.send_tls13_tickets = 0;
     Ok(Arc::new(server).into())
 }
 

@@ -7,6 +7,8 @@
 //! ```
 #![allow(dead_code, reason = "each test binary uses a part of this module")]
 
+pub mod certificates;
+
 use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};

@@ -1,0 +1,93 @@
+//! Mutual TLS with a pinned relay certificate. No wall clock is consulted.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{self, WebPkiSupportedAlgorithms};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{CertificateError, DigitallySignedStruct, SignatureScheme};
+use tonic::transport::Identity;
+
+use crate::channel::TlsAddress;
+use crate::error::ConnectError;
+
+fn create_file_error(path: &Path, cause: impl ToString) -> ConnectError {
+    ConnectError::File { path: path.to_owned(), cause: cause.to_string() }
+}
+
+/// Reads the client's certificate and private key.
+pub(crate) fn read_identity(tls: &TlsAddress) -> Result<Identity, ConnectError> {
+    let read_file =
+        |path: &Path| std::fs::read(path).map_err(|error| create_file_error(path, error));
+    Ok(Identity::from_pem(read_file(&tls.certificate_file)?, read_file(&tls.private_key_file)?))
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, ConnectError> {
+    match CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>) {
+        Ok(certificates) if certificates.is_empty() => {
+            Err(create_file_error(path, "the file contains no PEM certificate"))
+        }
+        result => result.map_err(|error| create_file_error(path, error)),
+    }
+}
+
+/// Accepts the certificates in a file, which it reads at each handshake, so that a running client
+/// follows a rotation.
+#[derive(Debug)]
+pub(crate) struct PinnedVerifier {
+    certificate_file: PathBuf,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl PinnedVerifier {
+    pub fn new(certificate_file: &Path) -> Result<Arc<Self>, ConnectError> {
+        read_certificates(certificate_file)?;
+        Ok(Arc::new(Self {
+            certificate_file: std::path::absolute(certificate_file)
+                .map_err(|error| create_file_error(certificate_file, error))?,
+            algorithms: crypto::aws_lc_rs::default_provider().signature_verification_algorithms,
+        }))
+    }
+}
+
+impl ServerCertVerifier for PinnedVerifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _server_name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        _now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        let pinned = read_certificates(&self.certificate_file)
+            .map_err(|error| rustls::Error::General(error.to_string()))?;
+        match pinned.iter().any(|pinned| pinned == certificate) {
+            true => Ok(ServerCertVerified::assertion()),
+            false => Err(CertificateError::UnknownIssuer.into()),
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        crypto::verify_tls13_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}
