@@ -11,9 +11,8 @@ mod signed;
 
 pub use deployment::{Deployment, NodeFiles, write_deployment};
 pub use file::{ConfigError, FormatVersion};
+pub use flatwire_pacer::WaitStrategy;
 pub use keys::{KeyKind, SecretKey};
 pub use node::{NodeConfig, PlannerConfig};
-pub use relay::{
-    ApiConfig, DEFAULT_API_SOCKET, LinkOverride, PacerConfig, RelayConfig, TlsConfig, WaitMode,
-};
+pub use relay::{ApiConfig, DEFAULT_API_SOCKET, LinkOverride, PacerConfig, RelayConfig, TlsConfig};
 pub use signed::{SignedNetwork, UpdateError};

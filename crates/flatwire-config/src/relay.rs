@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use flatwire_model::{DirectedLinkId, Network, Principal};
+use flatwire_pacer::WaitStrategy;
 use serde::{Deserialize, Serialize};
 
 use crate::file::{ConfigError, FormatVersion, get_parent_directory, read_toml};
@@ -48,28 +49,11 @@ pub struct TlsConfig {
     pub private_key_file: PathBuf,
 }
 
-/// How the pacer thread waits for its next slot.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum WaitMode {
-    /// Chosen from the host's core count.
-    #[default]
-    Auto,
-    /// Never spins, for hosts with more relays than cores.
-    Sleep,
-    /// Sleeps between slots, and spins from the wake-up to the release instant.
-    Hybrid,
-    /// As `Hybrid`, with an idle-priority thread that keeps the core awake.
-    KeepAwake,
-    /// Never sleeps.
-    Spin,
-}
-
 /// The `[pacer]` table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PacerConfig {
-    pub wait_mode: WaitMode,
+    pub wait_strategy: WaitStrategy,
     /// The core to which the pacer thread is pinned.
     pub core: Option<usize>,
     /// The cores of all other threads; empty for no restriction.

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use flatwire_config::{PacerConfig, WaitMode};
+use flatwire_config::{PacerConfig, WaitStrategy};
 use flatwire_sys::thread;
 
 use crate::threads::ThreadGroup;
@@ -59,12 +59,13 @@ impl CorePlan {
     pub(crate) fn create_pacer_config(
         &self,
         position: usize,
-        wait_mode: Option<WaitMode>,
+        wait_strategy: Option<WaitStrategy>,
     ) -> PacerConfig {
         let core = self.pacer_cores.get(position).copied();
-        let default_mode = if core.is_some() { WaitMode::Auto } else { WaitMode::Sleep };
+        let default_strategy =
+            if core.is_some() { WaitStrategy::Auto } else { WaitStrategy::InsecureCoalesce };
         PacerConfig {
-            wait_mode: wait_mode.unwrap_or(default_mode),
+            wait_strategy: wait_strategy.unwrap_or(default_strategy),
             core,
             other_cores: self.shared_cores.clone(),
             ..PacerConfig::default()

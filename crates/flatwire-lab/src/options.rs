@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use flatwire_config::{PlannerConfig, RelayConfig, WaitMode};
+use flatwire_config::{PlannerConfig, RelayConfig, WaitStrategy};
 use flatwire_model::{DirectedLinkId, PlannerId, RelayId};
 
 /// How the relays of one host are connected.
@@ -38,7 +38,7 @@ pub struct ClusterOptions {
     pub emulates_all_links: bool,
     /// The wait mode of every pacer. By default, pacers that have a core each get the relay's own
     /// default, and pacers that share cores never spin.
-    pub wait_mode: Option<WaitMode>,
+    pub wait_strategy: Option<WaitStrategy>,
     /// Whether idle-priority threads keep the cores awake, since waking an idle virtual core causes
     /// most stalls (journal/lab-host-stalls.md). The commands turn it on where the host has the
     /// cores for it. It is off here because it makes every core look busy to other tests.
@@ -59,7 +59,7 @@ impl ClusterOptions {
             captured_directions: Vec::new(),
             capture_snapshot_bytes: u16::MAX,
             emulates_all_links: false,
-            wait_mode: None,
+            wait_strategy: None,
             keeps_cores_awake: false,
             edit_relay: Arc::new(|_, _| {}),
             edit_planner: Arc::new(|_, _| {}),

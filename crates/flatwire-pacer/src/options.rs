@@ -29,7 +29,7 @@ pub enum WaitStrategy {
     Sleep,
     /// Wakes once per slot time, then receives, fills and sends at once. It needs the least CPU, but
     /// send times reveal the load, so it is only for labs in which relays outnumber cores.
-    Coalesce,
+    InsecureCoalesce,
 }
 
 /// Settings for [`start_pacer`](crate::start_pacer).

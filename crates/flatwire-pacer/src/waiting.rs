@@ -52,7 +52,11 @@ impl WaitPolicy {
     /// Returns when to fill `slot`.
     pub fn compute_fill_ns(&self, slot: &Slot) -> u64 {
         // Sleeping between the fill and the send would make the cell's stated send delay too low.
-        if self.strategy == WaitStrategy::Coalesce { slot.release_ns } else { slot.prepare_ns }
+        if self.strategy == WaitStrategy::InsecureCoalesce {
+            slot.release_ns
+        } else {
+            slot.prepare_ns
+        }
     }
 
     /// Returns the time from which the thread stays awake for `slot`.
@@ -68,7 +72,7 @@ impl WaitPolicy {
     /// Returns the longest idle time between reads. It delays records whose path ends here.
     pub fn get_read_interval_ns(&self) -> u64 {
         match self.strategy {
-            WaitStrategy::Coalesce => NS_PER_MS,
+            WaitStrategy::InsecureCoalesce => NS_PER_MS,
             _ if self.has_own_cpu => 100 * NS_PER_US,
             _ => 500 * NS_PER_US,
         }
@@ -87,7 +91,8 @@ impl WaitPolicy {
 
     /// Returns a short sleep if the thread has been too busy to find one.
     pub fn plan_forced_sleep(&mut self, now_ns: u64) -> Option<Wait> {
-        let is_exempt = matches!(self.strategy, WaitStrategy::Spin | WaitStrategy::Coalesce);
+        let is_exempt =
+            matches!(self.strategy, WaitStrategy::Spin | WaitStrategy::InsecureCoalesce);
         let busy_ns = now_ns.saturating_sub(self.sleep_credit_end_ns).min(SLEEP_WINDOW_NS);
         let sleep_ns = busy_ns * MIN_SLEEP_PERCENT / 100;
         (!is_exempt && sleep_ns >= MIN_SLEEP_NS).then(|| self.plan_wait(now_ns, now_ns + sleep_ns))

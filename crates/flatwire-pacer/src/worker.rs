@@ -179,7 +179,7 @@ impl Worker {
 
     fn handle_link_change(&mut self) {
         self.forwarder.reserve_memory();
-        if self.policy.strategy == WaitStrategy::Coalesce {
+        if self.policy.strategy == WaitStrategy::InsecureCoalesce {
             self.forwarder.disable_noise();
         }
         self.policy.shortest_period_ns = self.forwarder.find_shortest_period_ns();

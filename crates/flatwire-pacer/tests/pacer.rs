@@ -133,7 +133,7 @@ fn exchange_records(nodes: &mut [Node; 2]) {
 fn every_wait_strategy_forwards_without_allocating_and_survives_junk_and_new_addresses() {
     use WaitStrategy::*;
     IS_TEST_THREAD.set(true);
-    for wait_strategy in [Coalesce, Sleep, KeepAwake, Spin] {
+    for wait_strategy in [InsecureCoalesce, Sleep, KeepAwake, Spin] {
         let addresses = find_free_addresses();
         let mut nodes = start_pair(addresses, wait_strategy);
         for cpu in nodes.iter().filter_map(|node| node.pacer.status().cpu) {

@@ -116,7 +116,7 @@ impl<'a> Testbed<'a> {
             match relay_index.checked_sub(1).map(|index| self.cpus.neighbors.get(index)) {
                 None => (self.options.wait_strategy, Some(self.cpus.measured)),
                 Some(Some(cpu)) => (WaitStrategy::Spin, Some(*cpu)),
-                Some(None) => (WaitStrategy::Coalesce, None),
+                Some(None) => (WaitStrategy::InsecureCoalesce, None),
             };
         PacerOptions { wait_strategy, cpu, disable_standby: !self.options.standby }
     }

@@ -3,12 +3,10 @@
 use std::collections::VecDeque;
 
 use anyhow::Context;
-use flatwire_config::{RelayConfig, WaitMode};
+use flatwire_config::RelayConfig;
 use flatwire_crypto::generate_seed;
 use flatwire_model::{AdminState, Network, RelayId};
-use flatwire_pacer::{
-    PacerHandle, PacerOptions, PortAddress, RelayClock, WaitStrategy, start_pacer,
-};
+use flatwire_pacer::{PacerHandle, PacerOptions, PortAddress, RelayClock, start_pacer};
 use flatwire_proto::{Forwarder, ForwarderCommand};
 
 /// Most commands that wait for room in the ring. Further records are dropped, like lost cells.
@@ -28,13 +26,7 @@ impl Pacer {
         relay: RelayId,
         clock: &RelayClock,
     ) -> anyhow::Result<Self> {
-        let wait_strategy = match config.pacer.wait_mode {
-            WaitMode::Auto => WaitStrategy::Auto,
-            WaitMode::Sleep => WaitStrategy::Coalesce,
-            WaitMode::Hybrid => WaitStrategy::Sleep,
-            WaitMode::KeepAwake => WaitStrategy::KeepAwake,
-            WaitMode::Spin => WaitStrategy::Spin,
-        };
+        let wait_strategy = config.pacer.wait_strategy;
         let options = PacerOptions { wait_strategy, cpu: config.pacer.core, ..Default::default() };
         let addresses = get_port_addresses(config, network, relay)?;
         let forwarder = Forwarder::new(clock.now_ns(), network, relay, generate_seed());

@@ -10,7 +10,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use flatwire_client::{Client, Delivery, FlowSender, Outcome};
-use flatwire_config::{KeyKind, SecretKey, SignedNetwork, WaitMode, write_deployment};
+use flatwire_config::{KeyKind, SecretKey, SignedNetwork, WaitStrategy, write_deployment};
 use flatwire_model::{AdminState, DirectedLinkId, Link, Network, PublicKey, RelayId, Schedule};
 use ring::*;
 use tokio::sync::oneshot;
@@ -184,7 +184,7 @@ async fn a_relay_is_added_and_another_drained_and_removed_under_traffic() {
     ring.deployment = write_deployment(
         &network,
         ring.directory.path(),
-        |_, config| config.pacer.wait_mode = WaitMode::Sleep,
+        |_, config| config.pacer.wait_strategy = WaitStrategy::InsecureCoalesce,
         |_, _| {},
     )
     .unwrap();

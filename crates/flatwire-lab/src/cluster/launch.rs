@@ -193,7 +193,8 @@ fn deploy_network(
         directory,
         |relay, config| {
             let position = wiring.local_relays.iter().position(|&local| local == relay);
-            config.pacer = core_plan.create_pacer_config(position.unwrap_or(0), options.wait_mode);
+            config.pacer =
+                core_plan.create_pacer_config(position.unwrap_or(0), options.wait_strategy);
             config.link_overrides = wiring.create_link_overrides(network, relay);
             (options.edit_relay)(relay, config);
         },

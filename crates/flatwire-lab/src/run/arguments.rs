@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use flatwire_admission::Plan;
-use flatwire_config::WaitMode;
+use flatwire_config::WaitStrategy;
 use flatwire_model::DirectedLinkId;
 use flatwire_scenario::{PlanArguments, Scenario, plan_schedules};
 use serde::Deserialize;
@@ -33,16 +33,16 @@ pub struct ClusterArguments {
 /// How the lab uses this host's cores.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct SchedulingArguments {
-    /// The wait_mode of every pacer [default: sleep where relays outnumber cores, else auto]
-    #[arg(long, value_name = "MODE", value_parser = parse_wait_mode)]
-    pub wait_mode: Option<WaitMode>,
+    /// The wait_strategy of every pacer [default: insecure_coalesce where relays outnumber cores, else auto]
+    #[arg(long, value_name = "MODE", value_parser = parse_wait_strategy)]
+    pub wait_strategy: Option<WaitStrategy>,
     /// Keep idle cores from halting, which avoids most stalls [default: true with 8 or more cores]
     #[arg(long, value_name = "BOOL")]
     pub keep_cores_awake: Option<bool>,
 }
 
-fn parse_wait_mode(text: &str) -> Result<WaitMode, serde::de::value::Error> {
-    WaitMode::deserialize(StrDeserializer::new(text))
+fn parse_wait_strategy(text: &str) -> Result<WaitStrategy, serde::de::value::Error> {
+    WaitStrategy::deserialize(StrDeserializer::new(text))
 }
 
 impl SchedulingArguments {
@@ -50,7 +50,7 @@ impl SchedulingArguments {
     pub fn create_options(&self) -> std::io::Result<ClusterOptions> {
         let core_count = std::thread::available_parallelism()?.get();
         Ok(ClusterOptions {
-            wait_mode: self.wait_mode,
+            wait_strategy: self.wait_strategy,
             keeps_cores_awake: self
                 .keep_cores_awake
                 .unwrap_or(core_count >= MIN_KEEP_AWAKE_CORE_COUNT),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use flatwire_audit::capture::Window;
-use flatwire_config::WaitMode;
+use flatwire_config::WaitStrategy;
 use flatwire_lab::ClusterOptions;
 use flatwire_model::{DirectedLinkId, EndpointId, NS_PER_MS, NS_PER_S, Network, RelayId};
 use flatwire_scenario::generate::{GenerateOptions, generate_block_load, generate_scenario};
@@ -83,17 +83,17 @@ fn isolate_watched_relays(options: &mut ClusterOptions, has_one_core: bool) -> a
     );
     let isolated_cores = lab_cores.split_off(lab_cores.len() - isolated_count);
     set_affinity(&lab_cores)?;
-    // `Hybrid` is what `Auto` selects on a host with one core.
-    let wait_mode = options.wait_mode.take().unwrap_or(if has_one_core {
-        WaitMode::Hybrid
+    // `Sleep` is what `Auto` selects on a host with one core.
+    let wait_strategy = options.wait_strategy.take().unwrap_or(if has_one_core {
+        WaitStrategy::Sleep
     } else {
-        WaitMode::Auto
+        WaitStrategy::Auto
     });
     options.edit_relay = Arc::new(move |relay, config| {
         let mut assignments =
             WATCHED_RELAYS.into_iter().zip(isolated_cores.chunks(cores_per_relay));
         if let Some((_, cores)) = assignments.find(|(watched_relay, _)| *watched_relay == relay) {
-            config.pacer.wait_mode = wait_mode;
+            config.pacer.wait_strategy = wait_strategy;
             config.pacer.core = cores.last().copied();
             config.pacer.other_cores = vec![cores[0]];
         }
