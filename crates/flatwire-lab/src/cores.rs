@@ -32,27 +32,49 @@ pub(crate) fn configure_thread(role: ThreadRole, cores: &[usize]) {
 }
 
 /// The cores on which the parts of a cluster run, out of those that the lab's own affinity allows.
+/// journal/lab-core-layout.md compares the layouts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CorePlan {
     pub all_cores: Vec<usize>,
+    /// One for each thread of the emulator, or none if there are too few.
+    pub emulator_cores: Vec<usize>,
     /// One for each relay of this host, or none if there are too few.
     pub pacer_cores: Vec<usize>,
-    /// The cores of everything else.
+    /// The cores of everything else. They include `pacer_cores` unless the host has many.
     pub shared_cores: Vec<usize>,
 }
 
 impl CorePlan {
-    /// Gives each of `relay_count` pacers a core, if a quarter of the cores and at least 3 remain.
-    pub fn new(relay_count: usize) -> io::Result<Self> {
-        let all_cores = thread::get_affinity()?;
-        let has_spare_cores = relay_count + (all_cores.len() / 4).max(3) <= all_cores.len();
-        let pacer_count = if has_spare_cores { relay_count } else { 0 };
-        let (shared_cores, pacer_cores) = all_cores.split_at(all_cores.len() - pacer_count);
-        Ok(Self {
-            pacer_cores: pacer_cores.to_vec(),
-            shared_cores: shared_cores.to_vec(),
+    /// Pins nothing.
+    pub(crate) fn share_cores(all_cores: Vec<usize>) -> Self {
+        Self {
+            emulator_cores: Vec::new(),
+            pacer_cores: Vec::new(),
+            shared_cores: all_cores.clone(),
             all_cores,
-        })
+        }
+    }
+
+    /// Gives the emulator up to a quarter of the cores. Each pacer gets a core to itself if at
+    /// least as many, and 3, remain for the other threads.
+    pub(crate) fn divide_cores(
+        all_cores: Vec<usize>,
+        relay_count: usize,
+        emulator_thread_count: usize,
+    ) -> Self {
+        let mut plan = Self::share_cores(all_cores);
+        let shared_cores = &mut plan.shared_cores;
+        if 4 * emulator_thread_count <= shared_cores.len() {
+            plan.emulator_cores =
+                shared_cores.split_off(shared_cores.len() - emulator_thread_count);
+        }
+        if let Some(remaining_count) = shared_cores.len().checked_sub(relay_count) {
+            plan.pacer_cores = shared_cores[remaining_count..].to_vec();
+            if remaining_count >= relay_count.max(3) {
+                shared_cores.truncate(remaining_count);
+            }
+        }
+        plan
     }
 
     /// Returns the settings of this host's relay at `position`.
@@ -62,13 +84,15 @@ impl CorePlan {
         wait_strategy: Option<WaitStrategy>,
     ) -> PacerConfig {
         let core = self.pacer_cores.get(position).copied();
-        let default_strategy =
-            if core.is_some() { WaitStrategy::Auto } else { WaitStrategy::InsecureCoalesce };
+        let default_strategy = match core {
+            Some(core) if !self.shared_cores.contains(&core) => WaitStrategy::Auto,
+            Some(_) if self.pacer_cores.len() == 1 => WaitStrategy::Sleep,
+            _ => WaitStrategy::InsecureCoalesce,
+        };
         PacerConfig {
             wait_strategy: wait_strategy.unwrap_or(default_strategy),
             core,
             other_cores: self.shared_cores.clone(),
-            ..PacerConfig::default()
         }
     }
 }
@@ -79,9 +103,28 @@ pub(crate) fn keep_cores_awake(cores: &[usize]) -> io::Result<ThreadGroup<()>> {
     for &core in cores {
         threads.spawn_thread("keep-awake", move |stop_flag| {
             configure_thread(ThreadRole::KeepAwake, &[core]);
-            // No PAUSE instruction: a hypervisor deschedules a core that executes it in a loop.
+            // No PAUSE instruction: a hypervisor may deschedule a core that executes it in a loop.
             while !stop_flag.is_set() {}
         })?;
     }
     Ok(threads)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pacers_spin_only_where_other_threads_keep_enough_cores() {
+        for (core_count, relay_count, shared_count, expected) in [
+            (32, 12, 18, WaitStrategy::Auto),
+            (32, 24, 30, WaitStrategy::InsecureCoalesce),
+            (2, 18, 2, WaitStrategy::InsecureCoalesce),
+            (2, 1, 2, WaitStrategy::Sleep),
+        ] {
+            let plan = CorePlan::divide_cores((0..core_count).collect(), relay_count, 2);
+            assert_eq!(plan.shared_cores.len(), shared_count);
+            assert_eq!(plan.create_pacer_config(0, None).wait_strategy, expected);
+        }
+    }
 }

@@ -39,10 +39,11 @@ pub struct ClusterOptions {
     /// The wait mode of every pacer. By default, pacers that have a core each get the relay's own
     /// default, and pacers that share cores never spin.
     pub wait_strategy: Option<WaitStrategy>,
-    /// Whether idle-priority threads keep the cores awake, since waking an idle virtual core causes
-    /// most stalls (journal/lab-host-stalls.md). The commands turn it on where the host has the
-    /// cores for it. It is off here because it makes every core look busy to other tests.
-    pub keeps_cores_awake: bool,
+    /// Whether nothing else uses the cores, so that pacers and emulator threads can be pinned. That
+    /// cut the p99 schedule error from 0.6 to 0.2 ms (journal/lab-core-layout.md). The commands
+    /// turn it on, as should a benchmark. It is off here because concurrent tests would pin their
+    /// real-time threads to the same cores.
+    pub has_exclusive_cores: bool,
     /// Runs after the lab's own settings, so it can pin a relay or set its wait mode.
     pub edit_relay: ConfigEditor<RelayId, RelayConfig>,
     pub edit_planner: ConfigEditor<PlannerId, PlannerConfig>,
@@ -60,7 +61,7 @@ impl ClusterOptions {
             capture_snapshot_bytes: u16::MAX,
             emulates_all_links: false,
             wait_strategy: None,
-            keeps_cores_awake: false,
+            has_exclusive_cores: false,
             edit_relay: Arc::new(|_, _| {}),
             edit_planner: Arc::new(|_, _| {}),
         }

@@ -107,9 +107,9 @@ impl Cluster {
         self.cold_start_ns.get().copied()
     }
 
-    /// Returns the emulator's counters since its start.
-    pub fn get_emulator_statistics(&self) -> EmulatorStatistics {
-        self.emulator.get_statistics()
+    /// Returns the emulator's counters since the previous call.
+    pub fn take_emulator_statistics(&self) -> EmulatorStatistics {
+        self.emulator.take_statistics()
     }
 
     /// Returns the relays that run on this host.

@@ -93,11 +93,10 @@ impl Direction {
         });
     }
 
-    pub fn get_statistics(&self) -> EmulatorStatistics {
+    pub fn take_statistics(&mut self) -> EmulatorStatistics {
         EmulatorStatistics {
-            overrun_count: self.queue.overrun_count,
-            error_count: self.statistics.error_count + u64::from(self.overflow_count),
-            ..self.statistics
+            overrun_count: std::mem::take(&mut self.queue.overrun_count),
+            ..std::mem::take(&mut self.statistics)
         }
     }
 
@@ -106,6 +105,8 @@ impl Direction {
             let Some(received) = receive_packet(&self.input, buffer) else { return };
             let age_ns = read_wall_clock_ns().saturating_sub(received.timestamp_ns);
             let arrival_ns = read_clock_ns().saturating_sub(age_ns);
+            self.statistics.error_count +=
+                u64::from(received.overflow_count.wrapping_sub(self.overflow_count));
             self.overflow_count = received.overflow_count;
             for packet in received.data.chunks(received.segment_bytes) {
                 self.queue.push_packet(arrival_ns, packet);

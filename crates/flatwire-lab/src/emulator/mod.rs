@@ -1,6 +1,6 @@
 //! The link emulator: a UDP proxy that adds latency, loss and a rate limit.
 //!
-//! Each direction has a primary thread, and every other thread serves it once it is overdue. A
+//! Each direction has a primary thread, and a backup thread that serves it once it is overdue. A
 //! stalled thread therefore delays only the one direction whose lock it holds.
 
 mod direction;
@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use anyhow::Context;
 use direction::Direction;
 pub use direction::EmulatorStatistics;
-use flatwire_model::{DirectedLinkId, LinkId};
+use flatwire_model::{DirectedLinkId, LinkId, Network};
 use flatwire_scenario::Scenario;
 use nix::sys::socket::{setsockopt, sockopt};
 pub(crate) use queue::Conditions;
@@ -22,7 +22,7 @@ use queue::{DelayQueue, TICK_NS};
 
 use crate::capture::DatagramTap;
 use crate::clock::{get_time_until, read_clock_ns};
-use crate::cores::{ThreadRole, configure_thread};
+use crate::cores::{CorePlan, ThreadRole, configure_thread};
 use crate::receive::{RECEIVE_BUFFER_BYTES, configure_receiver};
 use crate::threads::{StopFlag, ThreadGroup};
 use crate::wiring::Wiring;
@@ -30,7 +30,7 @@ use crate::wiring::Wiring;
 /// How long a direction is overdue before a thread other than its primary serves it.
 const TAKEOVER_DELAY_NS: u64 = 2 * TICK_NS;
 /// The slots a second, and the cells a second, that load one thread by about a third.
-const SLOT_RATE_PER_THREAD: f64 = 40_000.0;
+const SLOT_RATE_PER_THREAD: f64 = 20_000.0;
 const CELL_RATE_PER_THREAD: f64 = 1_000_000.0;
 
 struct SharedDirection {
@@ -51,8 +51,13 @@ pub(crate) struct Emulator {
 }
 
 impl Emulator {
-    /// Starts the emulation of the links that `wiring` assigns to this host, on `cores`.
-    pub fn start(scenario: &Scenario, wiring: &Wiring, cores: &[usize]) -> anyhow::Result<Self> {
+    /// Starts the emulation of the links that `wiring` assigns to this host.
+    pub fn start(
+        scenario: &Scenario,
+        wiring: &Wiring,
+        thread_count: usize,
+        core_plan: &CorePlan,
+    ) -> anyhow::Result<Self> {
         let directions =
             wiring.run_in_emulator_namespace(|| create_directions(scenario, wiring))?;
         let indices: BTreeMap<_, _> = directions.keys().copied().zip(0..).collect();
@@ -60,18 +65,17 @@ impl Emulator {
             .into_values()
             .map(|state| SharedDirection { due_ns: 0.into(), state: state.into() })
             .collect();
-        let thread_count = choose_thread_count(scenario, &indices).min(cores.len());
         let mut threads = ThreadGroup::new();
         for thread_index in 0..thread_count {
+            let cores = core_plan
+                .emulator_cores
+                .get(thread_index..=thread_index)
+                .unwrap_or(&core_plan.shared_cores)
+                .to_vec();
             let directions = directions.clone();
-            let core = cores[cores.len() - 1 - thread_index];
             threads.spawn_thread("emulator", move |stop_flag| {
-                configure_thread(ThreadRole::Emulator, &[core]);
-                serve_directions(
-                    &directions,
-                    |index| index % thread_count == thread_index,
-                    &stop_flag,
-                );
+                configure_thread(ThreadRole::Emulator, &cores);
+                serve_directions(&directions, thread_index, thread_count, &stop_flag);
             })?;
         }
         Ok(Self { directions, indices, _threads: threads })
@@ -95,18 +99,28 @@ impl Emulator {
         Ok(())
     }
 
-    pub fn get_statistics(&self) -> EmulatorStatistics {
-        self.directions.iter().map(|direction| direction.lock_state().get_statistics()).sum()
+    /// Returns the counters since the previous call.
+    pub fn take_statistics(&self) -> EmulatorStatistics {
+        self.directions.iter().map(|direction| direction.lock_state().take_statistics()).sum()
     }
 }
 
-fn choose_thread_count(scenario: &Scenario, indices: &BTreeMap<DirectedLinkId, usize>) -> usize {
-    let loads = indices.keys().map(|&direction| {
-        let schedule = scenario.network.get_schedule(direction);
+/// Returns the number of threads that this host's emulated links need.
+pub(crate) fn choose_thread_count(network: &Network, wiring: &Wiring, core_count: usize) -> usize {
+    let links = network
+        .links
+        .iter()
+        .zip(&wiring.links)
+        .filter(|(_, ends)| ends.get_local_emulator_addresses().is_some());
+    let loads = Vec::from_iter(links.flat_map(|(link, _)| link.schedules).map(|schedule| {
         1e6 / f64::from(schedule.period_us) / SLOT_RATE_PER_THREAD
             + schedule.cells_per_second() / CELL_RATE_PER_THREAD
-    });
-    (loads.sum::<f64>().ceil() as usize).max(2).min(indices.len())
+    }));
+    (loads.iter().sum::<f64>().ceil() as usize)
+        .min(core_count / 4)
+        .max(2)
+        .min(core_count)
+        .min(loads.len())
 }
 
 fn bind_socket(address: SocketAddrV4) -> anyhow::Result<Arc<UdpSocket>> {
@@ -123,7 +137,7 @@ fn create_directions(
 ) -> anyhow::Result<BTreeMap<DirectedLinkId, Direction>> {
     let mut directions = BTreeMap::new();
     for (link_index, (link, ends)) in scenario.network.links.iter().zip(&wiring.links).enumerate() {
-        let Some(addresses) = ends.emulator_addresses.filter(|_| ends.is_emulator_local) else {
+        let Some(addresses) = ends.get_local_emulator_addresses() else {
             continue;
         };
         let sockets = [bind_socket(addresses[0])?, bind_socket(addresses[1])?];
@@ -153,17 +167,20 @@ fn create_directions(
 
 fn serve_directions(
     directions: &[SharedDirection],
-    is_primary: impl Fn(usize) -> bool,
+    thread_index: usize,
+    thread_count: usize,
     stop_flag: &StopFlag,
 ) {
     let mut buffer = vec![0; RECEIVE_BUFFER_BYTES];
-    let delays_ns: Vec<u64> = (0..directions.len())
-        .map(|index| if is_primary(index) { 0 } else { TAKEOVER_DELAY_NS })
-        .collect();
+    let assignments =
+        Vec::from_iter(directions.iter().enumerate().filter_map(|(index, direction)| {
+            let delay_ns = *[0, TAKEOVER_DELAY_NS].get((index + thread_index) % thread_count)?;
+            Some((direction, delay_ns))
+        }));
     while !stop_flag.is_set() {
         let now_ns = read_clock_ns();
         let mut wake_ns = u64::MAX;
-        for (direction, delay_ns) in directions.iter().zip(&delays_ns) {
+        for (direction, delay_ns) in &assignments {
             let mut due_ns = direction.due_ns.load(Ordering::Relaxed);
             if due_ns + delay_ns <= now_ns
                 && let Ok(mut state) = direction.state.try_lock()

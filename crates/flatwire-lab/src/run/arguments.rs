@@ -12,9 +12,6 @@ use serde::de::value::StrDeserializer;
 use crate::options::{ClusterOptions, NetworkMode};
 use crate::wiring::declare_min_latency;
 
-/// A smaller host stalls for longer when all its cores are busy than when they sleep.
-const MIN_KEEP_AWAKE_CORE_COUNT: usize = 8;
-
 /// How to run a scenario on this host.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct ClusterArguments {
@@ -36,9 +33,9 @@ pub struct SchedulingArguments {
     /// The wait_strategy of every pacer [default: insecure_coalesce where relays outnumber cores, else auto]
     #[arg(long, value_name = "MODE", value_parser = parse_wait_strategy)]
     pub wait_strategy: Option<WaitStrategy>,
-    /// Keep idle cores from halting, which avoids most stalls [default: true with 8 or more cores]
-    #[arg(long, value_name = "BOOL")]
-    pub keep_cores_awake: Option<bool>,
+    /// Pin no thread, because other labs or real-time programs use the same cores
+    #[arg(long)]
+    pub share_cores: bool,
 }
 
 fn parse_wait_strategy(text: &str) -> Result<WaitStrategy, serde::de::value::Error> {
@@ -48,12 +45,9 @@ fn parse_wait_strategy(text: &str) -> Result<WaitStrategy, serde::de::value::Err
 impl SchedulingArguments {
     /// Returns the options of a loopback cluster that runs the current executable.
     pub fn create_options(&self) -> std::io::Result<ClusterOptions> {
-        let core_count = std::thread::available_parallelism()?.get();
         Ok(ClusterOptions {
             wait_strategy: self.wait_strategy,
-            keeps_cores_awake: self
-                .keep_cores_awake
-                .unwrap_or(core_count >= MIN_KEEP_AWAKE_CORE_COUNT),
+            has_exclusive_cores: !self.share_cores,
             ..ClusterOptions::new(std::env::current_exe()?)
         })
     }

@@ -84,6 +84,7 @@ impl<'a> Session<'a> {
         self.wait_until(start_ns, start_ns - CAPTURE_LEAD_NS).await;
         let probe = TimerProbe::start(&cluster.get_core_plan().all_cores)?;
         let captures = cluster.start_captures(capture_directory)?;
+        cluster.take_emulator_statistics();
         let (initial_usage, usage_start_ns) = (cluster.read_usage(), read_clock_ns());
         let mut observations = self.inject_faults(start_ns).await?;
         self.wait_until(start_ns, end_ns).await;
@@ -162,7 +163,7 @@ async fn describe_run(cluster: &Cluster) -> RunInfo {
         core_count: cluster.get_core_plan().all_cores.len(),
         cold_start_ns: cluster.get_cold_start_ns(),
         checks: check.into_iter().collect(),
-        details: serde_json::json!({ "emulator": cluster.get_emulator_statistics(), "relays": collect_relay_status(cluster).await }),
+        details: serde_json::json!({ "emulator": cluster.take_emulator_statistics(), "relays": collect_relay_status(cluster).await }),
         ..RunInfo::default()
     }
 }

@@ -39,6 +39,11 @@ impl LinkEnds {
         }
     }
 
+    /// Returns `emulator_addresses` if this host emulates the link.
+    pub fn get_local_emulator_addresses(&self) -> Option<[SocketAddrV4; 2]> {
+        self.emulator_addresses.filter(|_| self.is_emulator_local)
+    }
+
     /// Returns the source and the destination of the packets that the relay on `side` sends.
     pub fn get_packet_addresses(&self, side: usize) -> [SocketAddrV4; 2] {
         let next_hop = self
