@@ -1,0 +1,31 @@
+# Which missed messages break the promise
+
+## Problem
+
+A delivery is owed while some admitted route survives. A history holds only what clients saw, and
+clients see the first routes of a flow but not their replacements. The auditor must decide from that
+whether a miss is a violation.
+
+## Options
+
+| Rule | Weakness |
+|---|---|
+| Every miss is a violation | A single-homed sender whose relay has crashed fails every run. |
+| Owed if a first route is healthy at that moment | A route that failed and recovered may have been replaced meanwhile. |
+| Owed only while a first route has never failed | After the first faults nothing is owed, so recovery goes unchecked. |
+| Owed unless the sender was told `down` | A product that says `down` too readily excuses itself. |
+
+The auditor combines the last two. A route that never failed makes the delivery owed, whatever the
+product says. Beyond that, the state that the sender was told binds the product once the grid has been
+quiet for 1 s, and `protected` also binds it through one further relay crash.
+
+## Result
+
+In the first 3,000 random simulations, about 61% of the offered messages were owed. The rest were
+outside their contract, on flows that were refused, or excused by a fault. Both halves were needed. The
+first caught a repair that broke an intact route. The second caught flows that were reported
+`protected` and lost messages, for four different causes (see `simulator.md`).
+
+Under the literal promise, any loss rate on a link excuses every miss on it, so a scenario with a
+background loss of 10^-5 would check nothing. Loss up to 0.1% therefore excuses no miss while both
+routes are otherwise intact.

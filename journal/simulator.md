@@ -1,0 +1,48 @@
+# Simulator
+
+## Problem
+
+Hosts stall for milliseconds, so no test on real processes can assert a 40 ms bound. The faults that
+matter are also narrow: the first trips lost at 400 relays fell in a window of 10 ms. Both need
+virtual time and replay, at up to 1,000 relays. A 400-relay grid sends 6.5 million cells a second.
+
+## Decisions
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| Seal and open every cell, padding included | Skip idle slots, or stub the cipher | The clock filter, loss detection and link state all run on padding. A profile of small grids was flat: the two AES-GCM kernels took 9% and no other function over 3%. A stub would gain little and test other code. |
+| A relay reads its sockets only before a slot | One event for each cell arrival | The real pacer does the same. The 400-relay grid has 1.25 million slots a second, a fifth of its cells. |
+| Shards that advance in lockstep by the least link latency between them | One global event queue; optimistic execution | A global queue has one thread. Rollback would need copies of tokio runtimes. Neither was built. |
+| One paused tokio runtime for each planner, ticked every millisecond | One runtime for all | Dropping a runtime is a crash, and not ticking it is a pause. The cost is up to 1 ms on each planner message. |
+| Client timers run between steps, on one thread, until the replay starts | A window of initial flows for each shard | The initial flows must open in file order, trips first. That window is the only state that shards share. |
+| Double-booking is judged on an ideal EDF link that holds each record until its nominal start | Count late messages; recompute the ledger | Records usually arrive early, so an overbooked link rarely makes a message late. Recomputing the ledger would repeat any error of the admission code. |
+| Bugs are planted between components | Switches in the production crates | No defect can ship. The limit is that a bug inside one component, such as a wrong queue key, cannot be planted here. |
+
+## What it found
+
+The first 120 random seeds found no product bug, and that was misleading. Each later find came from a
+more hostile model or a larger grid, not from more seeds of the same kind.
+
+| Found by | Symptom | Cause |
+|---|---|---|
+| Relay crashes that leave client connections open; 9 of 600 seeds | Trips lost for up to 2 s after an egress was back | An idle receiver pinged every 2 s, so it stayed on a dead connection. |
+| The same; 4 of 600 | No `down` while the only ingress had no power | The sender waited for four 1 s timeouts. |
+| A restart with no planner in reach; 2 of 600 | `protected`, and every accepted trip lost | The egress had links and keys but no flows. |
+| 400 relays; 8 of 3,096,010 trips | Trips lost 200 ms after a crash, with one route intact | Repair replaced the surviving route too, and the ingress switched before the new route could deliver. |
+| 400 relays | An idle sender saw `down` after 1.4 s, and only because it sent a message | Idle senders still pinged every 2 s. |
+| Flows that send every 4 ms; 2 of 2,400 seeds | One trip failed with a route intact | A restarted egress told a dual-homed receiver not to wait for a message that was on its way to the other home. |
+| The same; 2 of 2,400 | 20 ms of accepted trips lost after `protected` | The ingress still used the key of the egress's previous boot. |
+| Up to 31 overlapping failures; 1 of 2,400 | A protected request was granted with one route | A repair removed the failed route between activation and the answer. |
+
+The 4 ms flows were added because the small grids had missed the repair bug: their fastest flows sent
+every 10 ms or more.
+
+## Wrong guesses
+
+- The auditor first required the two routes of a dual-homed endpoint to use both homes. The planner
+  puts both on one home while the other is down, which meets the definition of `full`. The check now
+  objects only if the unused home was working.
+- A planted load-dependent delay of 0.5 ms was not detected. That was correct, since the schedule
+  allows 1 ms. Smaller shifts are the leak test's job.
+- "Trips are restored first" was asserted on 30 flows, where it failed by 0.2 ms. Those flows are
+  repaired in one batch. The assertion is now strict and runs on 3,000 flows.
