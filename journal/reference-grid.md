@@ -13,9 +13,10 @@ generator that is only usually feasible would make the main figure meaningless.
    conduit, so disjoint routes exist by construction. A backbone of 9 sites gives exactly 8 hops, and a cross
    link is added only if it does not shorten that distance.
 
-**Cost.** The backbone is a ladder. After a backbone relay crashes, its twin is often a cut vertex, so full
-protection cannot be restored for flows through it. Restoration figures therefore count restored and
-unrestored flows apart.
+**Two planes were too few.** After a backbone relay crashes, its twin is a cut vertex. In the first 400-relay
+simulation, 4,631 of 4,952 affected alarms and 190 of 397 trips could never regain protection, so the run said
+little about restoring 3,000 flows. Grids of 36 relays or more now have a third plane. Smaller ones cannot
+afford it and 8 hops together; restoration figures count restored and unrestored flows apart.
 
 **Link rates.** The load is planned on 1 Gbit/s links, and each leased link then gets a standard rate a few
 times its cover. A rate equal to the cover makes serializing one slot take a whole period at every hop.

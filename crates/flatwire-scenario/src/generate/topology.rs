@@ -1,9 +1,9 @@
 //! Sites, relays and links of a generated grid.
 //!
-//! Each site has two gateway relays, one in each of two planes, and access relays linked to both.
-//! Each plane is connected by itself and the planes share no conduit, so every pair of sites has
-//! fully disjoint routes. A backbone crosses the territory; the other sites attach to nearby
-//! sites, and cross links close the mesh.
+//! Each site has a gateway relay in each plane, and access relays linked to its gateways. Each
+//! plane is connected by itself and the planes share no conduit, so every pair of sites has fully
+//! disjoint routes. A backbone crosses the territory; the other sites attach to nearby sites, and
+//! cross links close the mesh.
 
 use flatwire_model::{Link, NS_PER_US, Network, RelayId, Site, SiteId};
 use pathfinding::prelude::dijkstra_reach;
@@ -28,22 +28,27 @@ const MAX_GATEWAY_DEGREE: usize = 12;
 /// The capacity of every link until it is sized to its load.
 pub(super) const PORT_CAPACITY_BPS: u64 = 1_000_000_000;
 
-/// A network with the relays of each site; the first two of a site are its gateways.
+/// A network with the relays of each site; the first `plane_count` of a site are its gateways.
 #[derive(Default)]
 pub(super) struct Grid {
     pub network: Network,
     pub site_relays: Vec<Vec<RelayId>>,
     /// The backbone consists of the sites with an index below this count, in order.
     pub backbone_site_count: usize,
+    /// Three where the relay count allows, so that protection can be restored after a crash.
+    plane_count: usize,
 }
 
 pub(super) fn generate_grid(relay_count: usize, random: &mut Random) -> Grid {
     let site_count =
         scale_count(REFERENCE_SITE_COUNT, relay_count).max(MIN_SITE_COUNT).min(relay_count / 2);
-    let mut grid =
-        Grid { backbone_site_count: site_count.min(LONG_TRIP_HOP_COUNT + 1), ..Grid::default() };
+    let mut grid = Grid {
+        backbone_site_count: site_count.min(LONG_TRIP_HOP_COUNT + 1),
+        plane_count: (relay_count / site_count).min(3),
+        ..Grid::default()
+    };
     grid.add_sites(site_count, random);
-    for plane in 0..2 {
+    for plane in 0..grid.plane_count {
         grid.connect_plane(plane, random);
     }
     grid.add_cross_links(random);
@@ -105,18 +110,23 @@ impl Grid {
         let site = Site { name, is_control_center, x_km: x_km.round(), y_km: y_km.round() };
         self.network.add_site(site).expect("site names are unique");
         self.site_relays.push(Vec::new());
-        self.add_relay(index);
-        self.add_relay(index);
+        for _ in 0..self.plane_count {
+            self.add_relay(index);
+        }
     }
 
-    /// Adds a relay with a link to each gateway that the site already has.
+    /// Adds a relay with links to two of the site's gateways, or to all at a control center.
     fn add_relay(&mut self, site: usize) {
         let name = format!("{}-r{}", self.network.sites[site].name, self.site_relays[site].len());
         let relay = self
             .network
             .add_relay(&name, SiteId::from_index(site))
             .expect("relay names are unique");
-        for &gateway in self.site_relays[site].iter().take(2) {
+        let index = self.site_relays[site].len();
+        let gateways = &self.site_relays[site][..index.min(self.plane_count)];
+        let link_count =
+            if self.network.sites[site].is_control_center { self.plane_count } else { 2 };
+        for &gateway in gateways.iter().cycle().skip(index).take(link_count.min(index)) {
             let link = Link::new([gateway, relay], SITE_LINK_LATENCY_NS, PORT_CAPACITY_BPS);
             self.network.add_link(link).expect("a gateway has a port for each relay of its site");
         }
@@ -203,7 +213,8 @@ impl Grid {
         let mut remaining_count = (site_count / 4).max(6);
         for _ in 0..site_count * 100 {
             let sites = [random.random_range(0..site_count), random.random_range(0..site_count)];
-            let relays = sites.map(|site| self.site_relays[site][random.random_range(0..2)]);
+            let relays =
+                sites.map(|site| self.site_relays[site][random.random_range(0..self.plane_count)]);
             let is_candidate = remaining_count > 0
                 && sites[0] >= self.backbone_site_count
                 && self.compute_distance_km(sites[0], sites[1]) < 2.0 * BACKBONE_SPACING_KM
@@ -245,6 +256,30 @@ impl Grid {
                 .expect("weights are positive");
             if self.site_relays[site].len() < MAX_SITE_RELAY_COUNT {
                 self.add_relay(site);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn no_detour_shortens_the_backbone() {
+        for (relay_count, seed_count) in [(24, 300), (40, 300), (100, 100), (400, 30), (2_000, 2)] {
+            for seed in 0..seed_count {
+                let grid = generate_grid(relay_count, &mut Random::seed_from_u64(seed));
+                let distances = compute_distances(&grid.network, &grid.site_relays[0][..2], |_| 1);
+                for gateway in &grid.site_relays[LONG_TRIP_HOP_COUNT][..2] {
+                    assert_eq!(
+                        distances[gateway.to_index()],
+                        8,
+                        "{relay_count} relays, seed {seed}"
+                    );
+                }
             }
         }
     }
