@@ -9,6 +9,7 @@ mod load;
 mod options;
 mod port;
 mod scheduling;
+mod send_latency;
 mod threads;
 mod waiting;
 mod worker;

@@ -5,6 +5,7 @@ use flatwire_proto::{Forwarder, Slot};
 use flatwire_sys::udp::{CellSocket, ReceiveBatch};
 
 use crate::RelayClock;
+use crate::send_latency::LatencyCompensator;
 
 /// A link may read this multiple of its scheduled cells per slot, to clear a backlog.
 const RECEIVE_LIMIT_FACTOR: u64 = 2;
@@ -22,6 +23,10 @@ pub struct Port {
     pub filled_slot: Option<Slot>,
     cells: Vec<u8>,
     socket: CellSocket,
+    compensator: LatencyCompensator,
+    has_transmit_timestamps: bool,
+    /// The release time of the slot that was sent last.
+    released_ns: u64,
     /// Cells that may still be read before the next slot is filled.
     receive_budget: u64,
     /// Relay time less wall time when the socket was last empty.
@@ -37,6 +42,9 @@ impl Port {
             filled_slot: None,
             cells: Vec::new(),
             socket,
+            compensator: LatencyCompensator::default(),
+            has_transmit_timestamps: false,
+            released_ns: 0,
             receive_budget: 0,
             wall_offset_ns: 0,
             drained_ns: 0,
@@ -49,16 +57,38 @@ impl Port {
         std::mem::swap(&mut self.socket, &mut previous.socket);
     }
 
+    pub fn enable_latency_compensation(&mut self) {
+        self.has_transmit_timestamps = self.socket.enable_transmit_timestamps().is_ok();
+    }
+
+    /// Measures when the last slot reached the device. `wall_offset_ns` is relay less wall time.
+    pub fn update_send_latency(&mut self, wall_offset_ns: i64, batch: &mut ReceiveBatch) {
+        if self.has_transmit_timestamps
+            && let Some(wall_time_ns) = self.socket.read_transmit_time_ns(batch)
+        {
+            self.compensator
+                .add_sample(wall_time_ns as i64 + wall_offset_ns - self.released_ns as i64);
+        }
+    }
+
+    /// Returns when to start the send call of the filled slot.
+    pub fn compute_send_ns(&self) -> Option<u64> {
+        self.filled_slot.map(|slot| slot.release_ns + self.compensator.delay_ns())
+    }
+
     pub fn fill_slot(&mut self, now_ns: u64, forwarder: &mut Forwarder) {
         self.filled_slot = forwarder.fill_slot(now_ns, self.index, &mut self.cells);
         let expected_count = forwarder.count_inbound_cells_per_slot(self.index);
         self.receive_budget = RECEIVE_LIMIT_FACTOR * expected_count + RECEIVE_LIMIT_MARGIN;
     }
 
-    /// Waits for the release time of the filled slot and sends its cells.
+    /// Waits for the send time of the filled slot and sends its cells.
     pub fn release_slot(&mut self, clock: &RelayClock, forwarder: &mut Forwarder) {
-        let Some(slot) = self.filled_slot.take() else { return };
-        let sent_ns = clock.spin_until(slot.release_ns);
+        let Some((send_ns, slot)) = self.compute_send_ns().zip(self.filled_slot.take()) else {
+            return;
+        };
+        self.released_ns = slot.release_ns;
+        let sent_ns = clock.spin_until(send_ns);
         let result = self.socket.send_cells(&self.cells, slot.schedule.cell_bytes.into());
         forwarder.record_send(&slot, sent_ns, result.is_err());
     }

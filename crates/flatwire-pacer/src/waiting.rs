@@ -5,8 +5,9 @@ use flatwire_proto::Slot;
 
 use crate::{PacerStatus, RelayClock, WaitStrategy};
 
-/// Longest time before a release at which a pacer on a shared CPU wakes.
-const MAX_SHARED_WAKE_LEAD_NS: u64 = 300 * NS_PER_US;
+/// Longest time before a release at which the pacer wakes. An idle virtual CPU wakes later than a
+/// busy one, so a wake-up that misses the release reveals the load.
+const MAX_WAKE_LEAD_NS: u64 = NS_PER_MS;
 /// The kernel stops a real-time thread that uses over 95% of a second for the rest of that second.
 /// The pacer prevents that by sleeping for at least this part of the time.
 const MIN_SLEEP_PERCENT: u64 = 7;
@@ -61,12 +62,13 @@ impl WaitPolicy {
 
     /// Returns the time from which the thread stays awake for `slot`.
     pub fn compute_wake_ns(&self, slot: &Slot) -> u64 {
-        if self.has_own_cpu {
-            return self.compute_fill_ns(slot);
+        // The lead and the noise together leave about half of a shared CPU to the other threads.
+        let wake_ns = slot.release_ns - MAX_WAKE_LEAD_NS.min(self.shortest_period_ns / 3);
+        match self.strategy {
+            WaitStrategy::InsecureCoalesce => slot.release_ns,
+            _ if self.has_own_cpu => wake_ns.min(slot.prepare_ns),
+            _ => wake_ns,
         }
-        // The lead and the noise together leave about half of the CPU to the other threads.
-        let lead_ns = MAX_SHARED_WAKE_LEAD_NS.min(self.shortest_period_ns * 3 / 10);
-        self.compute_fill_ns(slot).max(slot.release_ns - lead_ns)
     }
 
     /// Returns the longest idle time between reads. It delays records whose path ends here.

@@ -13,11 +13,14 @@ use flatwire_sys::udp::ReceiveBatch;
 use rtrb::{Consumer, Producer};
 
 use crate::port::Port;
+use crate::send_latency::CacheWarmer;
 use crate::waiting::{Wait, WaitPolicy};
 use crate::{Activity, PacerLoad, PacerStatus, RelayClock, WaitStrategy};
 
 /// No other work starts this close to a release time.
 const RELEASE_MARGIN_NS: u64 = 30 * NS_PER_US;
+/// The send path is warmed this long before a release, unless a send has just done that.
+const WARM_UP_LEAD_NS: u64 = 110 * NS_PER_US;
 /// Work that no slot is waiting for does not start this close to a release time.
 const BACKGROUND_MARGIN_NS: u64 = 300 * NS_PER_US;
 /// Longest time that an event waits for its notification while the thread is never idle.
@@ -39,6 +42,12 @@ pub struct Worker {
     channels: Channels,
     batch: ReceiveBatch,
     policy: WaitPolicy,
+    /// Absent if the host has no loopback interface.
+    cache_warmer: Option<CacheWarmer>,
+    /// When the send path last ran.
+    warmed_ns: u64,
+    /// Relay time less wall time.
+    wall_offset_ns: i64,
     /// Everything that arrived before this time has been passed to the forwarder.
     input_read_ns: u64,
     /// Since when events wait in the ring without a notification.
@@ -67,9 +76,13 @@ impl Worker {
             channels,
             batch: ReceiveBatch::default(),
             policy: WaitPolicy::new(status),
+            cache_warmer: CacheWarmer::bind().ok(),
+            warmed_ns: 0,
+            wall_offset_ns: 0,
             input_read_ns: 0,
             unnotified_since_ns: None,
         };
+        worker.configure_ports();
         worker.handle_link_change();
         worker
     }
@@ -82,8 +95,10 @@ impl Worker {
         let next_read_ns = self.input_read_ns + self.policy.get_read_interval_ns();
         if release.0 <= now_ns + RELEASE_MARGIN_NS {
             self.ports[release.1].release_slot(&self.clock, &mut self.forwarder);
+            self.warmed_ns = now_ns;
             self.record_activity(Activity::Send, release.0.max(now_ns));
         } else if fill.0 <= self.input_read_ns {
+            self.ports[fill.1].update_send_latency(self.wall_offset_ns, &mut self.batch);
             self.ports[fill.1].fill_slot(now_ns, &mut self.forwarder);
             self.record_activity(Activity::Fill, now_ns);
         } else if !is_release_pending && let Some(wait) = self.policy.plan_forced_sleep(now_ns) {
@@ -92,7 +107,7 @@ impl Worker {
             self.notify_owner(now_ns - MAX_NOTIFICATION_DELAY_NS);
             self.read_input(now_ns);
         } else if wake_ns <= now_ns {
-            return Wait::SpinUntil(fill.0.min(release.0 - RELEASE_MARGIN_NS));
+            return Wait::SpinUntil(fill.0.min(self.prepare_release(now_ns, release.0)));
         } else if is_release_pending {
             return self.policy.plan_wait(now_ns, wake_ns);
         } else {
@@ -100,6 +115,22 @@ impl Worker {
             return self.policy.plan_wait(now_ns, wake_ns.min(next_read_ns));
         }
         Wait::SpinUntil(now_ns)
+    }
+
+    /// Warms the send path if that is due, and returns the time of the next step for `release_ns`.
+    fn prepare_release(&mut self, now_ns: u64, release_ns: u64) -> u64 {
+        let warm_up_ns = release_ns - WARM_UP_LEAD_NS;
+        if let Some(cache_warmer) = &mut self.cache_warmer
+            && self.warmed_ns + WARM_UP_LEAD_NS < warm_up_ns
+            && now_ns + 2 * RELEASE_MARGIN_NS < release_ns
+        {
+            if now_ns < warm_up_ns {
+                return warm_up_ns;
+            }
+            cache_warmer.warm_send_path();
+            self.warmed_ns = now_ns;
+        }
+        release_ns - RELEASE_MARGIN_NS
     }
 
     fn find_deadlines(&self) -> Deadlines {
@@ -110,8 +141,8 @@ impl Worker {
             else {
                 continue;
             };
-            if port.filled_slot.is_some() {
-                deadlines.release = deadlines.release.min((slot.release_ns, index));
+            if let Some(send_ns) = port.compute_send_ns() {
+                deadlines.release = deadlines.release.min((send_ns, index));
             } else {
                 deadlines.fill = deadlines.fill.min((self.policy.compute_fill_ns(&slot), index));
             }
@@ -128,6 +159,7 @@ impl Worker {
         // The wall clock is read first, so that a stall between the reads makes arrivals later.
         let wall_time_ns = read_wall_time_ns() as i64;
         let wall_offset_ns = self.clock.now_ns() as i64 - wall_time_ns;
+        self.wall_offset_ns = wall_offset_ns;
         for port in &mut self.ports {
             has_input |= port.receive_cells(
                 &self.clock,
@@ -159,6 +191,7 @@ impl Worker {
                 }
             }
             self.ports = ports;
+            self.configure_ports();
         }
         for _ in 0..self.channels.commands.slots() {
             let Ok(command) = self.channels.commands.pop() else { break };
@@ -174,6 +207,12 @@ impl Worker {
     fn notify_owner(&mut self, time_ns: u64) {
         if self.unnotified_since_ns.take_if(|since_ns| *since_ns <= time_ns).is_some() {
             self.channels.notifier.notify();
+        }
+    }
+
+    fn configure_ports(&mut self) {
+        if self.policy.strategy != WaitStrategy::InsecureCoalesce {
+            self.ports.iter_mut().for_each(Port::enable_latency_compensation);
         }
     }
 

@@ -9,8 +9,8 @@ pub const MAX_NOISE_NS: u64 = 250 * NS_PER_US;
 /// The dither's part of the noise range. The wander has the rest.
 const DITHER_SHARE: f64 = 0.3;
 /// Largest step of the wander at a period of 1 ms, as a fraction of its range. It gives a
-/// correlation time of about 3 s.
-const WANDER_STEP: f64 = 0.014;
+/// correlation time of about 0.3 s.
+const WANDER_STEP: f64 = 0.044;
 
 /// Returns the noise range of a relay's links. It ends before the next cut-off of the fastest link,
 /// so that payload-dependent work never competes with a release.

@@ -28,8 +28,9 @@ pub fn create_namespaces(link_count: usize, has_gro: bool) -> anyhow::Result<[Na
         namespaces[0].run_batch("ip", &script)?;
         for (side, namespace) in namespaces.iter().enumerate() {
             let address = get_address(link_index, side).ip();
-            let script =
-                format!("address add {address}/24 dev {name}\nlink set {name} gso_max_segs 1 up");
+            let script = format!(
+                "link set lo up\naddress add {address}/24 dev {name}\nlink set {name} gso_max_segs 1 up"
+            );
             namespace.run_batch("ip", &script)?;
             if has_gro {
                 namespace.run_inside(|| enable_gro(&name))?;

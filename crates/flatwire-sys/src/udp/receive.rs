@@ -1,7 +1,7 @@
 //! Receiving batches of cells.
 
 use std::os::fd::AsRawFd;
-use std::{array, ptr};
+use std::{array, io, ptr};
 
 use super::{CellSocket, create_header};
 
@@ -60,7 +60,7 @@ impl CellSocket {
         &self,
         batch: &'a mut ReceiveBatch,
     ) -> impl ExactSizeIterator<Item = Datagram<'a>> + use<'a> {
-        let datagram_count = self.fill_batch(batch);
+        let datagram_count = self.fill_batch(batch, 0);
         let buffers = batch.buffers.chunks_exact(BUFFER_BYTES);
         buffers.zip(&batch.metadata[..datagram_count]).map(|(buffer, metadata)| Datagram {
             bytes: &buffer[..metadata.length],
@@ -69,7 +69,20 @@ impl CellSocket {
         })
     }
 
-    fn fill_batch(&self, batch: &mut ReceiveBatch) -> usize {
+    /// Makes the kernel note when the device driver gets the first cell of each send call. The
+    /// timestamps occupy the receive buffer until [`Self::read_transmit_time_ns`] removes them.
+    pub fn enable_transmit_timestamps(&self) -> io::Result<()> {
+        let flags = libc::SOF_TIMESTAMPING_TX_SOFTWARE | libc::SOF_TIMESTAMPING_OPT_TSONLY;
+        self.set_option(libc::SOL_SOCKET, libc::SO_TIMESTAMPING, flags as libc::c_int)
+    }
+
+    /// Removes the waiting transmit timestamps and returns the first, on the wall clock.
+    pub fn read_transmit_time_ns(&self, batch: &mut ReceiveBatch) -> Option<u64> {
+        let message_count = self.fill_batch(batch, libc::MSG_ERRQUEUE);
+        batch.metadata[..message_count].first()?.wall_time_ns
+    }
+
+    fn fill_batch(&self, batch: &mut ReceiveBatch, flags: libc::c_int) -> usize {
         let base = batch.buffers.as_mut_ptr();
         let mut vectors: [_; ReceiveBatch::CAPACITY] = array::from_fn(|index| libc::iovec {
             iov_base: base.wrapping_add(index * BUFFER_BYTES).cast(),
@@ -85,7 +98,7 @@ impl CellSocket {
         // SAFETY: each header points to its own part of `batch.buffers` and `controls`, with the
         // right lengths, and all of them outlive the call.
         let result = unsafe {
-            libc::recvmmsg(descriptor, headers.as_mut_ptr(), capacity, 0, ptr::null_mut())
+            libc::recvmmsg(descriptor, headers.as_mut_ptr(), capacity, flags, ptr::null_mut())
         };
         let datagram_count = usize::try_from(result).unwrap_or(0);
         for (metadata, header) in batch.metadata.iter_mut().zip(&headers[..datagram_count]) {
@@ -101,8 +114,8 @@ impl CellSocket {
 unsafe fn read_metadata(header: &libc::mmsghdr) -> Metadata {
     let length = header.msg_len as usize;
     let mut metadata = Metadata { length, cell_bytes: length, wall_time_ns: None };
-    // SAFETY: the `CMSG_*` functions stay within the control data, which has space for both
-    // messages, and each message holds the type that its level and type fields name.
+    // SAFETY: the `CMSG_*` functions stay within the control data, which has space for the two
+    // messages read here, and each holds the type that its level and type fields name.
     unsafe {
         let mut message = libc::CMSG_FIRSTHDR(&header.msg_hdr);
         while !message.is_null() {
