@@ -238,10 +238,11 @@ impl Agent {
     }
 }
 
-/// Lists the flows for which `batch` enables the ingress.
+/// Lists the flows for which `batch` enables the ingress, or prepares it for new routes.
 fn list_sending_flows(batch: &InstructionBatch) -> Vec<FlowId> {
     let is_sending = |instruction: &&Instruction| {
-        matches!(instruction, Instruction::Install { is_ingress_enabled: true, .. })
+        matches!(instruction, Instruction::Install { grant, is_ingress_enabled }
+            if *is_ingress_enabled || grant.version > 1)
     };
     batch.instructions.iter().filter(is_sending).map(Instruction::get_flow).collect()
 }

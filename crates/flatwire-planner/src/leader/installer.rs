@@ -4,38 +4,12 @@
 use std::collections::{BTreeSet, HashMap};
 
 use flatwire_control::messages::OperationResult;
-use flatwire_model::{AdminState, ControlPriority, FlowId, NS_PER_MS, NS_PER_S, RelayId};
+use flatwire_model::{FlowId, RelayId};
 
-use super::outbox::Outbox;
+use super::outbox::{Outbox, SentRevision};
+use super::progress::Progress;
 use super::proposals::Proposals;
 use super::{Context, Requester};
-use crate::ledger::{Command, FlowPhase, FlowRecord, iter_egresses};
-
-/// A booked flow is aborted once one of its egresses has answered nothing for this long.
-const SILENCE_TIMEOUT_NS: u64 = 3 * NS_PER_S;
-/// Longest wait of a grant for the source's other home relay, and of a confirmation for the relays
-/// that have not answered.
-const STRAGGLER_TIMEOUT_NS: u64 = NS_PER_S;
-/// Longest wait of the ingresses of a rerouted flow for its egresses.
-const EGRESS_TIMEOUT_NS: u64 = 250 * NS_PER_MS;
-
-/// The delivery of one revision of one flow.
-#[derive(Default)]
-struct Progress {
-    revision: u32,
-    start_ns: u64,
-    /// Relays that are instructed only after those in `instructed` have answered.
-    withheld: Vec<RelayId>,
-    instructed: Vec<RelayId>,
-    /// Relays that have answered and are not yet in a proposed confirmation.
-    acknowledged: Vec<RelayId>,
-    last_acknowledgement_ns: u64,
-    /// The opens that are answered once the flow is usable.
-    waiters: Vec<Requester>,
-    /// Whether the activation or abort of a booked flow is proposed.
-    is_decided: bool,
-    timer_ns: Option<u64>,
-}
 
 #[derive(Default)]
 pub(super) struct Installer {
@@ -52,24 +26,10 @@ impl Installer {
         if self.flows.get(&flow).is_some_and(|progress| progress.revision == record.revision) {
             return;
         }
-        let Progress { waiters, timer_ns, .. } = self.flows.remove(&flow).unwrap_or_default();
-        let is_ordered = has_new_relay_pair(record);
-        let is_first = |relay: &RelayId| {
-            !is_ordered || iter_egresses(&record.grant).any(|egress| egress == *relay)
-        };
-        let (instructed, withheld): (Vec<_>, _) =
-            record.unconfirmed_relays.iter().copied().partition(is_first);
-        instructed.iter().for_each(|&relay| instruct_relay(record, relay, outbox));
-        let (revision, start_ns) = (record.revision, context.now_ns);
-        let progress = Progress {
-            revision,
-            start_ns,
-            withheld,
-            instructed,
-            waiters,
-            timer_ns,
-            ..Progress::default()
-        };
+        let mut progress = Progress::start(context, record, outbox);
+        if let Some(previous) = self.flows.remove(&flow) {
+            (progress.waiters, progress.timer_ns) = (previous.waiters, previous.timer_ns);
+        }
         self.flows.insert(flow, progress);
         self.changed.push(flow);
     }
@@ -93,18 +53,12 @@ impl Installer {
             .unwrap_or_default()
     }
 
-    pub fn record_acknowledgement(
-        &mut self,
-        now_ns: u64,
-        flow: FlowId,
-        revision: u32,
-        relay: RelayId,
-    ) {
+    pub fn record_acknowledgement(&mut self, now_ns: u64, sent: SentRevision, relay: RelayId) {
         if let Some(progress) =
-            self.flows.get_mut(&flow).filter(|progress| progress.revision == revision)
+            self.flows.get_mut(&sent.flow).filter(|progress| progress.revision == sent.revision)
         {
-            progress.acknowledge_relays(now_ns, |instructed| instructed == relay);
-            self.changed.push(flow);
+            progress.record_acknowledgement(now_ns, relay, sent.is_preparation);
+            self.changed.push(sent.flow);
         }
     }
 
@@ -116,10 +70,9 @@ impl Installer {
         relay: RelayId,
         outbox: &mut Outbox,
     ) {
-        let is_awaited =
-            self.flows.get(&flow).is_some_and(|progress| progress.instructed.contains(&relay));
+        let is_awaited = self.flows.get(&flow).is_some_and(|progress| progress.is_awaited(relay));
         if let Some(record) = context.state.get_flow(flow).filter(|_| is_awaited) {
-            instruct_relay(record, relay, outbox);
+            outbox.queue_instruction(relay, record);
             self.changed.push(flow);
         }
     }
@@ -152,131 +105,4 @@ impl Installer {
     pub fn poll_timeout(&self) -> Option<u64> {
         self.timers.first().map(|(timer_ns, _)| *timer_ns)
     }
-}
-
-impl Progress {
-    fn acknowledge_relays(&mut self, now_ns: u64, is_acknowledged: impl Fn(RelayId) -> bool) {
-        for relay in self.instructed.extract_if(.., |relay| is_acknowledged(*relay)) {
-            self.acknowledged.push(relay);
-            self.last_acknowledgement_ns = now_ns;
-        }
-    }
-
-    /// Returns whether `deadline_ns` has passed, and otherwise sets the timer for it.
-    fn check_deadline(&mut self, context: &Context, deadline_ns: u64) -> bool {
-        let has_passed = deadline_ns <= context.now_ns;
-        if !has_passed {
-            self.timer_ns =
-                Some(self.timer_ns.map_or(deadline_ns, |timer_ns| timer_ns.min(deadline_ns)));
-        }
-        has_passed
-    }
-
-    /// Returns whether the revision needs nothing more.
-    fn advance_flow(
-        &mut self,
-        context: &Context,
-        record: &FlowRecord,
-        outbox: &mut Outbox,
-        proposals: &mut Proposals,
-    ) -> bool {
-        let network = context.state.get_network();
-        self.acknowledge_relays(context.now_ns, |relay| {
-            network.get_relay(relay).state == AdminState::Removed
-                && context.state.get_network_update().target.is_none()
-                && context.outages.relays.contains(&relay)
-        });
-        if record.phase == FlowPhase::Booked {
-            if !self.is_decided
-                && let Some(command) = self.decide_booking(context, record, outbox)
-            {
-                self.is_decided = true;
-                proposals.push_command(command);
-            }
-            return false;
-        }
-        self.instruct_withheld(context, record, outbox);
-        self.answer_waiters(context, record.grant.flow, outbox);
-        if let Some(command) = self.confirm_relays(context, record) {
-            proposals.push_command(command);
-        }
-        self.withheld.is_empty() && self.instructed.is_empty() && self.acknowledged.is_empty()
-    }
-
-    fn decide_booking(
-        &mut self,
-        context: &Context,
-        record: &FlowRecord,
-        outbox: &Outbox,
-    ) -> Option<Command> {
-        let flow = record.grant.flow;
-        let contacts =
-            self.instructed.iter().map(|&relay| (outbox.get_last_acknowledgement_ns(relay), relay));
-        let Some((last_contact_ns, relay)) = contacts.min() else {
-            return Some(Command::Activate(flow));
-        };
-        let deadline_ns = last_contact_ns.max(self.start_ns) + SILENCE_TIMEOUT_NS;
-        self.check_deadline(context, deadline_ns).then_some(Command::Abort { flow, relay })
-    }
-
-    /// Iterates over the relays that have not answered although they are in service.
-    fn iter_stragglers(&self, context: &Context) -> impl Iterator<Item = RelayId> {
-        self.instructed.iter().copied().filter(|relay| !context.outages.relays.contains(relay))
-    }
-
-    fn instruct_withheld(&mut self, context: &Context, record: &FlowRecord, outbox: &mut Outbox) {
-        let is_answered = self.iter_stragglers(context).next().is_none();
-        if !self.withheld.is_empty()
-            && (is_answered || self.check_deadline(context, self.start_ns + EGRESS_TIMEOUT_NS))
-        {
-            self.withheld.iter().for_each(|&relay| instruct_relay(record, relay, outbox));
-            self.instructed.append(&mut self.withheld);
-        }
-    }
-
-    /// A waiter's own relay receives its instruction with the result, so only others are awaited.
-    fn answer_waiters(&mut self, context: &Context, flow: FlowId, outbox: &mut Outbox) {
-        let has_waiter = |relay| self.waiters.iter().any(|waiter| waiter.relay == relay);
-        let is_usable = self.waiters.is_empty() || self.iter_stragglers(context).all(has_waiter);
-        if is_usable || self.check_deadline(context, self.start_ns + STRAGGLER_TIMEOUT_NS) {
-            for waiter in self.waiters.drain(..) {
-                let instruction = (!self.acknowledged.contains(&waiter.relay)).then_some(flow);
-                outbox.queue_result(waiter, OperationResult::Granted(flow), instruction);
-            }
-        }
-    }
-
-    fn confirm_relays(&mut self, context: &Context, record: &FlowRecord) -> Option<Command> {
-        if self.acknowledged.is_empty() {
-            return None;
-        }
-        let is_complete = self.instructed.is_empty() && self.withheld.is_empty();
-        let mut wait_ns = if is_complete { 0 } else { STRAGGLER_TIMEOUT_NS };
-        if !record.retired_routes.is_empty() {
-            // Evaluated again when the timer expires, since later admissions lengthen the hold.
-            let links = context.state.get_links();
-            wait_ns =
-                wait_ns.max(links.compute_hold_ns(&record.grant.spec, &record.retired_routes));
-        }
-        self.check_deadline(context, self.last_acknowledgement_ns + wait_ns).then(|| {
-            let relays = std::mem::take(&mut self.acknowledged);
-            Command::Confirm { flow: record.grant.flow, revision: self.revision, relays }
-        })
-    }
-}
-
-fn instruct_relay(record: &FlowRecord, relay: RelayId, outbox: &mut Outbox) {
-    let is_rerouted = record.phase == FlowPhase::Active && record.grant.version > 1;
-    let priority = if is_rerouted { ControlPriority::Restoration } else { ControlPriority::Setup };
-    outbox.queue_instruction(relay, priority, &record.grant);
-}
-
-/// Returns whether a reroute may have connected an ingress to an egress that does not expect it.
-/// That is impossible while all routes of the flow join the same two relays.
-fn has_new_relay_pair(record: &FlowRecord) -> bool {
-    let mut pairs = record.iter_booked_routes().map(|route| (route.ingress, route.egress));
-    let first_pair = pairs.next();
-    record.phase == FlowPhase::Active
-        && record.grant.version > 1
-        && pairs.any(|pair| Some(pair) != first_pair)
 }

@@ -4,6 +4,7 @@
 mod installer;
 mod operations;
 mod outbox;
+mod progress;
 mod proposals;
 mod refusals;
 mod registration;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use flatwire_admission::Outages;
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{LedgerVersion, OperationResult, PlannerReply};
-use flatwire_model::{FlowId, Refusal};
+use flatwire_model::{FlowId, Refusal, Route};
 
 use installer::Installer;
 use operations::PendingChange;
@@ -43,6 +44,13 @@ pub(crate) struct Context<'a> {
     pub outages: &'a Arc<Outages>,
     /// The time at which `outages` last changed.
     pub outage_change_ns: u64,
+}
+
+impl Context<'_> {
+    fn is_in_service(&self, route: &Route) -> bool {
+        !self.outages.relays.contains(&route.ingress)
+            && route.iter_hops().all(|hop| !self.outages.directions.contains(&hop.direction))
+    }
 }
 
 /// An action that the service performs for the leader.
@@ -200,16 +208,16 @@ impl Leader {
     /// Processes the outcome of an [`Output::Send`].
     pub fn handle_delivery(&mut self, context: &Context, delivery: Delivery, is_applied: bool) {
         self.outbox.finish_delivery(context.now_ns, &delivery, is_applied);
-        for (flow, revision) in delivery.revisions {
+        for sent in delivery.revisions {
             if is_applied {
-                self.installer.record_acknowledgement(
-                    context.now_ns,
-                    flow,
-                    revision,
-                    delivery.relay,
-                );
+                self.installer.record_acknowledgement(context.now_ns, sent, delivery.relay);
             } else {
-                self.installer.resend_instruction(context, flow, delivery.relay, &mut self.outbox);
+                self.installer.resend_instruction(
+                    context,
+                    sent.flow,
+                    delivery.relay,
+                    &mut self.outbox,
+                );
             }
         }
     }

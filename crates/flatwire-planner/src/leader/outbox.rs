@@ -7,9 +7,10 @@ use flatwire_control::messages::{
     Instruction, InstructionBatch, OperationResult, OperationToken, PlannerNotification,
     RelayRequest,
 };
-use flatwire_model::{ControlPriority, FlowClass, FlowId, Grant, NS_PER_MS, RelayId};
+use flatwire_model::{ControlPriority, FlowClass, FlowId, NS_PER_MS, RelayId};
 
 use super::Context;
+use crate::ledger::{FlowPhase, FlowRecord};
 
 /// Most unanswered requests to one relay at one priority.
 const MAX_IN_FLIGHT_COUNT: usize = 16;
@@ -31,7 +32,16 @@ pub(crate) struct Requester {
 pub(crate) struct Delivery {
     pub relay: RelayId,
     pub priority: ControlPriority,
-    pub(super) revisions: Vec<(FlowId, u32)>,
+    pub(super) revisions: Vec<SentRevision>,
+}
+
+/// The revision from which an instruction was derived.
+#[derive(Clone, Copy)]
+pub(super) struct SentRevision {
+    pub flow: FlowId,
+    pub revision: u32,
+    /// Whether the instruction left the ingress on its previous routes.
+    pub is_preparation: bool,
 }
 
 /// A request to send, whose outcome is reported with `delivery`.
@@ -63,11 +73,25 @@ pub(super) struct Outbox {
     /// The queues to examine at the next flush.
     ready: BTreeSet<QueueKey>,
     retries: VecDeque<(u64, QueueKey)>,
+    /// The flows whose ingresses must not switch to the current grant yet.
+    preparing_flows: BTreeSet<FlowId>,
     last_acknowledgement_ns: BTreeMap<RelayId, u64>,
 }
 
 impl Outbox {
-    pub fn queue_instruction(&mut self, relay: RelayId, priority: ControlPriority, grant: &Grant) {
+    pub fn set_preparation(&mut self, flow: FlowId, is_preparing: bool) {
+        if is_preparing {
+            self.preparing_flows.insert(flow);
+        } else {
+            self.preparing_flows.remove(&flow);
+        }
+    }
+
+    pub fn queue_instruction(&mut self, relay: RelayId, record: &FlowRecord) {
+        let grant = &record.grant;
+        let is_rerouted = record.phase == FlowPhase::Active && grant.version > 1;
+        let priority =
+            if is_rerouted { ControlPriority::Restoration } else { ControlPriority::Setup };
         self.select_queue((relay, priority)).flows.insert((grant.spec.class, grant.flow));
     }
 
@@ -122,14 +146,19 @@ impl Outbox {
                 && !(queue.flows.is_empty() && queue.results.is_empty())
             {
                 queue.in_flight_count += 1;
-                send(queue.take_request(context, key));
+                send(queue.take_request(context, key, &self.preparing_flows));
             }
         }
     }
 }
 
 impl Queue {
-    fn take_request(&mut self, context: &Context, (relay, priority): QueueKey) -> OutgoingRequest {
+    fn take_request(
+        &mut self,
+        context: &Context,
+        (relay, priority): QueueKey,
+        preparing_flows: &BTreeSet<FlowId>,
+    ) -> OutgoingRequest {
         let queued_flows =
             std::iter::from_fn(|| self.flows.pop_first()).take(MAX_REQUEST_ITEM_COUNT);
         let mut flows: BTreeSet<_> = queued_flows.map(|(_, flow)| flow).collect();
@@ -145,8 +174,13 @@ impl Queue {
         let mut revisions = Vec::with_capacity(flows.len());
         let derive_instruction = |flow| match context.state.get_flow(flow) {
             Some(record) => {
-                revisions.push((flow, record.revision));
-                record.derive_instruction(relay)
+                let is_preparation = preparing_flows.contains(&flow) && record.is_ingress(relay);
+                revisions.push(SentRevision { flow, revision: record.revision, is_preparation });
+                if is_preparation {
+                    Instruction::Install { grant: record.grant.clone(), is_ingress_enabled: false }
+                } else {
+                    record.derive_instruction(relay)
+                }
             }
             None => Instruction::Remove(flow),
         };

@@ -46,10 +46,7 @@ fn is_degraded(context: &Context, record: &FlowRecord) -> bool {
 /// with the old budgets may still be in flight. The next repair waits for their release.
 fn is_settling(context: &Context, record: &FlowRecord) -> bool {
     let to_direction = |hop: &Hop| hop.direction;
-    let mut live_routes = record.retired_routes.iter().filter(|retired| {
-        !context.outages.relays.contains(&retired.ingress)
-            && retired.iter_hops().all(|hop| !context.outages.directions.contains(&hop.direction))
-    });
+    let mut live_routes = record.retired_routes.iter().filter(|route| context.is_in_service(route));
     live_routes.any(|retired| {
         record.grant.iter_routes().any(|route| {
             route.iter_hops().map(to_direction).eq(retired.iter_hops().map(to_direction))

@@ -47,6 +47,11 @@ impl FlowRecord {
         self.grant.iter_routes().filter(move |_| is_open).chain(&self.retired_routes)
     }
 
+    /// Returns whether a route of the current grant starts at `relay`.
+    pub(crate) fn is_ingress(&self, relay: RelayId) -> bool {
+        self.grant.iter_routes().any(|route| route.ingress == relay)
+    }
+
     /// Returns the state that the flow must have on `relay`.
     pub(crate) fn derive_instruction(&self, relay: RelayId) -> Instruction {
         if self.relays.contains(&relay) {
