@@ -17,6 +17,7 @@ pub(super) struct Installer {
     flows: HashMap<FlowId, Progress>,
     changed: Vec<FlowId>,
     timers: BTreeSet<(u64, FlowId)>,
+    outage_change_ns: u64,
 }
 
 impl Installer {
@@ -84,6 +85,12 @@ impl Installer {
         outbox: &mut Outbox,
         proposals: &mut Proposals,
     ) {
+        if std::mem::replace(&mut self.outage_change_ns, context.outage_change_ns)
+            != context.outage_change_ns
+        {
+            // A timer may be waiting for a relay that is now known to be out of service.
+            self.changed.extend(self.timers.iter().map(|(_, flow)| flow));
+        }
         while self.poll_timeout().is_some_and(|timer_ns| timer_ns <= context.now_ns) {
             self.changed.extend(self.timers.pop_first().map(|(_, flow)| flow));
         }

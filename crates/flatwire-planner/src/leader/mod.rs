@@ -18,7 +18,7 @@ use std::sync::Arc;
 use flatwire_admission::Outages;
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{LedgerVersion, OperationResult, PlannerReply};
-use flatwire_model::{FlowId, Refusal, Route};
+use flatwire_model::{FlowId, Route};
 
 use installer::Installer;
 use operations::PendingChange;
@@ -141,14 +141,7 @@ impl Leader {
             }
             (Command::Activate(flow), Ok(())) => *flow,
             (Command::Abort { flow, relay }, Ok(())) => {
-                let relay = context.state.get_network().get_relay(*relay).name.clone();
-                for requester in self.installer.take_waiters(*flow) {
-                    self.send_refusal(
-                        context,
-                        requester,
-                        Refusal::Installation { relay: relay.clone() },
-                    );
-                }
+                self.finish_abort(context, *flow, *relay);
                 *flow
             }
             (Command::Close(flow), Ok(())) => {
@@ -193,6 +186,7 @@ impl Leader {
                 }
                 SearchResult::Repaired(grant, repair) => {
                     let (flow, version) = (grant.flow, grant.version);
+                    tracing::debug!(context.now_ns, grant.name, version, "rerouting the flow");
                     self.repairs.start_reroute(Reservation { grant, routes: repair.added });
                     self.proposals.push_command(Command::Reroute {
                         flow,

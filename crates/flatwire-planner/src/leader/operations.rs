@@ -170,6 +170,23 @@ impl Leader {
         self.dispatch_deferred(context, change.deferred);
     }
 
+    /// Searches again if the egress `relay` has failed, since the destination may have another home
+    /// relay. Refuses the opens if it is in service and silent.
+    pub(super) fn finish_abort(&mut self, context: &Context, flow: FlowId, relay: RelayId) {
+        let record =
+            context.state.get_flow(flow).filter(|_| context.outages.relays.contains(&relay));
+        for requester in self.installer.take_waiters(flow) {
+            if let Some(record) = record {
+                let (name, spec) = (record.grant.name.clone(), record.grant.spec.clone());
+                let operation = Operation::Open { name, spec, closed_flow: Some(flow) };
+                self.handle_submission(context, Submission { requester, operation });
+            } else {
+                let relay = context.state.get_network().get_relay(relay).name.clone();
+                self.send_refusal(context, requester, Refusal::Installation { relay });
+            }
+        }
+    }
+
     pub(super) fn finish_close(&mut self, context: &Context, key: &FlowKey, flow: FlowId) {
         if let Some(change) = self.pending_changes.remove(key) {
             let result = OperationResult::Closed { was_open: true };

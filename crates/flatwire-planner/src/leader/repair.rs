@@ -9,8 +9,10 @@ use flatwire_model::{FlowClass, FlowId, Grant, Hop, NS_PER_MS};
 use super::Context;
 use crate::ledger::{FlowPhase, FlowRecord, Reservation};
 
-/// Least time between two scans of all flows. The links of a crashed relay are reported one by one.
-const SCAN_INTERVAL_NS: u64 = 20 * NS_PER_MS;
+/// The links of a crashed relay are reported one by one, and a route searched meanwhile may use the
+/// others. A scan therefore waits until the link state has not changed for this long.
+const QUIET_TIME_NS: u64 = 15 * NS_PER_MS;
+const MAX_SCAN_DELAY_NS: u64 = 60 * NS_PER_MS;
 /// Least time between two rounds of searches for the flows for which nothing fitted.
 const RETRY_INTERVAL_NS: u64 = 250 * NS_PER_MS;
 /// Most retries in one job, so that flows that cannot be repaired barely delay opens.
@@ -31,8 +33,9 @@ pub(super) struct RepairQueue {
     /// The outages of the running job.
     searched_outages: Arc<Outages>,
     scanned_outages: Arc<Outages>,
-    is_scan_pending: bool,
-    next_scan_ns: u64,
+    /// The time of the first change of the outages since the last scan.
+    first_change_ns: Option<u64>,
+    next_scan_ns: Option<u64>,
     has_released_capacity: bool,
     next_retry_ns: u64,
 }
@@ -91,11 +94,13 @@ impl RepairQueue {
 
     /// Scans all flows if the outages have changed, and starts a round of retries if one is due.
     pub fn update_queue(&mut self, context: &Context) {
-        self.is_scan_pending = !Arc::ptr_eq(&self.scanned_outages, context.outages);
-        if self.is_scan_pending && context.now_ns >= self.next_scan_ns {
-            self.is_scan_pending = false;
+        if !Arc::ptr_eq(&self.scanned_outages, context.outages) {
+            let latest_ns = *self.first_change_ns.get_or_insert(context.now_ns) + MAX_SCAN_DELAY_NS;
+            self.next_scan_ns = Some(latest_ns.min(context.outage_change_ns + QUIET_TIME_NS));
+        }
+        if self.next_scan_ns.take_if(|scan_ns| *scan_ns <= context.now_ns).is_some() {
+            self.first_change_ns = None;
             self.scanned_outages = context.outages.clone();
-            self.next_scan_ns = context.now_ns + SCAN_INTERVAL_NS;
             context.state.iter_flows().for_each(|record| self.check_record(context, record));
         }
         if self.find_retry_time().is_some_and(|retry_ns| retry_ns <= context.now_ns) {
@@ -111,11 +116,7 @@ impl RepairQueue {
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.is_scan_pending
-            .then_some(self.next_scan_ns)
-            .into_iter()
-            .chain(self.find_retry_time())
-            .min()
+        self.next_scan_ns.into_iter().chain(self.find_retry_time()).min()
     }
 
     /// Takes up to `max_count` grants for a job.
@@ -142,6 +143,7 @@ impl RepairQueue {
 
     /// Records that the search for `grant` found nothing.
     pub fn defer_flow(&mut self, context: &Context, grant: &Grant) {
+        tracing::debug!(context.now_ns, grant.name, "no new route fits");
         self.in_progress.remove(&grant.flow);
         self.next_retry_ns = context.now_ns + RETRY_INTERVAL_NS;
         if Arc::ptr_eq(&self.searched_outages, context.outages) {

@@ -203,7 +203,7 @@ impl Service {
         let reply = match decode(&body)? {
             PlannerRequest::Status => PlannerReply::Status(self.status.clone()),
             PlannerRequest::LinkState { down_links } => {
-                self.link_state.handle_report(now_ns, &self.network, down_links);
+                self.link_state.handle_report(now_ns, &self.network, relay, down_links);
                 PlannerReply::Accepted
             }
             request => return Some((relay, handle, request)),

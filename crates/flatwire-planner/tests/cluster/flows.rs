@@ -218,3 +218,26 @@ async fn admitted_flows_are_moved_to_make_room_for_a_trip() {
     assert_eq!(installed.len(), flow_count + 1);
     assert!(installed.values().any(|(grant, _)| grant.version > 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn open_is_searched_again_when_one_of_two_egresses_crashes() {
+    let mut network = create_network(1, 64);
+    let destination = network.add_endpoint("dual", &[EGRESS, RelayId(4)]).unwrap();
+    let mut cluster = Cluster::start(network, 11).await;
+    let spec = FlowSpec { destinations: vec![destination], ..create_spec(FlowClass::Trip) };
+    cluster.partitioned.insert(NodeId::Relay(RelayId(4)));
+    let token = cluster.submit_operation(INGRESS, create_open_with_spec("a", spec));
+    cluster.advance_time(100).await;
+    assert_eq!(cluster.read_leader_records()[0].phase, FlowPhase::Booked);
+    // Nobody reports the link between the two crashed relays.
+    [RelayId(4), RelayId(6)].into_iter().for_each(|relay| cluster.crash_relay(relay));
+    cluster.wait_until(250, |cluster| cluster.results.contains_key(&token)).await;
+    let flow = expect_grant(cluster.wait_for_result(token).await);
+    assert!(
+        cluster.relays[&INGRESS].flows[&flow]
+            .0
+            .iter_routes()
+            .map(|route| route.egress)
+            .eq([EGRESS; 2])
+    );
+}
