@@ -71,6 +71,7 @@ pub struct Report {
 /// duplicates or leaks a flow, or if the contended link is double-booked.
 pub async fn run_benchmark(executable: PathBuf, arguments: &Arguments) -> anyhow::Result<Report> {
     let mut options = ClusterOptions::new(executable);
+    options.has_exclusive_cores = true;
     let search_thread_count = arguments.search_threads;
     options.edit_planner =
         Arc::new(move |_, config| config.search_thread_count = search_thread_count);
