@@ -25,6 +25,8 @@ const PROBE_INTERVAL_NS: u64 = 4 * NS_PER_MS;
 pub enum Profile {
     /// Links filled to the admission limit, worst-case bursts and no fault.
     Saturation,
+    /// Full links, on which flows replace each other and routes need repair.
+    SaturationWithFaults,
     /// Faults of relays, sites, links, clocks and endpoints.
     NetworkFaults,
     /// Faults of planners and their disks, while flows open and close.
@@ -37,11 +39,14 @@ pub enum Profile {
 impl Profile {
     /// Returns the profile of `seed`. Consecutive seeds take turns.
     pub fn from_seed(seed: u64) -> Self {
-        if seed % 32 == 15 {
-            return Self::DenseFaults;
+        match (seed % 4, seed % 32) {
+            (_, 8 | 24) => Self::SaturationWithFaults,
+            (_, 15) => Self::DenseFaults,
+            (0, _) => Self::Saturation,
+            (1, _) => Self::NetworkFaults,
+            (2, _) => Self::PlannerFaults,
+            _ => Self::AllFaults,
         }
-        [Self::Saturation, Self::NetworkFaults, Self::PlannerFaults, Self::AllFaults]
-            [(seed % 4) as usize]
     }
 }
 
@@ -65,11 +70,15 @@ pub fn generate_random_scenario(seed: u64) -> Scenario {
     };
     match Profile::from_seed(seed) {
         Profile::Saturation => saturation::fill_links(&mut scenario, random),
+        profile @ Profile::SaturationWithFaults => {
+            add_probes(&mut scenario, random);
+            saturation::fill_links(&mut scenario, random);
+            saturation::replace_flows(&mut scenario, PROBE_COUNT, random);
+            add_faults(&mut scenario, profile, random);
+        }
         profile => {
             add_load(&mut scenario, random);
-            let sources = choose_fault_sources(profile, random);
-            let end_ns = scenario.manifest.duration_ns() - RECOVERY_NS;
-            scenario.faults = faults::generate_faults(&scenario.network, &sources, end_ns, random);
+            add_faults(&mut scenario, profile, random);
             add_probes(&mut scenario, random);
         }
     }
@@ -77,7 +86,7 @@ pub fn generate_random_scenario(seed: u64) -> Scenario {
     scenario
 }
 
-fn choose_fault_sources(profile: Profile, random: &mut Random) -> Vec<DrawActions> {
+fn add_faults(scenario: &mut Scenario, profile: Profile, random: &mut Random) {
     let mut sources = Vec::new();
     let mut add_sources = |source: DrawActions, counts| {
         sources.extend(std::iter::repeat_n(
@@ -96,7 +105,8 @@ fn choose_fault_sources(profile: Profile, random: &mut Random) -> Vec<DrawAction
         add_sources(draw_network_actions, 5..20);
         add_sources(draw_planner_actions, 1..6);
     }
-    sources
+    let end_ns = scenario.manifest.duration_ns() - RECOVERY_NS;
+    scenario.faults = faults::generate_faults(&scenario.network, &sources, end_ns, random);
 }
 
 /// Adds permanent flows, flows that open and close during the replay, and their messages.

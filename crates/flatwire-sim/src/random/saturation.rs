@@ -5,7 +5,8 @@ use std::sync::Arc;
 use flatwire_admission::{Ledger, Outages, Purpose, find_placement};
 use flatwire_model::timing::POLICING_TOLERANCE_NS;
 use flatwire_model::{DirectedLinkId, NS_PER_MS, Network, Path, Refusal};
-use flatwire_scenario::Scenario;
+use flatwire_scenario::{Flow, Scenario};
+use rand::RngExt;
 
 use super::choose_item;
 use super::workload::{add_greedy_messages, generate_flow};
@@ -33,10 +34,10 @@ fn find_offset_ns(network: &Network, path: &Path, target: DirectedLinkId) -> Opt
 /// Adds flows until admission refuses them. Then, in each round, every flow sends all that its
 /// contract allows, timed so that the bursts coincide on one of the links that caused a refusal.
 pub(super) fn fill_links(scenario: &mut Scenario, random: &mut Random) {
-    let network = &scenario.network;
+    let (network, first_index) = (&scenario.network, scenario.flows.len());
     let mut ledger = Ledger::new(Arc::new(network.clone()));
     let (mut flow_paths, mut full_links) = (Vec::<Vec<Path>>::new(), Vec::new());
-    for index in 0..MAX_REQUEST_COUNT {
+    for index in first_index..MAX_REQUEST_COUNT {
         let flow = generate_flow(network, index, random);
         match find_placement(&ledger, &Outages::default(), &flow.spec) {
             Ok(placement) => {
@@ -63,7 +64,8 @@ pub(super) fn fill_links(scenario: &mut Scenario, random: &mut Random) {
     for round_ns in (MAX_LEAD_NS..end_ns).step_by(ROUND_NS as usize) {
         let target = choose_item(&full_links, random);
         let lead_ns = choose_item(&[0, POLICING_TOLERANCE_NS - NS_PER_MS], random);
-        for ((flow, paths), flow_index) in scenario.flows.iter().zip(&flow_paths).zip(0..) {
+        let flows = scenario.flows[first_index..].iter().zip(&flow_paths);
+        for ((flow, paths), flow_index) in flows.zip(first_index as u32..) {
             let offset_ns = paths.iter().find_map(|path| find_offset_ns(network, path, target));
             let start_ns = round_ns - offset_ns.unwrap_or(0).min(MAX_LEAD_NS);
             add_greedy_messages(
@@ -74,5 +76,30 @@ pub(super) fn fill_links(scenario: &mut Scenario, random: &mut Random) {
                 lead_ns,
             );
         }
+    }
+}
+
+/// Closes a third of the flows during their bursts. For each, an equal flow requests the released
+/// capacity and sends its own burst.
+pub(super) fn replace_flows(scenario: &mut Scenario, first_index: usize, random: &mut Random) {
+    for index in (first_index..scenario.flows.len()).step_by(3) {
+        let close_time_ns = MAX_LEAD_NS + ROUND_NS * random.random_range(0..2);
+        let flow = &mut scenario.flows[index];
+        let successor = Flow {
+            name: format!("{}_successor", flow.name),
+            open_time_ns: close_time_ns + random.random_range(0..BURST_NS),
+            ..flow.clone()
+        };
+        flow.close_time_ns = Some(close_time_ns);
+        let (start_ns, flow_index) =
+            (successor.open_time_ns + MAX_LEAD_NS, scenario.flows.len() as u32);
+        add_greedy_messages(
+            &mut scenario.messages,
+            flow_index,
+            &successor.spec,
+            start_ns..start_ns + BURST_NS,
+            0,
+        );
+        scenario.flows.push(successor);
     }
 }
