@@ -78,5 +78,13 @@ I first pinged every 2 s, enough for the clock offset. The simulator cuts power 
 | A sender saw no change of state for up to 6 s. | An unanswered message or ping marks the home down after 400 ms. |
 | A restarted egress had links but no grants, and its routes counted as in service. | Link state marks a relay as starting until it has read its flows. |
 
-Idle senders still ping every 2 s: 250 ms for 12,000 of them would be 48,000 round trips a second. Withholding the message
+Idle senders ping every 500 ms, the longest interval that reports `down` within 1 s. Withholding the message
 key until the egress is ready would not have fixed the third cause, because the ingress still holds the old key.
+
+A later sweep failed 4 of 2,400 seeds, for two reasons:
+
+- The egress unlinked a message from a predecessor that arrived before the receiver *subscribed*. After an egress restart
+  that is also true of a continuing dual-homed session, which then failed a message still in flight to its other home.
+  The test is now whether the predecessor arrived before the session *started*.
+- An ingress used its key from the egress's previous boot until the new handshake ended. A key is now stale from the
+  moment that its peer is seen starting.

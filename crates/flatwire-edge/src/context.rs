@@ -49,6 +49,16 @@ impl Context {
             .map_or(&[], |endpoint| &endpoint.home_relays)
     }
 
+    /// A relay that enters the list has lost its keys.
+    pub fn set_starting_relays(&mut self, relays: Arc<[RelayId]>) {
+        for &peer in relays.iter() {
+            if !self.is_starting(peer) {
+                self.keys.invalidate_send_key(peer);
+            }
+        }
+        self.starting_relays = relays;
+    }
+
     pub fn is_starting(&self, relay: RelayId) -> bool {
         self.starting_relays.binary_search(&relay).is_ok()
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::Instruction;
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, PROTOCOL_VERSION, RelayEvent};
-use flatwire_model::{AdminState, EndpointId, Network, RelayId};
+use flatwire_model::{AdminState, EndpointId, NS_PER_MS, Network, RelayId};
 
 use crate::context::{Client, Context};
 use crate::egress::Egress;
@@ -18,6 +18,9 @@ use crate::{ConnectionId, EdgeOutput, EdgeStatus};
 /// The capacity to which the output queue shrinks after a burst.
 const IDLE_OUTPUT_CAPACITY: usize = 64;
 
+/// The interval at which keys are requested after a peer's restart, until none is missing.
+const KEY_RETRY_INTERVAL_NS: u64 = 250 * NS_PER_MS;
+
 /// The ingress and egress of one relay. After a batch of inputs, drain `poll_output`.
 pub struct Edge {
     context: Context,
@@ -25,6 +28,7 @@ pub struct Edge {
     operations: Operations,
     ingress: Ingress,
     egress: Egress,
+    key_retry_ns: Option<u64>,
 }
 
 impl Edge {
@@ -47,6 +51,7 @@ impl Edge {
             operations: Operations::default(),
             ingress: Ingress::default(),
             egress: Egress::default(),
+            key_retry_ns: None,
         }
     }
 
@@ -125,7 +130,8 @@ impl Edge {
     /// Takes the sorted list of the restarted relays that cannot deliver yet. Routes that end at one
     /// are out of service.
     pub fn handle_starting_relays(&mut self, now_ns: u64, relays: Arc<[RelayId]>) {
-        self.context.starting_relays = relays;
+        self.context.set_starting_relays(relays);
+        self.key_retry_ns.get_or_insert(now_ns + KEY_RETRY_INTERVAL_NS);
         self.ingress.report_all_statuses(&mut self.context, now_ns);
     }
 
@@ -154,13 +160,22 @@ impl Edge {
 
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now_ns: u64) {
+        if self.key_retry_ns.is_some_and(|retry_ns| retry_ns <= now_ns) {
+            self.key_retry_ns = self
+                .ingress
+                .request_keys(&mut self.context)
+                .then_some(now_ns + KEY_RETRY_INTERVAL_NS);
+        }
         self.ingress.handle_timeout(&mut self.context, now_ns);
         self.egress.handle_timeout(&mut self.context, now_ns);
     }
 
     /// Returns the time of the next call to `handle_timeout`.
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.ingress.poll_timeout().into_iter().chain(self.egress.poll_timeout()).min()
+        [self.ingress.poll_timeout(), self.egress.poll_timeout(), self.key_retry_ns]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns the next output. An event may name a connection that has since ended.

@@ -16,6 +16,8 @@ struct SendKey {
     key_id: u8,
     key: Cipher,
     next_nonce: u32,
+    /// The peer has restarted, perhaps since this key was agreed. The key is still used.
+    is_stale: bool,
 }
 
 struct ReceiveKey {
@@ -30,7 +32,7 @@ pub(crate) struct MessageKeys {
 }
 
 impl MessageKeys {
-    /// Returns whether the event gives a peer its first send key.
+    /// Returns whether the event gives a peer a usable send key where it had none.
     pub fn handle_event(&mut self, event: KeyEvent) -> bool {
         match event {
             KeyEvent::ReceiveKeyAdded { peer, key_id, key } => {
@@ -53,18 +55,24 @@ impl MessageKeys {
                         key_id,
                         key: Cipher::new(&SymmetricKey::from_bytes(key)),
                         next_nonce: 0,
+                        is_stale: false,
                     },
                 )
-                .is_none(),
+                .is_none_or(|previous| previous.is_stale),
         }
     }
 
     pub fn has_send_key(&self, peer: RelayId) -> bool {
-        self.send_keys.contains_key(&peer)
+        self.send_keys.get(&peer).is_some_and(|key| !key.is_stale)
+    }
+
+    /// Records that `peer` has restarted.
+    pub fn invalidate_send_key(&mut self, peer: RelayId) {
+        self.send_keys.entry(peer).and_modify(|key| key.is_stale = true);
     }
 
     pub fn needs_send_key(&self, peer: RelayId) -> bool {
-        self.send_keys.get(&peer).is_none_or(|key| key.next_nonce >= REKEY_NONCE)
+        self.send_keys.get(&peer).is_none_or(|key| key.is_stale || key.next_nonce >= REKEY_NONCE)
     }
 
     /// Returns `None` if there is no key for `egress` or its nonces are exhausted.
@@ -75,7 +83,7 @@ impl MessageKeys {
         fragment: Fragment,
         payload: &[u8],
     ) -> Option<RecordBody> {
-        let SendKey { key_id, key, next_nonce } = self.send_keys.get_mut(&egress)?;
+        let SendKey { key_id, key, next_nonce, .. } = self.send_keys.get_mut(&egress)?;
         let nonce = std::mem::replace(next_nonce, next_nonce.checked_add(1)?);
         let header = Header { ingress, key_id: *key_id, nonce, flow_hint: flow.into(), fragment };
         let associated_data = build_associated_data(&header, flow);

@@ -20,6 +20,8 @@ pub(super) struct EgressMessage {
     /// The latest of the copies' estimates, each of which is no later than the true origin.
     pub origin_ns: u64,
     pub predecessor_distance: u8,
+    /// The time of the first fragment.
+    pub arrival_ns: u64,
     /// The receiver session at the time of the first fragment.
     pub receiver_session: Option<u64>,
     /// Whether no copy has been passed to a receiver, in this boot or an earlier one.

@@ -116,6 +116,7 @@ impl Egress {
             is_new = true;
             EgressMessage {
                 origin_ns,
+                arrival_ns: now_ns,
                 predecessor_distance: fragment.predecessor_distance,
                 receiver_session: self
                     .subscriptions

@@ -154,7 +154,7 @@ impl Egress {
         let predecessor_key =
             (destination, flow, sequence.wrapping_sub(message.predecessor_distance.into()));
         let follows_other_session = candidates.next_back().is_some_and(|(key, earlier)| {
-            *key == predecessor_key && earlier.receiver_session != Some(subscription.session)
+            *key == predecessor_key && earlier.arrival_ns < subscription.started_ns
         });
         let predecessor_distance =
             if follows_other_session { 0 } else { message.predecessor_distance };

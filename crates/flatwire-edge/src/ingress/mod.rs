@@ -94,6 +94,16 @@ impl Ingress {
         self.flows.values_mut().for_each(|flow| flow.replace_routes(context, flow.grant.clone()));
     }
 
+    /// Requests the keys that open flows lack, and returns whether there are any.
+    pub fn request_keys(&self, context: &mut Context) -> bool {
+        let output_count = context.outputs.len();
+        self.flows
+            .values()
+            .filter(|flow| flow.is_open())
+            .for_each(|flow| flow.request_keys(context));
+        context.outputs.len() > output_count
+    }
+
     /// Tells each sender whose flow's status has changed.
     pub fn report_all_statuses(&mut self, context: &mut Context, now_ns: u64) {
         for key in self.claims.keys().copied().collect::<Vec<_>>() {

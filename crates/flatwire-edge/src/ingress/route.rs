@@ -87,8 +87,7 @@ impl LocalRoute {
     /// has hysteresis and the record may still arrive.
     pub fn can_carry_message(&self, context: &Context, grant: &Grant) -> bool {
         let paths = &self.get_route(grant).paths;
-        self.has_key(context, grant)
-            && self.paths[self.path_index].hop_entries.is_some()
+        self.paths[self.path_index].hop_entries.is_some()
             && (paths.len() == 1
                 || context.is_path_in_service(&paths[self.path_index])
                 || !paths.iter().any(|path| context.is_path_in_service(path)))

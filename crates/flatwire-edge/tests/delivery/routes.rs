@@ -177,7 +177,28 @@ fn silent_ingress_and_starting_egress_are_reported_as_down() {
         [flatwire_model::RelayId(2)].into(),
     );
     harness.run_ms(1);
-    assert_eq!(harness.get_states(SENDER), [Down, Protected, Down]);
+    let ingress = &mut harness.relays[0];
+    ingress.edge.handle_starting_relays(harness.now_ns + ingress.offset_ns, [].into());
+    harness.run_ms(1);
+    assert_eq!(harness.get_states(SENDER), [Down, Protected, Down], "the key is still the old one");
+    harness.restart_relay(2);
+    harness.run_ms(1);
+    assert_eq!(harness.get_states(SENDER), [Down, Protected, Down, Protected]);
+}
+
+#[test]
+fn restarted_egress_does_not_fail_a_copy_in_flight_to_the_other_home() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.conditions[1][3].delay_ms = 25;
+    harness.restart_relay(2);
+    harness.disconnect(RECEIVER, 0);
+    harness.run_ms(20);
+    harness.send(SENDER, "first").unwrap();
+    harness.run_ms(5);
+    harness.reconnect(RECEIVER, 0);
+    harness.send(SENDER, "second").unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_payloads(RECEIVER), ["first", "second"]);
 }
 
 #[test]

@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 
-use flatwire_model::{NS_PER_MS, NS_PER_S, NS_PER_US};
+use flatwire_model::{NS_PER_MS, NS_PER_US};
 
 use super::{EndpointEvent, EndpointOutput, MAX_HOME_COUNT};
 use crate::api::ClientRequest;
 use crate::clock::ClockOffset;
 
-/// The ping interval once the clock offset is precise. Drift adds 0.4 ms to an age in this time.
-const SENDER_PING_INTERVAL_NS: u64 = 2 * NS_PER_S;
+/// The ping interval once the clock offset is precise. An idle sender sees a power loss within 1 s.
+const SENDER_PING_INTERVAL_NS: u64 = 500 * NS_PER_MS;
 /// An idle receiver learns only from a ping that its relay lost power, and must have reconnected
 /// by the time that the restarted relay is in service.
 const RECEIVER_PING_INTERVAL_NS: u64 = 250 * NS_PER_MS;
