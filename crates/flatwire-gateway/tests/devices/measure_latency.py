@@ -1,13 +1,14 @@
 """Measure the one-way delay from device to device through two gateways on the same home relays.
 
 No link is crossed, so the result is the cost of both gateways plus both API hops. Run it as root:
-unshare --net sh -c 'ip link set lo up && python3 measure_latency.py'
+unshare --net sh -c 'ip link set lo up && python3 measure_latency.py [LAB_UP_OPTIONS]'
 """
 
 import contextlib
 import socket
 import statistics
 import struct
+import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -66,7 +67,8 @@ def main() -> None:
         ("west2", "west", east_lan[0], [], {"connect": f"{HOST}:{device_port}"}),
     ]
     with contextlib.ExitStack() as stack:
-        cluster = Cluster(Path(stack.enter_context(tempfile.TemporaryDirectory())), 2)
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        cluster = Cluster(directory, 2, *sys.argv[1:])
         stack.callback(cluster.close)
         for endpoint, peer, interface, groups, address in sides:
             tables = [
