@@ -182,6 +182,13 @@ impl HopDemand {
         })
     }
 
+    /// Returns the bytes that are due within each grid interval.
+    pub fn compute_due_bytes(&self, budget_index: usize) -> [u64; BUDGET_COUNT] {
+        let mut due_bytes = [0; BUDGET_COUNT];
+        self.iter_steps(budget_index).for_each(|(indices, bytes)| due_bytes[indices].fill(bytes));
+        due_bytes
+    }
+
     /// Returns the long-term rate, rounded up.
     pub fn compute_bytes_per_second(&self) -> u64 {
         let message_bytes = self.record_bytes * self.traffic.records_per_message;

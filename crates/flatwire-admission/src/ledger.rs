@@ -82,11 +82,10 @@ impl Ledger {
         let share = purpose.to_share(spec.class);
         for (booked_count, (hop, demand)) in demands.iter().enumerate() {
             let link = &mut self.links[hop.direction.to_index()];
-            if !link.can_admit(demand, hop.budget.0.into(), share) {
+            if !Arc::make_mut(link).try_add_demand(demand, hop.budget.0.into(), share) {
                 self.subtract_demands(demands[..booked_count].iter().copied());
                 return Err(self.topology.refuse_capacity(hop.direction));
             }
-            Arc::make_mut(link).add_demand(demand, hop.budget.0.into());
         }
         Ok(())
     }

@@ -107,35 +107,37 @@ impl LinkLedger {
             .saturating_sub(self.demand_bytes[index].into())
     }
 
-    /// The admission test.
-    pub fn can_admit(&self, demand: &HopDemand, budget_index: usize, share: Share) -> bool {
-        self.has_free_rate(demand.compute_bytes_per_second(), share)
-            && demand.iter_steps(budget_index).all(|(mut indices, bytes)| {
-                indices.all(|index| bytes <= self.compute_free_bytes(index, share))
-            })
-    }
-
-    /// Adds a demand that passed [`Self::can_admit`].
-    pub fn add_demand(&mut self, demand: &HopDemand, budget_index: usize) {
-        self.update_demand(demand, budget_index, u64::checked_add);
+    /// The admission test. Adds `demand` and returns true if it passes.
+    pub fn try_add_demand(
+        &mut self,
+        demand: &HopDemand,
+        budget_index: usize,
+        share: Share,
+    ) -> bool {
+        let due_bytes = demand.compute_due_bytes(budget_index);
+        let is_admitted = self.has_free_rate(demand.compute_bytes_per_second(), share)
+            && (budget_index..BUDGET_COUNT)
+                .all(|index| due_bytes[index] <= self.compute_free_bytes(index, share));
+        if is_admitted {
+            self.update_demand(demand, &due_bytes, u64::checked_add);
+        }
+        is_admitted
     }
 
     /// Subtracts a demand that was added before.
     pub fn subtract_demand(&mut self, demand: &HopDemand, budget_index: usize) {
-        self.update_demand(demand, budget_index, u64::checked_sub);
+        self.update_demand(demand, &demand.compute_due_bytes(budget_index), u64::checked_sub);
     }
 
     fn update_demand(
         &mut self,
         demand: &HopDemand,
-        budget_index: usize,
+        due_bytes: &[u64; BUDGET_COUNT],
         operation: impl Fn(u64, u64) -> Option<u64>,
     ) {
         let update = |sum, term| operation(sum, term).expect("released demand was not booked");
-        for (indices, bytes) in demand.iter_steps(budget_index) {
-            for sum in &mut self.demand_bytes[indices] {
-                *sum = update((*sum).into(), bytes) as u32;
-            }
+        for (sum, &bytes) in self.demand_bytes.iter_mut().zip(due_bytes) {
+            *sum = update((*sum).into(), bytes) as u32;
         }
         self.demand_bytes_per_second =
             update(self.demand_bytes_per_second, demand.compute_bytes_per_second());

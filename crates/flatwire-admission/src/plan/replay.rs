@@ -50,20 +50,25 @@ pub(super) fn replay_setups(
         for ((_, index), routes) in releases.extract_if(..(now_ns, 0), |_, _| true) {
             sizer.release_routes(&forecast[index].spec, &routes);
         }
-        sizer.update_ceilings();
-        // A refusal on the largest links is final, since the batch only adds demand.
+
         let propose = |&index: &usize| {
             let spec: &FlowSpec = &forecast[index].spec;
             let reused =
                 (previous.get(index).and_then(|outcome| outcome.as_ref().ok())).filter(|old| {
                     compute_max_delay_ns(sizer.ledger.network(), spec, &old.legs) <= old.bound_ns
                 });
-            match reused.cloned().map(attach_routes).or_else(|| search(&sizer.ledger, spec)) {
-                Some(found) => Ok(Some(found)),
-                None => find_placement(sizer.get_largest_ledger(), &outages, spec).map(|_| None),
-            }
+            Ok(reused.cloned().map(attach_routes).or_else(|| search(&sizer.ledger, spec)))
         };
-        let proposals: Vec<_> = batch.par_iter().map(propose).collect();
+        let mut proposals: Vec<_> = batch.par_iter().map(propose).collect();
+        if proposals.contains(&Ok(None)) {
+            // A refusal on the largest links is final, since the batch only adds demand.
+            sizer.update_ceilings();
+            let unplaced = proposals.par_iter_mut().zip(batch).filter(|entry| *entry.0 == Ok(None));
+            unplaced.for_each(|(proposal, &index)| {
+                let largest = sizer.get_largest_ledger();
+                *proposal = find_placement(largest, &outages, &forecast[index].spec).map(|_| None);
+            });
+        }
         for (&index, proposal) in batch.iter().zip(proposals) {
             let ForecastFlow { spec, close_ns, .. } = &forecast[index];
             outcomes[index] = proposal.and_then(|found| book_flow(sizer, spec, found)).map(

@@ -49,7 +49,9 @@ impl<'a> View<'a> {
         for (hop, demand) in traffic.iter_demands(path) {
             let link = (self.changed_links.entry(hop.direction))
                 .or_insert_with(|| Arc::clone(&self.links[hop.direction.to_index()]));
-            Arc::make_mut(link).add_demand(&demand, hop.budget.0.into());
+            let is_added =
+                Arc::make_mut(link).try_add_demand(&demand, hop.budget.0.into(), self.share);
+            debug_assert!(is_added, "a fitted budget failed the admission test");
         }
     }
 }
