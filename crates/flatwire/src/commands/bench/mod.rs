@@ -1,6 +1,7 @@
 //! Dispatch of the `flatwire bench` subcommands.
 
 mod admission;
+mod api;
 mod capacity;
 mod leak;
 mod relay;
@@ -18,6 +19,8 @@ pub enum Command {
     Capacity(capacity::Command),
     #[command(flatten)]
     Admission(admission::Command),
+    #[command(flatten)]
+    Api(api::Command),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -26,5 +29,6 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Leak(command) => leak::run_command(command),
         Command::Capacity(command) => capacity::run_command(command),
         Command::Admission(command) => admission::run_command(command),
+        Command::Api(command) => api::run_command(command),
     }
 }

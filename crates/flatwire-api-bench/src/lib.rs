@@ -1,0 +1,179 @@
+//! Measures the client API on a real cluster: its latency, the delivery of simultaneous alarms to
+//! one receiver, and relay memory under long-lived and short-lived flows.
+
+mod network;
+mod receiver;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use flatwire_audit::Quantiles;
+use flatwire_client::{Client, FlowClass, FlowOptions, FlowSender, Outcome};
+use flatwire_lab::{Cluster, ClusterOptions};
+use flatwire_model::{NS_PER_MS, NodeId};
+use futures_util::future::{join_all, try_join_all};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+use tokio::time::{sleep, sleep_until};
+
+use crate::network::{ALARM_RECEIVER, DEVICE_COUNT, LOCAL_RECEIVER, format_device};
+use crate::receiver::Receiver;
+
+const PAYLOAD: &[u8] = &[0; 128];
+const ALARM_TARGET_NS: u64 = 40 * NS_PER_MS;
+const MEMORY_FLOW_COUNT: usize = 3_000;
+const LOCAL_MESSAGE_COUNT: usize = 1_000;
+const BURST_COUNT: usize = 5;
+const BURST_INTERVAL: Duration = Duration::from_millis(500);
+const CONCURRENT_OPEN_COUNT: usize = 512;
+
+/// The parameters of [`run_benchmark`].
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// Flows that each send one alarm at the same instant
+    #[arg(long, value_name = "N", default_value_t = 12_000, value_parser = clap::value_parser!(u32).range(MEMORY_FLOW_COUNT as i64..))]
+    pub alarms: u32,
+    /// Flows that are opened, used once and closed, in each of ten rounds
+    #[arg(long, value_name = "N", default_value_t = 20_000)]
+    pub flows_per_round: usize,
+}
+
+/// Simultaneous alarms, timed from the instant at which all of them were due.
+#[derive(Debug, Serialize)]
+pub struct BurstReport {
+    pub latency: Quantiles,
+    /// The alarms that the application did not take within 40 ms.
+    pub missed_count: usize,
+}
+
+/// The results, in the order of measurement. Memory is the largest peak resident size of a relay.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// From `send` to `receive` between two endpoints of one relay: two API hops and no link.
+    pub local_latency: Quantiles,
+    pub memory_mib_at_3000_flows: f64,
+    pub bursts: Vec<BurstReport>,
+    pub memory_mib_after_bursts: f64,
+    /// After each round of short-lived flows, while the alarm flows stay open.
+    pub memory_mib_by_round: Vec<f64>,
+}
+
+/// Runs the benchmark with the `flatwire` binary at `executable`.
+pub async fn run_benchmark(executable: PathBuf, arguments: &Arguments) -> anyhow::Result<Report> {
+    let cluster =
+        Cluster::start(network::create_scenario()?, ClusterOptions::new(executable)).await?;
+    let receiver = Receiver::start(&cluster, ALARM_RECEIVER).await?;
+    let mut devices = Vec::new();
+    for index in 0..DEVICE_COUNT {
+        devices.push(cluster.connect_sender(&format_device(index)).await?);
+    }
+    let local_latency = measure_local_latency(&cluster, &devices[0]).await?;
+
+    eprintln!("sending {} simultaneous alarms", arguments.alarms);
+    let mut flows = open_alarm_flows(&devices, 0..MEMORY_FLOW_COUNT).await?;
+    measure_burst(&flows, &receiver).await?;
+    let memory_mib_at_3000_flows = read_relay_memory_mib(&cluster);
+    flows.extend(open_alarm_flows(&devices, MEMORY_FLOW_COUNT..arguments.alarms as usize).await?);
+    let mut bursts = Vec::new();
+    for _ in 0..BURST_COUNT {
+        bursts.push(measure_burst(&flows, &receiver).await?);
+    }
+    let memory_mib_after_bursts = read_relay_memory_mib(&cluster);
+
+    eprintln!("opening and closing {} flows", 10 * arguments.flows_per_round);
+    let mut memory_mib_by_round = Vec::new();
+    for round in 0..10 {
+        let first_index = round * arguments.flows_per_round;
+        run_short_lived_flows(&devices, first_index..first_index + arguments.flows_per_round)
+            .await?;
+        receiver.take_latencies_ns(Instant::now());
+        memory_mib_by_round.push(read_relay_memory_mib(&cluster));
+    }
+    cluster.check_processes()?;
+    Ok(Report {
+        local_latency,
+        memory_mib_at_3000_flows,
+        bursts,
+        memory_mib_after_bursts,
+        memory_mib_by_round,
+    })
+}
+
+/// The deadline exceeds the target, so that a late alarm is still delivered and timed.
+fn create_alarm_options(destination: &str) -> FlowOptions {
+    FlowOptions {
+        deadline: Duration::from_millis(400),
+        max_message_bytes: PAYLOAD.len() as u32,
+        burst_messages: 1,
+        peak_messages_per_second: 4.0,
+        ..FlowOptions::new(FlowClass::Alarm, [destination])
+    }
+}
+
+async fn measure_local_latency(cluster: &Cluster, device: &Client) -> anyhow::Result<Quantiles> {
+    let receiver = Receiver::start(cluster, LOCAL_RECEIVER).await?;
+    let options =
+        FlowOptions { peak_messages_per_second: 1_000.0, ..create_alarm_options(LOCAL_RECEIVER) };
+    let flow = device.open_flow("local", options).await?;
+    let mut latencies_ns = Vec::new();
+    for _ in 0..LOCAL_MESSAGE_COUNT {
+        sleep(Duration::from_millis(1)).await;
+        let start = Instant::now();
+        let outcomes = flow.send_and_wait(PAYLOAD).await?;
+        ensure!(outcomes == [Outcome::Confirmed], "a local message ended as {outcomes:?}");
+        latencies_ns.extend(receiver.take_latencies_ns(start));
+    }
+    Ok(latencies_ns.into_iter().collect())
+}
+
+async fn open_alarm_flows(
+    devices: &[Client],
+    indices: Range<usize>,
+) -> anyhow::Result<Vec<FlowSender>> {
+    let opens = stream::iter(indices).map(async |index| {
+        let options = create_alarm_options(ALARM_RECEIVER);
+        devices[index % DEVICE_COUNT].open_flow(&format!("alarm-{index}"), options).await
+    });
+    Ok(opens.buffered(CONCURRENT_OPEN_COUNT).try_collect().await?)
+}
+
+async fn measure_burst(flows: &[FlowSender], receiver: &Receiver) -> anyhow::Result<BurstReport> {
+    let start = Instant::now() + BURST_INTERVAL;
+    let tasks = (0..DEVICE_COUNT).map(|device_index| {
+        let flows: Vec<_> = flows[device_index..].iter().step_by(DEVICE_COUNT).cloned().collect();
+        tokio::spawn(async move {
+            sleep_until(start.into()).await;
+            join_all(flows.iter().flat_map(|flow| flow.send_tracked(PAYLOAD))).await;
+        })
+    });
+    try_join_all(tasks).await?;
+    let latencies_ns = receiver.take_latencies_ns(start);
+    let on_time_count =
+        latencies_ns.iter().filter(|&&latency_ns| latency_ns <= ALARM_TARGET_NS).count();
+    Ok(BurstReport {
+        missed_count: flows.len() - on_time_count,
+        latency: latencies_ns.into_iter().collect(),
+    })
+}
+
+async fn run_short_lived_flows(devices: &[Client], indices: Range<usize>) -> anyhow::Result<()> {
+    let tasks = stream::iter(indices).map(|index| {
+        let (device, name) = (devices[index % DEVICE_COUNT].clone(), format!("short-{index}"));
+        tokio::spawn(async move {
+            let flow = device.open_flow(&name, create_alarm_options(ALARM_RECEIVER)).await?;
+            flow.send_and_wait(PAYLOAD).await?;
+            device.close_flow(&name).await?;
+            anyhow::Ok(())
+        })
+    });
+    tasks.buffer_unordered(CONCURRENT_OPEN_COUNT).map(|result| result?).try_collect().await
+}
+
+fn read_relay_memory_mib(cluster: &Cluster) -> f64 {
+    let relays =
+        cluster.read_usage().into_iter().filter(|(node, _)| matches!(node, NodeId::Relay(_)));
+    let peak_bytes = relays.map(|(_, usage)| usage.peak_memory_bytes).max().unwrap_or(0);
+    (peak_bytes as f64 * 10.0 / f64::from(1 << 20)).round() / 10.0
+}

@@ -1,0 +1,46 @@
+//! The benchmark's grid: substations that each link to both relays of one control center.
+
+use flatwire_model::{Link, NS_PER_US, Network, NetworkError, Policy, Schedule, Site};
+use flatwire_scenario::Scenario;
+
+/// The dual-homed endpoint that receives every alarm.
+pub const ALARM_RECEIVER: &str = "scada";
+/// An endpoint at the relay of the first device.
+pub const LOCAL_RECEIVER: &str = "local-receiver";
+pub const DEVICE_COUNT: usize = 400;
+const SUBSTATION_COUNT: usize = 8;
+const SCHEDULE: Schedule = Schedule { cell_bytes: 1_472, period_us: 500, cells_per_slot: 16 };
+
+/// Returns the name of a sending endpoint.
+pub fn format_device(index: usize) -> String {
+    format!("device-{index}")
+}
+
+/// Creates the scenario. Its links are short enough to need no emulator.
+pub fn create_scenario() -> Result<Scenario, NetworkError> {
+    let create_link = |relays| Link {
+        schedules: [SCHEDULE; 2],
+        ..Link::new(relays, 100 * NS_PER_US, 1_000_000_000)
+    };
+    let mut network = Network::default();
+    network.policy = Policy::allow_all();
+    let site = Site { name: "site".into(), is_control_center: true, x_km: 0.0, y_km: 0.0 };
+    let site = network.add_site(site)?;
+    let centers = [network.add_relay("center-0", site)?, network.add_relay("center-1", site)?];
+    network.add_link(create_link(centers))?;
+    network.add_planner("planner", centers[0])?;
+    network.add_endpoint(ALARM_RECEIVER, &centers)?;
+    let mut substations = Vec::new();
+    for index in 0..SUBSTATION_COUNT {
+        let relay = network.add_relay(&format!("substation-{index}"), site)?;
+        for center in centers {
+            network.add_link(create_link([relay, center]))?;
+        }
+        substations.push(relay);
+    }
+    network.add_endpoint(LOCAL_RECEIVER, &substations[..1])?;
+    for index in 0..DEVICE_COUNT {
+        network.add_endpoint(&format_device(index), &[substations[index % SUBSTATION_COUNT]])?;
+    }
+    Ok(Scenario { loss_rates: vec![0.0; network.links.len()], network, ..Scenario::default() })
+}

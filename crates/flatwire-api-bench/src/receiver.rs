@@ -1,0 +1,44 @@
+//! A receiving application, on a thread and a runtime that it shares with no sender.
+
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::time::Instant;
+
+use flatwire_client::{Client, ConnectOptions};
+use flatwire_lab::Cluster;
+use tokio::sync::oneshot;
+
+/// Records the time at which the application takes each message. Dropping it ends the thread.
+pub struct Receiver {
+    delivery_times: mpsc::Receiver<Instant>,
+    _stop: oneshot::Sender<()>,
+}
+
+impl Receiver {
+    pub async fn start(cluster: &Cluster, endpoint: &'static str) -> anyhow::Result<Self> {
+        let sockets: Vec<_> =
+            cluster.get_home_sockets(endpoint)?.into_iter().map(PathBuf::from).collect();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (time_sender, delivery_times) = mpsc::channel();
+        let connected = runtime.spawn(async move {
+            let options = ConnectOptions::new(endpoint, sockets)?.enable_receiving();
+            let client = Client::connect(options).await?;
+            tokio::spawn(async move {
+                while client.receive().await.is_some() && time_sender.send(Instant::now()).is_ok() {
+                }
+            });
+            anyhow::Ok(())
+        });
+        let (stop, stopped) = oneshot::channel();
+        std::thread::Builder::new()
+            .name("receiver".into())
+            .spawn(move || runtime.block_on(stopped))?;
+        connected.await??;
+        Ok(Self { delivery_times, _stop: stop })
+    }
+
+    /// Returns the time from `start` to each delivery since the last call.
+    pub fn take_latencies_ns(&self, start: Instant) -> Vec<u64> {
+        self.delivery_times.try_iter().map(|time| (time - start).as_nanos() as u64).collect()
+    }
+}
