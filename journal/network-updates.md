@@ -38,8 +38,11 @@ A wrong guess: revocation was first "publish another key for the relay". The old
 links for about a minute, because a rotation must overlap keys and the two cases look alike.
 Revocation is now a removal, which acts at once, and the same test fell from 61 s to 6 s.
 
-## Not solved
+## Relays that miss a version
 
 A relay that was unreachable during a schedule change returns with its old schedules, so updated
-neighbors keep its links advertised as down until it has the version. That does not cover a link
-between two relays that both missed the version, for flows that use only such links.
+neighbors keep its links advertised as down until it has the version. That left a gap: a link between
+two relays that both missed the version stayed up, and a flow using only such links was admitted
+against the new schedule. The ingress of such a flow is itself outdated, so instructions now name the
+latest completed version, and an outdated relay applies no grant. Having outdated relays advertise
+all their links as down was not built: it would also stop the existing flows, which fit both versions.

@@ -112,11 +112,14 @@ impl Instruction {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InstructionBatch {
     pub version: LedgerVersion,
+    /// The earliest network version whose schedules supply what the ledger has booked.
+    pub network_version: u64,
     pub instructions: Vec<Instruction>,
 }
 
 impl InstructionBatch {
-    /// Returns whether `network` defines every endpoint, relay and link that the batch refers to.
+    /// Returns whether `network` is recent enough for the batch's grants, and defines every
+    /// endpoint, relay and link that they refer to.
     pub(crate) fn is_defined_in(&self, network: &Network) -> bool {
         let is_route_defined = |route: &Route| {
             let mut hops = route.paths.iter().flat_map(|path| &path.hops);
@@ -126,7 +129,8 @@ impl InstructionBatch {
         self.instructions.iter().all(|instruction| {
             let Instruction::Install { grant, .. } = instruction else { return true };
             let mut endpoints = grant.spec.destinations.iter().chain([&grant.spec.source]);
-            endpoints.all(|endpoint| endpoint.to_index() < network.endpoints.len())
+            network.version >= self.network_version
+                && endpoints.all(|endpoint| endpoint.to_index() < network.endpoints.len())
                 && grant.iter_routes().all(is_route_defined)
         })
     }

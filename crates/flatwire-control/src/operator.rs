@@ -27,8 +27,11 @@ pub enum OperatorRequest {
     CompleteNetwork { version: u64 },
     /// For any planner. Answered with [`OperatorReply::Network`].
     GetNetwork { known_version: u64 },
-    /// For the leader. Answered with [`OperatorReply::Flows`].
+    /// For the leader. Answered with [`OperatorReply::Flows`]: the first 100 that use a draining
+    /// link or pass through a draining relay, retired routes included.
     ListFlowsToDrain,
+    /// For the leader. Answered with [`OperatorReply::Flows`]: all that the latest version closed.
+    ListClosedFlows,
 }
 
 /// A planner's answer to an [`OperatorRequest`].
@@ -44,10 +47,9 @@ pub enum OperatorReply {
         /// Present if `version` exceeds the request's `known_version`.
         signed_network: Option<Vec<u8>>,
     },
-    /// The flows that use a draining link or pass through a draining relay, retired routes included.
     Flows {
         flow_count: u64,
-        /// The first 100, as `source/name`.
+        /// Each is `source/name`.
         names: Vec<String>,
     },
 }

@@ -123,6 +123,66 @@ fn create_key(node: &flatwire_config::NodeConfig) -> PublicKey {
     SecretKey::create(&node.key_directory.join("next.key"), KeyKind::Node).unwrap().to_public_key()
 }
 
+fn create_drain_command(ring: &Ring, arguments: &str) -> Command {
+    let mut command = ring.create_client_command(2, arguments);
+    command.arg("--network-file").arg(&ring.deployment.network_file);
+    command.arg("--authority-key").arg(&ring.deployment.authority_key_file);
+    command
+}
+
+#[tokio::test]
+async fn undoing_a_drain_returns_the_relay_to_route_search() {
+    let ring = Ring::start().await;
+    let sender = ring.connect_sender("scada").await;
+    let options = create_flow_options(&["breaker"]);
+    let result = run_in_background(create_drain_command(&ring, "drain r1")).await;
+    assert_eq!(result.exit_code, 0, "{result:?}");
+    assert!(sender.reserve_flow("trip", options.clone()).await.is_err());
+    let result = run_in_background(create_drain_command(&ring, "drain r1 --undo")).await;
+    assert_eq!(result.exit_code, 0, "{result:?}");
+    let flow = open_flow(&sender, "trip", options).await;
+    assert!(flow.get_info().routes.iter().any(|route| route.paths == [["r0", "r1", "r2"]]));
+}
+
+#[tokio::test]
+async fn a_rotated_authority_key_replaces_the_old_one_also_after_a_restart() {
+    let mut ring = Ring::start().await;
+    let traffic = Traffic::start(&ring).await;
+    let old_file = ring.deployment.authority_key_file.clone();
+    let new_file = ring.directory.path().join("next-authority.key");
+    let new_key = SecretKey::create(&new_file, KeyKind::Authority).unwrap().to_public_key();
+    publish_change(&ring, |network| network.authority_keys.push(new_key)).await;
+    ring.deployment.authority_key_file = new_file.clone();
+    publish_change(&ring, |network| network.authority_keys = vec![new_key]).await;
+    // Their configuration files still list only the old key.
+    wait_for_version(&ring, 1, 3).await;
+    ring.restart_relay(1);
+    ring.restart_planner();
+    ring.wait_until_ready(1).await;
+    ring.deployment.authority_key_file = old_file;
+    assert_refused(&ring, "not among the trusted", |_| {}).await;
+    ring.deployment.authority_key_file = new_file;
+    publish_change(&ring, |_| {}).await;
+    wait_for_version(&ring, 1, 4).await;
+    traffic.check_history().await;
+}
+
+#[tokio::test]
+async fn a_forced_publish_records_each_flow_that_it_closes() {
+    let ring = Ring::start().await;
+    open_flow(&ring.connect_sender("scada").await, "trip", create_flow_options(&["breaker"])).await;
+    let result = try_change(&ring, "publish --force", |network| network.policy.rules.clear()).await;
+    assert_eq!(result.exit_code, 0, "{result:?}");
+    retry_until_ok(async || {
+        let result = run_in_background(ring.create_client_command(2, "events changes")).await;
+        let is_match = |row: &str| {
+            row.contains(",forced_close,") && row.contains("scada/trip: version 2, forced by uid")
+        };
+        result.stdout.lines().any(is_match).then_some(()).ok_or(result)
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_schedule_changes_under_traffic_unless_a_bound_would_break() {
     let mut ring = Ring::start().await;
@@ -163,12 +223,6 @@ async fn the_leader_refuses_a_version_that_no_authority_signed() {
 async fn a_relay_is_added_and_another_drained_and_removed_under_traffic() {
     let mut ring = Ring::start().await;
     let traffic = Traffic::start(&ring).await;
-    let create_drain_command = |ring: &Ring, arguments| {
-        let mut command = ring.create_client_command(2, arguments);
-        command.arg("--network-file").arg(&ring.deployment.network_file);
-        command.arg("--authority-key").arg(&ring.deployment.authority_key_file);
-        command
-    };
     let result = run_in_background(create_drain_command(&ring, "drain r2 --dry-run")).await;
     assert!(result.stdout.ends_with("stopped:\n  breaker\n  meter\n"), "{result:?}");
     // The ring has no third route, so the flow cannot leave r1 yet.

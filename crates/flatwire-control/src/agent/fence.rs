@@ -49,7 +49,7 @@ impl Fence {
 
     /// Returns the instructions of `batch` that change a flow, or `None` if the batch is stale.
     pub fn apply_batch(&mut self, batch: InstructionBatch) -> Option<Vec<Instruction>> {
-        let InstructionBatch { version, mut instructions } = batch;
+        let InstructionBatch { version, mut instructions, .. } = batch;
         if version < self.minimum {
             return None;
         }

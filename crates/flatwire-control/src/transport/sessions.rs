@@ -4,6 +4,7 @@
 //! packet arrives under its keys. Until then the established sessions are untouched.
 
 use flatwire_crypto::{Initiator, Responder};
+use flatwire_model::timing::MAX_BOUND_NS;
 use flatwire_model::{NS_PER_MS, NS_PER_S, NodeId};
 use rand::RngExt;
 
@@ -18,6 +19,8 @@ use crate::rate_limit::RateLimit;
 const MAX_SESSION_COUNT: usize = 3;
 const RESPONSE_LIMIT: RateLimit = RateLimit::new(25 * NS_PER_MS, 4);
 const REPLACED_KEY_LIFETIME_NS: u64 = 30 * NS_PER_S;
+/// Once the new static key has a session, the old sessions only open messages that are in flight.
+const SUPERSEDED_KEY_LIFETIME_NS: u64 = MAX_BOUND_NS + NS_PER_S;
 
 struct Initiation {
     initiator: Initiator,
@@ -220,6 +223,11 @@ impl Sessions {
         }
         if self.established.len() == MAX_SESSION_COUNT {
             self.established.remove(0).report_removal(self.peer, context);
+        }
+        if let Some((expiry_ns, key_ids)) = &mut self.expiring
+            && !key_ids.contains(&session.local_key_id)
+        {
+            *expiry_ns = (*expiry_ns).min(now_ns + SUPERSEDED_KEY_LIFETIME_NS);
         }
         session.report_selection(self.peer, context);
         self.established.push(session);

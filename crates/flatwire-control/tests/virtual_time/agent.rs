@@ -32,7 +32,11 @@ fn create_install(flow: u64) -> Instruction {
 }
 
 fn create_batch(term: u64, log_index: u64, instructions: Vec<Instruction>) -> InstructionBatch {
-    InstructionBatch { version: LedgerVersion { term, log_index }, instructions }
+    InstructionBatch {
+        version: LedgerVersion { term, log_index },
+        network_version: 0,
+        instructions,
+    }
 }
 
 fn call_relay(grid: &mut Grid, planner: usize, request: RelayRequest) -> RelayReply {

@@ -102,9 +102,12 @@ fn a_key_rotation_never_leaves_the_sender_without_a_usable_key() {
     change_network(&mut grid, |network| {
         network.relays[5].public_key = create_private_key(99).to_public_key()
     });
-    for duration_ms in [1; 100].into_iter().chain([40_000]) {
+    for duration_ms in [1; 100].into_iter().chain([5_000, 35_000]) {
         grid.run_for_ms(duration_ms);
         assert!(is_send_key_usable(&grid, 0, 5) && is_send_key_usable(&grid, 5, 0));
+        let is_removal =
+            |input| matches!(input, &EdgeInput::Key(KeyEvent::ReceiveKeyRemoved { .. }));
+        assert_eq!(grid.edge_inputs[0].iter().any(is_removal), duration_ms > 1);
     }
 }
 

@@ -185,7 +185,8 @@ impl Queue {
             None => Instruction::Remove(flow),
         };
         let instructions = flows.into_iter().map(derive_instruction).collect();
-        let batch = InstructionBatch { version: context.version, instructions };
+        let network_version = context.state.get_required_network_version();
+        let batch = InstructionBatch { version: context.version, network_version, instructions };
         let request = match boot_id {
             Some(boot_id) => {
                 RelayRequest::Notify(PlannerNotification::Results { boot_id, batch, results })

@@ -37,6 +37,7 @@ fn read_page(context: &Context, request: &PageRequest) -> Option<FlowPage> {
     let mut records = context.state.iter_relay_flows(request.relay, request.after);
     let page = records.by_ref().take(MAX_PAGE_FLOW_COUNT);
     let instructions = page.map(|record| record.derive_instruction(request.relay)).collect();
-    let batch = InstructionBatch { version: context.version, instructions };
+    let network_version = context.state.get_required_network_version();
+    let batch = InstructionBatch { version: context.version, network_version, instructions };
     Some(FlowPage { incarnation, batch, has_more: records.next().is_some() })
 }

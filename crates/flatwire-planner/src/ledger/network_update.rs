@@ -20,6 +20,12 @@ pub(crate) struct NetworkUpdate {
     pub archive: Option<Arc<[u8]>>,
     /// The committed network, while the ledger uses its transitional form.
     pub target: Option<Arc<Network>>,
+    /// The version that the transition started from. A snapshot omits it.
+    #[serde(skip)]
+    completed_version: Option<u64>,
+    /// The flows that `version` closed, as `source/name`. A snapshot omits them.
+    #[serde(skip)]
+    pub closed_flows: Vec<String>,
 }
 
 /// Parses a compressed signed network and verifies its signature.
@@ -35,6 +41,15 @@ impl LedgerState {
     /// Returns the latest committed network, in which only the operator's choices are draining.
     pub(crate) fn get_committed_network(&self) -> &Arc<Network> {
         self.network_update.target.as_ref().unwrap_or(self.get_network())
+    }
+
+    /// Returns the version that a relay must run before it applies a grant.
+    pub(crate) fn get_required_network_version(&self) -> u64 {
+        let update = &self.network_update;
+        match update.target {
+            Some(_) => update.completed_version.unwrap_or(update.version - 1),
+            None => self.get_network().version,
+        }
     }
 
     pub(super) fn append_upload(&mut self, offset: usize, bytes: &[u8]) -> Result<(), Rejection> {
@@ -53,12 +68,17 @@ impl LedgerState {
         let transitional = build_transitional_network(self.get_network(), &next);
         let links = self.links.with_network(Arc::new(transitional))?;
         let denied_flows = self.check_flows(&next, is_forced).map_err(Refusal::InvalidRequest)?;
+        let completed_version = Some(self.get_required_network_version());
+        let denied_records = denied_flows.iter().filter_map(|&flow| self.get_flow(flow));
+        let closed_flows = denied_records.map(|record| format_flow(&next, &record.grant)).collect();
         self.links = links;
         self.network_update = NetworkUpdate {
             upload: Vec::new(),
             version: next.version,
             archive: Some(archive.into()),
             target: Some(next),
+            completed_version,
+            closed_flows,
         };
         denied_flows.into_iter().try_for_each(|flow| self.close_flow(flow, released))
     }

@@ -19,7 +19,9 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 pub(crate) use network_update::NodeFiles;
-use network_update::{PendingUpdate, build_stage_commands, describe_network, list_flows_to_drain};
+use network_update::{
+    PendingUpdate, build_stage_commands, describe_network, list_closed_flows, list_flows_to_drain,
+};
 use outages::LinkState;
 use tenure::{Tenure, TenureEvent};
 
@@ -256,6 +258,7 @@ impl Service {
             _ if self.tenure.is_none() => {
                 return Some(PlannerReply::NotLeader { leader: self.status.leader });
             }
+            OperatorRequest::ListClosedFlows => Err(list_closed_flows(state)),
             OperatorRequest::ListFlowsToDrain => Err(list_flows_to_drain(state)),
             OperatorRequest::CompleteNetwork { version } => {
                 Ok(vec![Command::CompleteNetwork { version }])

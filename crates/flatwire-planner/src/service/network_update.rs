@@ -112,6 +112,11 @@ pub(super) fn list_flows_to_drain(state: &LedgerState) -> OperatorReply {
     OperatorReply::Flows { flow_count: (names.len() + grants.count()) as u64, names }
 }
 
+pub(super) fn list_closed_flows(state: &LedgerState) -> OperatorReply {
+    let names = state.get_network_update().closed_flows.clone();
+    OperatorReply::Flows { flow_count: names.len() as u64, names }
+}
+
 /// The network file and key directory of a planner process.
 pub(crate) struct NodeFiles {
     pub config: NodeConfig,

@@ -81,6 +81,24 @@ async fn force_closes_a_denied_flow_but_never_breaks_a_bound() {
     cluster.assert_converged([flow]).await;
     assert_eq!(call_leader(&mut cluster, create_stage(&denying, true)).await, OperatorReply::Done);
     cluster.assert_converged([]).await;
+    let expected = OperatorReply::Flows { flow_count: 1, names: vec!["e1/a".into()] };
+    assert_eq!(call_leader(&mut cluster, OperatorRequest::ListClosedFlows).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_that_all_missed_a_schedule_change_get_no_flow_until_they_have_it() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let next = create_next_version(&cluster, &key, |network| {
+        let schedules = network.links.iter_mut().flat_map(|link| &mut link.schedules);
+        schedules.for_each(|schedule| schedule.cells_per_slot *= 2);
+    });
+    assert_eq!(call_leader(&mut cluster, create_stage(&next, false)).await, OperatorReply::Done);
+    call_leader(&mut cluster, OperatorRequest::CompleteNetwork { version: 2 }).await;
+    let result = cluster.run_operation(INGRESS, create_open("outdated")).await;
+    assert!(matches!(result, OperationResult::Refused(_)), "{result:?}");
+    update_relays(&mut cluster, &next);
+    let flow = cluster.open_flow("current").await;
+    cluster.assert_converged([flow]).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -48,6 +48,8 @@ pub enum EventKind {
     /// A network version, with its schedules, took effect.
     NetworkApplied,
     OperatorCommand,
+    /// A forced network version closed a flow that it does not permit.
+    ForcedClose,
     /// Events were lost because the disk did not keep up.
     Gap,
 }

@@ -10,6 +10,7 @@ use super::planner::call_leader;
 use super::rollout::survey_relays;
 use super::{NetworkArchive, create_refusal};
 use crate::driver::SharedDriver;
+use crate::event_log::EventKind;
 use crate::management::peer::{PeerRequest, query_relay};
 use crate::management::run_blocking;
 
@@ -54,7 +55,22 @@ pub async fn publish_network(
     let result = stage_network.await;
     let outcome = result.as_ref().map_or_else(Status::message, |()| "committed");
     tracing::info!(operator, version = network.version, is_forced, outcome, "publish command");
+    if is_forced && result.is_ok() {
+        record_closed_flows(driver, network.version, &operator).await;
+    }
     result
+}
+
+async fn record_closed_flows(driver: &SharedDriver, version: u64, operator: &str) {
+    let names = match call_leader(driver, &OperatorRequest::ListClosedFlows).await {
+        Ok(OperatorReply::Flows { names, .. }) => names,
+        _ => vec!["unknown flows (the leader did not list them)".to_owned()],
+    };
+    for name in names {
+        let detail = format!("{name}: version {version}, forced by {operator}");
+        driver.lock().recorder.record_change(EventKind::ForcedClose, &detail);
+        tokio::task::coop::consume_budget().await;
+    }
 }
 
 /// Refuses a version that would lock out a running relay, which lacks the key listed for it.
