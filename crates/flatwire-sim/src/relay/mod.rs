@@ -2,6 +2,7 @@
 
 mod api;
 mod pacer;
+mod update;
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -2,6 +2,7 @@
 
 mod build;
 mod finish;
+mod update;
 
 use std::sync::Arc;
 

@@ -8,3 +8,4 @@ mod planted;
 mod relays;
 mod results;
 mod sweep;
+mod updates;
