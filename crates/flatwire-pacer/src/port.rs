@@ -25,8 +25,8 @@ pub struct Port {
     socket: CellSocket,
     compensator: LatencyCompensator,
     has_transmit_timestamps: bool,
-    /// The release time of the slot that was sent last.
-    released_ns: u64,
+    /// The release time of the slot that was filled last, moved clear of the other links.
+    pub release_ns: u64,
     /// Cells that may still be read before the next slot is filled.
     receive_budget: u64,
     /// Relay time less wall time when the socket was last empty.
@@ -44,7 +44,7 @@ impl Port {
             socket,
             compensator: LatencyCompensator::default(),
             has_transmit_timestamps: false,
-            released_ns: 0,
+            release_ns: 0,
             receive_budget: 0,
             wall_offset_ns: 0,
             drained_ns: 0,
@@ -67,13 +67,13 @@ impl Port {
             && let Some(wall_time_ns) = self.socket.read_transmit_time_ns(batch)
         {
             self.compensator
-                .add_sample(wall_time_ns as i64 + wall_offset_ns - self.released_ns as i64);
+                .add_sample(wall_time_ns as i64 + wall_offset_ns - self.release_ns as i64);
         }
     }
 
     /// Returns when to start the send call of the filled slot.
     pub fn compute_send_ns(&self) -> Option<u64> {
-        self.filled_slot.map(|slot| slot.release_ns + self.compensator.delay_ns())
+        self.filled_slot.map(|_| self.release_ns + self.compensator.delay_ns())
     }
 
     pub fn fill_slot(&mut self, now_ns: u64, forwarder: &mut Forwarder) {
@@ -87,7 +87,6 @@ impl Port {
         let Some((send_ns, slot)) = self.compute_send_ns().zip(self.filled_slot.take()) else {
             return;
         };
-        self.released_ns = slot.release_ns;
         let sent_ns = clock.spin_until(send_ns);
         let result = self.socket.send_cells(&self.cells, slot.schedule.cell_bytes.into());
         forwarder.record_send(&slot, sent_ns, result.is_err());

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use flatwire_model::NS_PER_US;
-use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
+use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent, compute_noise_range_ns};
 use flatwire_sys::clock::read_wall_time_ns;
 use flatwire_sys::notifier::Notifier;
 use flatwire_sys::udp::ReceiveBatch;
@@ -21,6 +21,9 @@ use crate::{Activity, PacerLoad, PacerStatus, RelayClock, WaitStrategy};
 const RELEASE_MARGIN_NS: u64 = 30 * NS_PER_US;
 /// The send path is warmed this long before a release, unless a send has just done that.
 const WARM_UP_LEAD_NS: u64 = 110 * NS_PER_US;
+/// Exceeds the duration of a small send call. Two taps would see that duration, which depends on
+/// the load, if one send had to wait for another.
+const RELEASE_SPACING_NS: u64 = 35 * NS_PER_US;
 /// Work that no slot is waiting for does not start this close to a release time.
 const BACKGROUND_MARGIN_NS: u64 = 300 * NS_PER_US;
 /// Longest time that an event waits for its notification while the thread is never idle.
@@ -98,8 +101,7 @@ impl Worker {
             self.warmed_ns = now_ns;
             self.record_activity(Activity::Send, release.0.max(now_ns));
         } else if fill.0 <= self.input_read_ns {
-            self.ports[fill.1].update_send_latency(self.wall_offset_ns, &mut self.batch);
-            self.ports[fill.1].fill_slot(now_ns, &mut self.forwarder);
+            self.fill_slot(now_ns, fill.1);
             self.record_activity(Activity::Fill, now_ns);
         } else if !is_release_pending && let Some(wait) = self.policy.plan_forced_sleep(now_ns) {
             return wait;
@@ -115,6 +117,23 @@ impl Worker {
             return self.policy.plan_wait(now_ns, wake_ns.min(next_read_ns));
         }
         Wait::SpinUntil(now_ns)
+    }
+
+    fn fill_slot(&mut self, now_ns: u64, port_index: usize) {
+        let port = &mut self.ports[port_index];
+        port.update_send_latency(self.wall_offset_ns, &mut self.batch);
+        port.fill_slot(now_ns, &mut self.forwarder);
+        let Some(mut release_ns) = port.filled_slot.map(|slot| slot.release_ns) else { return };
+        // With many links the spacing shrinks, so that it adds at most the noise range again.
+        let range_ns = compute_noise_range_ns(self.policy.shortest_period_ns);
+        let spacing_ns = RELEASE_SPACING_NS.min(range_ns / self.ports.len() as u64);
+        let limit_ns = if release_ns > now_ns { release_ns + range_ns - spacing_ns } else { 0 };
+        while release_ns <= limit_ns
+            && self.ports.iter().any(|port| port.release_ns.abs_diff(release_ns) < spacing_ns)
+        {
+            release_ns += spacing_ns;
+        }
+        self.ports[port_index].release_ns = release_ns;
     }
 
     /// Warms the send path if that is due, and returns the time of the next step for `release_ns`.

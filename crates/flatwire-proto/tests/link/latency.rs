@@ -2,7 +2,7 @@
 
 use flatwire_model::timing::GUARD_NS;
 use flatwire_model::{NS_PER_US, Schedule};
-use flatwire_proto::MAX_NOISE_NS;
+use flatwire_proto::compute_noise_range_ns;
 
 use crate::harness::{Harness, MS, create_line};
 
@@ -10,7 +10,7 @@ use crate::harness::{Harness, MS, create_line};
 fn align_phases(harness: &mut Harness, period_ns: u64) {
     let mut aligned_ns = 0;
     let margin_ns =
-        10 * NS_PER_US + MAX_NOISE_NS.min(period_ns * 2 / 5) + GUARD_NS.min(period_ns / 2);
+        10 * NS_PER_US + compute_noise_range_ns(period_ns) + GUARD_NS.min(period_ns / 2);
     for (index, node) in harness.nodes.iter_mut().enumerate() {
         let slot_time_ns = node.forwarder.poll_slot().unwrap().slot_time_ns - node.clock_offset_ns;
         node.clock_offset_ns += (slot_time_ns + period_ns - aligned_ns) % period_ns;
