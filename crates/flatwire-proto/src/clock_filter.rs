@@ -5,7 +5,14 @@
 //! offset. Ages use the outbound offset that the neighbor reports, which no delay on the inbound
 //! direction can reduce.
 
-use flatwire_model::timing::{CLOCK_DRIFT_PPM, FILTER_ERROR_NS, FILTER_MARGIN_NS, FILTER_SLEW_PPM};
+use flatwire_model::timing::{
+    CLOCK_DRIFT_PPM, FILTER_ERROR_NS, FILTER_MARGIN_NS, FILTER_SLEW_PPM, SEND_JITTER_NS,
+};
+
+/// Timely samples after which the minimum is taken to be the link's delay, and not a stall.
+const SETTLED_SAMPLE_COUNT: u8 = 16;
+/// Samples that arrive closer together than this may all have waited in one stall.
+const MIN_SAMPLE_SPACING_NS: u64 = SEND_JITTER_NS;
 
 /// Returns `ppm` millionths of `duration_ns`, rounded up.
 pub fn scale_by_ppm(duration_ns: u64, ppm: u64) -> i64 {
@@ -38,6 +45,8 @@ pub struct ClockFilter {
     /// The least round trip since `declared` last changed.
     least_round_trip_ns: i64,
     declared: DeclaredDelay,
+    timely_sample_count: u8,
+    timely_sample_ns: u64,
 }
 
 impl ClockFilter {
@@ -51,6 +60,8 @@ impl ClockFilter {
             report: None,
             least_round_trip_ns: i64::MAX,
             declared: DeclaredDelay::default(),
+            timely_sample_count: 0,
+            timely_sample_ns: 0,
         }
     }
 
@@ -62,9 +73,16 @@ impl ClockFilter {
         }
     }
 
-    /// Adds a cell that left no earlier than `send_ns` and arrived no later than `arrival_ns`.
-    pub fn add_sample(&mut self, arrival_ns: u64, send_ns: u64) {
-        let sample_ns = arrival_ns as i64 - send_ns as i64;
+    /// Adds a cell that left no earlier than `send_delay_ns` after `slot_time_ns`, and arrived no
+    /// later than `arrival_ns`.
+    pub fn add_sample(&mut self, arrival_ns: u64, slot_time_ns: u64, send_delay_ns: u64) {
+        if send_delay_ns <= SEND_JITTER_NS
+            && arrival_ns >= self.timely_sample_ns + MIN_SAMPLE_SPACING_NS
+        {
+            self.timely_sample_count = self.timely_sample_count.saturating_add(1);
+            self.timely_sample_ns = arrival_ns;
+        }
+        let sample_ns = arrival_ns as i64 - (slot_time_ns + send_delay_ns) as i64;
         let slew_ns = scale_by_ppm(arrival_ns.saturating_sub(self.updated_ns), FILTER_SLEW_PPM);
         self.updated_ns = self.updated_ns.max(arrival_ns);
         // A negative round trip proves that a clock stood still, as in a suspended virtual machine.
@@ -81,6 +99,11 @@ impl ClockFilter {
     pub fn add_report(&mut self, offset_ns: i64, peer_time_ns: u64) {
         self.report = Some(Report { offset_ns, peer_time_ns });
         self.update_least_round_trip();
+    }
+
+    /// Until the filter has settled, each age includes a whole round trip.
+    pub fn is_settled(&self) -> bool {
+        self.timely_sample_count >= SETTLED_SAMPLE_COUNT
     }
 
     pub fn has_report(&self) -> bool {
@@ -116,7 +139,11 @@ impl ClockFilter {
     pub fn map_to_lower_bound_ns(&self, peer_time_ns: u64) -> Option<i64> {
         self.round_trip_ns()?;
         let report = self.report?;
-        let least_outbound_ns = (self.least_round_trip_ns - self.declared.inbound_ns).max(0);
+        let least_outbound_ns = if self.is_settled() {
+            (self.least_round_trip_ns - self.declared.inbound_ns).max(0)
+        } else {
+            0
+        };
         let drift_ns =
             scale_by_ppm(peer_time_ns.abs_diff(report.peer_time_ns), 2 * CLOCK_DRIFT_PPM);
         let clock_difference_ns = report.offset_ns - least_outbound_ns + drift_ns;

@@ -95,7 +95,10 @@ impl Link {
     }
 
     fn update_state(&mut self, events: &mut EventQueue) {
-        let peer = self.peer.as_ref().filter(|peer| peer.acknowledged_cell_index.is_some());
+        let peer = self
+            .peer
+            .as_ref()
+            .filter(|peer| peer.acknowledged_cell_index.is_some() && peer.filter.is_settled());
         let failure = match peer {
             None => Some(LinkState::Connecting),
             Some(_) if self.is_silent() => Some(LinkState::Silent),

@@ -88,7 +88,7 @@ impl Link {
         if schedule != peer.schedule {
             peer.set_schedule(schedule, &self.config);
         }
-        peer.filter.add_sample(arrival_ns, send_ns);
+        peer.filter.add_sample(arrival_ns, slot_time_ns, send_delay_ns);
 
         if peer.next_cell_index + u64::from(timeline.unused_cell_count)
             == timeline.first_cell_index()

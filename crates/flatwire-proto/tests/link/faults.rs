@@ -153,3 +153,22 @@ fn links_connect_despite_loss_and_repeated_restarts() {
         harness.assert_in_service(0, 1);
     }
 }
+
+#[test]
+fn delayed_first_cells_never_make_a_record_look_fresh() {
+    let mut harness = Harness::new(create_line(2, Schedule::default(), 100_000_000));
+    // The round trip looks as declared, although the forward cells are 1.9 ms late.
+    harness.get_channel(0, 1).extra_latency_ns = 1_900_000;
+    harness.get_channel(1, 0).extra_latency_ns = -1_900_000;
+    let mut tag = 0;
+    while harness.get_statistics(1, 0).received_cells < 10 {
+        harness.send_stream(&[0, 1], tag..tag + 1, MS);
+        tag += 1;
+    }
+    // A step would reorder cells.
+    for extra_latency_ns in [1_300_000, 700_000, 100_000, 0] {
+        harness.get_channel(0, 1).extra_latency_ns = extra_latency_ns;
+        harness.run_for(MS);
+    }
+    harness.assert_delivered(1, tag, 100 * MS);
+}
