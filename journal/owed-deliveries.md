@@ -29,3 +29,8 @@ first caught a repair that broke an intact route. The second caught flows that w
 Under the literal promise, any loss rate on a link excuses every miss on it, so a scenario with a
 background loss of 10^-5 would check nothing. Loss up to 0.1% therefore excuses no miss while both
 routes are otherwise intact.
+
+The first rule assumed that a working route is never replaced. Once the planner moved healthy flows to
+make room, 2 of 31 simulations with full links and faults raised false violations: the flow had left
+its first route, and the fault met the new one. The client library now reports each reroute, and the
+history records it.

@@ -237,6 +237,34 @@ fn second_crash_excuses_nothing_once_protection_is_restored() {
 }
 
 #[test]
+fn rerouted_flow_is_owed_until_a_fault_can_have_met_its_new_routes() {
+    for (has_fault, expected) in [(false, &[OwedMiss][..]), (true, &[])] {
+        assert_violations(expected, |run| {
+            run.add_event(3_990, Event::Protected, "rerouted");
+            if has_fault {
+                run.add_event(4_001, Event::Fault, "crash_site b");
+            }
+            run.fail_message(1);
+        });
+    }
+}
+
+#[test]
+fn grant_may_lack_a_route_only_if_it_arrives_rerouted_and_degraded() {
+    for (state, detail, expected) in [
+        (Event::Degraded, "rerouted", &[][..]),
+        (Event::Degraded, "", &[RoutesNotDisjoint]),
+        (Event::Protected, "rerouted", &[RoutesNotDisjoint]),
+    ] {
+        assert_violations(expected, |run| {
+            run.admissions[0].decision = create_grant(40, Protection::Full, "a>b>d");
+            run.add_event(2, Event::Fault, "crash_relay c");
+            run.add_event(9, state, detail);
+        });
+    }
+}
+
+#[test]
 fn rejection_is_a_miss_only_for_a_conforming_message() {
     assert_eq!(assert_violations(&[OwedRejection], |run| run.reject_message(2)).missed_count, 1);
     let oversized = assert_violations(&[], |run| {

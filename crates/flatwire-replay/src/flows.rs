@@ -150,6 +150,10 @@ impl Endpoint {
                 let Some(&flow_index) = self.flow_indices.get(&flow) else { return };
                 context.record(now_ns, Kind::FlowState { flow_index, state });
             }
+            EndpointEvent::Rerouted { flow, state } => {
+                let Some(&flow_index) = self.flow_indices.get(&flow) else { return };
+                context.record(now_ns, Kind::Rerouted { flow_index, state });
+            }
             _ => {}
         }
     }

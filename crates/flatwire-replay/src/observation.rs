@@ -73,4 +73,9 @@ pub enum ObservationKind {
         state: FlowState,
     },
     Fault(Box<str>),
+    /// The paths in the admission row no longer apply.
+    Rerouted {
+        flow_index: u32,
+        state: FlowState,
+    },
 }

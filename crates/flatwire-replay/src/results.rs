@@ -129,13 +129,15 @@ impl<'a> History<'a> {
                 detail: if is_certain { "not_delivered" } else { "unconfirmed" }.into(),
                 ..self.create_message_row(HistoryEvent::Failed, message_index)
             },
-            Kind::FlowState { flow_index, state } => {
+            Kind::FlowState { flow_index, state } | Kind::Rerouted { flow_index, state } => {
                 let event = match state {
                     FlowState::Protected => HistoryEvent::Protected,
                     FlowState::Degraded => HistoryEvent::Degraded,
                     FlowState::Down => HistoryEvent::Down,
                 };
-                self.create_flow_row(event, flow_index)
+                let is_rerouted = matches!(observation.kind, Kind::Rerouted { .. });
+                let detail = if is_rerouted { "rerouted" } else { "" }.into();
+                Row { detail, ..self.create_flow_row(event, flow_index) }
             }
             Kind::Fault(ref detail) => {
                 Row { detail: Cow::Borrowed(detail), ..create_empty_row(HistoryEvent::Fault) }

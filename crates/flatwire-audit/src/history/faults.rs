@@ -38,7 +38,7 @@ pub(super) struct Impairment {
 }
 
 /// Returns whether the closed intervals `first` and `second` intersect.
-pub(super) fn has_overlap(first: &Range<u64>, second: &Range<u64>) -> bool {
+fn has_overlap(first: &Range<u64>, second: &Range<u64>) -> bool {
     first.start <= second.end && second.start <= first.end
 }
 
@@ -49,7 +49,7 @@ pub(super) struct FaultTimeline {
     /// Each fault of a relay or link in time order, with the relay if it is the crash of just one.
     pub network_changes: Vec<(u64, Option<usize>)>,
     /// Disjoint intervals in which some relay or link was impaired but possibly in service.
-    pub partial_failures_ns: Vec<Range<u64>>,
+    partial_failures_ns: Vec<Range<u64>>,
     /// The times of relay crashes, site crashes and cuts, in order.
     pub crash_times_ns: Vec<u64>,
     pub first_planner_fault_ns: Option<u64>,
@@ -89,6 +89,11 @@ impl FaultTimeline {
     pub fn is_impaired(&self, element: Element, time_ns: &Range<u64>) -> bool {
         let mut impairments = self.get_impairments(element).iter();
         impairments.any(|impairment| has_overlap(&impairment.time_ns, time_ns))
+    }
+
+    /// Returns whether any relay or link was paused, drifting, slow or lossy in `time_ns`.
+    pub fn has_partial_failure(&self, time_ns: &Range<u64>) -> bool {
+        self.partial_failures_ns.iter().any(|interval| has_overlap(interval, time_ns))
     }
 
     fn set_impaired(&mut self, element: Element, cause: Cause, is_impaired: bool, time_ns: u64) {

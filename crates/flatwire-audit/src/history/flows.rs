@@ -3,7 +3,7 @@
 use super::faults::{Element, FaultTimeline};
 use super::input::{Event, Flow, Protection};
 use super::owed::{CONVERGENCE_NS, LegSurvival};
-use super::records::{FlowRecord, HistoryAuditor};
+use super::records::{FlowRecord, Grant, HistoryAuditor};
 use super::statistics::Statistics;
 use super::violation::{ViolationKind, Violations};
 
@@ -54,13 +54,9 @@ impl FlowAudit<'_> {
         {
             violations.add(ViolationKind::DroppedFlow, || format!("flow {name} ended down"));
         }
-        let legs = grant.legs.iter().filter(|leg| !leg.paths.is_empty());
-        let mut unused_homes = legs.flat_map(|leg| &leg.unused_homes);
-        if grant.protection != Protection::None
-            && unused_homes.any(|&home| self.was_available(home))
-        {
+        if self.lacks_protection(grant) && !self.was_degraded_before_answer() {
             violations.add(ViolationKind::RoutesNotDisjoint, || {
-                format!("flow {name} uses only one of two working home relays")
+                format!("the paths of flow {name} lack protection {:?}", grant.protection)
             });
         }
         let mut outages = self.timeline.get_impairments(Element::Quorum).iter();
@@ -71,6 +67,27 @@ impl FlowAudit<'_> {
                 format!("flow {name} was granted at {decided_ns} ns")
             });
         }
+    }
+
+    fn lacks_protection(&self, grant: &Grant) -> bool {
+        let mut legs = grant.legs.iter().filter(|leg| !leg.paths.is_empty());
+        grant.protection != Protection::None
+            && legs.any(|leg| {
+                !leg.is_protected || leg.unused_homes.iter().any(|&home| self.was_available(home))
+            })
+    }
+
+    /// Returns whether a fault cost the flow a route between the grant and its answer, and the
+    /// sender was told so with the answer.
+    fn was_degraded_before_answer(&self) -> bool {
+        let FlowRecord { decided_ns, first_reroute_ns, .. } = *self.record;
+        first_reroute_ns == Some(decided_ns)
+            && self.get_state(decided_ns + 1) != Event::Protected
+            && self
+                .timeline
+                .network_changes
+                .first()
+                .is_some_and(|(time_ns, _)| *time_ns < decided_ns)
     }
 
     /// Returns whether `relay` and all its links worked while the flow was being admitted.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::NS_PER_S;
-use super::faults::{Cause, Element, has_overlap};
+use super::faults::{Cause, Element};
 use super::flows::FlowAudit;
 use super::input::{Event, Protection};
 use super::records::Grant;
@@ -17,7 +17,7 @@ pub(super) struct LegSurvival<'a> {
     audit: &'a FlowAudit<'a>,
     grant: &'a Grant,
     endpoints: [usize; 2],
-    /// Until this time, a route of `admissions.csv` had met no fault and so was not replaced.
+    /// Until this time, a route of `admissions.csv` had met no fault, nor had its replacement.
     pub intact_until_ns: u64,
 }
 
@@ -33,7 +33,10 @@ impl<'a> LegSurvival<'a> {
             audit,
             grant,
             endpoints: [audit.flow.source, audit.flow.destinations[leg_index]],
-            intact_until_ns: one_route_ns.max(all_paths_ns).unwrap_or(0),
+            intact_until_ns: one_route_ns
+                .max(all_paths_ns)
+                .unwrap_or(0)
+                .min(find_reroute_limit_ns(audit, grant)),
         }
     }
 
@@ -51,7 +54,7 @@ impl<'a> LegSurvival<'a> {
     /// Clients do not see replacement routes, but the state that the sender was told implies one.
     fn has_replacement_route(&self, offered_ns: u64, window_ns: &Range<u64>) -> bool {
         let FlowAudit { timeline, auditor, .. } = self.audit;
-        if timeline.partial_failures_ns.iter().any(|interval| has_overlap(interval, window_ns)) {
+        if timeline.has_partial_failure(window_ns) {
             return false;
         }
         let changes = &timeline.network_changes;
@@ -89,4 +92,21 @@ fn find_first_failure_ns(audit: &FlowAudit<'_>, path: &Path, counts_light_loss: 
         .map(|impairment| impairment.time_ns.start)
         .min()
         .unwrap_or(u64::MAX)
+}
+
+/// Returns the earliest time at which a fault can have met a route that replaced a working one.
+/// The first fault of the flow's own routes does not count, since the planner routed around it.
+fn find_reroute_limit_ns(audit: &FlowAudit<'_>, grant: &Grant) -> u64 {
+    let Some(reroute_ns) = audit.record.first_reroute_ns else { return u64::MAX };
+    let window_ns = reroute_ns.saturating_sub(CONVERGENCE_NS)..reroute_ns;
+    if audit.timeline.has_partial_failure(&window_ns) {
+        return reroute_ns;
+    }
+    let paths = grant.legs.iter().flat_map(|leg| &leg.paths);
+    let cause_ns = paths.map(|path| find_first_failure_ns(audit, path, true)).min();
+    let mut faults_ns = audit.timeline.network_changes.iter().map(|(time_ns, _)| *time_ns);
+    let is_other = |&time_ns: &u64| {
+        time_ns >= reroute_ns || time_ns >= window_ns.start && Some(time_ns) != cause_ns
+    };
+    faults_ns.find(is_other).map_or(u64::MAX, |time_ns| time_ns.max(reroute_ns))
 }

@@ -30,6 +30,7 @@ pub(super) struct FlowRecord {
     /// In the order in which the sender offered them.
     pub offered_messages: Vec<usize>,
     pub state_changes: Vec<(u64, Event)>,
+    pub first_reroute_ns: Option<u64>,
 }
 
 /// An `offered` or `delivered` row.
@@ -148,7 +149,11 @@ impl<'a> HistoryAuditor<'a> {
         let flow_name = row.flow.as_ref();
         let flow_index = self.find_flow(flow_name)?;
         if matches!(row.event, Event::Degraded | Event::Protected | Event::Down) {
-            self.flows[flow_index].state_changes.push((row.time_ns, row.event));
+            let record = &mut self.flows[flow_index];
+            record.state_changes.push((row.time_ns, row.event));
+            if row.detail.as_ref() == "rerouted" {
+                record.first_reroute_ns.get_or_insert(row.time_ns);
+            }
             return Ok(());
         }
         let message_index = row.message_index.map(|index| index as usize).filter(|&index| {

@@ -18,6 +18,8 @@ pub(super) struct Leg {
     pub paths: Vec<Path>,
     /// Whether each path is a whole route. The file does not say how split paths form routes.
     pub is_unsplit: bool,
+    /// Whether the paths have the granted protection.
+    pub is_protected: bool,
     /// The home relays of either endpoint at which no path starts or ends.
     pub unused_homes: Vec<usize>,
 }
@@ -56,7 +58,7 @@ impl<'a> Topology<'a> {
         Some(Path { relays, links, propagation_ns })
     }
 
-    /// Assigns the paths in `text` to the destinations of `flow`, and reports their violations.
+    /// Assigns the paths in `text` to the destinations of `flow`, and reports invalid ones.
     pub fn parse_legs(
         &self,
         flow: &Flow,
@@ -94,15 +96,11 @@ impl<'a> Topology<'a> {
                 });
             if paths.is_empty() {
                 report(ViolationKind::InvalidPath);
-            } else if !self.has_protection(
-                &paths,
-                protection,
-                [source_homes.0, destination_homes.0],
-            ) {
-                report(ViolationKind::RoutesNotDisjoint);
             }
+            let is_protected =
+                self.has_protection(&paths, protection, [source_homes.0, destination_homes.0]);
             let unused_homes = [source_homes.1, destination_homes.1].concat();
-            Leg { is_unsplit: paths.len() <= route_count, paths, unused_homes }
+            Leg { is_unsplit: paths.len() <= route_count, is_protected, paths, unused_homes }
         });
         legs.collect()
     }

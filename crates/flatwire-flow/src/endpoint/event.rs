@@ -106,6 +106,8 @@ pub enum EndpointEvent {
     Outcome { flow: FlowId, sequence: u64, leg_index: usize, outcome: Outcome },
     /// The state of a flow that this core sends on has changed. It is initially `Protected`.
     FlowState { flow: FlowId, state: FlowState },
+    /// The planner has replaced routes of a flow that this core sends on. `state` is the current one.
+    Rerouted { flow: FlowId, state: FlowState },
     /// This core can no longer send on the flow: `reason` is `NotOpen` or `Fenced`. Outstanding
     /// messages still get their outcomes.
     FlowEnded { flow: FlowId, reason: Rejection },

@@ -206,6 +206,9 @@ impl Sender {
                 if std::mem::replace(&mut session.reported_state, state) != state {
                     context.events.push_back(EndpointEvent::FlowState { flow, state });
                 }
+                if session.update_grant_version() {
+                    context.events.push_back(EndpointEvent::Rerouted { flow, state });
+                }
             }
             Phase::Fenced => {}
         }

@@ -36,6 +36,8 @@ pub(super) struct Session {
     pub next_sequence: u64,
     pub policer: Policer,
     pub reported_state: FlowState,
+    /// The highest grant version that a home has reported.
+    grant_version: u32,
     /// Each home's latest status on its current connection.
     pub statuses: [Option<IngressStatus>; MAX_HOME_COUNT],
     /// The time after which no message of an earlier session can be delivered.
@@ -55,6 +57,7 @@ impl Session {
             first_sequence,
             next_sequence: first_sequence,
             reported_state: FlowState::Protected,
+            grant_version: 1,
             statuses: Default::default(),
             drained_ns: now_ns,
             started_ns: now_ns,
@@ -91,6 +94,17 @@ impl Session {
             0
         };
         self.drained_ns.max(self.started_ns + wait_ns.max(drain_ns))
+    }
+
+    /// Returns whether a home has reported a later grant version since the last call.
+    pub fn update_grant_version(&mut self) -> bool {
+        let previous_version = self.grant_version;
+        for status in &self.statuses {
+            if let Some(IngressStatus::Accepting(health)) = status {
+                self.grant_version = self.grant_version.max(health.version);
+            }
+        }
+        self.grant_version > previous_version
     }
 
     pub fn is_closed(&self, context: &Context) -> bool {
