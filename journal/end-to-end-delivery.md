@@ -87,4 +87,5 @@ A later sweep failed 4 of 2,400 seeds, for two reasons:
   that is also true of a continuing dual-homed session, which then failed a message still in flight to its other home.
   The test is now whether the predecessor arrived before the session *started*.
 - An ingress used its key from the egress's previous boot until the new handshake ended. A key is now stale from the
-  moment that its peer is seen starting.
+  moment that its peer is seen starting. That missed a relay that restarts twice while starting (seed 1615), so a relay
+  also stays starting for 200 ms after it has read its flows.

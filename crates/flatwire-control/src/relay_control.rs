@@ -329,7 +329,7 @@ impl RelayControl {
         self.link_reporter.handle_reply(now_ns, request, result == Ok(PlannerReply::Accepted));
         self.agent.handle_reply(now_ns, request, result);
         if self.agent.is_registered() {
-            self.router.handle_registration();
+            self.router.handle_registration(now_ns);
         }
     }
 }

@@ -14,6 +14,8 @@ use super::wire::{Advertisement, FloodPacket, NeighborState};
 /// After boot, links have this long to enter service before they are advertised as down, and
 /// receivers have this long to reconnect before the relay is advertised as ready.
 const BOOT_DELAY_NS: u64 = 500 * NS_PER_MS;
+/// How long a relay stays starting after it has read its flows, to agree keys with their ingresses.
+const HANDSHAKE_DELAY_NS: u64 = 200 * NS_PER_MS;
 const MIN_ORIGINATION_INTERVAL_NS: u64 = 10 * NS_PER_MS;
 
 pub struct Flood {
@@ -78,8 +80,10 @@ impl Flood {
         self.is_origination_due = true;
     }
 
-    pub fn handle_registration(&mut self) {
-        self.is_origination_due |= !std::mem::replace(&mut self.is_registered, true);
+    pub fn handle_registration(&mut self, now_ns: u64) {
+        if !std::mem::replace(&mut self.is_registered, true) {
+            self.boot_end_ns = self.boot_end_ns.max(Some(now_ns + HANDSHAKE_DELAY_NS));
+        }
     }
 
     pub fn is_starting(&self) -> bool {

@@ -71,8 +71,8 @@ impl Router {
         self.flood.handle_packet(port, packet);
     }
 
-    pub fn handle_registration(&mut self) {
-        self.flood.handle_registration();
+    pub fn handle_registration(&mut self, now_ns: u64) {
+        self.flood.handle_registration(now_ns);
     }
 
     pub fn handle_network(&mut self, network: Arc<Network>) {

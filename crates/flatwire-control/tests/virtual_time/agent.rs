@@ -238,6 +238,8 @@ fn a_grant_is_reported_only_after_the_key_for_its_egress() {
 #[test]
 fn a_restarted_relay_is_reported_as_starting_before_its_links_are_up() {
     let (mut grid, _) = create_registered_grid();
+    // The first boot stays starting for 200 ms after its registration.
+    grid.run_for_ms(300);
     grid.relays[RELAY] = None;
     grid.notify_neighbors(RELAY, false);
     grid.run_for_ms(100);
