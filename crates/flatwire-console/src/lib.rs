@@ -1,1 +1,60 @@
 //! Prometheus metrics and the read-only web console.
+//!
+//! The collector polls the overlay at a bounded rate and fills a store. Scrapes and the overview
+//! read only that store. A browser's flow queries go to the overlay, under a rate limit of their own.
+
+mod collector;
+mod health;
+mod http;
+mod ledger;
+mod listener;
+mod metrics;
+mod overlay;
+mod rate_limit;
+mod store;
+#[cfg(test)]
+mod tests;
+
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+pub use overlay::Overlay;
+
+/// Default of [`ConsoleOptions::max_rate_kbps`]: just under the control share of a 2 Mbit/s link.
+pub const DEFAULT_MAX_RATE_KBPS: NonZeroU32 = NonZeroU32::new(96).unwrap();
+
+/// The settings of a console.
+#[derive(Clone, Debug)]
+pub struct ConsoleOptions {
+    pub listen_address: SocketAddr,
+    /// The DNS names that a request's `Host` header may have, besides `localhost`.
+    pub allowed_hosts: Vec<String>,
+    /// Limit on the mean traffic that the console causes inside cells, in kbit/s.
+    pub max_rate_kbps: NonZeroU32,
+}
+
+/// Collects from `overlay` and serves HTTP until the future is dropped. Calls `report_address`
+/// once it listens.
+///
+/// # Errors
+/// If `listen_address` cannot be bound, is a wildcard, or is or becomes the address of a link.
+pub async fn run_console(
+    overlay: impl Overlay,
+    options: ConsoleOptions,
+    report_address: impl FnOnce(SocketAddr),
+) -> anyhow::Result<()> {
+    let limits = rate_limit::RateLimits::new(options.max_rate_kbps);
+    let context = Arc::new(collector::Context::new(overlay, limits));
+    let serve_http = async {
+        let listener = listener::bind_listener(options.listen_address, &context.store).await?;
+        report_address(listener.local_addr()?);
+        let router = http::build_router(context.clone(), options.allowed_hosts);
+        Ok(axum::serve(listener, router).await?)
+    };
+    tokio::select! {
+        result = serve_http => result,
+        error = listener::wait_for_conflict(options.listen_address, &context.store) => Err(error),
+        () = collector::run_collector(&context) => Ok(()),
+    }
+}

@@ -6,6 +6,7 @@
 mod agent;
 pub mod fuzz;
 pub mod messages;
+pub mod monitor;
 pub mod operator;
 mod output;
 mod rate_limit;

@@ -10,6 +10,7 @@ use flatwire_model::{AdminState, Network};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::{PlannerReply, encode};
+use crate::monitor::{MonitorReply, MonitorRequest};
 
 /// A command for a planner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +33,8 @@ pub enum OperatorRequest {
     ListFlowsToDrain,
     /// For the leader. Answered with [`OperatorReply::Flows`]: all that the latest version closed.
     ListClosedFlows,
+    /// For the leader. Answered with [`OperatorReply::Monitor`].
+    Monitor(MonitorRequest),
 }
 
 /// A planner's answer to an [`OperatorRequest`].
@@ -52,6 +55,7 @@ pub enum OperatorReply {
         /// Each is `source/name`.
         names: Vec<String>,
     },
+    Monitor(MonitorReply),
 }
 
 /// Returns `next` with each relay and link marked as draining whose capacity depends on which of

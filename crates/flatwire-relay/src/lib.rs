@@ -14,6 +14,7 @@ mod operations;
 mod pacer;
 mod planner_socket;
 mod recent_log;
+mod report;
 
 pub use api::access::compute_fingerprint;
 pub use daemon::{check_config, run_relay};
@@ -22,3 +23,4 @@ pub use logging::start_logging;
 pub use management::ManagementClient;
 pub use operations::UpdateProgress;
 pub use recent_log::{LogCursor, LogPage};
+pub use report::{FlowLatency, RelayReport, TripCounters};

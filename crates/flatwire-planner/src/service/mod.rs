@@ -1,6 +1,7 @@
 //! The task that serves relays, and runs the [`Leader`](crate::leader::Leader) while Raft says that
 //! this planner leads.
 
+mod monitor;
 mod network_update;
 mod outages;
 mod tenure;
@@ -11,13 +12,14 @@ use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{
     LedgerVersion, PlannerReply, PlannerRequest, PlannerStatus, decode, encode,
 };
-use flatwire_control::operator::OperatorRequest;
+use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{NS_PER_MS, Network, PlannerId, RelayId};
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use monitor::answer_monitor_request;
 pub(crate) use network_update::NodeFiles;
 use network_update::{
     PendingUpdate, build_stage_commands, describe_network, list_closed_flows, list_flows_to_drain,
@@ -260,6 +262,15 @@ impl Service {
             }
             OperatorRequest::ListClosedFlows => Err(list_closed_flows(state)),
             OperatorRequest::ListFlowsToDrain => Err(list_flows_to_drain(state)),
+            OperatorRequest::Monitor(request) => {
+                let reply = answer_monitor_request(
+                    state,
+                    self.resources.id,
+                    &self.link_state.outages,
+                    &request,
+                );
+                Err(OperatorReply::Monitor(reply))
+            }
             OperatorRequest::CompleteNetwork { version } => {
                 Ok(vec![Command::CompleteNetwork { version }])
             }

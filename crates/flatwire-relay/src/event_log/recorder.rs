@@ -13,6 +13,7 @@ use jiff::Timestamp;
 
 use super::entry::{Entry, EventKind, EventStream, Fields};
 use super::writer::EntryQueue;
+use crate::report::DeliveryStatistics;
 
 /// How long after its bound a trip waits for its outcome.
 const OUTCOME_TIMEOUT_NS: u64 = NS_PER_S;
@@ -35,6 +36,7 @@ struct Client {
 }
 
 pub struct Recorder {
+    pub(crate) statistics: DeliveryStatistics,
     queue: EntryQueue,
     network: Arc<Network>,
     grants: HashMap<FlowId, Arc<Grant>>,
@@ -47,6 +49,7 @@ pub struct Recorder {
 impl Recorder {
     pub fn new(queue: EntryQueue, network: Arc<Network>) -> Self {
         let recorder = Self {
+            statistics: DeliveryStatistics::default(),
             queue,
             network,
             grants: HashMap::new(),
@@ -77,7 +80,10 @@ impl Recorder {
                 let is_new = previous.is_none_or(|previous| previous.version != grant.version);
                 (EventKind::Installed, is_new.then_some(grant))
             }
-            Instruction::Remove(flow) => (EventKind::Removed, self.grants.remove(&flow)),
+            Instruction::Remove(flow) => {
+                self.statistics.remove_flow(flow);
+                (EventKind::Removed, self.grants.remove(&flow))
+            }
             Instruction::Stop(_) => return,
         };
         if grant.is_some() {
@@ -126,6 +132,7 @@ impl Recorder {
             }
             RelayEvent::Rejected { flow, sequence, rejection } => {
                 let Some(grant) = self.find_trip_grant(flow) else { return };
+                self.statistics.count_trip_event(EventKind::Rejected);
                 let count = self.rejection_counts.entry(flow).or_default();
                 *count += 1;
                 if *count <= MAX_REJECTION_COUNT {
@@ -140,6 +147,9 @@ impl Recorder {
                 self.handle_receipt(flow, sequence, leg_index.into(), verdict)
             }
             RelayEvent::Deliver(ref message) => {
+                if let Some(grant) = self.grants.get(&message.flow) {
+                    self.statistics.record_delivery(now_ns, grant, message.origin_ns);
+                }
                 if let Some((grant, client)) =
                     self.find_trip_grant(message.flow).zip(self.clients.get(&connection))
                 {
@@ -249,12 +259,13 @@ impl Recorder {
     }
 
     fn record_outcome(
-        &self,
+        &mut self,
         event: EventKind,
         (_, destination, sequence): TripKey,
         grant: Arc<Grant>,
         age_ns: Option<u64>,
     ) {
+        self.statistics.count_trip_event(event);
         let fields =
             Fields { destination: Some(destination), age_ns, ..describe_message(grant, sequence) };
         self.push_entry(EventStream::Trips, event, fields);

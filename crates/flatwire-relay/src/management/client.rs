@@ -5,14 +5,15 @@ use std::time::Duration;
 use flatwire_client::{ConnectError, FlowInfo, RelayChannel};
 use flatwire_config::SignedNetwork;
 use flatwire_control::messages::PlannerStatus;
-use flatwire_model::Network;
+use flatwire_control::monitor::{MonitorReply, MonitorRequest};
+use flatwire_model::{FlowId, Network};
 use flatwire_node::RelayStatus;
 use serde::de::DeserializeOwned;
 
 use super::{FlowPage, ManagementRequest};
 use crate::event_log::{EventPage, EventQuery};
 use crate::operations::NetworkArchive;
-use crate::{LogCursor, LogPage, UpdateProgress};
+use crate::{FlowLatency, LogCursor, LogPage, RelayReport, UpdateProgress};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -43,6 +44,28 @@ impl ManagementClient {
     /// Returns the status of any relay.
     pub async fn get_relay_status(&self, relay: &str) -> Result<RelayStatus, ConnectError> {
         self.send_request(ManagementRequest::Status { relay: Some(relay.to_owned()) }).await
+    }
+
+    /// Returns the status and trip counters of any relay.
+    pub async fn get_relay_report(&self, relay: &str) -> Result<RelayReport, ConnectError> {
+        self.send_request(ManagementRequest::Report { relay: relay.to_owned() }).await
+    }
+
+    /// Returns the latency of `flow` at its egress `relay`.
+    pub async fn get_flow_latency(
+        &self,
+        relay: &str,
+        flow: FlowId,
+    ) -> Result<FlowLatency, ConnectError> {
+        self.send_request(ManagementRequest::FlowLatency { relay: relay.to_owned(), flow }).await
+    }
+
+    /// Sends a read-only query to the planner leader.
+    pub async fn query_ledger(
+        &self,
+        request: MonitorRequest,
+    ) -> Result<MonitorReply, ConnectError> {
+        self.send_request(ManagementRequest::Monitor { request }).await
     }
 
     /// Returns one planner's view of the Raft group and the ledger.

@@ -6,6 +6,8 @@ pub(crate) mod peer;
 use flatwire_control::messages::{
     Operation, OperationResult, PlannerReply, PlannerRequest, PlannerStatus,
 };
+use flatwire_control::monitor::MonitorRequest;
+use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_flow::api::FlowInfo;
 use flatwire_model::{FlowId, NS_PER_S, Principal, Role};
 use flatwire_node::{Query, QueryReply, RelayStatus};
@@ -16,8 +18,9 @@ pub use self::client::ManagementClient;
 use self::peer::{PeerRequest, query_peer};
 use crate::driver::SharedDriver;
 use crate::event_log::{EventKind, EventPage, EventQuery, read_event_page};
-use crate::operations::{get_update_progress, publish_network};
+use crate::operations::{call_leader, get_update_progress, publish_network};
 use crate::recent_log::{LogCursor, LogPage};
+use crate::report::{FlowLatency, RelayReport};
 
 const STATUS_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 const LOG_TIMEOUT_NS: u64 = 10 * NS_PER_S;
@@ -41,6 +44,12 @@ enum ManagementRequest {
     Events { relay: Option<String>, query: EventQuery },
     /// Answered with an [`UpdateProgress`](crate::UpdateProgress).
     UpdateProgress,
+    /// Answered with the [`RelayReport`] of `relay`.
+    Report { relay: String },
+    /// Answered with the [`FlowLatency`] of `flow` at the egress `relay`.
+    FlowLatency { relay: String, flow: FlowId },
+    /// Answered with the leader's [`MonitorReply`](flatwire_control::monitor::MonitorReply).
+    Monitor { request: MonitorRequest },
     /// Commits a compressed signed network.
     Publish {
         #[serde(with = "hex")]
@@ -58,6 +67,9 @@ impl ManagementRequest {
             | Self::ListFlows { .. }
             | Self::Logs { .. }
             | Self::Events { .. }
+            | Self::Report { .. }
+            | Self::FlowLatency { .. }
+            | Self::Monitor { .. }
             | Self::UpdateProgress => Role::Observer,
             Self::Publish { .. } => Role::Operator,
         }
@@ -132,6 +144,23 @@ async fn execute_request(
                 None => read_local_events(driver, query, usize::MAX).await,
             };
             run_blocking(move || encode_reply(&page.map_err(Status::failed_precondition)?)).await
+        }
+        ManagementRequest::Report { relay } => {
+            let report: RelayReport =
+                query_peer(driver, &relay, &PeerRequest::Report, STATUS_TIMEOUT_NS).await?;
+            encode_reply(&report)
+        }
+        ManagementRequest::FlowLatency { relay, flow } => {
+            let request = PeerRequest::FlowLatency(flow);
+            let latency: FlowLatency =
+                query_peer(driver, &relay, &request, STATUS_TIMEOUT_NS).await?;
+            encode_reply(&latency)
+        }
+        ManagementRequest::Monitor { request } => {
+            match call_leader(driver, &OperatorRequest::Monitor(request)).await {
+                Ok(OperatorReply::Monitor(reply)) => encode_reply(&reply),
+                _ => Err(Status::failed_precondition("no planner leader answered")),
+            }
         }
         ManagementRequest::UpdateProgress => encode_reply(&get_update_progress(driver).await?),
         ManagementRequest::Publish { archive, is_forced } => {

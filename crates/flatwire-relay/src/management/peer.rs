@@ -2,7 +2,7 @@
 
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{decode, encode};
-use flatwire_model::{PublicKey, RelayId};
+use flatwire_model::{FlowId, PublicKey, RelayId};
 use flatwire_node::{Query, QueryReply};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,7 @@ use super::{read_local_events, run_blocking};
 use crate::driver::SharedDriver;
 use crate::event_log::EventQuery;
 use crate::recent_log::{LogCursor, read_log_page};
+use crate::report::RelayReport;
 
 /// Most requests that wait for an answer. Further ones are dropped, and time out at their sender.
 const MAX_QUEUED_REQUEST_COUNT: usize = 256;
@@ -32,6 +33,8 @@ pub enum PeerRequest {
     /// Asks whether the key directory holds the private half of this key.
     HasKey(PublicKey),
     Events(EventQuery),
+    Report,
+    FlowLatency(FlowId),
 }
 
 /// Sends `request` to the relay `name` and decodes its reply.
@@ -97,6 +100,17 @@ async fn answer_peer_request(driver: &SharedDriver, request: Option<PeerRequest>
         }
         Some(PeerRequest::Events(query)) => {
             encode(&read_local_events(driver, query, MAX_EVENT_ROW_COUNT).await)
+        }
+        Some(PeerRequest::Report) => {
+            let driver = driver.lock();
+            encode(&RelayReport {
+                status: driver.get_status(),
+                trips: driver.recorder.statistics.trips,
+            })
+        }
+        Some(PeerRequest::FlowLatency(flow)) => {
+            let driver = driver.lock();
+            encode(&driver.recorder.statistics.get_latency(driver.clock.now_ns(), flow))
         }
         None => Vec::new(),
     }

@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tonic::Status;
 
+pub use self::planner::call_leader;
 pub use self::publish::{UpdateProgress, get_update_progress, publish_network};
 use crate::driver::SharedDriver;
 

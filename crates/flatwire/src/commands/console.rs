@@ -1,8 +1,40 @@
+//! `flatwire console`.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::process::ExitCode;
 
+use flatwire_console::{ConsoleOptions, DEFAULT_MAX_RATE_KBPS, run_console};
+
+use super::endpoint::connection::{RelayArguments, run_async};
+
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Serve Prometheus metrics and a read-only web console for the whole network
+    Console {
+        /// A loopback or site LAN address; whoever can connect to it can read everything
+        #[arg(long, value_name = "IP:PORT", env = "FLATWIRE_CONSOLE_LISTEN")]
+        #[arg(default_value = "127.0.0.1:9470")]
+        listen: SocketAddr,
+        /// A DNS name under which the console is reached; may be repeated
+        #[arg(long, value_name = "NAME", env = "FLATWIRE_CONSOLE_ALLOWED_HOST")]
+        #[arg(value_delimiter = ',')]
+        allowed_host: Vec<String>,
+        /// Limit on the traffic that the console causes inside cells, in kbit/s
+        #[arg(long, value_name = "N", env = "FLATWIRE_CONSOLE_MAX_RATE_KBPS")]
+        #[arg(default_value_t = DEFAULT_MAX_RATE_KBPS)]
+        max_rate_kbps: NonZeroU32,
+        #[command(flatten)]
+        relay: RelayArguments,
+    },
+}
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+    let Command::Console { listen, allowed_host, max_rate_kbps, relay } = command;
+    let options =
+        ConsoleOptions { listen_address: listen, allowed_hosts: allowed_host, max_rate_kbps };
+    let _log_guard = flatwire_relay::start_logging();
+    let print_address = |address| println!("Serving the console at http://{address}/");
+    run_async(async { run_console(relay.to_management_client()?, options, print_address).await })?;
+    Ok(ExitCode::SUCCESS)
 }

@@ -1,0 +1,82 @@
+// The flow search and the detail view of one flow.
+
+import {
+  createBadge, createBar, createCaption, createElement, createLink, createNote, createProperties, createRelayLink,
+  createTable, createTitle, createValue, fetchJson, formatCount, formatDuration, formatMilliseconds, formatQuery,
+} from "./elements.js";
+import { formatLinkName } from "./lists.js";
+
+/** These queries cross the overlay under a rate limit. */
+const QUERY_TIMEOUT_MS = 20000;
+
+export async function renderFlows({ topology }, parameters) {
+  const { rows, match_count: matchCount } = await fetchJson(`flows?${formatQuery(parameters)}`, QUERY_TIMEOUT_MS);
+  const [last, offset] = [rows.at(-1), Number(parameters.offset ?? 0) + rows.length];
+  const nextPage = last && { ...parameters, offset, after_state: last.state, after_class: last.class, after_flow: last.flow };
+  const content = [
+    createNote(
+      `${formatCount(matchCount)} found`,
+      parameters.relay && [" through ", createRelayLink(topology, parameters.relay)],
+      topology.links[parameters.link] && ` on ${formatLinkName(topology, parameters.link)}`,
+      ", worst first",
+    ),
+    createTable(["Flow", "Class", "State"], rows.map((row) => [
+      [createLink({ view: "flows", id: row.flow }, row.name), createCaption(`${row.source} → ${row.destinations.join(", ")}`)],
+      createValue(row.class),
+      createBadge(row.state),
+    ])),
+    nextPage && offset < matchCount && createNote(createLink(nextPage, "Next page")),
+  ];
+  return { content };
+}
+
+export async function renderFlow({ topology }, id) {
+  const flow = await fetchJson(`flows/${id}`, QUERY_TIMEOUT_MS);
+  const { spec, routes } = flow;
+  const content = [
+    createTitle(flow.name, flow.state),
+    createProperties({
+      Source: flow.source,
+      Class: spec.class,
+      Protection: spec.protection,
+      Contract: `${formatCount(1e9 / spec.message_interval_ns)} messages/s, ${formatCount(spec.max_message_bytes)} bytes, bursts of ${spec.burst_messages}`,
+      Bound: formatMilliseconds(flow.bound_ns),
+    }),
+    createElement("h3", {}, "Latency against the bound"),
+    createTable(["Egress", "Age of messages"], flow.egresses.map((egress) =>
+      [createRelayLink(topology, egress.relay), renderLatency(egress, flow.bound_ns)])),
+    createElement("h3", {}, "Routes"),
+    createTable(["Route", "State"], routes.map((route, index) =>
+      [renderRoute(topology, route, index), createBadge(route.is_in_service ? "in_service" : "down")])),
+  ];
+  const links = routes.flatMap((route, index) =>
+    route.paths.flat().map((direction) => ({ id: direction >> 1, className: getRouteClass(route, index) })));
+  return { content, selection: { links } };
+}
+
+const getRouteClass = (route, index) => (route.is_in_service ? `route-${index % 2}` : "down");
+
+function renderLatency({ latency, error }, boundNs) {
+  if (!latency) return [createBadge("unknown"), createCaption(error)];
+  if (!latency.message_count) return createCaption("no message delivered here yet");
+  const meanNs = latency.total_age_ns / latency.message_count;
+  return [
+    `maximum ${formatMilliseconds(latency.max_age_ns)} of ${formatMilliseconds(boundNs)}`,
+    createBar(latency.max_age_ns / boundNs),
+    createCaption(`mean ${formatMilliseconds(meanNs)} over ${formatCount(latency.message_count)}; `
+      + `last ${formatMilliseconds(latency.last_age_ns)}, ${formatDuration(latency.idle_ns / 1e9)} ago`),
+  ];
+}
+
+function renderRoute(topology, route, index) {
+  // A direction is twice its link's identifier plus the index of its sender.
+  const renderHop = (direction) => {
+    const link = topology.links[direction >> 1];
+    return [" → ", link ? createRelayLink(topology, link.relays[1 - (direction % 2)]) : "?"];
+  };
+  return [
+    createElement("i", { class: `line ${getRouteClass(route, index)}` }),
+    `to ${route.destination}`,
+    route.paths.map((path) => createCaption(createRelayLink(topology, route.ingress), path.map(renderHop))),
+  ];
+}

@@ -1,0 +1,88 @@
+// The tables of relays, links and planners. Each renderer returns `{content, selection}`.
+
+import {
+  createBadge, createBar, createCaption, createLink, createNote, createRelayLink, createTable, createValue,
+  formatCount, formatPercent, formatRate,
+} from "./elements.js";
+
+const PAGE_ROW_COUNT = 100;
+
+/** The states that are not healthy, worst first, with the CSS class of their summary. */
+export const PROBLEM_STATES = {
+  down: "down",
+  unreachable: "down",
+  degraded: "degraded",
+  not_ready: "degraded",
+  stale: "degraded",
+  draining: "degraded",
+  unknown: "unknown",
+};
+const SEVERITY_ORDER = Object.keys(PROBLEM_STATES).reverse();
+
+export function formatLinkName(topology, id) {
+  return topology.links[id].relays.map((relay) => topology.relays[relay].name).join(" – ");
+}
+
+/** Returns the reserved share of the link's fuller direction, or null if it is unknown. */
+export function getLinkLoad(overview, id) {
+  const [forward, reverse] = overview.reservations.slice(2 * id, 2 * id + 2);
+  return forward && reverse ? Math.max(forward[0], reverse[0]) : null;
+}
+
+export function createReservation(reservation, coverBps) {
+  if (!reservation) return createBadge("unknown");
+  return [createValue(`${formatPercent(reservation[0])} of ${formatRate(coverBps)}`), createBar(reservation[0])];
+}
+
+/** Filters and sorts `items` (`{names, state, load}`), and renders the page that `parameters` selects. */
+function renderPage(items, parameters, headings, renderRow) {
+  const text = (parameters.text ?? "").toLowerCase();
+  const matches = items.filter(({ names, state }) => state !== "removed" && names.some((name) => name.toLowerCase().includes(text)));
+  matches.sort((a, b) => SEVERITY_ORDER.indexOf(b.state) - SEVERITY_ORDER.indexOf(a.state) || (b.load ?? 0) - (a.load ?? 0));
+  const offset = Number(parameters.offset ?? 0);
+  const nextOffset = offset + PAGE_ROW_COUNT;
+  const content = [
+    createNote(`${formatCount(matches.length)} found, worst first`),
+    createTable(headings, matches.slice(offset, nextOffset).map(renderRow)),
+    nextOffset < matches.length && createNote(createLink({ ...parameters, offset: nextOffset }, "Next page")),
+  ];
+  return { content, selectedIds: text || parameters.site ? matches.map((item) => item.id) : [] };
+}
+
+export function renderRelays({ topology, overview }, parameters) {
+  const items = topology.relays
+    .map(({ name, site }, id) => ({ id, site, names: [name, topology.sites[site].name], state: overview.relay_states[id] }))
+    .filter(({ site }) => !parameters.site || site === Number(parameters.site));
+  const { content, selectedIds } = renderPage(items, parameters, ["Relay", "Site", "State"],
+    ({ id, site, state }) => [createRelayLink(topology, id), topology.sites[site].name, createBadge(state)]);
+  return { content, selection: { relays: selectedIds } };
+}
+
+export function renderLinks({ topology, overview }, parameters) {
+  const items = topology.links.map((link, id) => ({
+    id,
+    names: [formatLinkName(topology, id), ...link.shared_risk_groups],
+    state: overview.link_states[id],
+    load: getLinkLoad(overview, id),
+  }));
+  const { content, selectedIds } = renderPage(items, parameters, ["Link", "Cover reserved", "State"], ({ id, names, state, load }) => {
+    const [link, side] = [topology.links[id], overview.reservations[2 * id]?.[0] === load ? 0 : 1];
+    return [
+      [createLink({ view: "links", id }, names[0]), createCaption(`capacity ${formatRate(link.capacity_bps)}`)],
+      createReservation(overview.reservations[2 * id + side], link.cover_bps[side]),
+      createBadge(state),
+    ];
+  });
+  return { content, selection: { links: selectedIds.map((id) => ({ id, className: "route-0" })) } };
+}
+
+export function renderPlanners({ topology, overview }, parameters) {
+  const items = overview.planners.map((planner) => ({ ...planner, names: [planner.name] }));
+  return renderPage(items, parameters, ["Planner", "Relay", "Term", "Log index", "State"], ({ name, relay, status, state }) => [
+    name,
+    createRelayLink(topology, relay),
+    status ? formatCount(status.version.term) : "–",
+    status ? formatCount(status.version.log_index) : "–",
+    createBadge(state),
+  ]);
+}

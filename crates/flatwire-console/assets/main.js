@@ -1,0 +1,134 @@
+// Polling and navigation. The URL fragment holds the view and its filter as query parameters.
+
+import { renderLink, renderRelay } from "./details.js";
+import { createError, createNote, fetchJson, formatQuery, updateChildren } from "./elements.js";
+import { renderFlow, renderFlows } from "./flows.js";
+import { renderLinks, renderPlanners, renderRelays } from "./lists.js";
+import { NetworkMap } from "./map.js";
+import { renderSummary } from "./summary.js";
+
+const REFRESH_INTERVAL_MS = 2000;
+const FLOW_REFRESH_INTERVAL_MS = 5000;
+const INPUT_DEBOUNCE_MS = 300;
+const VIEWS = new Map([
+  ["flows", { renderList: renderFlows, renderDetail: renderFlow }],
+  ["relays", { renderList: renderRelays, renderDetail: renderRelay }],
+  ["links", { renderList: renderLinks, renderDetail: renderLink }],
+  ["planners", { renderList: renderPlanners }],
+]);
+
+const getElement = (id) => document.getElementById(id);
+const [panel, filterForm, banner] = ["panel", "filter", "banner"].map(getElement);
+const map = new NetworkMap(getElement("map"));
+/** `{topology, overview}` of one network version, or null before the first answer. */
+let model = null;
+let panelGeneration = 0;
+let panelTimer;
+let inputTimer;
+
+async function fetchModel() {
+  const overview = await fetchJson("overview");
+  if (model?.overview.is_connected && model.topology.version === overview.network_version) return { ...model, overview };
+  const topology = await fetchJson("topology");
+  const isConsistent = topology.version === overview.network_version && topology.relays.length === overview.relay_states.length;
+  if (!isConsistent) return fetchModel();
+  if (JSON.stringify(topology) !== JSON.stringify(model?.topology)) map.setTopology(topology);
+  return { topology, overview };
+}
+
+/** Returns `overview` with every state unknown. */
+function invalidateOverview(overview) {
+  const invalidateState = (state) => (state === "removed" ? state : "unknown");
+  return {
+    ...overview,
+    is_connected: false,
+    relay_states: overview.relay_states.map(invalidateState),
+    link_states: overview.link_states.map(invalidateState),
+    reservations: [],
+    planners: overview.planners.map((planner) => ({ ...planner, state: invalidateState(planner.state), status: null })),
+    flow_counts: null,
+  };
+}
+
+async function refreshOverview() {
+  const wasConnected = model?.overview.is_connected;
+  let problem = "";
+  try {
+    model = await fetchModel();
+    if (!model.overview.is_connected) problem = model.overview.connection_error ?? "the local relay does not answer";
+  } catch {
+    model &&= { ...model, overview: invalidateOverview(model.overview) };
+    problem = "the console does not answer";
+  }
+  setTimeout(refreshOverview, REFRESH_INTERVAL_MS);
+  banner.hidden = !problem;
+  updateChildren(banner, problem && `No current data: ${problem}`);
+  if (!model) return;
+  const { topology, overview } = model;
+  updateChildren(getElement("summary"), renderSummary(model));
+  map.setOverview(overview);
+  if (!problem) {
+    const [relay, time] = [topology.relays[overview.local_relay].name, new Date().toLocaleTimeString("en-GB")];
+    getElement("source").textContent = `Network version ${topology.version} · seen from ${relay} · updated ${time}`;
+  }
+  if (overview.is_connected !== wasConnected) refreshPanel();
+}
+
+function readParameters() {
+  const parameters = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  return VIEWS.has(parameters.view) ? parameters : { view: "flows" };
+}
+
+async function renderPanel(parameters) {
+  if (!model?.overview.is_connected) return { content: createNote("No current data.") };
+  const { renderList, renderDetail } = VIEWS.get(parameters.view);
+  try {
+    return await (parameters.id && renderDetail ? renderDetail(model, Number(parameters.id)) : renderList(model, parameters));
+  } catch (error) {
+    return { content: createError(`No current data: ${error.message}`) };
+  }
+}
+
+async function refreshPanel() {
+  clearTimeout(panelTimer);
+  const [generation, parameters] = [++panelGeneration, readParameters()];
+  // A hidden tab sends no query, and refreshes when it becomes visible.
+  const { content, selection } = document.hidden ? { content: createNote("Loading…") } : await renderPanel(parameters);
+  if (generation !== panelGeneration) return;
+  panelTimer = setTimeout(refreshPanel, parameters.view === "flows" ? FLOW_REFRESH_INTERVAL_MS : REFRESH_INTERVAL_MS);
+  updateChildren(panel, content);
+  map.setSelection(selection);
+}
+
+function showView() {
+  const parameters = readParameters();
+  for (const tab of document.querySelectorAll("nav a")) tab.setAttribute("aria-current", tab.dataset.view === parameters.view);
+  filterForm.hidden = "id" in parameters;
+  for (const field of filterForm.elements) {
+    field.value = parameters[field.name] ?? "";
+    field.hidden = field.name !== "text" && parameters.view !== "flows";
+  }
+  clearTimeout(inputTimer);
+  updateChildren(panel, createNote("Loading…"));
+  refreshPanel();
+}
+
+function applyFilter() {
+  const { view, relay, link, site } = readParameters();
+  const fields = Object.fromEntries(new FormData(filterForm));
+  history.replaceState(null, "", `#${formatQuery({ view, relay, link, site, ...fields })}`);
+  showView();
+}
+
+filterForm.addEventListener("submit", (event) => event.preventDefault());
+filterForm.addEventListener("input", () => {
+  clearTimeout(inputTimer);
+  inputTimer = setTimeout(applyFilter, INPUT_DEBOUNCE_MS);
+});
+getElement("zoom-in").addEventListener("click", () => map.applyZoom(1.6));
+getElement("zoom-out").addEventListener("click", () => map.applyZoom(1 / 1.6));
+getElement("zoom-reset").addEventListener("click", () => map.resetZoom());
+window.addEventListener("hashchange", showView);
+document.addEventListener("visibilitychange", refreshPanel);
+showView();
+refreshOverview();

@@ -1,0 +1,21 @@
+//! Serves the console for a synthetic grid of 1,000 relays and 100,000 flows, with one site down.
+
+mod overlay;
+
+use flatwire_console::{ConsoleOptions, Overlay, run_console};
+use flatwire_model::{RelayId, SiteId};
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    let overlay = overlay::SyntheticOverlay::generate(1_000, 100_000)?;
+    let relays = (0..overlay.network.relays.len()).map(RelayId::from_index);
+    let site_relays = relays.filter(|&relay| overlay.network.get_relay(relay).site == SiteId(40));
+    overlay.state.lock().crashed_relays.extend(site_relays);
+    let options = ConsoleOptions {
+        listen_address: ([127, 0, 0, 1], 0).into(),
+        allowed_hosts: Vec::new(),
+        // Ten times the default, which shortens the first polling cycle to a few seconds.
+        max_rate_kbps: 960.try_into()?,
+    };
+    run_console(overlay, options, |address| println!("http://{address}/")).await
+}

@@ -1,0 +1,164 @@
+//! A mock overlay on a generated topology. Routes and flow scans come from the production code;
+//! counters, reservations and latencies are made up. The first relay is the local one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use flatwire_admission::{Ledger, Outages, find_placement};
+use flatwire_control::ControlStatus;
+use flatwire_control::messages::{PlannerStatus, encode};
+use flatwire_control::monitor::{
+    Connectivity, FlowDetail, LinkReservation, MAX_RESERVATION_COUNT, MonitorReply, MonitorRequest,
+};
+use flatwire_model::{
+    DirectedLinkId, FlowId, Grant, LinkId, NS_PER_S, Network, PlannerId, RelayId,
+};
+use flatwire_proto::{LinkState, LinkStatistics};
+use flatwire_relay::{FlowLatency, LinkStatus, RelayReport, RelayStatus};
+use flatwire_scenario::generate::{GenerateOptions, generate_unsized_grid};
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::Overlay;
+
+#[derive(Default)]
+pub struct OverlayState {
+    pub crashed_relays: BTreeSet<RelayId>,
+    /// The names of the relays and planners whose queries fail although their links are up.
+    pub silent_nodes: BTreeSet<String>,
+    /// The encoded size of all replies that would cross a link.
+    pub reply_bytes: usize,
+}
+
+#[derive(Clone)]
+pub struct SyntheticOverlay {
+    pub network: Arc<Network>,
+    /// Indexed by flow identifier.
+    pub grants: Arc<[Arc<Grant>]>,
+    pub state: Arc<Mutex<OverlayState>>,
+}
+
+impl SyntheticOverlay {
+    pub fn generate(relay_count: usize, flow_count: u64) -> Result<Self> {
+        let options = GenerateOptions { relay_count, flow_scale: 0.02, ..Default::default() };
+        let (network, flows) = generate_unsized_grid(&options)?;
+        let network = Arc::new(network);
+        let (ledger, outages) = (Ledger::new(network.clone()), Outages::default());
+        let templates = Vec::from_iter(flows.iter().filter_map(|flow| {
+            Some((&flow.spec, find_placement(&ledger, &outages, &flow.spec).ok()?))
+        }));
+        let grants =
+            (0..flow_count).zip(templates.iter().cycle()).map(|(id, (spec, placement))| {
+                let name = format!("{}-{id}", spec.class);
+                Arc::new(placement.clone().into_grant(FlowId(id), name, (*spec).clone()))
+            });
+        Ok(Self { network, grants: grants.collect(), state: Arc::default() })
+    }
+
+    fn list_down_links(&self) -> BTreeSet<LinkId> {
+        let state = self.state.lock();
+        let ports = state.crashed_relays.iter().flat_map(|&id| &self.network.get_relay(id).ports);
+        ports.map(|direction| direction.to_link()).collect()
+    }
+
+    fn create_status(&self, id: RelayId) -> Result<RelayStatus> {
+        ensure!(!self.state.lock().crashed_relays.contains(&id), "relay {id} is down");
+        let (network, relay) = (&self.network, self.network.get_relay(id));
+        let links = relay.ports.iter().map(|&direction| LinkStatus {
+            neighbor: network.get_relay(network.get_receiver(direction)).name.clone(),
+            schedule: network.get_schedule(direction),
+            state: LinkState::InService,
+            statistics: LinkStatistics {
+                round_trip_ns: 2 * network.get_link(direction).latency_ns,
+                sent_cells: 86_400_000,
+                received_cells: 86_400_000,
+                max_lateness_ns: 400_000,
+                guaranteed_bytes: 1 << 30,
+                control_bytes: 1 << 26,
+                ..LinkStatistics::default()
+            },
+        });
+        let down_links = Vec::from_iter(self.list_down_links());
+        Ok(RelayStatus {
+            name: relay.name.clone(),
+            network_version: network.version,
+            uptime_ns: 86_400 * NS_PER_S,
+            leader: Some(network.planners[0].name.clone()),
+            links: links.collect(),
+            control: ControlStatus { incarnation: Some(1), down_links, ..Default::default() },
+            edge: Default::default(),
+        })
+    }
+
+    fn create_reservation(&self, direction: DirectedLinkId) -> LinkReservation {
+        let permille = 900 * 200 / (200 + u64::from(direction.0) * 7_919 % 3_001);
+        let cover_bytes_per_second = self.network.get_schedule(direction).wire_bps() / 8;
+        LinkReservation {
+            utilization_permille: permille as u16,
+            bytes_per_second: cover_bytes_per_second * permille / 4_000,
+        }
+    }
+
+    fn send_reply<T: Serialize>(&self, node: &str, reply: T) -> Result<T> {
+        let mut state = self.state.lock();
+        ensure!(!state.silent_nodes.contains(node), "{node} does not answer");
+        state.reply_bytes += encode(&reply).len();
+        Ok(reply)
+    }
+}
+
+impl Overlay for SyntheticOverlay {
+    async fn fetch_local_status(&self) -> Result<RelayStatus> {
+        self.create_status(RelayId(0))
+    }
+
+    async fn fetch_network(&self) -> Result<Network> {
+        Ok(Network::clone(&self.network))
+    }
+
+    async fn fetch_report(&self, relay: &str) -> Result<RelayReport> {
+        let status = self.create_status(self.network.find_relay(relay).expect("a known relay"))?;
+        self.send_reply(relay, RelayReport { status, trips: Default::default() })
+    }
+
+    async fn fetch_planner_status(&self, planner: &str) -> Result<PlannerStatus> {
+        let leader = Some(PlannerId(0));
+        self.send_reply(planner, PlannerStatus { leader, is_trusted: true, ..Default::default() })
+    }
+
+    async fn fetch_latency(&self, relay: &str, flow: FlowId) -> Result<FlowLatency> {
+        let age_ns = self.grants[flow.to_index()].bound_ns / 4;
+        let latency = FlowLatency {
+            message_count: 1_000,
+            total_age_ns: 1_000 * age_ns,
+            max_age_ns: age_ns * 3 / 2,
+            last_age_ns: age_ns,
+            idle_ns: NS_PER_S,
+        };
+        self.send_reply(relay, latency)
+    }
+
+    async fn query_leader(&self, request: MonitorRequest) -> Result<MonitorReply> {
+        let connectivity = Connectivity::new(&self.network, RelayId(0), self.list_down_links());
+        let reply = match request {
+            MonitorRequest::ScanFlows(scan) => {
+                let first_index = scan.cursor.map_or(0, |flow| flow.to_index() + 1);
+                let grants = self.grants[first_index..].iter().map(Arc::as_ref);
+                MonitorReply::Flows(scan.scan_grants(&self.network, grants, &connectivity))
+            }
+            MonitorRequest::GetFlow(flow) => {
+                let grant = self.grants.get(flow.to_index());
+                MonitorReply::Flow(grant.map(|grant| FlowDetail::new(grant, &connectivity)))
+            }
+            MonitorRequest::ListReservations { first_index } => {
+                let directions =
+                    self.network.iter_directions().skip(first_index).take(MAX_RESERVATION_COUNT);
+                MonitorReply::Reservations(
+                    directions.map(|id| self.create_reservation(id)).collect(),
+                )
+            }
+        };
+        self.send_reply(&self.network.planners[0].name, reply)
+    }
+}

@@ -1,0 +1,113 @@
+//! The states that both the metrics and the web console show. Only fresh data yields a healthy one.
+
+use flatwire_control::messages::PlannerStatus;
+use flatwire_control::monitor::LinkReservation;
+use flatwire_model::{AdminState, DirectedLinkId, FlowClass, LinkId, PlannerId, RelayId};
+use flatwire_relay::RelayReport;
+use serde::Serialize;
+
+use crate::store::{FlowCounts, Sample, Store};
+
+/// The classes in the order of [`FlowCounts`].
+pub const FLOW_CLASSES: [FlowClass; 5] =
+    [FlowClass::Trip, FlowClass::Alarm, FlowClass::Control, FlowClass::Telemetry, FlowClass::Other];
+
+/// The state of a relay, link or planner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::IntoStaticStr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Health {
+    /// No data is available.
+    Unknown,
+    /// A relay has links in service, but its last query failed or its report has expired.
+    Stale,
+    Unreachable,
+    Down,
+    /// A relay lacks its flows or a leader, or a planner has not passed its boot check.
+    NotReady,
+    Draining,
+    Up,
+    Leader,
+    Follower,
+    Removed,
+}
+
+impl Store {
+    /// Returns whether the local relay answers.
+    pub fn is_connected(&self) -> bool {
+        self.down_links.get_fresh().is_some()
+    }
+
+    fn read_sample<'a, T>(&self, sample: &'a Sample<T>) -> Option<&'a T> {
+        sample.get_fresh().filter(|_| self.is_connected())
+    }
+
+    pub fn get_report(&self, relay: RelayId) -> Option<&RelayReport> {
+        self.read_sample(&self.relays[relay.to_index()].report)
+    }
+
+    pub fn get_planner_status(&self, planner: PlannerId) -> Option<&PlannerStatus> {
+        self.read_sample(&self.planners[planner.to_index()])
+    }
+
+    pub fn get_flow_counts(&self) -> Option<&FlowCounts> {
+        self.read_sample(&self.flow_counts).filter(|_| self.find_leader().is_some())
+    }
+
+    pub fn get_reservation(&self, direction: DirectedLinkId) -> Option<LinkReservation> {
+        self.read_sample(&self.reservations)?.get(direction.to_index()).copied()
+    }
+
+    /// Returns the planner that reports itself as leader, if a majority of the planners agrees.
+    pub fn find_leader(&self) -> Option<PlannerId> {
+        let iter_members = || {
+            let planners = (0..self.planners.len()).map(PlannerId::from_index);
+            planners.filter(|id| self.network.planners[id.to_index()].state != AdminState::Removed)
+        };
+        let get_leader = |planner| self.get_planner_status(planner)?.leader;
+        iter_members().find(|&candidate| {
+            let votes = iter_members().filter(|&member| get_leader(member) == Some(candidate));
+            get_leader(candidate) == Some(candidate) && votes.count() * 2 > iter_members().count()
+        })
+    }
+
+    pub fn get_relay_health(&self, relay: RelayId) -> Health {
+        let entry = &self.relays[relay.to_index()];
+        let was_queried = entry.report.error.is_some() || entry.report.get_age().is_some();
+        match (self.network.get_relay(relay).state, self.get_report(relay)) {
+            (AdminState::Removed, _) => Health::Removed,
+            _ if !self.is_connected() => Health::Unknown,
+            _ if !entry.is_reachable => Health::Unreachable,
+            (_, None) if was_queried => Health::Stale,
+            (_, None) => Health::Unknown,
+            (_, Some(report)) if !report.status.is_ready() => Health::NotReady,
+            (AdminState::Draining, _) => Health::Draining,
+            (AdminState::Active, _) => Health::Up,
+        }
+    }
+
+    pub fn get_link_health(&self, id: LinkId) -> Health {
+        let link = &self.network.links[id.to_index()];
+        let is_observed =
+            link.relays.iter().any(|relay| self.relays[relay.to_index()].is_reachable);
+        match (link.state, self.down_links.get_fresh().filter(|_| is_observed)) {
+            (AdminState::Removed, _) => Health::Removed,
+            (_, None) => Health::Unknown,
+            (_, Some(down_links)) if down_links.contains(&id) => Health::Down,
+            (AdminState::Draining, _) => Health::Draining,
+            (AdminState::Active, _) => Health::Up,
+        }
+    }
+
+    pub fn get_planner_health(&self, planner: PlannerId) -> Health {
+        let has_failed = self.is_connected() && self.planners[planner.to_index()].error.is_some();
+        match (self.network.planners[planner.to_index()].state, self.get_planner_status(planner)) {
+            (AdminState::Removed, _) => Health::Removed,
+            (_, None) if has_failed => Health::Unreachable,
+            (_, None) => Health::Unknown,
+            (_, Some(status)) if !status.is_trusted => Health::NotReady,
+            _ if self.find_leader() == Some(planner) => Health::Leader,
+            _ => Health::Follower,
+        }
+    }
+}

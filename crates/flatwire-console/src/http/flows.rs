@@ -1,0 +1,204 @@
+//! Flow search and flow details, which query the overlay on demand.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use axum::extract::{Path, Query, State};
+use axum::http::{StatusCode, Uri};
+use axum::routing::get;
+use axum::{Json, Router};
+use flatwire_control::monitor::{FlowDetail, FlowFilter, FlowRank, FlowScan};
+use flatwire_model::{EndpointId, FlowClass, FlowId, FlowState, MAX_NAME_BYTES, Network, RelayId};
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared, join_all};
+use parking_lot::Mutex;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::Overlay;
+use crate::collector::Context;
+use crate::ledger::LedgerClient;
+
+/// Most distinct queries in progress.
+const MAX_PENDING_QUERY_COUNT: usize = 8;
+const CACHE_DURATION: Duration = Duration::from_secs(2);
+
+type HttpError = (StatusCode, String);
+type Reply = Result<Json<Value>, HttpError>;
+
+struct FlowService<O> {
+    context: Arc<Context<O>>,
+    /// Pending and recent queries, so that browsers that show the same view share one.
+    queries: Mutex<HashMap<Uri, Shared<BoxFuture<'static, Reply>>>>,
+}
+
+/// The rank of the last row of the previous page.
+#[derive(Deserialize)]
+struct PageStart {
+    after_state: Option<FlowState>,
+    after_class: Option<FlowClass>,
+    after_flow: Option<FlowId>,
+}
+
+impl PageStart {
+    fn to_rank(&self) -> Option<FlowRank> {
+        Some(FlowRank {
+            state: self.after_state?,
+            class: self.after_class?,
+            flow: self.after_flow?,
+        })
+    }
+}
+
+pub fn build_router(context: Arc<Context<impl Overlay>>) -> Router {
+    Router::new()
+        .route("/api/flows", get(list_flows))
+        .route("/api/flows/{flow}", get(get_flow))
+        .with_state(Arc::new(FlowService { context, queries: Mutex::default() }))
+}
+
+async fn list_flows<O: Overlay>(
+    State(service): State<Arc<FlowService<O>>>,
+    Query(filter): Query<FlowFilter>,
+    Query(start): Query<PageStart>,
+    uri: Uri,
+) -> Reply {
+    if filter.text.len() > MAX_NAME_BYTES {
+        return Err((StatusCode::BAD_REQUEST, format!("text exceeds {MAX_NAME_BYTES} bytes")));
+    }
+    let scan = FlowScan { filter, after_rank: start.to_rank(), ..FlowScan::default() };
+    service.share_query(uri, service.clone().search_flows(scan).boxed())?.await
+}
+
+async fn get_flow<O: Overlay>(
+    State(service): State<Arc<FlowService<O>>>,
+    Path(flow): Path<FlowId>,
+    uri: Uri,
+) -> Reply {
+    service.share_query(uri, service.clone().describe_flow(flow).boxed())?.await
+}
+
+impl<O: Overlay> FlowService<O> {
+    /// Starts `query` unless one for `uri` is pending or cached. It runs to completion even if the
+    /// browser disconnects, so that its replies are charged to the rate limit.
+    fn share_query(
+        self: &Arc<Self>,
+        uri: Uri,
+        query: BoxFuture<'static, Reply>,
+    ) -> Result<Shared<BoxFuture<'static, Reply>>, HttpError> {
+        let mut queries = self.queries.lock();
+        if let Some(query) = queries.get(&uri) {
+            return Ok(query.clone());
+        }
+        if queries.values().filter(|query| query.peek().is_none()).count()
+            >= MAX_PENDING_QUERY_COUNT
+        {
+            let message = format!("{MAX_PENDING_QUERY_COUNT} flow queries are in progress");
+            return Err((StatusCode::TOO_MANY_REQUESTS, message));
+        }
+        let query = query.shared();
+        queries.insert(uri.clone(), query.clone());
+        let (service, pending_query) = (self.clone(), query.clone());
+        tokio::spawn(async move {
+            let _ = pending_query.await;
+            tokio::time::sleep(CACHE_DURATION).await;
+            service.queries.lock().remove(&uri);
+        });
+        Ok(query)
+    }
+
+    /// A leader without a majority may still answer, from an outdated ledger.
+    fn create_ledger_client(&self) -> Result<LedgerClient<'_, O>, HttpError> {
+        let Context { overlay, limits, store } = &*self.context;
+        if store.read().find_leader().is_none() {
+            return Err(to_http_error(anyhow!("no planner leader is reachable")));
+        }
+        Ok(LedgerClient { overlay, limiter: &limits.browsers })
+    }
+
+    async fn search_flows(self: Arc<Self>, scan: FlowScan) -> Reply {
+        let result =
+            self.create_ledger_client()?.search_flows(scan).await.map_err(to_http_error)?;
+        let network = self.context.store.read().network.clone();
+        let rows = result.rows.iter().map(|row| {
+            let destinations = row.destinations.iter().map(|&id| get_endpoint_name(&network, id));
+            json!({
+                "flow": row.rank.flow,
+                "class": row.rank.class,
+                "state": row.rank.state,
+                "name": row.name,
+                "source": get_endpoint_name(&network, row.source),
+                "destinations": Value::from_iter(destinations),
+            })
+        });
+        let match_count: u32 = result.flow_counts.as_flattened().iter().sum();
+        Ok(Json(json!({ "match_count": match_count, "rows": Value::from_iter(rows) })))
+    }
+
+    async fn describe_flow(self: Arc<Self>, flow: FlowId) -> Reply {
+        let detail = self.create_ledger_client()?.fetch_flow(flow).await.map_err(to_http_error)?;
+        let detail =
+            detail.ok_or_else(|| (StatusCode::NOT_FOUND, format!("flow {flow} is not open")))?;
+        let (grant, network) = (&detail.grant, self.context.store.read().network.clone());
+        let egresses: BTreeSet<_> = grant.iter_routes().map(|route| route.egress).collect();
+        let egresses =
+            join_all(egresses.into_iter().map(|relay| self.describe_egress(relay, flow))).await;
+        Ok(Json(json!({
+            "name": grant.name,
+            "state": detail.state,
+            "source": get_endpoint_name(&network, grant.spec.source),
+            "spec": grant.spec,
+            "bound_ns": grant.bound_ns,
+            "routes": describe_routes(&network, &detail),
+            "egresses": egresses,
+        })))
+    }
+
+    async fn describe_egress(&self, relay: RelayId, flow: FlowId) -> Value {
+        let Context { overlay, limits, store } = &*self.context;
+        let name = {
+            let store = store.read();
+            let entry = store.relays.get(relay.to_index()).filter(|entry| entry.is_reachable);
+            entry.map(|_| store.network.get_relay(relay).name.clone())
+        };
+        let result = match name {
+            Some(name) => limits.browsers.run_query(overlay.fetch_latency(&name, flow)).await,
+            None => Err(anyhow!("the egress is unreachable")),
+        };
+        match result {
+            Ok(latency) => json!({ "relay": relay, "latency": latency }),
+            Err(error) => json!({ "relay": relay, "error": format!("{error:#}") }),
+        }
+    }
+}
+
+fn describe_routes(network: &Network, detail: &FlowDetail) -> Value {
+    let legs = detail.grant.legs.iter();
+    let routes = legs.flat_map(|leg| leg.routes.iter().map(|route| (leg.destination, route)));
+    Value::from_iter(routes.zip(&detail.routes_in_service).map(
+        |((destination, route), is_in_service)| {
+            let paths = route
+                .paths
+                .iter()
+                .map(|path| Value::from_iter(path.hops.iter().map(|hop| hop.direction.0)));
+            json!({
+                "destination": get_endpoint_name(network, destination),
+                "ingress": route.ingress,
+                "is_in_service": is_in_service,
+                "paths": Value::from_iter(paths),
+            })
+        },
+    ))
+}
+
+/// The leader can have a later network version than the local relay.
+fn get_endpoint_name(network: &Network, id: EndpointId) -> String {
+    let endpoint = network.endpoints.get(id.to_index());
+    endpoint.map_or_else(|| format!("#{id}"), |endpoint| endpoint.name.clone())
+}
+
+fn to_http_error(error: anyhow::Error) -> HttpError {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}"))
+}

@@ -1,0 +1,86 @@
+//! The JSON documents that are served from the store. Array indices are identifiers.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use flatwire_model::{LinkId, PlannerId, RelayId};
+use serde_json::{Value, json};
+
+use crate::health::FLOW_CLASSES;
+use crate::store::SharedStore;
+
+/// Returns what changes only with the network version.
+pub async fn get_topology(State(store): State<SharedStore>) -> Json<Value> {
+    let network = store.read().network.clone();
+    let relays =
+        network.relays.iter().map(|relay| json!({ "name": relay.name, "site": relay.site }));
+    let links = network.links.iter().map(|link| {
+        json!({
+            "relays": link.relays,
+            "capacity_bps": link.capacity_bps,
+            "cover_bps": link.schedules.map(|schedule| schedule.wire_bps()),
+            "latency_ns": link.latency_ns,
+            "shared_risk_groups": link.shared_risk_groups,
+        })
+    });
+    Json(json!({
+        "version": network.version,
+        "sites": network.sites,
+        "relays": Value::from_iter(relays),
+        "links": Value::from_iter(links),
+    }))
+}
+
+/// Returns the state of every element. An unknown quantity is `null`.
+pub async fn get_overview(State(store): State<SharedStore>) -> Json<Value> {
+    let store = store.read();
+    let network = &store.network;
+    let relays =
+        (0..network.relays.len()).map(|index| store.get_relay_health(RelayId::from_index(index)));
+    let links =
+        (0..network.links.len()).map(|index| store.get_link_health(LinkId::from_index(index)));
+    let reservations = network.iter_directions().map(|direction| {
+        let reservation = store.get_reservation(direction)?;
+        Some((f64::from(reservation.utilization_permille) / 1e3, reservation.bytes_per_second * 8))
+    });
+    let planners = network.planners.iter().enumerate().map(|(index, planner)| {
+        let id = PlannerId::from_index(index);
+        json!({
+            "name": planner.name,
+            "relay": planner.relay,
+            "state": store.get_planner_health(id),
+            "status": store.get_planner_status(id),
+        })
+    });
+    let flow_counts = store.get_flow_counts().map(|counts| {
+        Value::from_iter(FLOW_CLASSES.iter().zip(counts).map(|(class, [protected, degraded, down])| {
+            json!({ "class": class, "protected": protected, "degraded": degraded, "down": down })
+        }))
+    });
+    Json(json!({
+        "network_version": network.version,
+        "local_relay": store.local_relay,
+        "is_connected": store.is_connected(),
+        "connection_error": store.down_links.error,
+        "relay_states": Vec::from_iter(relays),
+        "link_states": Vec::from_iter(links),
+        "reservations": Vec::from_iter(reservations),
+        "planners": Value::from_iter(planners),
+        "flow_counts": flow_counts,
+    }))
+}
+
+/// Returns the relay's report, if it is fresh.
+pub async fn get_relay(
+    State(store): State<SharedStore>,
+    Path(relay): Path<RelayId>,
+) -> Result<Json<Value>, (StatusCode, String)> {
+    let store = store.read();
+    let entry = store.relays.get(relay.to_index());
+    let entry = entry.ok_or_else(|| (StatusCode::NOT_FOUND, format!("unknown relay {relay}")))?;
+    Ok(Json(json!({
+        "age_s": entry.report.get_age().map(|age| age.as_secs_f64()),
+        "error": entry.report.error,
+        "report": store.get_report(relay),
+    })))
+}

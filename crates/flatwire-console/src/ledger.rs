@@ -1,0 +1,63 @@
+//! Queries of the leader's ledger, assembled from bounded requests.
+
+use anyhow::{Result, bail};
+use flatwire_control::monitor::{
+    FlowDetail, FlowScan, FlowScanResult, LinkReservation, MAX_FLOW_ROW_COUNT,
+    MAX_RESERVATION_COUNT, MonitorReply, MonitorRequest,
+};
+use flatwire_model::FlowId;
+
+use crate::Overlay;
+use crate::rate_limit::RateLimiter;
+
+const UNEXPECTED_REPLY: &str = "the planner leader's reply does not match the request";
+
+pub struct LedgerClient<'a, O> {
+    pub overlay: &'a O,
+    pub limiter: &'a RateLimiter,
+}
+
+impl<O: Overlay> LedgerClient<'_, O> {
+    /// Repeats `scan` until it has covered every flow.
+    pub async fn search_flows(&self, mut scan: FlowScan) -> Result<FlowScanResult> {
+        let mut result = FlowScanResult::default();
+        loop {
+            match self.send_request(MonitorRequest::ScanFlows(scan.clone())).await? {
+                MonitorReply::Flows(step) => result.merge_step(step),
+                _ => bail!(UNEXPECTED_REPLY),
+            }
+            if result.next_cursor.is_none() {
+                return Ok(result);
+            }
+            scan.cursor = result.next_cursor;
+            // Later steps send only the rows that would displace one of a full page.
+            scan.before_rank = result.rows.get(MAX_FLOW_ROW_COUNT - 1).map(|row| row.rank);
+        }
+    }
+
+    pub async fn fetch_flow(&self, flow: FlowId) -> Result<Option<FlowDetail>> {
+        match self.send_request(MonitorRequest::GetFlow(flow)).await? {
+            MonitorReply::Flow(detail) => Ok(detail),
+            _ => bail!(UNEXPECTED_REPLY),
+        }
+    }
+
+    /// Returns the reservation of every link direction.
+    pub async fn fetch_reservations(&self) -> Result<Vec<LinkReservation>> {
+        let mut reservations = Vec::new();
+        loop {
+            let first_index = reservations.len();
+            match self.send_request(MonitorRequest::ListReservations { first_index }).await? {
+                MonitorReply::Reservations(page) => reservations.extend(page),
+                _ => bail!(UNEXPECTED_REPLY),
+            }
+            if reservations.len() - first_index < MAX_RESERVATION_COUNT {
+                return Ok(reservations);
+            }
+        }
+    }
+
+    async fn send_request(&self, request: MonitorRequest) -> Result<MonitorReply> {
+        self.limiter.run_query(self.overlay.query_leader(request)).await
+    }
+}

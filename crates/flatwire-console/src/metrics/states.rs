@@ -1,0 +1,112 @@
+//! The metrics that come from the link state and the planners.
+
+use std::fmt;
+
+use flatwire_model::{DirectedLinkId, FlowState, PlannerId, RelayId};
+
+use super::FamilyWriter;
+use crate::health::{FLOW_CLASSES, Health};
+use crate::store::Store;
+
+type LinkMetric = (&'static str, &'static str, fn(&Store, DirectedLinkId) -> Option<f64>);
+
+const LINK_METRICS: [LinkMetric; 5] = [
+    ("link_up", "Whether the link is in service; absent if unknown.", |store, direction| {
+        let health = store.get_link_health(direction.to_link());
+        (health != Health::Unknown).then_some(f64::from(health != Health::Down))
+    }),
+    ("link_capacity_bytes_per_second", "Leased capacity.", |store, direction| {
+        Some(store.network.get_link(direction).capacity_bps as f64 / 8.0)
+    }),
+    ("link_cover_bytes_per_second", "Wire rate of the schedule.", |store, direction| {
+        Some(store.network.get_schedule(direction).wire_bps() as f64 / 8.0)
+    }),
+    ("link_reserved_bytes_per_second", "Summed peak rate of the flows.", |store, direction| {
+        Some(store.get_reservation(direction)?.bytes_per_second as f64)
+    }),
+    ("link_reserved_ratio", "Reserved share of the cover, with bursts.", |store, direction| {
+        Some(f64::from(store.get_reservation(direction)?.utilization_permille) / 1e3)
+    }),
+];
+
+pub fn write_states(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
+    let (is_connected, version) = (store.is_connected(), store.network.version);
+    writer.write_gauge(
+        "console_connected",
+        "Whether the local relay answers.",
+        is_connected.into(),
+    )?;
+    if is_connected {
+        writer.write_gauge(
+            "network_version",
+            "Network version of the local relay.",
+            version as f64,
+        )?;
+        write_relays(writer, store)?;
+        write_links(writer, store)?;
+        write_planners(writer, store)?;
+        write_flows(writer, store)?;
+    }
+    Ok(())
+}
+
+fn write_relays(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
+    let relays = store.network.relays.iter().enumerate().filter_map(|(index, relay)| {
+        let health = store.get_relay_health(RelayId::from_index(index));
+        (health != Health::Removed).then_some((&*relay.name, health, &store.relays[index]))
+    });
+    let states = relays
+        .clone()
+        .map(|(name, health, _)| (vec![("relay", name), ("state", health.into())], 1.0));
+    writer.write_family("relay_state", "1 for the relay's current state.", states)?;
+    let ages = relays.filter_map(|(name, _, entry)| {
+        Some((vec![("relay", name)], entry.report.get_age()?.as_secs_f64()))
+    });
+    writer.write_family("relay_report_age_seconds", "Time since the relay last answered.", ages)
+}
+
+fn write_links(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
+    let network = &store.network;
+    for (name, help, get_value) in LINK_METRICS {
+        let directions = network
+            .iter_directions()
+            .filter(|direction| store.get_link_health(direction.to_link()) != Health::Removed);
+        let series = directions.filter_map(|direction| {
+            let [relay, neighbor] =
+                [network.get_sender(direction), network.get_receiver(direction)]
+                    .map(|relay| &*network.get_relay(relay).name);
+            Some((vec![("relay", relay), ("neighbor", neighbor)], get_value(store, direction)?))
+        });
+        writer.write_family(name, help, series)?;
+    }
+    Ok(())
+}
+
+fn write_planners(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
+    let states = store.network.planners.iter().enumerate().filter_map(|(index, planner)| {
+        let health = store.get_planner_health(PlannerId::from_index(index));
+        let labels = vec![("planner", &*planner.name), ("state", health.into())];
+        (health != Health::Removed).then_some((labels, 1.0))
+    });
+    writer.write_family("planner_state", "1 for the planner's current state.", states)?;
+    let has_leader = store.find_leader().is_some();
+    writer.write_gauge(
+        "planner_has_leader",
+        "Whether a majority follows one leader.",
+        has_leader.into(),
+    )
+}
+
+fn write_flows(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
+    let Some(flow_counts) = store.get_flow_counts() else { return Ok(()) };
+    let classes = FLOW_CLASSES.map(|class| class.to_string());
+    let states =
+        [FlowState::Protected, FlowState::Degraded, FlowState::Down].map(|state| state.to_string());
+    let series = classes.iter().zip(flow_counts).flat_map(|(class, counts)| {
+        let counts = states.iter().zip(counts);
+        counts.map(|(state, &count)| {
+            (vec![("class", class.as_str()), ("state", state)], count.into())
+        })
+    });
+    writer.write_family("flows", "Active flows in the ledger.", series)
+}

@@ -1,0 +1,111 @@
+//! The latest answers from the overlay.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flatwire_control::messages::PlannerStatus;
+use flatwire_control::monitor::{Connectivity, LinkReservation};
+use flatwire_model::{LinkId, Network, RelayId};
+use flatwire_relay::RelayReport;
+use parking_lot::RwLock;
+use tokio::time::Instant;
+
+pub type SharedStore = Arc<RwLock<Store>>;
+
+/// Flow counts, indexed by class and then by state.
+pub type FlowCounts = [[u32; 3]; 5];
+
+/// The result of a repeated query. The value is readable only while it is fresh.
+#[derive(Clone, Debug)]
+pub struct Sample<T> {
+    /// The answer to the last query, and its expiry time.
+    value: Option<(T, Instant)>,
+    success_time: Option<Instant>,
+    /// The cause, if the last query failed.
+    pub error: Option<String>,
+}
+
+impl<T> Default for Sample<T> {
+    fn default() -> Self {
+        Self { value: None, success_time: None, error: None }
+    }
+}
+
+impl<T> Sample<T> {
+    pub fn record_result(&mut self, result: anyhow::Result<T>, max_age: Duration) {
+        let now = Instant::now();
+        self.error = result.as_ref().err().map(|error| format!("{error:#}"));
+        self.success_time = result.is_ok().then_some(now).or(self.success_time);
+        self.value = result.ok().map(|value| (value, now + max_age));
+    }
+
+    pub fn get_fresh(&self) -> Option<&T> {
+        let (value, expiry_time) = self.value.as_ref()?;
+        (Instant::now() <= *expiry_time).then_some(value)
+    }
+
+    /// Returns the time since the last successful query.
+    pub fn get_age(&self) -> Option<Duration> {
+        self.success_time.map(|time| time.elapsed())
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct RelayEntry {
+    pub report: Sample<RelayReport>,
+    /// Whether links in service connect it to the local relay.
+    pub is_reachable: bool,
+    /// The start of the last query. `None` puts the relay first in the polling order.
+    pub query_time: Option<Instant>,
+    /// The encoded size of the last report.
+    pub report_bytes: Option<usize>,
+}
+
+/// The vectors are indexed by the identifiers of `network`.
+#[derive(Debug, Default)]
+pub struct Store {
+    pub network: Arc<Network>,
+    pub local_relay: Option<RelayId>,
+    /// The flooded link state, as the local relay has it.
+    pub down_links: Sample<BTreeSet<LinkId>>,
+    pub relays: Vec<RelayEntry>,
+    pub planners: Vec<Sample<PlannerStatus>>,
+    pub flow_counts: Sample<FlowCounts>,
+    /// Indexed by link direction. The leader's network may have more or fewer of them.
+    pub reservations: Sample<Vec<LinkReservation>>,
+}
+
+impl Store {
+    pub fn set_network(&mut self, network: Network) {
+        self.relays.resize_with(network.relays.len(), RelayEntry::default);
+        self.planners.resize_with(network.planners.len(), Sample::default);
+        self.network = Arc::new(network);
+    }
+
+    /// Recomputes reachability, and prioritizes the polling of the relays whose links changed.
+    pub fn set_link_state(
+        &mut self,
+        local_relay: RelayId,
+        down_links: BTreeSet<LinkId>,
+        max_age: Duration,
+    ) {
+        let previous = self.down_links.get_fresh().unwrap_or(&down_links);
+        let changes = previous.symmetric_difference(&down_links);
+        for link in changes.filter_map(|link| self.network.links.get(link.to_index())) {
+            for relay in link.relays {
+                self.relays[relay.to_index()].query_time = None;
+            }
+        }
+        let connectivity = Connectivity::new(&self.network, local_relay, down_links);
+        for (index, entry) in self.relays.iter_mut().enumerate() {
+            entry.is_reachable = connectivity.is_reachable(RelayId::from_index(index));
+            if !entry.is_reachable {
+                // The relay may restart, so its report must not be used when it reconnects.
+                (entry.report.value, entry.query_time) = (None, None);
+            }
+        }
+        self.local_relay = Some(local_relay);
+        self.down_links.record_result(Ok(connectivity.down_links), max_age);
+    }
+}

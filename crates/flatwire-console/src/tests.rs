@@ -1,0 +1,179 @@
+//! The collector in virtual time, against a mock overlay.
+
+#[path = "../examples/synthetic_grid/overlay.rs"]
+mod overlay;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flatwire_control::monitor::{FlowFilter, FlowRank, FlowScan};
+use flatwire_model::{DirectedLinkId, FlowState, PlannerId, RelayId, Route};
+use tokio::time::sleep;
+
+use self::overlay::SyntheticOverlay;
+use crate::DEFAULT_MAX_RATE_KBPS;
+use crate::collector::{Context, run_collector};
+use crate::health::Health;
+use crate::ledger::LedgerClient;
+use crate::listener::check_address;
+use crate::metrics::format_metrics;
+use crate::rate_limit::RateLimits;
+
+type TestContext = Arc<Context<SyntheticOverlay>>;
+
+fn create_context(relay_count: usize, flow_count: u64) -> TestContext {
+    let overlay = SyntheticOverlay::generate(relay_count, flow_count).unwrap();
+    Arc::new(Context::new(overlay, RateLimits::new(DEFAULT_MAX_RATE_KBPS)))
+}
+
+fn start_collector(context: &TestContext) -> tokio::task::JoinHandle<()> {
+    let context = context.clone();
+    tokio::spawn(async move { run_collector(&context).await })
+}
+
+async fn advance_seconds(seconds: u64) {
+    sleep(Duration::from_secs(seconds)).await;
+}
+
+fn count_relays(context: &TestContext, expected: Health) -> usize {
+    let store = context.store.read();
+    let relays = (0..store.relays.len()).map(RelayId::from_index);
+    relays.filter(|&relay| store.get_relay_health(relay) == expected).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_grid_stays_fresh_within_the_rate_limit() {
+    let context = create_context(1_000, 100_000);
+    start_collector(&context);
+    let mut first_cycle_s = None;
+    for elapsed_s in (10..=400).step_by(10) {
+        advance_seconds(10).await;
+        let reply_bytes = std::mem::take(&mut context.overlay.state.lock().reply_bytes);
+        let rate_kbps = reply_bytes * 8 / 10_000;
+        assert!(rate_kbps <= 72, "{rate_kbps} kbit/s of replies at {elapsed_s} s");
+        let is_complete = count_relays(&context, Health::Up) == 1_000
+            && context.store.read().get_reservation(DirectedLinkId(3_000)).is_some();
+        assert!(is_complete || first_cycle_s.is_none(), "data expired at {elapsed_s} s");
+        first_cycle_s = first_cycle_s.or(is_complete.then_some(elapsed_s));
+    }
+    println!("first cycle: {first_cycle_s:?} s");
+    assert!(first_cycle_s.is_some_and(|duration_s| duration_s <= 90));
+    let flow_counts = *context.store.read().get_flow_counts().unwrap();
+    assert_eq!(flow_counts.as_flattened().iter().sum::<u32>(), 100_000);
+
+    // Neither a crash nor a restart waits for the polling cycle.
+    let relay = RelayId(500);
+    context.overlay.state.lock().crashed_relays.insert(relay);
+    advance_seconds(2).await;
+    assert_eq!(context.store.read().get_relay_health(relay), Health::Unreachable);
+    assert!(context.store.read().get_report(relay).is_none());
+    context.overlay.state.lock().crashed_relays.clear();
+    advance_seconds(4).await;
+    assert_eq!(context.store.read().get_relay_health(relay), Health::Up);
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_relay_is_stale_and_has_no_counters() {
+    let context = create_context(24, 100);
+    start_collector(&context);
+    let name = &context.overlay.network.relays[9].name;
+    let uptime_series = format!("flatwire_relay_uptime_seconds{{relay=\"{name}\"}}");
+    advance_seconds(5).await;
+    assert!(format_metrics(context.store.clone()).contains(&uptime_series));
+
+    context.overlay.state.lock().silent_nodes.insert(name.clone());
+    advance_seconds(6).await;
+    let metrics = format_metrics(context.store.clone());
+    assert!(
+        metrics.contains(&format!("flatwire_relay_state{{relay=\"{name}\",state=\"stale\"}} 1"))
+    );
+    assert!(!metrics.contains(&uptime_series));
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_data_expires_when_the_collector_stops() {
+    let context = create_context(24, 100);
+    let collector = start_collector(&context);
+    advance_seconds(5).await;
+    assert_eq!(count_relays(&context, Health::Up), 24);
+
+    collector.abort();
+    advance_seconds(6).await;
+    assert_eq!(count_relays(&context, Health::Unknown), 24);
+    let metrics = format_metrics(context.store.clone());
+    let series = Vec::from_iter(metrics.lines().filter(|line| !line.starts_with('#')));
+    assert_eq!(series, ["flatwire_console_connected 0.0"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_without_a_majority_is_not_reported() {
+    let context = create_context(24, 100);
+    start_collector(&context);
+    advance_seconds(5).await;
+    assert_eq!(context.store.read().find_leader(), Some(PlannerId(0)));
+
+    let followers = context.overlay.network.planners[1..].iter();
+    context.overlay.state.lock().silent_nodes.extend(followers.map(|planner| planner.name.clone()));
+    advance_seconds(5).await;
+    let store = context.store.read();
+    assert_eq!(store.find_leader(), None);
+    assert_eq!(store.get_planner_health(PlannerId(1)), Health::Unreachable);
+    assert_eq!(store.get_flow_counts(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_list_each_impaired_flow_once_with_down_flows_first() {
+    let context = create_context(24, 20_000);
+    let SyntheticOverlay { network, grants, state } = &context.overlay;
+    let sources = grants.iter().map(|grant| &network.get_endpoint(grant.spec.source).home_relays);
+    let relay = sources.min_by_key(|homes| homes.len()).unwrap()[0];
+    let crashed_relays = [relay, grants[0].legs[0].routes[0].ingress];
+    state.lock().crashed_relays.extend(crashed_relays);
+
+    let ledger = LedgerClient { overlay: &context.overlay, limiter: &context.limits.browsers };
+    let filter = FlowFilter { is_impaired: true, ..FlowFilter::default() };
+    let mut ranks: Vec<FlowRank> = Vec::new();
+    loop {
+        let scan = FlowScan {
+            filter: filter.clone(),
+            after_rank: ranks.last().copied(),
+            ..FlowScan::default()
+        };
+        let rows = ledger.search_flows(scan).await.unwrap().rows;
+        if rows.is_empty() {
+            break;
+        }
+        ranks.extend(rows.iter().map(|row| row.rank));
+    }
+
+    let expected_grants = grants.iter().filter(|grant| {
+        let hops = grant.iter_routes().flat_map(Route::iter_hops);
+        hops.flat_map(|hop| network.get_link(hop.direction).relays)
+            .any(|relay| crashed_relays.contains(&relay))
+    });
+    let expected_flows = BTreeSet::from_iter(expected_grants.map(|grant| grant.flow));
+    assert_eq!(ranks.len(), expected_flows.len());
+    assert_eq!(BTreeSet::from_iter(ranks.iter().map(|rank| rank.flow)), expected_flows);
+    ranks.dedup_by_key(|rank| rank.state);
+    assert_eq!(
+        Vec::from_iter(ranks.iter().map(|rank| rank.state)),
+        [FlowState::Down, FlowState::Degraded]
+    );
+}
+
+#[test]
+fn wildcard_and_link_addresses_are_refused() {
+    let mut network = Arc::unwrap_or_clone(SyntheticOverlay::generate(6, 0).unwrap().network);
+    network.links[0].addresses =
+        Some(["192.0.2.1:7460", "192.0.2.2:7460"].map(|text| text.parse().unwrap()));
+    let is_accepted = |address: &str| check_address(address.parse().unwrap(), &network).is_ok();
+    for address in
+        ["0.0.0.0:80", "[::]:80", "192.0.2.1:80", "192.0.2.2:80", "[::ffff:192.0.2.1]:80"]
+    {
+        assert!(!is_accepted(address), "{address} was accepted");
+    }
+    for address in ["127.0.0.1:80", "[::1]:80", "192.0.2.3:80"] {
+        assert!(is_accepted(address), "{address} was refused");
+    }
+}

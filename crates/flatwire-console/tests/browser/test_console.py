@@ -1,0 +1,213 @@
+"""The console as an operator uses it."""
+
+import contextlib
+import re
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from console_harness import (
+    FLATWIRE,
+    REPOSITORY,
+    Cluster,
+    Prometheus,
+    open_page,
+    read_url,
+    save_screenshot,
+    start_process,
+    wait_until,
+)
+from playwright.sync_api import Locator, Page, expect
+
+SOUTH_RELAY = '<img src=x "south" \\1'
+POLL_FLOW = "<i poll"
+HEALTHY_ELEMENTS = (
+    ":is(#summary, #map, #panel) :is(.up, .protected, .in_service, .load-low)"
+)
+
+
+@pytest.fixture
+def stack() -> Iterator[contextlib.ExitStack]:
+    with contextlib.ExitStack() as exit_stack:
+        yield exit_stack
+
+
+def get_tile(page: Page, title: str) -> Locator:
+    return page.locator("#summary a", has_text=title)
+
+
+def expect_tile(page: Page, title: str, value: str, detail: str) -> None:
+    expect(get_tile(page, title).locator("strong, span")).to_have_text([value, detail])
+
+
+def get_rows(page: Page) -> Locator:
+    return page.locator("#panel tbody tr")
+
+
+def check_healthy_cluster(page: Page, prometheus: Prometheus) -> None:
+    expect(get_tile(page, "Relays up")).to_contain_text("6 / 6")
+    expect(get_tile(page, "Links up")).to_contain_text("6 / 6")
+    expect_tile(page, "Planners up", "3 / 3", "no faults")
+    expect(get_tile(page, "Protected flows")).to_contain_text("2 / 2")
+    expect(get_tile(page, "Cover reserved")).to_contain_text(re.compile(r"[1-9]\d*%of"))
+    page.get_by_label("Search").fill("BREAK")
+    expect(get_rows(page)).to_have_text([re.compile("line-7.*protected")])
+    page.get_by_role("link", name="line-7").click()
+    expect(page.locator("#panel")).to_contain_text("west-1 → north-1 → east-1")
+    expect(page.locator("#panel")).to_contain_text(f"west-2 → {SOUTH_RELAY} → east-2")
+    # The emulated links alone take 2 ms.
+    expect(page.locator("#panel")).to_contain_text(
+        re.compile(r"maximum ([2-9]|\d\d+)\.\d\sms of 200\.0")
+    )
+    save_screenshot(page, "cluster-flow")
+
+    rules = (REPOSITORY / "packaging/prometheus/alerts.yml").read_text()
+    rule_metrics = set(re.findall(r"flatwire_(?!gateway)\w+", rules))
+    wait_until(
+        lambda: rule_metrics <= prometheus.query_labels('{job="flatwire"}', "__name__")
+    )
+    wait_until(
+        lambda: prometheus.query_labels("flatwire_trips_confirmed_total > 0", "relay")
+    )
+
+
+def check_relay_crash(page: Page, prometheus: Prometheus) -> None:
+    expect(page.locator("#panel h2 .badge")).to_have_text("degraded")
+    expect(page.locator("#map .selection.down")).not_to_have_count(0)
+    expect_tile(page, "Relays up", "5 / 6", "1 unreachable")
+    expect(get_tile(page, "Protected flows")).to_contain_text("1 down, 1 degraded")
+    expect(page.locator("#map .link.down")).to_have_count(2)
+    get_tile(page, "Protected flows").click()
+    expect(get_rows(page)).to_have_text(
+        [re.compile(f"{POLL_FLOW}.*down"), re.compile("line-7.*degraded")]
+    )
+    save_screenshot(page, "cluster-crash")
+    page.locator("#map .relay.unreachable", has_text=SOUTH_RELAY).click()
+    expect(page.locator("#panel h2")).to_have_text(f"{SOUTH_RELAY}unreachable")
+    expect(page.locator("#panel")).to_contain_text("No current report")
+    expect(page.locator("main :is(img, b)")).to_have_count(0)
+
+    for alert, label, expected in [
+        ("RelayUnreachable", "relay", SOUTH_RELAY),
+        ("LinkDown", "neighbor", SOUTH_RELAY),
+        ("FlowsDegraded", "class", "trip"),
+        ("FlowsDown", "class", "control"),
+    ]:
+        wait_for_alert(prometheus, alert, label, expected)
+    assert SOUTH_RELAY not in prometheus.query_labels(
+        "flatwire_relay_uptime_seconds", "relay"
+    )
+
+
+def wait_for_alert(
+    prometheus: Prometheus, alert: str, label: str, expected: str
+) -> None:
+    """Waits until the alert is pending or firing."""
+    expression = f'ALERTS{{alertname="Flatwire{alert}"}}'
+    wait_until(lambda: expected in prometheus.query_labels(expression, label))
+
+
+def check_console_stop(page: Page, console: subprocess.Popen[str]) -> None:
+    expect(page.locator(HEALTHY_ELEMENTS)).not_to_have_count(0)
+    console.terminate()
+    expect(page.get_by_role("alert")).to_contain_text("the console does not answer")
+    expect(page.locator(HEALTHY_ELEMENTS)).to_have_count(0)
+
+
+def test_real_cluster_through_crashes(
+    stack: contextlib.ExitStack, tmp_path: Path
+) -> None:
+    cluster = Cluster(stack, tmp_path / "cluster")
+    relay_option = f"--relay={cluster.summary['relays']['west-1']['socket']}"
+    console = start_process(FLATWIRE, "console", "--listen=127.0.0.1:0", relay_option)
+    url = read_url(stack.enter_context(console))
+    prometheus = Prometheus(stack, tmp_path / "prometheus", url)
+    for flow in [
+        ("line-7", "--to=breaker", "--class=trip"),
+        (POLL_FLOW, "--to=meter", "--class=control"),
+    ]:
+        cluster.run_until_success(
+            "protection", "flow", "open", "--deadline-ms=200", *flow
+        )
+    stack.enter_context(
+        start_process(FLATWIRE, "receive", *cluster.get_endpoint_options("breaker"))
+    )
+    cluster.run_until_success("protection", "send", "line-7", "OPEN", "CLOSE", "OPEN")
+
+    with open_page(url) as page:
+        check_healthy_cluster(page, prometheus)
+        assert page.request.post(f"{url}api/flows").status == 405
+        assert page.request.get(f"{url}api/flows/999").status == 404
+        assert page.request.get(f"{url}api/flows?text={'x' * 129}").status == 400
+        assert page.request.get(url, headers={"Host": "console.invalid"}).status == 403
+
+        cluster.crash_node("relays", SOUTH_RELAY)
+        check_relay_crash(page, prometheus)
+
+        # No relay is left to report the link inside the site, which the new flow uses.
+        cluster.run_until_success("breaker", "flow", "open", "interlock", "--to=recorder", "--class=alarm", "--deadline-ms=200")
+        expect(get_tile(page, "Protected flows")).to_contain_text("1 / 3")
+        cluster.crash_node("relays", "east-1")
+        cluster.crash_node("relays", "east-2")
+        expect_tile(page, "Protected flows", "0 / 3", "3 down")
+        expect(get_tile(page, "Links up")).to_contain_text("3 down, 1 unknown")
+
+        cluster.crash_node("planners", "north")
+        expect_tile(page, "Planners up", "1 / 3", "no leader")
+        expect(get_tile(page, "Protected flows")).to_contain_text("no current data")
+        get_tile(page, "Protected flows").click()
+        expect(page.locator("#panel")).to_contain_text(
+            "No current data: no planner leader"
+        )
+        wait_for_alert(prometheus, "NoPlannerLeader", "severity", "critical")
+
+        cluster.crash_node("relays", "west-1")
+        expect(page.get_by_role("alert")).to_contain_text("is unreachable")
+        expect(page.locator(HEALTHY_ELEMENTS)).to_have_count(0)
+        save_screenshot(page, "cluster-disconnected")
+        wait_for_alert(prometheus, "ConsoleDisconnected", "severity", "critical")
+
+
+def test_grid_of_1000_relays(stack: contextlib.ExitStack) -> None:
+    console = stack.enter_context(
+        start_process(REPOSITORY / "target/debug/examples/synthetic_grid")
+    )
+    with open_page(read_url(console)) as page:
+        expect(page.locator("#map .relay")).to_have_count(1000)
+        expect(page.locator("#panel")).to_contain_text("100,000 found")
+        expect(get_rows(page)).to_have_count(50)
+        expect(get_rows(page).first).to_contain_text("down")
+        expect(page.locator("#map .relay.unknown")).to_have_count(0)
+        expect(get_tile(page, "Cover reserved")).to_contain_text("%")
+        save_screenshot(page, "large-overview")
+
+        first_row_text = get_rows(page).first.text_content() or ""
+        page.get_by_role("link", name="Next page").click()
+        expect(get_rows(page).first).not_to_have_text(first_row_text)
+        page.get_by_label("Search").fill("-99999")
+        expect(get_rows(page)).to_have_count(1)
+        page.get_by_label("Search").fill("trip-0")
+        page.get_by_role("link", name="trip-0", exact=True).click()
+        expect(page.locator("#map .selection.route-1")).not_to_have_count(0)
+        save_screenshot(page, "large-flow")
+
+        get_tile(page, "Links up").click()
+        expect(get_rows(page)).to_have_count(100)
+        expect(get_rows(page).first).to_contain_text("down")
+        page.get_by_label("Zoom in").click(click_count=2)
+        expect(page.locator("#map text:visible")).to_have_count(
+            page.locator("#map .site").count()
+        )
+        save_screenshot(page, "large-links")
+
+        get_tile(page, "Relays up").click()
+        get_rows(page).filter(
+            has=page.locator(".up"), has_not_text="capacity"
+        ).first.get_by_role("link").click()
+        expect(page.locator("#panel")).to_contain_text("Uptime")
+        expect(page.locator("#map .selection")).to_be_in_viewport()
+        save_screenshot(page, "large-relay")
+        page.get_by_role("link", name="Flows through this relay").click()
+        expect(page.locator("#panel")).to_contain_text("found through")
+        check_console_stop(page, console)

@@ -1,0 +1,259 @@
+//! Read-only queries of the ledger for monitoring.
+//!
+//! A copy of the ledger is too large for a slow link, so the leader evaluates the filter. Each
+//! request covers a bounded range, so that it does not delay admission or repair.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use flatwire_model::{
+    AdminState, EndpointId, FlowClass, FlowId, FlowState, Grant, LinkId, Network, RelayId, Route,
+};
+use serde::{Deserialize, Serialize};
+
+/// Most flows that one [`FlowScan`] examines.
+pub const MAX_SCANNED_FLOW_COUNT: usize = 8_192;
+/// Most rows in one [`FlowScanResult`].
+pub const MAX_FLOW_ROW_COUNT: usize = 50;
+/// Most link directions in one [`MonitorReply::Reservations`].
+pub const MAX_RESERVATION_COUNT: usize = 256;
+
+/// A query for the leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MonitorRequest {
+    ScanFlows(FlowScan),
+    GetFlow(FlowId),
+    /// Lists the reservations of consecutive link directions.
+    ListReservations {
+        first_index: usize,
+    },
+}
+
+/// The answer to the [`MonitorRequest`] variant at the same position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MonitorReply {
+    Flows(FlowScanResult),
+    /// `None` unless the flow is active.
+    Flow(Option<FlowDetail>),
+    Reservations(Vec<LinkReservation>),
+}
+
+/// The capacity that is booked on one link direction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkReservation {
+    /// The largest ratio of demand to supply over all window lengths.
+    pub utilization_permille: u16,
+    /// The summed peak rate of the booked records.
+    pub bytes_per_second: u64,
+}
+
+/// The part of the network that one relay knows to be working.
+#[derive(Clone, Debug)]
+pub struct Connectivity {
+    pub down_links: BTreeSet<LinkId>,
+    reachable_relays: Vec<bool>,
+}
+
+impl Connectivity {
+    /// Finds the relays that `observer` reaches without `down_links`.
+    pub fn new(network: &Network, observer: RelayId, down_links: BTreeSet<LinkId>) -> Self {
+        let mut reachable_relays = vec![false; network.relays.len()];
+        let mut stack = vec![observer];
+        while let Some(relay) = stack.pop() {
+            if !std::mem::replace(&mut reachable_relays[relay.to_index()], true) {
+                let directions = network.get_relay(relay).ports.iter().filter(|&&direction| {
+                    network.get_link(direction).state != AdminState::Removed
+                        && !down_links.contains(&direction.to_link())
+                });
+                stack.extend(directions.map(|&direction| network.get_receiver(direction)));
+            }
+        }
+        Self { down_links, reachable_relays }
+    }
+
+    /// Returns whether links in service connect `relay` to the observer.
+    pub fn is_reachable(&self, relay: RelayId) -> bool {
+        self.reachable_relays.get(relay.to_index()) == Some(&true)
+    }
+
+    /// No relay advertises a link between two failed relays as down, hence the reachability test.
+    fn is_in_service(&self, route: &Route) -> bool {
+        self.is_reachable(route.ingress)
+            && route.iter_hops().all(|hop| !self.down_links.contains(&hop.direction.to_link()))
+    }
+}
+
+/// An active flow and the state of its routes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowDetail {
+    pub grant: Arc<Grant>,
+    pub state: FlowState,
+    /// Whether each of [`Grant::iter_routes`] is in service.
+    pub routes_in_service: Vec<bool>,
+}
+
+impl FlowDetail {
+    /// Describes `grant` as the observer of `connectivity` sees it.
+    pub fn new(grant: &Arc<Grant>, connectivity: &Connectivity) -> Self {
+        Self {
+            grant: grant.clone(),
+            state: compute_flow_state(grant, connectivity),
+            routes_in_service: grant
+                .iter_routes()
+                .map(|route| connectivity.is_in_service(route))
+                .collect(),
+        }
+    }
+}
+
+/// Conditions that a flow must all meet. The default matches every flow.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FlowFilter {
+    /// A substring of the name of the flow or of one of its endpoints, in any letter case.
+    pub text: String,
+    pub class: Option<FlowClass>,
+    /// Requires the flow to be degraded or down.
+    pub is_impaired: bool,
+    /// A relay on one of the routes.
+    pub relay: Option<RelayId>,
+    /// A link on one of the routes.
+    pub link: Option<LinkId>,
+}
+
+impl FlowFilter {
+    fn matches_routes(&self, network: &Network, grant: &Grant) -> bool {
+        let iter_directions =
+            || grant.iter_routes().flat_map(Route::iter_hops).map(|hop| hop.direction);
+        self.link.is_none_or(|link| iter_directions().any(|direction| direction.to_link() == link))
+            && self.relay.is_none_or(|relay| {
+                grant.iter_routes().any(|route| route.ingress == relay)
+                    || iter_directions().any(|direction| network.get_receiver(direction) == relay)
+            })
+    }
+}
+
+/// The sort key of a listing: the worst state first, then by class priority, then the oldest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowRank {
+    pub state: FlowState,
+    pub class: FlowClass,
+    pub flow: FlowId,
+}
+
+impl FlowRank {
+    fn to_key(self) -> impl Ord {
+        (Reverse(self.state as u8), self.class, self.flow)
+    }
+}
+
+/// One line of a listing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowRow {
+    pub rank: FlowRank,
+    pub name: String,
+    pub source: EndpointId,
+    pub destinations: Vec<EndpointId>,
+}
+
+/// One step of a search through the active flows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowScan {
+    pub filter: FlowFilter,
+    /// The scan starts past this flow.
+    pub cursor: Option<FlowId>,
+    /// Exclusive lower limit on the ranks of the rows.
+    pub after_rank: Option<FlowRank>,
+    /// Exclusive upper limit on the ranks of the rows.
+    pub before_rank: Option<FlowRank>,
+    /// Requests no rows.
+    pub is_count_only: bool,
+}
+
+/// The flows in the scanned range that match the filter.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowScanResult {
+    /// Indexed by [`FlowClass`], then [`FlowState`]. The limits on rank do not apply.
+    pub flow_counts: [[u32; 3]; 5],
+    /// The first rows in rank order.
+    pub rows: Vec<FlowRow>,
+    /// The cursor of the next step, unless the search is complete.
+    pub next_cursor: Option<FlowId>,
+}
+
+impl FlowScanResult {
+    /// Adds the result of the next step.
+    pub fn merge_step(&mut self, step: Self) {
+        let totals = self.flow_counts.as_flattened_mut().iter_mut();
+        totals.zip(step.flow_counts.as_flattened()).for_each(|(total, count)| *total += count);
+        self.rows.extend(step.rows);
+        self.rows.sort_by_key(|row| row.rank.to_key());
+        self.rows.truncate(MAX_FLOW_ROW_COUNT);
+        self.next_cursor = step.next_cursor;
+    }
+}
+
+impl FlowScan {
+    /// Evaluates the step on `grants`: the active flows past `cursor`, in order of identifier.
+    pub fn scan_grants<'a>(
+        &self,
+        network: &Network,
+        mut grants: impl Iterator<Item = &'a Grant>,
+        connectivity: &Connectivity,
+    ) -> FlowScanResult {
+        let (filter, text) = (&self.filter, self.filter.text.to_lowercase());
+        let (mut result, mut matches) = (FlowScanResult::default(), Vec::new());
+        for grant in grants.by_ref().take(MAX_SCANNED_FLOW_COUNT) {
+            result.next_cursor = Some(grant.flow);
+            let class = grant.spec.class;
+            if filter.class.is_some_and(|expected| expected != class)
+                || !matches_text(network, grant, &text)
+                || !filter.matches_routes(network, grant)
+            {
+                continue;
+            }
+            let state = compute_flow_state(grant, connectivity);
+            if filter.is_impaired && state == FlowState::Protected {
+                continue;
+            }
+            result.flow_counts[class as usize][state as usize] += 1;
+            let rank = FlowRank { state, class, flow: grant.flow };
+            if self.is_listed(rank) {
+                matches.push((rank, grant));
+            }
+        }
+        result.next_cursor = grants.next().and(result.next_cursor);
+        matches.sort_unstable_by_key(|(rank, _)| rank.to_key());
+        let rows = matches.into_iter().take(MAX_FLOW_ROW_COUNT).map(|(rank, grant)| FlowRow {
+            rank,
+            name: grant.name.clone(),
+            source: grant.spec.source,
+            destinations: grant.spec.destinations.clone(),
+        });
+        FlowScanResult { rows: rows.collect(), ..result }
+    }
+
+    fn is_listed(&self, rank: FlowRank) -> bool {
+        !self.is_count_only
+            && self.after_rank.is_none_or(|limit| rank.to_key() > limit.to_key())
+            && self.before_rank.is_none_or(|limit| rank.to_key() < limit.to_key())
+    }
+}
+
+fn matches_text(network: &Network, grant: &Grant, lowercase_text: &str) -> bool {
+    let endpoints = grant.spec.destinations.iter().chain([&grant.spec.source]);
+    let mut names = endpoints.map(|&id| &network.get_endpoint(id).name).chain([&grant.name]);
+    lowercase_text.is_empty() || names.any(|name| name.to_lowercase().contains(lowercase_text))
+}
+
+fn compute_flow_state(grant: &Grant, connectivity: &Connectivity) -> FlowState {
+    let is_in_service = |route| connectivity.is_in_service(route);
+    if grant.has_all_routes() && grant.iter_routes().all(is_in_service) {
+        FlowState::Protected
+    } else if grant.legs.iter().all(|leg| leg.routes.iter().any(is_in_service)) {
+        FlowState::Degraded
+    } else {
+        FlowState::Down
+    }
+}

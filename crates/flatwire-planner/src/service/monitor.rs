@@ -1,0 +1,42 @@
+//! Serves the console's read-only queries.
+
+use flatwire_admission::Outages;
+use flatwire_control::monitor::{
+    Connectivity, FlowDetail, LinkReservation, MAX_RESERVATION_COUNT, MonitorReply, MonitorRequest,
+};
+use flatwire_model::{NodeId, PlannerId};
+
+use crate::ledger::{FlowPhase, FlowRecord, LedgerState};
+
+pub(super) fn answer_monitor_request(
+    state: &LedgerState,
+    planner: PlannerId,
+    outages: &Outages,
+    request: &MonitorRequest,
+) -> MonitorReply {
+    let is_active = |record: &&FlowRecord| record.phase == FlowPhase::Active;
+    let network = state.get_network();
+    let down_links = outages.directions.iter().map(|direction| direction.to_link());
+    let observer = network.get_host_relay(NodeId::Planner(planner));
+    let connectivity = Connectivity::new(network, observer, down_links.collect());
+    match request {
+        MonitorRequest::ScanFlows(scan) => {
+            let records = state.iter_flows_after(scan.cursor).filter(is_active);
+            let grants = records.map(|record| &*record.grant);
+            MonitorReply::Flows(scan.scan_grants(network, grants, &connectivity))
+        }
+        MonitorRequest::GetFlow(flow) => {
+            let record = state.get_flow(*flow).filter(is_active);
+            MonitorReply::Flow(record.map(|record| FlowDetail::new(&record.grant, &connectivity)))
+        }
+        MonitorRequest::ListReservations { first_index } => {
+            let links = state.get_links();
+            let directions = network.iter_directions().skip(*first_index);
+            let reservations = directions.map(|direction| LinkReservation {
+                utilization_permille: (links.compute_utilization(direction) * 1e3).ceil() as u16,
+                bytes_per_second: links.get_booked_bytes_per_second(direction),
+            });
+            MonitorReply::Reservations(reservations.take(MAX_RESERVATION_COUNT).collect())
+        }
+    }
+}

@@ -1,0 +1,258 @@
+# Run with: promtool test rules alerts.test.yml
+# Series have one sample a minute. Each alert is inactive at the first evaluation time.
+rule_files:
+  - alerts.yml
+
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="flatwire"}', values: 1x5 0x9}
+    alert_rule_test:
+      - {alertname: FlatwireConsoleDown, eval_time: 5m}
+      - alertname: FlatwireConsoleDown
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: flatwire}
+            exp_annotations:
+              summary: "The console cannot be scraped, so no other alert can fire."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_console_connected', values: 1x5 0x9}
+    alert_rule_test:
+      - {alertname: FlatwireConsoleDisconnected, eval_time: 5m}
+      - alertname: FlatwireConsoleDisconnected
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "The console's relay does not answer, so no other alert can fire."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_trips_not_delivered_total{relay="a"}', values: 0x5 1x9}
+      - {series: 'flatwire_trips_rejected_total{relay="a"}', values: 3x15}
+    alert_rule_test:
+      - {alertname: FlatwireTripFailed, eval_time: 5m}
+      - alertname: FlatwireTripFailed
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, relay: a}
+            exp_annotations:
+              summary: "Relay a recorded a rejected or undelivered trip."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_trips_unconfirmed_total{relay="a"}', values: 0x5 1x9}
+    alert_rule_test:
+      - {alertname: FlatwireTripUnconfirmed, eval_time: 5m}
+      - alertname: FlatwireTripUnconfirmed
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, relay: a}
+            exp_annotations:
+              summary: "Relay a did not learn the outcome of a trip."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_trips_slow_total{relay="a"}', values: 0x5 1x9}
+    alert_rule_test:
+      - {alertname: FlatwireTripSlow, eval_time: 5m}
+      - alertname: FlatwireTripSlow
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, relay: a}
+            exp_annotations:
+              summary: "A trip reached relay a after more than 75% of its bound."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_flows{class="alarm",state="down"}', values: 0x5 2x9}
+    alert_rule_test:
+      - {alertname: FlatwireFlowsDown, eval_time: 5m}
+      - alertname: FlatwireFlowsDown
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, class: alarm, state: down}
+            exp_annotations:
+              summary: "2 alarm flows have no route in service."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_flows{class="trip",state="degraded"}', values: 0x4 7 0 3x8}
+    alert_rule_test:
+      - {alertname: FlatwireFlowsDegraded, eval_time: 5m}
+      - alertname: FlatwireFlowsDegraded
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, class: trip, state: degraded}
+            exp_annotations:
+              summary: "3 trip flows have lost their protection."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_console_connected', values: 1x15}
+      - {series: 'flatwire_flows{class="trip",state="protected"}', values: 9x5 stale}
+    alert_rule_test:
+      - {alertname: FlatwireFlowStateUnknown, eval_time: 5m}
+      - alertname: FlatwireFlowStateUnknown
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "The ledger cannot be read, so no flow alert can fire."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_relay_state{relay="a",state="unreachable"}', values: _x6 1x9}
+      - {series: 'flatwire_relay_state{relay="b",state="up"}', values: 1x15}
+    alert_rule_test:
+      - {alertname: FlatwireRelayUnreachable, eval_time: 5m}
+      - alertname: FlatwireRelayUnreachable
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, relay: a, state: unreachable}
+            exp_annotations:
+              summary: "No links in service lead to relay a."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_relay_state{relay="a",state="stale"}', values: _x6 1 1 stale}
+      - {series: 'flatwire_relay_state{relay="a",state="not_ready"}', values: _x8 1x7}
+    alert_rule_test:
+      - {alertname: FlatwireRelayUnhealthy, eval_time: 5m}
+      - alertname: FlatwireRelayUnhealthy
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, relay: a}
+            exp_annotations:
+              summary: "Relay a does not report, or lacks its flows or a planner leader."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_network_version', values: 2x15}
+      - {series: 'flatwire_relay_network_version{relay="a"}', values: 1x15}
+      - {series: 'flatwire_relay_network_version{relay="b"}', values: 2x15}
+    alert_rule_test:
+      - {alertname: FlatwireRelayOutdated, eval_time: 5m}
+      - alertname: FlatwireRelayOutdated
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, relay: a}
+            exp_annotations:
+              summary: "Relay a still runs network version 1."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_link_up{relay="a",neighbor="b"}', values: 1x5 0x9}
+      - {series: 'flatwire_link_up{relay="b",neighbor="a"}', values: 1x5 0x9}
+      - {series: 'flatwire_relay_state{relay="a",state="up"}', values: 1x15}
+      - {series: 'flatwire_relay_state{relay="b",state="unreachable"}', values: _x6 1x9}
+    alert_rule_test:
+      - {alertname: FlatwireLinkDown, eval_time: 5m}
+      - alertname: FlatwireLinkDown
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, relay: a, neighbor: b}
+            exp_annotations:
+              summary: "The link from a to b is out of service."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_link_lost_cells_total{relay="a",neighbor="b"}', values: 0+60x5 3000+3000x9}
+      - {series: 'flatwire_link_received_cells_total{relay="a",neighbor="b"}', values: 0+60000x15}
+    alert_rule_test:
+      - {alertname: FlatwireLinkLossy, eval_time: 5m}
+      - alertname: FlatwireLinkLossy
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, relay: a, neighbor: b}
+            exp_annotations:
+              summary: "Relay a misses over 0.5% of the cells from b."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_link_reserved_ratio{relay="a",neighbor="b"}', values: 0.85x15}
+      - {series: 'flatwire_link_reserved_ratio{relay="b",neighbor="a"}', values: 0.7x15}
+    alert_rule_test:
+      - {alertname: FlatwireLinkNearlyFull, eval_time: 5m}
+      - alertname: FlatwireLinkNearlyFull
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, relay: a, neighbor: b}
+            exp_annotations:
+              summary: "Over 80% of the cover from a to b is reserved."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_link_rejected_cells_total{relay="a",neighbor="b"}', values: 0+5x15}
+      - {series: 'flatwire_link_rejected_cells_total{relay="b",neighbor="a"}', values: 0 40x14}
+    alert_rule_test:
+      - {alertname: FlatwireCellsRejected, eval_time: 5m}
+      - alertname: FlatwireCellsRejected
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, relay: a, neighbor: b}
+            exp_annotations:
+              summary: "Relay a keeps receiving unauthentic cells on its link to b."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_link_late_slots_total{relay="a",neighbor="b"}', values: 4x5 9x9}
+    alert_rule_test:
+      - {alertname: FlatwireScheduleMissed, eval_time: 5m}
+      - alertname: FlatwireScheduleMissed
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, relay: a}
+            exp_annotations:
+              summary: "Relay a sent cells over 1 ms late. Run flatwire doctor on its host."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_planner_has_leader', values: 1x5 0x9}
+    alert_rule_test:
+      - {alertname: FlatwireNoPlannerLeader, eval_time: 5m}
+      - alertname: FlatwireNoPlannerLeader
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "No planner leads, so no flow can be opened or rerouted."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_planner_state{planner="a",state="unreachable"}', values: _x6 1x9}
+      - {series: 'flatwire_planner_state{planner="b",state="follower"}', values: 1x15}
+    alert_rule_test:
+      - {alertname: FlatwirePlannerUnavailable, eval_time: 5m}
+      - alertname: FlatwirePlannerUnavailable
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, planner: a}
+            exp_annotations:
+              summary: "Planner a does not answer or may not vote."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_gateway_alarms_total{service="a",kind="message_failed"}', values: _x6 1x9}
+    alert_rule_test:
+      - {alertname: FlatwireGatewayMessageFailed, eval_time: 5m}
+      - alertname: FlatwireGatewayMessageFailed
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, service: a, kind: message_failed}
+            exp_annotations:
+              summary: "Gateway service a raised message_failed."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_gateway_flow_state{service="a"}', values: 0x5 2x9}
+    alert_rule_test:
+      - {alertname: FlatwireGatewayFlowImpaired, eval_time: 5m}
+      - alertname: FlatwireGatewayFlowImpaired
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, service: a}
+            exp_annotations:
+              summary: "The flow of gateway service a is degraded, down or not open."

@@ -1,0 +1,141 @@
+groups:
+  - name: flatwire
+    rules:
+      - alert: FlatwireConsoleDown
+        expr: up{job="flatwire"} == 0 or absent(up{job="flatwire"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The console cannot be scraped, so no other alert can fire."
+
+      - alert: FlatwireConsoleDisconnected
+        expr: flatwire_console_connected == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The console's relay does not answer, so no other alert can fire."
+
+      - alert: FlatwireTripFailed
+        expr: increase(flatwire_trips_not_delivered_total[5m]) > 0 or increase(flatwire_trips_rejected_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Relay {{ $labels.relay }} recorded a rejected or undelivered trip."
+
+      - alert: FlatwireTripUnconfirmed
+        expr: increase(flatwire_trips_unconfirmed_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Relay {{ $labels.relay }} did not learn the outcome of a trip."
+
+      - alert: FlatwireTripSlow
+        expr: increase(flatwire_trips_slow_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A trip reached relay {{ $labels.relay }} after more than 75% of its bound."
+
+      - alert: FlatwireFlowsDown
+        expr: flatwire_flows{state="down"} > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} {{ $labels.class }} flows have no route in service."
+
+      - alert: FlatwireFlowsDegraded
+        expr: flatwire_flows{state="degraded"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} {{ $labels.class }} flows have lost their protection."
+
+      - alert: FlatwireFlowStateUnknown
+        expr: flatwire_console_connected == 1 unless on (job, instance) flatwire_flows
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The ledger cannot be read, so no flow alert can fire."
+
+      - alert: FlatwireRelayUnreachable
+        expr: flatwire_relay_state{state="unreachable"}
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No links in service lead to relay {{ $labels.relay }}."
+
+      - alert: FlatwireRelayUnhealthy
+        expr: sum without (state) (flatwire_relay_state{state=~"stale|unknown|not_ready"})
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "Relay {{ $labels.relay }} does not report, or lacks its flows or a planner leader."
+
+      - alert: FlatwireRelayOutdated
+        expr: flatwire_relay_network_version < on (job, instance) group_left flatwire_network_version
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Relay {{ $labels.relay }} still runs network version {{ $value }}."
+
+      - alert: FlatwireLinkDown
+        expr: flatwire_link_up == 0 and on (job, instance, relay) flatwire_relay_state{state!="unreachable"}
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The link from {{ $labels.relay }} to {{ $labels.neighbor }} is out of service."
+
+      - alert: FlatwireLinkLossy
+        expr: rate(flatwire_link_lost_cells_total[5m]) > 0.005 * rate(flatwire_link_received_cells_total[5m])
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Relay {{ $labels.relay }} misses over 0.5% of the cells from {{ $labels.neighbor }}."
+
+      - alert: FlatwireLinkNearlyFull
+        expr: flatwire_link_reserved_ratio > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 80% of the cover from {{ $labels.relay }} to {{ $labels.neighbor }} is reserved."
+
+      - alert: FlatwireCellsRejected
+        expr: increase(flatwire_link_rejected_cells_total[5m]) > 0
+        for: 8m
+        labels: {severity: warning}
+        annotations:
+          summary: "Relay {{ $labels.relay }} keeps receiving unauthentic cells on its link to {{ $labels.neighbor }}."
+
+      - alert: FlatwireScheduleMissed
+        expr: sum without (neighbor) (increase(flatwire_link_late_slots_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Relay {{ $labels.relay }} sent cells over 1 ms late. Run flatwire doctor on its host."
+
+      - alert: FlatwireNoPlannerLeader
+        expr: flatwire_planner_has_leader == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No planner leads, so no flow can be opened or rerouted."
+
+      - alert: FlatwirePlannerUnavailable
+        expr: sum without (state) (flatwire_planner_state{state!~"leader|follower"})
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Planner {{ $labels.planner }} does not answer or may not vote."
+
+      - alert: FlatwireGatewayMessageFailed
+        # The first alarm of a kind creates its series, which increase() does not count.
+        expr: >-
+          increase(flatwire_gateway_alarms_total{kind=~"message_rejected|message_failed|stream_reset"}[5m]) > 0
+          or flatwire_gateway_alarms_total{kind=~"message_rejected|message_failed|stream_reset"} > 0
+          unless flatwire_gateway_alarms_total offset 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateway service {{ $labels.service }} raised {{ $labels.kind }}."
+
+      - alert: FlatwireGatewayFlowImpaired
+        expr: flatwire_gateway_flow_state > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The flow of gateway service {{ $labels.service }} is degraded, down or not open."
