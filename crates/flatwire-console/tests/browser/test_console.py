@@ -146,7 +146,15 @@ def test_real_cluster_through_crashes(
         check_relay_crash(page, prometheus)
 
         # No relay is left to report the link inside the site, which the new flow uses.
-        cluster.run_until_success("breaker", "flow", "open", "interlock", "--to=recorder", "--class=alarm", "--deadline-ms=200")
+        cluster.run_until_success(
+            "breaker",
+            "flow",
+            "open",
+            "interlock",
+            "--to=recorder",
+            "--class=alarm",
+            "--deadline-ms=200",
+        )
         expect(get_tile(page, "Protected flows")).to_contain_text("1 / 3")
         cluster.crash_node("relays", "east-1")
         cluster.crash_node("relays", "east-2")
