@@ -142,3 +142,60 @@ impl SearchResult {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::{
+        FlowClass, Link, NS_PER_MS, NS_PER_S, Network, Protection, RelayId, Site,
+    };
+
+    use super::*;
+
+    /// Creates a full mesh, and a specification whose source has 11 links to compete for.
+    fn create_mesh() -> (Arc<Network>, FlowSpec) {
+        let mut network = Network::default();
+        let site = Site { name: "site".into(), is_control_center: false, x_km: 0.0, y_km: 0.0 };
+        let site = network.add_site(site).unwrap();
+        for index in 0..12 {
+            let relay = network.add_relay(&format!("r{index}"), site).unwrap();
+            for other in (0..index).map(RelayId) {
+                network.add_link(Link::new([relay, other], NS_PER_MS, 1_000_000_000)).unwrap();
+            }
+        }
+        let spec = FlowSpec {
+            source: network.add_endpoint("source", &[RelayId(0)]).unwrap(),
+            destinations: vec![network.add_endpoint("destination", &[RelayId(1)]).unwrap()],
+            class: FlowClass::Alarm,
+            deadline_ns: 40 * NS_PER_MS,
+            max_message_bytes: 250,
+            burst_messages: 2,
+            message_interval_ns: NS_PER_S,
+            protection: Protection::Full,
+        };
+        (Arc::new(network), spec)
+    }
+
+    #[test]
+    fn parallel_searches_fill_the_links_without_overbooking() {
+        let (network, spec) = create_mesh();
+        assert!(network.links.len() >= MIN_PARALLEL_LINK_COUNT);
+        let open = QueuedOpen {
+            name: String::new(),
+            spec: spec.clone(),
+            arrival_ns: 0,
+            has_moved_flows: false,
+        };
+        let mut replica = Ledger::new(network);
+        let job = SearchJob {
+            ledger: replica.clone(),
+            released: Vec::new(),
+            outages: Arc::default(),
+            tasks: (0..400).map(|_| SearchTask::Open(open.clone())).collect(),
+            move_task: None,
+        };
+        let results = job.run_searches(&Executor::with_threads(8)).results;
+        assert!(matches!(results[..], [SearchResult::Placed(..), .., SearchResult::Refused(..)]));
+        assert!(results.iter().all(|result| result.book_routes(&mut replica).is_ok()));
+        assert!(find_placement(&replica, &Outages::default(), &spec).is_err());
+    }
+}

@@ -1,20 +1,11 @@
 //! The life cycle of flows under one leader.
 
 use flatwire_control::messages::{Operation, OperationResult};
-use flatwire_model::{
-    EndpointId, FlowClass, FlowSpec, Grant, NS_PER_MS, NodeId, Protection, Refusal, RelayId,
-};
+use flatwire_model::{EndpointId, FlowClass, FlowSpec, NodeId, Refusal};
 use flatwire_planner::FlowPhase;
 
 use crate::harness::Cluster;
 use crate::workload::*;
-
-fn list_transit_relays(cluster: &Cluster, grant: &Grant) -> Vec<RelayId> {
-    let hops = grant.iter_routes().flat_map(|route| route.iter_hops());
-    hops.map(|hop| cluster.network.get_receiver(hop.direction))
-        .filter(|relay| *relay != EGRESS)
-        .collect()
-}
 
 #[tokio::test(start_paused = true)]
 async fn open_is_idempotent_and_installed_before_its_grant() {
@@ -142,102 +133,20 @@ async fn restarted_relay_reads_its_flows_under_a_new_incarnation() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn crash_under_3000_flows_is_repaired_trips_first() {
-    let mut cluster = start_cluster(8).await;
-    let opens = (0..3_800).map(|index| {
-        let class = if index % 10 == 9 { FlowClass::Trip } else { FlowClass::Alarm };
-        create_open_with_spec(&index.to_string(), create_spec(class))
-    });
-    let results = cluster.run_operations(opens).await;
-    let count_flows = |cluster: &Cluster, relay, last_class| {
-        let grants = cluster.relays[&INGRESS].flows.values().map(|(grant, _)| grant);
-        grants
-            .filter(|grant| {
-                grant.spec.class <= last_class
-                    && list_transit_relays(cluster, grant).contains(&relay)
-            })
-            .count()
-    };
-    let crashed = RelayId(3);
-    let affected_count = count_flows(&cluster, crashed, FlowClass::Other);
-    assert!(affected_count >= 3_000, "only {affected_count} flows pass through the relay");
-    cluster.crash_relay(crashed);
-    cluster.wait_until(250, |cluster| count_flows(cluster, crashed, FlowClass::Trip) == 0).await;
-    assert!(count_flows(&cluster, crashed, FlowClass::Other) > affected_count / 2);
-    cluster.wait_until(750, |cluster| count_flows(cluster, crashed, FlowClass::Other) == 0).await;
-    cluster.assert_converged(results.into_iter().map(expect_grant)).await;
+async fn concurrent_opens_do_not_exceed_the_quota() {
+    let mut network = create_network(3, 64);
+    network.policy.rules[0].max_flows = Some(5);
+    let mut cluster = Cluster::start(network, 8).await;
+    let results =
+        cluster.run_operations((0..20).map(|index| create_open(&index.to_string()))).await;
     assert!(
-        cluster.read_leader_records().iter().all(|record| record.grant.iter_routes().count() == 2)
+        results[5..]
+            .iter()
+            .all(|result| matches!(result, OperationResult::Refused(Refusal::Policy(_))))
     );
-}
-
-#[tokio::test(start_paused = true)]
-async fn unprotected_flow_gets_a_new_route() {
-    let mut cluster = start_cluster(9).await;
-    let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Telemetry) };
-    let flow = expect_grant(cluster.run_operation(INGRESS, create_open_with_spec("a", spec)).await);
-    let list_route =
-        |cluster: &Cluster| list_transit_relays(cluster, &cluster.relays[&INGRESS].flows[&flow].0);
-    let crashed = list_route(&cluster)[0];
-    cluster.crash_relay(crashed);
-    cluster.wait_until(250, |cluster| !list_route(cluster).contains(&crashed)).await;
-    cluster.assert_converged([flow]).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn admitted_flows_are_moved_to_make_room_for_a_trip() {
-    let mut cluster = Cluster::start(create_network(1, 1), 10).await;
-    let spec = FlowSpec {
-        destinations: vec![EndpointId(3)],
-        message_interval_ns: 10 * NS_PER_MS,
-        protection: Protection::None,
-        ..create_spec(FlowClass::Trip)
-    };
-    // With the detours down, flows with long deadlines fill the direct link.
-    let detours = [2, 4, 5].map(RelayId);
-    detours.iter().for_each(|relay| cluster.crash_relay(*relay));
-    cluster.advance_time(1_000).await;
-    let opens = (0..50).map(|index| create_open_with_spec(&index.to_string(), spec.clone()));
-    let results = cluster.run_operations(opens).await;
-    assert!(matches!(results[49], OperationResult::Refused(Refusal::Capacity { .. })));
-    detours.iter().for_each(|relay| cluster.start_relay(*relay));
-    cluster.advance_time(2_000).await;
-
-    // This deadline permits only the direct link.
-    let urgent = |class| {
-        create_open_with_spec(
-            "urgent",
-            FlowSpec { class, deadline_ns: 12 * NS_PER_MS, ..spec.clone() },
-        )
-    };
-    let refused = cluster.run_operation(INGRESS, urgent(FlowClass::Control)).await;
-    assert_eq!(refused, OperationResult::Refused(Refusal::Capacity { link: "r1>r3".into() }));
-    let flow_count = cluster.read_leader_records().len();
-    expect_grant(cluster.run_operation(INGRESS, urgent(FlowClass::Trip)).await);
-    let installed = &cluster.relays[&INGRESS].flows;
-    assert_eq!(installed.len(), flow_count + 1);
-    assert!(installed.values().any(|(grant, _)| grant.version > 1));
-}
-
-#[tokio::test(start_paused = true)]
-async fn open_is_searched_again_when_one_of_two_egresses_crashes() {
-    let mut network = create_network(1, 64);
-    let destination = network.add_endpoint("dual", &[EGRESS, RelayId(4)]).unwrap();
-    let mut cluster = Cluster::start(network, 11).await;
-    let spec = FlowSpec { destinations: vec![destination], ..create_spec(FlowClass::Trip) };
-    cluster.partitioned.insert(NodeId::Relay(RelayId(4)));
-    let token = cluster.submit_operation(INGRESS, create_open_with_spec("a", spec));
-    cluster.advance_time(100).await;
-    assert_eq!(cluster.read_leader_records()[0].phase, FlowPhase::Booked);
-    // Nobody reports the link between the two crashed relays.
-    [RelayId(4), RelayId(6)].into_iter().for_each(|relay| cluster.crash_relay(relay));
-    cluster.wait_until(250, |cluster| cluster.results.contains_key(&token)).await;
-    let flow = expect_grant(cluster.wait_for_result(token).await);
-    assert!(
-        cluster.relays[&INGRESS].flows[&flow]
-            .0
-            .iter_routes()
-            .map(|route| route.egress)
-            .eq([EGRESS; 2])
-    );
+    cluster.run_operation(INGRESS, create_close("0")).await;
+    let replacement = cluster.open_flow("replacement").await;
+    cluster
+        .assert_converged(results[1..5].iter().cloned().map(expect_grant).chain([replacement]))
+        .await;
 }

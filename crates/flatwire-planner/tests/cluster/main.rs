@@ -5,5 +5,6 @@ mod faults;
 mod flows;
 mod harness;
 mod network;
+mod reroutes;
 mod stored_format;
 mod workload;

@@ -1,0 +1,18 @@
+# Restoring protection after a relay crash
+
+The first version passed its tests on a ring of eight relays. A generated grid showed four faults
+(`flatwire lab generate --relays 48 --seed 1`, simulated; times count from the crash, of which about
+100 ms is detection).
+
+| Observation | Cause | Change | Result |
+|---|---|---|---|
+| Three dual-homed trips were `down` for 16 to 28 ms although a route still worked | Both routes were replaced, joining each ingress to the other egress. The ingresses switched before they had keys. | Ingresses first install the version disabled and answer once they have keys | No trip is down; the median restoration rose from 137 to 148 ms |
+| One trip took 1.2 s | It was rerouted when only one of the dead relay's links was reported down, and needed new routes again | Scan once the link state has been quiet for 15 ms | That trip no longer waits; the median rose to 155 ms |
+| One open took 1.2 s | Its timer for the source's other home relay was set before that relay was known to be dead | Re-evaluate waiting flows on each link-state change | Slowest setup 289 ms |
+| An open was refused after 3 s because an egress had just died | Only silence aborted a booking | Abort at once and search again | Granted on the other home relay in the cluster test |
+
+The last three changes were measured together. A first guess for the second row, that confirmations
+waited for dead relays, was a real defect, but fixing it did not move the figure.
+
+One trip in that run still takes 1.8 s: the searches find no room for it until other flows close. Flows
+are moved to make room for a new trip, but not for the second route of an admitted one.
