@@ -24,7 +24,7 @@ step carries the rank of the 50th row so far, so later steps return only rows th
 ## Freshness
 
 Against the mock overlay in virtual time, the first cycle over 1,000 relays and their reservations ends
-between 50 and 60 s. That is too slow to detect a crash, so reachability is computed from the flooded link
+between 60 and 70 s. That is too slow to detect a crash, so reachability is computed from the flooded link
 state, which the local relay has anyway. In the same test a crash shows within 2 s and a restart within 4 s.
 Unreachable relays are not polled, so their timeouts occupy none of the 32 query slots.
 

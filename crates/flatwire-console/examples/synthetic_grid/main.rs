@@ -2,14 +2,21 @@
 
 mod overlay;
 
+use anyhow::Context;
 use flatwire_console::{ConsoleOptions, Overlay, run_console};
-use flatwire_model::{RelayId, SiteId};
+use flatwire_model::RelayId;
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let overlay = overlay::SyntheticOverlay::generate(1_000, 100_000)?;
+    let get_site = |relay| overlay.network.get_relay(relay).site;
+    let mut sites =
+        overlay.grants[1..].iter().map(|grant| get_site(grant.legs[0].routes[0].egress));
+    let site = sites
+        .find(|&site| site != get_site(RelayId(0)))
+        .context("no flow ends at a remote site")?;
     let relays = (0..overlay.network.relays.len()).map(RelayId::from_index);
-    let site_relays = relays.filter(|&relay| overlay.network.get_relay(relay).site == SiteId(40));
+    let site_relays = relays.filter(|&relay| get_site(relay) == site);
     overlay.state.lock().crashed_relays.extend(site_relays);
     let options = ConsoleOptions {
         listen_address: ([127, 0, 0, 1], 0).into(),

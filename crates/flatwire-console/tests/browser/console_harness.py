@@ -54,9 +54,7 @@ class Cluster:
             Path(__file__).parent / "grid",
             f"--output-directory={output_directory}",
         ]
-        lab = start_process(
-            FLATWIRE, "lab", "up", "--wait-mode=sleep", *map(str, arguments)
-        )
+        lab = start_process(FLATWIRE, "lab", "up", *map(str, arguments))
         read_until(stack.enter_context(lab), "The cluster is ready")
         self.summary = json.loads((output_directory / "cluster.json").read_text())
 
