@@ -99,7 +99,15 @@ impl<'a> Topology<'a> {
             }
             let is_protected =
                 self.has_protection(&paths, protection, [source_homes.0, destination_homes.0]);
-            let unused_homes = [source_homes.1, destination_homes.1].concat();
+            // No second route adds protection to one that fails only with an endpoint's only home.
+            let is_local = paths.iter().any(|path| {
+                [flow.source, destination].iter().any(|&index| {
+                    self.scenario.endpoints[index].home_relays == path.relays
+                        && path.links.is_empty()
+                })
+            });
+            let unused_homes =
+                if is_local { Vec::new() } else { [source_homes.1, destination_homes.1].concat() };
             Leg { is_unsplit: paths.len() <= route_count, is_protected, paths, unused_homes }
         });
         legs.collect()
