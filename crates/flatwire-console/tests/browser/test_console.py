@@ -159,7 +159,8 @@ def test_real_cluster_through_crashes(
         cluster.crash_node("relays", "east-1")
         cluster.crash_node("relays", "east-2")
         expect_tile(page, "Protected flows", "0 / 3", "3 down")
-        expect(get_tile(page, "Links up")).to_contain_text("3 down, 1 unknown")
+        # Both links of east-2 have no reachable end.
+        expect(get_tile(page, "Links up")).to_contain_text("2 down, 2 unknown")
 
         cluster.crash_node("planners", "north")
         expect_tile(page, "Planners up", "1 / 3", "no leader")
