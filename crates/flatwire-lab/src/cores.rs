@@ -3,9 +3,12 @@
 use std::io;
 
 use flatwire_config::{PacerConfig, WaitStrategy};
+use flatwire_model::{NS_PER_S, Network, RelayId};
 use flatwire_sys::thread;
 
+use crate::emulator::choose_thread_count;
 use crate::threads::ThreadGroup;
+use crate::wiring::Wiring;
 
 /// What one of the lab's threads does.
 #[derive(Clone, Copy)]
@@ -42,12 +45,49 @@ pub struct CorePlan {
     pub pacer_cores: Vec<usize>,
     /// The cores of everything else. They include `pacer_cores` unless the host has many.
     pub shared_cores: Vec<usize>,
+    /// Whether the cells alone may take every core.
+    pub is_overloaded: bool,
+    /// Whether pacers and the emulator may have real-time priority. Too many such threads on a
+    /// core starve the planners and the API.
+    pub allows_realtime: bool,
+}
+
+/// Returns whether `relays` send more slots than `core_count` cores can serve on time.
+fn is_overloaded(network: &Network, relays: &[RelayId], core_count: usize) -> bool {
+    /// Sending, emulating and receiving a slot takes 50 to 100 µs on a virtual machine.
+    const MAX_SLOT_RATE_PER_CORE: u64 = 12_000;
+    let directions = relays.iter().flat_map(|&relay| &network.get_relay(relay).ports);
+    let slot_rate: u64 =
+        directions.map(|&direction| NS_PER_S / network.get_schedule(direction).period_ns()).sum();
+    slot_rate > MAX_SLOT_RATE_PER_CORE * core_count as u64
 }
 
 impl CorePlan {
+    /// Divides the cores of the calling thread among the local part of `wiring`.
+    pub(crate) fn new(
+        network: &Network,
+        wiring: &Wiring,
+        has_exclusive_cores: bool,
+    ) -> io::Result<Self> {
+        const MAX_REALTIME_RELAYS_PER_CORE: usize = 3;
+        let (cores, relay_count) = (thread::get_affinity()?, wiring.local_relays.len());
+        let is_overloaded = is_overloaded(network, &wiring.local_relays, cores.len());
+        let allows_realtime =
+            !is_overloaded && relay_count <= MAX_REALTIME_RELAYS_PER_CORE * cores.len();
+        let thread_count = choose_thread_count(network, wiring, cores.len());
+        let plan = if has_exclusive_cores {
+            Self::divide_cores(cores, relay_count, thread_count)
+        } else {
+            Self::share_cores(cores)
+        };
+        Ok(Self { is_overloaded, allows_realtime, ..plan })
+    }
+
     /// Pins nothing.
-    pub(crate) fn share_cores(all_cores: Vec<usize>) -> Self {
+    fn share_cores(all_cores: Vec<usize>) -> Self {
         Self {
+            is_overloaded: false,
+            allows_realtime: true,
             emulator_cores: Vec::new(),
             pacer_cores: Vec::new(),
             shared_cores: all_cores.clone(),
@@ -57,7 +97,7 @@ impl CorePlan {
 
     /// Gives the emulator up to a quarter of the cores. Each pacer gets a core to itself if at
     /// least as many, and 3, remain for the other threads.
-    pub(crate) fn divide_cores(
+    fn divide_cores(
         all_cores: Vec<usize>,
         relay_count: usize,
         emulator_thread_count: usize,

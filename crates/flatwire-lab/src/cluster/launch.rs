@@ -19,7 +19,7 @@ use super::process::{Process, ProcessSpec};
 use super::{Cluster, lock_mutex};
 use crate::clock::read_clock_ns;
 use crate::cores::{CorePlan, keep_cores_awake};
-use crate::emulator::{Emulator, choose_thread_count};
+use crate::emulator::Emulator;
 use crate::options::ClusterOptions;
 use crate::wiring::Wiring;
 
@@ -51,13 +51,7 @@ impl Cluster {
         for directory in [&work_directory, &log_directory] {
             std::fs::create_dir_all(directory).with_context(|| directory.display().to_string())?;
         }
-        let cores = flatwire_sys::thread::get_affinity()?;
-        let thread_count = choose_thread_count(&scenario.network, &wiring, cores.len());
-        let core_plan = if options.has_exclusive_cores {
-            CorePlan::divide_cores(cores, wiring.local_relays.len(), thread_count)
-        } else {
-            CorePlan::share_cores(cores)
-        };
+        let core_plan = CorePlan::new(&scenario.network, &wiring, options.has_exclusive_cores)?;
         let mut cluster = Self {
             deployment: deploy_network(
                 &scenario.network,
@@ -68,7 +62,7 @@ impl Cluster {
             )?,
             processes: BTreeMap::new(),
             _planner_proxies: JoinSet::new(),
-            emulator: Emulator::start(&scenario, &wiring, thread_count, &core_plan)?,
+            emulator: Emulator::start(&scenario, &wiring, &core_plan)?,
             _spinners: keep_cores_awake(&core_plan.emulator_cores)?,
             _temporary_directory: temporary_directory,
             partition_flags: scenario
@@ -179,6 +173,7 @@ impl Cluster {
                 .as_ref()
                 .map(|namespaces| namespaces.relays[relay_index].clone()),
             cores: cores.clone(),
+            allows_realtime: !self.core_plan.is_overloaded,
         }
     }
 }

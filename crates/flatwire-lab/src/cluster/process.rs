@@ -52,6 +52,7 @@ pub(crate) struct ProcessSpec {
     pub log_file: PathBuf,
     pub namespace: Option<Namespace>,
     pub cores: Vec<usize>,
+    pub allows_realtime: bool,
 }
 
 /// A node that may be running. It is killed on drop, and by the kernel if the lab dies.
@@ -82,6 +83,9 @@ impl Process {
         command.env("NO_COLOR", "1");
         let namespace = spec.namespace.as_ref().map(|namespace| namespace.0.clone());
         flatwire_sys::supervision::supervise_child(&mut command, namespace, &spec.cores);
+        if !spec.allows_realtime {
+            flatwire_sys::supervision::deny_realtime_priority(&mut command);
+        }
         let (reply, result) = mpsc::channel();
         SPAWNER.send((command, reply)).ok().context("the spawner thread has ended")?;
         self.child = Some(result.recv()?.with_context(|| format!("cannot start {}", spec.label))?);

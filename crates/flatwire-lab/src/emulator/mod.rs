@@ -55,7 +55,6 @@ impl Emulator {
     pub fn start(
         scenario: &Scenario,
         wiring: &Wiring,
-        thread_count: usize,
         core_plan: &CorePlan,
     ) -> anyhow::Result<Self> {
         let directions =
@@ -65,6 +64,13 @@ impl Emulator {
             .into_values()
             .map(|state| SharedDirection { due_ns: 0.into(), state: state.into() })
             .collect();
+        let thread_count =
+            choose_thread_count(&scenario.network, wiring, core_plan.all_cores.len());
+        let role = if core_plan.allows_realtime || !core_plan.emulator_cores.is_empty() {
+            ThreadRole::Emulator
+        } else {
+            ThreadRole::Ordinary
+        };
         let mut threads = ThreadGroup::new();
         for thread_index in 0..thread_count {
             let cores = core_plan
@@ -74,7 +80,7 @@ impl Emulator {
                 .to_vec();
             let directions = directions.clone();
             threads.spawn_thread("emulator", move |stop_flag| {
-                configure_thread(ThreadRole::Emulator, &cores);
+                configure_thread(role, &cores);
                 serve_directions(&directions, thread_index, thread_count, &stop_flag);
             })?;
         }

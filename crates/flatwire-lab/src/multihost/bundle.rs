@@ -41,6 +41,9 @@ pub struct BundleArguments {
     /// declared with at least this latency, and only the rest is emulated
     #[arg(long, value_name = "US", default_value_t = 500)]
     pub network_latency_us: u32,
+    /// Lower limit of the one-way latency between two hosts
+    #[arg(long, value_name = "US", default_value_t = 0)]
+    pub network_min_latency_us: u32,
     /// Also emulate, and so rate-limit, the links that need no added latency or loss
     #[arg(long)]
     pub emulate_all_links: bool,
@@ -89,9 +92,14 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<()> {
     let network_latency_ns = u64::from(arguments.network_latency_us) * 1_000;
     for link in &mut network.links {
         let [first_host, second_host] = link.relays.map(|relay| relay_hosts[relay.to_index()]);
-        let latency_ns = if first_host == second_host { 0 } else { network_latency_ns };
-        link.latency_ns = link.latency_ns.max(latency_ns);
-        declare_min_latency(link, latency_ns);
+        if first_host == second_host {
+            declare_min_latency(link, 0);
+        } else {
+            link.latency_ns = link.latency_ns.max(network_latency_ns);
+            declare_min_latency(link, network_latency_ns);
+            link.min_latency_ns +=
+                (u64::from(arguments.network_min_latency_us) * 1_000).min(network_latency_ns);
+        }
     }
     let plan = plan_schedules(&mut scenario, &arguments.plan.to_options())?;
     let directory = &arguments.output_directory;

@@ -37,6 +37,7 @@ struct Packet {
 pub(super) struct Peer {
     address: SocketAddrV4,
     pub is_reference: bool,
+    /// Whether it runs a neighbor of a local relay, or a home relay of a local endpoint.
     pub is_neighbor: bool,
     /// When the request of the latest successful exchange was sent.
     reached_ns: Option<u64>,
@@ -182,6 +183,7 @@ impl Echo {
             return Ok(());
         };
         record_outage(&self.journal, index, peer, sent_ns)?;
+        let is_first_reply = peer.reached_ns.is_none();
         peer.reached_ns = peer.reached_ns.max(Some(sent_ns));
         if peer.is_neighbor && sent_ns >= self.start_ns {
             peer.round_trips_ns.push(round_trip_ns);
@@ -196,6 +198,9 @@ impl Echo {
         }
         let sample =
             ClockSample { local_ns: sent_ns + round_trip_ns / 2, remote_ns, round_trip_ns };
+        if is_first_reply {
+            self.journal.append_record(&Record::Clock { peer: index, sample })?;
+        }
         let keep_better = |best: &mut ClockSample| {
             *best = std::cmp::min_by_key(*best, sample, |sample| sample.round_trip_ns)
         };

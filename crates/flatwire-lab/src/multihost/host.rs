@@ -155,8 +155,14 @@ impl<'a> HostRun<'a> {
         let outgoing = network
             .iter_directions()
             .filter(|&direction| self.is_local(network.get_sender(direction)));
-        for host in outgoing.map(|direction| bundle.get_relay_host(network.get_receiver(direction)))
-        {
+        let neighbors = outgoing.map(|direction| network.get_receiver(direction));
+        let endpoints = network
+            .endpoints
+            .iter()
+            .zip(&bundle.layout.endpoint_hosts)
+            .filter(|(_, host)| **host == self.host);
+        let homes = endpoints.flat_map(|(endpoint, _)| endpoint.home_relays.iter().copied());
+        for host in neighbors.chain(homes).map(|relay| bundle.get_relay_host(relay)) {
             peers.entry(host).or_insert_with(|| Peer::new(get_address(host))).is_neighbor = true;
         }
         peers.remove(&self.host);

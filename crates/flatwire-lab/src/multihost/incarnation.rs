@@ -108,8 +108,10 @@ impl Incarnation {
             Record::Clock { peer, sample } if peer == reference => Some(sample),
             _ => None,
         }));
+        let has_observations =
+            self.records.iter().any(|record| matches!(record, Record::Observations(_)));
         ensure!(
-            self.host == reference || !samples.is_empty(),
+            self.host == reference || !samples.is_empty() || !has_observations,
             "the host never reached the reference host's echo service"
         );
         self.timebase = Timebase::new(&samples);

@@ -4,12 +4,18 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use flatwire_model::{NodeId, PlannerId, RelayId};
+use flatwire_model::{NS_PER_MS, NodeId, PlannerId, RelayId};
 use flatwire_replay::Observation;
 use flatwire_scenario::{FaultAction, PlannerTarget};
 
 use super::bundle::Bundle;
 use super::incarnation::Incarnation;
+
+/// The disjoint intervals in which two running hosts could not reach each other.
+type Outages = BTreeMap<[usize; 2], Vec<Range<u64>>>;
+
+/// The most by which an outage exceeds the downtime that causes it: a few echo intervals.
+const DOWNTIME_MARGIN_NS: u64 = 500 * NS_PER_MS;
 
 /// Returns the faults that `incarnations` show, on the reference clock.
 pub(super) fn derive_outside_faults(
@@ -17,12 +23,12 @@ pub(super) fn derive_outside_faults(
     incarnations: &[Incarnation],
 ) -> Vec<Observation> {
     let restarts = incarnations.iter().flat_map(|incarnation| derive_restarts(bundle, incarnation));
-    let faults = restarts.chain(derive_partitions(bundle, incarnations));
-    faults
-        .map(|(time_ns, action)| {
-            Observation::from_fault(time_ns, action.format_detail(&bundle.scenario.network))
-        })
-        .collect()
+    let outages = collect_outages(incarnations);
+    let faults = restarts.chain(derive_partitions(bundle, &outages));
+    let faults = faults.map(|(time_ns, action)| {
+        Observation::from_fault(time_ns, action.format_detail(&bundle.scenario.network))
+    });
+    faults.chain(derive_disconnects(bundle, &outages)).collect()
 }
 
 fn derive_restarts(bundle: &Bundle, incarnation: &Incarnation) -> Vec<(u64, FaultAction)> {
@@ -52,16 +58,56 @@ fn derive_restarts(bundle: &Bundle, incarnation: &Incarnation) -> Vec<(u64, Faul
     faults
 }
 
-fn derive_partitions(bundle: &Bundle, incarnations: &[Incarnation]) -> Vec<(u64, FaultAction)> {
-    let mut outages: BTreeMap<[usize; 2], Vec<Range<u64>>> = BTreeMap::new();
+fn collect_outages(incarnations: &[Incarnation]) -> Outages {
+    let mut outages = Outages::new();
     for incarnation in incarnations {
         for (peer, outage_ns) in &incarnation.outages {
+            // The crash rows cover a peer that was down, and excuse less than a partition does.
+            let inner_ns = outage_ns.start + DOWNTIME_MARGIN_NS..outage_ns.end - DOWNTIME_MARGIN_NS;
+            let was_running = |other: &Incarnation| {
+                other.host == *peer
+                    && other.lifetime_ns.start <= inner_ns.end
+                    && inner_ns.start <= other.lifetime_ns.end
+            };
+            if !incarnations.iter().any(was_running) {
+                continue;
+            }
             for hosts in [[incarnation.host, *peer], [*peer, incarnation.host]] {
                 outages.entry(hosts).or_default().push(outage_ns.clone());
             }
         }
     }
     outages.values_mut().for_each(merge_intervals);
+    outages
+}
+
+/// A partition also separates an endpoint from a home relay on another host.
+fn derive_disconnects(bundle: &Bundle, outages: &Outages) -> Vec<Observation> {
+    let mut faults = Vec::new();
+    for (endpoint, &host) in
+        bundle.scenario.network.endpoints.iter().zip(&bundle.layout.endpoint_hosts)
+    {
+        let homes = endpoint
+            .home_relays
+            .iter()
+            .filter_map(|&relay| outages.get(&[host, bundle.get_relay_host(relay)]));
+        let mut intervals = homes.flatten().cloned().collect();
+        merge_intervals(&mut intervals);
+        faults.extend(intervals.into_iter().map(|Range { start, end }| {
+            Observation::from_fault(
+                start,
+                format!(
+                    "disconnect_endpoint_ms {} {}",
+                    endpoint.name,
+                    (end - start).div_ceil(NS_PER_MS)
+                ),
+            )
+        }));
+    }
+    faults
+}
+
+fn derive_partitions(bundle: &Bundle, outages: &Outages) -> Vec<(u64, FaultAction)> {
     let (scenario, mut faults) = (&bundle.scenario, Vec::new());
     for direction in scenario.network.iter_directions() {
         let hosts =

@@ -34,6 +34,9 @@ pub async fn run_scenario(
     options.log_directory.get_or_insert_with(|| output_directory.join("logs"));
     progress.set_message(format!("starting {} relays", scenario.network.relays.len()));
     let cluster = Cluster::start(scenario.clone(), options).await?;
+    if cluster.get_core_plan().is_overloaded {
+        progress.suspend(|| eprintln!("warning: the schedules need more cores than this host has; lower --max-relay-cell-rate"));
+    }
     let recording = replay_scenario(&cluster, output_directory, progress).await?;
     drop(cluster);
     progress.set_message("checking the promises");

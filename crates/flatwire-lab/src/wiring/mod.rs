@@ -91,7 +91,10 @@ impl Wiring {
         let mut network = network.clone();
         for (link, ends) in network.links.iter_mut().zip(&self.links) {
             link.addresses = Some(ends.relay_addresses.map(Into::into));
-            declare_min_latency(link, ends.network_latency_ns);
+            // A bundle has already declared it for the links between hosts.
+            if ends.network_latency_ns == 0 {
+                declare_min_latency(link, 0);
+            }
         }
         network
     }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use flatwire_lab::ClusterArguments;
+use flatwire_model::NS_PER_MS;
 use flatwire_scenario::Scenario;
 use flatwire_scenario::generate::{GenerateOptions, generate_scenario};
 
@@ -12,6 +13,10 @@ use super::lab::run_and_print_report;
 /// The smallest generated grid that has trips of 8 hops.
 const RELAY_COUNT: usize = 18;
 const DURATION_S: f64 = 15.0;
+/// With fewer cores, the demo lengthens the slot periods, and with them the bound.
+const MIN_FULL_RATE_CORE_COUNT: usize = 12;
+const REDUCED_CELL_RATE: u64 = 400;
+const REDUCED_RATE_DEADLINE_NS: u64 = 250 * NS_PER_MS;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -26,14 +31,37 @@ pub enum Command {
 }
 
 pub fn run_command(
-    Command::Demo { output_directory, cluster }: Command,
+    Command::Demo { output_directory, mut cluster }: Command,
 ) -> anyhow::Result<ExitCode> {
     let options =
         GenerateOptions { relay_count: RELAY_COUNT, duration_s: DURATION_S, ..Default::default() };
-    let scenario = generate_scenario(&options)?;
+    let core_count = std::thread::available_parallelism()?.get();
+    let scenario = if core_count >= MIN_FULL_RATE_CORE_COUNT {
+        generate_scenario(&options)?
+    } else {
+        let cell_rate = cluster.plan.max_relay_cell_rate.get_or_insert(REDUCED_CELL_RATE);
+        println!(
+            "{RELAY_COUNT} relays need {MIN_FULL_RATE_CORE_COUNT} cores for a bound of 40 ms, and this host has {core_count}. So the load is reduced,\n\
+             each relay sends at most {cell_rate} cells a second, and the bound is {} ms.",
+            REDUCED_RATE_DEADLINE_NS / NS_PER_MS
+        );
+        generate_reduced_scenario(options)?
+    };
     scenario.write(&output_directory.join("scenario"))?;
     print_introduction(&scenario);
     run_and_print_report(scenario, &cluster, &output_directory)
+}
+
+fn generate_reduced_scenario(options: GenerateOptions) -> anyhow::Result<Scenario> {
+    let mut scenario = generate_scenario(&GenerateOptions {
+        flow_scale: 0.2,
+        setups_per_second: Some(5),
+        ..options
+    })?;
+    for flow in &mut scenario.flows {
+        flow.spec.deadline_ns = flow.spec.deadline_ns.max(REDUCED_RATE_DEADLINE_NS);
+    }
+    Ok(scenario)
 }
 
 fn print_introduction(scenario: &Scenario) {

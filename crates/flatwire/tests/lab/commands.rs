@@ -1,0 +1,135 @@
+//! `lab run` and `lab up` as a user calls them.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use flatwire_audit::history::HistoryReport;
+use serde_json::Value;
+
+use crate::load::write_loaded_scenario;
+
+pub fn create_lab_command(subcommand: &str, input: &Path, output_directory: &Path) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_flatwire"));
+    command.args(["lab", subcommand]).arg(input).arg("--output-directory").arg(output_directory);
+    command
+}
+
+fn read_json(path: &Path) -> Value {
+    serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+}
+
+/// Asserts that a run reached a verdict and has a safe history, and returns its report.
+pub fn read_safe_report(output: &Output, output_directory: &Path) -> Value {
+    assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
+    let report = read_json(&output_directory.join("report.json"));
+    let history: HistoryReport = serde_json::from_value(report["history"].clone()).unwrap();
+    assert!(history.is_safe() && history.row_count > 0, "{history}");
+    report
+}
+
+#[test]
+fn loopback_run_writes_and_audits_the_output_directory() {
+    check_run("loopback");
+}
+
+#[test]
+#[ignore = "needs root; .ci/suites/lab.sh runs it"]
+fn netns_run_captures_only_cells_through_a_relay_crash() {
+    check_run("netns");
+}
+
+fn check_run(network: &str) {
+    let scenario = write_loaded_scenario("1.5,crash_relay,b1,");
+    let output_directory = scenario.path().join("output");
+    let output = create_lab_command("run", scenario.path(), &output_directory)
+        .args(["--capture", "14", "--share-cores", "--network", network])
+        .output();
+    let report = read_safe_report(&output.unwrap(), &output_directory);
+    let captures = report["captures"].as_object().unwrap();
+    assert_eq!(captures.len(), 14);
+    for (name, capture) in captures {
+        assert!(capture["total"]["cell_count"].as_u64().unwrap() > 0, "{name} has no cell");
+        assert!(
+            capture["foreign_packet_count"] == 0 && capture["wrong_size_count"] == 0,
+            "{name}: {capture}"
+        );
+    }
+    assert_eq!(report["run"]["processes"].as_array().unwrap().len(), 9);
+    assert!(report["run"]["timer_probe"]["tick_count"].as_u64().unwrap() > 0);
+    for name in ["schedule.csv", "admissions.csv", "history.csv", "windows.csv", "report.html"] {
+        assert!(output_directory.join(name).metadata().unwrap().len() > 0, "{name} is empty");
+    }
+}
+
+#[test]
+fn unsupported_fault_action_is_bad_input() {
+    let scenario = write_loaded_scenario("1,flood_site,s1,");
+    let output = create_lab_command("run", scenario.path(), &scenario.path().join("output"))
+        .output()
+        .unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(2));
+    assert!(message.contains("faults.csv") && message.contains("flood_site"), "{message}");
+}
+
+/// A running `lab up`, which is killed on drop.
+struct RunningLab {
+    child: Child,
+    node_pids: Vec<u64>,
+}
+
+impl RunningLab {
+    fn start(scenario: &Path, name: &str) -> Self {
+        let output_directory = scenario.join(name);
+        let mut command = create_lab_command("up", scenario, &output_directory);
+        let child = command
+            .arg("--share-cores")
+            .env("TMPDIR", scenario)
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut lab = Self { child, node_pids: Vec::new() };
+        let mut lines = BufReader::new(lab.child.stdout.as_mut().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains("is ready")), "lab up ended early");
+        let summary = read_json(&output_directory.join("cluster.json"));
+        let nodes = ["relays", "planners"]
+            .into_iter()
+            .flat_map(|kind| summary[kind].as_object().unwrap().values());
+        lab.node_pids = nodes.map(|node| node["pid"].as_u64().unwrap()).collect();
+        lab
+    }
+
+    /// A zombie, which only awaits its new parent, has no executable and does not count.
+    fn count_running_nodes(&self) -> usize {
+        self.node_pids
+            .iter()
+            .filter(|pid| std::fs::read_link(format!("/proc/{pid}/exe")).is_ok())
+            .count()
+    }
+}
+
+impl Drop for RunningLab {
+    fn drop(&mut self) {
+        self.child.kill().and_then(|()| self.child.wait()).ok();
+    }
+}
+
+#[test]
+fn concurrent_labs_leave_no_process_after_sigint_or_sigkill() {
+    let scenario = write_loaded_scenario("");
+    let mut labs =
+        ["INT", "KILL"].map(|signal| (signal, RunningLab::start(scenario.path(), signal)));
+    for (signal, lab) in &mut labs {
+        assert_eq!(lab.count_running_nodes(), 9);
+        let script = format!("kill -{signal} {}", lab.child.id());
+        assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+        assert_eq!(lab.child.wait().unwrap().success(), *signal == "INT");
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while lab.count_running_nodes() > 0 {
+            assert!(Instant::now() < deadline, "processes remain after SIG{signal}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Every fault action under load. The history must be safe, and afterwards the ledger must hold
+//! the permanent flows once each, their traffic must flow again, and a new flow must be admitted.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use flatwire_client::{FlowClass, FlowOptions, FlowState, Outcome};
+use flatwire_lab::{Cluster, ClusterOptions, replay_scenario};
+use flatwire_scenario::{Flow, Scenario};
+use indicatif::ProgressBar;
+use tokio::task::JoinSet;
+
+use crate::load::{create_loaded_scenario, write_loaded_scenario};
+
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+
+async fn retry_until_ok(attempt: impl AsyncFn() -> anyhow::Result<()>) -> anyhow::Result<()> {
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    loop {
+        match attempt().await {
+            Err(_) if Instant::now() < deadline => {
+                tokio::time::sleep(Duration::from_millis(50)).await
+            }
+            result => return result,
+        }
+    }
+}
+
+async fn check_flow_recovers(cluster: &Cluster, flow: &Flow) -> anyhow::Result<()> {
+    let get_name = |endpoint| &cluster.get_network().get_endpoint(endpoint).name;
+    let mut receivers = JoinSet::new();
+    for &destination in &flow.spec.destinations {
+        let receiver = cluster.connect_receiver(get_name(destination)).await?;
+        receivers.spawn(async move { while receiver.receive().await.is_some() {} });
+    }
+    let client = cluster.connect_sender(get_name(flow.spec.source)).await?;
+    let sender = client.attach_flow(&flow.name).await?;
+    retry_until_ok(async || {
+        let outcomes = sender.send_and_wait("after the fault").await?;
+        ensure!(
+            outcomes.iter().all(|outcome| *outcome == Outcome::Confirmed),
+            "outcomes {outcomes:?}"
+        );
+        ensure!(sender.get_state() == Some(FlowState::Protected), "state {:?}", sender.get_state());
+        Ok(())
+    })
+    .await
+}
+
+async fn check_recovery(cluster: &Cluster) -> anyhow::Result<()> {
+    cluster.wait_until_ready().await?;
+    let management = cluster.connect_management(cluster.find_relay("b0")?)?;
+    for flow in cluster.get_scenario().flows.iter().filter(|flow| flow.close_time_ns.is_none()) {
+        retry_until_ok(async || {
+            let count =
+                management.list_flows().await?.iter().filter(|info| info.name == flow.name).count();
+            ensure!(count == 1, "the ledger has {count} flows named {}", flow.name);
+            Ok(())
+        })
+        .await?;
+        check_flow_recovers(cluster, flow).await.with_context(|| format!("flow {}", flow.name))?;
+    }
+    let client = cluster.connect_sender("sender").await?;
+    let options = FlowOptions::new(FlowClass::Trip, ["receiver"]);
+    retry_until_ok(async || Ok(client.open_flow("new", options.clone()).await.map(drop)?)).await
+}
+
+/// Replays the load with the rows of `faults.csv` in `fault_rows`.
+async fn check_faults(fault_rows: &str) -> anyhow::Result<()> {
+    let directory = write_loaded_scenario(fault_rows);
+    let scenario =
+        Scenario { faults: Scenario::read(directory.path())?.faults, ..create_loaded_scenario() };
+    let cluster =
+        Cluster::start(scenario, ClusterOptions::new(env!("CARGO_BIN_EXE_flatwire"))).await?;
+    reserve_permanent_flows(&cluster).await?;
+    let recording = replay_scenario(&cluster, directory.path(), &ProgressBar::hidden()).await?;
+    let report = recording.write_report(cluster.get_scenario(), directory.path())?;
+    ensure!(report.history.is_safe(), "{}", report.history);
+    ensure!(report.run.checks.iter().all(|check| check.has_passed), "{:?}", report.run.checks);
+    check_recovery(&cluster).await?;
+    cluster.check_processes()
+}
+
+/// A stall can take a link out of service, and the load driver does not repeat a refused request.
+async fn reserve_permanent_flows(cluster: &Cluster) -> anyhow::Result<()> {
+    let get_name = |&endpoint| cluster.get_network().get_endpoint(endpoint).name.clone();
+    for Flow { name, spec, .. } in
+        cluster.get_scenario().flows.iter().filter(|flow| flow.close_time_ns.is_none())
+    {
+        let client = cluster.connect_sender(&get_name(&spec.source)).await?;
+        let options = FlowOptions {
+            deadline: Duration::from_nanos(spec.deadline_ns),
+            max_message_bytes: spec.max_message_bytes,
+            burst_messages: spec.burst_messages,
+            peak_messages_per_second: 1e9 / spec.message_interval_ns as f64,
+            protection: spec.protection,
+            ..FlowOptions::new(spec.class, spec.destinations.iter().map(get_name))
+        };
+        retry_until_ok(async || Ok(client.reserve_flow(name, options.clone()).await.map(drop)?))
+            .await?;
+    }
+    Ok(())
+}
+
+macro_rules! define_fault_tests {
+    ($($name:ident: $rows:literal,)*) => {$(
+        #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+        async fn $name() -> anyhow::Result<()> {
+            check_faults($rows).await
+        }
+    )*};
+}
+
+define_fault_tests! {
+    transit_ingress_and_egress_crash: "
+        0.3,crash_relay,a1, 0.9,restart_relay,a1, 1.3,crash_relay,a0, 1.8,restart_relay,a0,
+        2.2,crash_relay,b2, 2.5,restart_relay,b2,",
+    site_loss: "0.5,crash_site,s1, 1.5,restart_site,s1,",
+    cold_start_of_the_whole_grid: "
+        0.5,crash_site,s0, 0.5,crash_site,s1, 0.5,crash_site,s2,
+        1,restart_site,s0, 1,restart_site,s1, 1,restart_site,s2,",
+    relay_restart_without_a_planner: "
+        0.3,crash_planner,all, 0.6,restart_relay,b0, 0.6,restart_relay,a1, 2,restart_planner,all,",
+    relay_pauses: "
+        0.3,pause_relay_ms,a1,20 0.6,pause_relay_ms,a0,300 1.2,pause_relay_ms,b2,1200
+        1.4,pause_relay_ms,a2,150",
+    clock_drift_and_steps: "
+        0.2,set_clock_drift_ppm,a0,100 0.2,set_clock_drift_ppm,a1,-100 0.5,step_clock_ms,b1,-86400000
+        1,set_clock_drift_ppm,b1,5000 1.5,step_clock_ms,a2,3600000 2.5,set_clock_drift_ppm,b1,0",
+    conduit_cuts_and_flapping: "
+        0.3,cut_group,to-a1, 0.4,restore_group,to-a1, 0.5,cut_group,to-a1, 0.55,restore_group,to-a1,
+        0.7,cut_group,to-a1, 1.2,cut_group,to-b1, 2,restore_group,to-a1, 2.2,restore_group,to-b1,",
+    one_way_loss_and_added_latency: "
+        0.2,set_loss_rate,b0>b1,0.05 0.4,set_loss_rate,a0>a1,1 1.2,set_loss_rate,a0>a1,0
+        1.5,set_latency_ms,a1>a2,150 2.4,set_latency_ms,a1>a2,1 2.8,set_loss_rate,b0>b1,0",
+    leader_crash_and_pause: "
+        0.3,crash_planner,leader, 1.2,restart_planner,leader, 2,pause_planner_ms,leader,900",
+    leader_partition_and_loss_of_all_planners: "
+        0.3,partition_planner,leader, 1.3,heal_planner,leader, 1.8,crash_planner,all, 2.1,restart_planner,all,",
+    planner_with_an_empty_disk: "0.8,wipe_planner,leader, 1.2,restart_planner,leader,",
+    planner_with_an_old_disk: "
+        0.2,copy_planner_disk,leader, 1.5,revert_planner_disk,leader, 1.6,restart_planner,leader,",
+    endpoint_pauses_and_reconnects: "
+        0.3,reconnect_endpoint,sender, 0.501,reconnect_endpoint,at-b2, 0.701,reconnect_endpoint,at-a0,
+        1,pause_endpoint_ms,receiver,400 1.6,pause_endpoint_ms,sender,1300",
+}

@@ -1,0 +1,6 @@
+//! The lab on real processes. Every assertion holds under any host stall.
+
+mod commands;
+mod faults;
+mod load;
+mod multihost;
