@@ -203,6 +203,19 @@ fn outcome_faults_are_detected() {
 }
 
 #[test]
+fn only_a_pause_of_the_sender_excuses_a_late_outcome() {
+    for (fault, expected) in [
+        ("pause_endpoint_ms source 1100", &[][..]),
+        ("disconnect_endpoint_ms source 1100", &[LateOutcome]),
+    ] {
+        assert_violations(expected, |run| {
+            run.add_event(4_010, Event::Fault, fault);
+            run.get_row(1, Event::Confirmed).time_ns += 1_100 * MS;
+        });
+    }
+}
+
+#[test]
 fn miss_is_owed_while_one_route_survives() {
     let cases: [(&[&'static str], bool); 9] = [
         (&[], true),

@@ -24,12 +24,22 @@ pub(super) enum Element {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Cause {
     Crash,
-    Cut { group: String },
+    Cut {
+        group: String,
+    },
     Pause,
+    /// An endpoint runs but has no connection to its relays.
+    Disconnection,
     Drift,
-    Latency { sender: usize },
-    Loss { sender: usize },
-    LightLoss { sender: usize },
+    Latency {
+        sender: usize,
+    },
+    Loss {
+        sender: usize,
+    },
+    LightLoss {
+        sender: usize,
+    },
 }
 
 pub(super) struct Impairment {
@@ -71,7 +81,7 @@ impl FaultTimeline {
             } else if fault.action.contains("endpoint") {
                 let mut endpoints = topology.scenario.endpoints.iter();
                 if let Some(index) = endpoints.position(|endpoint| endpoint.name == fault.target) {
-                    timeline.add_pause(Element::Endpoint(index), &fault);
+                    timeline.add_interruption(Element::Endpoint(index), &fault);
                 }
             } else {
                 timeline.apply_network_fault(topology, &fault);
@@ -91,6 +101,12 @@ impl FaultTimeline {
         impairments.any(|impairment| has_overlap(&impairment.time_ns, time_ns))
     }
 
+    /// Returns whether `element` was paused at any time in `time_ns`.
+    pub fn is_paused(&self, element: Element, time_ns: &Range<u64>) -> bool {
+        let mut impairments = self.get_impairments(element).iter();
+        impairments.any(|other| other.cause == Cause::Pause && has_overlap(&other.time_ns, time_ns))
+    }
+
     /// Returns whether any relay or link was paused, drifting, slow or lossy in `time_ns`.
     pub fn has_partial_failure(&self, time_ns: &Range<u64>) -> bool {
         self.partial_failures_ns.iter().any(|interval| has_overlap(interval, time_ns))
@@ -108,10 +124,12 @@ impl FaultTimeline {
         }
     }
 
-    fn add_pause(&mut self, element: Element, fault: &Fault) {
+    fn add_interruption(&mut self, element: Element, fault: &Fault) {
         let time_ns = fault.time_ns..fault.time_ns.saturating_add((fault.value * 1e6) as u64);
         let impairments = self.impairments.entry(element).or_default();
-        impairments.push(Impairment { cause: Cause::Pause, time_ns });
+        let cause =
+            if fault.action.starts_with("pause") { Cause::Pause } else { Cause::Disconnection };
+        impairments.push(Impairment { cause, time_ns });
     }
 
     fn set_loss_rate(&mut self, link: usize, sender: usize, loss_rate: f64, time_ns: u64) {
@@ -132,7 +150,7 @@ impl FaultTimeline {
             ("crash_relay" | "restart_relay", Some(relay), _) => {
                 self.set_crashed(relay, is_crash, time_ns);
             }
-            ("pause_relay_ms", Some(relay), _) => self.add_pause(relay, fault),
+            ("pause_relay_ms", Some(relay), _) => self.add_interruption(relay, fault),
             ("set_clock_drift_ppm", Some(relay), _) => {
                 self.set_impaired(relay, Cause::Drift, value.abs() > MAX_DRIFT_PPM, time_ns);
             }

@@ -134,7 +134,7 @@ impl FlowAudit<'_> {
         let is_outcome_late = record.outcome.is_some_and(|(time_ns, _)| {
             let sender = Element::Endpoint(self.flow.source);
             time_ns.saturating_sub(offer.time_ns) > self.get_bound_ns() + OUTCOME_TIMEOUT_NS
-                && !self.timeline.is_impaired(sender, &(offer.time_ns..time_ns))
+                && !self.timeline.is_paused(sender, &(offer.time_ns..time_ns))
         });
         let false_outcome = delivery.map_or(Outcome::Confirmed, |_| Outcome::NotDelivered);
         [
