@@ -21,6 +21,8 @@ pub struct Port {
     pub index: PortIndex,
     /// The slot whose sealed cells wait in `cells`.
     pub filled_slot: Option<Slot>,
+    /// When the previous slot was filled.
+    pub filled_ns: u64,
     cells: Vec<u8>,
     socket: CellSocket,
     compensator: LatencyCompensator,
@@ -40,6 +42,7 @@ impl Port {
         Self {
             index,
             filled_slot: None,
+            filled_ns: 0,
             cells: Vec::new(),
             socket,
             compensator: LatencyCompensator::default(),
@@ -77,6 +80,7 @@ impl Port {
     }
 
     pub fn fill_slot(&mut self, now_ns: u64, forwarder: &mut Forwarder) {
+        self.filled_ns = now_ns;
         self.filled_slot = forwarder.fill_slot(now_ns, self.index, &mut self.cells);
         let expected_count = forwarder.count_inbound_cells_per_slot(self.index);
         self.receive_budget = RECEIVE_LIMIT_FACTOR * expected_count + RECEIVE_LIMIT_MARGIN;

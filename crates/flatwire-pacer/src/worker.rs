@@ -100,7 +100,7 @@ impl Worker {
             self.ports[release.1].release_slot(&self.clock, &mut self.forwarder);
             self.warmed_ns = now_ns;
             self.record_activity(Activity::Send, release.0.max(now_ns));
-        } else if fill.0 <= self.input_read_ns {
+        } else if self.has_input_for_fill(fill) {
             self.fill_slot(now_ns, fill.1);
             self.record_activity(Activity::Fill, now_ns);
         } else if !is_release_pending && let Some(wait) = self.policy.plan_forced_sleep(now_ns) {
@@ -117,6 +117,12 @@ impl Worker {
             return self.policy.plan_wait(now_ns, wake_ns.min(next_read_ns));
         }
         Wait::SpinUntil(now_ns)
+    }
+
+    /// Returns whether input was read after the cut-off and after the port's previous fill. Without
+    /// the second condition, slots that catch up would leave empty while input waits in the sockets.
+    fn has_input_for_fill(&self, (fill_ns, port_index): (u64, usize)) -> bool {
+        fill_ns <= self.input_read_ns && self.ports[port_index].filled_ns <= self.input_read_ns
     }
 
     fn fill_slot(&mut self, now_ns: u64, port_index: usize) {

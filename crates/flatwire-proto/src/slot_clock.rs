@@ -88,6 +88,14 @@ impl SlotClock {
         slot_count
     }
 
+    /// Skips the slots whose time has passed, without counting them.
+    pub fn skip_past_slots(&mut self, now_ns: u64) {
+        let elapsed_ns = now_ns.saturating_sub(self.next_slot.slot_time_ns + SEND_JITTER_NS / 2);
+        if elapsed_ns > 0 {
+            self.advance_slots(elapsed_ns.div_ceil(self.next_slot.schedule.period_ns()));
+        }
+    }
+
     /// Consumes the next slot. Its release time is not before `now_ns`.
     pub fn take_slot(&mut self, now_ns: u64) -> Slot {
         let slot = Slot { release_ns: self.next_slot.release_ns.max(now_ns), ..self.next_slot };

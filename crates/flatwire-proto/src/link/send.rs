@@ -20,10 +20,14 @@ impl Link {
         buffer: &mut Vec<u8>,
         events: &mut EventQueue,
     ) -> Option<Slot> {
+        let due_slot = self.clock.next_slot();
+        if self.statistics.sent_cells == 0 {
+            // The schedule begins with the first cell, however long the driver took to start.
+            self.clock.skip_past_slots(now_ns);
+        }
         self.advance_time(now_ns);
-        let skipped_count = self.clock.skip_expired_slots(now_ns);
-        self.statistics.skipped_slots += skipped_count;
-        if skipped_count > 0 && self.clock.next_slot().prepare_ns > now_ns {
+        self.statistics.skipped_slots += self.clock.skip_expired_slots(now_ns);
+        if self.clock.next_slot().prepare_ns > now_ns.max(due_slot.prepare_ns) {
             return None;
         }
         self.update_state(events);

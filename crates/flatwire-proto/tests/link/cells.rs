@@ -125,3 +125,13 @@ fn control_keeps_its_share_of_a_saturated_link_and_divides_it_by_priority() {
     assert!(counts[..4].iter().all(|count| (135..=140).contains(count)), "{counts:?}");
     assert_eq!(counts[4..], [0, 0]);
 }
+
+#[test]
+fn a_slow_start_sends_no_late_cell() {
+    let mut harness = Harness::new(create_line(2, Schedule::default(), 100_000_000));
+    harness.nodes[0].paused_until_ns = 20 * MS;
+    harness.run_for(100 * MS);
+    let statistics = harness.get_statistics(0, 1);
+    assert!(statistics.sent_cells.abs_diff(80) <= 1);
+    assert_eq!((statistics.late_slots, statistics.skipped_slots), (0, 0));
+}
