@@ -10,7 +10,7 @@ use flatwire_scenario::Scenario;
 /// The initial flows are opened in about this many round trips, so up to this many are opened
 /// strictly one after another.
 const OPEN_ROUND_COUNT: usize = 64;
-const MAX_OPEN_WINDOW: usize = 512;
+const MAX_OPEN_WINDOW: usize = 2_048;
 
 /// What a sending application does, with the index of the flow or message. Of simultaneous
 /// actions, the lesser comes first.
