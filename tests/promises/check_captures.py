@@ -1,0 +1,88 @@
+"""Reads captures, and checks P1 for cell size and rate."""
+
+import csv
+import struct
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+from statistics import median_high
+
+from record import Event, is_storm, select_events
+
+HEADER_BYTES = 14 + 20 + 8
+
+
+def read_frames(path: Path) -> Iterator[tuple[float, int]]:
+    """Yield each frame's Unix time and UDP payload size, or size -1 unless it is UDP over IPv4."""
+    data, offset = path.read_bytes(), 24
+    byte_order = {b"\xa1\xb2\x3c\x4d": ">", b"\x4d\x3c\xb2\xa1": "<"}[data[:4]]
+    while offset < len(data):
+        seconds, nanoseconds, stored_bytes, frame_bytes = struct.unpack_from(
+            f"{byte_order}4I", data, offset
+        )
+        offset += 16
+        is_udp = (
+            data[offset + 12 : offset + 14] == b"\x08\x00" and data[offset + 23] == 17
+        )
+        yield seconds + nanoseconds / 1e9, frame_bytes - HEADER_BYTES if is_udp else -1
+        offset += stored_bytes
+
+
+def read_link_events(directory: Path, clock: Event) -> Iterator[Event]:
+    """Yield a `schedule` event for each link direction, and a `capture` event for each capture."""
+    for row in csv.DictReader((directory / "schedule.csv").read_text().splitlines()):
+        schedule = {
+            "a": row["a"],
+            "b": row["b"],
+            "cell_bytes": int(row["cell_bytes"]),
+            "cells_per_second": int(row["cells_per_slot"])
+            * 1e6
+            / int(row["period_us"]),
+        }
+        yield {"kind": "schedule", **schedule}
+        path = directory / "captures" / f"{row['a']}__{row['b']}.pcap"
+        if path.exists():
+            frames = list(read_frames(path))
+            counts = Counter(
+                int(time - clock["unix_time"] + clock["time"]) for time, _ in frames
+            )
+            yield {
+                "kind": "capture",
+                "sizes": {size for _, size in frames},
+                "counts": counts,
+                **schedule,
+            }
+
+
+def check_cell_size(events: list[Event]) -> Iterator[str]:
+    captures = select_events(events, "capture")
+    if not captures:
+        yield "the run has no capture"
+    for capture in captures:
+        if capture["sizes"] != {capture["cell_bytes"]}:
+            yield f"{capture['a']}>{capture['b']} has sizes {capture['sizes']}, expected {capture['cell_bytes']}"
+
+
+def check_cell_rate(events: list[Event]) -> Iterator[str]:
+    """The median second of calm, and that of storm, has the scheduled cell count within 1%.
+
+    Seconds in which the sending relay was stopped or started are left out.
+    """
+    actions = [
+        event
+        for event in events
+        if event.get("action") in ["kill", "terminate", "start", "pause", "resume"]
+    ]
+    for capture in select_events(events, "capture"):
+        excluded = {
+            int(action["time"]) for action in actions if action["node"] == capture["a"]
+        }
+        for storm in [False, True]:
+            counts = [
+                count
+                for second, count in capture["counts"].items()
+                if is_storm(second) == storm and second not in excluded
+            ]
+            rate, expected = median_high(counts or [0]), capture["cells_per_second"]
+            if abs(rate - expected) > 0.01 * expected:
+                yield f"{capture['a']}>{capture['b']} has {rate} cells/s with {storm=}, expected {expected:.0f}"

@@ -1,0 +1,162 @@
+"""Checks of P2 and P4. Each yields one line for each violation."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import combinations, pairwise
+
+from grid import SHARED_RISK_LINKS
+from record import Event, select_events
+
+
+def format_flow_name(flow: Event) -> str:
+    return f"{flow['spec']['source']}/{flow['name']}"
+
+
+def group_operations(events: list[Event]) -> dict[str, list[Event]]:
+    """Return the requests and answers of each flow name, which one thread issues in sequence."""
+    operations = defaultdict(list)
+    for event in events:
+        if event["kind"] in ["request", "grant", "refusal", "close"]:
+            operations[event["flow"]].append(event)
+    return operations
+
+
+def check_grants(events: list[Event]) -> Iterator[str]:
+    for grant in select_events(events, "grant"):
+        if (
+            grant["bound_ms"] > grant["spec"]["deadline_ms"]
+            or grant["protection"] != grant["spec"]["protection"]
+        ):
+            yield f"{grant} is weaker than requested"
+    for refusal in select_events(events, "refusal"):
+        if not refusal["reason"]:
+            yield f"{refusal} names no cause"
+
+
+def check_ledger_contents(events: list[Event]) -> Iterator[str]:
+    """A flow list agrees with the last answer for each name that had no request in progress."""
+    operations = group_operations(events)
+    end = min(
+        (event["time"] for event in select_events(events, "cleanup")),
+        default=float("inf"),
+    )
+    for ledger in select_events(events, "ledger"):
+        if ledger["time"] > end:
+            continue
+        bounds = {
+            format_flow_name(flow): flow["bound_ns"] / 1e6 for flow in ledger["flows"]
+        }
+        for name in bounds.keys() - operations.keys():
+            if "/probe-" not in name:
+                yield f"{name} is listed but was never requested"
+        for name, history in operations.items():
+            index = bisect_left(
+                history, ledger["time"], key=lambda event: event["time"]
+            )
+            last = history[index - 1]
+            is_settled = (
+                index > 0
+                and last["kind"] != "request"
+                and last["time"] < ledger["start"]
+            )
+            if is_settled and bounds.get(name) != last.get("bound_ms"):
+                yield f"the list at {ledger['time']:.3f} has bound_ms={bounds.get(name)} after {last}"
+
+
+def check_flow_identity(events: list[Event]) -> Iterator[str]:
+    """Each open has one identifier and one bound, however often it was repeated."""
+    flows: dict[int, object] = {}
+    identifiers: dict[object, int] = {}
+    for ledger in select_events(events, "ledger"):
+        if len({format_flow_name(flow) for flow in ledger["flows"]}) != len(
+            ledger["flows"]
+        ):
+            yield f"the list at {ledger['time']:.3f} repeats a name"
+        for flow in ledger["flows"]:
+            key = (format_flow_name(flow), flow["bound_ns"])
+            if flows.setdefault(flow["flow"], key) != key:
+                yield f"identifier {flow['flow']} denotes {key} and {flows[flow['flow']]}"
+            if (
+                "/probe-" not in key[0]
+                and identifiers.setdefault(key, flow["flow"]) != flow["flow"]
+            ):
+                yield f"{key} has identifiers {identifiers[key]} and {flow['flow']}"
+
+
+def check_spurious_close(events: list[Event]) -> Iterator[str]:
+    """Senders read the state only between a grant and their own close request."""
+    for event in select_events(events, "state"):
+        if event["state"] == "closed":
+            yield f"{event} without a close request"
+
+
+def collect_risks(route: Event, protection: str) -> set[object]:
+    risks: set[object] = set()
+    for path in route["paths"]:
+        risks.update(path[1:-1])
+        for link in map(frozenset, pairwise(path)):
+            risks.add(
+                "duct"
+                if protection == "full" and set(link) in SHARED_RISK_LINKS
+                else link
+            )
+    return risks
+
+
+def check_disjoint_routes(events: list[Event]) -> Iterator[str]:
+    for ledger in select_events(events, "ledger"):
+        for flow in ledger["flows"]:
+            protection = flow["spec"]["protection"]
+            for first, second in combinations(flow["routes"], 2):
+                if first["destination"] == second["destination"] and collect_risks(
+                    first, protection
+                ) & collect_risks(second, protection):
+                    yield f"the routes of {flow} are not disjoint"
+
+
+def check_booked_rate(events: list[Event]) -> Iterator[str]:
+    """A necessary condition of admission: sustained payload fits each link's schedule."""
+    schedules = {
+        (event["a"], event["b"]): event for event in select_events(events, "schedule")
+    }
+    for ledger in select_events(events, "ledger"):
+        rates: dict[tuple[str, str], float] = defaultdict(float)
+        for flow in ledger["flows"]:
+            rate = (
+                flow["spec"]["max_message_bytes"]
+                * 1e9
+                / flow["spec"]["message_interval_ns"]
+            )
+            for route in flow["routes"]:
+                for link in (
+                    link for path in route["paths"] for link in pairwise(path)
+                ):
+                    rates[link] += rate / len(route["paths"])
+        for link, rate in rates.items():
+            if (
+                rate
+                > schedules[link]["cell_bytes"] * schedules[link]["cells_per_second"]
+            ):
+                yield f"{rate:.0f} bytes/s are booked on {schedules[link]}"
+
+
+def check_minority(events: list[Event]) -> Iterator[str]:
+    outages = [
+        fault for fault in select_events(events, "fault") if not fault["has_quorum"]
+    ]
+    for history in group_operations(events).values():
+        for request, answer in pairwise(history):
+            for fault in outages:
+                if (
+                    answer["kind"] in ["grant", "close"]
+                    and fault["applied"] < request["time"]
+                    and answer["time"] < fault["time"]
+                ):
+                    yield f"{fault['name']}: {answer} without a majority"
+
+
+def check_capacity_leak(events: list[Event]) -> Iterator[str]:
+    for before, after in pairwise(select_events(events, "capacity")):
+        if after["flow_count"] != before["flow_count"]:
+            yield f"the empty grid admitted {before} before the faults and {after} after them"

@@ -1,0 +1,176 @@
+"""Checks of P3. Each yields one line for each violation."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from grid import PERMANENT_FLOWS
+from record import Event, select_events
+
+# Allowance of the timing checks for the scheduling delay of the recording process.
+TOLERANCE_S = 0.25
+
+
+def index_messages(events: list[Event], kind: str) -> dict[str, Event]:
+    return {event["message"]: event for event in select_events(events, kind)}
+
+
+def select_actions(events: list[Event], action: str) -> list[Event]:
+    return [event for event in events if event.get("action") == action]
+
+
+def iterate_outcomes(events: list[Event]) -> Iterator[tuple[Event, str, str]]:
+    """Yield (offer, destination, outcome) for each message that has a result."""
+    offers = index_messages(events, "offer")
+    for result in select_events(events, "result"):
+        offer = offers[result["message"]]
+        for index, destination in enumerate(offer["destinations"]):
+            outcome = (
+                f"rejected: {result['rejection']}"
+                if "rejection" in result
+                else result["outcomes"][index]
+            )
+            yield offer, destination, outcome
+
+
+def count_deliveries(events: list[Event]) -> Counter[tuple[str, str]]:
+    return Counter(
+        (event["message"], event["endpoint"])
+        for event in select_events(events, "delivery")
+    )
+
+
+def check_duplicates(events: list[Event]) -> Iterator[str]:
+    for key, count in count_deliveries(events).items():
+        if count > 1:
+            yield f"{key} was delivered {count} times"
+
+
+def check_integrity(events: list[Event]) -> Iterator[str]:
+    offers = index_messages(events, "offer")
+    for delivery in select_events(events, "delivery"):
+        offer = offers.get(delivery["message"])
+        if (
+            not offer
+            or delivery["endpoint"] not in offer["destinations"]
+            or any(offer[key] != delivery[key] for key in ["digest", "flow"])
+        ):
+            yield f"{delivery} does not match {offer}"
+
+
+def check_order(events: list[Event]) -> Iterator[str]:
+    offers = index_messages(events, "offer")
+    latest: dict[tuple[str, str], float] = {}
+    for delivery in select_events(events, "delivery"):
+        if offer := offers.get(delivery["message"]):
+            key = (delivery["flow"], delivery["endpoint"])
+            if offer["time"] < latest.get(key, 0):
+                yield f"{delivery} follows a message that was offered later"
+            latest[key] = offer["time"]
+
+
+def check_age(events: list[Event]) -> Iterator[str]:
+    """The time from the return of `send` to the call of `receive` is a lower limit of the age."""
+    offers, results = index_messages(events, "offer"), index_messages(events, "result")
+    for delivery in select_events(events, "delivery"):
+        if result := results.get(delivery["message"]):
+            least_age_s, bound_s = (
+                delivery["start"] - result["sent"],
+                offers[delivery["message"]]["bound_s"],
+            )
+            if not least_age_s <= delivery["age_s"] <= bound_s:
+                yield f"{delivery} has {least_age_s=:.6f} and {bound_s=}"
+
+
+def check_outcomes(events: list[Event]) -> Iterator[str]:
+    delivered, kills = count_deliveries(events), select_actions(events, "kill")
+    last_delivery = {
+        event["session"]: event["start"] for event in select_events(events, "delivery")
+    }
+    results = index_messages(events, "result")
+    for offer, destination, outcome in iterate_outcomes(events):
+        is_delivered = (offer["message"], destination) in delivered
+        if is_delivered and outcome not in ["confirmed", "unconfirmed"]:
+            yield f"{offer} reached {destination} but is {outcome}"
+        if outcome == "confirmed" and not is_delivered:
+            # SIGKILL can prevent a receiver from recording its last message, and only that one.
+            for kill in kills:
+                is_last = offer["time"] < kill["time"] and results[offer["message"]][
+                    "time"
+                ] > last_delivery.get(kill["session"], 0)
+                if kill["node"] == destination and is_last:
+                    kills.remove(kill)
+                    break
+            else:
+                yield f"{offer} is confirmed but did not reach {destination}"
+
+
+def check_silent_loss(events: list[Event]) -> Iterator[str]:
+    results = index_messages(events, "result")
+    killed_sessions = {kill["session"] for kill in select_actions(events, "kill")}
+    for offer in select_events(events, "offer"):
+        if offer["message"] not in results and offer["session"] not in killed_sessions:
+            yield f"{offer} has no result"
+
+
+def check_result_delay(events: list[Event]) -> Iterator[str]:
+    results = index_messages(events, "result")
+    kills = {kill["session"]: kill for kill in select_actions(events, "kill")}
+    pauses = select_actions(events, "pause")
+    for offer in select_events(events, "offer"):
+        end = results.get(offer["message"]) or kills.get(offer["session"], offer)
+        delay_s = end["time"] - offer["time"]
+        if delay_s > offer["bound_s"] + 1 + TOLERANCE_S and not any(
+            pause["session"] == offer["session"]
+            and offer["time"] - TOLERANCE_S < pause["time"] < end["time"]
+            for pause in pauses
+        ):
+            yield f"{offer} had no result for {delay_s:.3f} s"
+
+
+def check_owed_delivery(events: list[Event]) -> Iterator[str]:
+    """From a fault to its recovery, protected flows with a surviving route lose no message.
+
+    Bounds below TOLERANCE_S are left out, because a stall of the recorder alone exceeds them.
+    """
+    delivered, outcomes = count_deliveries(events), list(iterate_outcomes(events))
+    recoveries = [event["time"] for event in select_events(events, "recovery")]
+    for fault in select_events(events, "fault"):
+        end = min(
+            (time for time in recoveries if time > fault["time"]), default=fault["time"]
+        )
+        has_traffic = False
+        for offer, destination, outcome in outcomes:
+            source, name = offer["flow"].split("/")
+            if (
+                fault["start"] <= offer["time"] <= end
+                and {source, destination} <= set(fault["unaffected"])
+                and PERMANENT_FLOWS.get(name, {}).get("protection") in ["full", "relay"]
+                and offer["bound_s"] > TOLERANCE_S
+                and "peak_messages_per_second" not in outcome
+            ):
+                has_traffic |= offer["time"] <= fault["time"]
+                if (offer["message"], destination) not in delivered:
+                    yield f"{fault['name']} +{offer['time'] - fault['start']:.3f} s: {offer['message']} of {offer['flow']} to {destination} is {outcome}"
+        if fault["unaffected"] and fault["duration_s"] and not has_traffic:
+            yield f"{fault['name']}: no unaffected flow had a sender"
+
+
+def check_flow_states(events: list[Event]) -> Iterator[str]:
+    changes = select_events(events, "state")
+    for fault in select_events(events, "fault"):
+        states = {
+            event["flow"]: event["state"]
+            for event in changes
+            if event["time"] < fault["time"]
+        }
+        for flow, expected in fault["expected_states"].items():
+            if states.get(flow) != expected:
+                yield f"{fault['name']}: {flow} is {states.get(flow)}, expected {expected}"
+
+
+def check_recovery(events: list[Event]) -> Iterator[str]:
+    for failure in select_events(events, "failure"):
+        yield failure["reason"]
+    for kind in ["delivery", "grant", "ledger", "fault", "recovery"]:
+        if not select_events(events, kind):
+            yield f"the record has no {kind} event"

@@ -1,0 +1,221 @@
+"""Controls the processes of one `flatwire lab up` cluster and of its endpoints.
+
+A node is a relay name, an endpoint name, or `planner-` and a site name.
+"""
+
+import itertools
+import json
+import os
+import select
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+from grid import write_scenario
+from record import Record
+
+BINARY = os.environ.get("FLATWIRE", "target/release/flatwire")
+SUPERVISOR = ["setpriv", "--pdeathsig", "KILL"]
+EXIT_TIMEOUT_S = 30
+
+
+def wait_for_exit(pidfd: int, timeout_s: float) -> bool:
+    return bool(select.select([pidfd], [], [], timeout_s)[0])
+
+
+class Cluster:
+    def __init__(self, directory: Path, planner_count: int, seed: int) -> None:
+        self.directory, self.seed = directory, seed
+        self.record = Record(directory)
+        write_scenario(directory / "scenario", planner_count)
+        options = [
+            "--network=netns",
+            "--capture=6",
+            "--share-cores",
+            "--wait-strategy=insecure_coalesce",
+            "--max-relay-cell-rate=4000",
+        ]
+        with (directory / "lab.log").open("w") as log:
+            self.lab = subprocess.Popen(
+                [
+                    *SUPERVISOR,
+                    BINARY,
+                    "lab",
+                    "up",
+                    f"{directory}/scenario",
+                    f"--output-directory={directory}",
+                    *options,
+                ],
+                stdout=log,
+                stderr=log,
+            )
+        while "is ready" not in (output := (directory / "lab.log").read_text()):
+            if self.lab.poll() is not None:
+                raise RuntimeError(
+                    f"lab up exited with {self.lab.returncode}: {output}"
+                )
+            time.sleep(0.1)
+        self.summary = json.loads((directory / "cluster.json").read_text())
+        self.relays: list[str] = list(self.summary["relays"])
+        planners = {
+            f"planner-{name}": node for name, node in self.summary["planners"].items()
+        }
+        self.planners = list(planners)
+        self.nodes = self.summary["relays"] | planners
+        self.pidfds = {
+            name: os.pidfd_open(node["pid"]) for name, node in self.nodes.items()
+        }
+        self.namespaces = {
+            name: os.open(f"/proc/{node['pid']}/ns/net", os.O_RDONLY)
+            for name, node in self.nodes.items()
+        }
+        self.sessions: dict[str, int] = {}
+        self.session_indices = itertools.count()
+
+    def get_namespace_prefix(self, node: str) -> list[str]:
+        path = f"/proc/{os.getpid()}/fd/{self.namespaces[node]}"
+        if os.path.samefile(path, "/proc/self/ns/net"):
+            raise RuntimeError(f"node {node} has no network namespace of its own")
+        return ["nsenter", f"--net={path}"]
+
+    def record_action(self, action: str, node: str) -> None:
+        self.record.append_event(
+            "action", action=action, node=node, session=self.sessions.get(node)
+        )
+
+    def start_node(self, node: str) -> None:
+        if node in self.nodes:
+            role = "relay" if node in self.relays else "planner"
+            command = [
+                *self.get_namespace_prefix(node),
+                BINARY,
+                role,
+                "--config",
+                self.nodes[node]["config_file"],
+            ]
+        else:
+            self.sessions[node] = next(self.session_indices)
+            script = Path(__file__).with_name("endpoint.py")
+            command = [
+                sys.executable,
+                script,
+                self.directory,
+                node,
+                str(self.sessions[node]),
+                str(self.seed),
+            ]
+        self.record_action("start", node)
+        with (self.directory / "logs" / f"started-{node}.log").open("a") as log:
+            process = subprocess.Popen([*SUPERVISOR, *command], stdout=log, stderr=log)
+        self.pidfds[node] = os.pidfd_open(process.pid)
+
+    def signal_node(self, node: str, signal_number: int) -> None:
+        if wait_for_exit(self.pidfds[node], 0):
+            self.record.append_event("failure", reason=f"node {node} exited by itself")
+        else:
+            signal.pidfd_send_signal(self.pidfds[node], signal_number)
+
+    def kill_node(self, node: str, signal_number: int = signal.SIGKILL) -> None:
+        self.signal_node(node, signal_number)
+        if not wait_for_exit(self.pidfds[node], EXIT_TIMEOUT_S):
+            raise TimeoutError(
+                f"node {node} still runs {EXIT_TIMEOUT_S} s after signal {signal_number}"
+            )
+        os.close(self.pidfds.pop(node))
+        self.record_action(
+            "kill" if signal_number == signal.SIGKILL else "terminate", node
+        )
+
+    def pause_node(self, node: str) -> None:
+        self.record_action("pause", node)
+        self.signal_node(node, signal.SIGSTOP)
+
+    def resume_node(self, node: str) -> None:
+        self.signal_node(node, signal.SIGCONT)
+        self.record_action("resume", node)
+
+    def isolate_node(self, node: str, match: str = "") -> None:
+        """Drop the cells that the relay of `node` receives and that satisfy the nft expression `match`."""
+        rules = f"table ip fault {{ chain input {{ type filter hook input priority 0; meta l4proto udp {match} drop; }}; }}"
+        subprocess.run([*self.get_namespace_prefix(node), "nft", rules], check=True)
+        self.record_action(f"isolate {match}".strip(), node)
+
+    def reconnect_node(self, node: str) -> None:
+        self.record_action("reconnect", node)
+        subprocess.run(
+            [
+                *self.get_namespace_prefix(node),
+                "nft",
+                "add table ip fault; delete table ip fault",
+            ],
+            check=True,
+        )
+
+    def get_addresses(self, node: str) -> list[str]:
+        output = subprocess.check_output(
+            [*self.get_namespace_prefix(node), "ip", "-j", "-4", "address"]
+        )
+        return [
+            item["addr_info"][0]["local"]
+            for item in json.loads(output)
+            if item["ifname"] != "lo"
+        ]
+
+    def partition_relays(self, side: list[str]) -> None:
+        """Drop every cell between the relays in `side` and the others, in both directions."""
+        addresses = ",".join(
+            address for relay in side for address in self.get_addresses(relay)
+        )
+        for relay in self.relays:
+            self.isolate_node(
+                relay, f"ip saddr {'!=' if relay in side else '=='} {{ {addresses} }}"
+            )
+
+    def heal_partition(self) -> None:
+        for relay in self.relays:
+            self.reconnect_node(relay)
+
+    def get_state_directory(self, node: str) -> Path:
+        return Path(self.nodes[node]["config_file"]).with_name("state")
+
+    def save_disk(self, planner: str) -> None:
+        """Copy the ledger of `planner`, which must not be running."""
+        shutil.copy(
+            self.get_state_directory(planner) / "ledger.redb",
+            self.directory / f"{planner}.redb",
+        )
+
+    def revert_disk(self, planner: str) -> None:
+        shutil.copy(
+            self.directory / f"{planner}.redb",
+            self.get_state_directory(planner) / "ledger.redb",
+        )
+        self.record_action("revert", planner)
+
+    def wipe_disk(self, node: str) -> None:
+        shutil.rmtree(self.get_state_directory(node))
+        self.get_state_directory(node).mkdir()
+        self.record_action("wipe", node)
+
+    def query_relay(self, relay: str, *arguments: str) -> Any:
+        """Return the JSON output of a CLI command at `relay`, or None if it printed none."""
+        command = [
+            BINARY,
+            *arguments,
+            "--json",
+            "--timeout-s=2",
+            "--relay",
+            self.nodes[relay]["socket"],
+        ]
+        output = subprocess.run(command, capture_output=True, check=False).stdout
+        return json.loads(output) if output else None
+
+    def stop_cluster(self) -> None:
+        for node in list(self.pidfds):
+            self.kill_node(node)
+        self.lab.terminate()
+        self.lab.wait()

@@ -1,0 +1,241 @@
+"""One sender or receiver process. Usage: endpoint.py DIRECTORY NAME SESSION SEED"""
+
+import hashlib
+import itertools
+import json
+import os
+import random
+import signal
+import sys
+import threading
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import flatwire
+from grid import PERMANENT_FLOWS, RECEIVERS, create_spec
+from record import Record, is_storm
+
+CHURN_THREAD_COUNT = 5
+
+
+def compute_digest(payload: bytes) -> str:
+    return hashlib.sha256(payload).hexdigest()[:16]
+
+
+class Endpoint:
+    def __init__(self, directory: Path, name: str, session: int, seed: str) -> None:
+        self.name, self.session, self.seed = name, session, seed
+        self.record = Record(directory)
+        self.stop = threading.Event()
+        self.message_indices = itertools.count()
+        signal.signal(signal.SIGTERM, lambda *_: self.stop.set())
+        sockets = json.loads((directory / "cluster.json").read_text())["endpoints"][
+            name
+        ]
+        while True:
+            try:
+                self.client = flatwire.Client(
+                    name, sockets, receive=name in RECEIVERS, timeout_s=2
+                )
+                return
+            except flatwire.ConnectError:
+                time.sleep(0.1)
+
+    def receive_messages(self) -> None:
+        while not self.stop.is_set():
+            # The short timeout makes `start` a tight lower limit of the delivery time.
+            start = time.monotonic()
+            try:
+                message = self.client.receive(0.005)
+            except TimeoutError:
+                continue
+            except flatwire.FlatwireError:
+                self.record.append_event(
+                    "fenced", endpoint=self.name, session=self.session
+                )
+                return
+            self.record.append_event(
+                "delivery",
+                start=start,
+                message=message.payload.split(b" ")[0].decode(errors="replace"),
+                flow=f"{message.source}/{message.flow}",
+                endpoint=self.name,
+                session=self.session,
+                digest=compute_digest(message.payload),
+                age_s=message.age_ms / 1e3,
+            )
+
+    def record_result(
+        self, message: str, sent: float, pending: flatwire.PendingMessage
+    ) -> None:
+        try:
+            outcomes = pending.wait_for_outcomes()
+            self.record.append_event(
+                "result", message=message, sent=sent, outcomes=outcomes
+            )
+        except flatwire.RejectedError as error:
+            self.record.append_event(
+                "result", message=message, sent=sent, rejection=str(error)
+            )
+
+    def send_messages(
+        self, flow: flatwire.Flow, spec: dict[str, Any], end: float, rng: random.Random
+    ) -> None:
+        """Send bursts, some of which exceed the contract, until monotonic time `end`."""
+        info, state = flow.info, None
+        name = f"{self.name}/{info.name}"
+        with ThreadPoolExecutor(1) as result_executor:
+            while time.monotonic() < end and not self.stop.is_set():
+                if state != (state := flow.state):
+                    self.record.append_event("state", flow=name, state=state)
+                for _ in range(rng.choice([1, 1, 1, 1, 2, 3, 5])):
+                    message = f"{self.session}.{next(self.message_indices)}"
+                    size = rng.randint(16, spec["max_message_bytes"])
+                    payload = (f"{message} ".encode() + rng.randbytes(size))[:size]
+                    self.record.append_event(
+                        "offer",
+                        message=message,
+                        flow=name,
+                        session=self.session,
+                        destinations=spec["destinations"],
+                        bound_s=info.bound_ms / 1e3,
+                        digest=compute_digest(payload),
+                    )
+                    try:
+                        pending = flow.send(payload)
+                        result_executor.submit(
+                            self.record_result, message, time.monotonic(), pending
+                        )
+                    except flatwire.RejectedError as error:
+                        self.record.append_event(
+                            "result",
+                            message=message,
+                            sent=time.monotonic(),
+                            rejection=str(error),
+                        )
+                rate = spec["peak_messages_per_second"] / (
+                    1 if is_storm(time.monotonic()) else 20
+                )
+                time.sleep(min(rng.expovariate(rate), 0.25))
+
+    def open_flow(self, name: str, spec: dict[str, Any]) -> flatwire.Flow | None:
+        """Repeat the request until it is granted or refused."""
+        key = f"{self.name}/{name}"
+        self.record.append_event("request", flow=key)
+        while True:
+            try:
+                flow = self.client.open_flow(name, **spec)
+            except flatwire.RefusedError as error:
+                self.record.append_event("refusal", flow=key, reason=str(error))
+                return None
+            except flatwire.FlatwireError as error:
+                self.record.append_event("retry", flow=key, reason=str(error))
+                time.sleep(0.1)
+                continue
+            info = flow.info
+            self.record.append_event(
+                "grant",
+                flow=key,
+                spec=spec,
+                bound_ms=info.bound_ms,
+                protection=info.protection,
+                paths=info.paths,
+            )
+            return flow
+
+    def close_flow(self, name: str) -> None:
+        key = f"{self.name}/{name}"
+        self.record.append_event("request", flow=key)
+        while True:
+            try:
+                self.record.append_event(
+                    "close", flow=key, was_open=self.client.close_flow(name)
+                )
+                return
+            except flatwire.FlatwireError as error:
+                self.record.append_event("retry", flow=key, reason=str(error))
+                time.sleep(0.1)
+
+    def run_permanent_flow(self, name: str, is_open: bool) -> None:
+        spec, flow = PERMANENT_FLOWS[name], None
+        while flow is None:
+            try:
+                flow = (
+                    self.client.attach_flow(name)
+                    if is_open
+                    else self.open_flow(name, spec)
+                )
+            except flatwire.FlatwireError as error:
+                self.record.append_event(
+                    "retry", flow=f"{self.name}/{name}", reason=str(error)
+                )
+            time.sleep(0.05)
+        self.send_messages(
+            flow,
+            spec,
+            float("inf"),
+            random.Random(f"{self.seed}/{self.session}/{name}"),
+        )
+
+    def run_churn(self, thread_index: int) -> None:
+        """Open, use and close one name repeatedly. The deadline identifies each generation."""
+        name = f"churn-{self.session}-{thread_index}"
+        rng = random.Random(f"{self.seed}/{name}")
+        for deadline_ms in itertools.count(150):
+            if self.stop.wait(rng.uniform(0, 0.3)):
+                return
+            spec = create_spec(
+                rng.sample(list(RECEIVERS), rng.choice([1, 1, 2])),
+                rng.choice(["trip", "alarm", "control", "telemetry"]),
+                deadline_ms,
+                rng.choice([40, 250, 700, 2500]),
+                rng.choice(["full", "relay", "none"]),
+            )
+            if flow := self.open_flow(name, spec):
+                self.send_messages(
+                    flow,
+                    spec,
+                    time.monotonic() + rng.uniform(0, 0.1 * 2**thread_index),
+                    rng,
+                )
+                self.close_flow(name)
+
+    def run_sender(self) -> None:
+        with self.record.path.open() as lines:
+            granted = {
+                json.loads(line)["flow"]
+                for line in lines
+                if '"grant"' in line and line.endswith("\n")
+            }
+        threads = [
+            threading.Thread(
+                target=self.run_permanent_flow,
+                args=(name, f"{self.name}/{name}" in granted),
+            )
+            for name in PERMANENT_FLOWS
+        ] + [
+            threading.Thread(target=self.run_churn, args=(index,))
+            for index in range(CHURN_THREAD_COUNT)
+        ]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+
+
+def exit_on_exception(arguments: threading.ExceptHookArgs) -> None:
+    traceback.print_exception(arguments.exc_value)
+    os._exit(1)
+
+
+if __name__ == "__main__":
+    threading.excepthook = exit_on_exception
+    endpoint = Endpoint(Path(sys.argv[1]), sys.argv[2], int(sys.argv[3]), sys.argv[4])
+    with endpoint.client:
+        if endpoint.name in RECEIVERS:
+            endpoint.receive_messages()
+        else:
+            endpoint.run_sender()

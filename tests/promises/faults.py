@@ -1,0 +1,223 @@
+"""Fault plans. Each yields a `Fault` while it is in force, and None once it is undone."""
+
+import random
+import signal
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+from cluster import Cluster
+from grid import RECEIVERS, SENDERS, TRANSIT_RELAYS
+
+ALL_ENDPOINTS = [*SENDERS, *RECEIVERS]
+DUAL_HOMED = ["dual-sender", "dual-receiver"]
+
+
+@dataclass
+class Fault:
+    name: str
+    # Protected flows between these endpoints must lose no message.
+    unaffected: list[str] = field(default_factory=list)
+    has_quorum: bool = True
+    duration_s: float = 1.5
+    expected_states: dict[str, str] = field(default_factory=dict)
+
+
+Plan = Iterator[Fault | None]
+
+
+def apply_fault(cluster: Cluster, method: str, nodes: list[str]) -> Callable[[], None]:
+    """Apply `method` to `nodes`, and return the function that undoes it."""
+    if method == "partition":
+        cluster.partition_relays([node.removeprefix("planner-") for node in nodes])
+        return cluster.heal_partition
+    methods: dict[str, list[Callable[[str], None]]] = {
+        "kill": [cluster.kill_node, cluster.start_node],
+        "terminate": [
+            lambda node: cluster.kill_node(node, signal.SIGTERM),
+            cluster.start_node,
+        ],
+        "pause": [cluster.pause_node, cluster.resume_node],
+        "drop-input": [cluster.isolate_node, cluster.reconnect_node],
+        "loss": [
+            lambda node: cluster.isolate_node(node, "numgen random mod 10 0"),
+            cluster.reconnect_node,
+        ],
+        "save": [cluster.kill_node, cluster.save_disk, cluster.start_node],
+        "revert": [cluster.kill_node, cluster.revert_disk, cluster.start_node],
+        "wipe": [cluster.kill_node, cluster.wipe_disk, cluster.start_node],
+    }
+    *steps, undo_step = methods[method]
+    for step in steps:
+        for node in nodes:
+            step(node)
+
+    def undo_fault() -> None:
+        for node in nodes:
+            undo_step(node)
+
+    return undo_fault
+
+
+def inject_fault(cluster: Cluster, method: str, nodes: list[str], fault: Fault) -> Plan:
+    fault.name = f"{method} {fault.name} ({' '.join(nodes)})"
+    undo_fault = apply_fault(cluster, method, nodes)
+    yield fault
+    undo_fault()
+    yield None
+
+
+def sort_planners(cluster: Cluster) -> list[str]:
+    """Return the planners, with the leader first."""
+    status = cluster.query_relay("a2", "status")
+    leader = status and status["relay"]["leader"]
+    return sorted(cluster.planners, key=lambda name: name != f"planner-{leader}")
+
+
+def plan_transit_faults(cluster: Cluster) -> Plan:
+    for method, relay in zip(
+        ["kill", "pause", "partition", "drop-input", "wipe", "loss"], TRANSIT_RELAYS * 2
+    ):
+        yield from inject_fault(
+            cluster, method, [relay], Fault("transit", ALL_ENDPOINTS)
+        )
+    for method in ["kill", "pause"]:
+        fault = Fault(
+            "every route",
+            has_quorum=False,
+            expected_states={"dual-sender/control": "down"},
+        )
+        yield from inject_fault(cluster, method, TRANSIT_RELAYS, fault)
+        yield from inject_fault(
+            cluster, method, list(cluster.nodes), Fault("grid", has_quorum=False)
+        )
+
+
+def plan_edge_faults(cluster: Cluster) -> Plan:
+    for method in ["kill", "pause", "partition", "drop-input", "wipe", "terminate"]:
+        for role, relay in [("ingress", "a1"), ("egress", "b1")]:
+            fault = Fault(
+                role, DUAL_HOMED, expected_states={"dual-sender/control": "degraded"}
+            )
+            yield from inject_fault(cluster, method, [relay], fault)
+    for relays in [["a1", "a2"], ["b1", "b2"]]:
+        yield from inject_fault(
+            cluster, "kill", relays, Fault("both homes", duration_s=0)
+        )
+
+
+def plan_planner_faults(cluster: Cluster) -> Plan:
+    majority = len(cluster.planners) // 2 + 1
+    for role, count in [
+        ("leader", 1),
+        ("majority", majority),
+        ("all", len(cluster.planners)),
+    ]:
+        for method in ["kill", "pause", "partition"]:
+            fault = Fault(role, ALL_ENDPOINTS, has_quorum=count == 1, duration_s=2.5)
+            yield from inject_fault(
+                cluster, method, sort_planners(cluster)[:count], fault
+            )
+
+
+def plan_disk_faults(cluster: Cluster) -> Plan:
+    yield from inject_fault(
+        cluster, "save", cluster.planners, Fault("all", ALL_ENDPOINTS, False)
+    )
+    for method in ["revert", "wipe"]:
+        yield from inject_fault(
+            cluster,
+            method,
+            sort_planners(cluster)[:1],
+            Fault("leader", ALL_ENDPOINTS, duration_s=0),
+        )
+        # Entries commit on two planners. One loses them, and then forms a majority with the third.
+        leader, follower, lagging = sort_planners(cluster)
+        cluster.pause_node(lagging)
+        yield Fault("pause follower", ALL_ENDPOINTS)
+        cluster.pause_node(leader)
+        apply_fault(cluster, method, [follower])()
+        cluster.resume_node(lagging)
+        yield Fault(f"{method} follower beside a lagging one", ALL_ENDPOINTS, False, 3)
+        cluster.resume_node(leader)
+        yield None
+    for method in ["revert", "wipe"]:
+        yield from inject_fault(
+            cluster,
+            method,
+            sort_planners(cluster)[1:],
+            Fault("followers", ALL_ENDPOINTS, False),
+        )
+
+
+def plan_client_faults(cluster: Cluster) -> Plan:
+    for role, nodes in [("senders", list(SENDERS)), ("receivers", list(RECEIVERS))]:
+        for method, duration_s in [
+            ("kill", 0),
+            ("kill", 1.5),
+            ("pause", 0.3),
+            ("pause", 3),
+            ("terminate", 0),
+        ]:
+            yield from inject_fault(
+                cluster, method, nodes, Fault(role, duration_s=duration_s)
+            )
+    for nodes in [ALL_ENDPOINTS, ["a1"], ["b1"]]:
+        start_planners = apply_fault(cluster, "kill", cluster.planners)
+        apply_fault(cluster, "kill", nodes)()
+        yield Fault(f"restart {nodes} without planners", has_quorum=False)
+        yield Fault(f"restarted {nodes} without planners", DUAL_HOMED, False)
+        start_planners()
+        yield None
+
+
+def plan_random_faults(cluster: Cluster) -> Plan:
+    """Overlap faults on up to four nodes of any kind."""
+    rng = random.Random(cluster.seed)
+    for _ in range(4):
+        active: dict[str, Callable[[], None]] = {}
+        for _ in range(16):
+            node = rng.choice(
+                [
+                    name
+                    for name in [*cluster.nodes, *ALL_ENDPOINTS]
+                    if name not in active
+                ]
+            )
+            method = rng.choice(
+                ["kill", "pause"] + ["drop-input", "loss"] * (node in cluster.relays)
+            )
+            active[node] = apply_fault(cluster, method, [node])
+            yield Fault(f"{method} {node}", duration_s=rng.uniform(0, 0.8))
+            while len(active) > rng.randint(1, 3):
+                active.pop(rng.choice(list(active)))()
+        for undo_fault in active.values():
+            undo_fault()
+        yield None
+
+
+def plan_short_faults(cluster: Cluster) -> Plan:
+    yield from inject_fault(
+        cluster, "save", cluster.planners, Fault("all", has_quorum=False)
+    )
+    for method, nodes in [
+        ("kill", ["t1", "a1", "dual-receiver"]),
+        ("pause", ["b1", "dual-receiver"]),
+        ("partition", ["a1", "t1", "c1"]),
+        ("revert", cluster.planners[:1]),
+        ("wipe", cluster.planners[1:2]),
+        ("kill", [*cluster.nodes, "dual-sender"]),
+    ]:
+        yield from inject_fault(cluster, method, nodes, Fault("nodes"))
+
+
+# Each plan with its planner count.
+PLANS = {
+    "transit": (plan_transit_faults, 3),
+    "edge": (plan_edge_faults, 3),
+    "planners": (plan_planner_faults, 3),
+    "five-planners": (plan_planner_faults, 5),
+    "disks": (plan_disk_faults, 3),
+    "clients": (plan_client_faults, 3),
+    "random": (plan_random_faults, 3),
+    "short": (plan_short_faults, 3),
+}

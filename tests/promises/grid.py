@@ -1,0 +1,75 @@
+"""The topology, endpoints and permanent flows of the check."""
+
+from itertools import combinations, product
+from pathlib import Path
+from typing import Any
+
+TRANSIT_RELAYS = ["t1", "t2", "t3"]
+EDGE_RELAYS = ["a1", "a2", "b1", "b2"]
+SENDERS = {"dual-sender": "a1;a2", "single-sender": "a1"}
+RECEIVERS = {"dual-receiver": "b1;b2", "single-receiver": "b1", "local-receiver": "a1"}
+SHARED_RISK_LINKS = [{"a1", "t1"}, {"a2", "t2"}]
+
+
+def create_spec(
+    destinations: list[str],
+    flow_class: str,
+    deadline_ms: int,
+    max_message_bytes: int,
+    protection: str = "full",
+    peak_messages_per_second: int = 50,
+) -> dict[str, Any]:
+    """Return the keyword arguments of `Client.open_flow`."""
+    return {
+        "destinations": destinations,
+        "flow_class": flow_class,
+        "deadline_ms": deadline_ms,
+        "max_message_bytes": max_message_bytes,
+        "protection": protection,
+        "peak_messages_per_second": peak_messages_per_second,
+    }
+
+
+# Each sender opens all of these and never closes them.
+PERMANENT_FLOWS = {
+    "trip": create_spec(["dual-receiver"], "trip", 40, 100),
+    "control": create_spec(["dual-receiver"], "control", 400, 200),
+    "multicast": create_spec(list(RECEIVERS), "alarm", 400, 100),
+    "fragmented": create_spec(["single-receiver"], "telemetry", 900, 2000, "relay", 10),
+    "unprotected": create_spec(["single-receiver"], "other", 400, 100, "none"),
+}
+
+
+def write_scenario(directory: Path, planner_count: int) -> None:
+    centers = [f"c{index + 1}" for index in range(planner_count)]
+    relays = EDGE_RELAYS + TRANSIT_RELAYS + centers
+    links = [*product(EDGE_RELAYS, TRANSIT_RELAYS), *combinations(centers, 2)]
+    for index, center in enumerate(centers):
+        links += [(center, TRANSIT_RELAYS[(index + step) % 3]) for step in range(2)]
+    tables = {
+        "sites": ["name,kind"]
+        + [
+            f"{name},{'control_center' if name in centers else 'substation'}"
+            for name in relays
+        ],
+        "relays": ["name,site"] + [f"{name},{name}" for name in relays],
+        "links": ["a,b,latency_ms,capacity_bps,shared_risk_group"]
+        + [
+            f"{a},{b},0.1,4000000,{'duct' if {a, b} in SHARED_RISK_LINKS else ''}"
+            for a, b in links
+        ],
+        "endpoints": ["name,home_relays"]
+        + [f"{name},{homes}" for name, homes in (SENDERS | RECEIVERS).items()],
+        "flows": [
+            "name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,peak_messages_per_second"
+        ]
+        + [
+            f"forecast-{index},dual-sender,dual-receiver,trip,40,200,3,100"
+            for index in range(12)
+        ],
+        "messages": ["time_s,flow,bytes"],
+    }
+    directory.mkdir()
+    for name, rows in tables.items():
+        (directory / f"{name}.csv").write_text("\n".join(rows) + "\n")
+    (directory / "manifest.json").write_text('{"duration_s": 1}')

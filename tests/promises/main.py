@@ -1,0 +1,109 @@
+"""Records fault plans on real clusters and checks the promises. Exits 1 on a violation."""
+
+import argparse
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import check_captures
+import check_ledger
+import check_messages
+from faults import PLANS
+from record import Record, select_events
+from recorder import record_run
+
+# These hold under any host stall.
+SAFETY_CHECKS = [
+    check_captures.check_cell_size,
+    check_ledger.check_grants,
+    check_ledger.check_ledger_contents,
+    check_ledger.check_flow_identity,
+    check_ledger.check_spurious_close,
+    check_ledger.check_disjoint_routes,
+    check_ledger.check_booked_rate,
+    check_ledger.check_minority,
+    check_messages.check_duplicates,
+    check_messages.check_integrity,
+    check_messages.check_order,
+    check_messages.check_age,
+    check_messages.check_outcomes,
+    check_messages.check_silent_loss,
+    check_messages.check_recovery,
+]
+TIMING_CHECKS = [
+    check_captures.check_cell_rate,
+    check_ledger.check_capacity_leak,
+    check_messages.check_result_delay,
+    check_messages.check_owed_delivery,
+    check_messages.check_flow_states,
+]
+
+
+def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
+    """Record and check `plan_name`, print its report, and return whether every check passed."""
+    directory = options.output_directory.resolve() / plan_name
+    if not options.check_only:
+        directory.mkdir(parents=True)
+        record_run(directory, plan_name, options.seed, not options.safety_only)
+    events = Record(directory).read_events()
+    events += check_captures.read_link_events(
+        directory, select_events(events, "clock")[0]
+    )
+    outcomes = Counter(
+        outcome.split(":")[0]
+        for _, _, outcome in check_messages.iterate_outcomes(events)
+    )
+    recovery_times = [
+        round(event["time"] - event["start"], 1)
+        for event in select_events(events, "recovery")
+    ]
+    lines = [
+        f"events: {dict(Counter(event['kind'] for event in events))}",
+        f"outcomes: {dict(outcomes)}",
+        f"recovery times in s: {recovery_times}",
+    ]
+    has_passed = True
+    for check in SAFETY_CHECKS + ([] if options.safety_only else TIMING_CHECKS):
+        if violations := list(check(events)):
+            has_passed = False
+            lines += [
+                f"{check.__name__}: {len(violations)} violations",
+                *(f"  {line}" for line in violations[:5]),
+            ]
+            (directory / f"{check.__name__}.txt").write_text(
+                "\n".join(violations) + "\n"
+            )
+    print(
+        "\n  ".join(
+            [
+                f"{plan_name}, seed {options.seed}: {'passed' if has_passed else 'FAILED'}",
+                *lines,
+            ]
+        ),
+        flush=True,
+    )
+    return has_passed
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--plans", nargs="+", choices=list(PLANS), default=list(PLANS))
+    parser.add_argument(
+        "--seed", type=int, default=1, help="seeds the load and the random plan"
+    )
+    parser.add_argument("--jobs", type=int, default=4, help="clusters that run at once")
+    parser.add_argument(
+        "--safety-only",
+        action="store_true",
+        help="omit checks that a host stall can fail",
+    )
+    parser.add_argument(
+        "--check-only", action="store_true", help="check an existing output directory"
+    )
+    arguments = parser.parse_args()
+    with ProcessPoolExecutor(arguments.jobs) as executor:
+        verdicts = list(executor.map(partial(check_plan, arguments), arguments.plans))
+    sys.exit(0 if all(verdicts) else 1)

@@ -1,0 +1,165 @@
+"""Plants a fault in a valid record for each check, and expects that check to report it."""
+
+from collections.abc import Callable, Iterator
+
+import pytest
+from main import SAFETY_CHECKS, TIMING_CHECKS
+from record import Event
+
+CHECKS: dict[str, Callable[[list[Event]], Iterator[str]]] = {
+    check.__name__.removeprefix("check_"): check
+    for check in SAFETY_CHECKS + TIMING_CHECKS
+}
+FLOW, RECEIVER = "dual-sender/control", "dual-receiver"
+
+
+def create_listed_flow(second_path: str = "a2 t3 b2", **fields: object) -> Event:
+    spec = {
+        "source": "dual-sender",
+        "protection": "full",
+        "max_message_bytes": 200,
+        "message_interval_ns": 1e7,
+    }
+    routes = [
+        {"destination": RECEIVER, "paths": [path.split()]}
+        for path in ["a1 t1 b1", second_path]
+    ]
+    return {
+        "flow": 1,
+        "name": "control",
+        "bound_ns": 4e8,
+        "spec": spec,
+        "routes": routes,
+        **fields,
+    }
+
+
+def create_record() -> dict[str, Event]:
+    """Return a valid record. The part of each key before a colon is the event's kind."""
+    link = {"a": "a1", "b": "t1", "cell_bytes": 512, "cells_per_second": 1000}
+    record: dict[str, Event] = {
+        "request": {"time": 1, "flow": FLOW},
+        "grant": {
+            "time": 2,
+            "flow": FLOW,
+            "bound_ms": 400,
+            "protection": "full",
+            "spec": {"deadline_ms": 400, "protection": "full"},
+        },
+        "state": {"time": 2, "flow": FLOW, "state": "degraded"},
+        "fault": {
+            "time": 9,
+            "start": 3,
+            "applied": 3,
+            "name": "kill",
+            "duration_s": 6,
+            "has_quorum": False,
+            "unaffected": ["dual-sender", RECEIVER],
+            "expected_states": {FLOW: "degraded"},
+        },
+        "recovery": {"time": 10},
+        "request:close": {"time": 11, "flow": FLOW},
+        "close": {"time": 12, "flow": FLOW},
+        "ledger:empty": {"start": 13, "time": 14, "flows": []},
+        "capture": {**link, "sizes": {512}, "counts": {3: 1000, 4: 1000}},
+    }
+    for a, b in [("a1", "t1"), ("t1", "b1"), ("a2", "t3"), ("t3", "b2")]:
+        record[f"schedule:{a}"] = link | {"a": a, "b": b}
+    for time in [4, 5]:
+        message = {"message": str(time), "flow": FLOW, "digest": "a"}
+        record |= {
+            f"offer:{time}": {
+                **message,
+                "time": time,
+                "session": 0,
+                "bound_s": 0.4,
+                "destinations": [RECEIVER],
+            },
+            f"delivery:{time}": {
+                **message,
+                "time": time + 0.1,
+                "start": time,
+                "session": 1,
+                "endpoint": RECEIVER,
+                "age_s": 0.1,
+            },
+            f"result:{time}": {
+                **message,
+                "time": time + 0.2,
+                "sent": time,
+                "outcomes": ["confirmed"],
+            },
+            f"ledger:{time}": {
+                "start": time,
+                "time": time + 0.1,
+                "flows": [create_listed_flow()],
+            },
+            f"capacity:{time}": {"flow_count": 20},
+        }
+    return record
+
+
+def list_events(record: dict[str, Event]) -> list[Event]:
+    return [{"kind": key.split(":")[0], **event} for key, event in record.items()]
+
+
+# The check, the event's key, and the fields to set. None deletes the event.
+PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
+    ("cell_size", "capture", {"sizes": {512, 511}}),
+    ("cell_size", "capture", None),
+    ("cell_rate", "capture", {"counts": {3: 1020, 4: 1000}}),
+    ("cell_rate", "capture", {"counts": {3: 1000, 4: 980}}),
+    ("grants", "grant", {"bound_ms": 401}),
+    ("grants", "grant", {"protection": "relay"}),
+    ("grants", "refusal", {"reason": ""}),
+    ("ledger_contents", "ledger:5", {"flows": []}),
+    ("ledger_contents", "ledger:5", {"flows": [create_listed_flow(bound_ns=5e8)]}),
+    ("ledger_contents", "ledger:empty", {"flows": [create_listed_flow()]}),
+    (
+        "ledger_contents",
+        "ledger:empty",
+        {"flows": [create_listed_flow(name="unknown")]},
+    ),
+    ("flow_identity", "ledger:5", {"flows": [create_listed_flow()] * 2}),
+    ("flow_identity", "ledger:5", {"flows": [create_listed_flow(flow=2)]}),
+    ("flow_identity", "ledger:5", {"flows": [create_listed_flow(name="other")]}),
+    ("spurious_close", "state", {"state": "closed"}),
+    ("disjoint_routes", "ledger:5", {"flows": [create_listed_flow("a2 t1 b2")]}),
+    ("disjoint_routes", "ledger:5", {"flows": [create_listed_flow("a2 t2 b2")]}),
+    ("booked_rate", "schedule:a1", {"cells_per_second": 39}),
+    ("minority", "fault", {"applied": 0}),
+    ("capacity_leak", "capacity:5", {"flow_count": 19}),
+    ("duplicates", "delivery:5", {"message": "4"}),
+    ("integrity", "delivery:5", {"digest": "b"}),
+    ("integrity", "delivery:5", {"message": "unknown"}),
+    ("integrity", "delivery:5", {"endpoint": "single-receiver"}),
+    ("order", "offer:4", {"time": 6}),
+    ("age", "delivery:5", {"age_s": 0.41}),
+    ("age", "delivery:5", {"start": 5.2}),
+    ("outcomes", "delivery:5", None),
+    ("outcomes", "result:5", {"outcomes": ["not_delivered"]}),
+    ("outcomes", "result:5", {"rejection": "no route"}),
+    ("silent_loss", "result:5", None),
+    ("result_delay", "result:5", {"time": 6.7}),
+    ("owed_delivery", "delivery:5", None),
+    ("owed_delivery", "fault", {"start": 6}),
+    ("flow_states", "state", {"state": "protected"}),
+    ("recovery", "failure", {"reason": "timeout"}),
+    ("recovery", "recovery", None),
+]
+
+
+@pytest.mark.parametrize("name", CHECKS)
+def test_check_accepts_valid_record_and_has_a_planted_fault(name: str) -> None:
+    assert not list(CHECKS[name](list_events(create_record())))
+    assert name in [fault[0] for fault in PLANTED_FAULTS]
+
+
+@pytest.mark.parametrize(("name", "key", "fields"), PLANTED_FAULTS)
+def test_check_reports_planted_fault(name: str, key: str, fields: Event | None) -> None:
+    record = create_record()
+    if fields is None:
+        del record[key]
+    else:
+        record.setdefault(key, {}).update(fields)
+    assert list(CHECKS[name](list_events(record)))
