@@ -1,11 +1,13 @@
 //! The command-line options that `lab run`, `lab up` and `demo` share.
 
 use std::cmp::Reverse;
+use std::path::{Path, PathBuf};
 
 use flatwire_admission::Plan;
 use flatwire_config::WaitStrategy;
-use flatwire_model::DirectedLinkId;
-use flatwire_scenario::{PlanArguments, Scenario, plan_schedules};
+use flatwire_model::{DirectedLinkId, MAX_CELL_BYTES, MIN_CELL_BYTES, Network, Schedule};
+use flatwire_scenario::table::read_table;
+use flatwire_scenario::{FileError, PlanArguments, Scenario, plan_schedules};
 use serde::Deserialize;
 use serde::de::value::StrDeserializer;
 
@@ -21,6 +23,9 @@ pub struct ClusterArguments {
     /// Capture the N link directions that carry the most flows
     #[arg(long, value_name = "N")]
     pub capture: Option<usize>,
+    /// A schedule.csv whose rows replace the chosen schedules of their directions
+    #[arg(long, value_name = "FILE")]
+    pub schedule: Option<PathBuf>,
     #[command(flatten)]
     pub plan: PlanArguments,
     #[command(flatten)]
@@ -63,6 +68,9 @@ impl ClusterArguments {
     ) -> anyhow::Result<ClusterOptions> {
         scenario.network.links.iter_mut().for_each(|link| declare_min_latency(link, 0));
         let plan = plan_schedules(scenario, &self.plan.to_options())?;
+        if let Some(path) = &self.schedule {
+            apply_schedule_file(path, &mut scenario.network)?;
+        }
         Ok(ClusterOptions {
             network_mode: self.network,
             captured_directions: find_busiest_directions(
@@ -72,6 +80,34 @@ impl ClusterArguments {
             ..self.scheduling.create_options()?
         })
     }
+}
+
+fn apply_schedule_file(path: &Path, network: &mut Network) -> Result<(), FileError> {
+    let columns = ["a", "b", "cell_bytes", "period_us", "cells_per_slot"];
+    read_table(path, &columns, |row| {
+        let find_relay = |column| {
+            row.resolve_name("relay", row.get_text(column)?, |name| network.find_relay(name))
+        };
+        let direction = network.find_direction(find_relay("a")?, find_relay("b")?);
+        let direction = direction.ok_or_else(|| row.create_error("relays a and b have no link"))?;
+        let schedule = Schedule {
+            cell_bytes: row
+                .get_integer("cell_bytes", MIN_CELL_BYTES.into()..=MAX_CELL_BYTES.into())?
+                as u16,
+            period_us: row.get_integer("period_us", 1..=u32::MAX.into())? as u32,
+            cells_per_slot: row.get_integer("cells_per_slot", 1..=u16::MAX.into())? as u16,
+        };
+        let (wire_bps, capacity_bps) =
+            (schedule.wire_bps(), network.get_link(direction).capacity_bps);
+        if wire_bps > capacity_bps {
+            return Err(row.create_error(format!(
+                "the schedule takes {wire_bps} bit/s, more than capacity_bps {capacity_bps}"
+            )));
+        }
+        network.set_schedule(direction, schedule);
+        Ok(())
+    })
+    .map(drop)
 }
 
 /// Returns the `count` directions that carry the most routes of `plan`.
