@@ -10,6 +10,7 @@ mod peer;
 mod range_set;
 mod recovery;
 mod route_selector;
+mod send;
 mod session;
 mod sessions;
 mod wire;
@@ -19,16 +20,14 @@ use std::sync::Arc;
 
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{
-    AdminState, ControlDatagram, ControlPriority, NS_PER_MS, NS_PER_US, Network, NodeId, PublicKey,
+    AdminState, ControlDatagram, NS_PER_MS, NS_PER_US, Network, NodeId, PublicKey,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 pub use self::channel::fuzz_frames;
 pub use self::event::*;
-use self::outbox::OutgoingMessage;
 use self::peer::Peer;
-use self::wire::MessageKind;
 use crate::ControlCounters;
 use crate::rate_limit::RateLimit;
 
@@ -145,83 +144,6 @@ impl Transport {
         find_public_key(&context.network, id).filter(|_| id != context.local)?;
         self.dirty_peers.insert(id);
         Some((self.peers.entry(id).or_insert_with(|| Box::new(Peer::new(id, context))), context))
-    }
-
-    /// Queues a request, whose outcome is one [`TransportEvent::Reply`].
-    pub fn send_request(
-        &mut self,
-        now_ns: u64,
-        peer: NodeId,
-        priority: ControlPriority,
-        body: Vec<u8>,
-        timeout_ns: u64,
-    ) -> RequestId {
-        let request = RequestId(self.next_request_id);
-        self.next_request_id += 1;
-        if peer == self.context.local {
-            let peer_boot_id = self.context.boot_id;
-            let handle = ReplyHandle { peer, priority, peer_boot_id, message_id: request.0 };
-            self.context.events.push_back(TransportEvent::Request { handle, body });
-            return request;
-        }
-        let deadline_ns = now_ns.saturating_add(timeout_ns);
-        let message = OutgoingMessage {
-            kind: MessageKind::Request,
-            body,
-            deadline_ns,
-            request: Some(request),
-        };
-        if let Err(error) = self.queue_message(now_ns, peer, priority, message) {
-            self.context.fail_requests([request], error);
-        }
-        request
-    }
-
-    /// Queues the reply to a request. If it cannot be delivered, the requester times out.
-    pub fn send_reply(&mut self, now_ns: u64, handle: ReplyHandle, body: Vec<u8>) {
-        let ReplyHandle { peer, priority, peer_boot_id, message_id } = handle;
-        if peer == self.context.local {
-            let reply = TransportEvent::Reply { request: RequestId(message_id), result: Ok(body) };
-            self.context.events.push_back(reply);
-        } else if self.peers.get(&peer).is_some_and(|peer| peer.boot_id == Some(peer_boot_id)) {
-            // Five seconds, plus the transfer time at 10 kB/s.
-            let deadline_ns = now_ns + (5_000 + body.len() as u64 / 10) * NS_PER_MS;
-            let kind = MessageKind::Reply { request_message_id: message_id };
-            let message = OutgoingMessage { kind, body, deadline_ns, request: None };
-            _ = self.queue_message(now_ns, peer, priority, message);
-        }
-    }
-
-    /// Queues a one-way message, which is retransmitted until acknowledged or `timeout_ns` passes.
-    pub fn send_notification(
-        &mut self,
-        now_ns: u64,
-        peer: NodeId,
-        priority: ControlPriority,
-        body: Vec<u8>,
-        timeout_ns: u64,
-    ) {
-        if peer == self.context.local {
-            return self.context.events.push_back(TransportEvent::Notification { peer, body });
-        }
-        let deadline_ns = now_ns.saturating_add(timeout_ns);
-        let message =
-            OutgoingMessage { kind: MessageKind::Notification, body, deadline_ns, request: None };
-        _ = self.queue_message(now_ns, peer, priority, message);
-    }
-
-    fn queue_message(
-        &mut self,
-        now_ns: u64,
-        peer: NodeId,
-        priority: ControlPriority,
-        message: OutgoingMessage,
-    ) -> Result<(), RequestError> {
-        let (peer, _) = self.get_peer_mut(peer).ok_or(RequestError::UnknownPeer)?;
-        peer.sessions.connect(now_ns);
-        // Records of the highest priority carry only flood packets.
-        let priority = priority.max(ControlPriority::Receipt);
-        peer.queue_message(priority, message).then_some(()).ok_or(RequestError::QueueFull)
     }
 
     /// Starts a handshake unless a session exists. Sending does so implicitly.

@@ -1,32 +1,25 @@
 //! The control layer of one relay.
 
+mod requests;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{
-    ControlDatagram, ControlPriority, NS_PER_S, Network, NodeId, PlannerId, PortIndex, RelayId,
+    ControlDatagram, ControlPriority, NS_PER_S, Network, NodeId, PortIndex, RelayId,
 };
 
+use self::requests::OwnerRequest;
 use crate::agent::{Agent, LinkReporter};
-use crate::messages::{
-    Operation, OperationToken, PlannerReply, PlannerRequest, RelayReply, RelayRequest, decode,
-    encode,
-};
+use crate::messages::{Operation, OperationToken, RelayRequest, decode};
 use crate::router::{ControlBody, Router, decode_body};
 use crate::transport::find_public_key;
 use crate::{
-    ControlOutput, ControlStatus, EdgeInput, ReplyHandle, RequestError, RequestId, Transport,
-    TransportEvent,
+    ControlOutput, ControlStatus, EdgeInput, ReplyHandle, RequestId, Transport, TransportEvent,
 };
 
 const PEER_MESSAGE_TIMEOUT_NS: u64 = 2 * NS_PER_S;
-
-/// The kind of a request that the owner sent, and whose reply it gets.
-enum OwnerRequest {
-    Planner,
-    Management,
-}
 
 /// Transport, router and planner agent. After a batch of inputs, drain [`Self::poll_output`].
 pub struct RelayControl {
@@ -142,56 +135,6 @@ impl RelayControl {
         );
     }
 
-    /// Sends a status or operator request once, to `planner` or else to the presumed leader.
-    pub fn send_planner_request(
-        &mut self,
-        now_ns: u64,
-        planner: Option<PlannerId>,
-        request: &PlannerRequest,
-        timeout_ns: u64,
-    ) -> RequestId {
-        let peer =
-            NodeId::Planner(planner.or_else(|| self.agent.find_target()).unwrap_or_default());
-        self.send_owner_request(now_ns, OwnerRequest::Planner, peer, encode(request), timeout_ns)
-    }
-
-    /// Sends an opaque request to any relay, this one included, at the lowest priority.
-    pub fn send_management_request(
-        &mut self,
-        now_ns: u64,
-        peer: RelayId,
-        body: Vec<u8>,
-        timeout_ns: u64,
-    ) -> RequestId {
-        let body = encode(&RelayRequest::Management(body));
-        self.send_owner_request(
-            now_ns,
-            OwnerRequest::Management,
-            NodeId::Relay(peer),
-            body,
-            timeout_ns,
-        )
-    }
-
-    fn send_owner_request(
-        &mut self,
-        now_ns: u64,
-        kind: OwnerRequest,
-        peer: NodeId,
-        body: Vec<u8>,
-        timeout_ns: u64,
-    ) -> RequestId {
-        let priority = ControlPriority::Telemetry;
-        let id = self.agent.transport.send_request(now_ns, peer, priority, body, timeout_ns);
-        self.owner_requests.insert(id, kind);
-        id
-    }
-
-    /// Answers a [`ControlOutput::ManagementRequest`].
-    pub fn send_management_reply(&mut self, now_ns: u64, handle: ReplyHandle, body: Vec<u8>) {
-        self.agent.transport.send_reply(now_ns, handle, encode(&RelayReply::Management(body)));
-    }
-
     /// Summarizes the control layer's state.
     pub fn get_status(&self) -> ControlStatus {
         ControlStatus {
@@ -302,34 +245,6 @@ impl RelayControl {
                 self.agent.outputs.push_back(ControlOutput::ManagementRequest { handle, body });
             }
             _ => self.agent.transport.count_rejected_datagram(),
-        }
-    }
-
-    fn handle_reply(
-        &mut self,
-        now_ns: u64,
-        request: RequestId,
-        result: Result<Vec<u8>, RequestError>,
-    ) {
-        let kind = self.owner_requests.remove(&request);
-        if let Some(OwnerRequest::Management) = kind {
-            let result = result.and_then(|body| match decode(&body) {
-                Some(RelayReply::Management(body)) => Ok(body),
-                _ => Err(RequestError::MalformedReply),
-            });
-            return self
-                .agent
-                .outputs
-                .push_back(ControlOutput::ManagementReply { request, result });
-        }
-        let result = result.and_then(|body| decode(&body).ok_or(RequestError::MalformedReply));
-        if kind.is_some() {
-            return self.agent.outputs.push_back(ControlOutput::PlannerReply { request, result });
-        }
-        self.link_reporter.handle_reply(now_ns, request, result == Ok(PlannerReply::Accepted));
-        self.agent.handle_reply(now_ns, request, result);
-        if self.agent.is_registered() {
-            self.router.handle_registration(now_ns);
         }
     }
 }
