@@ -4,8 +4,10 @@
 mod network;
 mod receiver;
 
+use std::future::poll_fn;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -13,12 +15,16 @@ use flatwire_audit::Quantiles;
 use flatwire_client::{Client, FlowClass, FlowOptions, FlowSender, Outcome};
 use flatwire_lab::{Cluster, ClusterOptions};
 use flatwire_model::{NS_PER_MS, NodeId};
+use flatwire_sys::thread::set_affinity;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
+use tokio::runtime::Builder;
 use tokio::time::{sleep, sleep_until};
 
-use crate::network::{ALARM_RECEIVER, DEVICE_COUNT, LOCAL_RECEIVER, format_device};
+use crate::network::{
+    ALARM_RECEIVER, DEVICE_COUNT, LOCAL_RECEIVER, SUBSTATION_COUNT, format_device,
+};
 use crate::receiver::Receiver;
 
 const PAYLOAD: &[u8] = &[0; 128];
@@ -61,9 +67,28 @@ pub struct Report {
 }
 
 /// Runs the benchmark with the `flatwire` binary at `executable`.
-pub async fn run_benchmark(executable: PathBuf, arguments: &Arguments) -> anyhow::Result<Report> {
-    let cluster =
-        Cluster::start(network::create_scenario()?, ClusterOptions::new(executable)).await?;
+/// Returns `None` if a signal interrupts it.
+pub fn run_benchmark(executable: PathBuf, arguments: Arguments) -> anyhow::Result<Option<Report>> {
+    // A runtime cannot be dropped inside a future.
+    let mut device_runtime = None;
+    flatwire_lab::run_until_interrupted(async {
+        let cluster =
+            Cluster::start(network::create_scenario()?, ClusterOptions::new(executable)).await?;
+        set_affinity(&cluster.get_core_plan().shared_cores)?;
+        // Real devices share no processor, so they get one thread for each substation.
+        let runtime = device_runtime.insert(
+            Builder::new_multi_thread().worker_threads(SUBSTATION_COUNT).enable_all().build()?,
+        );
+        let mut measurement = pin!(measure_cluster(cluster, &arguments));
+        poll_fn(|context| {
+            let _guard = runtime.enter();
+            measurement.as_mut().poll(context)
+        })
+        .await
+    })
+}
+
+async fn measure_cluster(cluster: Cluster, arguments: &Arguments) -> anyhow::Result<Report> {
     let receiver = Receiver::start(&cluster, ALARM_RECEIVER).await?;
     let mut devices = Vec::new();
     for index in 0..DEVICE_COUNT {

@@ -8,7 +8,7 @@ pub const ALARM_RECEIVER: &str = "scada";
 /// An endpoint at the relay of the first device.
 pub const LOCAL_RECEIVER: &str = "local-receiver";
 pub const DEVICE_COUNT: usize = 400;
-const SUBSTATION_COUNT: usize = 8;
+pub const SUBSTATION_COUNT: usize = 8;
 const SCHEDULE: Schedule = Schedule { cell_bytes: 1_472, period_us: 500, cells_per_slot: 16 };
 
 /// Returns the name of a sending endpoint.

@@ -29,6 +29,7 @@ impl Receiver {
             });
             anyhow::Ok(())
         });
+
         let (stop, stopped) = oneshot::channel();
         std::thread::Builder::new()
             .name("receiver".into())

@@ -20,9 +20,8 @@ pub enum Command {
 }
 
 pub fn run_command(Command::Api { arguments, json }: Command) -> anyhow::Result<ExitCode> {
-    let benchmark = run_benchmark(std::env::current_exe()?, &arguments);
-    let report =
-        flatwire_lab::run_until_interrupted(benchmark)?.context("the benchmark was interrupted")?;
+    let report = run_benchmark(std::env::current_exe()?, arguments)?
+        .context("the benchmark was interrupted")?;
     if json { print_json(&report) } else { print_report(&report) }?;
     Ok(ExitCode::SUCCESS)
 }
