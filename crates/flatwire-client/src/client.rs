@@ -121,6 +121,9 @@ impl Client {
     /// confirmation, at the moment when this returns. Returns `None` if the client is closed or is
     /// not, or no longer, the endpoint's receiver. Cancel-safe.
     pub async fn receive(&self) -> Option<Delivery> {
+        if let Some(delivery) = self.get_shared().take_queued_delivery() {
+            return Some(delivery);
+        }
         let take_delivery = |state: &mut State, now_ns| match state.is_receiving {
             true => state.core.take_delivery(now_ns).map(Some),
             false => Some(None),

@@ -6,8 +6,8 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Mutex, MutexGuard};
 
-use flatwire_flow::api::{ClientRequest, RequestId};
-use flatwire_flow::{EndpointConfig, EndpointCore, EndpointEvent, EndpointOutput};
+use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, RequestId};
+use flatwire_flow::{Delivery, EndpointConfig, EndpointCore, EndpointEvent, EndpointOutput};
 use flatwire_model::FlowId;
 use nix::time::{ClockId, clock_gettime};
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -48,6 +48,8 @@ pub(crate) struct State {
     pub events: VecDeque<EndpointEvent>,
     pub is_ready: bool,
     pub is_receiving: bool,
+    /// The deliveries whose acknowledgement is still in the core.
+    unflushed_delivery_count: usize,
     /// The instant at which the timer task wakes next.
     pub timer_ns: u64,
 }
@@ -73,6 +75,7 @@ impl Shared {
             references: SessionReferences::default(),
             events: VecDeque::new(),
             is_ready: false,
+            unflushed_delivery_count: 0,
             timer_ns: u64::MAX,
         };
         Self {
@@ -109,10 +112,28 @@ impl Shared {
         None
     }
 
+    /// Takes a waiting message, and leaves its acknowledgement to the timer task, so that those of a
+    /// burst share a request. After `None`, the caller must drive the core.
+    pub fn take_queued_delivery(&self) -> Option<Delivery> {
+        let mut state = self.lock_state();
+        if self.closed.is_cancelled()
+            || state.unflushed_delivery_count + 1 >= MAX_ACKNOWLEDGEMENT_COUNT
+        {
+            return None;
+        }
+        let delivery = state.core.take_delivery(read_clock_ns())?;
+        state.unflushed_delivery_count += 1;
+        if state.unflushed_delivery_count == 1 {
+            self.timer_changed.notify_one();
+        }
+        Some(delivery)
+    }
+
     /// Stops the background tasks. The streams end after their queued requests.
     pub fn close(&self) {
         self.closed.cancel();
         let mut state = self.lock_state();
+        state.flush_outputs(read_clock_ns());
         state.operations.clear();
         state.collectors.clear();
         for connection in state.homes.iter_mut().filter_map(|home| home.connection.take()) {
@@ -152,6 +173,7 @@ impl State {
     }
 
     fn flush_outputs(&mut self, now_ns: u64) {
+        self.unflushed_delivery_count = 0;
         while let Some(output) = self.core.poll_output() {
             match output {
                 EndpointOutput::Reconnect { home_index } => {
