@@ -16,7 +16,7 @@ pub(crate) const MAX_PREDECESSOR_DISTANCE: u8 = 31;
 
 /// The low 20 bits of a [`FlowId`]. The whole identifier is authenticated, which tells apart the
 /// flows that share a hint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct FlowHint(u32);
 
 impl From<FlowId> for FlowHint {

@@ -2,34 +2,25 @@
 
 mod message;
 mod subscription;
+mod table;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flatwire_flow::api::{RelayEvent, Verdict};
-use flatwire_model::{EndpointId, FlowId, Grant, NS_PER_MS, RecordBody, RelayId};
+use flatwire_model::{EndpointId, FlowId, Grant, NS_PER_MS, RecordBody};
 
 pub(crate) use self::message::Content;
 use self::message::EgressMessage;
 use self::subscription::Subscription;
+use self::table::{FlowTable, MessageKey, Source};
 use crate::EdgeOutput;
 use crate::context::{Context, RETENTION_NS};
-use crate::envelope::{FlowHint, Fragment, Header};
+use crate::envelope::{Fragment, Header};
 use crate::receipt::ReceiptBatcher;
 
 /// Timers are rounded up to a multiple of this, so that a burst of messages shares one wakeup.
 const TIMER_RESOLUTION_NS: u64 = 20 * NS_PER_MS;
-
-/// Destination, flow and sequence number.
-type MessageKey = (EndpointId, FlowId, u64);
-
-struct EgressFlow {
-    grant: Arc<Grant>,
-    /// The leg index and ingress of each route that ends here, in this or an earlier version.
-    sources: Vec<(u8, RelayId)>,
-    /// Set once the flow is removed: the time until which it is kept for messages in flight.
-    deletion_ns: Option<u64>,
-}
 
 enum Timer {
     ExpireMessage(MessageKey),
@@ -39,10 +30,7 @@ enum Timer {
 
 #[derive(Default)]
 pub(crate) struct Egress {
-    flows: BTreeMap<FlowId, EgressFlow>,
-    hints: BTreeSet<(FlowHint, FlowId)>,
-    /// Ingress policing and [`RETENTION_NS`] limit the number of messages.
-    messages: BTreeMap<MessageKey, EgressMessage>,
+    flows: FlowTable,
     subscriptions: BTreeMap<EndpointId, Subscription>,
     receipts: ReceiptBatcher,
     timers: BTreeMap<u64, Vec<Timer>>,
@@ -52,30 +40,26 @@ impl Egress {
     pub fn install_flow(&mut self, context: &Context, grant: &Arc<Grant>) {
         for (leg_index, leg) in grant.legs.iter().enumerate() {
             for route in leg.routes.iter().filter(|route| route.egress == context.relay) {
-                self.hints.insert((grant.flow.into(), grant.flow));
-                let mut sources =
-                    self.flows.remove(&grant.flow).map_or_else(Vec::new, |flow| flow.sources);
-                if !sources.contains(&(leg_index as u8, route.ingress)) {
-                    sources.push((leg_index as u8, route.ingress));
-                }
-                self.flows.insert(
-                    grant.flow,
-                    EgressFlow { grant: grant.clone(), sources, deletion_ns: None },
-                );
+                let source = Source {
+                    leg_index: leg_index as u8,
+                    ingress: route.ingress,
+                    destination: leg.destination,
+                };
+                self.flows.add_source(grant, source);
             }
         }
     }
 
     pub fn remove_flow(&mut self, now_ns: u64, id: FlowId) {
-        if let Some(flow) = self.flows.get_mut(&id) {
+        if let Some(flow) = self.flows.get_flow_mut(id) {
             let deletion_ns =
-                *flow.deletion_ns.get_or_insert(now_ns + flow.grant.bound_ns + RETENTION_NS);
+                *flow.deletion_ns.get_or_insert(now_ns + flow.bound_ns + RETENTION_NS);
             self.set_timer(deletion_ns, Timer::DeleteFlow(id));
         }
     }
 
     pub fn count_flows(&self) -> usize {
-        self.flows.values().filter(|flow| flow.deletion_ns.is_none()).count()
+        self.flows.count_flows()
     }
 
     pub fn handle_record(
@@ -103,18 +87,17 @@ impl Egress {
         fragment: Fragment,
         payload: &[u8],
     ) {
-        let Some(grant) = self.flows.get(&id).map(|flow| &flow.grant) else { return };
-        let Some(destination) =
-            grant.legs.get(usize::from(fragment.leg_index)).map(|leg| leg.destination)
-        else {
+        let Some(flow) = self.flows.get_flow_mut(id) else { return };
+        let source = flow.sources.iter().find(|source| source.leg_index == fragment.leg_index);
+        let Some(&Source { destination, .. }) = source else {
             return;
         };
         let (key, bound_ns, origin_ns) =
-            ((destination, id, fragment.sequence), grant.bound_ns, origin_ns.min(now_ns));
+            ((destination, id, fragment.sequence), flow.bound_ns, origin_ns.min(now_ns));
         let mut is_new = false;
-        let message = self.messages.entry(key).or_insert_with(|| {
+        let message = flow.messages.entry((destination, fragment.sequence)).or_insert_with(|| {
             is_new = true;
-            EgressMessage {
+            Box::new(EgressMessage {
                 origin_ns,
                 arrival_ns: now_ns,
                 predecessor_distance: fragment.predecessor_distance,
@@ -127,11 +110,10 @@ impl Egress {
                     && origin_ns + bound_ns + RETENTION_NS > now_ns,
                 was_forwarded: false,
                 content: Content::EMPTY,
-            }
+            })
         });
         message.origin_ns = message.origin_ns.max(origin_ns);
-        let is_duplicate =
-            !message.content.add_fragment(grant.spec.max_message_bytes as usize, fragment, payload);
+        let is_duplicate = !message.content.add_fragment(flow.max_message_bytes, fragment, payload);
         context.counters.duplicate_fragment_count += u64::from(is_duplicate);
         context.counters.expired_fragment_count += u64::from(origin_ns + bound_ns <= now_ns);
         if !message.was_forwarded {
@@ -147,7 +129,7 @@ impl Egress {
             for timer in entry.remove() {
                 match timer {
                     Timer::ExpireMessage(key) => self.expire_message(context, now_ns, key),
-                    Timer::DeleteMessage(key) => drop(self.messages.remove(&key)),
+                    Timer::DeleteMessage(key) => self.flows.delete_message(key),
                     Timer::DeleteFlow(id) => self.delete_flow(context, now_ns, id),
                 }
             }
@@ -166,12 +148,12 @@ impl Egress {
     ) -> Option<(FlowId, Fragment, RecordBody)> {
         let (header, ciphertext) = body.split_first_chunk()?;
         let header = Header::decode(header);
-        let source = (header.fragment.leg_index, header.ingress);
-        let hinted =
-            self.hints.range((header.flow_hint, FlowId(0))..=(header.flow_hint, FlowId(u64::MAX)));
+        let is_match = |source: &Source| {
+            (source.leg_index, source.ingress) == (header.fragment.leg_index, header.ingress)
+        };
+        let hinted = self.flows.iter_hinted_flows(header.flow_hint);
         let mut candidates = hinted
-            .map(|(_, id)| *id)
-            .filter(|id| self.flows[id].sources.contains(&source))
+            .filter_map(|(id, flow)| flow.sources.iter().any(is_match).then_some(id))
             .peekable();
         candidates.peek()?;
         let Some((id, payload)) =
@@ -184,24 +166,20 @@ impl Egress {
     }
 
     fn expire_message(&mut self, context: &mut Context, now_ns: u64, key: MessageKey) {
-        let Some(message) = self.messages.get_mut(&key) else { return };
+        self.set_timer(now_ns + RETENTION_NS, Timer::DeleteMessage(key));
+        let (destination, id, sequence) = key;
+        let Some(flow) = self.flows.get_flow_mut(id) else { return };
+        let Some(message) = flow.messages.get_mut(&(destination, sequence)) else { return };
         let content = std::mem::replace(&mut message.content, Content::Finished);
         if message.is_undelivered && !matches!(content, Content::Finished) {
             context.counters.discarded_message_count += 1;
             self.send_receipt(context, now_ns, key, 1, Verdict::Discarded);
         }
-        self.set_timer(now_ns + RETENTION_NS, Timer::DeleteMessage(key));
     }
 
     fn delete_flow(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
-        let is_due =
-            |flow: &EgressFlow| flow.deletion_ns.is_some_and(|deletion_ns| deletion_ns <= now_ns);
-        let Some((_, flow)) = self.flows.extract_if(id..=id, |_, flow| is_due(flow)).next() else {
-            return;
-        };
-        self.hints.remove(&(id.into(), id));
-        for leg in &flow.grant.legs {
-            if let Some(subscription) = self.subscriptions.get_mut(&leg.destination)
+        for source in self.flows.delete_flow(now_ns, id).unwrap_or_default() {
+            if let Some(subscription) = self.subscriptions.get_mut(&source.destination)
                 && subscription.announced_flows.remove(&id)
                 && let Some(connection) = subscription.connection
             {

@@ -1,11 +1,11 @@
 //! The receiver sessions of the attached endpoints.
 
-use std::collections::BTreeSet;
-
 use flatwire_flow::api::{Acknowledgement, IncomingFlow, Message, RelayEvent, Verdict};
 use flatwire_model::FlowId;
+use rustc_hash::FxHashSet;
 
 use super::message::Content;
+use super::table::EgressFlow;
 use super::{Egress, MessageKey};
 use crate::ConnectionId;
 use crate::context::{Client, Context};
@@ -20,7 +20,7 @@ pub(super) struct Subscription {
     pub connection: Option<ConnectionId>,
     disconnected_ns: u64,
     /// The flows described on `connection`.
-    pub announced_flows: BTreeSet<FlowId>,
+    pub announced_flows: FxHashSet<FlowId>,
 }
 
 impl Egress {
@@ -59,15 +59,11 @@ impl Egress {
             exclusive_ns,
             connection,
             disconnected_ns: now_ns,
-            announced_flows: BTreeSet::new(),
+            announced_flows: FxHashSet::default(),
         };
         self.subscriptions.insert(client.endpoint, subscription);
         context.send_event(client.connection, RelayEvent::Subscribed { exclusive_ns });
-        let unacknowledged = self
-            .messages
-            .range((client.endpoint, FlowId(0), 0)..=(client.endpoint, FlowId(u64::MAX), u64::MAX))
-            .filter(|(_, message)| message.receiver_session == Some(session));
-        for key in unacknowledged.map(|(key, _)| *key).collect::<Vec<_>>() {
+        for key in self.flows.list_messages(client.endpoint, session) {
             self.forward_message(context, now_ns, key);
         }
     }
@@ -94,10 +90,12 @@ impl Egress {
     ) {
         let Acknowledgement { flow, first_sequence, count, is_delivered } = acknowledgement;
         let first_key = (client.endpoint, flow, first_sequence);
-        let end_key = (client.endpoint, flow, first_sequence.saturating_add(count.into()));
-        self.messages
-            .range_mut(first_key..end_key)
-            .for_each(|(_, message)| message.content = Content::Finished);
+        let end_sequence = first_sequence.saturating_add(count.into());
+        if let Some(flow) = self.flows.get_flow_mut(flow) {
+            flow.messages
+                .range_mut((client.endpoint, first_sequence)..(client.endpoint, end_sequence))
+                .for_each(|(_, message)| message.content = Content::Finished);
+        }
         let verdict = if is_delivered { Verdict::Delivered } else { Verdict::NotDelivered };
         self.send_receipt(context, now_ns, first_key, count, verdict);
     }
@@ -110,20 +108,11 @@ impl Egress {
         count: u32,
         verdict: Verdict,
     ) {
-        let Some(flow) = self.flows.get(&id) else { return };
-        let Some(leg_index) = flow.grant.legs.iter().position(|leg| leg.destination == destination)
-        else {
-            return;
-        };
-        let receipt = Receipt {
-            flow: id,
-            leg_index: leg_index as u8,
-            verdict,
-            first_sequence: sequence as u32,
-            count,
-        };
-        for &(_, ingress) in flow.sources.iter().filter(|(index, _)| *index == receipt.leg_index) {
-            self.receipts.push(context, now_ns, ingress, receipt);
+        let Some(flow) = self.flows.get_flow_mut(id) else { return };
+        for source in flow.sources.iter().filter(|source| source.destination == destination) {
+            let (leg_index, first_sequence) = (source.leg_index, sequence as u32);
+            let receipt = Receipt { flow: id, leg_index, verdict, first_sequence, count };
+            self.receipts.push(context, now_ns, source.ingress, receipt);
         }
     }
 
@@ -135,24 +124,25 @@ impl Egress {
         key: MessageKey,
     ) -> Option<()> {
         let (destination, flow, sequence) = key;
-        let grant = &self.flows.get(&flow)?.grant;
+        let &mut EgressFlow { ref grant, bound_ns, ref mut messages, .. } =
+            self.flows.get_flow_mut(flow)?;
         let subscription = self.subscriptions.get_mut(&destination)?;
         let connection = subscription.connection?;
-        let mut candidates = self.messages.range_mut(..=key);
-        let (_, message) = candidates.next_back().filter(|(found, _)| **found == key)?;
+        let mut candidates = messages.range_mut(..=(destination, sequence));
+        let (_, message) =
+            candidates.next_back().filter(|(found, _)| **found == (destination, sequence))?;
         let Content::Complete(payload) = &message.content else { return None };
-        if message.origin_ns + grant.bound_ns <= now_ns {
+        if message.origin_ns + bound_ns <= now_ns {
             return None;
         }
         if subscription.announced_flows.insert(flow) {
             let source = get_endpoint_name(&context.network, grant.spec.source);
-            let info =
-                IncomingFlow { flow, name: grant.name.clone(), source, bound_ns: grant.bound_ns };
+            let info = IncomingFlow { flow, name: grant.name.clone(), source, bound_ns };
             context.send_event(connection, RelayEvent::IncomingFlow(info));
         }
         // A new session need not wait for a message that arrived before it started.
         let predecessor_key =
-            (destination, flow, sequence.wrapping_sub(message.predecessor_distance.into()));
+            (destination, sequence.wrapping_sub(message.predecessor_distance.into()));
         let follows_other_session = candidates.next_back().is_some_and(|(key, earlier)| {
             *key == predecessor_key && earlier.arrival_ns < subscription.started_ns
         });

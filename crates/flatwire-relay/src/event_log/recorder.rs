@@ -1,6 +1,6 @@
 //! Derives events from the requests, events and instructions that pass through the driver.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use flatwire_control::messages::Instruction;
@@ -40,6 +40,8 @@ pub struct Recorder {
     queue: EntryQueue,
     network: Arc<Network>,
     grants: HashMap<FlowId, Arc<Grant>>,
+    /// Spares the messages of other classes a lookup in `grants`.
+    trip_flows: HashSet<FlowId>,
     clients: HashMap<ConnectionId, Client>,
     sent_trips: BTreeMap<TripKey, PendingTrip>,
     received_trips: BTreeMap<TripKey, PendingTrip>,
@@ -53,6 +55,7 @@ impl Recorder {
             queue,
             network,
             grants: HashMap::new(),
+            trip_flows: HashSet::new(),
             clients: HashMap::new(),
             sent_trips: BTreeMap::new(),
             received_trips: BTreeMap::new(),
@@ -76,11 +79,13 @@ impl Recorder {
     pub fn handle_instruction(&mut self, instruction: Instruction) {
         let (event, grant) = match instruction {
             Instruction::Install { grant, .. } => {
+                self.trip_flows.extend((grant.spec.class == FlowClass::Trip).then_some(grant.flow));
                 let previous = self.grants.insert(grant.flow, grant.clone());
                 let is_new = previous.is_none_or(|previous| previous.version != grant.version);
                 (EventKind::Installed, is_new.then_some(grant))
             }
             Instruction::Remove(flow) => {
+                self.trip_flows.remove(&flow);
                 self.statistics.remove_flow(flow);
                 (EventKind::Removed, self.grants.remove(&flow))
             }
@@ -255,7 +260,7 @@ impl Recorder {
     }
 
     fn find_trip_grant(&self, flow: FlowId) -> Option<Arc<Grant>> {
-        self.grants.get(&flow).filter(|grant| grant.spec.class == FlowClass::Trip).cloned()
+        self.grants.get(self.trip_flows.get(&flow)?).cloned()
     }
 
     fn record_outcome(
