@@ -54,6 +54,7 @@ impl Endpoint {
         while let Some(input) = self.deferred_inputs.pop_front() {
             self.handle_input(now_ns, input, context);
         }
+        self.release_held_offers(now_ns, context);
         if self.core.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns) {
             self.core.handle_timeout(now_ns);
             self.drain_core(now_ns, context);
@@ -73,7 +74,7 @@ impl Endpoint {
         }
     }
 
-    fn drain_core(&mut self, now_ns: u64, context: &mut Context) {
+    pub fn drain_core(&mut self, now_ns: u64, context: &mut Context) {
         while let Some(delivery) = self.core.take_delivery(now_ns) {
             self.record_delivery(now_ns, &delivery, context);
         }

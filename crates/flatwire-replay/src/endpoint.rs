@@ -1,11 +1,12 @@
 //! One emulated application and its connections.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use flatwire_flow::api::{ClientRequest, RelayEvent, RequestId};
 use flatwire_flow::{EndpointConfig, EndpointCore};
 use flatwire_model::{EndpointId, FlowId, Network, RelayId};
 
+use crate::offers::HeldOffers;
 use crate::timeline::Action;
 
 /// One attempt to connect an endpoint to a home relay, and the stream that results.
@@ -61,6 +62,8 @@ pub(crate) struct Endpoint {
     pub deferred_inputs: VecDeque<EndpointInput>,
     /// The endpoint's entry in the replay's timer set.
     pub timer_ns: Option<u64>,
+    /// Keyed by flow index.
+    pub held_offers: BTreeMap<u32, HeldOffers>,
     pub open_requests: HashMap<RequestId, u32>,
     pub flow_indices: HashMap<FlowId, u32>,
     pub outstanding_messages: HashMap<(FlowId, u64), OutstandingMessage>,
@@ -89,6 +92,7 @@ impl Endpoint {
             resume_ns: None,
             deferred_inputs: VecDeque::new(),
             timer_ns: None,
+            held_offers: BTreeMap::new(),
             open_requests: HashMap::new(),
             flow_indices: HashMap::new(),
             outstanding_messages: HashMap::new(),
@@ -101,6 +105,8 @@ impl Endpoint {
 
     pub fn poll_timeout(&self) -> Option<u64> {
         let connect_times = self.homes.iter().filter_map(|home| home.connect_ns);
-        self.resume_ns.or_else(|| connect_times.chain(self.core.poll_timeout()).min())
+        let release_times = self.held_offers.values().map(|held| held.release_ns);
+        self.resume_ns
+            .or_else(|| connect_times.chain(release_times).chain(self.core.poll_timeout()).min())
     }
 }

@@ -1,15 +1,13 @@
-//! An application's flow requests and messages.
+//! An application's flow requests, and the answers to them and to its messages.
 
-use bytes::Bytes;
 use flatwire_flow::api::{FlowInfo, Rejection};
 use flatwire_flow::{Delivery, EndpointEvent, OperationError, Outcome};
 use flatwire_model::{FlowId, FlowSpec, NS_PER_US, Protection, Refusal};
 use flatwire_scenario::output::{AdmissionOutcome, AdmissionRow};
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
 
 use crate::endpoint::{Endpoint, OutstandingMessage};
 use crate::observation::ObservationKind as Kind;
+use crate::offers::Offer;
 use crate::replay::Context;
 use crate::results::create_pending_row;
 use crate::timeline::Action;
@@ -42,7 +40,7 @@ impl Endpoint {
                 self.request_flow(now_ns, flow_index, protection, context);
             }
             Action::Offer(message_index) => {
-                self.offer_message(now_ns, scheduled_ns, message_index, context);
+                self.offer_message(now_ns, Offer { scheduled_ns, message_index }, context);
             }
             Action::Close(flow_index) => {
                 self.close_flow(now_ns, flow_index, context);
@@ -82,37 +80,6 @@ impl Endpoint {
                 *phase = FlowPhase::Closed;
                 self.core.close_flow(now_ns, context.get_flow(flow_index).name.clone());
             }
-        }
-    }
-
-    fn offer_message(
-        &mut self,
-        now_ns: u64,
-        scheduled_ns: u64,
-        message_index: u32,
-        context: &mut Context,
-    ) {
-        let message = context.scenario.messages[message_index as usize];
-        let payload = create_payload(message_index, message.size_bytes);
-        let crc32 = crc32fast::hash(&payload);
-        let result = match context.flow_phases[message.flow_index as usize] {
-            FlowPhase::Open(flow) => {
-                self.core.send(now_ns, flow, payload).map(|sequence| (flow, sequence))
-            }
-            _ => Err(Rejection::NotOpen),
-        };
-        let sequence = result.ok().map(|(_, sequence)| sequence);
-        let delay_ns = now_ns.saturating_sub(scheduled_ns);
-        context.record(now_ns, Kind::Offered { message_index, crc32, delay_ns, sequence });
-        context.progress.offered_count += 1;
-        match result {
-            Ok(key) => {
-                let remaining_leg_count =
-                    context.get_flow(message.flow_index).spec.destinations.len();
-                self.outstanding_messages
-                    .insert(key, OutstandingMessage { message_index, remaining_leg_count });
-            }
-            Err(rejection) => record_rejection(now_ns, message_index, rejection, context),
         }
     }
 
@@ -223,15 +190,14 @@ impl Endpoint {
     }
 }
 
-fn record_rejection(now_ns: u64, message_index: u32, rejection: Rejection, context: &mut Context) {
+pub(crate) fn record_rejection(
+    now_ns: u64,
+    message_index: u32,
+    rejection: Rejection,
+    context: &mut Context,
+) {
     context.record(now_ns, Kind::Rejected { message_index, rejection });
     context.progress.outstanding_count -= 1;
-}
-
-fn create_payload(message_index: u32, size_bytes: u32) -> Bytes {
-    let mut payload = vec![0_u8; size_bytes as usize];
-    ChaCha8Rng::seed_from_u64(message_index.into()).fill(&mut payload[..]);
-    payload.into()
 }
 
 fn create_admission_row(name: &str, result: Result<&FlowInfo, &OperationError>) -> AdmissionRow {

@@ -6,6 +6,7 @@ mod endpoint;
 mod fault;
 mod flows;
 mod observation;
+mod offers;
 mod replay;
 mod results;
 mod timeline;

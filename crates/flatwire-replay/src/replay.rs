@@ -62,6 +62,10 @@ pub(crate) struct Context {
     pub scenario: Arc<Scenario>,
     pub flow_indices: Arc<HashMap<String, u32>>,
     pub flow_phases: Vec<FlowPhase>,
+    /// When each flow's token bucket would be full if every offer were on time.
+    pub bucket_full_ns: Vec<u64>,
+    /// The driver's largest lateness so far. No offer is held back for longer.
+    pub max_offer_delay_ns: u64,
     pub timeline: Timeline,
     pub progress: ReplayProgress,
     pub outputs: VecDeque<ReplayOutput>,
@@ -114,6 +118,8 @@ impl Replay {
                 flow_indices: flow_indices.clone(),
                 flow_phases: vec![FlowPhase::Closed; scenario.flows.len()],
                 timeline,
+                bucket_full_ns: vec![0; scenario.flows.len()],
+                max_offer_delay_ns: 0,
                 progress: ReplayProgress::default(),
                 outputs: VecDeque::new(),
                 rng: ChaCha8Rng::from_seed(rng.random()),
