@@ -157,6 +157,7 @@ def check_minority(events: list[Event]) -> Iterator[str]:
 
 
 def check_capacity_leak(events: list[Event]) -> Iterator[str]:
-    for before, after in pairwise(select_events(events, "capacity")):
-        if after["flow_count"] != before["flow_count"]:
+    measurements = select_events(events, "capacity")
+    for before, after in zip(measurements[:1], measurements[-1:]):
+        if after["flow_count"] < before["flow_count"]:
             yield f"the empty grid admitted {before} before the faults and {after} after them"

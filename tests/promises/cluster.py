@@ -12,6 +12,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,15 @@ from record import Record
 BINARY = os.environ.get("FLATWIRE", "target/release/flatwire")
 SUPERVISOR = ["setpriv", "--pdeathsig", "KILL"]
 EXIT_TIMEOUT_S = 30
+RECOVERY_TIMEOUT_S = 40
+
+
+def wait_until_empty(list_unmet_conditions: Callable[[], list[str]]) -> None:
+    deadline = time.monotonic() + RECOVERY_TIMEOUT_S
+    while conditions := list_unmet_conditions():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"unmet after {RECOVERY_TIMEOUT_S} s: {conditions}")
+        time.sleep(0.2)
 
 
 def wait_for_exit(pidfd: int, timeout_s: float) -> bool:

@@ -4,9 +4,12 @@ import random
 import signal
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
+from itertools import product
 
-from cluster import Cluster
+from cluster import Cluster, wait_until_empty
 from grid import RECEIVERS, SENDERS, TRANSIT_RELAYS
+from record import get_flow_states
 
 ALL_ENDPOINTS = [*SENDERS, *RECEIVERS]
 DUAL_HOMED = ["dual-sender", "dual-receiver"]
@@ -170,6 +173,45 @@ def plan_client_faults(cluster: Cluster) -> Plan:
         yield None
 
 
+def plan_rolling_restart(cluster: Cluster) -> Plan:
+    """Kill each home relay as soon as the other is ready and the sender sees `protected`."""
+    for relay in ["b1", "b2", "a1", "a2"] * 2:
+        cluster.kill_node(relay)
+        yield Fault(f"rolling restart of {relay}", DUAL_HOMED)
+        cluster.start_node(relay)
+        wait_until_empty(partial(list_unprotected_flows, cluster, relay))
+    yield None
+
+
+def list_unprotected_flows(cluster: Cluster, relay: str) -> list[str]:
+    if not (cluster.query_relay(relay, "status") or {}).get("is_ready"):
+        return [f"every flow of relay {relay}"]
+    states = get_flow_states(cluster.record.read_events())
+    return [
+        name
+        for name in ["control", "slow", "multicast"]
+        if states[f"dual-sender/{name}"] != "protected"
+    ]
+
+
+def plan_replay_faults(cluster: Cluster) -> Plan:
+    """Replace a session while a paused relay holds copies that are still within their bound."""
+    for relay, node in product(["a2", "t2", "b2"], [*DUAL_HOMED, "a1", "b1"]):
+        resume_relay = apply_fault(cluster, "pause", [relay])
+        yield Fault(f"pause {relay}", duration_s=0.2)
+        apply_fault(cluster, "kill", [node] + ["dual-receiver"] * (node == "b1"))()
+        yield Fault(f"restart {node}", duration_s=0.5)
+        resume_relay()
+        yield None
+    for name in RECEIVERS:
+        cluster.pause_node(name)
+        old_pidfd = cluster.pidfds[name]
+        cluster.start_node(name)
+        yield Fault(f"second receiver of {name}", duration_s=1)
+        signal.pidfd_send_signal(old_pidfd, signal.SIGCONT)
+        yield None
+
+
 def plan_random_faults(cluster: Cluster) -> Plan:
     """Overlap faults on up to four nodes of any kind."""
     rng = random.Random(cluster.seed)
@@ -218,6 +260,8 @@ PLANS = {
     "five-planners": (plan_planner_faults, 5),
     "disks": (plan_disk_faults, 3),
     "clients": (plan_client_faults, 3),
+    "rolling": (plan_rolling_restart, 3),
+    "replay": (plan_replay_faults, 3),
     "random": (plan_random_faults, 3),
     "short": (plan_short_faults, 3),
 }

@@ -34,6 +34,7 @@ def create_spec(
 PERMANENT_FLOWS = {
     "trip": create_spec(["dual-receiver"], "trip", 40, 100),
     "control": create_spec(["dual-receiver"], "control", 400, 200),
+    "slow": create_spec(["dual-receiver"], "telemetry", 2500, 60),
     "multicast": create_spec(list(RECEIVERS), "alarm", 400, 100),
     "fragmented": create_spec(["single-receiver"], "telemetry", 900, 2000, "relay", 10),
     "unprotected": create_spec(["single-receiver"], "other", 400, 100, "none"),

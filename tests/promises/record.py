@@ -37,6 +37,10 @@ def select_events(events: list[Event], kind: str) -> list[Event]:
     return [event for event in events if event["kind"] == kind]
 
 
+def get_flow_states(events: list[Event]) -> dict[str, str]:
+    return {event["flow"]: event["state"] for event in select_events(events, "state")}
+
+
 def is_storm(time_s: float) -> bool:
     """Return whether the senders offer twentyfold load at monotonic time `time_s`."""
     return int(time_s) % 3 == 0

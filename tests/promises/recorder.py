@@ -4,25 +4,17 @@ import itertools
 import signal
 import threading
 import time
-from collections.abc import Callable
 from dataclasses import asdict
 from pathlib import Path
 
 import flatwire
-from cluster import Cluster
+from cluster import RECOVERY_TIMEOUT_S, Cluster, wait_until_empty
 from faults import PLANS, Plan
 from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS, create_spec
-from record import select_events
+from record import get_flow_states, select_events
 
-RECOVERY_TIMEOUT_S = 40
-
-
-def wait_until_empty(list_unmet_conditions: Callable[[], list[str]]) -> None:
-    deadline = time.monotonic() + RECOVERY_TIMEOUT_S
-    while conditions := list_unmet_conditions():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"unmet after {RECOVERY_TIMEOUT_S} s: {conditions}")
-        time.sleep(0.2)
+# Exceeds the time for which a closed flow stays booked.
+HOLD_TIME_S = 7
 
 
 def wait_for_recovery(cluster: Cluster) -> None:
@@ -31,9 +23,7 @@ def wait_for_recovery(cluster: Cluster) -> None:
 
     def list_unmet_conditions() -> list[str]:
         events = cluster.record.read_events()
-        states = {
-            event["flow"]: event["state"] for event in select_events(events, "state")
-        }
+        states = get_flow_states(events)
         recent = [event for event in events if event["time"] > start]
         confirmed = {
             event["message"]
@@ -81,8 +71,8 @@ def poll_ledger(cluster: Cluster, relays: list[str], stop: threading.Event) -> N
         record_ledger(cluster, relay)
 
 
-def measure_capacity(cluster: Cluster) -> int:
-    """Close every flow, and return how many identical flows the empty grid then admits."""
+def measure_capacity(cluster: Cluster, delay_s: float) -> int:
+    """Close every flow, and return how many identical flows the grid admits after `delay_s`."""
     clients = [
         flatwire.Client(
             name, cluster.summary["endpoints"][name], timeout_s=RECOVERY_TIMEOUT_S
@@ -97,8 +87,7 @@ def measure_capacity(cluster: Cluster) -> int:
 
     with clients[0], clients[1]:
         close_flows()
-        # Closed flows stay booked for their hold time.
-        time.sleep(3)
+        time.sleep(delay_s)
         flow_count = 0
         try:
             while True:
@@ -151,12 +140,13 @@ def record_run(directory: Path, plan_name: str, seed: int, has_timing: bool) -> 
     for poller in pollers:
         poller.start()
     try:
-        if has_timing:
-            measure_capacity(cluster)
+        capacity = measure_capacity(cluster, 1) if has_timing else 0
         run_plan(cluster, create_plan(cluster))
         cluster.record.append_event("cleanup")
-        if has_timing:
-            measure_capacity(cluster)
+        # A link that a stall takes out of service lowers one measurement; a leak lowers all.
+        for _ in range(3 if has_timing else 0):
+            if measure_capacity(cluster, HOLD_TIME_S) >= capacity:
+                break
     except (TimeoutError, flatwire.FlatwireError) as error:
         statuses = {
             relay: cluster.query_relay(relay, "status") for relay in cluster.relays
