@@ -3,6 +3,7 @@
 //! The thread blocks on no lock, writes no log and allocates only when links are reconfigured. It
 //! exchanges commands and events with the rest of the relay through two lock-free rings.
 
+mod cell_gaps;
 mod clock;
 mod handle;
 mod load;

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum WaitStrategy {
-    /// `KeepAwake` if the pacer gets a CPU of its own, otherwise `Sleep`.
+    /// `KeepAwake` if the pacer is confined to one CPU, otherwise `Sleep`.
     #[default]
     Auto,
     /// Never sleeps. It cannot have real-time priority, so it suits only an isolated core.
@@ -37,7 +37,7 @@ pub enum WaitStrategy {
 #[serde(default, deny_unknown_fields)]
 pub struct PacerOptions {
     pub wait_strategy: WaitStrategy,
-    /// The CPU to which the thread is pinned. Without it, a host with four or more CPUs gives the
+    /// The CPU to which the thread is pinned. Without it, a host with two or more CPUs gives the
     /// pacer the highest one that no other pacer uses.
     pub cpu: Option<usize>,
     /// Omits the thread that takes over while the CPU of the pacer is stalled.

@@ -5,7 +5,8 @@ use flatwire_proto::{Forwarder, Slot};
 use flatwire_sys::udp::{CellSocket, ReceiveBatch};
 
 use crate::RelayClock;
-use crate::send_latency::LatencyCompensator;
+use crate::cell_gaps::CellGaps;
+use crate::send_latency::{LatencyCompensator, TARGET_LATENCY_NS};
 
 /// A link may read this multiple of its scheduled cells per slot, to clear a backlog.
 const RECEIVE_LIMIT_FACTOR: u64 = 2;
@@ -15,6 +16,8 @@ const RECEIVE_LIMIT_MARGIN: u64 = 32;
 const WALL_STEP_THRESHOLD_NS: u64 = 20 * NS_PER_US;
 /// A timestamp that precedes the previous read of an empty socket by more than this is ignored.
 const MAX_ENQUEUE_DELAY_NS: u64 = 100 * NS_PER_US;
+/// From this long after the slot time, the remaining cells leave together to stay on schedule.
+const MAX_SPREAD_DELAY_NS: u64 = 650 * NS_PER_US;
 
 #[derive(Debug)]
 pub struct Port {
@@ -27,8 +30,13 @@ pub struct Port {
     socket: CellSocket,
     compensator: LatencyCompensator,
     has_transmit_timestamps: bool,
-    /// The release time of the slot that was filled last, moved clear of the other links.
+    /// The release time of the next cell, moved clear of the other links.
     pub release_ns: u64,
+    /// The release time of the first cell of the slot that was sent last.
+    first_release_ns: u64,
+    /// The part of `cells` that has been sent.
+    sent_bytes: usize,
+    cell_gaps: Option<CellGaps>,
     /// Cells that may still be read before the next slot is filled.
     receive_budget: u64,
     /// Relay time less wall time when the socket was last empty.
@@ -48,6 +56,9 @@ impl Port {
             compensator: LatencyCompensator::default(),
             has_transmit_timestamps: false,
             release_ns: 0,
+            first_release_ns: 0,
+            sent_bytes: 0,
+            cell_gaps: None,
             receive_budget: 0,
             wall_offset_ns: 0,
             drained_ns: 0,
@@ -60,7 +71,9 @@ impl Port {
         std::mem::swap(&mut self.socket, &mut previous.socket);
     }
 
-    pub fn enable_latency_compensation(&mut self) {
+    /// Turns on latency compensation and the gaps between cells.
+    pub fn enable_masking(&mut self) {
+        self.cell_gaps.get_or_insert_with(CellGaps::new);
         self.has_transmit_timestamps = self.socket.enable_transmit_timestamps().is_ok();
     }
 
@@ -70,13 +83,19 @@ impl Port {
             && let Some(wall_time_ns) = self.socket.read_transmit_time_ns(batch)
         {
             self.compensator
-                .add_sample(wall_time_ns as i64 + wall_offset_ns - self.release_ns as i64);
+                .add_sample(wall_time_ns as i64 + wall_offset_ns - self.first_release_ns as i64);
         }
     }
 
     /// Returns when to start the send call of the filled slot.
     pub fn compute_send_ns(&self) -> Option<u64> {
-        self.filled_slot.map(|_| self.release_ns + self.compensator.delay_ns())
+        // Later cells find the send path warm.
+        let delay_ns = if self.sent_bytes == 0 {
+            self.compensator.delay_ns()
+        } else {
+            TARGET_LATENCY_NS as u64
+        };
+        self.filled_slot.map(|_| self.release_ns + delay_ns)
     }
 
     pub fn fill_slot(&mut self, now_ns: u64, forwarder: &mut Forwarder) {
@@ -86,14 +105,27 @@ impl Port {
         self.receive_budget = RECEIVE_LIMIT_FACTOR * expected_count + RECEIVE_LIMIT_MARGIN;
     }
 
-    /// Waits for the send time of the filled slot and sends its cells.
-    pub fn release_slot(&mut self, clock: &RelayClock, forwarder: &mut Forwarder) {
-        let Some((send_ns, slot)) = self.compute_send_ns().zip(self.filled_slot.take()) else {
-            return;
-        };
+    /// Waits for the send time and sends the filled slot. If it sends only one of the cells, it
+    /// returns the release time of the next.
+    pub fn release_cells(&mut self, clock: &RelayClock, forwarder: &mut Forwarder) -> Option<u64> {
+        let (send_ns, slot) = self.compute_send_ns().zip(self.filled_slot)?;
+        let gap_ns = self.cell_gaps.as_mut().and_then(|gaps| gaps.sample_gap_ns(slot.schedule));
+        let gap_ns = gap_ns.filter(|_| clock.now_ns() < slot.slot_time_ns + MAX_SPREAD_DELAY_NS);
+        let (cell_bytes, remaining) =
+            (slot.schedule.cell_bytes.into(), &self.cells[self.sent_bytes..]);
+        let cells = if gap_ns.is_some() { &remaining[..cell_bytes] } else { remaining };
         let sent_ns = clock.spin_until(send_ns);
-        let result = self.socket.send_cells(&self.cells, slot.schedule.cell_bytes.into());
-        forwarder.record_send(&slot, sent_ns, result.is_err());
+        let has_error = self.socket.send_cells(cells, cell_bytes).is_err();
+        if self.sent_bytes == 0 {
+            self.first_release_ns = self.release_ns;
+        }
+        self.sent_bytes += cells.len();
+        if self.sent_bytes < self.cells.len() && !has_error {
+            return gap_ns.map(|gap_ns| self.release_ns + gap_ns);
+        }
+        (self.filled_slot, self.sent_bytes) = (None, 0);
+        forwarder.record_send(&slot, sent_ns, has_error);
+        None
     }
 
     /// Passes waiting cells to `forwarder`, and returns whether there were any.

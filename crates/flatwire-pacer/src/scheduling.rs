@@ -14,8 +14,6 @@ use crate::threads::SharedWorker;
 use crate::{PacerOptions, WaitStrategy};
 
 const REALTIME_PRIORITY: i32 = 50;
-/// A host whose cores all spin stalls for tens of milliseconds, so pacers leave this many alone.
-const MIN_SHARED_CPU_COUNT: usize = 3;
 
 /// The settings that the pacer thread obtained.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,7 +44,7 @@ pub fn configure_thread(
     let cpu = options.cpu.or(claimed_cpu);
     let has_own_cpu = cpu.is_some() && get_affinity()? != cpu.as_slice();
     let wait_strategy = match options.wait_strategy {
-        Auto if has_own_cpu => KeepAwake,
+        Auto if cpu.is_some() || get_affinity()?.len() == 1 => KeepAwake,
         Auto => Sleep,
         wait_strategy => wait_strategy,
     };
@@ -84,8 +82,8 @@ pub fn run_threads(worker: &SharedWorker, status: PacerStatus, allowed_cpus: &[u
 
 /// Returns the highest spare CPU that no other pacer on this host has claimed, with its lock file.
 fn claim_cpu() -> io::Result<Option<(usize, File)>> {
-    let cpu_count = thread::available_parallelism()?.get();
-    let spare_count = cpu_count.saturating_sub(MIN_SHARED_CPU_COUNT).min(cpu_count / 2);
+    // A virtual machine whose CPUs all spin stalls for tens of milliseconds.
+    let spare_count = thread::available_parallelism()?.get() / 2;
     Ok(get_affinity()?.into_iter().rev().take(spare_count).find_map(|cpu| {
         let path = std::env::temp_dir().join(format!("flatwire-pacer-cpu{cpu}.lock"));
         let file = File::create_new(&path).or_else(|_| File::open(&path)).ok()?;

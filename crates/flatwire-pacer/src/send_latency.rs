@@ -10,7 +10,7 @@ use flatwire_model::{MIN_CELL_BYTES, NS_PER_US};
 use flatwire_sys::udp::CellSocket;
 
 /// Cells are steered to reach the device this long after their release time.
-const TARGET_LATENCY_NS: i64 = 40 * NS_PER_US as i64;
+pub const TARGET_LATENCY_NS: i64 = 40 * NS_PER_US as i64;
 /// Limits the effect of one outlier.
 const MAX_ERROR_NS: i64 = 20 * NS_PER_US as i64;
 /// Each slot corrects one part in this many of its error.

@@ -11,6 +11,7 @@ const MAX_WAKE_LEAD_NS: u64 = NS_PER_MS;
 /// The kernel stops a real-time thread that uses over 95% of a second for the rest of that second.
 /// The pacer prevents that by sleeping for at least this part of the time.
 const MIN_SLEEP_PERCENT: u64 = 7;
+const MAX_READ_INTERVAL_NS: u64 = 8 * NS_PER_MS;
 const MIN_SLEEP_NS: u64 = 20 * NS_PER_US;
 /// How far back and ahead sleep is counted.
 const SLEEP_WINDOW_NS: u64 = 4 * NS_PER_MS;
@@ -74,7 +75,9 @@ impl WaitPolicy {
     /// Returns the longest idle time between reads. It delays records whose path ends here.
     pub fn get_read_interval_ns(&self) -> u64 {
         match self.strategy {
-            WaitStrategy::InsecureCoalesce => NS_PER_MS,
+            WaitStrategy::InsecureCoalesce => {
+                self.shortest_period_ns.clamp(NS_PER_MS, MAX_READ_INTERVAL_NS)
+            }
             _ if self.has_own_cpu => 100 * NS_PER_US,
             _ => 500 * NS_PER_US,
         }

@@ -97,7 +97,11 @@ impl Worker {
         let is_release_pending = release.0 <= now_ns + BACKGROUND_MARGIN_NS;
         let next_read_ns = self.input_read_ns + self.policy.get_read_interval_ns();
         if release.0 <= now_ns + RELEASE_MARGIN_NS {
-            self.ports[release.1].release_slot(&self.clock, &mut self.forwarder);
+            if let Some(next_ns) =
+                self.ports[release.1].release_cells(&self.clock, &mut self.forwarder)
+            {
+                self.schedule_release(now_ns, release.1, next_ns);
+            }
             self.warmed_ns = now_ns;
             self.record_activity(Activity::Send, release.0.max(now_ns));
         } else if self.has_input_for_fill(fill) {
@@ -129,7 +133,13 @@ impl Worker {
         let port = &mut self.ports[port_index];
         port.update_send_latency(self.wall_offset_ns, &mut self.batch);
         port.fill_slot(now_ns, &mut self.forwarder);
-        let Some(mut release_ns) = port.filled_slot.map(|slot| slot.release_ns) else { return };
+        if let Some(slot) = port.filled_slot {
+            self.schedule_release(now_ns, port_index, slot.release_ns);
+        }
+    }
+
+    /// Gives a port the first time from `release_ns` on that is clear of other releases.
+    fn schedule_release(&mut self, now_ns: u64, port_index: usize, mut release_ns: u64) {
         // With many links the spacing shrinks, so that it adds at most the noise range again.
         let range_ns = compute_noise_range_ns(self.policy.shortest_period_ns);
         let spacing_ns = RELEASE_SPACING_NS.min(range_ns / self.ports.len() as u64);
@@ -237,7 +247,7 @@ impl Worker {
 
     fn configure_ports(&mut self) {
         if self.policy.strategy != WaitStrategy::InsecureCoalesce {
-            self.ports.iter_mut().for_each(Port::enable_latency_compensation);
+            self.ports.iter_mut().for_each(Port::enable_masking);
         }
     }
 

@@ -22,6 +22,7 @@ pub fn compute_noise_range_ns(shortest_period_ns: u64) -> u64 {
 /// amplitude, which hides changes in their spread.
 #[derive(Debug)]
 pub struct ReleaseNoise {
+    /// The largest delay.
     pub range_ns: u64,
     rng: ChaCha12Rng,
     /// Two walks between 0 and 1: the phase, and the amplitude of the dither.

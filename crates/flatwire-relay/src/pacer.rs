@@ -29,6 +29,11 @@ impl Pacer {
         let wait_strategy = config.pacer.wait_strategy;
         let options = PacerOptions { wait_strategy, cpu: config.pacer.core, ..Default::default() };
         let addresses = get_port_addresses(config, network, relay)?;
+        if let Some(core) = config.pacer.core.filter(|_| !config.pacer.other_cores.is_empty()) {
+            // The pacer derives from this whether it shares its core, and where its standby runs.
+            flatwire_sys::thread::set_affinity(&[&config.pacer.other_cores[..], &[core]].concat())
+                .context("cannot apply pacer.core and pacer.other_cores")?;
+        }
         let forwarder = Forwarder::new(clock.now_ns(), network, relay, generate_seed());
         let handle = start_pacer(forwarder, clock.clone(), &addresses, options)
             .context("cannot start the pacer")?;

@@ -83,12 +83,7 @@ fn isolate_watched_relays(options: &mut ClusterOptions, has_one_core: bool) -> a
     );
     let isolated_cores = lab_cores.split_off(lab_cores.len() - isolated_count);
     set_affinity(&lab_cores)?;
-    // `Sleep` is what `Auto` selects on a host with one core.
-    let wait_strategy = options.wait_strategy.take().unwrap_or(if has_one_core {
-        WaitStrategy::Sleep
-    } else {
-        WaitStrategy::Auto
-    });
+    let wait_strategy = options.wait_strategy.take().unwrap_or(WaitStrategy::Auto);
     options.edit_relay = Arc::new(move |relay, config| {
         let mut assignments =
             WATCHED_RELAYS.into_iter().zip(isolated_cores.chunks(cores_per_relay));
