@@ -171,6 +171,8 @@ async fn measure_burst(flows: &[FlowSender], receiver: &Receiver) -> anyhow::Res
         tokio::spawn(async move {
             sleep_until(start.into()).await;
             join_all(flows.iter().flat_map(|flow| flow.send_tracked(PAYLOAD))).await;
+            // Dropping the senders here would compete with the burst.
+            flows
         })
     });
     try_join_all(tasks).await?;

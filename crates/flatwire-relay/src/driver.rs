@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use flatwire_control::messages::decode;
 use flatwire_control::{ReplyHandle, RequestError};
-use flatwire_flow::api::{ClientRequest, RelayEvent};
+use flatwire_flow::api::{ClientRequest, Message, RelayEvent};
 use flatwire_model::{ControlDatagram, NS_PER_MS, Network, NodeId, PortIndex};
 use flatwire_node::{
     ConnectionId, Query, QueryId, QueryReply, RelayCore, RelayOutput, RelayStatus,
@@ -18,6 +18,7 @@ use tonic::Status;
 
 use crate::api::access::{AccessTable, Identity};
 use crate::api::event_queue::EventQueue;
+use crate::deferred::{DeferredQueue, DeferredWork};
 use crate::event_log::Recorder;
 use crate::management::peer::PeerRequest;
 use crate::operations::UpdateState;
@@ -84,6 +85,7 @@ pub struct Driver {
     pub planners: HashMap<NodeId, mpsc::Sender<ControlDatagram>>,
     attachments: HashMap<ConnectionId, Attachment>,
     next_connection: ConnectionId,
+    deferred: DeferredQueue,
     queries: HashMap<QueryId, oneshot::Sender<QueryResult>>,
 }
 
@@ -107,6 +109,7 @@ impl Driver {
             planners: HashMap::new(),
             attachments: HashMap::new(),
             next_connection: ConnectionId(0),
+            deferred: DeferredQueue::default(),
             queries: HashMap::new(),
         }
     }
@@ -117,6 +120,7 @@ impl Driver {
         // After a stall, waiting receipts and replies must precede the timeouts that they cancel.
         let is_drained = self.drain_pacer_events();
         let now_ns = self.clock.now_ns();
+        self.run_deferred_work(now_ns, if is_drained { MAX_STEP_EVENT_COUNT } else { 0 });
         let is_overdue = self
             .core
             .poll_timeout()
@@ -127,7 +131,8 @@ impl Driver {
         while let Some(output) = self.core.poll_output(self.clock.now_ns()) {
             self.dispatch_output(output);
         }
-        if !is_drained {
+        if !is_drained || !self.deferred.is_empty() {
+            self.pacer.flush_backlog();
             return Duration::ZERO;
         }
         let retry_ns = if self.pacer.flush_backlog() { u64::MAX } else { now_ns + NS_PER_MS / 4 };
@@ -155,6 +160,7 @@ impl Driver {
     pub fn close_attachment(&mut self, connection: ConnectionId, status: Status) {
         if let Some(attachment) = self.attachments.remove(&connection) {
             attachment.events.close(status);
+            self.run_deferred_work(self.clock.now_ns(), usize::MAX);
             self.recorder.handle_disconnect(connection);
             self.core.handle_client_disconnect(self.clock.now_ns(), connection);
         }
@@ -177,7 +183,13 @@ impl Driver {
                 attachment.endpoint.get_or_insert_with(|| endpoint.clone());
             }
             self.recorder.handle_request(now_ns, connection, &request);
-            self.core.handle_client_request(now_ns, connection, request);
+            match request {
+                ClientRequest::Acknowledge(acknowledgements) => {
+                    let work = DeferredWork::Acknowledge { connection, acknowledgements };
+                    self.deferred.push_work(now_ns, work);
+                }
+                request => self.core.handle_client_request(now_ns, connection, request),
+            }
         }
         true
     }
@@ -212,6 +224,25 @@ impl Driver {
         Ok(receiver)
     }
 
+    /// Does the overdue work, and other work up to `max_item_count`.
+    fn run_deferred_work(&mut self, now_ns: u64, max_item_count: usize) {
+        let mut item_count = 0;
+        while (item_count < max_item_count || self.deferred.is_overdue(now_ns))
+            && let Some((time_ns, work)) = self.deferred.pop_work()
+        {
+            item_count += work.count_items();
+            match work {
+                DeferredWork::Acknowledge { connection, acknowledgements } => {
+                    let request = ClientRequest::Acknowledge(acknowledgements);
+                    self.core.handle_client_request(now_ns, connection, request);
+                }
+                DeferredWork::RecordDelivery { flow, origin_ns } => {
+                    self.recorder.record_delivery(time_ns, flow, origin_ns)
+                }
+            }
+        }
+    }
+
     /// Returns whether the event ring is empty.
     fn drain_pacer_events(&mut self) -> bool {
         for _ in 0..MAX_STEP_EVENT_COUNT {
@@ -234,7 +265,12 @@ impl Driver {
         match output {
             RelayOutput::Forwarder(command) => self.pacer.send_command(command),
             RelayOutput::Client { connection, event } => {
-                self.recorder.handle_event(self.clock.now_ns(), connection, &event);
+                let now_ns = self.clock.now_ns();
+                if let RelayEvent::Deliver(Message { flow, origin_ns, .. }) = event {
+                    self.deferred
+                        .push_work(now_ns, DeferredWork::RecordDelivery { flow, origin_ns });
+                }
+                self.recorder.handle_event(now_ns, connection, &event);
                 self.send_event(connection, event);
             }
             RelayOutput::Instruction(instruction) => self.recorder.handle_instruction(instruction),

@@ -1,11 +1,12 @@
 //! The receiver session: subscription, merging of both homes' copies, and the age check.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BinaryHeap;
 use std::sync::Arc;
 
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use flatwire_model::{FlowId, NS_PER_S};
+use rustc_hash::FxHashMap;
 
 use super::home::Context;
 use super::inbox::Inbox;
@@ -42,7 +43,7 @@ pub(super) struct Receiver {
     /// before it is known.
     exclusive_ns: Option<i64>,
     is_fenced: bool,
-    flows: BTreeMap<FlowId, Flow>,
+    flows: FxHashMap<FlowId, Flow>,
     timers: BinaryHeap<Reverse<(u64, Timer)>>,
     pub inbox: Inbox,
 }
@@ -55,7 +56,7 @@ impl Receiver {
             home_exclusive_ns: [None; MAX_HOME_COUNT],
             exclusive_ns: None,
             is_fenced: false,
-            flows: BTreeMap::new(),
+            flows: FxHashMap::default(),
             timers: BinaryHeap::new(),
             inbox: Inbox::default(),
         }

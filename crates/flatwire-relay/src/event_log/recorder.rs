@@ -126,6 +126,13 @@ impl Recorder {
         }
     }
 
+    /// Adds a message that was passed to a receiver at `delivery_ns` to the flow's statistics.
+    pub fn record_delivery(&mut self, delivery_ns: u64, flow: FlowId, origin_ns: u64) {
+        if let Some(grant) = self.grants.get(&flow) {
+            self.statistics.record_delivery(delivery_ns, grant, origin_ns);
+        }
+    }
+
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
         self.clients.remove(&connection);
     }
@@ -152,9 +159,6 @@ impl Recorder {
                 self.handle_receipt(flow, sequence, leg_index.into(), verdict)
             }
             RelayEvent::Deliver(ref message) => {
-                if let Some(grant) = self.grants.get(&message.flow) {
-                    self.statistics.record_delivery(now_ns, grant, message.origin_ns);
-                }
                 if let Some((grant, client)) =
                     self.find_trip_grant(message.flow).zip(self.clients.get(&connection))
                 {
