@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use flatwire_admission::Outages;
-use flatwire_model::{AdminState, DirectedLinkId, LinkId, Network, RelayId};
-use pathfinding::prelude::connected_components;
+use flatwire_control::monitor::Connectivity;
+use flatwire_model::{LinkId, Network, RelayId};
 
 #[derive(Default)]
 pub(super) struct LinkState {
-    local_relay: RelayId,
+    /// `None` until the first report.
+    local_relay: Option<RelayId>,
     down_links: Vec<LinkId>,
     /// Replaced on each change of the report or of the network, which makes the leader scan its flows.
     pub outages: Arc<Outages>,
@@ -23,40 +24,27 @@ impl LinkState {
         local_relay: RelayId,
         down_links: Vec<LinkId>,
     ) {
-        self.local_relay = local_relay;
-        if down_links != self.down_links {
+        if self.local_relay.replace(local_relay) != Some(local_relay)
+            || down_links != self.down_links
+        {
             self.down_links = down_links;
             self.derive_outages(now_ns, network);
         }
     }
 
-    /// A relay is out of service if it is outside the largest component of the links in
-    /// service, and outside the local one. No report covers a link between two such relays.
+    /// A relay is out of service if the local relay cannot reach it. No report covers a link between
+    /// two such relays, so a crashed site cannot be told from a running partition of any size.
     pub fn derive_outages(&mut self, now_ns: u64, network: &Network) {
         let known_links =
             self.down_links.iter().filter(|link| link.to_index() < network.links.len());
         let mut outages = Outages::default();
         outages.directions.extend(known_links.flat_map(|link| link.to_directions()));
-        let relays: Vec<_> = (0..network.relays.len()).map(RelayId::from_index).collect();
-        let list_neighbors = |relay: &RelayId| {
-            let is_in_service = |port: &&DirectedLinkId| {
-                !outages.directions.contains(port)
-                    && network.get_link(**port).state != AdminState::Removed
-            };
-            network
-                .get_relay(*relay)
-                .ports
-                .iter()
-                .filter(is_in_service)
-                .map(|port| network.get_receiver(*port))
-                .collect::<Vec<_>>()
-        };
-        let mut components = connected_components(&relays, list_neighbors);
-        components.sort_by_key(|component| (component.len(), component.iter().min().copied()));
-        components.pop();
-        components
-            .retain(|component| component.len() == 1 || !component.contains(&self.local_relay));
-        outages.relays.extend(components.into_iter().flatten());
+        let relays = (0..network.relays.len()).map(RelayId::from_index);
+        if let Some(observer) = self.local_relay.filter(|relay| relay.to_index() < relays.len()) {
+            let down_links = self.down_links.iter().copied().collect();
+            let connectivity = Connectivity::new(network, observer, down_links);
+            outages.relays.extend(relays.filter(|relay| !connectivity.is_reachable(*relay)));
+        }
         tracing::debug!(now_ns, ?self.down_links, ?outages.relays, "link state changed");
         self.outages = Arc::new(outages);
         self.change_ns = now_ns;

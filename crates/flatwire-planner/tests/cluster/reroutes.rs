@@ -133,3 +133,21 @@ async fn ingresses_are_prepared_before_a_live_route_is_replaced() {
     assert!(cluster.relays[&second_home].flows.contains_key(&flow));
     cluster.assert_converged([flow]).await;
 }
+
+/// Nobody reports the links inside the crashed site, so it appears as the largest component.
+#[tokio::test(start_paused = true)]
+async fn flows_are_repaired_and_admitted_after_the_largest_site_crashes() {
+    let (mut network, live_home) = (create_network(1, 64), RelayId(3));
+    let destination = network.add_endpoint("dual", &[live_home, EGRESS]).unwrap();
+    let mut cluster = Cluster::start(network, 13).await;
+    let spec = FlowSpec { destinations: vec![destination], ..create_spec(FlowClass::Trip) };
+    let open = |name| create_open_with_spec(name, spec.clone());
+    let flow = expect_grant(cluster.run_operation(INGRESS, open("a")).await);
+    (4..8).map(RelayId).for_each(|relay| cluster.crash_relay(relay));
+    let is_repaired = |cluster: &Cluster| {
+        let routes = cluster.relays[&INGRESS].flows[&flow].0.iter_routes();
+        routes.map(|route| route.egress).eq([live_home; 2])
+    };
+    cluster.wait_until(250, is_repaired).await;
+    expect_grant(cluster.run_operation(INGRESS, open("b")).await);
+}
