@@ -73,12 +73,7 @@ impl Ledger {
         routes: impl IntoIterator<Item = &'a Route>,
         purpose: Purpose,
     ) -> Result<(), Refusal> {
-        validate_traffic(spec)?;
-        let mut demands = Vec::new();
-        for route in routes {
-            validate_route(self.network(), spec, route)?;
-            demands.extend(iter_route_demands(spec, route));
-        }
+        let demands = self.list_demands(spec, routes)?;
         let share = purpose.to_share(spec.class);
         for (booked_count, (hop, demand)) in demands.iter().enumerate() {
             let link = &mut self.links[hop.direction.to_index()];
@@ -88,6 +83,48 @@ impl Ledger {
             }
         }
         Ok(())
+    }
+
+    /// Books `routes` without the admission test, because another release has admitted them. A link
+    /// whose demand then exceeds its supply admits nothing that adds to the excess.
+    pub fn overbook_routes<'a>(
+        &mut self,
+        spec: &FlowSpec,
+        routes: impl IntoIterator<Item = &'a Route>,
+    ) -> Result<(), Refusal> {
+        for (hop, demand) in self.list_demands(spec, routes)? {
+            Arc::make_mut(&mut self.links[hop.direction.to_index()])
+                .add_demand(&demand, hop.budget.0.into());
+        }
+        Ok(())
+    }
+
+    /// Names a link of `routes` whose booked demand exceeds its supply, if there is one.
+    pub fn check_supply<'a>(
+        &self,
+        routes: impl IntoIterator<Item = &'a Route>,
+    ) -> Result<(), Refusal> {
+        let is_overbooked = |hop: &&Hop| {
+            self.links
+                .get(hop.direction.to_index())
+                .is_some_and(|link| !link.covers_demand_of(link))
+        };
+        let overbooked = routes.into_iter().flat_map(Route::iter_hops).find(is_overbooked);
+        overbooked.map_or(Ok(()), |hop| Err(self.topology.refuse_capacity(hop.direction)))
+    }
+
+    fn list_demands<'a>(
+        &self,
+        spec: &FlowSpec,
+        routes: impl IntoIterator<Item = &'a Route>,
+    ) -> Result<Vec<(Hop, HopDemand)>, Refusal> {
+        validate_traffic(spec)?;
+        let mut demands = Vec::new();
+        for route in routes {
+            validate_route(self.network(), spec, route)?;
+            demands.extend(iter_route_demands(spec, route));
+        }
+        Ok(demands)
     }
 
     /// Frees the capacity of `routes`. Call it only after [`Self::compute_hold_ns`] has elapsed.

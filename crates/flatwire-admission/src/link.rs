@@ -76,10 +76,14 @@ impl LinkLedger {
         }
     }
 
-    /// Returns this link with the demand of `other`, if its supply covers that.
+    pub fn covers_demand_of(&self, other: &Self) -> bool {
+        other.demand_bytes_per_second <= self.compute_rate_limit(Share::Whole)
+            && other.demand_bytes.iter().zip(&self.supply_bytes).all(|(due, supply)| due <= supply)
+    }
+
+    /// Returns this link with the demand of `other`, if its supply is the same or covers that.
     pub fn with_demand_of(&self, other: &Self) -> Option<Self> {
-        let is_covered = other.demand_bytes_per_second <= self.compute_rate_limit(Share::Whole)
-            && other.demand_bytes.iter().zip(&self.supply_bytes).all(|(due, supply)| due <= supply);
+        let is_covered = self.schedule == other.schedule || self.covers_demand_of(other);
         is_covered.then(|| Self {
             demand_bytes_per_second: other.demand_bytes_per_second,
             arrival_burst_bytes: other.arrival_burst_bytes,
@@ -124,6 +128,11 @@ impl LinkLedger {
         is_admitted
     }
 
+    /// Adds `demand` without the admission test.
+    pub fn add_demand(&mut self, demand: &HopDemand, budget_index: usize) {
+        self.update_demand(demand, &demand.compute_due_bytes(budget_index), u64::checked_add);
+    }
+
     /// Subtracts a demand that was added before.
     pub fn subtract_demand(&mut self, demand: &HopDemand, budget_index: usize) {
         self.update_demand(demand, &demand.compute_due_bytes(budget_index), u64::checked_sub);
@@ -151,7 +160,9 @@ impl LinkLedger {
         let backlog_bytes = self.arrival_burst_bytes
             + MAX_BLOCKING_BYTES as u64
             + self.schedule.slot_guaranteed_bytes();
-        let drain_rate = (self.supply_bytes_per_second - self.demand_bytes_per_second).max(1);
+        // Only an overbooked link exceeds the limit. Its capacity must still be released in finite time.
+        let demand_rate = self.demand_bytes_per_second.min(self.compute_rate_limit(Share::Whole));
+        let drain_rate = (self.supply_bytes_per_second - demand_rate).max(1);
         let drain_ns =
             (u128::from(backlog_bytes) * u128::from(NS_PER_S)).div_ceil(drain_rate.into());
         drain_ns as u64 + self.schedule.period_ns()

@@ -20,6 +20,10 @@ pub const MAX_SUBMIT_OPERATION_COUNT: usize = 256;
 /// Most flows in one [`FlowPage`] or [`OperationResult::Listed`].
 pub const MAX_PAGE_FLOW_COUNT: usize = 1_024;
 
+/// The bits of a term from this one up are its epoch, which advances when the ledger may have lost
+/// committed entries.
+pub const EPOCH_SHIFT: u32 = 32;
+
 /// Serializes a message body.
 pub fn encode<T: Serialize>(message: &T) -> Vec<u8> {
     postcard::to_vec(message).expect("control messages contain only serializable types")
@@ -227,4 +231,15 @@ pub enum RelayReply {
         minimum: LedgerVersion,
     },
     Management(Vec<u8>),
+    /// The answer to [`PlannerNotification::Leader`].
+    Position(RelayPosition),
+}
+
+/// What a relay has learned from any ledger, by which a leader detects that it was another one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayPosition {
+    /// The highest term that the relay has seen, the announced one included.
+    pub term: u64,
+    /// Whether the relay has applied a [`FlowPage`] in the epoch of `term`.
+    pub has_read_flows: bool,
 }

@@ -4,7 +4,8 @@
 //! backup. Relays then read their flows again, and terms, flow identifiers and incarnations continue
 //! from values that the lost entries cannot have used.
 
-const EPOCH_SHIFT: u32 = 32;
+use flatwire_control::messages::EPOCH_SHIFT;
+
 /// 2026-01-01T00:00Z.
 const FIRST_EPOCH_UNIX_TIME_S: u64 = 1_767_225_600;
 /// Exceeds the flows that can be opened in the one second between two epochs.

@@ -21,8 +21,8 @@ pub enum PlannerError {
     ForeignLedger(String),
     #[error("the stored {0} is malformed")]
     Malformed(&'static str),
-    #[error("the stored flows do not pass the admission test")]
-    Overbooked(#[from] Refusal),
+    #[error("a stored flow is invalid")]
+    InvalidFlow(#[from] Refusal),
     #[error("the file is not a ledger backup, or is truncated or damaged")]
     InvalidBackup,
     #[error("the backup does not fit network version {version}: {refusal}")]

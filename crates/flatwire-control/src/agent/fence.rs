@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
+use std::sync::Arc;
 
-use flatwire_model::FlowId;
+use flatwire_model::{FlowId, Grant};
 
 use crate::messages::{FlowPage, Instruction, InstructionBatch, LedgerVersion};
 
@@ -35,6 +36,7 @@ pub struct Fence {
     minimum: LedgerVersion,
     flows: BTreeMap<FlowId, (LedgerVersion, Stage)>,
     tombstones: VecDeque<FlowId>,
+    grants: BTreeMap<FlowId, Arc<Grant>>,
 }
 
 impl Fence {
@@ -65,7 +67,30 @@ impl Fence {
                 self.minimum = self.minimum.max(removed_version);
             }
         }
-        Some(instructions)
+        Some(self.remove_replaced_flows(instructions))
+    }
+
+    /// Precedes an installation by a removal if another flow has its identifier. A ledger that was
+    /// initialized while this relay was cut off can have assigned the identifier again.
+    fn remove_replaced_flows(&mut self, instructions: Vec<Instruction>) -> Vec<Instruction> {
+        let mut expanded = Vec::with_capacity(instructions.len());
+        for instruction in instructions {
+            match &instruction {
+                Instruction::Install { grant, .. } => {
+                    let is_other_flow = |old: Arc<Grant>| {
+                        (&old.name, &old.spec) != (&grant.name, &grant.spec)
+                            || old.version == grant.version && old != *grant
+                    };
+                    if self.grants.insert(grant.flow, grant.clone()).is_some_and(is_other_flow) {
+                        expanded.push(Instruction::Remove(grant.flow));
+                    }
+                }
+                Instruction::Remove(flow) => drop(self.grants.remove(flow)),
+                Instruction::Stop(_) => {}
+            }
+            expanded.push(instruction);
+        }
+        expanded
     }
 
     /// Like [`Self::apply_batch`] for the page that starts past `after`, with a removal for each

@@ -21,13 +21,10 @@ pub use self::operations::OPERATION_TIMEOUT_NS;
 use self::operations::Operations;
 use self::requests::{OutstandingRequest, Registration};
 use crate::messages::{
-    Instruction, InstructionBatch, OperationResult, OperationToken, PlannerNotification,
-    RelayReply, encode,
+    EPOCH_SHIFT, Instruction, InstructionBatch, OperationResult, OperationToken,
+    PlannerNotification, RelayPosition, RelayReply, encode,
 };
 use crate::{ControlOutput, ControlStatus, EdgeInput, ReplyHandle, RequestId, Transport};
-
-/// The bits of a term from this one up count restorations of the ledger from a backup.
-const RESTORE_EPOCH_SHIFT: u32 = 32;
 
 /// Registers the relay, applies the leader's instructions and forwards client operations.
 pub struct Agent {
@@ -101,7 +98,7 @@ impl Agent {
     /// Records that `planner` led in `term`. A new leader knows nothing of earlier submissions.
     fn observe_leader(&mut self, planner: PlannerId, term: u64) {
         let known_term = self.fence.get_minimum().term;
-        if term >> RESTORE_EPOCH_SHIFT > known_term >> RESTORE_EPOCH_SHIFT && known_term > 0 {
+        if term >> EPOCH_SHIFT > known_term >> EPOCH_SHIFT && known_term > 0 {
             // The restored ledger may lack flows that are installed here, or hold others.
             self.registration = Registration::default();
             self.outstanding.clear();
@@ -172,19 +169,26 @@ impl Agent {
         notification: PlannerNotification,
         handle: Option<ReplyHandle>,
     ) {
-        let (batch, results) = match notification {
+        match notification {
             PlannerNotification::Leader { term } => {
                 if term == self.fence.get_minimum().term {
                     self.operations.requeue_all();
                 }
                 self.observe_leader(planner, term);
-                Default::default()
+                if let Some(handle) = handle {
+                    let reply = RelayReply::Position(RelayPosition {
+                        term: self.fence.get_minimum().term,
+                        has_read_flows: self.registration.has_read_flows(),
+                    });
+                    self.transport.send_reply(now_ns, handle, encode(&reply));
+                }
             }
             PlannerNotification::Results { boot_id, batch, results } => {
-                (batch, if boot_id == self.transport.get_boot_id() { results } else { Vec::new() })
+                let is_own_boot = boot_id == self.transport.get_boot_id();
+                let results = if is_own_boot { results } else { Vec::new() };
+                self.handle_batch(now_ns, planner, batch, results, handle);
             }
-        };
-        self.handle_batch(now_ns, planner, batch, results, handle);
+        }
     }
 
     fn emit_instructions(&mut self, now_ns: u64, instructions: Vec<Instruction>) {

@@ -23,6 +23,12 @@ pub struct Registration {
     timeout_count: u32,
 }
 
+impl Registration {
+    pub fn has_read_flows(&self) -> bool {
+        self.incarnation.is_some() || self.last_read_flow.is_some()
+    }
+}
+
 pub struct OutstandingRequest {
     pub planner: PlannerId,
     /// Empty for a registration.

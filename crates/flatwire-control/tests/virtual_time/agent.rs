@@ -173,6 +173,18 @@ fn pages_remove_omitted_flows_but_not_those_installed_later() {
 }
 
 #[test]
+fn a_flow_is_removed_before_another_takes_its_identifier() {
+    let (mut grid, _) = create_registered_grid();
+    let mut other = create_install(1);
+    let Instruction::Install { grant, .. } = &mut other else { unreachable!() };
+    Arc::make_mut(grant).name = "other".into();
+    instruct_relay(&mut grid, 1, 20, vec![create_install(1)]);
+    instruct_relay(&mut grid, 2, 1, vec![other.clone()]);
+    let expected = [create_install(1), Instruction::Remove(FlowId(1)), other];
+    assert_eq!(take_inputs(&mut grid), expected.map(EdgeInput::Instruction));
+}
+
+#[test]
 fn a_restored_ledger_makes_the_relay_read_its_flows_again() {
     let (mut grid, _) = create_registered_grid();
     instruct_relay(&mut grid, 1, 20, vec![create_install(1)]);

@@ -11,6 +11,7 @@ mod registration;
 mod repair;
 mod search;
 mod sequencer;
+mod verification;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -32,6 +33,7 @@ use repair::RepairQueue;
 use search::SearchResult;
 pub(crate) use search::{SearchJob, SearchOutput};
 use sequencer::Sequencer;
+use verification::VERIFICATION_TIMEOUT_NS;
 
 use crate::ledger::{AppliedBatch, Batch, Command, LedgerState, Rejection, Reservation};
 
@@ -59,6 +61,10 @@ pub(crate) enum Output {
     Search(SearchJob),
     Send(OutgoingRequest),
     Reply(ReplyHandle, PlannerReply),
+    /// Ends the tenure with an election in the epoch that starts at `term`.
+    StartEpoch {
+        term: u64,
+    },
 }
 
 pub(crate) struct Leader {
@@ -71,6 +77,9 @@ pub(crate) struct Leader {
     installer: Installer,
     outbox: Outbox,
     outputs: Vec<Output>,
+    /// Set while a ledger that has never booked a flow waits for unverified relays.
+    verification_deadline_ns: Option<u64>,
+    is_epoch_ending: bool,
 }
 
 impl Leader {
@@ -84,8 +93,13 @@ impl Leader {
             sequencer: Sequencer::new(context.state),
             repairs: RepairQueue::default(),
             installer: Installer::default(),
-            outbox: Outbox::default(),
+            outbox: Outbox::new(context.state),
             outputs: Vec::new(),
+            verification_deadline_ns: context
+                .state
+                .is_unused()
+                .then_some(context.now_ns + VERIFICATION_TIMEOUT_NS),
+            is_epoch_ending: false,
         };
         for record in
             context.state.iter_flows().filter(|record| !record.unconfirmed_relays.is_empty())
@@ -122,6 +136,9 @@ impl Leader {
                 }
                 Continuation::Close { key, flow } => self.finish_close(context, &key, flow),
                 Continuation::Page(request) => self.send_page(context, request),
+                Continuation::Verify { relay, position } => {
+                    self.finish_verification(context, relay, position)
+                }
             }
         }
     }
@@ -225,7 +242,7 @@ impl Leader {
         while let Some(batch) = self.proposals.poll_batch(context) {
             self.outputs.push(Output::Propose(batch));
         }
-        if !self.proposals.is_backlogged() {
+        if !self.check_verification_pending(context) && !self.proposals.is_backlogged() {
             let job = self.sequencer.start_search(context, &mut self.repairs);
             self.outputs.extend(job.map(Output::Search));
         }
@@ -239,6 +256,7 @@ impl Leader {
             self.proposals.poll_timeout(),
             self.repairs.poll_timeout(),
             self.sequencer.poll_timeout(),
+            self.verification_deadline_ns,
         ];
         deadlines_ns.into_iter().flatten().min()
     }

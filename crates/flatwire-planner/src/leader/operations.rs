@@ -145,6 +145,13 @@ impl Leader {
             };
             return self.finish_refusal(context, &key, &grant.spec, refusal);
         }
+        if let Err(refusal) = context.state.get_links().check_supply(grant.iter_routes())
+            && let Some(route) = grant.iter_routes().next()
+        {
+            // The applied ledger contradicts the speculative one. No ingress has the flow yet.
+            self.proposals.push_command(Command::Abort { flow: grant.flow, relay: route.egress });
+            return self.start_refusal(grant.name.clone(), grant.spec.clone(), refusal);
+        }
         self.track_flow(context, grant.flow);
         if let Some(change) = self.pending_changes.remove(&key) {
             self.installer.add_waiter(grant.flow, change.requester, &mut self.outbox);

@@ -10,7 +10,7 @@ use flatwire_control::messages::{
 use flatwire_model::{ControlPriority, FlowClass, FlowId, NS_PER_MS, RelayId};
 
 use super::Context;
-use crate::ledger::{FlowPhase, FlowRecord};
+use crate::ledger::{FlowPhase, FlowRecord, LedgerState};
 
 /// Most unanswered requests to one relay at one priority.
 const MAX_IN_FLIGHT_COUNT: usize = 16;
@@ -76,9 +76,31 @@ pub(super) struct Outbox {
     /// The flows whose ingresses must not switch to the current grant yet.
     preparing_flows: BTreeSet<FlowId>,
     last_acknowledgement_ns: BTreeMap<RelayId, u64>,
+    /// The relays that may follow another ledger. Their queues are not flushed.
+    unverified_relays: BTreeSet<RelayId>,
 }
 
 impl Outbox {
+    pub fn new(state: &LedgerState) -> Self {
+        let relays = (0..state.get_network().relays.len()).map(RelayId::from_index);
+        let unverified_relays = relays.filter(|relay| !state.has_registration(*relay)).collect();
+        Self { unverified_relays, ..Self::default() }
+    }
+
+    pub fn is_verified(&self, relay: RelayId) -> bool {
+        !self.unverified_relays.contains(&relay)
+    }
+
+    pub fn iter_unverified(&self) -> impl Iterator<Item = RelayId> {
+        self.unverified_relays.iter().copied()
+    }
+
+    pub fn mark_verified(&mut self, relay: RelayId) {
+        if self.unverified_relays.remove(&relay) {
+            self.ready.extend(self.queues.keys().filter(|key| key.0 == relay));
+        }
+    }
+
     pub fn set_preparation(&mut self, flow: FlowId, is_preparing: bool) {
         if is_preparing {
             self.preparing_flows.insert(flow);
@@ -140,6 +162,9 @@ impl Outbox {
             self.ready.insert(key);
         }
         for key in std::mem::take(&mut self.ready) {
+            if !self.is_verified(key.0) {
+                continue;
+            }
             let queue = self.queues.entry(key).or_default();
             while queue.in_flight_count < MAX_IN_FLIGHT_COUNT
                 && queue.retry_ns <= context.now_ns

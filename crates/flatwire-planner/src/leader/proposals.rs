@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use flatwire_model::{FlowId, FlowSpec, NS_PER_MS, NS_PER_US, Refusal};
+use flatwire_control::messages::RelayPosition;
+use flatwire_model::{FlowId, FlowSpec, NS_PER_MS, NS_PER_US, Refusal, RelayId};
 
 use super::{Context, PageRequest, Submission};
 use crate::ledger::{Batch, Command, FlowKey};
@@ -21,6 +22,7 @@ pub(super) enum Continuation {
     Refuse { key: FlowKey, spec: FlowSpec, refusal: Refusal },
     Close { key: FlowKey, flow: FlowId },
     Page(PageRequest),
+    Verify { relay: RelayId, position: RelayPosition },
 }
 
 pub(super) struct Proposals {

@@ -19,6 +19,12 @@ pub(crate) struct PageRequest {
 impl Leader {
     pub fn handle_registration(&mut self, context: &Context, request: PageRequest) {
         let PageRequest { relay, boot_id, .. } = request;
+        if request.after.is_none() {
+            self.outbox.mark_verified(relay);
+        } else if !self.is_verified(relay) {
+            // The earlier pages came from another ledger.
+            return self.outputs.push(Output::Reply(request.handle, PlannerReply::Unavailable));
+        }
         if context.state.find_incarnation(relay, boot_id).is_none() {
             self.proposals.push_command(Command::Register { relay, boot_id });
         }

@@ -73,7 +73,7 @@ impl LedgerState {
         }
         self.next_flow = FlowId(grant.flow.0 + 1);
         self.check_policy(&grant.spec)?;
-        self.links.book_routes(&grant.spec, grant.iter_routes(), Purpose::Setup)?;
+        self.book_committed_routes(grant, grant.iter_routes().collect())?;
         self.insert_record(FlowRecord {
             grant: grant.clone(),
             phase: FlowPhase::Booked,
@@ -83,6 +83,26 @@ impl LedgerState {
             retired_routes: Vec::new(),
         });
         Ok(())
+    }
+
+    /// Books routes that a leader has admitted. Relays may be using them, so they are booked even if
+    /// this release's admission test is stricter than that leader's.
+    pub(super) fn book_committed_routes(
+        &mut self,
+        grant: &Grant,
+        routes: Vec<&Route>,
+    ) -> Result<(), Refusal> {
+        let booking =
+            self.links.book_routes(&grant.spec, routes.iter().copied(), Purpose::Restoration);
+        let Err(refusal) = booking else { return Ok(()) };
+        if self.links.check_supply(routes.iter().copied()).is_ok() {
+            tracing::error!(
+                flow = grant.name,
+                %refusal,
+                "a committed flow fails this release's admission test; it stays booked, but bounds on the link may not hold until flows close or its schedule grows"
+            );
+        }
+        self.links.overbook_routes(&grant.spec, routes)
     }
 
     /// Returns the relays that must hold `grant`.
@@ -156,7 +176,7 @@ impl LedgerState {
         let old =
             self.flows.get(&flow).filter(is_current).ok_or(Rejection::Obsolete)?.grant.clone();
         let grant = Arc::new(Grant { version: version + 1, legs: legs.to_vec(), ..(*old).clone() });
-        self.links.book_routes(&grant.spec, subtract_routes(&grant, &old), Purpose::Restoration)?;
+        self.book_committed_routes(&grant, subtract_routes(&grant, &old))?;
 
         let relays = self.list_holders(&grant);
         let record = self.flows.get_mut(&flow).ok_or(Rejection::Obsolete)?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use flatwire_model::{FlowId, Grant, Leg, RelayId};
 use serde::{Deserialize, Serialize};
 
-/// One change to the ledger. Every replica checks it again when it applies it.
+/// One change to the ledger. Every replica checks its preconditions when it applies it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// Reserves the capacity of a new flow.

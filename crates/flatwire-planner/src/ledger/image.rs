@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use flatwire_admission::Purpose;
 use flatwire_model::{FlowId, Network, Refusal, RelayId};
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +40,7 @@ impl LedgerState {
         }
     }
 
-    /// Books every route of `image` again, and fails if a link does not have room for them.
+    /// Books every route of `image` again. Fails only if a route is malformed.
     pub(crate) fn from_image(image: LedgerImage) -> Result<Self, Refusal> {
         let mut state = Self {
             next_flow: image.next_flow,
@@ -52,8 +51,7 @@ impl LedgerState {
         };
         image.tombstones.into_iter().for_each(|tombstone| state.tombstones.insert(tombstone));
         for record in image.flows {
-            let routes = record.iter_booked_routes();
-            state.links.book_routes(&record.grant.spec, routes, Purpose::Restoration)?;
+            state.book_committed_routes(&record.grant, record.iter_booked_routes().collect())?;
             state.insert_record(record);
         }
         Ok(state)

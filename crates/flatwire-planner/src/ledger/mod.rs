@@ -2,9 +2,12 @@
 
 mod apply;
 mod command;
+mod divergence;
 mod image;
 pub(crate) mod network_update;
 mod record;
+#[cfg(test)]
+mod tests;
 mod tombstones;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -23,6 +26,8 @@ use network_update::NetworkUpdate;
 pub(crate) use record::{FlowKey, Reservation, create_flow_key, iter_egresses, iter_source_relays};
 pub use record::{FlowPhase, FlowRecord};
 use tombstones::Tombstones;
+
+const FIRST_FLOW: FlowId = FlowId(1);
 
 /// The latest registered boot of a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,7 +56,7 @@ impl LedgerState {
         Self {
             links: Ledger::new(network),
             flows: BTreeMap::new(),
-            next_flow: FlowId(1),
+            next_flow: FIRST_FLOW,
             clock_ms: 0,
             registrations: BTreeMap::new(),
             tombstones: Tombstones::default(),
@@ -119,6 +124,16 @@ impl LedgerState {
     pub(crate) fn find_incarnation(&self, relay: RelayId, boot_id: u64) -> Option<u64> {
         let registration = self.registrations.get(&relay)?;
         (registration.boot_id == boot_id).then_some(registration.incarnation)
+    }
+
+    /// Returns whether any boot of `relay` has registered with this ledger.
+    pub(crate) fn has_registration(&self, relay: RelayId) -> bool {
+        self.registrations.contains_key(&relay)
+    }
+
+    /// Returns whether the ledger has never booked a flow.
+    pub(crate) fn is_unused(&self) -> bool {
+        self.next_flow == FIRST_FLOW
     }
 
     pub(crate) fn get_next_flow(&self) -> FlowId {

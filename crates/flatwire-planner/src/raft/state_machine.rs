@@ -35,7 +35,10 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    fn apply_entry(&mut self, entry: Entry) {
+    fn apply_entry(&mut self, entry: Entry) -> io::Result<()> {
+        if let EntryPayload::Normal(batch) = &entry.payload {
+            self.state.check_agreement(batch).map_err(io::Error::other)?;
+        }
         let leader = entry.log_id.leader_id;
         self.last_applied = Some(entry.log_id);
         self.log_weight += ENTRY_WEIGHT;
@@ -50,6 +53,7 @@ impl Replica {
                 self.membership = StoredMembership::new(Some(entry.log_id), membership);
             }
         }
+        Ok(())
     }
 
     fn replace_state(&mut self, meta: &SnapshotMeta, state: LedgerState) {
@@ -142,7 +146,7 @@ impl RaftStateMachine<Types> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            self.replica.lock().apply_entry(entry);
+            self.replica.lock().apply_entry(entry)?;
             self.replica.changed.notify_one();
             if let Some(responder) = responder {
                 responder.send(());

@@ -1,6 +1,7 @@
 //! The task that serves relays, and runs the [`Leader`](crate::leader::Leader) while Raft says that
 //! this planner leads.
 
+mod announcement;
 mod monitor;
 mod network_update;
 mod outages;
@@ -235,7 +236,9 @@ impl Service {
                 leader.handle_registration(context, PageRequest { handle, relay, boot_id, after });
                 None
             }
-            (PlannerRequest::Submit { boot_id, operations }, Some(leader)) => {
+            (PlannerRequest::Submit { boot_id, operations }, Some(leader))
+                if leader.is_verified(relay) =>
+            {
                 for (token, operation) in operations {
                     let requester = Requester { relay, boot_id, token };
                     leader.handle_submission(context, Submission { requester, operation });

@@ -3,26 +3,27 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use flatwire_control::messages::{PlannerNotification, RelayReply, RelayRequest, decode, encode};
-use flatwire_model::{ControlPriority, NodeId, RelayId};
+use flatwire_control::messages::{RelayPosition, RelayReply, decode, encode};
+use flatwire_model::{AdminState, NodeId, RelayId};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use openraft::raft::WriteOption;
+use openraft::type_config::TypeConfigExt;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::Resources;
+use super::announcement::{announce_term, campaign_after_term};
 use super::network_update::PendingUpdate;
 use crate::executor::Executor;
 use crate::leader::{
     Context, Delivery, Leader, OutgoingRequest, Output, RecentRefusals, SearchJob, SearchOutput,
 };
 use crate::ledger::{AppliedBatch, Batch};
-use crate::raft::{LeaderId, Raft};
+use crate::raft::{LeaderId, Raft, Types};
 use crate::rpc::RpcClient;
 
 const INSTRUCTION_TIMEOUT: Duration = Duration::from_secs(20);
-const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The completion of an operation that a tenure started.
 pub(super) enum TenureEvent {
@@ -31,6 +32,7 @@ pub(super) enum TenureEvent {
         delivery: Delivery,
         is_applied: bool,
     },
+    Announced(RelayId, RelayPosition),
     /// A batch was rejected or may be lost, so the speculative state is void.
     ProposalFailed,
 }
@@ -49,6 +51,7 @@ pub(super) struct Tenure {
     event_sender: mpsc::UnboundedSender<TenureEvent>,
     batches: mpsc::UnboundedSender<Batch>,
     tasks: JoinSet<()>,
+    raft: Raft,
     rpc: RpcClient,
     executor: Executor,
     refusals: RecentRefusals,
@@ -60,9 +63,9 @@ impl Tenure {
         let (batches, batch_receiver) = mpsc::unbounded_channel();
         let _ = batches.send(Batch { sequence, ..Batch::default() });
         let mut tasks = JoinSet::new();
-        let failure_sender = event_sender.clone();
+        let (proposer, failure_sender) = (raft.clone(), event_sender.clone());
         tasks.spawn(async move {
-            propose_batches(raft, leader_id, batch_receiver).await;
+            propose_batches(proposer, leader_id, batch_receiver).await;
             let _ = failure_sender.send(TenureEvent::ProposalFailed);
         });
         let (next_sequence, expected_sequence) = (sequence + 1, sequence);
@@ -76,6 +79,7 @@ impl Tenure {
             event_sender,
             batches,
             tasks,
+            raft,
             rpc: resources.rpc.clone(),
             executor: resources.executor.clone(),
             refusals: resources.refusals.clone(),
@@ -123,6 +127,9 @@ impl Tenure {
             (TenureEvent::Delivered { delivery, is_applied }, Some(leader)) => {
                 leader.handle_delivery(context, delivery, is_applied);
             }
+            (TenureEvent::Announced(relay, position), Some(leader)) => {
+                leader.handle_position(context, relay, position);
+            }
             _ => return false,
         }
         true
@@ -139,18 +146,22 @@ impl Tenure {
                 Output::Search(job) => self.spawn_search(job),
                 Output::Send(request) => self.send_request(request),
                 Output::Reply(handle, reply) => self.rpc.send_reply(handle, encode(&reply)),
+                // The task outlives this tenure, which its vote ends.
+                Output::StartEpoch { term } => {
+                    drop(Types::spawn(campaign_after_term(self.raft.clone(), self.leader_id, term)))
+                }
             }
         }
     }
 
-    fn announce_leadership(&self, context: &Context) {
-        let body = encode(&RelayRequest::Notify(PlannerNotification::Leader {
-            term: self.leader_id.term,
-        }));
-        for index in 0..context.state.get_network().relays.len() {
-            let (relay, priority) =
-                (NodeId::Relay(RelayId::from_index(index)), ControlPriority::Restoration);
-            self.rpc.send_request(relay, priority, body.clone(), ANNOUNCEMENT_TIMEOUT, drop);
+    fn announce_leadership(&mut self, context: &Context) {
+        let relays = context.state.get_network().relays.iter().enumerate();
+        for (index, _) in relays.filter(|(_, relay)| relay.state != AdminState::Removed) {
+            let (relay, events) = (RelayId::from_index(index), self.event_sender.clone());
+            let announcement = announce_term(self.rpc.clone(), relay, self.leader_id.term);
+            self.tasks.spawn(async move {
+                let _ = events.send(TenureEvent::Announced(relay, announcement.await));
+            });
         }
     }
 

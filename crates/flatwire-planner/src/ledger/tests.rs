@@ -1,0 +1,93 @@
+//! Replays of one release's log by another. A network with less supply or a narrower policy stands
+//! for a release with stricter rules.
+
+use flatwire_admission::{Outages, Purpose, find_placement};
+use flatwire_model::{Link, NS_PER_MS, Policy, Protection, Schedule, Site};
+
+use super::*;
+
+fn create_network(cells_per_slot: u16, policy: Policy) -> Arc<Network> {
+    let mut network = Network::default();
+    network.policy = policy;
+    let site = Site { name: "site".into(), is_control_center: false, x_km: 0.0, y_km: 0.0 };
+    let site = network.add_site(site).unwrap();
+    let relays = ["a", "b"].map(|name| network.add_relay(name, site).unwrap());
+    let schedules = [Schedule { cells_per_slot, ..Schedule::default() }; 2];
+    network.add_link(Link { schedules, ..Link::new(relays, NS_PER_MS, 1_000_000_000) }).unwrap();
+    network.add_endpoint("source", &relays[..1]).unwrap();
+    network.add_endpoint("destination", &relays[1..]).unwrap();
+    Arc::new(network)
+}
+
+fn create_spec() -> FlowSpec {
+    FlowSpec {
+        source: EndpointId(0),
+        destinations: vec![EndpointId(1)],
+        class: FlowClass::Trip,
+        deadline_ns: 40 * NS_PER_MS,
+        max_message_bytes: 200,
+        burst_messages: 1,
+        message_interval_ns: 10 * NS_PER_MS,
+        protection: Protection::None,
+    }
+}
+
+/// Returns the bookings that fill a link of 4 cells per slot, and their activations.
+fn create_log() -> [Batch; 2] {
+    let (mut links, spec) = (Ledger::new(create_network(4, Policy::allow_all())), create_spec());
+    let [mut bookings, mut activations] = [Batch::default(), Batch::default()];
+    while let Ok(placement) = find_placement(&links, &Outages::default(), &spec) {
+        let flow = FlowId(bookings.commands.len() as u64 + 1);
+        let grant = placement.into_grant(flow, flow.to_string(), spec.clone());
+        links.book_routes(&spec, grant.iter_routes(), Purpose::Setup).unwrap();
+        bookings.commands.push(Command::Book(Arc::new(grant)));
+        activations.commands.push(Command::Activate(flow));
+    }
+    [bookings, activations]
+}
+
+#[test]
+fn stricter_admission_test_keeps_committed_flows_and_admits_no_more() {
+    let mut state = LedgerState::new(create_network(1, Policy::allow_all()));
+    let log = create_log();
+    let flow_count = log[0].commands.len();
+    for batch in log {
+        state.check_agreement(&batch).unwrap();
+        state.apply_batch(Arc::new(batch), 0);
+    }
+    let mut legs = state.get_flow(FlowId(1)).unwrap().grant.legs.clone();
+    legs[0].routes[0].paths[0].hops[0].budget.0 -= 1;
+    let commands = vec![Command::Reroute { flow: FlowId(1), version: 1, legs }];
+    state.apply_batch(Arc::new(Batch { commands, ..Batch::default() }), 0);
+
+    let state = LedgerState::from_image(state.to_image()).unwrap();
+    assert_eq!(state.count_open_flows(), flow_count);
+    let (links, grant) = (state.get_links(), &state.get_flow(FlowId(1)).unwrap().grant);
+    assert_eq!(grant.version, 2);
+    assert!(links.check_supply(grant.iter_routes()).is_err());
+    assert!(links.compute_hold_ns(&grant.spec, grant.iter_routes()) > grant.spec.deadline_ns);
+    assert!(find_placement(links, &Outages::default(), &create_spec()).is_err());
+    assert!(links.with_network(state.get_network().clone()).is_ok());
+}
+
+#[test]
+fn dropped_booking_reroute_or_network_is_detected() {
+    let [bookings, activations] = create_log().map(Arc::new);
+    let mut state = LedgerState::new(create_network(4, Policy::default()));
+    state.apply_batch(bookings.clone(), 0);
+    assert!(state.check_agreement(&activations).is_err());
+
+    let mut state = LedgerState::new(create_network(4, Policy::allow_all()));
+    state.apply_batch(bookings, 0);
+    state.apply_batch(activations, 0);
+    let check_command =
+        |command| state.check_agreement(&Batch { commands: vec![command], ..Batch::default() });
+    for (number, is_expected) in [(1, true), (2, false)] {
+        let confirm = Command::Confirm { flow: FlowId(1), revision: number, relays: Vec::new() };
+        let reroute = Command::Reroute { flow: FlowId(1), version: number, legs: Vec::new() };
+        assert_eq!(check_command(confirm).is_ok(), is_expected);
+        assert_eq!(check_command(reroute).is_ok(), is_expected);
+    }
+    let network_version = state.get_network().version + 1;
+    assert!(state.check_agreement(&Batch { network_version, ..Batch::default() }).is_err());
+}

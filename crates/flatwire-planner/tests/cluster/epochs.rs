@@ -1,0 +1,77 @@
+//! A ledger that lacks flows which relays still run.
+
+use flatwire_model::{EndpointId, FlowClass, FlowId, FlowSpec, NodeId, RelayId};
+use flatwire_planner::Storage;
+
+use crate::disk::Disk;
+use crate::harness::Cluster;
+use crate::workload::*;
+
+/// Replaces every disk with a newly initialized one, while the relays keep running.
+fn reinitialize_planners(cluster: &mut Cluster) {
+    cluster.planners.clear();
+    for id in cluster.list_planners() {
+        let disk = Disk::default();
+        Storage::open_backend(disk.clone()).unwrap().initialize(&cluster.network).unwrap();
+        cluster.disks.insert(id, disk);
+        cluster.start_planner(id);
+    }
+}
+
+/// Each restart raises the relays' term, so the new ledger's first term is equal or lower.
+#[tokio::test(start_paused = true)]
+async fn initializing_under_running_relays_starts_a_new_epoch() {
+    for restart_count in 0..3 {
+        let mut cluster = start_cluster(restart_count).await;
+        let mut lost = cluster.open_flow("a").await;
+        for _ in 0..restart_count {
+            cluster.list_planners().into_iter().for_each(|id| cluster.crash_planner(id));
+            cluster.list_planners().into_iter().for_each(|id| cluster.start_planner(id));
+            cluster.assert_converged([FlowId(1)]).await;
+        }
+        for name in ["b", "c"] {
+            reinitialize_planners(&mut cluster);
+            let new = cluster.open_flow(name).await;
+            assert!(new > lost, "flow {new} does not follow the lost flow {lost}");
+            cluster.assert_converged([new]).await;
+            lost = new;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn partitioned_relay_drops_lost_flows_when_it_returns() {
+    let mut cluster = start_cluster(3).await;
+    cluster.open_flow("a").await;
+    cluster.partitioned.insert(NodeId::Relay(INGRESS));
+    reinitialize_planners(&mut cluster);
+    cluster.advance_time(8_000).await;
+    cluster.partitioned.clear();
+    cluster.wait_until(10_000, |cluster| cluster.relays[&INGRESS].flows.is_empty()).await;
+    cluster.assert_converged([]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_relay_that_knows_the_lost_ledger_starts_the_epoch_when_it_returns() {
+    let mut cluster = start_cluster(4).await;
+    cluster.open_flow("a").await;
+    cluster.partitioned.insert(NodeId::Relay(INGRESS));
+    reinitialize_planners(&mut cluster);
+    (0..8).map(RelayId).filter(|id| *id != INGRESS).for_each(|id| cluster.start_relay(id));
+    let spec = FlowSpec { source: EndpointId(3), ..create_spec(FlowClass::Trip) };
+    let new =
+        expect_grant(cluster.run_operation(RelayId(3), create_open_with_spec("b", spec)).await);
+    cluster.partitioned.clear();
+    cluster.wait_until(10_000, |cluster| cluster.relays[&INGRESS].flows.is_empty()).await;
+    cluster.advance_time(1_000).await;
+    assert!(cluster.relays[&RelayId(3)].flows[&new].1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn initializing_with_restarted_relays_keeps_short_identifiers() {
+    let mut cluster = start_cluster(5).await;
+    cluster.open_flow("a").await;
+    reinitialize_planners(&mut cluster);
+    (0..8).map(RelayId).for_each(|id| cluster.start_relay(id));
+    assert_eq!(cluster.open_flow("b").await, FlowId(1));
+}

@@ -1,0 +1,44 @@
+# A ledger that disagrees with the relays, or with another release
+
+## `init` under running relays
+
+With every disk lost, `init` in place of `restore` gave a ledger in epoch 0. A relay could not tell its
+leader from the old one, kept its flows, and was sent flow identifiers that it already held.
+`tests/cluster/epochs.rs` stages this.
+
+| Option | Verdict |
+|---|---|
+| `init` always starts a wall-clock epoch | Every flow identifier would have 45 bits. Not built. |
+| A random ledger identity, which relays compare | It must be agreed through the log and kept in snapshots, which changes the stored format. Not built. |
+| Poll the relays before the first election | Misses a relay that is cut off then, or waits for it without limit. Not built. |
+| Compare each relay's answer to the leader's announcement with the ledger's registrations | Chosen. A relay that has read its flows, but never registered here, read them elsewhere. It needs no stored state and no further round trip. |
+
+The test also showed that the announcement was sent once, with a 2 s timeout. A relay that was cut off
+for longer never learned of a new epoch, even after a correct `restore`. It is now repeated until the
+relay answers.
+
+openraft has no call that raises the term. The first attempt passed the leader a vote request for itself
+in the new epoch; it stayed leader under the old vote and failed a debug assertion. A request for a
+node that does not exist makes it a follower, which can then campaign.
+
+## Unreachable relays
+
+The leader treated the largest component of the link graph as running. Nobody reports the links inside
+a crashed site, so that site is a component too. This was harmless unless it was at least as large as
+the rest: then a flow to an endpoint with one home relay there was never repaired, because the search
+required both home relays. The leader now uses reachability from its own relay, as the console does. It
+cannot instruct a running partition anyway.
+
+## Releases with different admission tests
+
+Each replica repeated the admission test on apply and skipped a booking that failed. A stricter release
+would have dropped granted flows from a replayed log without a message, and refused to load a snapshot.
+
+Keeping every old test and a rule version in each entry would be exact, but only while each change of a
+constant is noticed. Instead a committed booking is a fact. The leader's speculative ledger contains the
+applied one, so within one release the test on apply cannot fail; the leader still repeats it for new
+flows before it instructs a relay. A reroute has lost that second check and gets only a logged error.
+
+Quotas and network updates are still decided on apply, because two requests in flight can race. A
+different decision there is detected from later commands (activation of an unknown flow, or a version
+ahead of the local one), which needs no digest in the log.
