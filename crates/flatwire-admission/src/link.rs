@@ -252,7 +252,7 @@ const INTERVAL_WEIGHTS: [f32; BUDGET_COUNT] = {
 
 /// The factor by which utilization raises a price. It is steep at every load, so the fullest link
 /// of a path gets most of the slack long before it is full. Unlike `powi`, repeated squaring gives
-/// the same bits on every platform.
+/// the same bits on every platform. The cap keeps the price of an overbooked link finite.
 fn compute_scarcity(utilization: f32) -> f32 {
-    (0..4).fold(1.0 + 5.0 * utilization, |value, _| value * value)
+    (0..4).fold(1.0 + 5.0 * utilization.min(2.0), |value, _| value * value)
 }

@@ -2,16 +2,32 @@
 //! encoding has changed: that needs a new format version and a migration, not a new fixture.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use flatwire_control::operator::{compress_network as compress, decompress_network as decompress};
-use flatwire_model::{FlowId, PlannerId, RelayId};
+use flatwire_model::{FlowId, PlannerId, Policy, RelayId};
 use flatwire_planner::{Backup, PlannerError, Storage};
+use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::disk::Disk;
 use crate::workload::*;
 
 const DATABASE_FIXTURE: &str = "version-1.redb.deflate";
 const BACKUP_FIXTURE: &str = "version-1.backup";
+const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
+
+fn read_metadata(disk: &Disk, key: &str) -> Vec<u8> {
+    let database = redb::Builder::new().create_with_backend(disk.copy_contents()).unwrap();
+    let table = database.begin_read().unwrap().open_table(METADATA).unwrap();
+    table.get(key).unwrap().unwrap().value().to_vec()
+}
+
+fn write_metadata(disk: &Disk, key: &str, value: &[u8]) {
+    let database = redb::Builder::new().create_with_backend(disk.clone()).unwrap();
+    let transaction = database.begin_write().unwrap();
+    transaction.open_table(METADATA).unwrap().insert(key, value).unwrap();
+    transaction.commit().unwrap();
+}
 
 fn get_fixture_path(name: &str) -> PathBuf {
     [env!("CARGO_MANIFEST_DIR"), "tests", "fixtures", name].iter().collect()
@@ -79,11 +95,29 @@ fn database_of_an_unknown_version_is_refused() {
     ));
     drop(storage);
 
-    let database = redb::Builder::new().create_with_backend(disk.clone()).unwrap();
-    let transaction = database.begin_write().unwrap();
-    let metadata = redb::TableDefinition::<&str, &[u8]>::new("metadata");
-    transaction.open_table(metadata).unwrap().insert("format_version", [2].as_slice()).unwrap();
-    transaction.commit().unwrap();
-    drop(database);
+    write_metadata(&disk, "format_version", &[2]);
     assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(2))));
+}
+
+/// A follower whose ledger denies every flow stands for a release with a stricter policy check.
+#[tokio::test(start_paused = true)]
+async fn follower_that_drops_a_granted_flow_stops() {
+    let mut cluster = start_cluster(3).await;
+    let follower = cluster.list_followers()[0];
+    cluster.crash_planner(follower);
+    let (disk, mut network) = (Disk::default(), create_network(3, 64));
+    network.policy = Policy::default();
+    Storage::open_backend(disk.clone()).unwrap().initialize(&network).unwrap();
+    write_metadata(&disk, "ledger_id", &read_metadata(&cluster.disks[&follower], "ledger_id"));
+    cluster.disks.insert(follower, disk);
+    cluster.start_planner(follower);
+    cluster.assert_converged([]).await;
+
+    let flow = cluster.open_flow("a").await;
+    cluster.advance_time(1_000).await;
+    let mut handle = cluster.planners.remove(&follower).unwrap().handle;
+    let failure = tokio::time::timeout(Duration::from_secs(1), handle.wait_for_failure());
+    let error = failure.await.expect("the follower is still running").to_string();
+    assert!(error.contains(&format!("did not apply a change of flow {flow}")), "{error}");
+    cluster.assert_converged([flow]).await;
 }
