@@ -27,6 +27,9 @@ const MAX_TOTAL_POSTPONEMENT_NS: u64 = 2 * NS_PER_S;
 
 /// A search for moves scans all flows and costs up to 64 route searches, so its rate is limited.
 const MOVE_INTERVAL_NS: u64 = 50 * NS_PER_MS;
+/// An open for which flows are moved waits for their hold time. With this least time since the last
+/// search for moves, that delays at most 0.2% of a storm of 2,000 alarm setups a second.
+const ALARM_MOVE_INTERVAL_NS: u64 = 250 * NS_PER_MS;
 /// Further trips are refused without a search for moves.
 const MAX_MOVE_REQUEST_COUNT: usize = 4;
 
@@ -39,6 +42,7 @@ pub(super) struct Sequencer {
     postponed: VecDeque<(u64, QueuedOpen)>,
     move_requests: VecDeque<(QueuedOpen, Refusal)>,
     next_move_ns: u64,
+    next_alarm_move_ns: u64,
     move_timer_ns: Option<u64>,
     next_flow: u64,
 }
@@ -52,6 +56,7 @@ impl Sequencer {
             postponed: VecDeque::new(),
             move_requests: VecDeque::new(),
             next_move_ns: 0,
+            next_alarm_move_ns: 0,
             move_timer_ns: None,
             next_flow: state.get_next_flow().0,
         }
@@ -93,14 +98,17 @@ impl Sequencer {
         None
     }
 
-    /// Schedules a search for reroutes that make room for a trip. Otherwise returns `open`.
+    /// Schedules a search for reroutes that make room for a trip or alarm. Otherwise returns `open`.
     pub fn request_moves(
         &mut self,
         context: &Context,
         open: QueuedOpen,
         refusal: &Refusal,
     ) -> Option<QueuedOpen> {
-        let is_eligible = open.spec.class == FlowClass::Trip
+        // Alarms never queue for a search, so their refusals stay quick.
+        let is_idle = self.move_requests.is_empty() && context.now_ns >= self.next_alarm_move_ns;
+        let last_class = if is_idle { FlowClass::Alarm } else { FlowClass::Trip };
+        let is_eligible = open.spec.class <= last_class
             && matches!(refusal, Refusal::Capacity { .. })
             && !open.has_moved_flows;
         let has_time = context.now_ns < open.arrival_ns + MAX_TOTAL_POSTPONEMENT_NS;
@@ -120,6 +128,7 @@ impl Sequencer {
         let is_due = context.now_ns >= self.next_move_ns && !repairs.has_urgent_flows();
         let (open, refusal) = self.move_requests.pop_front_if(|_| is_due)?;
         self.next_move_ns = context.now_ns + MOVE_INTERVAL_NS;
+        self.next_alarm_move_ns = context.now_ns + ALARM_MOVE_INTERVAL_NS;
         let settled = context.state.iter_flows().filter(|record| {
             record.unconfirmed_relays.is_empty() && !repairs.is_in_progress(record.grant.flow)
         });

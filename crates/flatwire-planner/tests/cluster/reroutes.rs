@@ -61,12 +61,21 @@ async fn unprotected_flow_gets_a_new_route() {
 
 #[tokio::test(start_paused = true)]
 async fn admitted_flows_are_moved_to_make_room_for_a_trip() {
+    assert_flows_are_moved(FlowClass::Trip, FlowClass::Trip).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn admitted_flows_are_moved_to_make_room_for_an_alarm() {
+    assert_flows_are_moved(FlowClass::Telemetry, FlowClass::Alarm).await;
+}
+
+async fn assert_flows_are_moved(admitted_class: FlowClass, new_class: FlowClass) {
     let mut cluster = Cluster::start(create_network(1, 1), 10).await;
     let spec = FlowSpec {
         destinations: vec![EndpointId(3)],
         message_interval_ns: 10 * NS_PER_MS,
         protection: Protection::None,
-        ..create_spec(FlowClass::Trip)
+        ..create_spec(admitted_class)
     };
     // With the detours down, flows with long deadlines fill the direct link.
     let detours = [2, 4, 5].map(RelayId);
@@ -88,7 +97,7 @@ async fn admitted_flows_are_moved_to_make_room_for_a_trip() {
     let refused = cluster.run_operation(INGRESS, urgent(FlowClass::Control)).await;
     assert_eq!(refused, OperationResult::Refused(Refusal::Capacity { link: "r1>r3".into() }));
     let flow_count = cluster.read_leader_records().len();
-    expect_grant(cluster.run_operation(INGRESS, urgent(FlowClass::Trip)).await);
+    expect_grant(cluster.run_operation(INGRESS, urgent(new_class)).await);
     let installed = &cluster.relays[&INGRESS].flows;
     assert_eq!(installed.len(), flow_count + 1);
     assert!(installed.values().any(|(grant, _)| grant.version > 1));
