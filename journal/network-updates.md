@@ -34,6 +34,10 @@ deadline, on a heavily loaded host. One run each.
 | Rotate every relay's key and the planner's in one version | 0 of 123 |
 | Revoke a relay and replace its hardware | 0 of 502 |
 
+In the simulator, with 40 ms deadlines and a trip every 5 ms, replacing every relay's key and every link's
+schedule missed no trip, on unprotected flows either, with the relays switching 0, 7 and 200 ms apart.
+That test hands the version to the relays; the planners do not take part.
+
 A wrong guess: revocation was first "publish another key for the relay". The old relay then kept its
 links for about a minute, because a rotation must overlap keys and the two cases look alike.
 Revocation is now a removal, which acts at once, and the same test fell from 61 s to 6 s.

@@ -32,3 +32,10 @@ first run with the load average near 100 on 32 cores.
   `operator`. A policy test hung on it. The planner socket now always accepts the relay's own account.
 - With the relay's log filter, a planner printed openraft's internal state at `info` on every election. The
   default filter now has `openraft=warn`.
+- The library counted a `FlowSender` when the open's future was polled, but the session starts earlier. A
+  cancelled open therefore kept its session, and dropping an old sender in that interval ended the new
+  one. The count now starts under the lock that completes the open, and a pending open holds it.
+- "Pinned, with no expiry" was true only of the relay's side. The client used the pinned certificate as a
+  trust root, which checks the wall clock; our own certificates hid that by being valid from 1970 to 9999.
+  A test with a certificate for 1990 failed with `certificate expired`. The client now compares bytes.
+- Both ends read certificates once, so a rotation needed a restart of the relay and of every client.
