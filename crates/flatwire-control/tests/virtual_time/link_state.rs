@@ -44,11 +44,9 @@ fn a_restarted_relay_supersedes_its_earlier_advertisement() {
     assert_down_links(&grid, &[]);
 }
 
-#[test]
-fn a_restarted_planner_gets_the_link_state_and_later_changes() {
-    let mut grid = Grid::new(3, 3, 2_000_000);
-    let now_ns = grid.now_ns;
-    grid.get_relay(8).handle_link_state(now_ns, PortIndex(0), false);
+/// Returns the reports to a planner that restarts between a failure and its repair.
+fn collect_reports(grid: &mut Grid, set_in_service: impl Fn(&mut Grid, bool)) -> Vec<Vec<LinkId>> {
+    set_in_service(grid, false);
     grid.run_for_ms(100);
     grid.planners[1] = grid.create_planner(1);
     grid.planners[1].connect(grid.now_ns, to_node(1));
@@ -64,10 +62,29 @@ fn a_restarted_planner_gets_the_link_state_and_later_changes() {
                 grid.planners[1].send_reply(grid.now_ns, handle, encode(&PlannerReply::Accepted));
             }
         }
-        let now_ns = grid.now_ns;
-        grid.get_relay(8).handle_link_state(now_ns, PortIndex(0), true);
+        set_in_service(grid, true);
     }
+    reports
+}
+
+#[test]
+fn a_restarted_planner_gets_the_link_state_and_later_changes() {
+    let mut grid = Grid::new(3, 3, 2_000_000);
+    let reports = collect_reports(&mut grid, |grid, is_in_service| {
+        let now_ns = grid.now_ns;
+        grid.get_relay(8).handle_link_state(now_ns, PortIndex(0), is_in_service);
+    });
     assert_eq!(reports, [&list_links(&grid, 8)[..1], &[]]);
+}
+
+#[test]
+fn a_restarted_planner_gets_the_links_that_several_relays_advertise() {
+    let mut grid = Grid::new(3, 3, 2_000_000);
+    let reports =
+        collect_reports(&mut grid, |grid, is_in_service| grid.notify_neighbors(8, is_in_service));
+    // The two neighbors advertise separately, so one report may lie between these.
+    assert_eq!([reports.first(), reports.last()], [Some(&list_links(&grid, 8)), Some(&Vec::new())]);
+    assert!(reports.is_sorted_by(|earlier, later| earlier.len() > later.len()), "{reports:?}");
 }
 
 #[test]
