@@ -33,7 +33,7 @@ const MEMORY_FLOW_COUNT: usize = 3_000;
 const LOCAL_MESSAGE_COUNT: usize = 1_000;
 const BURST_COUNT: usize = 5;
 const BURST_INTERVAL: Duration = Duration::from_millis(500);
-const CONCURRENT_OPEN_COUNT: usize = 512;
+const CONCURRENT_OPEN_COUNT: usize = 2_048;
 
 /// The parameters of [`run_benchmark`].
 #[derive(Debug, clap::Args)]
