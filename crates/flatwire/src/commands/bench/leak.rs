@@ -95,6 +95,7 @@ pub fn run_command(Command::Leak(arguments): Command) -> anyhow::Result<ExitCode
     else {
         anyhow::bail!("interrupted");
     };
+    ensure_storm_was_carried(&history)?;
     let audit = audit_capture_files(
         &list_captures(&output_directory.join("captures"))?,
         &read_schedules(&output_directory.join("schedule.csv"))?,
@@ -112,6 +113,19 @@ pub fn run_command(Command::Leak(arguments): Command) -> anyhow::Result<ExitCode
     Ok(ExitCode::from(u8::from(audit.leak_test.verdict == LeakVerdict::Leak)))
 }
 
+/// Fails if the relays saw too little of the storm for "no leak found" to mean anything.
+fn ensure_storm_was_carried(history: &HistoryReport) -> anyhow::Result<()> {
+    for (name, class) in &history.classes {
+        let delivered_count = class.latency.sample_count;
+        let ClassReport { offered_count, admitted_flow_count, flow_count, .. } = *class;
+        anyhow::ensure!(
+            2 * delivered_count >= offered_count && 2 * admitted_flow_count >= flow_count,
+            "this host did not carry the storm: {delivered_count} of {offered_count} {name} messages delivered, {admitted_flow_count} of {flow_count} flows admitted"
+        );
+    }
+    Ok(())
+}
+
 /// Returns the figures that show how much storm the relays carried and how the host kept time.
 fn describe_conditions(
     seed: u64,
@@ -126,6 +140,7 @@ fn describe_conditions(
     let probe = run_info.timer_probe.unwrap_or_default();
     serde_json::json!({
         "seed": seed,
+        "offered_count": sum_classes(|class| class.offered_count),
         "delivered_count": sum_classes(|class| class.latency.sample_count),
         "grant_count": history.setup_latency.sample_count,
         "refusal_count": history.refusal_latency.sample_count,

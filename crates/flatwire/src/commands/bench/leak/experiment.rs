@@ -18,7 +18,7 @@ const INGRESS_RELAY: RelayId = RelayId(2);
 const CONTROL_CENTER_RELAY: RelayId = RelayId(4);
 const TRANSIT_RELAY: RelayId = RelayId(7);
 const WATCHED_RELAYS: [RelayId; 3] = [INGRESS_RELAY, CONTROL_CENTER_RELAY, TRANSIT_RELAY];
-const MIN_LAB_CORE_COUNT: usize = 2;
+const MIN_CORE_COUNT: usize = 8;
 const OUTAGE_NS: u64 = 400 * NS_PER_MS;
 
 pub struct Experiment {
@@ -69,28 +69,25 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
     Ok(Experiment { scenario, blocks, options })
 }
 
-/// Gives each watched relay cores of its own, as a host of its own would, and restricts the calling
-/// thread, and so the rest of the lab, to the remaining cores.
+/// Keeps the watched relays and the rest of the lab on different cores, as separate hosts would.
+/// The lab inherits its cores from the calling thread.
 fn isolate_watched_relays(options: &mut ClusterOptions, has_one_core: bool) -> anyhow::Result<()> {
-    let cores_per_relay = if has_one_core { 1 } else { 2 };
-    let isolated_count = cores_per_relay * WATCHED_RELAYS.len();
     let mut lab_cores = get_affinity()?;
-    let required_count = isolated_count + MIN_LAB_CORE_COUNT;
+    let core_count = lab_cores.len();
     anyhow::ensure!(
-        lab_cores.len() >= required_count,
-        "the benchmark needs {required_count} cores and has {}",
-        lab_cores.len()
+        core_count >= MIN_CORE_COUNT,
+        "the benchmark needs {MIN_CORE_COUNT} cores and has {core_count}"
     );
-    let isolated_cores = lab_cores.split_off(lab_cores.len() - isolated_count);
+    let pacer_cores = lab_cores.split_off(core_count - WATCHED_RELAYS.len());
+    let event_loop_core = lab_cores.pop_if(|_| !has_one_core);
     set_affinity(&lab_cores)?;
     let wait_strategy = options.wait_strategy.take().unwrap_or(WaitStrategy::Auto);
     options.edit_relay = Arc::new(move |relay, config| {
-        let mut assignments =
-            WATCHED_RELAYS.into_iter().zip(isolated_cores.chunks(cores_per_relay));
-        if let Some((_, cores)) = assignments.find(|(watched_relay, _)| *watched_relay == relay) {
+        if let Some(index) = WATCHED_RELAYS.iter().position(|watched_relay| *watched_relay == relay)
+        {
             config.pacer.wait_strategy = wait_strategy;
-            config.pacer.core = cores.last().copied();
-            config.pacer.other_cores = vec![cores[0]];
+            config.pacer.core = Some(pacer_cores[index]);
+            config.pacer.other_cores = vec![event_loop_core.unwrap_or(pacer_cores[index])];
         }
     });
     Ok(())
