@@ -45,15 +45,13 @@ pub fn audit_history_files(
     Ok(auditor.finish())
 }
 
-/// Parses an optional field exactly: times in nanoseconds exceed the precision of `f64`.
+/// Parses an optional field. Only plain digits may exceed the precision of `f64`, as times can.
 fn parse_integer<T: TryFrom<i64>>(row: &Row<'_>, column: &str) -> Result<Option<T>, FileError> {
-    let parse_text = |text: &str| {
-        let value = text.parse::<i64>().ok().and_then(|value| value.try_into().ok());
-        value.ok_or_else(|| {
-            row.create_error(format!("{column} {text:?} is not an unsigned integer in range"))
-        })
-    };
-    row.get_optional_text(column).map(parse_text).transpose()
+    let Some(text) = row.get_optional_text(column) else { return Ok(None) };
+    let value =
+        text.parse().or_else(|_| row.get_integer(column, 0..=1 << 53).map(u64::cast_signed))?;
+    let out_of_range = |_| row.create_error(format!("{column} {value} is out of range"));
+    T::try_from(value).map(Some).map_err(out_of_range)
 }
 
 fn parse_keyword<T: DeserializeOwned>(row: &Row<'_>, column: &str) -> Result<T, FileError> {
