@@ -187,6 +187,8 @@ pub struct RouteHealth {
     pub version: u32,
     /// False while a route from this relay awaits a message key or the start of its egress.
     pub has_keys: bool,
+    /// Whether both routes of a leg use one home relay of an endpoint that has two.
+    pub shares_home: bool,
     /// Routes that start at this relay.
     pub local_route_counts: Vec<u8>,
     /// Routes that start at the other home relay.

@@ -152,6 +152,7 @@ impl From<IngressStatus> for ingress_status::Kind {
             IngressStatus::Accepting(health) => Self::Accepting(ingress_status::RouteHealth {
                 version: health.version,
                 has_keys: health.has_keys,
+                shares_home: health.shares_home,
                 local_route_counts: encode_all(health.local_route_counts),
                 remote_route_counts: encode_all(health.remote_route_counts),
             }),
@@ -172,6 +173,7 @@ impl TryFrom<ingress_status::Kind> for IngressStatus {
             Kind::Accepting(health) => Self::Accepting(RouteHealth {
                 version: health.version,
                 has_keys: health.has_keys,
+                shares_home: health.shares_home,
                 local_route_counts: decode_counts(health.local_route_counts)?,
                 remote_route_counts: decode_counts(health.remote_route_counts)?,
             }),

@@ -125,6 +125,7 @@ impl IngressFlow {
         let is_down =
             |leg: &Leg| !leg.routes.iter().any(|route| context.is_route_in_service(route));
         if self.grant.has_all_routes()
+            && !self.shares_home(context)
             && self.grant.iter_routes().all(|route| context.is_route_in_service(route))
         {
             FlowState::Protected
@@ -133,6 +134,16 @@ impl IngressFlow {
         } else {
             FlowState::Degraded
         }
+    }
+
+    /// After the failure of one home, both routes move to the other, which nothing then protects.
+    fn shares_home(&self, context: &Context) -> bool {
+        let is_dual_homed = |endpoint| context.get_home_relays(endpoint).len() > 1;
+        self.grant.legs.iter().any(|leg| {
+            let [first, second] = &leg.routes[..] else { return false };
+            (first.ingress == second.ingress && is_dual_homed(self.grant.spec.source))
+                || (first.egress == second.egress && is_dual_homed(leg.destination))
+        })
     }
 
     fn compute_health(&self, context: &Context) -> RouteHealth {
@@ -151,6 +162,7 @@ impl IngressFlow {
                 .routes
                 .iter()
                 .any(|route| context.is_starting(route.get_route(grant).egress)),
+            shares_home: self.shares_home(context),
             local_route_counts: vec![0; grant.legs.len()],
             remote_route_counts: grant.legs.iter().map(count_remote_routes).collect(),
         };

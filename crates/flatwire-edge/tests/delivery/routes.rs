@@ -202,6 +202,17 @@ fn restarted_egress_does_not_fail_a_copy_in_flight_to_the_other_home() {
 }
 
 #[test]
+fn dual_homed_flow_is_degraded_while_its_routes_share_a_home() {
+    for path in [[0, 3], [1, 2]] {
+        let mut grant = build_dual_homed_grant();
+        grant.legs[0].routes[1] = build_route(&[&path]);
+        let harness = Harness::start(grant);
+        assert_eq!(harness.get_states(SENDER), [Degraded]);
+        assert_eq!(harness.relays[0].edge.get_status().degraded_flow_count, 1);
+    }
+}
+
+#[test]
 fn new_grant_version_moves_ingress_and_egress_without_loss() {
     let build_version =
         |path| build_grant("dual_source", vec![("dual_sink", vec![build_route(&[path])])]);

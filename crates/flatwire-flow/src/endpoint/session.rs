@@ -114,7 +114,10 @@ impl Session {
     }
 
     pub fn compute_state(&self, context: &Context) -> FlowState {
-        let mut state = FlowState::Protected;
+        let shares_home = (0..MAX_HOME_COUNT)
+            .filter_map(|home_index| self.get_health(context, home_index))
+            .any(|health| health.shares_home);
+        let mut state = if shares_home { FlowState::Degraded } else { FlowState::Protected };
         for (leg_index, destination) in self.info.spec.destinations.iter().enumerate() {
             let route_count: usize = (0..MAX_HOME_COUNT)
                 .filter_map(|home_index| self.count_routes(context, home_index, leg_index))

@@ -90,8 +90,8 @@ fn ingress_or_egress_crash_interrupts_only_single_homed_flows() {
         let result = grid.run_checked();
         assert_no_missed_trip(&result);
         assert_outage_within(&result, 1, 100..2_500);
-        // While one home is down, two disjoint routes run from the other.
-        assert_eq!(get_states(&result, 0, [315, 1_200, 3_000]), [Degraded, Protected, Protected]);
+        // While one home is down, the other is a single point of failure.
+        assert_eq!(get_states(&result, 0, [315, 1_200, 3_000]), [Degraded, Degraded, Protected]);
         assert_eq!(get_states(&result, 1, [1_500, 3_000]), [Down, Protected]);
     }
 }
