@@ -49,6 +49,10 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
         !flow.spec.destinations.iter().chain([&flow.spec.source]).any(is_at_transit_relay)
     });
     let mut options = arguments.cluster.plan_cluster(&mut scenario, 0)?;
+    // Latency does not affect send times, and links this short need no emulator.
+    for link in &mut scenario.network.links {
+        (link.min_latency_ns, link.latency_ns) = (0, NS_PER_MS / 10);
+    }
 
     let blocks = generate_block_load(
         &mut scenario,
