@@ -10,7 +10,7 @@ use flatwire_proto::ReleaseNoise;
 /// Exceeds the usual duration of a send call.
 const MIN_GAP_NS: u64 = 30 * NS_PER_US;
 const MIN_GAP_NOISE_NS: u64 = 25 * NS_PER_US;
-const MAX_GAP_NOISE_NS: u64 = 150 * NS_PER_US;
+const MAX_GAP_NOISE_NS: u64 = 100 * NS_PER_US;
 /// Limit of the summed gaps of a slot.
 const MAX_SPREAD_NS: u64 = 400 * NS_PER_US;
 

@@ -17,7 +17,7 @@ const WALL_STEP_THRESHOLD_NS: u64 = 20 * NS_PER_US;
 /// A timestamp that precedes the previous read of an empty socket by more than this is ignored.
 const MAX_ENQUEUE_DELAY_NS: u64 = 100 * NS_PER_US;
 /// From this long after the slot time, the remaining cells leave together to stay on schedule.
-const MAX_SPREAD_DELAY_NS: u64 = 650 * NS_PER_US;
+const MAX_SPREAD_DELAY_NS: u64 = 850 * NS_PER_US;
 
 #[derive(Debug)]
 pub struct Port {

@@ -140,10 +140,11 @@ impl Worker {
 
     /// Gives a port the first time from `release_ns` on that is clear of other releases.
     fn schedule_release(&mut self, now_ns: u64, port_index: usize, mut release_ns: u64) {
-        // With many links the spacing shrinks, so that it adds at most the noise range again.
+        let Some(slot) = self.ports[port_index].filled_slot else { return };
+        // With many links the spacing shrinks. It moves no release far beyond the noise range.
         let range_ns = compute_noise_range_ns(self.policy.shortest_period_ns);
         let spacing_ns = RELEASE_SPACING_NS.min(range_ns / self.ports.len() as u64);
-        let limit_ns = if release_ns > now_ns { release_ns + range_ns - spacing_ns } else { 0 };
+        let limit_ns = if release_ns > now_ns { slot.slot_time_ns + range_ns * 8 / 5 } else { 0 };
         while release_ns <= limit_ns
             && self.ports.iter().any(|port| port.release_ns.abs_diff(release_ns) < spacing_ns)
         {
