@@ -181,10 +181,11 @@ class Endpoint:
         )
 
     def run_churn(self, thread_index: int) -> None:
-        """Open, use and close one name repeatedly. The deadline identifies each generation."""
-        name = f"churn-{self.session}-{thread_index}"
-        rng = random.Random(f"{self.seed}/{name}")
+        """Open, use and close flows. The deadline identifies each generation."""
+        prefix = f"churn-{self.session}-{thread_index}"
+        rng = random.Random(f"{self.seed}/{prefix}")
         for deadline_ms in itertools.count(150):
+            name = f"{prefix}-{deadline_ms if thread_index % 2 == 0 else 'reused'}"
             if self.stop.wait(rng.uniform(0, 0.3)):
                 return
             spec = create_spec(

@@ -150,6 +150,13 @@ def plan_disk_faults(cluster: Cluster) -> Plan:
             sort_planners(cluster)[1:],
             Fault("followers", ALL_ENDPOINTS, False),
         )
+        # Only the former leader has the committed entries, and it restarts too.
+        leader, *followers = sort_planners(cluster)
+        start_followers = apply_fault(cluster, method, followers)
+        apply_fault(cluster, "kill", [leader])()
+        yield Fault(f"{method} followers and restart leader", ALL_ENDPOINTS, False)
+        start_followers()
+        yield None
 
 
 def plan_client_faults(cluster: Cluster) -> Plan:
@@ -164,7 +171,7 @@ def plan_client_faults(cluster: Cluster) -> Plan:
             yield from inject_fault(
                 cluster, method, nodes, Fault(role, duration_s=duration_s)
             )
-    for nodes in [ALL_ENDPOINTS, ["a1"], ["b1"]]:
+    for nodes in [ALL_ENDPOINTS, ["a1"], ["b1"], TRANSIT_RELAYS]:
         start_planners = apply_fault(cluster, "kill", cluster.planners)
         apply_fault(cluster, "kill", nodes)()
         yield Fault(f"restart {nodes} without planners", has_quorum=False)
@@ -212,6 +219,13 @@ def plan_replay_faults(cluster: Cluster) -> Plan:
         yield None
 
 
+def plan_long_fault(method: str, nodes: list[str], cluster: Cluster) -> Plan:
+    """Outlast the 60 s for which the ledger remembers a closed name."""
+    yield from inject_fault(
+        cluster, method, nodes, Fault("long", DUAL_HOMED, duration_s=72)
+    )
+
+
 def plan_random_faults(cluster: Cluster) -> Plan:
     """Overlap faults on up to four nodes of any kind."""
     rng = random.Random(cluster.seed)
@@ -226,7 +240,9 @@ def plan_random_faults(cluster: Cluster) -> Plan:
                 ]
             )
             method = rng.choice(
-                ["kill", "pause"] + ["drop-input", "loss"] * (node in cluster.relays)
+                ["kill", "pause"]
+                + ["drop-input", "loss"] * (node in cluster.relays)
+                + ["wipe"] * 2 * (node == cluster.planners[0])
             )
             active[node] = apply_fault(cluster, method, [node])
             yield Fault(f"{method} {node}", duration_s=rng.uniform(0, 0.8))
@@ -253,7 +269,7 @@ def plan_short_faults(cluster: Cluster) -> Plan:
 
 
 # Each plan with its planner count.
-PLANS = {
+PLANS: dict[str, tuple[Callable[[Cluster], Plan], int]] = {
     "transit": (plan_transit_faults, 3),
     "edge": (plan_edge_faults, 3),
     "planners": (plan_planner_faults, 3),
@@ -262,6 +278,8 @@ PLANS = {
     "clients": (plan_client_faults, 3),
     "rolling": (plan_rolling_restart, 3),
     "replay": (plan_replay_faults, 3),
+    "long-pause": (partial(plan_long_fault, "pause", ["a1", "planner-c1"]), 3),
+    "long-partition": (partial(plan_long_fault, "partition", ["a1", "t1", "c1"]), 3),
     "random": (plan_random_faults, 3),
     "short": (plan_short_faults, 3),
 }

@@ -59,7 +59,11 @@ def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
         round(event["time"] - event["start"], 1)
         for event in select_events(events, "recovery")
     ]
+    stall_s = max(
+        (event["delay_s"] for event in select_events(events, "stall")), default=0
+    )
     lines = [
+        f"longest stall of the recorder: {stall_s:.2f} s",
         f"events: {dict(Counter(event['kind'] for event in events))}",
         f"outcomes: {dict(outcomes)}",
         f"recovery times in s: {recovery_times}",
@@ -94,7 +98,7 @@ if __name__ == "__main__":
     parser.add_argument(
         "--seed", type=int, default=1, help="seeds the load and the random plan"
     )
-    parser.add_argument("--jobs", type=int, default=4, help="clusters that run at once")
+    parser.add_argument("--jobs", type=int, default=3, help="clusters that run at once")
     parser.add_argument(
         "--safety-only",
         action="store_true",

@@ -14,7 +14,7 @@ from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS, create_spec
 from record import get_flow_states, select_events
 
 # Exceeds the time for which a closed flow stays booked.
-HOLD_TIME_S = 7
+HOLD_TIME_S = 10
 
 
 def wait_for_recovery(cluster: Cluster) -> None:
@@ -69,6 +69,15 @@ def poll_ledger(cluster: Cluster, relays: list[str], stop: threading.Event) -> N
         if stop.wait(0.2):
             return
         record_ledger(cluster, relay)
+
+
+def record_stalls(cluster: Cluster, stop: threading.Event) -> None:
+    """Record late wake-ups. They help to explain a timing violation, and excuse none."""
+    start = time.monotonic()
+    while not stop.wait(0.02):
+        if (delay_s := time.monotonic() - start - 0.02) > 0.03:
+            cluster.record.append_event("stall", delay_s=delay_s)
+        start = time.monotonic()
 
 
 def measure_capacity(cluster: Cluster, delay_s: float) -> int:
@@ -137,6 +146,7 @@ def record_run(directory: Path, plan_name: str, seed: int, has_timing: bool) -> 
         )
         for index in range(2)
     ]
+    pollers.append(threading.Thread(target=record_stalls, args=(cluster, stop)))
     for poller in pollers:
         poller.start()
     try:
