@@ -21,6 +21,7 @@ use crate::threads::{StopFlag, ThreadGroup};
 const TICK_NS: u64 = 50 * NS_PER_MS;
 /// A reference host answers every host, so each asks it only once in this many ticks.
 const REFERENCE_TICK_COUNT: u64 = 5;
+const SLOW_ROUND_TRIP_NS: u64 = 10 * NS_PER_MS;
 /// A shorter gap between successful exchanges is not recorded, and so excuses no missed message.
 const MIN_OUTAGE_NS: u64 = NS_PER_S;
 
@@ -187,6 +188,12 @@ impl Echo {
         peer.reached_ns = peer.reached_ns.max(Some(sent_ns));
         if peer.is_neighbor && sent_ns >= self.start_ns {
             peer.round_trips_ns.push(round_trip_ns);
+            if round_trip_ns > SLOW_ROUND_TRIP_NS {
+                self.journal.append_record(&Record::SlowExchange {
+                    peer: index,
+                    time_ns: sent_ns..now_ns,
+                })?;
+            }
         }
         if !peer.is_reference {
             return Ok(());
@@ -228,7 +235,7 @@ fn summarize_round_trips(peers: &BTreeMap<usize, Peer>) -> RoundTrips {
         sample_count: samples_ns.len(),
         over_10_ms_count: samples_ns
             .iter()
-            .filter(|&&sample_ns| sample_ns > 10 * NS_PER_MS)
+            .filter(|&&sample_ns| sample_ns > SLOW_ROUND_TRIP_NS)
             .count(),
         max_least_ns: peers
             .values()

@@ -45,6 +45,9 @@ pub struct HostArguments {
     /// Holds the nodes' keys and disks. After a power loss, repeat the command to resume from it
     #[arg(long, value_name = "DIR")]
     pub work_directory: PathBuf,
+    /// Store at most this many bytes of each captured frame
+    #[arg(long, value_name = "N", default_value_t = u16::MAX, value_parser = clap::value_parser!(u16).range(64..))]
+    pub capture_snapshot_bytes: u16,
     #[command(flatten)]
     pub scheduling: SchedulingArguments,
 }
@@ -189,6 +192,7 @@ impl<'a> HostRun<'a> {
             captured_directions: captured
                 .filter(|&direction| self.is_local(bundle.scenario.network.get_sender(direction)))
                 .collect(),
+            capture_snapshot_bytes: self.arguments.capture_snapshot_bytes,
             edit_relay: Arc::new(move |relay, config| {
                 let [certificate_file, private_key_file] = identity_files.clone();
                 let listen_address = bundle.get_api_address(&addresses, relay).into();

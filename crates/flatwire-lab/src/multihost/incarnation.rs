@@ -25,6 +25,7 @@ pub(super) struct Incarnation {
     /// The largest error of a time in `observations`.
     pub clock_error_ns: u64,
     pub outages: Vec<(usize, Range<u64>)>,
+    pub slow_exchanges: Vec<(usize, Range<u64>)>,
     /// Absent if the host was killed before the end.
     pub run_info: Option<RunInfo>,
     records: Vec<Record>,
@@ -124,6 +125,9 @@ impl Incarnation {
                 Record::Heartbeat { time_ns } => self.lifetime_ns.end = convert(time_ns),
                 Record::Outage { peer, time_ns } => {
                     self.outages.push((peer, convert_range(time_ns)))
+                }
+                Record::SlowExchange { peer, time_ns } => {
+                    self.slow_exchanges.push((peer, convert_range(time_ns)))
                 }
                 Record::Observations(observations) => {
                     // Every host records each planned fault; the reference host's row stands for all.

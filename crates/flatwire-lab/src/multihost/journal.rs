@@ -45,6 +45,11 @@ pub(super) enum Record {
         peer: usize,
         time_ns: Range<u64>,
     },
+    /// An echo exchange with `peer` took the whole interval.
+    SlowExchange {
+        peer: usize,
+        time_ns: Range<u64>,
+    },
     /// The last record. `run_info` is JSON without the probe's result.
     Finished {
         run_info: String,

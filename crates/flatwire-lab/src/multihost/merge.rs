@@ -8,6 +8,8 @@ use anyhow::Context;
 use flatwire_model::NS_PER_MS;
 use flatwire_report::captures::list_captures;
 use flatwire_report::{ProbeResult, Report, RunInfo};
+use flatwire_scenario::FileError;
+use flatwire_scenario::table::write_table;
 use pcap_file::pcap::PcapReader;
 
 use super::bundle::Bundle;
@@ -48,6 +50,7 @@ pub fn merge_results(arguments: &MergeArguments) -> anyhow::Result<Report> {
         ))
     });
     write_stalls(output_directory, probes)?;
+    write_slow_exchanges(&bundle, &incarnations, output_directory)?;
     let run_info = merge_run_info(&bundle, &incarnations, reference);
     let start_host = bundle.list_reference_hosts()[0];
     let starter = incarnations
@@ -64,6 +67,26 @@ pub fn merge_results(arguments: &MergeArguments) -> anyhow::Result<Report> {
         observations.push(observation);
     }
     Recording { start_ns, observations, run_info }.write_report(&bundle.scenario, output_directory)
+}
+
+fn write_slow_exchanges(
+    bundle: &Bundle,
+    incarnations: &[Incarnation],
+    output_directory: &Path,
+) -> Result<(), FileError> {
+    let hosts = &bundle.layout.hosts;
+    let rows = incarnations.iter().flat_map(|incarnation| {
+        let host = &hosts[incarnation.host].address;
+        incarnation
+            .slow_exchanges
+            .iter()
+            .map(move |(peer, time_ns)| (host, &hosts[*peer].address, time_ns.start, time_ns.end))
+    });
+    write_table(
+        &output_directory.join("slow_exchanges.csv"),
+        &["host", "peer", "start_ns", "end_ns"],
+        rows,
+    )
 }
 
 fn merge_run_info(bundle: &Bundle, incarnations: &[Incarnation], reference: usize) -> RunInfo {

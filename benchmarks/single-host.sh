@@ -1,0 +1,45 @@
+#!/usr/bin/env bash
+# Runs the whole storm on one large host. Needs root and a release build.
+#
+#   benchmarks/single-host.sh full-rate DIRECTORY    12 relays at 200,000 cells a second each
+#   benchmarks/single-host.sh 400-relays DIRECTORY   400 relays with slots of PERIOD_US (8,000)
+set -euo pipefail
+
+flatwire=${FLATWIRE:-$(dirname "$0")/../target/release/flatwire}
+directory=$2
+scenario=$directory/scenario
+
+# Applies the awk program $2 to the rows of the table $1.
+edit_rows() {
+    awk -F, -v OFS=, "NR > 1 { $2 } 1" "$1" >"$1.new"
+    mv "$1.new" "$1"
+}
+
+prepare_full_rate() {
+    "$flatwire" lab generate --relays 12 --flow-scale 24 --setups-per-second 2000 --crash-leader \
+        --duration-s 10 --output-directory "$scenario"
+    edit_rows "$scenario/links.csv" '$4 = "1000000000"'
+    # Each relay divides 100 cells a slot among its links.
+    awk -F, -v OFS=, '
+        function print_row(a, b) { print a, b, 512, 500, int((100 + index_of[a]++) / degree[a]) }
+        BEGIN { print "a,b,cell_bytes,period_us,cells_per_slot" }
+        FNR == 1 { next }
+        NR == FNR { degree[$1]++; degree[$2]++; next }
+        { print_row($1, $2); print_row($2, $1) }
+    ' "$scenario/links.csv" "$scenario/links.csv" >"$directory/schedule.csv"
+}
+
+prepare_400_relays() {
+    local period_us=${PERIOD_US:-8000}
+    "$flatwire" lab generate --relays 400 --crash-leader --duration-s 10 --output-directory "$scenario"
+    # Eight hops with such long slots cannot have a bound of 40 ms.
+    edit_rows "$scenario/flows.csv" 'if ($5 < 250) $5 = 250'
+    "$flatwire" plan "$scenario" --output-directory "$directory"
+    # The planned byte rates, in fewer slots.
+    edit_rows "$directory/schedule.csv" "bytes = \$3 * \$5 * $period_us / \$4;
+        \$4 = $period_us; \$5 = int((bytes + 1471) / 1472); \$3 = int(bytes / \$5)"
+}
+
+test -e "$directory/schedule.csv" || "prepare_${1/-/_}" >/dev/null
+"$flatwire" lab run "$scenario" --network netns --schedule "$directory/schedule.csv" \
+    --output-directory "$directory/result" "${@:3}"
