@@ -1,5 +1,6 @@
 //! A first estimate of the rate that each link direction needs, from the flows' fastest routes.
 
+use flatwire_model::budget::BUDGET_GRID_NS;
 use flatwire_model::{AdminState, DirectedLinkId, FlowClass, FlowSpec, NS_PER_S, Network, RelayId};
 use pathfinding::directed::dijkstra::dijkstra_all;
 use rayon::prelude::*;
@@ -32,7 +33,7 @@ pub(super) struct ReferencePath {
     is_open_at_peak: bool,
 }
 
-/// Finds the paths of all flows whose fixed delays leave some slack.
+/// Finds the paths of all flows whose fixed delays leave the smallest budget for each hop.
 pub(super) fn find_reference_paths(
     ledger: &Ledger,
     forecast: &[ForecastFlow],
@@ -61,8 +62,11 @@ fn iter_flow_paths(
         let links = path.directions.iter().map(|&direction| view.get_link(direction));
         let fixed_ns = path.uncertainty_ns + links.map(|link| link.fixed_delay_ns).sum::<u64>();
         let limit_ns = compute_delay_limit_ns(traffic.bound_ns, path.directions.len());
+        let least_slack_ns = BUDGET_GRID_NS[0] * path.directions.len() as u64;
         Some(ReferencePath {
-            slack_ns: limit_ns.checked_sub(fixed_ns).filter(|&slack_ns| slack_ns > 0)?,
+            slack_ns: limit_ns
+                .checked_sub(fixed_ns)
+                .filter(|&slack_ns| slack_ns >= least_slack_ns)?,
             directions: path.directions,
             is_trip: spec.class == FlowClass::Trip,
             traffic,

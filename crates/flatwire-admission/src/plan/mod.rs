@@ -105,12 +105,13 @@ pub fn find_upgrades(
     forecast: &[ForecastFlow],
     options: &PlanOptions,
 ) -> Result<Option<Plan>, PlanError> {
-    let create_solver = || Solver::new(&plan.network, forecast, options);
-    if solver::count_avoidable_refusals(plan, forecast) != (0, 0) {
-        create_solver()?.find_upgraded_plan().map(Some)
-    } else if plan.restoration_gaps.iter().any(|gap| gap.capacity_limited_count > 0) {
-        create_solver()?.upgrade_for_failures().map(Some)
-    } else {
-        Ok(None)
+    let has_refusals = solver::count_avoidable_refusals(plan, forecast) != (0, 0);
+    if !has_refusals && plan.restoration_gaps.iter().all(|gap| gap.capacity_limited_count == 0) {
+        return Ok(None);
     }
+    let solver = Solver::new(&plan.network, forecast, options)?;
+    if !solver.has_upgradable_link()? {
+        return Ok(None);
+    }
+    if has_refusals { solver.find_upgraded_plan() } else { solver.upgrade_for_failures() }.map(Some)
 }

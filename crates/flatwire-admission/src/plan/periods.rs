@@ -1,5 +1,7 @@
 //! Chooses each direction's period and the largest slot that it may grow to.
 
+use std::collections::BTreeMap;
+
 use flatwire_model::{AdminState, DirectedLinkId, NS_PER_US, Network, Relay};
 
 use super::PlanError;
@@ -8,6 +10,9 @@ use super::slots::{MAX_CELL_PAYLOAD_BYTES, MAX_SLOT_BYTES, PERIODS_US, compute_s
 
 /// Every slot costs a wake-up, but a longer period than this slows control traffic noticeably.
 const PREFERRED_PERIOD_US: u64 = 2_000;
+
+/// Under a cell rate cap, a trip's path counts as this many other paths.
+const TRIP_WEIGHT: f64 = 100.0;
 
 /// The choices for one direction that sizing does not revise.
 #[derive(Clone, Copy, Debug)]
@@ -26,12 +31,9 @@ impl SlotFormat {
 }
 
 /// What the forecast asks of one direction.
-#[derive(Clone, Copy)]
 struct Need {
-    /// The least slack per hop among all paths.
-    hop_slack_us: u64,
-    /// The least slack per hop among the paths of trips.
-    trip_hop_slack_us: u64,
+    /// The summed weight of the paths with each slack per hop, in microseconds.
+    slack_weights: BTreeMap<u64, f64>,
     bytes_per_second: f64,
 }
 
@@ -63,9 +65,10 @@ pub(super) fn choose_slot_formats(
         // Serializing a slot takes most of a period on a link that its schedule nearly fills.
         let half_capacity_bps = network.get_link(direction).capacity_bps as f64 / 2.0;
         let is_busy = 8.0 * need.bytes_per_second > half_capacity_bps;
-        let max_period_us = (need.hop_slack_us / (slots_per_hop + u64::from(is_busy)))
-            .min((MAX_SLOT_BYTES as f64 * 1e6 / (2.0 * need.bytes_per_second)) as u64)
-            .min(PREFERRED_PERIOD_US);
+        let max_period_us = (need.slack_weights.keys().next().unwrap_or(&u64::MAX)
+            / (slots_per_hop + u64::from(is_busy)))
+        .min((MAX_SLOT_BYTES as f64 * 1e6 / (2.0 * need.bytes_per_second)) as u64)
+        .min(PREFERRED_PERIOD_US);
         let period_us = (PERIODS_US.into_iter())
             .filter(|&period_us| PREFERRED_PERIOD_US.is_multiple_of(period_us.into()))
             .filter(|&period_us| u64::from(period_us) <= max_period_us)
@@ -92,20 +95,14 @@ pub(super) fn choose_slot_formats(
 
 fn collect_needs(network: &Network, paths: &[ReferencePath]) -> Vec<Need> {
     let rates = estimate_flow_rates(paths, &vec![f64::INFINITY; network.iter_directions().len()]);
-    let create_need = |bytes_per_second| Need {
-        hop_slack_us: u64::MAX,
-        trip_hop_slack_us: u64::MAX,
-        bytes_per_second,
-    };
+    let create_need = |bytes_per_second| Need { slack_weights: BTreeMap::new(), bytes_per_second };
     let mut needs: Vec<Need> = rates.into_iter().map(create_need).collect();
     for path in paths {
         for direction in &path.directions {
             let hop_slack_us = path.slack_ns / NS_PER_US / path.directions.len() as u64;
-            let need = &mut needs[direction.to_index()];
-            need.hop_slack_us = need.hop_slack_us.min(hop_slack_us);
-            if path.is_trip {
-                need.trip_hop_slack_us = need.trip_hop_slack_us.min(hop_slack_us);
-            }
+            let weights = &mut needs[direction.to_index()].slack_weights;
+            *weights.entry(hop_slack_us).or_default() +=
+                if path.is_trip { TRIP_WEIGHT } else { 1.0 };
         }
     }
     needs
@@ -133,11 +130,17 @@ fn limit_cell_rate(
     while compute_spare_rate(formats) < 0.0 {
         let rank_change = |index: usize| {
             let period_us = PERIODS_US.into_iter().find(|&next| next > formats[index].period_us)?;
-            Some((needs[index].rank_period(period_us), period_us, index))
+            let [old_us, new_us] = [formats[index].period_us, period_us].map(f64::from);
+            let added_cost = needs[index].compute_cost(new_us) - needs[index].compute_cost(old_us);
+            Some((added_cost / (1.0 / old_us - 1.0 / new_us), period_us, index))
         };
-        let (_, period_us, index) =
-            indices.clone().filter_map(rank_change).min().ok_or_else(|| {
-                PlanError::CellRateTooLow { relay: relay.name.clone(), max_cell_rate }
+        let (_, period_us, index) = indices
+            .clone()
+            .filter_map(rank_change)
+            .min_by(|left, right| left.0.total_cmp(&right.0))
+            .ok_or_else(|| PlanError::CellRateTooLow {
+                relay: relay.name.clone(),
+                max_cell_rate,
             })?;
         formats[index].period_us = period_us;
     }
@@ -154,15 +157,13 @@ fn limit_cell_rate(
 }
 
 impl Need {
-    /// Ranks `period_us`: 0 if all paths can still meet their deadlines, 1 if trips can, else 2.
-    fn rank_period(&self, period_us: u32) -> u8 {
-        let fits = |slack_us: u64| u64::from(period_us) * 3 / 2 <= slack_us;
-        if fits(self.hop_slack_us.min(3 * PREFERRED_PERIOD_US)) {
-            0
-        } else if fits(self.trip_hop_slack_us.min(6 * PREFERRED_PERIOD_US)) {
-            1
-        } else {
-            2
-        }
+    /// Returns the harm of `period_us` to control traffic and to the paths. A path's part rises
+    /// steeply as the period nears its slack per hop.
+    fn compute_cost(&self, period_us: f64) -> f64 {
+        let path_costs = self.slack_weights.iter().map(|(&slack_us, weight)| {
+            let ratio = period_us / slack_us as f64;
+            weight * ratio.min(ratio * ratio * ratio)
+        });
+        period_us / PREFERRED_PERIOD_US as f64 + path_costs.sum::<f64>()
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use flatwire_model::{
-    FlowId, FlowSpec, Grant, Leg, NS_PER_MS, Protection, Refusal, RelayId, Route,
+    FlowClass, FlowId, FlowSpec, Grant, Leg, NS_PER_MS, Protection, Refusal, RelayId, Route,
 };
 use rayon::prelude::*;
 
@@ -24,6 +24,9 @@ const BATCH_SIZE: usize = 256;
 /// Allowance for the time from a close request until the ingress confirms that it has stopped.
 const STOP_DELAY_NS: u64 = 200 * NS_PER_MS;
 
+/// After this many failed repairs in a row, one flow in this many is searched until one succeeds.
+const SAMPLING_INTERVAL: usize = 16;
+
 pub(super) type Outcome = Result<Placement, Refusal>;
 
 fn attach_routes(placement: Placement) -> (Placement, Vec<Route>) {
@@ -32,7 +35,7 @@ fn attach_routes(placement: Placement) -> (Placement, Vec<Route>) {
 }
 
 /// Admits the flows at the indices in `order`, releasing those that close on the way. Returns the
-/// outcomes in the order of `forecast`. A placement in `previous` is reused if it keeps its bound.
+/// outcomes in the order of `forecast`. An outcome in `previous` stands unless it misses its bound.
 pub(super) fn replay_setups(
     sizer: &mut Sizer,
     forecast: &[ForecastFlow],
@@ -53,6 +56,9 @@ pub(super) fn replay_setups(
 
         let propose = |&index: &usize| {
             let spec: &FlowSpec = &forecast[index].spec;
+            if let Some(Err(refusal)) = previous.get(index) {
+                return Err(refusal.clone());
+            }
             let reused =
                 (previous.get(index).and_then(|outcome| outcome.as_ref().ok())).filter(|old| {
                     compute_max_delay_ns(sizer.ledger.network(), spec, &old.legs) <= old.bound_ns
@@ -140,8 +146,9 @@ pub(super) fn replay_failures(
         let outages = Outages { relays: [relay].into(), ..Outages::default() };
         let mut gap = RestorationGap { relay, flow_count: 0, capacity_limited_count: 0 };
         let mut detours = DetourCache::new();
+        let mut failures = FailureRun { length: 0, cause: GapCause::Topology };
         for grant in grants {
-            let result = repair_flow(&mut sizer, &outages, grant, &mut detours);
+            let result = repair_flow(&mut sizer, &outages, grant, &mut detours, &mut failures);
             gap.flow_count += usize::from(result.is_err());
             gap.capacity_limited_count += usize::from(result == Err(GapCause::Capacity));
         }
@@ -156,7 +163,13 @@ pub(super) fn replay_failures(
     results.into_iter().map(|(gap, _)| gap).filter(|gap| gap.flow_count > 0).collect()
 }
 
-#[derive(PartialEq, Eq)]
+/// Consecutive searches that failed. Such searches are slow, so a long run is only sampled.
+struct FailureRun {
+    length: usize,
+    cause: GapCause,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum GapCause {
     Topology,
     Capacity,
@@ -171,6 +184,7 @@ fn repair_flow(
     outages: &Outages,
     grant: &Grant,
     detours: &mut DetourCache,
+    failures: &mut FailureRun,
 ) -> Result<(), GapCause> {
     let spec = &grant.spec;
     let view = View::new(&sizer.ledger, outages, Share::Whole);
@@ -191,24 +205,33 @@ fn repair_flow(
     };
     let legs = grant.legs.iter().filter(is_repairable).cloned().collect();
     let mut grant = Grant { legs, spec: spec.clone(), name: String::new(), ..*grant };
+    if !needs_repair(sizer.ledger.network(), outages, &grant) {
+        return result;
+    }
+    failures.length += 1;
+    if failures.length > SAMPLING_INTERVAL
+        && !failures.length.is_multiple_of(SAMPLING_INTERVAL)
+        && spec.class != FlowClass::Trip
+    {
+        return Err(failures.cause);
+    }
     // The first repair may only prepare the surviving route for its new partner.
     for _ in 0..2 {
         let search = |ledger: &Ledger| {
             find_repair(ledger, outages, &grant).map(|repair| (repair.legs, repair.added))
         };
-        if !needs_repair(sizer.ledger.network(), outages, &grant) {
-            return result;
-        }
         let Some((legs, routes)) = sizer.grow_until_found(spec, Purpose::Restoration, search)
         else {
             break;
         };
         sizer.book_routes(spec, &routes, Purpose::Restoration);
         grant.legs = legs;
+        if !needs_repair(sizer.ledger.network(), outages, &grant) {
+            failures.length = 0;
+            return result;
+        }
     }
-    if needs_repair(sizer.ledger.network(), outages, &grant) {
-        let upgraded_repair = find_repair(sizer.get_ceiling(Growth::WithUpgrades), outages, &grant);
-        return Err(upgraded_repair.map_or(GapCause::Topology, |_| GapCause::Capacity));
-    }
-    result
+    let upgraded_repair = find_repair(sizer.get_ceiling(Growth::WithUpgrades), outages, &grant);
+    failures.cause = upgraded_repair.map_or(GapCause::Topology, |_| GapCause::Capacity);
+    Err(failures.cause)
 }

@@ -23,6 +23,8 @@ use crate::topology::Outages;
 
 /// Replays end once the links grow by less than this part of their summed size.
 const SETTLED_GROWTH_PERCENT: u64 = 5;
+/// A replay with more refusals than this is not repeated.
+const SATURATED_REFUSAL_COUNT: usize = 100;
 /// Receipts and acknowledgments take up to this fraction of the opposite direction's rate.
 const REVERSE_RATE_FRACTION: f64 = 1.0 / 16.0;
 /// Upgraded capacities are multiples of this.
@@ -109,6 +111,14 @@ impl<'a> Solver<'a> {
         self.find_upgraded_plan()
     }
 
+    /// Returns whether the capacity of any link limits it more than the relay cell rate does.
+    pub fn has_upgradable_link(&self) -> Result<bool, PlanError> {
+        Ok(self
+            .choose_formats(1)?
+            .iter()
+            .any(|format| format.limit_bytes < format.upgraded_limit_bytes))
+    }
+
     fn choose_formats(&self, scale: u64) -> Result<Vec<SlotFormat>, PlanError> {
         let max_cell_rate = self.options.max_relay_cells_per_second;
         choose_slot_formats(self.network, &self.paths, 2 * scale, max_cell_rate)
@@ -177,8 +187,12 @@ impl<'a> Solver<'a> {
             );
             let [old_sum, new_sum] =
                 [&slot_bytes, &grown_bytes].map(|sizes| sizes.iter().sum::<u64>());
-            let is_settled =
-                rounds.len() == 0 || (new_sum - old_sum) * 100 <= old_sum * SETTLED_GROWTH_PERCENT;
+            // Further rounds on a saturated network are slow, and its full links cannot grow.
+            let is_saturated = plan.outcomes.iter().filter(|outcome| outcome.is_err()).count()
+                > SATURATED_REFUSAL_COUNT;
+            let is_settled = is_saturated
+                || rounds.len() == 0
+                || (new_sum - old_sum) * 100 <= old_sum * SETTLED_GROWTH_PERCENT;
             slot_bytes = grown_bytes;
             if new_sum == old_sum
                 || (is_settled && self.confirm_outcomes(&formats, &slot_bytes, &mut plan))

@@ -21,7 +21,7 @@ pub enum Command {
         #[arg(long, value_name = "N", default_value_t = 5, value_parser = clap::value_parser!(u64).range(1..=100))]
         grids: u64,
         /// Mean cover of one direction of a leased link
-        #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(2..=1_000))]
+        #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(2..=1_000))]
         cover_mbps: u64,
         /// Also measure each design choice by itself
         #[arg(long)]

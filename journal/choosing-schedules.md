@@ -1,0 +1,54 @@
+# Choosing schedules
+
+Schedules must admit a forecast under the *online* planner, whose budgets depend on the order of requests. An optimal offline
+assignment would prove nothing about that. So a closed-form estimate is followed by replays through the planner's own search, in
+which links grow by a quarter wherever a flow or a repair does not fit.
+
+## The estimate
+
+A link that clears a burst `B` within `b` needs the rate `B / b`, and the sum along a path is least for `b` proportional to `√B`.
+The first version gave 94 Gbit/s of leased cover on a 400-relay grid, with 949 Mbit/s on a link of 22 flows. Raising the budgets of
+links that exceeded their capacity starved the other links, which then exceeded theirs. A floor of 1 ms on budgets, half the
+iterations and better balanced route pairs, changed together, gave 26 Gbit/s.
+
+| Factor on the estimate | Cover without failure headroom | Links that had to grow |
+|---|---|---|
+| 1.4 | 25.8 Gbit/s | 0 |
+| 1.1 | 20.3 | 0 |
+| 0.8 | 14.9 | 1 |
+| 0.5 | 13.3 after one round, still growing | 222 |
+
+The factor is 1. Links sized tighter would grow again for reordering and for failures, and each round costs seconds. Failure headroom
+is the expensive part: it took that grid from 20 to 34 Gbit/s. It does not fully converge, because new flows move onto links that grew
+for repairs. Sizing it analytically is untried and is the likeliest way to cheaper schedules.
+
+## Order
+
+The demo refused 1 or 2 of 45 trips that the plan had admitted: real opens overlap, so their order differs. In 144 shuffled replays
+of 18- and 24-relay grids:
+
+| Fullest link allowed | Refusals | Cover at 24 relays |
+|---|---|---|
+| 100% | 5 | 779 Mbit/s |
+| 80% | 1 | 797 |
+| 65% | 0 | 814 |
+
+The limit is 70%, between the last two; that value itself was not replayed.
+
+## Speed
+
+A plan for 34,000 flows took 32 to 40 s on 32 cores, and 19 to 24 s after these changes (on a grid that had meanwhile gained a third
+plane, and measured only together). One relay with over 5,000 flows made a serial tail of 5 s in every round, and there were six rounds.
+
+- A repair tightens the survivor before it tries a constrained search, which mostly failed at its work limit.
+- When growth breaks a few bounds, only those flows are placed again.
+- The search for upgrades continues from the plan's schedules.
+- A booking computes its staircase once.
+
+Half the remaining CPU time is A*. Weighing a link only when it leaves the queue is untried.
+
+## Periods under a cell rate cap
+
+The first rule lengthened all links without trips, up to 8 ms, before it touched one with a trip. A smooth cost, in which a trip counts
+as 100 other flows, admitted 1,058 instead of 985 of 1,080 alarms at 4,000 cells a second. At 2,500 it admitted 52 more alarms and 114
+fewer control flows. Both rules admitted every trip.
