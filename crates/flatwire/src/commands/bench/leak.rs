@@ -38,6 +38,9 @@ pub struct Arguments {
     /// Seed of the grid, the load and the order of the blocks [default: random]
     #[arg(long)]
     seed: Option<u64>,
+    /// The relays whose links are captured
+    #[arg(long, value_delimiter = ',', default_value = "ingress,control-center,transit")]
+    watch: Vec<experiment::Role>,
     /// Confine all threads of each relay to the core of its pacer
     #[arg(long)]
     one_core: bool,

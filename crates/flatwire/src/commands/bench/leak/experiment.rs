@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use clap::ValueEnum;
 use flatwire_audit::capture::Window;
 use flatwire_config::WaitStrategy;
 use flatwire_lab::ClusterOptions;
@@ -14,12 +15,23 @@ use super::Arguments;
 
 /// Five sites in a row, with relays `2 * site` and `2 * site + 1`. The even sites are control centers.
 const RELAY_COUNT: usize = 10;
-const INGRESS_RELAY: RelayId = RelayId(2);
-const CONTROL_CENTER_RELAY: RelayId = RelayId(4);
-const TRANSIT_RELAY: RelayId = RelayId(7);
-const WATCHED_RELAYS: [RelayId; 3] = [INGRESS_RELAY, CONTROL_CENTER_RELAY, TRANSIT_RELAY];
-const MIN_CORE_COUNT: usize = 8;
+/// The planners, the load driver and the unwatched relays need this many cores in a storm.
+const MIN_LAB_CORE_COUNT: usize = 6;
 const OUTAGE_NS: u64 = 400 * NS_PER_MS;
+
+/// A relay whose links can be watched. The discriminant is its identifier.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Role {
+    Ingress = 2,
+    ControlCenter = 4,
+    Transit = 7,
+}
+
+impl Role {
+    fn to_relay(self) -> RelayId {
+        RelayId(self as u16)
+    }
+}
 
 pub struct Experiment {
     /// Has its schedules.
@@ -43,7 +55,7 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
     add_detours(&mut scenario.network)?;
     scenario.loss_rates.resize(scenario.network.links.len(), 0.0);
     let is_at_transit_relay = |endpoint: &EndpointId| {
-        scenario.network.get_endpoint(*endpoint).home_relays.contains(&TRANSIT_RELAY)
+        scenario.network.get_endpoint(*endpoint).home_relays.contains(&Role::Transit.to_relay())
     };
     scenario.flows.retain(|flow| {
         !flow.spec.destinations.iter().chain([&flow.spec.source]).any(is_at_transit_relay)
@@ -61,37 +73,44 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
         arguments.block_s * NS_PER_S,
     );
     scenario.faults = create_outages(&scenario.network, &blocks);
-    let neighbor_pairs =
-        WATCHED_RELAYS.into_iter().flat_map(|relay| [(relay, relay.0 - 2), (relay, relay.0 + 2)]);
+    let neighbor_pairs = arguments
+        .watch
+        .iter()
+        .map(|role| role.to_relay())
+        .flat_map(|relay| [(relay, relay.0 - 2), (relay, relay.0 + 2)]);
     let watched_directions = neighbor_pairs
         .filter_map(|(relay, neighbor)| scenario.network.find_direction(relay, RelayId(neighbor)));
     options.captured_directions.extend(watched_directions);
     options.captured_directions.sort_unstable();
     options.captured_directions.dedup();
     options.capture_snapshot_bytes = arguments.snapshot_bytes;
-    isolate_watched_relays(&mut options, arguments.one_core)?;
+    isolate_watched_relays(&mut options, arguments)?;
     Ok(Experiment { scenario, blocks, options })
 }
 
 /// Keeps the watched relays and the rest of the lab on different cores, as separate hosts would.
 /// The lab inherits its cores from the calling thread.
-fn isolate_watched_relays(options: &mut ClusterOptions, has_one_core: bool) -> anyhow::Result<()> {
+fn isolate_watched_relays(
+    options: &mut ClusterOptions,
+    arguments: &Arguments,
+) -> anyhow::Result<()> {
+    let roles = arguments.watch.clone();
+    let cores_per_relay = if arguments.one_core { 1 } else { 2 };
     let mut lab_cores = get_affinity()?;
-    let core_count = lab_cores.len();
+    let (core_count, isolated_count) = (lab_cores.len(), cores_per_relay * roles.len());
     anyhow::ensure!(
-        core_count >= MIN_CORE_COUNT,
-        "the benchmark needs {MIN_CORE_COUNT} cores and has {core_count}"
+        core_count >= isolated_count + MIN_LAB_CORE_COUNT,
+        "the benchmark needs {MIN_LAB_CORE_COUNT} cores plus {cores_per_relay} for each --watch role, and has {core_count}"
     );
-    let pacer_cores = lab_cores.split_off(core_count - WATCHED_RELAYS.len());
-    let event_loop_core = lab_cores.pop_if(|_| !has_one_core);
+    let isolated_cores = lab_cores.split_off(core_count - isolated_count);
     set_affinity(&lab_cores)?;
     let wait_strategy = options.wait_strategy.take().unwrap_or(WaitStrategy::Auto);
     options.edit_relay = Arc::new(move |relay, config| {
-        if let Some(index) = WATCHED_RELAYS.iter().position(|watched_relay| *watched_relay == relay)
-        {
+        let mut assignments = roles.iter().zip(isolated_cores.chunks(cores_per_relay));
+        if let Some((_, cores)) = assignments.find(|(role, _)| role.to_relay() == relay) {
             config.pacer.wait_strategy = wait_strategy;
-            config.pacer.core = Some(pacer_cores[index]);
-            config.pacer.other_cores = vec![event_loop_core.unwrap_or(pacer_cores[index])];
+            config.pacer.core = cores.last().copied();
+            config.pacer.other_cores = vec![cores[0]];
         }
     });
     Ok(())
@@ -115,7 +134,7 @@ fn create_outages(network: &Network, blocks: &[Window]) -> Vec<Fault> {
         .filter(|&direction| {
             let link = network.get_link(direction);
             !link.shared_risk_groups.is_empty()
-                && !WATCHED_RELAYS.iter().any(|relay| link.relays.contains(relay))
+                && !Role::value_variants().iter().any(|role| link.relays.contains(&role.to_relay()))
         })
         .collect();
     let storms = blocks.iter().filter(|block| block.is_storm);
