@@ -1,5 +1,6 @@
 //! The socket and the send buffer of one link.
 
+use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_model::{NS_PER_US, PortIndex};
 use flatwire_proto::{Forwarder, Slot};
 use flatwire_sys::udp::{CellSocket, ReceiveBatch};
@@ -39,6 +40,8 @@ pub struct Port {
     cell_gaps: Option<CellGaps>,
     /// Cells that may still be read before the next slot is filled.
     receive_budget: u64,
+    /// How many cells GRO merged into the latest datagram.
+    cells_per_datagram: u64,
     /// Relay time less wall time when the socket was last empty.
     wall_offset_ns: i64,
     /// No waiting cell arrived much before this time.
@@ -60,6 +63,7 @@ impl Port {
             sent_bytes: 0,
             cell_gaps: None,
             receive_budget: 0,
+            cells_per_datagram: 1,
             wall_offset_ns: 0,
             drained_ns: 0,
         }
@@ -102,7 +106,17 @@ impl Port {
         self.filled_ns = now_ns;
         self.filled_slot = forwarder.fill_slot(now_ns, self.index, &mut self.cells);
         let expected_count = forwarder.count_inbound_cells_per_slot(self.index);
-        self.receive_budget = RECEIVE_LIMIT_FACTOR * expected_count + RECEIVE_LIMIT_MARGIN;
+        // A pacer that lacks CPU time reads about as much as it sends. Reading ahead would move the
+        // backlog into the record pool, whose cache misses and page faults slow it down further.
+        let is_behind = self.filled_slot.is_some_and(|slot| {
+            slot.release_ns == now_ns
+                && now_ns > slot.prepare_ns + slot.schedule.period_ns() + SEND_JITTER_NS
+        });
+        self.receive_budget = if is_behind {
+            expected_count.max(1)
+        } else {
+            RECEIVE_LIMIT_FACTOR * expected_count + RECEIVE_LIMIT_MARGIN
+        };
     }
 
     /// Waits for the send time and sends the filled slot. If it sends only one of the cells, it
@@ -142,8 +156,10 @@ impl Port {
         let is_wall_clock_steady =
             wall_offset_ns.abs_diff(self.wall_offset_ns) < WALL_STEP_THRESHOLD_NS;
         while self.receive_budget > 0 {
-            let datagrams = self.socket.receive_datagrams(batch);
-            let is_drained = datagrams.len() < ReceiveBatch::CAPACITY;
+            let max_count = ReceiveBatch::CAPACITY
+                .min(self.receive_budget.div_ceil(self.cells_per_datagram) as usize);
+            let datagrams = self.socket.receive_at_most(batch, max_count);
+            let is_drained = datagrams.len() < max_count;
             let now_ns = clock.now_ns();
             for datagram in datagrams {
                 let wall_time_ns = datagram.wall_time_ns.filter(|_| is_wall_clock_steady);
@@ -153,7 +169,9 @@ impl Port {
                         *time_ns >= self.drained_ns.saturating_sub(MAX_ENQUEUE_DELAY_NS)
                     })
                     .map_or(now_ns, |time_ns| time_ns.min(now_ns));
+                self.cells_per_datagram = 0;
                 for cell in datagram.iter_cells() {
+                    self.cells_per_datagram += 1;
                     self.receive_budget = self.receive_budget.saturating_sub(1);
                     forwarder.handle_cell(arrival_ns, self.index, cell);
                 }

@@ -60,7 +60,16 @@ impl CellSocket {
         &self,
         batch: &'a mut ReceiveBatch,
     ) -> impl ExactSizeIterator<Item = Datagram<'a>> + use<'a> {
-        let datagram_count = self.fill_batch(batch, 0);
+        self.receive_at_most(batch, ReceiveBatch::CAPACITY)
+    }
+
+    /// Like [`Self::receive_datagrams`], but leaves datagrams beyond `max_count` in the socket.
+    pub fn receive_at_most<'a>(
+        &self,
+        batch: &'a mut ReceiveBatch,
+        max_count: usize,
+    ) -> impl ExactSizeIterator<Item = Datagram<'a>> + use<'a> {
+        let datagram_count = self.fill_batch(batch, max_count, 0);
         let buffers = batch.buffers.chunks_exact(BUFFER_BYTES);
         buffers.zip(&batch.metadata[..datagram_count]).map(|(buffer, metadata)| Datagram {
             bytes: &buffer[..metadata.length],
@@ -78,11 +87,11 @@ impl CellSocket {
 
     /// Removes the waiting transmit timestamps and returns the first, on the wall clock.
     pub fn read_transmit_time_ns(&self, batch: &mut ReceiveBatch) -> Option<u64> {
-        let message_count = self.fill_batch(batch, libc::MSG_ERRQUEUE);
+        let message_count = self.fill_batch(batch, ReceiveBatch::CAPACITY, libc::MSG_ERRQUEUE);
         batch.metadata[..message_count].first()?.wall_time_ns
     }
 
-    fn fill_batch(&self, batch: &mut ReceiveBatch, flags: libc::c_int) -> usize {
+    fn fill_batch(&self, batch: &mut ReceiveBatch, max_count: usize, flags: libc::c_int) -> usize {
         let base = batch.buffers.as_mut_ptr();
         let mut vectors: [_; ReceiveBatch::CAPACITY] = array::from_fn(|index| libc::iovec {
             iov_base: base.wrapping_add(index * BUFFER_BYTES).cast(),
@@ -94,7 +103,7 @@ impl CellSocket {
             header.msg_hdr.msg_control = control.as_mut_ptr().cast();
             header.msg_hdr.msg_controllen = size_of::<ControlBuffer>();
         }
-        let (descriptor, capacity) = (self.socket.as_raw_fd(), headers.len() as u32);
+        let (descriptor, capacity) = (self.socket.as_raw_fd(), headers.len().min(max_count) as u32);
         // SAFETY: each header points to its own part of `batch.buffers` and `controls`, with the
         // right lengths, and all of them outlive the call.
         let result = unsafe {
