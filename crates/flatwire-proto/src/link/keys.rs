@@ -26,6 +26,8 @@ pub struct HandshakeState {
     next_read_ns: u64,
     /// A message, and its nonce, that waits for a cell of its own.
     pub pending_cell: Option<(HandshakeMessage, u64)>,
+    /// The previous message found no spare cell before this retry replaced it.
+    pub is_urgent: bool,
 }
 
 impl Link {
@@ -35,7 +37,8 @@ impl Link {
                 self.queue.push_link_message(&LinkMessage::Handshake(message));
             }
             KeyAction::Send { message, nonce } => {
-                self.handshake.pending_cell = Some((message, nonce))
+                self.handshake.is_urgent =
+                    self.handshake.pending_cell.replace((message, nonce)).is_some();
             }
             KeyAction::Install(KeyRole::Current, session) => {
                 self.handshake.rekey_ns = now_ns + REKEY_INTERVAL_NS;

@@ -77,8 +77,8 @@ impl Link {
     fn fill_cell(&mut self, cell_index: u64, send_delay_ns: u64, cell: &mut [u8]) {
         let acknowledged_cell_index = self.get_acknowledged_cell_index();
         let is_control_only = acknowledged_cell_index.is_none();
-        // The outbound direction may still work, so a handshake takes only a spare cell.
-        if (is_control_only || self.queue.is_idle(Stream::Guaranteed))
+        // The outbound direction may still work, so a handshake first waits for a spare cell.
+        if (is_control_only || self.handshake.is_urgent || self.queue.is_idle(Stream::Guaranteed))
             && let Some((message, nonce)) = self.handshake.pending_cell.take()
         {
             return self.sessions.seal_handshake_cell(cell_index, nonce, &message, cell);

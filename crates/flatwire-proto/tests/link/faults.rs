@@ -172,3 +172,13 @@ fn delayed_first_cells_never_make_a_record_look_fresh() {
     }
     harness.assert_delivered(1, tag, 100 * MS);
 }
+
+#[test]
+fn a_restarted_neighbor_connects_while_guaranteed_traffic_never_pauses() {
+    for (sender, receiver) in [(0, 1), (1, 0)] {
+        let mut harness = Harness::connect_line(2);
+        harness.restart_relay(receiver);
+        harness.send_stream(&[sender, receiver], 0..1_200, MS / 4);
+        harness.assert_in_service(0, 1);
+    }
+}
