@@ -32,7 +32,10 @@ more hostile model or a larger grid, not from more seeds of the same kind.
 | 400 relays | An idle sender saw `down` after 1.4 s, and only because it sent a message | Idle senders still pinged every 2 s. |
 | Flows that send every 4 ms; 2 of 2,400 seeds | One trip failed with a route intact | A restarted egress told a dual-homed receiver not to wait for a message that was on its way to the other home. |
 | The same; 2 of 2,400 | 20 ms of accepted trips lost after `protected` | The ingress still used the key of the egress's previous boot. |
-| Up to 31 overlapping failures; 1 of 2,400 | A protected request was granted with one route | A repair removed the failed route between activation and the answer. |
+| Up to 31 overlapping failures; 1 of 2,400 | A protected request was granted with one route | A repair removed the failed route between activation and the answer. This stays: once a flow is active, a client may hold its grant, so the planner cannot withdraw it. The answer comes with the state `degraded`. |
+| The 4 ms flows; 1 of 10,000 | A link to a restarted neighbor stayed down until the traffic ended | The handshake waited for a cell with no guaranteed record, and every slot had one. |
+| The final-state check; 3 of 10,000 | An idle flow stayed `degraded` after it moved back to a restarted egress | The ingress had discarded that egress's old key, and only a message made it request a new one. |
+| The same; 1 of 10,000 | Protection took 10 s to return | The second step of a repair waited for the release of the first step's capacity. |
 
 The 4 ms flows were added because the small grids had missed the repair bug: their fastest flows sent
 every 10 ms or more.

@@ -263,11 +263,11 @@ fn rerouted_flow_is_owed_until_a_fault_can_have_met_its_new_routes() {
 }
 
 #[test]
-fn grant_may_lack_a_route_only_if_it_arrives_rerouted_and_degraded() {
+fn grant_may_lack_a_route_only_if_it_arrives_rerouted() {
     for (state, detail, expected) in [
         (Event::Degraded, "rerouted", &[][..]),
         (Event::Degraded, "", &[RoutesNotDisjoint]),
-        (Event::Protected, "rerouted", &[RoutesNotDisjoint]),
+        (Event::Protected, "", &[RoutesNotDisjoint]),
     ] {
         assert_violations(expected, |run| {
             run.admissions[0].decision = create_grant(40, Protection::Full, "a>b>d");
@@ -290,6 +290,23 @@ fn rejection_is_a_miss_only_for_a_conforming_message() {
     });
     assert_eq!((oversized.conforming_count, oversized.missed_count), (3, 0));
     assert_eq!((too_frequent.conforming_count, too_frequent.missed_count), (3, 0));
+}
+
+#[test]
+fn pause_of_the_sender_shifts_its_token_bucket() {
+    for (pause_ms, fault, expected) in [
+        (0, "pause_endpoint_ms source 1", &[OwedRejection][..]),
+        (500, "pause_endpoint_ms source 501", &[]),
+    ] {
+        let trips = assert_violations(expected, |run| {
+            let flow = &mut run.scenario.flows[0];
+            (flow.burst_messages, flow.message_interval_ns) = (1, 2_000 * MS);
+            run.rows[4..8].iter_mut().for_each(|row| row.time_ns += pause_ms * MS);
+            run.add_event(3_999, Event::Fault, fault);
+            run.reject_message(2);
+        });
+        assert_eq!(trips.missed_count, 1);
+    }
 }
 
 #[test]

@@ -54,7 +54,7 @@ impl FlowAudit<'_> {
         {
             violations.add(ViolationKind::DroppedFlow, || format!("flow {name} ended down"));
         }
-        if self.lacks_protection(grant) && !self.was_degraded_before_answer() {
+        if self.lacks_protection(grant) && !self.was_rerouted_before_answer() {
             violations.add(ViolationKind::RoutesNotDisjoint, || {
                 format!("the paths of flow {name} lack protection {:?}", grant.protection)
             });
@@ -77,12 +77,11 @@ impl FlowAudit<'_> {
             })
     }
 
-    /// Returns whether a fault cost the flow a route between the grant and its answer, and the
-    /// sender was told so with the answer.
-    fn was_degraded_before_answer(&self) -> bool {
+    /// Returns whether a fault changed the routes between the grant and its answer. The state that
+    /// came with the answer then supersedes the paths.
+    fn was_rerouted_before_answer(&self) -> bool {
         let FlowRecord { decided_ns, first_reroute_ns, .. } = *self.record;
         first_reroute_ns == Some(decided_ns)
-            && self.get_state(decided_ns + 1) != Event::Protected
             && self
                 .timeline
                 .network_changes

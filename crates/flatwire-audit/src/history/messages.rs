@@ -23,8 +23,9 @@ struct Contract<'a> {
 }
 
 impl Contract<'_> {
-    /// Returns whether `message` conforms. Any accepted message takes a token.
-    fn check_message(&mut self, message: &Message, is_accepted: bool) -> bool {
+    /// Returns whether `message` conforms. One that does not takes a token too if `is_sent`, which
+    /// means that the client library passed it to an ingress.
+    fn check_message(&mut self, message: &Message, is_sent: bool) -> bool {
         let flow = self.flow;
         let next_full_ns =
             self.full_ns.max(message.time_ns).saturating_add(flow.message_interval_ns);
@@ -33,7 +34,7 @@ impl Contract<'_> {
             && (flow.open_time_ns..flow.close_time_ns.unwrap_or(u64::MAX))
                 .contains(&message.time_ns)
             && next_full_ns - message.time_ns <= depth_ns.saturating_add(ROUNDING_NS);
-        if is_conforming || is_accepted {
+        if is_conforming || is_sent {
             self.full_ns = next_full_ns;
         }
         is_conforming
@@ -63,18 +64,28 @@ impl FlowAudit<'_> {
     pub fn check_messages(&self, violations: &mut Violations, statistics: &mut Statistics<'_>) {
         let legs = self.analyze_legs();
         let mut contract = Contract { flow: self.flow, full_ns: 0 };
+        let mut delayed_contract = Contract { ..contract };
         let mut last_delivery_rows = vec![0; self.flow.destinations.len()];
         let mut rejecting_since_ns = None;
         for &message_index in &self.record.offered_messages {
             let message = &self.auditor.scenario.messages[message_index];
             let record = &self.auditor.messages[message_index];
             let (Some(offer), is_accepted) = (record.offer, record.is_accepted) else { continue };
-            let is_conforming = contract.check_message(message, is_accepted == Some(true));
+            let is_sent = is_accepted == Some(true) || record.answer_ns > offer.time_ns;
+            let is_conforming = contract.check_message(message, is_sent);
+            let may_be_policed =
+                !delayed_contract.check_message(&self.delay_message(message, offer), is_sent);
             let (mut miss_cause, mut is_owed_everywhere) = (None, true);
             for (leg_index, last_delivery_row) in last_delivery_rows.iter_mut().enumerate() {
                 let is_owed = legs.get(leg_index).is_some_and(|leg| leg.is_owed(offer.time_ns));
                 let record = self.auditor.destinations[record.first_destination_index + leg_index];
-                let transfer = Transfer { offer, is_accepted, is_conforming, is_owed, record };
+                let transfer = Transfer {
+                    offer,
+                    is_accepted,
+                    is_conforming: is_conforming && !may_be_policed,
+                    is_owed,
+                    record,
+                };
                 for kind in self.iter_violations(&transfer, *last_delivery_row) {
                     violations
                         .add(kind, || self.describe_transfer(message_index, leg_index, &transfer));
@@ -102,6 +113,18 @@ impl FlowAudit<'_> {
                 format!("flow {} accepted no message from {since_ns} ns on", self.flow.name)
             });
         }
+    }
+
+    /// Moves `message` to the time of its offer if its sender was paused. Its token is then taken
+    /// later, which can put a message long after the pause outside the contract.
+    fn delay_message(&self, message: &Message, offer: Observation) -> Message {
+        let sender = Element::Endpoint(self.flow.source);
+        let is_paused = self
+            .timeline
+            .is_paused(sender, &(self.replay_start_ns + message.time_ns..offer.time_ns));
+        let time_ns =
+            if is_paused { offer.time_ns - self.replay_start_ns } else { message.time_ns };
+        Message { time_ns, ..*message }
     }
 
     fn get_bound_ns(&self) -> u64 {

@@ -44,6 +44,8 @@ pub(super) struct Observation {
 pub(super) struct MessageRecord {
     pub offer: Option<Observation>,
     pub is_accepted: Option<bool>,
+    /// The time of the `accepted` or `rejected` row.
+    pub answer_ns: u64,
     /// The index of the first destination's record in [`HistoryAuditor::destinations`].
     pub first_destination_index: usize,
 }
@@ -84,7 +86,12 @@ impl<'a> HistoryAuditor<'a> {
         let messages = Vec::from_iter(scenario.messages.iter().map(|message| {
             let first_destination_index = destination_count;
             destination_count += scenario.flows[message.flow_index as usize].destinations.len();
-            MessageRecord { offer: None, is_accepted: None, first_destination_index }
+            MessageRecord {
+                offer: None,
+                is_accepted: None,
+                answer_ns: u64::MAX,
+                first_destination_index,
+            }
         }));
         Self {
             scenario,
@@ -194,6 +201,7 @@ impl<'a> HistoryAuditor<'a> {
                 Ok(None)
             }
             Event::Accepted | Event::Rejected => {
+                message.answer_ns = row.time_ns;
                 let previous = message.is_accepted.replace(row.event == Event::Accepted);
                 if row.event == Event::Rejected {
                     self.count_rejection(row.detail.as_ref());

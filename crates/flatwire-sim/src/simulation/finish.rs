@@ -15,8 +15,9 @@ use crate::checks::recovery::find_recovery_errors;
 use crate::relay::RelayHost;
 use crate::{Counters, SimulationResult};
 
-/// Time after the replay within which closed flows and replaced routes must be released.
-const RELEASE_TIMEOUT_NS: u64 = 15 * NS_PER_S;
+/// Time after the replay within which closed flows and replaced routes must be released, beyond two
+/// hold times: a repair can take two steps.
+const RELEASE_TIMEOUT_NS: u64 = 10 * NS_PER_S;
 const RELEASE_POLL_INTERVAL_NS: u64 = 500 * NS_PER_MS;
 
 impl Simulation {
@@ -137,6 +138,19 @@ impl Simulation {
         }))
     }
 
+    /// Returns the longest time for which admission holds the capacity of a flow in the ledger.
+    fn find_longest_hold_ns(&self) -> u64 {
+        let Some(handle) = self.find_leader().and_then(|(_, planner)| planner.get_handle()) else {
+            return 0;
+        };
+        handle.read_state(|state| {
+            let holds_ns = state.iter_flows().map(|record| {
+                state.get_links().compute_hold_ns(&record.grant.spec, record.iter_booked_routes())
+            });
+            holds_ns.max().unwrap_or(0)
+        })
+    }
+
     fn wait_for_final_state(&mut self) -> Check {
         let end_ns = self.now_ns + RELEASE_TIMEOUT_NS;
         let (has_passed, detail) = loop {
@@ -147,7 +161,7 @@ impl Simulation {
                 Some([]) => {
                     break (true, "no dropped, duplicated or leaked reservation".to_owned());
                 }
-                Some(errors) if self.now_ns >= end_ns => {
+                Some(errors) if self.now_ns >= end_ns + 2 * self.find_longest_hold_ns() => {
                     break (false, format!("{} errors, such as: {}", errors.len(), errors[0]));
                 }
                 Some(_) => self.advance_time(self.now_ns + RELEASE_POLL_INTERVAL_NS),
