@@ -41,6 +41,9 @@ pub struct Arguments {
     /// The relays whose links are captured
     #[arg(long, value_delimiter = ',', default_value = "ingress,control-center,transit")]
     watch: Vec<experiment::Role>,
+    /// Flow requests a second in a storm block; the default needs about 10 cores for the lab
+    #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(10..=5_000))]
+    setups_per_second: u32,
     /// Confine all threads of each relay to the core of its pacer
     #[arg(long)]
     one_core: bool,

@@ -48,7 +48,7 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
         seed,
         duration_s: 1.0,
         flow_scale: 4.0,
-        setups_per_second: Some(2_000),
+        setups_per_second: Some(arguments.setups_per_second),
         ..GenerateOptions::default()
     };
     let mut scenario = generate_scenario(&load_options)?;
