@@ -23,8 +23,7 @@ struct Contract<'a> {
 }
 
 impl Contract<'_> {
-    /// Returns whether `message` conforms. One that does not takes a token too if `is_sent`, which
-    /// means that the client library passed it to an ingress.
+    /// Returns whether `message` conforms. One that does not takes a token too if `is_sent`.
     fn check_message(&mut self, message: &Message, is_sent: bool) -> bool {
         let flow = self.flow;
         let next_full_ns =
@@ -72,7 +71,8 @@ impl FlowAudit<'_> {
             let record = &self.auditor.messages[message_index];
             let (Some(offer), is_accepted) = (record.offer, record.is_accepted) else { continue };
             let is_sent = is_accepted == Some(true) || record.answer_ns > offer.time_ns;
-            let is_conforming = contract.check_message(message, is_sent);
+            let is_conforming = contract.check_message(message, is_accepted == Some(true));
+            // The client library also spends a token on a message that the ingress then rejects.
             let may_be_policed =
                 !delayed_contract.check_message(&self.delay_message(message, offer), is_sent);
             let (mut miss_cause, mut is_owed_everywhere) = (None, true);
