@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use flatwire_flow::api::RelayEvent;
-use flatwire_model::{DirectedLinkId, EndpointId, NS_PER_S, Network, Path, RelayId, Route};
+use flatwire_model::{DirectedLinkId, EndpointId, Grant, NS_PER_S, Network, Path, RelayId, Route};
 
 use crate::keys::MessageKeys;
 use crate::{ConnectionId, EdgeCounters, EdgeOutput};
@@ -36,6 +36,17 @@ pub(crate) struct Context {
 impl Context {
     pub fn send_event(&mut self, connection: ConnectionId, event: RelayEvent) {
         self.outputs.push_back(EdgeOutput::Event { connection, event });
+    }
+
+    /// Requests the keys that the local routes of `grant` lack, and returns whether there are any.
+    pub fn request_keys(&mut self, grant: &Grant) -> bool {
+        let output_count = self.outputs.len();
+        for &Route { ingress, egress: peer, .. } in grant.iter_routes() {
+            if ingress == self.relay && peer != self.relay && self.keys.needs_send_key(peer) {
+                self.outputs.push_back(EdgeOutput::MissingKey { peer });
+            }
+        }
+        self.outputs.len() > output_count
     }
 
     pub fn is_home(&self, endpoint: EndpointId, relay: RelayId) -> bool {

@@ -18,7 +18,7 @@ use crate::{ConnectionId, EdgeOutput, EdgeStatus};
 /// The capacity to which the output queue shrinks after a burst.
 const IDLE_OUTPUT_CAPACITY: usize = 64;
 
-/// The interval at which keys are requested after a peer's restart, until none is missing.
+/// The interval at which keys are requested again while one is missing.
 const KEY_RETRY_INTERVAL_NS: u64 = 250 * NS_PER_MS;
 
 /// The ingress and egress of one relay. After a batch of inputs, drain `poll_output`.
@@ -92,6 +92,9 @@ impl Edge {
         let Self { context, ingress, egress, .. } = self;
         match input {
             EdgeInput::Instruction(Instruction::Install { grant, is_ingress_enabled }) => {
+                if context.request_keys(&grant) {
+                    self.key_retry_ns.get_or_insert(now_ns + KEY_RETRY_INTERVAL_NS);
+                }
                 egress.install_flow(context, &grant);
                 ingress.install_flow(context, now_ns, grant, is_ingress_enabled);
             }

@@ -9,7 +9,6 @@ use flatwire_model::timing::{INGRESS_ALLOWANCE_NS, POLICING_TOLERANCE_NS};
 use flatwire_model::{FlowState, Grant, Leg, NS_PER_MS, NS_PER_US};
 
 use super::route::{LocalFragment, LocalRoute};
-use crate::EdgeOutput;
 use crate::context::Context;
 
 /// Allowance for a record to reach the pacer.
@@ -81,7 +80,7 @@ impl IngressFlow {
     ) -> Result<u64, Rejection> {
         self.check_readiness(context, now_ns)?;
         self.check_contract(now_ns, message)?;
-        self.request_keys(context);
+        context.request_keys(&self.grant);
         self.policer.take_token(message.origin_ns);
         let arrival_ns = self
             .shaper
@@ -100,15 +99,6 @@ impl IngressFlow {
             route.advance_path();
         }
         if route_mask == 0 { Err(Rejection::NoRoute) } else { Ok(route_mask) }
-    }
-
-    pub fn request_keys(&self, context: &mut Context) {
-        for route in &self.routes {
-            let peer = route.get_route(&self.grant).egress;
-            if peer != context.relay && context.keys.needs_send_key(peer) {
-                context.outputs.push_back(EdgeOutput::MissingKey { peer });
-            }
-        }
     }
 
     pub fn compute_status(&self, context: &Context, now_ns: u64) -> IngressStatus {

@@ -96,12 +96,11 @@ impl Ingress {
 
     /// Requests the keys that open flows lack, and returns whether there are any.
     pub fn request_keys(&self, context: &mut Context) -> bool {
-        let output_count = context.outputs.len();
         self.flows
             .values()
-            .filter(|flow| flow.is_open())
-            .for_each(|flow| flow.request_keys(context));
-        context.outputs.len() > output_count
+            .filter(|flow| flow.is_open() && context.request_keys(&flow.grant))
+            .count()
+            > 0
     }
 
     /// Tells each sender whose flow's status has changed.

@@ -52,7 +52,7 @@ impl Ingress {
         if let Some(installed) = self.get_owned_flow(key) {
             drained_ns = drained_ns.max(installed.drained_ns);
             bucket_full_ns = installed.policer.get_full_ns();
-            installed.request_keys(context);
+            context.request_keys(&installed.grant);
         }
         let status = self.compute_status(context, now_ns, key);
         context.send_event(connection, RelayEvent::Claimed { flow, drained_ns, bucket_full_ns });

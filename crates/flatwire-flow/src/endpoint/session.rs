@@ -88,7 +88,7 @@ impl Session {
             _ => PARTIAL_START_TIMEOUT_NS,
         };
         // A home that has not answered may have just sent an earlier session's message.
-        let drain_ns = if statuses.iter().any(Option::is_none) {
+        let drain_ns = if statuses.iter().any(Option::is_none) && !self.has_sole_ingress(context) {
             self.info.bound_ns + SESSION_MARGIN_NS
         } else {
             0
@@ -130,6 +130,17 @@ impl Session {
             }
         }
         state
+    }
+
+    /// Returns whether one home that has answered is the ingress of every route that the flow ever had.
+    fn has_sole_ingress(&self, context: &Context) -> bool {
+        (0..MAX_HOME_COUNT).filter_map(|home_index| self.get_health(context, home_index)).any(
+            |health| {
+                let route_count: usize =
+                    health.local_route_counts.iter().copied().map(usize::from).sum();
+                health.version == 1 && route_count == self.info.routes.len()
+            },
+        )
     }
 
     /// A protected leg needs two routes, unless it stays within one relay.
