@@ -3,10 +3,13 @@
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import combinations, pairwise
+from itertools import combinations, pairwise, product
 
 from grid import SHARED_RISK_LINKS
 from record import Event, select_events
+
+# The default operation timeout of the clients.
+ANSWER_TIMEOUT_S = 15
 
 
 def format_flow_name(flow: Event) -> str:
@@ -154,6 +157,20 @@ def check_minority(events: list[Event]) -> Iterator[str]:
                     and answer["time"] < fault["time"]
                 ):
                     yield f"{fault['name']}: {answer} without a majority"
+
+
+def check_admission_delay(events: list[Event]) -> Iterator[str]:
+    """While a majority runs, an unaffected sender gets each answer within ANSWER_TIMEOUT_S."""
+    faults = [fault for fault in select_events(events, "fault") if fault["has_quorum"]]
+    for name, history in group_operations(events).items():
+        for (request, answer), fault in product(
+            zip(history[::2], history[1::2]), faults
+        ):
+            delay_s = min(answer["time"], fault["time"]) - max(
+                request["time"], fault["applied"]
+            )
+            if name.split("/")[0] in fault["unaffected"] and delay_s > ANSWER_TIMEOUT_S:
+                yield f"{fault['name']}: {name} had no answer for {delay_s:.1f} s"
 
 
 def check_capacity_leak(events: list[Event]) -> Iterator[str]:

@@ -19,6 +19,8 @@ from grid import PERMANENT_FLOWS, RECEIVERS, create_spec
 from record import Record, is_storm
 
 CHURN_THREAD_COUNT = 5
+# Above the 2 s for which a planner may repeat a search, and short enough to cause retries.
+OPERATION_TIMEOUT_S = 2.5
 
 
 def compute_digest(payload: bytes) -> str:
@@ -38,7 +40,10 @@ class Endpoint:
         while True:
             try:
                 self.client = flatwire.Client(
-                    name, sockets, receive=name in RECEIVERS, timeout_s=2
+                    name,
+                    sockets,
+                    receive=name in RECEIVERS,
+                    timeout_s=OPERATION_TIMEOUT_S,
                 )
                 return
             except flatwire.ConnectError:

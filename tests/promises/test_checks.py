@@ -59,8 +59,8 @@ def create_record() -> dict[str, Event]:
         },
         "recovery": {"time": 10},
         "request:close": {"time": 11, "flow": FLOW},
-        "close": {"time": 12, "flow": FLOW},
-        "ledger:empty": {"start": 13, "time": 14, "flows": []},
+        "close": {"time": 30, "flow": FLOW},
+        "ledger:empty": {"start": 31, "time": 32, "flows": []},
         "capture": {**link, "sizes": {512}, "counts": {3: 1000, 4: 1000}},
     }
     for a, b in [("a1", "t1"), ("t1", "b1"), ("a2", "t3"), ("t3", "b2")]:
@@ -128,6 +128,7 @@ PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
     ("disjoint_routes", "ledger:5", {"flows": [create_listed_flow("a2 t2 b2")]}),
     ("booked_rate", "schedule:a1", {"cells_per_second": 39}),
     ("minority", "fault", {"applied": 0}),
+    ("admission_delay", "fault", {"has_quorum": True, "time": 27}),
     ("capacity_leak", "capacity:5", {"flow_count": 19}),
     ("duplicates", "delivery:5", {"message": "4"}),
     ("integrity", "delivery:5", {"digest": "b"}),
