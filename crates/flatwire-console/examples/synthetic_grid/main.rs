@@ -4,7 +4,7 @@ mod overlay;
 
 use anyhow::Context;
 use flatwire_console::{ConsoleOptions, Overlay, run_console};
-use flatwire_model::RelayId;
+use flatwire_model::{RelayId, Route};
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
@@ -12,9 +12,12 @@ async fn main() -> anyhow::Result<()> {
     let get_site = |relay| overlay.network.get_relay(relay).site;
     let mut sites =
         overlay.grants[1..].iter().map(|grant| get_site(grant.legs[0].routes[0].egress));
-    let site = sites
-        .find(|&site| site != get_site(RelayId(0)))
-        .context("no flow ends at a remote site")?;
+    // The browser test displays both routes of the first flow, so they must stay in service.
+    let hops = overlay.grants[0].iter_routes().flat_map(Route::iter_hops);
+    let live_relays = hops.flat_map(|hop| overlay.network.get_link(hop.direction).relays);
+    let live_sites: Vec<_> = live_relays.chain([RelayId(0)]).map(get_site).collect();
+    let site =
+        sites.find(|site| !live_sites.contains(site)).context("no flow ends at a remote site")?;
     let relays = (0..overlay.network.relays.len()).map(RelayId::from_index);
     let site_relays = relays.filter(|&relay| get_site(relay) == site);
     overlay.state.lock().crashed_relays.extend(site_relays);

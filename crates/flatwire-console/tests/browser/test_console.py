@@ -198,7 +198,8 @@ def test_grid_of_1000_relays(stack: contextlib.ExitStack) -> None:
         expect(get_rows(page)).to_have_count(1)
         page.get_by_label("Search").fill("trip-0")
         page.get_by_role("link", name="trip-0", exact=True).click()
-        expect(page.locator("#map line.selection")).not_to_have_count(0)
+        expect(page.locator("#map .selection.route-0")).not_to_have_count(0)
+        expect(page.locator("#map .selection.route-1")).not_to_have_count(0)
         save_screenshot(page, "large-flow")
 
         get_tile(page, "Links up").click()
