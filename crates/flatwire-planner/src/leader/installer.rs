@@ -54,13 +54,20 @@ impl Installer {
             .unwrap_or_default()
     }
 
-    pub fn record_acknowledgement(&mut self, now_ns: u64, sent: SentRevision, relay: RelayId) {
-        if let Some(progress) =
-            self.flows.get_mut(&sent.flow).filter(|progress| progress.revision == sent.revision)
-        {
-            progress.record_acknowledgement(now_ns, relay, sent.is_preparation);
-            self.changed.push(sent.flow);
-        }
+    /// Returns whether every relay in service has now applied the flow's current revision.
+    pub fn record_acknowledgement(
+        &mut self,
+        context: &Context,
+        sent: SentRevision,
+        relay: RelayId,
+    ) -> bool {
+        let progress = self.flows.get_mut(&sent.flow);
+        let Some(progress) = progress.filter(|progress| progress.revision == sent.revision) else {
+            return false;
+        };
+        progress.record_acknowledgement(context.now_ns, relay, sent.is_preparation);
+        self.changed.push(sent.flow);
+        progress.is_installed(context)
     }
 
     /// Queues the instruction of `flow` again if `relay` still has to answer it.

@@ -169,7 +169,7 @@ impl Leader {
                 *flow
             }
             (Command::Confirm { flow, .. }, Ok(())) => {
-                return self.repairs.check_flow(context, *flow);
+                return self.repairs.note_confirmation(context, *flow);
             }
             _ => return,
         };
@@ -221,7 +221,9 @@ impl Leader {
         self.outbox.finish_delivery(context.now_ns, &delivery, is_applied);
         for sent in delivery.revisions {
             if is_applied {
-                self.installer.record_acknowledgement(context.now_ns, sent, delivery.relay);
+                if self.installer.record_acknowledgement(context, sent, delivery.relay) {
+                    self.repairs.note_installation(context, sent.flow);
+                }
             } else {
                 self.installer.resend_instruction(
                     context,

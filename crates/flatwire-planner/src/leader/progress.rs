@@ -59,6 +59,11 @@ impl Progress {
         progress
     }
 
+    /// Returns whether every relay in service has applied the revision.
+    pub fn is_installed(&self, context: &Context) -> bool {
+        self.iter_stragglers(context).next().is_none() && self.withheld.is_empty()
+    }
+
     pub fn is_awaited(&self, relay: RelayId) -> bool {
         self.instructed.contains(&relay) || self.preparing.contains(&relay)
     }
@@ -182,9 +187,7 @@ impl Progress {
         if self.acknowledged.is_empty() {
             return None;
         }
-        let is_complete =
-            self.iter_stragglers(context).next().is_none() && self.withheld.is_empty();
-        let mut wait_ns = if is_complete { 0 } else { STRAGGLER_TIMEOUT_NS };
+        let mut wait_ns = if self.is_installed(context) { 0 } else { STRAGGLER_TIMEOUT_NS };
         if !record.retired_routes.is_empty() {
             // Evaluated again when the timer expires, since later admissions lengthen the hold.
             let links = context.state.get_links();

@@ -30,6 +30,10 @@ pub(super) struct RepairQueue {
     deferred: FlowSet,
     /// Flows in a search, or with a proposed reroute that adds the given routes.
     in_progress: BTreeMap<FlowId, Option<Reservation>>,
+    /// When the last message that was sent before a flow's revision reaches its bound.
+    settling_timers: BTreeSet<(u64, FlowId, u32)>,
+    /// The expired `settling_timers`, until the flow's next confirmation.
+    settled_revisions: BTreeMap<FlowId, u32>,
     /// The outages of the running job.
     searched_outages: Arc<Outages>,
     scanned_outages: Arc<Outages>,
@@ -45,9 +49,9 @@ fn is_degraded(context: &Context, record: &FlowRecord) -> bool {
         && needs_repair(context.state.get_committed_network(), context.outages, &record.grant)
 }
 
-/// Returns whether a route's budgets were changed in preparation for a longer partner, and records
-/// with the old budgets may still be in flight. The next repair waits for their release.
-fn is_settling(context: &Context, record: &FlowRecord) -> bool {
+/// Returns whether a route's budgets were changed in preparation for a longer partner, and the route
+/// with the old budgets is still booked.
+fn has_changed_budgets(context: &Context, record: &FlowRecord) -> bool {
     let to_direction = |hop: &Hop| hop.direction;
     let mut live_routes = record.retired_routes.iter().filter(|route| context.is_in_service(route));
     live_routes.any(|retired| {
@@ -55,6 +59,12 @@ fn is_settling(context: &Context, record: &FlowRecord) -> bool {
             route.iter_hops().map(to_direction).eq(retired.iter_hops().map(to_direction))
         })
     })
+}
+
+/// Returns whether messages with the old budgets may be in flight, so the next repair must wait.
+fn is_settling(context: &Context, record: &FlowRecord, settled: &BTreeMap<FlowId, u32>) -> bool {
+    has_changed_budgets(context, record)
+        && settled.get(&record.grant.flow) != Some(&record.revision)
 }
 
 impl RepairQueue {
@@ -74,6 +84,39 @@ impl RepairQueue {
         self.has_released_capacity |= has_released_capacity;
     }
 
+    /// Records that every relay in service has applied the current revision of `flow`.
+    pub fn note_installation(&mut self, context: &Context, flow: FlowId) {
+        if let Some(record) = context.state.get_flow(flow)
+            && has_changed_budgets(context, record)
+            && is_degraded(context, record)
+            && record
+                .grant
+                .iter_routes()
+                .all(|route| !context.outages.relays.contains(&route.ingress))
+        {
+            // The planner's clock may run faster than the relay's.
+            let wait_ns = record.grant.bound_ns + record.grant.bound_ns.div_ceil(1_000);
+            self.settling_timers.insert((context.now_ns + wait_ns, flow, record.revision));
+        }
+    }
+
+    pub fn note_confirmation(&mut self, context: &Context, flow: FlowId) {
+        self.settled_revisions.remove(&flow);
+        self.check_flow(context, flow);
+    }
+
+    fn expire_settling_timers(&mut self, context: &Context) {
+        while self.settling_timers.first().is_some_and(|timer| timer.0 <= context.now_ns)
+            && let Some((_, flow, revision)) = self.settling_timers.pop_first()
+        {
+            let record = context.state.get_flow(flow);
+            if let Some(record) = record.filter(|record| has_changed_budgets(context, record)) {
+                self.settled_revisions.insert(flow, revision);
+                self.check_record(context, record);
+            }
+        }
+    }
+
     /// Queues `flow` if it needs new routes.
     pub fn check_flow(&mut self, context: &Context, flow: FlowId) {
         if let Some(record) = context.state.get_flow(flow) {
@@ -86,14 +129,18 @@ impl RepairQueue {
         self.retrying.remove(&key);
         self.deferred.remove(&key);
         if is_degraded(context, record) && !self.in_progress.contains_key(&key.1) {
-            let queue =
-                if is_settling(context, record) { &mut self.deferred } else { &mut self.urgent };
+            let queue = if is_settling(context, record, &self.settled_revisions) {
+                &mut self.deferred
+            } else {
+                &mut self.urgent
+            };
             queue.insert(key);
         }
     }
 
     /// Scans all flows if the outages have changed, and starts a round of retries if one is due.
     pub fn update_queue(&mut self, context: &Context) {
+        self.expire_settling_timers(context);
         if !Arc::ptr_eq(&self.scanned_outages, context.outages) {
             let latest_ns = *self.first_change_ns.get_or_insert(context.now_ns) + MAX_SCAN_DELAY_NS;
             self.next_scan_ns = Some(latest_ns.min(context.outage_change_ns + QUIET_TIME_NS));
@@ -116,7 +163,8 @@ impl RepairQueue {
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.next_scan_ns.into_iter().chain(self.find_retry_time()).min()
+        let settling_ns = self.settling_timers.first().map(|timer| timer.0);
+        [self.next_scan_ns, self.find_retry_time(), settling_ns].into_iter().flatten().min()
     }
 
     /// Takes up to `max_count` grants for a job.
@@ -132,7 +180,9 @@ impl RepairQueue {
                 let record =
                     context.state.get_flow(flow).filter(|record| is_degraded(context, record));
                 match record {
-                    Some(record) if is_settling(context, record) => self.deferred.extend([key]),
+                    Some(record) if is_settling(context, record, &self.settled_revisions) => {
+                        self.deferred.extend([key])
+                    }
                     record => grants.extend(record.map(|record| record.grant.clone())),
                 }
             }

@@ -1,5 +1,7 @@
 //! New routes for admitted flows.
 
+use std::sync::Arc;
+
 use flatwire_control::messages::OperationResult;
 use flatwire_model::{
     EndpointId, FlowClass, FlowSpec, Grant, NS_PER_MS, NodeId, Protection, Refusal, RelayId,
@@ -159,4 +161,57 @@ async fn flows_are_repaired_and_admitted_after_the_largest_site_crashes() {
     };
     cluster.wait_until(250, is_repaired).await;
     expect_grant(cluster.run_operation(INGRESS, open("b")).await);
+}
+
+/// A longer partner needs smaller budgets on the surviving route first. The second step must wait
+/// for the flow's bound, but not for the hold time, which the bulk flow makes long.
+#[tokio::test(start_paused = true)]
+async fn repair_in_two_steps_does_not_wait_for_the_hold_time() {
+    let mut network = create_network(1, 8);
+    // Latency variation gives the detours more age uncertainty than the first routes allow for.
+    for link in network.links.iter_mut().filter(|link| link.relays[1] == INGRESS) {
+        link.latency_ns = 2 * NS_PER_MS;
+    }
+    let mut cluster = Cluster::start(network, 14).await;
+    let spec = FlowSpec { destinations: vec![EndpointId(3)], ..create_spec(FlowClass::Trip) };
+    let bulk = FlowSpec {
+        class: FlowClass::Telemetry,
+        deadline_ns: 1_000 * NS_PER_MS,
+        max_message_bytes: 1_000,
+        burst_messages: 1_000,
+        protection: Protection::None,
+        ..spec.clone()
+    };
+    let trips = (0..40).map(|index| {
+        let deadline_ns = 20 * NS_PER_MS + index * NS_PER_MS / 2;
+        create_open_with_spec(&index.to_string(), FlowSpec { deadline_ns, ..spec.clone() })
+    });
+    let opens = trips.chain([create_open_with_spec("bulk", bulk)]);
+    let results = cluster.run_operations(opens).await;
+    let list_trips = |cluster: &Cluster| -> Vec<Arc<Grant>> {
+        let grants = cluster.relays[&INGRESS].flows.values().map(|(grant, _)| grant.clone());
+        grants.filter(|grant| grant.spec.class == FlowClass::Trip).collect()
+    };
+    let network = cluster.network.clone();
+    let is_repaired = |trip: &Arc<Grant>| {
+        let mut hops = trip.iter_routes().flat_map(|route| route.iter_hops());
+        trip.has_all_routes() && hops.all(|hop| network.get_receiver(hop.direction) != RelayId(2))
+    };
+    cluster.crash_relay(RelayId(2));
+    cluster
+        .wait_until(100, |cluster| list_trips(cluster).iter().all(|trip| trip.version > 1))
+        .await;
+    let incomplete = list_trips(&cluster).into_iter().find(|trip| !is_repaired(trip));
+    let incomplete = incomplete.expect("no repair took two steps");
+    cluster.advance_time(incomplete.bound_ns / NS_PER_MS).await;
+    assert!(list_trips(&cluster).contains(&incomplete));
+    cluster.wait_until(100, |cluster| list_trips(cluster).iter().all(is_repaired)).await;
+    cluster.advance_time(3_000).await;
+    let records = cluster.read_leader_records();
+    assert!(
+        records.iter().map(|record| record.grant.flow).eq(results.into_iter().map(expect_grant))
+    );
+    assert!(
+        records.iter().all(|record| record.iter_booked_routes().eq(record.grant.iter_routes()))
+    );
 }
