@@ -16,3 +16,28 @@ waited for dead relays, was a real defect, but fixing it did not move the figure
 
 One trip in that run still takes 1.8 s: the searches find no room for it until other flows close. Flows
 are moved to make room for a new trip, but not for the second route of an admitted one.
+
+## At 400 relays
+
+One simulated run of a generated grid with three planes and 22,000 flows, in which the busiest relay
+crashes in the storm. Times are virtual, exclude computation and include about 100 ms of detection.
+
+| Class | Restored | Median | Maximum | Over 250 ms |
+|---|---|---|---|---|
+| Trips | about 300 | 159 ms | 492 ms | 7 |
+| Alarms | 5,448 | 192 ms | 511 ms | 771 |
+| Control | 1,572 | 196 ms | 458 ms | 11 |
+| Telemetry | 1,358 | 231 ms | 315 ms | 205 |
+
+A further 24 trips stayed degraded, which the percentiles hide. The first guess was capacity. But on an
+empty ledger their least feasible deadline without that relay is 40.6 to 40.8 ms, against 40 ms, so moving
+other flows would not help.
+
+The slowest trips and alarms were repaired in two steps, and the second waited for the release of the old
+budgets, 200 to 270 ms after the first. The release waits for the link's busy period, but the second step
+only needs the flow's own old messages to be gone. It now follows one bound after the installation. The
+table is from before that change. `Repair::settle_ns` would allow less still; the bound was chosen because
+a new leader can derive it from the ledger.
+
+A repair that needs the capacity of a retired route still waits for its hold time, which was about 9 s in one
+random scenario.

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use flatwire_admission::Outages;
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{LedgerVersion, OperationResult, PlannerReply};
-use flatwire_model::{FlowId, Route};
+use flatwire_model::{AdminState, FlowId, FlowSpec, Refusal, Route};
 
 use installer::Installer;
 use operations::PendingChange;
@@ -49,6 +49,21 @@ pub(crate) struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// Names a home relay of a destination of `spec` that has none in service.
+    fn check_destinations(&self, spec: &FlowSpec) -> Result<(), Refusal> {
+        let network = self.state.get_network();
+        for &destination in &spec.destinations {
+            let homes = &network.get_endpoint(destination).home_relays;
+            let mut relays = homes.iter().map(|&home| network.get_relay(home));
+            if homes.iter().all(|home| self.outages.relays.contains(home))
+                && let Some(relay) = relays.find(|relay| relay.state != AdminState::Removed)
+            {
+                return Err(Refusal::Installation { relay: relay.name.clone() });
+            }
+        }
+        Ok(())
+    }
+
     fn is_in_service(&self, route: &Route) -> bool {
         !self.outages.relays.contains(&route.ingress)
             && route.iter_hops().all(|hop| !self.outages.directions.contains(&hop.direction))
@@ -191,7 +206,10 @@ impl Leader {
                     let grant = placement.into_grant(flow, open.name, open.spec);
                     self.proposals.push_command(Command::Book(Arc::new(grant)));
                 }
-                SearchResult::Refused(open, refusal) => {
+                SearchResult::Refused(open, mut refusal) => {
+                    if matches!(refusal, Refusal::NoRoute { .. }) {
+                        refusal = context.check_destinations(&open.spec).err().unwrap_or(refusal);
+                    }
                     if let Some(open) = self.sequencer.postpone_open(context, open, &refusal)
                         && let Some(open) = self.sequencer.request_moves(context, open, &refusal)
                     {

@@ -88,6 +88,12 @@ impl Sequencer {
             Refusal::NoRoute { .. } | Refusal::Deadline { .. } => {
                 is_unsettled || is_urgent && has_outages
             }
+            // A relay that has been down for longer is not about to finish its start.
+            Refusal::Installation { .. } => {
+                is_unsettled
+                    || is_urgent
+                        && context.now_ns < context.outage_change_ns + MAX_TOTAL_POSTPONEMENT_NS
+            }
             Refusal::Capacity { .. } => is_urgent && is_unsettled || open.has_moved_flows,
             _ => false,
         };

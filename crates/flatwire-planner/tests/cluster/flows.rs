@@ -150,3 +150,16 @@ async fn concurrent_opens_do_not_exceed_the_quota() {
         .assert_converged(results[1..5].iter().cloned().map(expect_grant).chain([replacement]))
         .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn refusal_names_the_crashed_home_relay_and_a_repeat_is_quick() {
+    let mut cluster = start_cluster(15).await;
+    cluster.crash_relay(EGRESS);
+    cluster.advance_time(100).await;
+    for timeout_ms in [2_200, 50] {
+        let token = cluster.submit_operation(INGRESS, create_open("a"));
+        cluster.wait_until(timeout_ms, |cluster| cluster.results.contains_key(&token)).await;
+        let expected = Refusal::Installation { relay: "r5".into() };
+        assert_eq!(cluster.results[&token], OperationResult::Refused(expected));
+    }
+}
