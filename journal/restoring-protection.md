@@ -35,9 +35,10 @@ other flows would not help.
 
 The slowest trips and alarms were repaired in two steps, and the second waited for the release of the old
 budgets, 200 to 270 ms after the first. The release waits for the link's busy period, but the second step
-only needs the flow's own old messages to be gone. It now follows one bound after the installation. The
-table is from before that change. `Repair::settle_ns` would allow less still; the bound was chosen because
-a new leader can derive it from the ledger.
+only needs the flow's own old messages to be gone. A first fix waited one bound after the installation. On a
+lightly loaded ring that was no faster than the release (251 against 245 ms), because the second step then
+went through a staged switch. Now it waits `Repair::settle_ns`, and a route that keeps its links is not
+staged. The table is from before that change.
 
 A repair that needs the capacity of a retired route still waits for its hold time, which was about 9 s in one
 random scenario.

@@ -11,6 +11,7 @@ mod registration;
 mod repair;
 mod search;
 mod sequencer;
+mod settling;
 mod verification;
 
 use std::collections::HashMap;
@@ -222,7 +223,10 @@ impl Leader {
                 SearchResult::Repaired(grant, repair) => {
                     let (flow, version) = (grant.flow, grant.version);
                     tracing::debug!(context.now_ns, grant.name, version, "rerouting the flow");
-                    self.repairs.start_reroute(Reservation { grant, routes: repair.added });
+                    self.repairs.start_reroute(
+                        Reservation { grant, routes: repair.added },
+                        repair.settle_ns,
+                    );
                     self.proposals.push_command(Command::Reroute {
                         flow,
                         version,

@@ -1,12 +1,12 @@
 //! The delivery of one revision of one flow to its relays.
 
 use flatwire_control::messages::OperationResult;
-use flatwire_model::{AdminState, FlowId, NS_PER_S, RelayId};
+use flatwire_model::{AdminState, FlowId, NS_PER_S, RelayId, Route};
 
 use super::outbox::Outbox;
 use super::proposals::Proposals;
 use super::{Context, Requester};
-use crate::ledger::{Command, FlowPhase, FlowRecord, iter_egresses};
+use crate::ledger::{Command, FlowPhase, FlowRecord, has_same_links, iter_egresses};
 
 /// A booked flow is aborted once one of its egresses has answered nothing for this long.
 const SILENCE_TIMEOUT_NS: u64 = 3 * NS_PER_S;
@@ -207,6 +207,20 @@ fn needs_staged_switch(context: &Context, record: &FlowRecord) -> bool {
     let mut pairs = record.iter_booked_routes().map(|route| (route.ingress, route.egress));
     let first_pair = pairs.next();
     record.phase == FlowPhase::Active
-        && record.retired_routes.iter().any(|route| context.is_in_service(route))
+        && record
+            .retired_routes
+            .iter()
+            .any(|route| context.is_in_service(route) && !keeps_links(context, record, route))
         && pairs.any(|pair| Some(pair) != first_pair)
+}
+
+/// Returns whether each leg to which `retired` can have belonged still has a route on its links.
+fn keeps_links(context: &Context, record: &FlowRecord, retired: &Route) -> bool {
+    let network = context.state.get_network();
+    let legs = record.grant.legs.iter();
+    let mut legs = legs
+        .filter(|leg| network.get_endpoint(leg.destination).home_relays.contains(&retired.egress))
+        .peekable();
+    legs.peek().is_some()
+        && legs.all(|leg| leg.routes.iter().any(|route| has_same_links(route, retired)))
 }

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_admission::{Outages, needs_repair};
-use flatwire_model::{FlowClass, FlowId, Grant, Hop, NS_PER_MS};
+use flatwire_model::{FlowClass, FlowId, Grant, NS_PER_MS};
 
 use super::Context;
+use super::settling::SettlingFlows;
 use crate::ledger::{FlowPhase, FlowRecord, Reservation};
 
 /// The links of a crashed relay are reported one by one, and a route searched meanwhile may use the
@@ -30,10 +31,7 @@ pub(super) struct RepairQueue {
     deferred: FlowSet,
     /// Flows in a search, or with a proposed reroute that adds the given routes.
     in_progress: BTreeMap<FlowId, Option<Reservation>>,
-    /// When the last message that was sent before a flow's revision reaches its bound.
-    settling_timers: BTreeSet<(u64, FlowId, u32)>,
-    /// The expired `settling_timers`, until the flow's next confirmation.
-    settled_revisions: BTreeMap<FlowId, u32>,
+    settling: SettlingFlows,
     /// The outages of the running job.
     searched_outages: Arc<Outages>,
     scanned_outages: Arc<Outages>,
@@ -47,24 +45,6 @@ pub(super) struct RepairQueue {
 fn is_degraded(context: &Context, record: &FlowRecord) -> bool {
     record.phase == FlowPhase::Active
         && needs_repair(context.state.get_committed_network(), context.outages, &record.grant)
-}
-
-/// Returns whether a route's budgets were changed in preparation for a longer partner, and the route
-/// with the old budgets is still booked.
-fn has_changed_budgets(context: &Context, record: &FlowRecord) -> bool {
-    let to_direction = |hop: &Hop| hop.direction;
-    let mut live_routes = record.retired_routes.iter().filter(|route| context.is_in_service(route));
-    live_routes.any(|retired| {
-        record.grant.iter_routes().any(|route| {
-            route.iter_hops().map(to_direction).eq(retired.iter_hops().map(to_direction))
-        })
-    })
-}
-
-/// Returns whether messages with the old budgets may be in flight, so the next repair must wait.
-fn is_settling(context: &Context, record: &FlowRecord, settled: &BTreeMap<FlowId, u32>) -> bool {
-    has_changed_budgets(context, record)
-        && settled.get(&record.grant.flow) != Some(&record.revision)
 }
 
 impl RepairQueue {
@@ -86,35 +66,15 @@ impl RepairQueue {
 
     /// Records that every relay in service has applied the current revision of `flow`.
     pub fn note_installation(&mut self, context: &Context, flow: FlowId) {
-        if let Some(record) = context.state.get_flow(flow)
-            && has_changed_budgets(context, record)
-            && is_degraded(context, record)
-            && record
-                .grant
-                .iter_routes()
-                .all(|route| !context.outages.relays.contains(&route.ingress))
-        {
-            // The planner's clock may run faster than the relay's.
-            let wait_ns = record.grant.bound_ns + record.grant.bound_ns.div_ceil(1_000);
-            self.settling_timers.insert((context.now_ns + wait_ns, flow, record.revision));
+        let record = context.state.get_flow(flow);
+        if let Some(record) = record.filter(|record| !record.retired_routes.is_empty()) {
+            self.settling.start_timer(context, record);
         }
     }
 
     pub fn note_confirmation(&mut self, context: &Context, flow: FlowId) {
-        self.settled_revisions.remove(&flow);
+        self.settling.remove_flow(flow);
         self.check_flow(context, flow);
-    }
-
-    fn expire_settling_timers(&mut self, context: &Context) {
-        while self.settling_timers.first().is_some_and(|timer| timer.0 <= context.now_ns)
-            && let Some((_, flow, revision)) = self.settling_timers.pop_first()
-        {
-            let record = context.state.get_flow(flow);
-            if let Some(record) = record.filter(|record| has_changed_budgets(context, record)) {
-                self.settled_revisions.insert(flow, revision);
-                self.check_record(context, record);
-            }
-        }
     }
 
     /// Queues `flow` if it needs new routes.
@@ -129,7 +89,7 @@ impl RepairQueue {
         self.retrying.remove(&key);
         self.deferred.remove(&key);
         if is_degraded(context, record) && !self.in_progress.contains_key(&key.1) {
-            let queue = if is_settling(context, record, &self.settled_revisions) {
+            let queue = if self.settling.is_settling(context, record) {
                 &mut self.deferred
             } else {
                 &mut self.urgent
@@ -140,7 +100,9 @@ impl RepairQueue {
 
     /// Scans all flows if the outages have changed, and starts a round of retries if one is due.
     pub fn update_queue(&mut self, context: &Context) {
-        self.expire_settling_timers(context);
+        while let Some(flow) = self.settling.pop_settled(context.now_ns) {
+            self.check_flow(context, flow);
+        }
         if !Arc::ptr_eq(&self.scanned_outages, context.outages) {
             let latest_ns = *self.first_change_ns.get_or_insert(context.now_ns) + MAX_SCAN_DELAY_NS;
             self.next_scan_ns = Some(latest_ns.min(context.outage_change_ns + QUIET_TIME_NS));
@@ -163,7 +125,7 @@ impl RepairQueue {
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
-        let settling_ns = self.settling_timers.first().map(|timer| timer.0);
+        let settling_ns = self.settling.poll_timeout();
         [self.next_scan_ns, self.find_retry_time(), settling_ns].into_iter().flatten().min()
     }
 
@@ -180,7 +142,7 @@ impl RepairQueue {
                 let record =
                     context.state.get_flow(flow).filter(|record| is_degraded(context, record));
                 match record {
-                    Some(record) if is_settling(context, record, &self.settled_revisions) => {
+                    Some(record) if self.settling.is_settling(context, record) => {
                         self.deferred.extend([key])
                     }
                     record => grants.extend(record.map(|record| record.grant.clone())),
@@ -203,7 +165,8 @@ impl RepairQueue {
         }
     }
 
-    pub fn start_reroute(&mut self, added: Reservation) {
+    pub fn start_reroute(&mut self, added: Reservation, settle_ns: u64) {
+        self.settling.insert_flow(added.grant.flow, added.grant.version + 1, settle_ns);
         // A flow that is moved for another may be queued. It is checked again after the reroute.
         for queue in [&mut self.urgent, &mut self.retrying, &mut self.deferred] {
             queue.remove(&(added.grant.spec.class, added.grant.flow));

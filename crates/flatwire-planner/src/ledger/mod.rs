@@ -23,7 +23,9 @@ pub(crate) use command::{Batch, Command};
 
 pub(crate) use image::LedgerImage;
 use network_update::NetworkUpdate;
-pub(crate) use record::{FlowKey, Reservation, create_flow_key, iter_egresses, iter_source_relays};
+pub(crate) use record::{
+    FlowKey, Reservation, create_flow_key, has_same_links, iter_egresses, iter_source_relays,
+};
 pub use record::{FlowPhase, FlowRecord};
 use tombstones::Tombstones;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use flatwire_control::messages::Instruction;
-use flatwire_model::{EndpointId, Grant, Network, RelayId, Route};
+use flatwire_model::{EndpointId, Grant, Hop, Network, RelayId, Route};
 use serde::{Deserialize, Serialize};
 
 /// The source endpoint and name that identify a flow across its generations.
@@ -96,4 +96,11 @@ pub(crate) fn iter_source_relays(
 /// Iterates over the egresses of `grant`.
 pub(crate) fn iter_egresses(grant: &Grant) -> impl Iterator<Item = RelayId> {
     grant.iter_routes().map(|route| route.egress)
+}
+
+/// Returns whether two routes differ at most in their budgets and spacing.
+pub(crate) fn has_same_links(left: &Route, right: &Route) -> bool {
+    let to_direction = |hop: &Hop| hop.direction;
+    left.ingress == right.ingress
+        && left.iter_hops().map(to_direction).eq(right.iter_hops().map(to_direction))
 }

@@ -164,13 +164,13 @@ async fn flows_are_repaired_and_admitted_after_the_largest_site_crashes() {
 }
 
 /// A longer partner needs smaller budgets on the surviving route first. The second step must wait
-/// for the flow's bound, but not for the hold time, which the bulk flow makes long.
+/// for the 22 ms of added uncertainty, but not for the hold time, which the bulk flow makes long.
 #[tokio::test(start_paused = true)]
 async fn repair_in_two_steps_does_not_wait_for_the_hold_time() {
     let mut network = create_network(1, 8);
     // Latency variation gives the detours more age uncertainty than the first routes allow for.
     for link in network.links.iter_mut().filter(|link| link.relays[1] == INGRESS) {
-        link.latency_ns = 2 * NS_PER_MS;
+        link.latency_ns = 12 * NS_PER_MS;
     }
     let mut cluster = Cluster::start(network, 14).await;
     let spec = FlowSpec { destinations: vec![EndpointId(3)], ..create_spec(FlowClass::Trip) };
@@ -183,7 +183,7 @@ async fn repair_in_two_steps_does_not_wait_for_the_hold_time() {
         ..spec.clone()
     };
     let trips = (0..40).map(|index| {
-        let deadline_ns = 20 * NS_PER_MS + index * NS_PER_MS / 2;
+        let deadline_ns = 60 * NS_PER_MS + index * NS_PER_MS / 2;
         create_open_with_spec(&index.to_string(), FlowSpec { deadline_ns, ..spec.clone() })
     });
     let opens = trips.chain([create_open_with_spec("bulk", bulk)]);
@@ -203,7 +203,7 @@ async fn repair_in_two_steps_does_not_wait_for_the_hold_time() {
         .await;
     let incomplete = list_trips(&cluster).into_iter().find(|trip| !is_repaired(trip));
     let incomplete = incomplete.expect("no repair took two steps");
-    cluster.advance_time(incomplete.bound_ns / NS_PER_MS).await;
+    cluster.advance_time(20).await;
     assert!(list_trips(&cluster).contains(&incomplete));
     cluster.wait_until(100, |cluster| list_trips(cluster).iter().all(is_repaired)).await;
     cluster.advance_time(3_000).await;
