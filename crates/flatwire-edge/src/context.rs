@@ -28,6 +28,8 @@ pub(crate) struct Context {
     pub down_links: Arc<[flatwire_model::LinkId]>,
     /// The relays that have restarted and cannot deliver yet, in increasing order.
     pub starting_relays: Arc<[RelayId]>,
+    /// Cached; `None` after a change of `down_links` or `network`.
+    pub is_planner_reachable: Option<bool>,
     pub keys: MessageKeys,
     pub counters: EdgeCounters,
     pub outputs: VecDeque<EdgeOutput>,
@@ -72,6 +74,25 @@ impl Context {
 
     pub fn is_starting(&self, relay: RelayId) -> bool {
         self.starting_relays.binary_search(&relay).is_ok()
+    }
+
+    /// Returns whether links in service lead to the relay of some planner.
+    pub fn can_reach_planner(&mut self) -> bool {
+        let network = &self.network;
+        let is_reachable = self.is_planner_reachable.unwrap_or_else(|| {
+            let iter_neighbors = |&relay: &RelayId| {
+                network
+                    .get_relay(relay)
+                    .ports
+                    .iter()
+                    .filter(|&&port| self.is_link_in_service(port))
+                    .map(|&port| network.get_receiver(port))
+            };
+            self.down_links.is_empty()
+                || pathfinding::prelude::bfs_reach(self.relay, iter_neighbors)
+                    .any(|relay| network.planners.iter().any(|planner| planner.relay == relay))
+        });
+        *self.is_planner_reachable.insert(is_reachable)
     }
 
     pub fn is_path_in_service(&self, path: &Path) -> bool {

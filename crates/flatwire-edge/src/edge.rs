@@ -41,6 +41,7 @@ impl Edge {
             is_registered: false,
             down_links: Arc::default(),
             starting_relays: Arc::default(),
+            is_planner_reachable: None,
             keys: Default::default(),
             counters: Default::default(),
             outputs: VecDeque::new(),
@@ -115,6 +116,7 @@ impl Edge {
             EdgeInput::StartingRelays(relays) => self.handle_starting_relays(now_ns, relays),
             EdgeInput::LinkState { down_links } => {
                 context.down_links = down_links;
+                context.is_planner_reachable = None;
                 ingress.report_all_statuses(context, now_ns);
             }
             EdgeInput::PeerMessage { peer, body } => {
@@ -141,6 +143,7 @@ impl Edge {
     /// Adopts a new network description and detaches the endpoints that it no longer homes here.
     pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
         self.context.network = network;
+        self.context.is_planner_reachable = None;
         self.ingress.rebuild_routes(&self.context);
         for (connection, endpoint) in self.connections.clone() {
             if let Err(reason) = self.check_home(endpoint) {

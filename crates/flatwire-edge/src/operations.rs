@@ -55,7 +55,7 @@ impl Operations {
             FlowOperation::List { after } => Ok(Operation::List { source: Some(source), after }),
         };
         if let Err(refusal) = operation.and_then(|operation| {
-            self.submit(context, PendingOperation { client, request, operation })
+            self.submit(context, ingress, PendingOperation { client, request, operation })
         }) {
             context.send_event(
                 client.connection,
@@ -100,7 +100,12 @@ impl Operations {
         context.send_event(client.connection, RelayEvent::Reply { request, reply });
     }
 
-    fn submit(&mut self, context: &mut Context, pending: PendingOperation) -> Result<(), Refusal> {
+    fn submit(
+        &mut self,
+        context: &mut Context,
+        ingress: &Ingress,
+        pending: PendingOperation,
+    ) -> Result<(), Refusal> {
         let count = self.pending_counts.entry(pending.client.endpoint).or_default();
         if *count >= MAX_PENDING_OPERATION_COUNT {
             return Err(Refusal::Overloaded);
@@ -108,10 +113,14 @@ impl Operations {
         *count += 1;
         let token = OperationToken(self.token_count);
         self.token_count += 1;
-        context
-            .outputs
-            .push_back(EdgeOutput::Operation { token, operation: pending.operation.clone() });
+        let operation = pending.operation.clone();
         self.pending.insert(token, pending);
+        if context.can_reach_planner() {
+            context.outputs.push_back(EdgeOutput::Operation { token, operation });
+        } else {
+            // Nothing is submitted, so the client can safely try its other home at once.
+            self.handle_result(context, ingress, token, OperationResult::Pending);
+        }
         Ok(())
     }
 }

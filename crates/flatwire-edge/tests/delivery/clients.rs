@@ -105,6 +105,17 @@ fn open_does_not_wait_for_a_dead_home_that_never_had_a_route() {
 }
 
 #[test]
+fn open_avoids_a_home_that_is_cut_off_from_the_planners() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.set_down_links(&[(0, 1), (0, 2), (0, 3), (0, 4)]);
+    harness.operations.clear();
+    Arc::make_mut(&mut harness.grant).name = "not installed".into();
+    let sender = harness.start_sender();
+    wait_until_open(&mut harness, sender);
+    assert!(matches!(harness.operations[..], [(1, Operation::Open { .. })]));
+}
+
+#[test]
 fn older_sender_stays_fenced_after_the_ingress_restarts() {
     let mut harness = Harness::start(build_single_homed_grant());
     harness.disconnect(SENDER, 0);

@@ -139,6 +139,9 @@ impl Operations {
                     self.send_attempt(context, request)
                 }
                 Some(operation) if operation.was_sent => {
+                    if let Some(home_index) = operation.home_index {
+                        self.preferred_home_index = 1 - home_index;
+                    }
                     self.fail(context, request, OperationError::Pending)
                 }
                 _ => self.fail(context, request, OperationError::Disconnected),

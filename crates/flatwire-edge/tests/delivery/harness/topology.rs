@@ -16,6 +16,7 @@ pub fn build_network() -> Network {
             network.add_link(Link::new([other, relay], NS_PER_MS, 100_000_000)).unwrap();
         }
     }
+    network.add_planner("planner", RelayId(4)).unwrap();
     let endpoints: [(&str, &[u16]); 5] = [
         ("source", &[0]),
         ("dual_source", &[0, 1]),
