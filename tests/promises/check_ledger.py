@@ -173,8 +173,7 @@ def check_admission_delay(events: list[Event]) -> Iterator[str]:
                 yield f"{fault['name']}: {name} had no answer for {delay_s:.1f} s"
 
 
-def check_capacity_leak(events: list[Event]) -> Iterator[str]:
-    measurements = select_events(events, "capacity")
-    for before, after in zip(measurements[:1], measurements[-1:]):
-        if after["flow_count"] < before["flow_count"]:
-            yield f"the empty grid admitted {before} before the faults and {after} after them"
+def check_reservation_leak(events: list[Event]) -> Iterator[str]:
+    for last in select_events(events, "reservations")[-1:]:
+        if last["nonzero"]:
+            yield f"every flow is closed, but these remain: {last['nonzero']}"

@@ -227,5 +227,7 @@ class Cluster:
     def stop_cluster(self) -> None:
         for node in list(self.pidfds):
             self.kill_node(node)
+        for planner in self.planners:
+            self.save_disk(planner)
         self.lab.terminate()
         self.lab.wait()

@@ -24,6 +24,7 @@ SAFETY_CHECKS = [
     check_ledger.check_disjoint_routes,
     check_ledger.check_booked_rate,
     check_ledger.check_minority,
+    check_ledger.check_reservation_leak,
     check_messages.check_duplicates,
     check_messages.check_integrity,
     check_messages.check_order,
@@ -35,7 +36,6 @@ SAFETY_CHECKS = [
 TIMING_CHECKS = [
     check_captures.check_cell_rate,
     check_ledger.check_admission_delay,
-    check_ledger.check_capacity_leak,
     check_messages.check_result_delay,
     check_messages.check_owed_delivery,
     check_messages.check_flow_states,
@@ -47,7 +47,7 @@ def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
     directory = options.output_directory.resolve() / plan_name
     if not options.check_only:
         directory.mkdir(parents=True)
-        record_run(directory, plan_name, options.seed, not options.safety_only)
+        record_run(directory, plan_name, options.seed)
     events = Record(directory).read_events()
     events += check_captures.read_link_events(
         directory, select_events(events, "clock")[0]

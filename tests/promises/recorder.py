@@ -1,20 +1,20 @@
 """Runs one fault plan under load, and records the ledger and the recovery from each fault."""
 
 import itertools
+import re
 import signal
+import subprocess
 import threading
 import time
 from dataclasses import asdict
 from pathlib import Path
+from urllib.request import urlopen
 
 import flatwire
-from cluster import RECOVERY_TIMEOUT_S, Cluster, wait_until_empty
+from cluster import BINARY, RECOVERY_TIMEOUT_S, SUPERVISOR, Cluster, wait_until_empty
 from faults import PLANS, Plan
-from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS, create_spec
+from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS
 from record import get_flow_states, select_events
-
-# Exceeds the time for which a closed flow stays booked.
-HOLD_TIME_S = 10
 
 
 def wait_for_recovery(cluster: Cluster) -> None:
@@ -80,38 +80,65 @@ def record_stalls(cluster: Cluster, stop: threading.Event) -> None:
         start = time.monotonic()
 
 
-def measure_capacity(cluster: Cluster, delay_s: float) -> int:
-    """Close every flow, and return how many identical flows the grid admits after `delay_s`."""
-    clients = [
-        flatwire.Client(
-            name, cluster.summary["endpoints"][name], timeout_s=RECOVERY_TIMEOUT_S
+def record_reservations(cluster: Cluster, url: str) -> dict[str, float]:
+    """Record and return the console's reservation metrics, by series."""
+    with urlopen(f"{url}/metrics") as response:
+        series = re.findall(
+            r"^flatwire_link_reserved_(\S+) (\S+)",
+            response.read().decode(),
+            re.MULTILINE,
         )
-        for name in SENDERS
+    values = {name: float(value) for name, value in series}
+    if values:
+        cluster.record.append_event(
+            "reservations",
+            nonzero={name: value for name, value in values.items() if value},
+        )
+    return values
+
+
+def close_all_flows(cluster: Cluster) -> None:
+    """Close every flow, and record the reservations until none is left or the timeout expires."""
+    command = [
+        *SUPERVISOR,
+        BINARY,
+        "console",
+        "--listen=127.0.0.1:0",
+        "--max-rate-kbps=1000",
+        "--relay",
+        cluster.nodes["c1"]["socket"],
     ]
-
-    def close_flows() -> None:
-        for client in clients:
-            for flow in client.list_flows():
-                client.close_flow(flow.name)
-
-    with clients[0], clients[1]:
-        close_flows()
-        time.sleep(delay_s)
-        flow_count = 0
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    ) as console:
         try:
-            while True:
-                clients[0].open_flow(
-                    f"probe-{flow_count}",
-                    **create_spec(["dual-receiver"], "control", 100, 250),
-                )
-                flow_count += 1
-        except flatwire.RefusedError as error:
-            cluster.record.append_event(
-                "capacity", flow_count=flow_count, reason=str(error)
+            url = next(
+                match[0]
+                for line in console.stdout or []
+                if (match := re.search(r"http://127\.0\.0\.1:\d+", line))
             )
-        record_ledger(cluster, "a2")
-        close_flows()
-    return flow_count
+            wait_until_empty(
+                lambda: (
+                    []
+                    if any(record_reservations(cluster, url).values())
+                    else ["a reservation of the open flows"]
+                )
+            )
+            cluster.record.append_event("cleanup")
+            for name in SENDERS:
+                with flatwire.Client(
+                    name,
+                    cluster.summary["endpoints"][name],
+                    timeout_s=RECOVERY_TIMEOUT_S,
+                ) as client:
+                    for flow in client.list_flows():
+                        client.close_flow(flow.name)
+            for _ in range(RECOVERY_TIMEOUT_S):
+                time.sleep(1)
+                if set(record_reservations(cluster, url).values()) == {0}:
+                    return
+        finally:
+            console.kill()
 
 
 def run_plan(cluster: Cluster, plan: Plan) -> None:
@@ -135,7 +162,7 @@ def run_plan(cluster: Cluster, plan: Plan) -> None:
     wait_until_empty(lambda: record_ledger(cluster, "a2"))
 
 
-def record_run(directory: Path, plan_name: str, seed: int, has_timing: bool) -> None:
+def record_run(directory: Path, plan_name: str, seed: int) -> None:
     create_plan, planner_count = PLANS[plan_name]
     cluster = Cluster(directory, planner_count, seed)
     cluster.record.append_event("clock", unix_time=time.time())
@@ -150,13 +177,8 @@ def record_run(directory: Path, plan_name: str, seed: int, has_timing: bool) -> 
     for poller in pollers:
         poller.start()
     try:
-        capacity = measure_capacity(cluster, 1) if has_timing else 0
         run_plan(cluster, create_plan(cluster))
-        cluster.record.append_event("cleanup")
-        # A link that a stall takes out of service lowers one measurement; a leak lowers all.
-        for _ in range(3 if has_timing else 0):
-            if measure_capacity(cluster, HOLD_TIME_S) >= capacity:
-                break
+        close_all_flows(cluster)
     except (TimeoutError, flatwire.FlatwireError) as error:
         statuses = {
             relay: cluster.query_relay(relay, "status") for relay in cluster.relays
