@@ -36,9 +36,12 @@ pub struct HostArguments {
     /// This host's address in the host list
     #[arg(long, value_name = "ADDRESS")]
     pub host: String,
-    /// The scenario's time 0 as Unix time, equal on all hosts. Flows are opened before it
+    /// The scenario's time 0 as Unix time, equal on all hosts
     #[arg(long, value_name = "SECONDS")]
     pub start_time: u32,
+    /// How long before the start time the initial flows are opened. Every host must be up by then
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    pub open_lead_time: u32,
     /// Receives this host's journal, captures and logs
     #[arg(long, value_name = "DIR")]
     pub output_directory: PathBuf,
@@ -246,6 +249,12 @@ impl<'a> HostRun<'a> {
         progress.set_message("waiting for the other hosts");
         let readiness =
             tokio::time::timeout(get_time_until(deadline_ns), cluster.wait_until_ready()).await;
+        // A flow that is requested before the other hosts are up finds no route.
+        sleep_until(
+            self.agreed_start_ns
+                .saturating_sub(u64::from(self.arguments.open_lead_time) * NS_PER_S),
+        )
+        .await;
         let session = Session::start(cluster, self.create_load_options(cluster), progress)?;
         let opening =
             tokio::time::timeout(get_time_until(deadline_ns), session.wait_for_initial_flows())
