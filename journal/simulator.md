@@ -35,7 +35,7 @@ more hostile model or a larger grid, not from more seeds of the same kind.
 | Up to 31 overlapping failures; 1 of 2,400 | A protected request was granted with one route | A repair removed the failed route between activation and the answer. This stays: once a flow is active, a client may hold its grant, so the planner cannot withdraw it. The answer comes with the state `degraded`. |
 | The 4 ms flows; 1 of 10,000 | A link to a restarted neighbor stayed down until the traffic ended | The handshake waited for a cell with no guaranteed record, and every slot had one. |
 | The final-state check; 3 of 10,000 | An idle flow stayed `degraded` after it moved back to a restarted egress | The ingress had discarded that egress's old key, and only a message made it request a new one. |
-| The same; 1 of 10,000 | Protection took 10 s to return | The second step of a repair waited for the release of the first step's capacity. |
+| The same; 1 of 10,000 | Protection took 10 s to return | No new route fitted until earlier capacity was released, and the hold was the link's 9 s busy period. This stays. |
 
 The 4 ms flows were added because the small grids had missed the repair bug: their fastest flows sent
 every 10 ms or more.
