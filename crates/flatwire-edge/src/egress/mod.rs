@@ -117,7 +117,7 @@ impl Egress {
         context.counters.duplicate_fragment_count += u64::from(is_duplicate);
         context.counters.expired_fragment_count += u64::from(origin_ns + bound_ns <= now_ns);
         if !message.was_forwarded {
-            self.forward_message(context, now_ns, key);
+            self.forward_message(context, now_ns, key, false);
         }
         if is_new {
             self.set_timer(now_ns + bound_ns, Timer::ExpireMessage(key));

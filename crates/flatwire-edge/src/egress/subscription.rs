@@ -64,7 +64,7 @@ impl Egress {
         self.subscriptions.insert(client.endpoint, subscription);
         context.send_event(client.connection, RelayEvent::Subscribed { exclusive_ns });
         for key in self.flows.list_messages(client.endpoint, session) {
-            self.forward_message(context, now_ns, key);
+            self.forward_message(context, now_ns, key, true);
         }
     }
 
@@ -122,6 +122,7 @@ impl Egress {
         context: &mut Context,
         now_ns: u64,
         key: MessageKey,
+        was_stored: bool,
     ) -> Option<()> {
         let (destination, flow, sequence) = key;
         let &mut EgressFlow { ref grant, bound_ns, ref mut messages, .. } =
@@ -132,7 +133,11 @@ impl Egress {
         let (_, message) =
             candidates.next_back().filter(|(found, _)| **found == (destination, sequence))?;
         let Content::Complete(payload) = &message.content else { return None };
-        if message.origin_ns + bound_ns <= now_ns {
+        // Only this relay's clock measured the wait for the receiver. The margin covers a clock
+        // that is up to 1.5% slow.
+        let margin_ns = if was_stored { (now_ns - message.arrival_ns) / 64 } else { 0 };
+        let origin_ns = message.origin_ns.saturating_sub(margin_ns);
+        if origin_ns + bound_ns <= now_ns {
             return None;
         }
         if subscription.announced_flows.insert(flow) {
@@ -148,13 +153,8 @@ impl Egress {
         });
         let predecessor_distance =
             if follows_other_session { 0 } else { message.predecessor_distance };
-        let delivery = Message {
-            flow,
-            sequence,
-            predecessor_distance,
-            origin_ns: message.origin_ns,
-            payload: payload.clone(),
-        };
+        let delivery =
+            Message { flow, sequence, predecessor_distance, origin_ns, payload: payload.clone() };
         context.counters.delivered_message_count += u64::from(!message.was_forwarded);
         (message.is_undelivered, message.was_forwarded) = (false, true);
         context.send_event(connection, RelayEvent::Deliver(delivery));
