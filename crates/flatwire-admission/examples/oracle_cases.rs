@@ -47,6 +47,7 @@ fn print_cases(seed: u64) {
         let case = json!({
             "slot_bytes": schedule.slot_guaranteed_bytes(),
             "blocking_bytes": MAX_BLOCKING_BYTES,
+            "grid_slots": budget::BUDGET_GRID_NS.map(|point_ns| point_ns / slot_ns).to_vec(),
             "flows": flows,
             "is_admitted": is_admitted,
         });

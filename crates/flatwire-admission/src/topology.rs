@@ -121,6 +121,10 @@ impl Topology {
         })
     }
 
+    pub fn get_link_resource(&self, direction: DirectedLinkId) -> Resource {
+        self.edges[direction.to_index()].resources[0]
+    }
+
     pub fn refuse_capacity(&self, direction: DirectedLinkId) -> Refusal {
         Refusal::Capacity { link: self.network.format_direction(direction) }
     }

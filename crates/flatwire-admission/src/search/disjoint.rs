@@ -3,16 +3,19 @@
 //! A search node excludes some resources from each path. If the cheapest paths under these
 //! exclusions share a resource, one of them must do without it, which gives two child nodes. No
 //! solution is lost that way, so trap topologies and shared-risk groups need no special case.
+//! Likewise, any alternative to rejected paths does without one of their links.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use super::paths::{Candidate, PathFinder};
 use crate::topology::Resource;
 
-/// The reason why candidates are not accepted: the path at `path_index` should avoid `resource`.
+/// The exclusions that may lead from rejected candidates to acceptable ones.
+#[derive(Default)]
 pub(crate) struct Rejection {
-    pub path_index: usize,
-    pub resource: Option<Resource>,
+    pub preferred: Option<Branch>,
+    /// Searched only if all preferred branches end without a result.
+    pub fallbacks: Vec<Branch>,
 }
 
 /// The cheapest path can force its partner onto a long detour. If an accepted pair is that
@@ -20,7 +23,19 @@ pub(crate) struct Rejection {
 const REFINEMENT_NODE_COUNT: usize = 4;
 
 /// The exclusion that a child node adds, after the index of the path that it applies to.
-type Branch = (usize, Resource);
+pub(crate) type Branch = (usize, Resource);
+
+/// The excluded resources of each path.
+type Node = Vec<Vec<Resource>>;
+
+fn create_child(node: &[Vec<Resource>], (path_index, resource): Branch) -> Node {
+    let mut child = node.to_vec();
+    child[path_index].push(resource);
+    child[path_index].sort_unstable();
+    // The paths are interchangeable. The more constrained one is searched first.
+    child.sort_unstable_by(|left, right| (right.len(), right).cmp(&(left.len(), left)));
+    child
+}
 
 struct Search<'a, T, F> {
     finder: &'a PathFinder<'a>,
@@ -29,6 +44,8 @@ struct Search<'a, T, F> {
     /// The summed squares of the path costs of `best`.
     best_score: u128,
     is_balanced: bool,
+    queue: VecDeque<Node>,
+    fallback_queue: VecDeque<Node>,
 }
 
 /// Returns the result of `evaluate` for `path_count` (1 or 2) cheap disjoint paths that use no
@@ -39,65 +56,69 @@ pub(crate) fn find_disjoint_paths<T>(
     excluded: &[Resource],
     evaluate: impl FnMut(&[Candidate]) -> Result<T, Rejection>,
 ) -> Option<T> {
-    let mut search =
-        Search { finder, evaluate, best: None, best_score: u128::MAX, is_balanced: false };
-    let mut queue = VecDeque::from([vec![excluded.to_vec(); path_count]]);
+    let mut search = Search {
+        finder,
+        evaluate,
+        best: None,
+        best_score: u128::MAX,
+        is_balanced: false,
+        queue: VecDeque::from([vec![excluded.to_vec(); path_count]]),
+        fallback_queue: VecDeque::new(),
+    };
     let mut visited = BTreeSet::new();
     let mut refinement_count = 0;
-    while let Some(node) = queue.pop_front().filter(|_| !finder.has_reached_work_limit()) {
-        let branches = search.expand_node(&node);
+    while let Some(node) = search.pop_node().filter(|_| !finder.has_reached_work_limit()) {
+        if visited.contains(&node) {
+            continue;
+        }
+        search.expand_node(&node);
         refinement_count += usize::from(search.best.is_some());
         if search.is_balanced || refinement_count > REFINEMENT_NODE_COUNT {
             break;
         }
-        for (path_index, resource) in branches {
-            let mut child = node.clone();
-            child[path_index].push(resource);
-            child[path_index].sort_unstable();
-            // The paths are interchangeable. The more constrained one is searched first.
-            child.sort_unstable_by(|left, right| (right.len(), right).cmp(&(left.len(), left)));
-            if visited.insert(child.clone()) {
-                queue.push_back(child);
-            }
-        }
+        visited.insert(node);
     }
     search.best
 }
 
 impl<T, F: FnMut(&[Candidate]) -> Result<T, Rejection>> Search<'_, T, F> {
-    fn expand_node(&mut self, node: &[Vec<Resource>]) -> Vec<Branch> {
-        let Some(first) = self.finder.find_path(&node[0], &[]) else { return Vec::new() };
-        let Some(second_excluded) = node.get(1) else {
-            return Vec::from_iter(self.offer_paths(&[first]));
-        };
+    fn pop_node(&mut self) -> Option<Node> {
+        (self.queue.pop_front())
+            .or_else(|| self.fallback_queue.pop_front().filter(|_| self.best.is_none()))
+    }
+
+    fn expand_node(&mut self, node: &[Vec<Resource>]) {
+        let Some(first) = self.finder.find_path(&node[0], &[]) else { return };
+        let Some(second_excluded) = node.get(1) else { return self.offer_paths(node, &[first]) };
         let first_resources = self.finder.list_resources(&first);
-        let mut branch = None;
         // The detour around the first path may be too slow. The unconstrained second path then
         // shows which resource the first path has to give up.
         for avoided in [&first_resources[..], &[]] {
             let Some(second) = self.finder.find_path(second_excluded, avoided) else { continue };
             let mut resources = self.finder.list_resources(&second).into_iter();
             if let Some(shared) = resources.find(|resource| first_resources.contains(resource)) {
-                return vec![(0, shared), (1, shared)];
+                return self.queue.extend([0, 1].map(|index| create_child(node, (index, shared))));
             }
-            branch = self.offer_paths(&[first.clone(), second]);
+            self.offer_paths(node, &[first.clone(), second]);
             if self.is_balanced {
                 break;
             }
         }
-        Vec::from_iter(branch)
     }
 
-    /// Evaluates `paths` if they beat the best so far. Returns the branch that a rejection asks for.
-    fn offer_paths(&mut self, paths: &[Candidate]) -> Option<Branch> {
+    /// Evaluates `paths` if they beat the best so far, and queues the branches of a rejection.
+    fn offer_paths(&mut self, node: &[Vec<Resource>], paths: &[Candidate]) {
         let score = paths.iter().map(|path| u128::from(path.cost).pow(2)).sum();
         if score < self.best_score {
             match (self.evaluate)(paths) {
                 Ok(result) => (self.best, self.best_score) = (Some(result), score),
-                Err(rejection) => return Some((rejection.path_index, rejection.resource?)),
+                Err(Rejection { preferred, fallbacks }) => {
+                    let to_child = |branch| create_child(node, branch);
+                    self.queue.extend(preferred.map(to_child));
+                    return self.fallback_queue.extend(fallbacks.into_iter().map(to_child));
+                }
             }
             self.is_balanced = paths[paths.len() - 1].cost * 2 <= paths[0].cost * 3;
         }
-        None
     }
 }

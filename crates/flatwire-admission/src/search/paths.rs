@@ -1,6 +1,6 @@
 //! A* search for one path between the home relays of two endpoints.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
@@ -72,6 +72,8 @@ pub(crate) struct PathFinder<'a> {
     burst_bytes: u64,
     bytes_per_second: u64,
     work_count: Cell<usize>,
+    /// The results of [`Self::weigh_link`], which all A* runs of one search share.
+    link_weights: Vec<OnceCell<Option<(u64, u64)>>>,
 }
 
 impl<'a> PathFinder<'a> {
@@ -86,6 +88,7 @@ impl<'a> PathFinder<'a> {
             burst_bytes: demand.record_bytes * traffic.count_records(0),
             bytes_per_second: demand.compute_bytes_per_second(),
             work_count: Cell::new(0),
+            link_weights: vec![OnceCell::new(); view.topology.edges.len()],
         }
     }
 
@@ -205,7 +208,8 @@ impl<'a> PathFinder<'a> {
                 if !frontier.labels[receiver.to_index()].is_settled
                     && let Some(penalty) =
                         sum_access_cost(access, self.iter_hop_resources(direction))
-                    && let Some((link_cost, delay_ns)) = self.weigh_link(direction)
+                    && let Some((link_cost, delay_ns)) = *self.link_weights[direction.to_index()]
+                        .get_or_init(|| self.weigh_link(direction))
                 {
                     let cost = label.cost + link_cost + hop_cost + penalty;
                     frontier.relax_label(

@@ -5,7 +5,7 @@ use flatwire_model::{NS_PER_US, Refusal};
 
 use super::disjoint::Rejection;
 use super::paths::{Candidate, Metric};
-use super::routes::RouteRequest;
+use super::routes::{RouteRequest, list_link_branches};
 use super::view::View;
 use crate::demand::Traffic;
 
@@ -58,11 +58,20 @@ impl RouteRequest {
 
     /// Finds paths whose least bound is below `limit_ns`, and returns them with that bound.
     fn find_faster_paths(&self, view: &View, limit_ns: u64) -> Option<(Vec<Candidate>, u64)> {
-        self.with_bound(limit_ns).search_paths(view, Metric::Delay, |paths| {
-            match self.compute_least_bound_ns(view, paths) {
-                Some(bound_ns) if bound_ns < limit_ns => Ok((paths.to_vec(), bound_ns)),
-                _ => Err(Rejection { path_index: 0, resource: None }),
+        let request = self.with_bound((limit_ns - NS_PER_US).max(self.traffic.bound_ns));
+        let target_ns = request.traffic.bound_ns;
+        request.search_paths(view, Metric::Delay, |paths| {
+            let slow_index = request.iter_problems(view, paths).position(|problem| {
+                problem.compute_least_bound_ns().is_none_or(|bound_ns| bound_ns > target_ns)
+            });
+            if let Some(index) = slow_index {
+                return Err(Rejection {
+                    preferred: None,
+                    fallbacks: list_link_branches(view, paths, index),
+                });
             }
+            let bound_ns = self.compute_least_bound_ns(view, paths).filter(|&ns| ns < limit_ns);
+            Ok((paths.to_vec(), bound_ns.ok_or_else(Rejection::default)?))
         })
     }
 

@@ -3,7 +3,7 @@
 use flatwire_model::{EndpointId, FlowClass, FlowSpec, Protection, Route};
 
 use super::budgets::{BudgetProblem, FittedPath};
-use super::disjoint::{Rejection, find_disjoint_paths};
+use super::disjoint::{Branch, Rejection, find_disjoint_paths};
 use super::paths::{Candidate, Metric, PathFinder, Terminals};
 use super::view::View;
 use crate::bound::{compute_delay_limit_ns, compute_route_uncertainty_ns};
@@ -137,15 +137,40 @@ impl RouteRequest {
             let Candidate { ingress, egress, uncertainty_ns, .. } = paths[path_index];
             let is_allowed = uncertainty_ns <= self.max_uncertainty_ns;
             let Some(FittedPath { path, price }) = problem.fit_path().filter(|_| is_allowed) else {
-                let resource = (problem.find_bottleneck())
-                    .map(|(_, direction)| view.topology.edges[direction.to_index()].resources[0]);
-                return Err(Rejection { path_index, resource });
+                return Err(create_rejection(&problem, paths, path_index));
             };
             priced.routes.push(Route { ingress, egress, paths: vec![path] });
             priced.price += price;
         }
         Ok(priced)
     }
+}
+
+/// Prefers to exclude the bottleneck of the path at `path_index`, whose `problem` has no solution.
+fn create_rejection(problem: &BudgetProblem, paths: &[Candidate], path_index: usize) -> Rejection {
+    let topology = problem.view.topology;
+    Rejection {
+        preferred: (problem.find_bottleneck())
+            .map(|(_, direction)| (path_index, topology.get_link_resource(direction))),
+        fallbacks: list_link_branches(problem.view, paths, path_index),
+    }
+}
+
+/// Lists one exclusion for each link that adds to the delay of the path at `slow_index`: its own
+/// links, and those of a partner whose larger age uncertainty it is charged.
+pub(super) fn list_link_branches(
+    view: &View,
+    paths: &[Candidate],
+    slow_index: usize,
+) -> Vec<Branch> {
+    let mut branches = Vec::new();
+    for (index, path) in paths.iter().enumerate() {
+        if index == slow_index || path.uncertainty_ns > paths[slow_index].uncertainty_ns {
+            let resources = path.directions.iter().map(|&id| view.topology.get_link_resource(id));
+            branches.extend(resources.map(|resource| (index, resource)));
+        }
+    }
+    branches
 }
 
 /// Returns the metric that values time as `routes` do, if one of their links is congested. A

@@ -105,11 +105,9 @@ fn find_least_bound_ns(network: &Network, spec: &FlowSpec, routes: &[Route]) -> 
     pairs.filter(|&[a, b]| risks[a].is_disjoint(&risks[b])).filter_map(compute_bound_ns).min()
 }
 
-/// The search charges each path its own age uncertainty, whereas the bound charges the larger of
-/// the pair. The least deadline can therefore be missed by the uncertainty of a few hops.
 #[test]
 fn search_agrees_on_existence_and_least_deadline() {
-    let (mut feasible_count, mut infeasible_count, mut inexact_count) = (0, 0, 0);
+    let (mut feasible_count, mut infeasible_count) = (0, 0);
     for seed in 0..1_000 {
         let (network, mut spec) = draw_network(&mut ChaCha8Rng::seed_from_u64(seed));
         spec.max_message_bytes = 20;
@@ -130,9 +128,8 @@ fn search_agrees_on_existence_and_least_deadline() {
             let Err(Refusal::Deadline { least_feasible_ns }) = admit(1) else {
                 panic!("seed {seed}")
             };
-            assert!((least_ns..least_ns + NS_PER_MS).contains(&least_feasible_ns), "seed {seed}");
-            inexact_count += usize::from(least_feasible_ns >= least_ns + NS_PER_US);
-            for deadline_ns in [least_feasible_ns, NS_PER_S] {
+            assert_eq!(least_feasible_ns, least_ns.next_multiple_of(NS_PER_US), "seed {seed}");
+            for deadline_ns in [least_ns, least_feasible_ns, NS_PER_S] {
                 let grant =
                     admit(deadline_ns).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
                 let [first, second] =
@@ -144,6 +141,5 @@ fn search_agrees_on_existence_and_least_deadline() {
         }
         assert_eq!(find_best_protection(&create_ledger(&network), &spec), best_protection);
     }
-    assert!(inexact_count * 20 < feasible_count, "{inexact_count} of {feasible_count}");
     assert!(feasible_count > 500 && infeasible_count > 500, "{feasible_count} {infeasible_count}");
 }
