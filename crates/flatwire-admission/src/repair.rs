@@ -18,6 +18,9 @@ pub struct Repair {
     pub legs: Vec<Leg>,
     pub added: Vec<Route>,
     pub removed: Vec<Route>,
+    /// Least time from this repair's installation at the ingress to the flow's next repair. It is
+    /// nonzero if budgets were cut, since messages under the old budgets are that much slower.
+    pub settle_ns: u64,
 }
 
 /// The routes of one leg, judged against the outages and the operator's intent.
@@ -88,9 +91,8 @@ pub fn needs_repair(network: &Network, outages: &Outages, grant: &Grant) -> bool
 }
 
 /// Finds replacement routes for as many legs of `grant` as the ledger has room for. Returns `None`
-/// if nothing can be improved. The result may be partial, or only reduce the budgets of the live
-/// routes for a much longer partner, so [`needs_repair`] can remain true. In that case, let one bound
-/// elapse after its installation before the next repair: messages under the old budgets are slower.
+/// if nothing can be improved. The result may be partial, or only prepare
+/// the live routes for a much longer partner, so [`needs_repair`] can remain true.
 pub fn find_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<Repair> {
     let spec = &grant.spec;
     let mut view = View::new(ledger, outages, Share::Whole);
@@ -104,7 +106,9 @@ pub fn find_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<
         view.add_routes(spec, &repair.added[viewed_count..]);
         viewed_count = repair.added.len();
         let request = RouteRequest::new(&view, spec, leg.destination);
-        let Some((kept, added)) = find_replacements(&view, request, old_leg, &health) else {
+        let Some((kept, added)) =
+            find_replacements(&view, request, old_leg, &health, &mut repair.settle_ns)
+        else {
             continue;
         };
         // A failed route without a replacement is dropped too. It may overlap the new route, and
@@ -133,6 +137,7 @@ fn find_replacements<'a>(
     mut request: RouteRequest,
     leg: &'a Leg,
     health: &LegHealth<'a>,
+    settle_ns: &mut u64,
 ) -> Option<(Vec<&'a Route>, Vec<Route>)> {
     for route in &health.live {
         request.allow_for_route(view, route);
@@ -150,6 +155,7 @@ fn find_replacements<'a>(
     let Some(tightened) = unlimited.refit_routes(view, health.live.iter().copied()) else {
         return find_new_routes(view, &request, health);
     };
+    *settle_ns = (uncertainty_ns - request.max_uncertainty_ns).max(*settle_ns);
     Some((leg.routes.iter().filter(|route| !health.live.contains(route)).collect(), tightened))
 }
 

@@ -99,6 +99,7 @@ fn survivor_is_tightened_before_a_partner_that_overstates_ages() {
     let mut grant = admit_flow(&mut ledger, &create_spec(0, 1, Protection::Full)).unwrap();
     let first = apply_repair(&mut ledger, &[2], &mut grant).unwrap();
     assert_eq!(list_paths(&network, first.added.iter().chain(&first.removed)), [[0, 3, 1]; 2]);
+    assert!(first.settle_ns > 8 * NS_PER_MS);
     let sum_budgets_ns =
         |route: &Route| route.iter_hops().map(|hop| hop.budget.to_ns()).sum::<u64>();
     assert!(sum_budgets_ns(&first.added[0]) + 9 * NS_PER_MS < sum_budgets_ns(&first.removed[0]));
