@@ -42,3 +42,11 @@ staged. The table is from before that change.
 
 A repair that needs the capacity of a retired route still waits for its hold time, which was about 9 s in one
 random scenario.
+
+## A leak in the leader only
+
+After many restarts of home relays, an empty grid admitted 62 equal flows instead of 63. A repair that
+replaces both routes can return one that the flow already has. The leader's speculative ledger booked it
+again, while the replicated ledger saw no change and so never released it. The simulator's leak check
+reads only the replicated ledger. A debug assertion now compares the two whenever no command is pending;
+it failed on the first test that restarted each home relay of a dual-homed flow.

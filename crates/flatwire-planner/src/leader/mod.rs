@@ -157,6 +157,11 @@ impl Leader {
                 }
             }
         }
+        debug_assert!(
+            !self.proposals.is_drained()
+                || self.sequencer.matches_ledger(context.state.get_links()),
+            "the speculative ledger differs from the applied one although no command is pending"
+        );
     }
 
     fn handle_command_result(

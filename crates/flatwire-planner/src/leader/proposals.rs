@@ -60,6 +60,11 @@ impl Proposals {
         self.continuations.push(continuation);
     }
 
+    /// Returns whether every command is applied.
+    pub fn is_drained(&self) -> bool {
+        self.commands.is_empty() && self.in_flight.is_empty()
+    }
+
     pub fn is_backlogged(&self) -> bool {
         self.commands.len() >= MAX_BATCH_COMMAND_COUNT
     }

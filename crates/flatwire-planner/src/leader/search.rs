@@ -9,7 +9,7 @@ use flatwire_admission::{
 use flatwire_model::{FlowSpec, Grant, Refusal};
 
 use crate::executor::Executor;
-use crate::ledger::Reservation;
+use crate::ledger::{Reservation, subtract_routes};
 
 /// More searches per snapshot keep the threads busier, but more of their results conflict.
 const TASKS_PER_THREAD: usize = 4;
@@ -100,7 +100,7 @@ impl MoveTask {
             return results.push(SearchResult::Unmovable(open, refusal));
         };
         let reroutes =
-            moves.into_iter().map(|(grant, repair)| SearchResult::Repaired(grant, repair));
+            moves.into_iter().map(|(grant, repair)| SearchResult::from_repair(grant, repair));
         results.extend(reroutes.filter(|reroute| reroute.book_routes(ledger).is_ok()));
         results.push(SearchResult::Refused(QueuedOpen { has_moved_flows: true, ..open }, refusal));
     }
@@ -114,7 +114,7 @@ impl SearchTask {
                 Err(refusal) => self.create_failure(refusal),
             },
             Self::Repair(grant) => match find_repair(ledger, outages, grant) {
-                Some(repair) => SearchResult::Repaired(grant.clone(), repair),
+                Some(repair) => SearchResult::from_repair(grant.clone(), repair),
                 None => SearchResult::Unrepaired(grant.clone()),
             },
         }
@@ -129,6 +129,16 @@ impl SearchTask {
 }
 
 impl SearchResult {
+    /// A repair can replace a route by an equal one. The applied ledger neither books nor releases
+    /// that route, so the speculative ledger must not book it either.
+    fn from_repair(grant: Arc<Grant>, mut repair: Repair) -> Self {
+        if repair.legs == grant.legs {
+            return Self::Unrepaired(grant);
+        }
+        repair.added = subtract_routes(&repair.legs, &grant.legs).into_iter().cloned().collect();
+        Self::Repaired(grant, repair)
+    }
+
     fn book_routes(&self, ledger: &mut Ledger) -> Result<(), Refusal> {
         match self {
             Self::Placed(open, placement) => {

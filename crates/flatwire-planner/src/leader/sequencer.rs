@@ -205,6 +205,18 @@ impl Sequencer {
         })
     }
 
+    /// Returns whether the speculative ledger has the rates of `applied`, or a job is running.
+    pub fn matches_ledger(&self, applied: &Ledger) -> bool {
+        let Some(mut ledger) = self.ledger.clone() else { return true };
+        for Reservation { grant, routes } in &self.released {
+            ledger.release_routes(&grant.spec, routes);
+        }
+        applied.network().iter_directions().all(|direction| {
+            ledger.get_booked_bytes_per_second(direction)
+                == applied.get_booked_bytes_per_second(direction)
+        })
+    }
+
     pub fn return_ledger(&mut self, ledger: Ledger) {
         self.ledger = Some(ledger);
     }

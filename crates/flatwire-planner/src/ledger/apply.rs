@@ -6,7 +6,7 @@ use std::sync::Arc;
 use flatwire_admission::Purpose;
 use flatwire_model::{FlowId, Grant, Leg, Refusal, RelayId, Route};
 
-use super::record::collect_relays;
+use super::record::{collect_relays, subtract_routes};
 use super::tombstones::Tombstone;
 use super::{
     Batch, Command, FlowPhase, FlowRecord, LedgerState, Registration, Reservation, create_flow_key,
@@ -176,7 +176,7 @@ impl LedgerState {
         let old =
             self.flows.get(&flow).filter(is_current).ok_or(Rejection::Obsolete)?.grant.clone();
         let grant = Arc::new(Grant { version: version + 1, legs: legs.to_vec(), ..(*old).clone() });
-        self.book_committed_routes(&grant, subtract_routes(&grant, &old))?;
+        self.book_committed_routes(&grant, subtract_routes(&grant.legs, &old.legs))?;
 
         let relays = self.list_holders(&grant);
         let record = self.flows.get_mut(&flow).ok_or(Rejection::Obsolete)?;
@@ -185,7 +185,7 @@ impl LedgerState {
             self.relay_flows.remove(&(relay, flow));
         }
         self.relay_flows.extend(relays.iter().map(|&relay| (relay, flow)));
-        record.retired_routes.extend(subtract_routes(&old, &grant).into_iter().cloned());
+        record.retired_routes.extend(subtract_routes(&old.legs, &grant.legs).into_iter().cloned());
         record.grant = grant;
         record.start_revision(old_relays.into_iter().chain(relays));
         Ok(())
@@ -225,15 +225,4 @@ impl LedgerState {
         self.registrations.insert(relay, Registration { boot_id, incarnation });
         Ok(())
     }
-}
-
-/// Returns the multiset difference of the routes of two grants. Two legs can have equal routes.
-fn subtract_routes<'a>(minuend: &'a Grant, subtrahend: &Grant) -> Vec<&'a Route> {
-    let mut routes: Vec<_> = minuend.iter_routes().collect();
-    for route in subtrahend.iter_routes() {
-        if let Some(index) = routes.iter().position(|candidate| *candidate == route) {
-            routes.remove(index);
-        }
-    }
-    routes
 }

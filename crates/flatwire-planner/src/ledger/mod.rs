@@ -25,6 +25,7 @@ pub(crate) use image::LedgerImage;
 use network_update::NetworkUpdate;
 pub(crate) use record::{
     FlowKey, Reservation, create_flow_key, has_same_links, iter_egresses, iter_source_relays,
+    subtract_routes,
 };
 pub use record::{FlowPhase, FlowRecord};
 use tombstones::Tombstones;

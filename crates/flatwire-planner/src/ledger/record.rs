@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use flatwire_control::messages::Instruction;
-use flatwire_model::{EndpointId, Grant, Hop, Network, RelayId, Route};
+use flatwire_model::{EndpointId, Grant, Hop, Leg, Network, RelayId, Route};
 use serde::{Deserialize, Serialize};
 
 /// The source endpoint and name that identify a flow across its generations.
@@ -103,4 +103,15 @@ pub(crate) fn has_same_links(left: &Route, right: &Route) -> bool {
     let to_direction = |hop: &Hop| hop.direction;
     left.ingress == right.ingress
         && left.iter_hops().map(to_direction).eq(right.iter_hops().map(to_direction))
+}
+
+/// Returns the multiset difference of the routes of two versions of a flow. Two legs can have equal routes.
+pub(crate) fn subtract_routes<'a>(minuend: &'a [Leg], subtrahend: &[Leg]) -> Vec<&'a Route> {
+    let mut routes: Vec<_> = minuend.iter().flat_map(|leg| &leg.routes).collect();
+    for route in subtrahend.iter().flat_map(|leg| &leg.routes) {
+        if let Some(index) = routes.iter().position(|candidate| *candidate == route) {
+            routes.remove(index);
+        }
+    }
+    routes
 }

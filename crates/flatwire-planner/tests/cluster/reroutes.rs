@@ -215,3 +215,35 @@ async fn repair_in_two_steps_does_not_wait_for_the_hold_time() {
         records.iter().all(|record| record.iter_booked_routes().eq(record.grant.iter_routes()))
     );
 }
+
+/// A new pair of routes can contain one that the flow already has. The leader's debug assertion
+/// fails if that route is booked twice in its speculative ledger.
+#[tokio::test(start_paused = true)]
+async fn restarts_of_home_relays_leak_no_speculative_booking() {
+    let mut network = create_network(1, 64);
+    let homes = [INGRESS, RelayId(2), RelayId(3), EGRESS];
+    let source = network.add_endpoint("source", &homes[..2]).unwrap();
+    let destinations = vec![network.add_endpoint("destination", &homes[2..]).unwrap()];
+    // Unequal latencies make some repairs refit the budgets of both routes.
+    for link in network.links.iter_mut().step_by(3) {
+        link.latency_ns = 3 * NS_PER_MS;
+    }
+    let mut cluster = Cluster::start(network, 16).await;
+    let spec = FlowSpec { source, destinations, ..create_spec(FlowClass::Trip) };
+    let opens = (15..60).map(|deadline_ms| {
+        let spec = FlowSpec { deadline_ns: deadline_ms * NS_PER_MS, ..spec.clone() };
+        create_open_with_spec(&deadline_ms.to_string(), spec)
+    });
+    cluster.run_operations(opens).await;
+    for relay in homes {
+        cluster.crash_relay(relay);
+        cluster.advance_time(500).await;
+        cluster.start_relay(relay);
+        cluster.advance_time(2_000).await;
+    }
+    let records = cluster.read_leader_records();
+    assert!(records.iter().any(|record| record.grant.version > 4));
+    assert!(
+        records.iter().all(|record| record.iter_booked_routes().eq(record.grant.iter_routes()))
+    );
+}
