@@ -50,3 +50,10 @@ replaces both routes can return one that the flow already has. The leader's spec
 again, while the replicated ledger saw no change and so never released it. The simulator's leak check
 reads only the replicated ledger. A debug assertion now compares the two whenever no command is pending;
 it failed on the first test that restarted each home relay of a dual-homed flow.
+
+## Behind a storm of refusals
+
+With 400 relays on 63 hosts and full links, the leader managed about 1,400 refusals a second, and trip
+restoration had a median of 217 ms but a p99 of 4.4 s. A job of 512 opens then lasts about 370 ms, and
+each step of a repair and each group of 8 retries waits for one. Jobs are now sized to 25 ms from the
+measured cost. That cause is inferred from the code, and the gain is not measured.

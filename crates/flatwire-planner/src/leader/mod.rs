@@ -2,6 +2,7 @@
 //! done from the ledger.
 
 mod installer;
+mod job_size;
 mod operations;
 mod outbox;
 mod progress;
@@ -204,7 +205,7 @@ impl Leader {
 
     /// Proposes the placements and repairs that a search found.
     pub fn handle_search_output(&mut self, context: &Context, output: SearchOutput) {
-        self.sequencer.return_ledger(output.ledger);
+        self.sequencer.return_ledger(context.now_ns, output.ledger);
         for result in output.results {
             match result {
                 SearchResult::Placed(open, placement) => {

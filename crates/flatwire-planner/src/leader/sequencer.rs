@@ -7,14 +7,13 @@ use flatwire_admission::{Ledger, MoveCandidates};
 use flatwire_model::{FlowClass, FlowId, NS_PER_MS, NS_PER_S, Refusal};
 
 use super::Context;
+use super::job_size::{JobSize, MAX_JOB_OPEN_COUNT};
 use super::repair::RepairQueue;
 use super::search::{MoveTask, QueuedOpen, SearchJob, SearchTask};
 use crate::epoch;
 use crate::ledger::{LedgerState, Reservation};
 
-/// Most opens in one job. It bounds the wait of a trip that arrives during one.
-const MAX_JOB_OPEN_COUNT: usize = 512;
-/// Smaller, so that the first new routes, which are those of trips, are proposed early.
+/// Small, so that the first new routes, which are those of trips, are proposed early.
 const MAX_JOB_REPAIR_COUNT: usize = 128;
 /// The number of queued opens at which further trips and alarms are refused.
 const MAX_URGENT_QUEUE_LENGTH: usize = 65_536;
@@ -45,6 +44,7 @@ pub(super) struct Sequencer {
     next_alarm_move_ns: u64,
     move_timer_ns: Option<u64>,
     next_flow: u64,
+    job_size: JobSize,
 }
 
 impl Sequencer {
@@ -59,6 +59,7 @@ impl Sequencer {
             next_alarm_move_ns: 0,
             move_timer_ns: None,
             next_flow: state.get_next_flow().0,
+            job_size: JobSize::new(),
         }
     }
 
@@ -183,7 +184,7 @@ impl Sequencer {
         self.ledger.as_ref()?;
         let grants = repairs.take_grants(context, MAX_JOB_REPAIR_COUNT);
         let mut tasks: Vec<_> = grants.into_iter().map(SearchTask::Repair).collect();
-        let max_task_count = tasks.len() + MAX_JOB_OPEN_COUNT;
+        let max_task_count = tasks.len() + self.job_size.max_open_count;
         // While admitted flows wait for new routes, only new trips compete with them.
         let last_class =
             if repairs.has_urgent_flows() { FlowClass::Trip } else { FlowClass::Other };
@@ -195,6 +196,7 @@ impl Sequencer {
         if tasks.is_empty() && move_task.is_none() && self.released.len() < MAX_JOB_OPEN_COUNT {
             return None;
         }
+        self.job_size.start_job(context.now_ns, tasks.len());
         let released = std::mem::take(&mut self.released);
         Some(SearchJob {
             ledger: self.ledger.take()?,
@@ -217,7 +219,8 @@ impl Sequencer {
         })
     }
 
-    pub fn return_ledger(&mut self, ledger: Ledger) {
+    pub fn return_ledger(&mut self, now_ns: u64, ledger: Ledger) {
+        self.job_size.finish_job(now_ns);
         self.ledger = Some(ledger);
     }
 }
