@@ -20,11 +20,13 @@ const MIN_LAB_CORE_COUNT: usize = 6;
 const OUTAGE_NS: u64 = 400 * NS_PER_MS;
 
 /// A relay whose links can be watched. The discriminant is its identifier.
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Role {
     Ingress = 2,
     ControlCenter = 4,
     Transit = 7,
+    /// A copy of the ingress relay that carries no flow: any leak on it comes from the shared host
+    Idle = 10,
 }
 
 impl Role {
@@ -53,7 +55,6 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
     };
     let mut scenario = generate_scenario(&load_options)?;
     add_detours(&mut scenario.network)?;
-    scenario.loss_rates.resize(scenario.network.links.len(), 0.0);
     let is_at_transit_relay = |endpoint: &EndpointId| {
         scenario.network.get_endpoint(*endpoint).home_relays.contains(&Role::Transit.to_relay())
     };
@@ -66,6 +67,10 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
         (link.min_latency_ns, link.latency_ns) = (0, NS_PER_MS / 10);
     }
 
+    if arguments.watch.contains(&Role::Idle) {
+        add_idle_relay(&mut scenario.network)?;
+    }
+    scenario.loss_rates.resize(scenario.network.links.len(), 0.0);
     let blocks = generate_block_load(
         &mut scenario,
         &load_options,
@@ -73,13 +78,11 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
         arguments.block_s * NS_PER_S,
     );
     scenario.faults = create_outages(&scenario.network, &blocks);
-    let neighbor_pairs = arguments
-        .watch
-        .iter()
-        .map(|role| role.to_relay())
-        .flat_map(|relay| [(relay, relay.0 - 2), (relay, relay.0 + 2)]);
-    let watched_directions = neighbor_pairs
-        .filter_map(|(relay, neighbor)| scenario.network.find_direction(relay, RelayId(neighbor)));
+    let network = &scenario.network;
+    let watched_directions = arguments.watch.iter().flat_map(|role| {
+        let ports = network.get_relay(role.to_relay()).ports.iter();
+        ports.filter(|&&port| !network.get_link(port).shared_risk_groups.is_empty()).take(2)
+    });
     options.captured_directions.extend(watched_directions);
     options.captured_directions.sort_unstable();
     options.captured_directions.dedup();
@@ -123,6 +126,19 @@ fn add_detours(network: &mut Network) -> anyhow::Result<()> {
     {
         link.relays[1].0 ^= 1;
         link.shared_risk_groups = vec![format!("detour-{}", network.links.len())];
+        network.add_link(link)?;
+    }
+    Ok(())
+}
+
+/// Adds a relay with the neighbors and schedules of the ingress relay, but no endpoint or transit.
+fn add_idle_relay(network: &mut Network) -> anyhow::Result<()> {
+    let ingress = network.get_relay(Role::Ingress.to_relay()).clone();
+    let relay = network.add_relay("idle", ingress.site)?;
+    network.relays[relay.to_index()].transit = false;
+    for port in ingress.ports {
+        let mut link = network.get_link(port).clone();
+        link.relays[port.to_side()] = relay;
         network.add_link(link)?;
     }
     Ok(())
