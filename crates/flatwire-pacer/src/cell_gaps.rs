@@ -7,12 +7,12 @@ use flatwire_crypto::generate_seed;
 use flatwire_model::{NS_PER_US, Schedule};
 use flatwire_proto::ReleaseNoise;
 
-/// Exceeds the usual duration of a send call.
-const MIN_GAP_NS: u64 = 30 * NS_PER_US;
-const MIN_GAP_NOISE_NS: u64 = 25 * NS_PER_US;
-const MAX_GAP_NOISE_NS: u64 = 100 * NS_PER_US;
+/// Limits of the shortest gap, which must exceed the duration of a send call. The longest gap is
+/// twice the shortest.
+const MIN_BASE_GAP_NS: u64 = 30 * NS_PER_US;
+const MAX_BASE_GAP_NS: u64 = 90 * NS_PER_US;
 /// Limit of the summed gaps of a slot.
-const MAX_SPREAD_NS: u64 = 400 * NS_PER_US;
+const MAX_SPREAD_NS: u64 = 450 * NS_PER_US;
 
 #[derive(Debug)]
 pub struct CellGaps(ReleaseNoise);
@@ -27,9 +27,10 @@ impl CellGaps {
     pub fn sample_gap_ns(&mut self, schedule: Schedule) -> Option<u64> {
         let gap_count = u64::from(schedule.cells_per_slot) - 1;
         let max_gap_ns = MAX_SPREAD_NS.min(schedule.period_ns() / 4).checked_div(gap_count)?;
-        self.0.range_ns = MAX_GAP_NOISE_NS.min(max_gap_ns.saturating_sub(MIN_GAP_NS));
-        (self.0.range_ns >= MIN_GAP_NOISE_NS)
-            .then(|| MIN_GAP_NS + self.0.sample_delay_ns(schedule.period_ns() / gap_count))
+        let base_gap_ns = MAX_BASE_GAP_NS.min(max_gap_ns / 2);
+        self.0.range_ns = base_gap_ns;
+        (base_gap_ns >= MIN_BASE_GAP_NS)
+            .then(|| base_gap_ns + self.0.sample_delay_ns(schedule.period_ns() / gap_count))
     }
 }
 

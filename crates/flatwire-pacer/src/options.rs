@@ -38,7 +38,7 @@ pub enum WaitStrategy {
 pub struct PacerOptions {
     pub wait_strategy: WaitStrategy,
     /// The CPU to which the thread is pinned. Without it, a host with two or more CPUs gives the
-    /// pacer the highest one that no other pacer uses.
+    /// pacer the one with the fewest interrupts that no other pacer uses.
     pub cpu: Option<usize>,
     /// Omits the thread that takes over while the CPU of the pacer is stalled.
     pub disable_standby: bool,

@@ -5,6 +5,7 @@
 
 pub mod clock;
 pub mod ethernet;
+pub mod interrupts;
 pub mod notifier;
 pub mod supervision;
 pub mod thread;

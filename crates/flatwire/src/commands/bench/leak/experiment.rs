@@ -105,6 +105,8 @@ fn isolate_watched_relays(
         core_count >= isolated_count + MIN_LAB_CORE_COUNT,
         "the benchmark needs {MIN_LAB_CORE_COUNT} cores plus {cores_per_relay} for each --watch role, and has {core_count}"
     );
+    // A relay on a host of its own chooses the core of its pacer by the same rule.
+    flatwire_sys::interrupts::sort_quietest_last(&mut lab_cores);
     let isolated_cores = lab_cores.split_off(core_count - isolated_count);
     set_affinity(&lab_cores)?;
     let wait_strategy = options.wait_strategy.take().unwrap_or(WaitStrategy::Auto);
