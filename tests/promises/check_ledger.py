@@ -177,3 +177,9 @@ def check_reservation_leak(events: list[Event]) -> Iterator[str]:
     for last in select_events(events, "reservations")[-1:]:
         if last["nonzero"]:
             yield f"every flow is closed, but these remain: {last['nonzero']}"
+
+
+def check_capacity_leak(events: list[Event]) -> Iterator[str]:
+    for before, after in pairwise(select_events(events, "capacity")):
+        if after["flow_count"] < before["flow_count"]:
+            yield f"the empty grid admitted {before} before the faults and {after} after them"

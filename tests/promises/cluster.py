@@ -185,6 +185,11 @@ class Cluster:
                 relay, f"ip saddr {'!=' if relay in side else '=='} {{ {addresses} }}"
             )
 
+    def cut_link(self, sender: str, receiver: str) -> None:
+        self.isolate_node(
+            receiver, f"ip saddr {{ {','.join(self.get_addresses(sender))} }}"
+        )
+
     def heal_partition(self) -> None:
         for relay in self.relays:
             self.reconnect_node(relay)

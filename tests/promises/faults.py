@@ -8,7 +8,7 @@ from functools import partial
 from itertools import product
 
 from cluster import Cluster, wait_until_empty
-from grid import RECEIVERS, SENDERS, TRANSIT_RELAYS
+from grid import EDGE_RELAYS, RECEIVERS, SENDERS, TRANSIT_RELAYS
 from record import get_flow_states
 
 ALL_ENDPOINTS = [*SENDERS, *RECEIVERS]
@@ -93,6 +93,18 @@ def plan_transit_faults(cluster: Cluster) -> Plan:
         yield from inject_fault(
             cluster, method, list(cluster.nodes), Fault("grid", has_quorum=False)
         )
+
+
+def plan_link_faults(cluster: Cluster) -> Plan:
+    """Cut one direction of several links at once, so that repairs must replace both routes."""
+    rng = random.Random(cluster.seed)
+    for _ in range(8):
+        links = rng.sample(list(product(EDGE_RELAYS, TRANSIT_RELAYS)), 3)
+        for link in links:
+            cluster.cut_link(*rng.sample(link, 2))
+        yield Fault(f"cut {links}")
+        cluster.heal_partition()
+        yield None
 
 
 def plan_edge_faults(cluster: Cluster) -> Plan:
@@ -271,6 +283,7 @@ def plan_short_faults(cluster: Cluster) -> Plan:
 # Each plan with its planner count.
 PLANS: dict[str, tuple[Callable[[Cluster], Plan], int]] = {
     "transit": (plan_transit_faults, 3),
+    "links": (plan_link_faults, 3),
     "edge": (plan_edge_faults, 3),
     "planners": (plan_planner_faults, 3),
     "five-planners": (plan_planner_faults, 5),

@@ -36,6 +36,7 @@ SAFETY_CHECKS = [
 TIMING_CHECKS = [
     check_captures.check_cell_rate,
     check_ledger.check_admission_delay,
+    check_ledger.check_capacity_leak,
     check_messages.check_result_delay,
     check_messages.check_owed_delivery,
     check_messages.check_flow_states,

@@ -13,7 +13,7 @@ from urllib.request import urlopen
 import flatwire
 from cluster import BINARY, RECOVERY_TIMEOUT_S, SUPERVISOR, Cluster, wait_until_empty
 from faults import PLANS, Plan
-from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS
+from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS, create_spec
 from record import get_flow_states, select_events
 
 
@@ -141,6 +141,29 @@ def close_all_flows(cluster: Cluster) -> None:
             console.kill()
 
 
+def record_capacity(cluster: Cluster) -> None:
+    """Record how many identical flows the empty grid admits, then close them.
+
+    Unlike the metrics, this also shows capacity that only the leader's route search holds.
+    """
+    sockets = cluster.summary["endpoints"]["dual-sender"]
+    spec = create_spec(["dual-receiver"], "control", 100, 250)
+    with flatwire.Client(
+        "dual-sender", sockets, timeout_s=RECOVERY_TIMEOUT_S
+    ) as client:
+        for flow_count in itertools.count():
+            try:
+                client.open_flow(f"probe-{flow_count}", **spec)
+            except flatwire.RefusedError as error:
+                cluster.record.append_event(
+                    "capacity", flow_count=flow_count, reason=str(error)
+                )
+                break
+        record_ledger(cluster, "a2")
+        for index in range(flow_count):
+            client.close_flow(f"probe-{index}")
+
+
 def run_plan(cluster: Cluster, plan: Plan) -> None:
     for name in [*RECEIVERS, *SENDERS]:
         cluster.start_node(name)
@@ -177,8 +200,10 @@ def record_run(directory: Path, plan_name: str, seed: int) -> None:
     for poller in pollers:
         poller.start()
     try:
+        record_capacity(cluster)
         run_plan(cluster, create_plan(cluster))
         close_all_flows(cluster)
+        record_capacity(cluster)
     except (TimeoutError, flatwire.FlatwireError) as error:
         statuses = {
             relay: cluster.query_relay(relay, "status") for relay in cluster.relays

@@ -94,6 +94,7 @@ def create_record() -> dict[str, Event]:
                 "time": time + 0.1,
                 "flows": [create_listed_flow()],
             },
+            f"capacity:{time}": {"flow_count": 20},
             f"reservations:{time}": {"nonzero": {}},
         }
     return record
@@ -129,6 +130,7 @@ PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
     ("booked_rate", "schedule:a1", {"cells_per_second": 39}),
     ("minority", "fault", {"applied": 0}),
     ("admission_delay", "fault", {"has_quorum": True, "time": 27}),
+    ("capacity_leak", "capacity:5", {"flow_count": 19}),
     ("reservation_leak", "reservations:5", {"nonzero": {"ratio": 0.01}}),
     ("duplicates", "delivery:5", {"message": "4"}),
     ("integrity", "delivery:5", {"digest": "b"}),
