@@ -32,6 +32,13 @@ message by 46 ms. With the alternative routes disabled it was never delivered. T
 a counter that both peers follow, because the acknowledgements usually cross the same dead relay.
 Sending everything on two routes would double the control load on the slowest links; it was not built.
 
+Peers first stayed on the alternative for 3 s. Once link state has repaired the cheapest route, the
+alternative is the route that avoids the repaired one, a long detour. In the simulated 400-relay storm
+(`lab generate --relays 400 --duration-s 5`, one seed), the setups requested 0.6 to 0.8 s after the relay
+crash had a p50 of 82 ms and a p90 of 151 ms, against 54 and 64 ms before it. Returning 150 ms after the
+alternative first answers gave 56 and 65 ms. The p99 of the whole storm fell only from 191 to 182 ms: the
+opens during the crash remain, and senders with a dead home relay then waited one bound to start.
+
 ## Link state
 
 A link counts as up until an end says otherwise, so control routes exist before any flooding. Two

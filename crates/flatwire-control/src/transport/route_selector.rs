@@ -1,11 +1,14 @@
 //! Moves the traffic with one peer to another route when acknowledgements stop.
 
-use flatwire_model::NS_PER_S;
+use flatwire_model::{NS_PER_MS, NS_PER_S};
 
 use crate::router::ROUTE_INDICES;
 
-/// After this time the link state reflects a failure, so the cheapest route is used again.
-const ALTERNATIVE_LIFETIME_NS: u64 = 3 * NS_PER_S;
+/// Exceeds the longest retry interval, so that retries to a silent peer cycle through all routes.
+const UNANSWERED_LIFETIME_NS: u64 = 3 * NS_PER_S;
+/// After this time the link state reflects a crash, so the cheapest route avoids it. An alternative
+/// to that route is then only a detour.
+const ANSWERED_LIFETIME_NS: u64 = 150 * NS_PER_MS;
 
 /// The variant is a wrapping counter that both peers advance and the later value of which wins, so
 /// that acknowledgements leave a failed route together with the data.
@@ -24,13 +27,32 @@ impl RouteSelector {
     }
 
     pub fn select_next(&mut self, now_ns: u64) {
-        self.follow_peer(now_ns, self.get_variant(now_ns).wrapping_add(1));
+        let variant = self.get_variant(now_ns).wrapping_add(1);
+        *self = Self { variant, expiry_ns: now_ns + UNANSWERED_LIFETIME_NS };
     }
 
-    /// Adopts `variant` if it is ahead of the current one.
+    /// Takes the `variant` of a received packet, and adopts it if it is ahead of the current one.
     pub fn follow_peer(&mut self, now_ns: u64, variant: u8) {
-        if variant.wrapping_sub(self.get_variant(now_ns)).cast_signed() > 0 {
-            *self = Self { variant, expiry_ns: now_ns + ALTERNATIVE_LIFETIME_NS };
+        let expiry_ns = now_ns + ANSWERED_LIFETIME_NS;
+        match variant.wrapping_sub(self.get_variant(now_ns)).cast_signed() {
+            1.. => *self = Self { variant, expiry_ns },
+            0 => self.expiry_ns = self.expiry_ns.min(expiry_ns),
+            _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_alternative_ends_soon_after_the_peer_answers_on_it() {
+        let mut selector = RouteSelector::default();
+        selector.select_next(0);
+        selector.select_next(2 * NS_PER_S);
+        selector.follow_peer(4 * NS_PER_S, 2);
+        assert_eq!(selector.get_variant(4 * NS_PER_S + ANSWERED_LIFETIME_NS - 1), 2);
+        assert_eq!(selector.get_variant(4 * NS_PER_S + ANSWERED_LIFETIME_NS), 4);
     }
 }
