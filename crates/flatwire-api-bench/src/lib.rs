@@ -142,14 +142,22 @@ async fn measure_local_latency(cluster: &Cluster, device: &Client) -> anyhow::Re
     let options =
         FlowOptions { peak_messages_per_second: 1_000.0, ..create_alarm_options(LOCAL_RECEIVER) };
     let flow = device.open_flow("local", options).await?;
-    let mut latencies_ns = Vec::new();
+    let (mut latencies_ns, mut outcomes) = (Vec::new(), Vec::new());
     for _ in 0..LOCAL_MESSAGE_COUNT {
-        sleep(Duration::from_millis(1)).await;
         let start = Instant::now();
-        let outcomes = flow.send_and_wait(PAYLOAD).await?;
-        ensure!(outcomes == [Outcome::Confirmed], "a local message ended as {outcomes:?}");
-        latencies_ns.extend(receiver.take_latencies_ns(start));
+        outcomes.push(flow.send_tracked(PAYLOAD)?);
+        // Receipts are batched for 100 ms, so the next message waits only for this one's delivery.
+        while latencies_ns.len() < outcomes.len() {
+            ensure!(start.elapsed() < Duration::from_secs(1), "a local message was not delivered");
+            sleep(Duration::from_millis(2)).await;
+            latencies_ns.extend(receiver.take_latencies_ns(start));
+        }
     }
+    let outcomes = try_join_all(outcomes).await?;
+    ensure!(
+        outcomes.iter().all(|outcome| *outcome == [Outcome::Confirmed]),
+        "a local message was not confirmed"
+    );
     Ok(latencies_ns.into_iter().collect())
 }
 
