@@ -72,8 +72,8 @@ pub fn run_benchmark(executable: PathBuf, arguments: Arguments) -> anyhow::Resul
     // A runtime cannot be dropped inside a future.
     let mut device_runtime = None;
     flatwire_lab::run_until_interrupted(async {
-        let cluster =
-            Cluster::start(network::create_scenario()?, ClusterOptions::new(executable)).await?;
+        let options = ClusterOptions { allows_realtime: true, ..ClusterOptions::new(executable) };
+        let cluster = Cluster::start(network::create_scenario()?, options).await?;
         set_affinity(&cluster.get_core_plan().shared_cores)?;
         // Real devices share no processor, so they get one thread for each substation.
         let runtime = device_runtime.insert(

@@ -7,6 +7,7 @@ use flatwire_model::{NS_PER_S, Network, RelayId};
 use flatwire_sys::thread;
 
 use crate::emulator::choose_thread_count;
+use crate::options::ClusterOptions;
 use crate::threads::ThreadGroup;
 use crate::wiring::Wiring;
 
@@ -67,15 +68,15 @@ impl CorePlan {
     pub(crate) fn new(
         network: &Network,
         wiring: &Wiring,
-        has_exclusive_cores: bool,
+        options: &ClusterOptions,
     ) -> io::Result<Self> {
         const MAX_REALTIME_RELAYS_PER_CORE: usize = 3;
         let (cores, relay_count) = (thread::get_affinity()?, wiring.local_relays.len());
         let is_overloaded = is_overloaded(network, &wiring.local_relays, cores.len());
         let allows_realtime =
-            !is_overloaded && relay_count <= MAX_REALTIME_RELAYS_PER_CORE * cores.len();
+            options.allows_realtime && !is_overloaded && relay_count <= MAX_REALTIME_RELAYS_PER_CORE * cores.len();
         let thread_count = choose_thread_count(network, wiring, cores.len());
-        let plan = if has_exclusive_cores {
+        let plan = if options.has_exclusive_cores {
             Self::divide_cores(cores, relay_count, thread_count)
         } else {
             Self::share_cores(cores)

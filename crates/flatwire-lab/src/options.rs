@@ -44,6 +44,10 @@ pub struct ClusterOptions {
     /// turn it on, as should a benchmark. It is off here because concurrent tests would pin their
     /// real-time threads to the same cores.
     pub has_exclusive_cores: bool,
+    /// Whether pacers and emulator threads may have real-time priority, which keeps other load from
+    /// delaying cells. The commands turn it on, as should a benchmark. It is off here because the
+    /// real-time threads of concurrent clusters starve their planners (journal/test-scheduling.md).
+    pub allows_realtime: bool,
     /// Runs after the lab's own settings, so it can pin a relay or set its wait mode.
     pub edit_relay: ConfigEditor<RelayId, RelayConfig>,
     pub edit_planner: ConfigEditor<PlannerId, PlannerConfig>,
@@ -62,6 +66,7 @@ impl ClusterOptions {
             emulates_all_links: false,
             wait_strategy: None,
             has_exclusive_cores: false,
+            allows_realtime: false,
             edit_relay: Arc::new(|_, _| {}),
             edit_planner: Arc::new(|_, _| {}),
         }

@@ -72,6 +72,7 @@ pub struct Report {
 pub async fn run_benchmark(executable: PathBuf, arguments: &Arguments) -> anyhow::Result<Report> {
     let mut options = ClusterOptions::new(executable);
     options.has_exclusive_cores = true;
+    options.allows_realtime = true;
     let search_thread_count = arguments.search_threads;
     options.edit_planner =
         Arc::new(move |_, config| config.search_thread_count = search_thread_count);

@@ -51,7 +51,7 @@ impl Cluster {
         for directory in [&work_directory, &log_directory] {
             std::fs::create_dir_all(directory).with_context(|| directory.display().to_string())?;
         }
-        let core_plan = CorePlan::new(&scenario.network, &wiring, options.has_exclusive_cores)?;
+        let core_plan = CorePlan::new(&scenario.network, &wiring, &options)?;
         let mut cluster = Self {
             deployment: deploy_network(
                 &scenario.network,
@@ -173,7 +173,7 @@ impl Cluster {
                 .as_ref()
                 .map(|namespaces| namespaces.relays[relay_index].clone()),
             cores: cores.clone(),
-            allows_realtime: !self.core_plan.is_overloaded,
+            allows_realtime: self.options.allows_realtime && !self.core_plan.is_overloaded,
         }
     }
 }

@@ -38,7 +38,7 @@ pub struct SchedulingArguments {
     /// The wait_strategy of every pacer [default: insecure_coalesce where relays outnumber cores, else auto]
     #[arg(long, value_name = "MODE", value_parser = parse_wait_strategy)]
     pub wait_strategy: Option<WaitStrategy>,
-    /// Pin no thread, because other labs or real-time programs use the same cores
+    /// Pin no thread and use no real-time priority, because other labs use the same cores
     #[arg(long)]
     pub share_cores: bool,
 }
@@ -53,6 +53,7 @@ impl SchedulingArguments {
         Ok(ClusterOptions {
             wait_strategy: self.wait_strategy,
             has_exclusive_cores: !self.share_cores,
+            allows_realtime: !self.share_cores,
             ..ClusterOptions::new(std::env::current_exe()?)
         })
     }

@@ -82,7 +82,10 @@ impl<'a> Session<'a> {
         let end_ns = start_ns + cluster.get_scenario().manifest.duration_ns();
         self.load.start_replay(start_ns);
         self.wait_until(start_ns, start_ns - CAPTURE_LEAD_NS).await;
-        let probe = TimerProbe::start(&cluster.get_core_plan().all_cores)?;
+        // Concurrent clusters would each put a real-time probe thread on every core.
+        let cores = &cluster.get_core_plan().all_cores;
+        let probe_count = if cluster.get_options().allows_realtime { cores.len() } else { 1 };
+        let probe = TimerProbe::start(&cores[..probe_count])?;
         let captures = cluster.start_captures(capture_directory)?;
         cluster.take_emulator_statistics();
         let (initial_usage, usage_start_ns) = (cluster.read_usage(), read_clock_ns());

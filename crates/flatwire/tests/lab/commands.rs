@@ -101,6 +101,18 @@ impl RunningLab {
         lab
     }
 
+    fn count_realtime_threads(&self) -> usize {
+        /// The index of `rt_priority` among the fields of `stat` that follow the thread name.
+        const PRIORITY_INDEX: usize = 37;
+        let pids = self.node_pids.iter().copied().chain([self.child.id().into()]);
+        pids.flat_map(|pid| std::fs::read_dir(format!("/proc/{pid}/task")).unwrap())
+            .filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("stat")).ok())
+            .filter(|stat| {
+                stat.rsplit_once(") ").unwrap().1.split(' ').nth(PRIORITY_INDEX) != Some("0")
+            })
+            .count()
+    }
+
     /// A zombie, which only awaits its new parent, has no executable and does not count.
     fn count_running_nodes(&self) -> usize {
         self.node_pids
@@ -123,6 +135,7 @@ fn concurrent_labs_leave_no_process_after_sigint_or_sigkill() {
         ["INT", "KILL"].map(|signal| (signal, RunningLab::start(scenario.path(), signal)));
     for (signal, lab) in &mut labs {
         assert_eq!(lab.count_running_nodes(), 9);
+        assert_eq!(lab.count_realtime_threads(), 0, "--share-cores forbids real-time priority");
         let script = format!("kill -{signal} {}", lab.child.id());
         assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
         assert_eq!(lab.child.wait().unwrap().success(), *signal == "INT");

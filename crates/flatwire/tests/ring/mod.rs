@@ -239,7 +239,10 @@ impl Ring {
 }
 
 fn start_daemon(name: &str, config_file: &Path) -> Option<Process> {
-    Some(Process(create_command().args([name, "--config"]).arg(config_file).spawn().unwrap()))
+    let mut command = create_command();
+    // The real-time pacers of concurrent tests would starve the planners and the API.
+    flatwire_sys::supervision::deny_realtime_priority(&mut command);
+    Some(Process(command.args([name, "--config"]).arg(config_file).spawn().unwrap()))
 }
 
 pub async fn connect_client(options: ConnectOptions) -> Client {
