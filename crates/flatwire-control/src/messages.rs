@@ -55,12 +55,15 @@ pub enum Operation {
         spec: FlowSpec,
         /// The latest closed generation of this name that the client knows of.
         closed_flow: Option<FlowId>,
+        /// The client's request epoch, which it increments when it abandons an attempt.
+        epoch: u64,
     },
     Close {
         source: EndpointId,
         name: String,
         /// The generation to close; `None` closes whichever is open.
         flow: Option<FlowId>,
+        epoch: u64,
     },
     /// Lists flows in increasing order of identifier, starting past `after`.
     List { source: Option<EndpointId>, after: Option<FlowId> },
@@ -87,6 +90,11 @@ pub enum OperationResult {
     },
     /// No leader answered within the timeout. The operation may still take effect.
     Pending,
+    /// The source has used the higher request epoch `epoch`, so the operation may be an abandoned
+    /// attempt. A client that still awaits its result repeats it with this value.
+    StaleEpoch {
+        epoch: u64,
+    },
 }
 
 /// The state that a flow must have on one relay.
@@ -156,8 +164,9 @@ pub enum PlannerRequest {
     /// `after`. Answered with [`PlannerReply::Registered`].
     Register { boot_id: u64, after: Option<FlowId> },
     /// Answered at once with [`PlannerReply::Accepted`]; the outcomes follow in
-    /// [`PlannerNotification::Results`], so that a slow operation delays no other.
-    Submit { boot_id: u64, operations: Vec<(OperationToken, Operation)> },
+    /// [`PlannerNotification::Results`], so that a slow operation delays no other. Only the leader
+    /// of `term`, the latest that the relay knows of, accepts it.
+    Submit { boot_id: u64, term: u64, operations: Vec<(OperationToken, Operation)> },
     /// Every link that is out of service, sent by a planner's local relay to leader and follower
     /// alike, one report at a time. Answered with [`PlannerReply::Accepted`].
     LinkState { down_links: Vec<LinkId> },
@@ -180,6 +189,10 @@ pub enum PlannerReply {
     Registered(FlowPage),
     Status(PlannerStatus),
     Operator(Vec<u8>),
+    /// The planner leads in `term`, which is later than that of the [`PlannerRequest::Submit`].
+    StaleTerm {
+        term: u64,
+    },
 }
 
 /// One planner's view of the Raft group and the ledger.

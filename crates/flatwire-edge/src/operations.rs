@@ -46,11 +46,11 @@ impl Operations {
                 };
                 return context.send_event(client.connection, RelayEvent::Reply { request, reply });
             }
-            FlowOperation::Open { name, spec, closed_flow } => check_name(&name)
+            FlowOperation::Open { name, spec, closed_flow, epoch } => check_name(&name)
                 .and_then(|()| check_spec(context, source, &spec))
-                .map(|spec| Operation::Open { name, spec, closed_flow }),
-            FlowOperation::Close { name, flow } => {
-                check_name(&name).map(|()| Operation::Close { source, name, flow })
+                .map(|spec| Operation::Open { name, spec, closed_flow, epoch }),
+            FlowOperation::Close { name, flow, epoch } => {
+                check_name(&name).map(|()| Operation::Close { source, name, flow, epoch })
             }
             FlowOperation::List { after } => Ok(Operation::List { source: Some(source), after }),
         };
@@ -85,6 +85,7 @@ impl Operations {
             (OperationResult::StaleGeneration { closed_flow }, _) => {
                 OperationReply::StaleGeneration { closed_flow }
             }
+            (OperationResult::StaleEpoch { epoch }, _) => OperationReply::StaleEpoch { epoch },
             (OperationResult::Closed { was_open }, _) => OperationReply::Closed { was_open },
             (OperationResult::Listed { grants, has_more }, _) => {
                 let flows =

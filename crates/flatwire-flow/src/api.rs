@@ -107,14 +107,17 @@ pub enum Verdict {
 }
 
 /// An idempotent request about the attached endpoint's outgoing flows.
+///
+/// A client increments its request `epoch` when it abandons an attempt. The ledger ignores requests
+/// below the endpoint's highest epoch, so that attempt cannot take effect after a later one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum FlowOperation {
     /// `closed_flow` is the latest closed generation of `name` that the client knows of.
-    Open { name: String, spec: FlowSpec<String>, closed_flow: Option<FlowId> },
+    Open { name: String, spec: FlowSpec<String>, closed_flow: Option<FlowId>, epoch: u64 },
     /// Looks `name` up among the flows installed on the relay, without a planner.
     Find { name: String },
     /// Closes generation `flow`, or whichever is open.
-    Close { name: String, flow: Option<FlowId> },
+    Close { name: String, flow: Option<FlowId>, epoch: u64 },
     /// Lists one page of flows with identifiers past `after`.
     List { after: Option<FlowId> },
 }
@@ -128,6 +131,10 @@ pub enum OperationReply {
     /// The client repeats `Open` with this `closed_flow`.
     StaleGeneration {
         closed_flow: FlowId,
+    },
+    /// The client repeats `Open` or `Close` with at least this `epoch`.
+    StaleEpoch {
+        epoch: u64,
     },
     NotFound,
     Closed {

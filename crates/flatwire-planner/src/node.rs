@@ -151,7 +151,7 @@ pub fn start_planner(
         executor: executor.clone(),
         gate: gate.clone(),
         files: node_config.map(|config| NodeFiles { config, stored_version: network.version }),
-        refusals: Default::default(),
+        recent_results: Default::default(),
         replica: replica.clone(),
         rpc: rpc.clone(),
         status: Arc::clone(&status),

@@ -113,6 +113,7 @@ impl From<OperationReply> for reply::Kind {
         match reply {
             OperationReply::Granted(info) => Self::Granted((*info).into()),
             OperationReply::Refused(refusal) => Self::Refused(refusal.into()),
+            OperationReply::StaleEpoch { epoch } => Self::StaleEpoch(epoch),
             OperationReply::StaleGeneration { closed_flow } => Self::StaleGeneration(closed_flow.0),
             OperationReply::NotFound => Self::NotFound(Empty {}),
             OperationReply::Closed { was_open } => Self::Closed(was_open),
@@ -132,6 +133,7 @@ impl TryFrom<reply::Kind> for OperationReply {
         Ok(match kind {
             Kind::Granted(info) => Self::Granted(Box::new(info.try_into()?)),
             Kind::Refused(refusal) => Self::Refused(refusal.try_into()?),
+            Kind::StaleEpoch(epoch) => Self::StaleEpoch { epoch },
             Kind::StaleGeneration(flow) => Self::StaleGeneration { closed_flow: FlowId(flow) },
             Kind::NotFound(_) => Self::NotFound,
             Kind::Closed(was_open) => Self::Closed { was_open },

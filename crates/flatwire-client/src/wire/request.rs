@@ -70,14 +70,15 @@ impl From<FlowOperation> for operation::Kind {
     fn from(operation: FlowOperation) -> Self {
         let encode_id = |flow: Option<FlowId>| flow.map(|flow| flow.0);
         match operation {
-            FlowOperation::Open { name, spec, closed_flow } => Self::Open(Open {
+            FlowOperation::Open { name, spec, closed_flow, epoch } => Self::Open(Open {
                 name,
                 spec: Some(spec.into()),
                 closed_flow: encode_id(closed_flow),
+                epoch,
             }),
             FlowOperation::Find { name } => Self::Find(name),
-            FlowOperation::Close { name, flow } => {
-                Self::Close(Close { name, flow: encode_id(flow) })
+            FlowOperation::Close { name, flow, epoch } => {
+                Self::Close(Close { name, flow: encode_id(flow), epoch })
             }
             FlowOperation::List { after } => Self::List(List { after: encode_id(after) }),
         }
@@ -90,11 +91,16 @@ impl TryFrom<operation::Kind> for FlowOperation {
     fn try_from(kind: operation::Kind) -> Result<Self, DecodeError> {
         use operation::Kind;
         Ok(match kind {
-            Kind::Open(Open { name, spec, closed_flow }) => {
-                Self::Open { name, spec: decode_spec(spec)?, closed_flow: closed_flow.map(FlowId) }
-            }
+            Kind::Open(Open { name, spec, closed_flow, epoch }) => Self::Open {
+                name,
+                spec: decode_spec(spec)?,
+                closed_flow: closed_flow.map(FlowId),
+                epoch,
+            },
             Kind::Find(name) => Self::Find { name },
-            Kind::Close(Close { name, flow }) => Self::Close { name, flow: flow.map(FlowId) },
+            Kind::Close(Close { name, flow, epoch }) => {
+                Self::Close { name, flow: flow.map(FlowId), epoch }
+            }
             Kind::List(List { after }) => Self::List { after: after.map(FlowId) },
         })
     }

@@ -129,6 +129,7 @@ impl Agent {
         }
         let sending_flows = list_sending_flows(&batch);
         self.observe_leader(planner, batch.version.term);
+        let is_latest_term = batch.version.term == self.fence.get_minimum().term;
         let instructions = if batch.instructions.is_empty() {
             Some(Vec::new())
         } else {
@@ -146,9 +147,9 @@ impl Agent {
         self.emit_instructions(now_ns, instructions);
         for (token, result) in results {
             match result {
-                // A later submission to another planner may yet be granted.
-                OperationResult::Refused(_)
-                    if self.operations.get_planner(token) != Some(planner) => {}
+                // The submission to the later leader may yet take effect.
+                OperationResult::Refused(_) | OperationResult::Closed { .. } if !is_latest_term => {
+                }
                 _ if !self.operations.remove(token) => {}
                 OperationResult::Granted(flow) => {
                     self.submit_answer(now_ns, Answer::Granted { token, flow }, vec![flow]);

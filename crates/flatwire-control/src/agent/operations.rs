@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_model::{NS_PER_S, PlannerId};
+use flatwire_model::NS_PER_S;
 
 use crate::messages::{MAX_SUBMIT_OPERATION_COUNT, Operation, OperationToken};
 
@@ -14,8 +14,6 @@ pub const OPERATION_TIMEOUT_NS: u64 = 5 * NS_PER_S;
 struct Entry {
     operation: Operation,
     deadline_ns: u64,
-    /// The recipient of the latest submission.
-    planner: Option<PlannerId>,
 }
 
 #[derive(Default)]
@@ -41,7 +39,7 @@ impl Operations {
             return false;
         }
         let deadline_ns = now_ns + OPERATION_TIMEOUT_NS;
-        self.entries.insert(token, Entry { operation, deadline_ns, planner: None });
+        self.entries.insert(token, Entry { operation, deadline_ns });
         self.deadlines.insert((deadline_ns, token));
         self.unsent.insert(token)
     }
@@ -54,21 +52,12 @@ impl Operations {
     }
 
     /// Takes the next batch of unsent operations, in increasing order of token.
-    pub fn take_batch(&mut self, planner: PlannerId) -> Vec<(OperationToken, Operation)> {
+    pub fn take_batch(&mut self) -> Vec<(OperationToken, Operation)> {
         let tokens =
             std::iter::from_fn(|| self.unsent.pop_first()).take(MAX_SUBMIT_OPERATION_COUNT);
         tokens
-            .filter_map(|token| {
-                let entry = self.entries.get_mut(&token)?;
-                entry.planner = Some(planner);
-                Some((token, entry.operation.clone()))
-            })
+            .filter_map(|token| Some((token, self.entries.get(&token)?.operation.clone())))
             .collect()
-    }
-
-    /// Returns the planner to which the operation was last submitted.
-    pub fn get_planner(&self, token: OperationToken) -> Option<PlannerId> {
-        self.entries.get(&token)?.planner
     }
 
     /// Marks those of `tokens` that still have no result as unsent.

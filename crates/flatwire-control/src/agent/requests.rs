@@ -73,10 +73,11 @@ impl Agent {
                     FIRST_REGISTER_TIMEOUT_NS << self.registration.timeout_count.min(3);
                 (request, ControlPriority::Restoration, timeout_ns)
             } else {
-                let operations = self.operations.take_batch(planner);
+                let operations = self.operations.take_batch();
+                let term = self.fence.get_minimum().term;
                 tokens.extend(operations.iter().map(|&(token, _)| token));
                 (
-                    PlannerRequest::Submit { boot_id, operations },
+                    PlannerRequest::Submit { boot_id, term, operations },
                     ControlPriority::Setup,
                     SUBMIT_TIMEOUT_NS,
                 )
@@ -105,6 +106,9 @@ impl Agent {
                 if request.is_registration() && page.batch.is_defined_in(&self.network) =>
             {
                 return self.handle_page(now_ns, planner, page);
+            }
+            Ok(PlannerReply::StaleTerm { term }) if term > self.fence.get_minimum().term => {
+                return self.observe_leader(planner, term);
             }
             Ok(PlannerReply::NotLeader { leader }) => leader,
             Ok(PlannerReply::Unavailable) => Some(planner),

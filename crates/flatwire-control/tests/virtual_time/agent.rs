@@ -203,7 +203,11 @@ fn an_operation_follows_the_leader_and_has_one_result() {
         answer_request(&mut grid, 0, PlannerReply::NotLeader { leader: Some(PlannerId(2)) });
     assert_eq!(answer_request(&mut grid, 2, PlannerReply::Accepted), submit);
     call_relay(&mut grid, 1, RelayRequest::Notify(PlannerNotification::Leader { term: 2 }));
-    assert_eq!(answer_request(&mut grid, 1, PlannerReply::Accepted), submit);
+    let PlannerRequest::Submit { term: 1, operations, .. } = submit else {
+        panic!("expected a submission in term 1, got {submit:?}")
+    };
+    let expected = PlannerRequest::Submit { boot_id, term: 2, operations };
+    assert_eq!(answer_request(&mut grid, 1, PlannerReply::Accepted), expected);
     let refusal = OperationResult::Refused(Refusal::Overloaded);
     send_result(&mut grid, 2, boot_id, InstructionBatch::default(), refusal.clone());
     send_result(&mut grid, 1, boot_id ^ 1, InstructionBatch::default(), refusal);
@@ -211,6 +215,20 @@ fn an_operation_follows_the_leader_and_has_one_result() {
     send_result(&mut grid, 1, boot_id, InstructionBatch::default(), result.clone());
     send_result(&mut grid, 1, boot_id, InstructionBatch::default(), result.clone());
     grid.run_for_ms(6_000);
+    assert_eq!(take_inputs(&mut grid), [EdgeInput::OperationResult { token: TOKEN, result }]);
+}
+
+#[test]
+fn a_refusal_from_an_earlier_term_of_the_same_planner_is_ignored() {
+    let (mut grid, boot_id) = create_registered_grid();
+    submit_operation(&mut grid);
+    answer_request(&mut grid, 0, PlannerReply::StaleTerm { term: 3 });
+    let submit = answer_request(&mut grid, 0, PlannerReply::Accepted);
+    assert!(matches!(submit, PlannerRequest::Submit { term: 3, .. }), "{submit:?}");
+    let result = OperationResult::Refused(Refusal::Overloaded);
+    send_result(&mut grid, 0, boot_id, create_batch(1, 20, vec![]), result.clone());
+    assert_eq!(take_inputs(&mut grid), []);
+    send_result(&mut grid, 0, boot_id, create_batch(3, 30, vec![]), result.clone());
     assert_eq!(take_inputs(&mut grid), [EdgeInput::OperationResult { token: TOKEN, result }]);
 }
 

@@ -56,12 +56,14 @@ impl EndpointCore {
 
     /// Opens a flow, idempotently, and starts a sender session on it.
     pub fn open_flow(&mut self, now_ns: u64, name: String, spec: FlowSpec<String>) -> RequestId {
-        self.submit_operation(now_ns, FlowOperation::Open { name, spec, closed_flow: None }, true)
+        let open = FlowOperation::Open { name, spec, closed_flow: None, epoch: 0 };
+        self.submit_operation(now_ns, open, true)
     }
 
     /// Opens a flow without starting a sender session, so a running sender is not fenced.
     pub fn reserve_flow(&mut self, now_ns: u64, name: String, spec: FlowSpec<String>) -> RequestId {
-        self.submit_operation(now_ns, FlowOperation::Open { name, spec, closed_flow: None }, false)
+        let open = FlowOperation::Open { name, spec, closed_flow: None, epoch: 0 };
+        self.submit_operation(now_ns, open, false)
     }
 
     /// Starts a sender session on a flow that is already open. Needs no planner.
@@ -80,7 +82,7 @@ impl EndpointCore {
         if let Some(flow) = flow {
             self.release_flow(now_ns, flow);
         }
-        self.submit_operation(now_ns, FlowOperation::Close { name, flow }, false)
+        self.submit_operation(now_ns, FlowOperation::Close { name, flow, epoch: 0 }, false)
     }
 
     /// Lists the endpoint's outgoing flows.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use flatwire_model::NS_PER_MS;
+use flatwire_model::{NS_PER_MS, Refusal};
 
 use super::home::Context;
 use super::{EndpointEvent, OperationError};
@@ -20,9 +20,27 @@ struct Operation {
     /// The home that has the outstanding attempt.
     home_index: Option<usize>,
     was_sent: bool,
+    has_abandoned_attempt: bool,
     /// The homes that answered `NotFound`.
     not_found_mask: u8,
     listed_flows: Vec<FlowInfo>,
+}
+
+impl Operation {
+    fn get_epoch_mut(&mut self) -> Option<&mut u64> {
+        match &mut self.operation {
+            FlowOperation::Open { epoch, .. } | FlowOperation::Close { epoch, .. } => Some(epoch),
+            FlowOperation::Find { .. } | FlowOperation::List { .. } => None,
+        }
+    }
+
+    /// Raises `next_epoch` above the epoch of the latest attempt, which may still reach a planner.
+    fn abandon_attempt(&mut self, next_epoch: &mut u64) {
+        if let Some(epoch) = self.get_epoch_mut() {
+            *next_epoch = epoch.saturating_add(1).max(*next_epoch);
+            self.has_abandoned_attempt = true;
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -31,6 +49,8 @@ pub(super) struct Operations {
     /// Deadlines and retry times.
     timeouts: BTreeSet<(u64, RequestId)>,
     request_count: u64,
+    /// The request epoch of the next attempt.
+    epoch: u64,
     /// The home that gets the next attempt if it is attached.
     preferred_home_index: usize,
 }
@@ -51,6 +71,7 @@ impl Operations {
             deadline_ns,
             home_index: None,
             was_sent: false,
+            has_abandoned_attempt: false,
             not_found_mask: 0,
             listed_flows: Vec::new(),
         };
@@ -63,7 +84,9 @@ impl Operations {
     /// Resends the operations that were lost with, or were waiting for, a connection to this home.
     pub fn handle_connection_change(&mut self, context: &mut Context, home_index: usize) {
         for operation in self.operations.values_mut() {
-            operation.home_index.take_if(|index| *index == home_index);
+            if operation.home_index.take_if(|index| *index == home_index).is_some() {
+                operation.abandon_attempt(&mut self.epoch);
+            }
         }
         for request in self.operations.keys().copied().collect::<Vec<_>>() {
             self.send_attempt(context, request);
@@ -90,6 +113,10 @@ impl Operations {
                     .events
                     .push_back(EndpointEvent::Opened { request, result: Ok(info.into()) });
             }
+            // A relay gives this refusal without the ledger, so it does not cancel an earlier attempt.
+            OperationReply::Refused(Refusal::Overloaded) if operation.has_abandoned_attempt => {
+                self.retry_at_other_home(now_ns, home_index, request)
+            }
             OperationReply::Refused(refusal) => {
                 self.fail(context, request, OperationError::Refused(refusal))
             }
@@ -97,6 +124,10 @@ impl Operations {
                 if let FlowOperation::Open { closed_flow, .. } = &mut operation.operation {
                     *closed_flow = Some(latest);
                 }
+                self.send_attempt(context, request);
+            }
+            OperationReply::StaleEpoch { epoch } => {
+                self.epoch = self.epoch.max(epoch);
                 self.send_attempt(context, request);
             }
             OperationReply::NotFound => {
@@ -125,7 +156,10 @@ impl Operations {
                     context.events.push_back(EndpointEvent::Listed { request, result });
                 }
             }
-            OperationReply::Pending => self.retry_at_other_home(now_ns, home_index, request),
+            OperationReply::Pending => {
+                operation.abandon_attempt(&mut self.epoch);
+                self.retry_at_other_home(now_ns, home_index, request);
+            }
         }
         None
     }
@@ -134,12 +168,13 @@ impl Operations {
         while self.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns)
             && let Some((_, request)) = self.timeouts.pop_first()
         {
-            match self.operations.get(&request) {
+            match self.operations.get_mut(&request) {
                 Some(operation) if operation.deadline_ns > now_ns => {
                     self.send_attempt(context, request)
                 }
                 Some(operation) if operation.was_sent => {
                     if let Some(home_index) = operation.home_index {
+                        operation.abandon_attempt(&mut self.epoch);
                         self.preferred_home_index = 1 - home_index;
                     }
                     self.fail(context, request, OperationError::Pending)
@@ -169,6 +204,9 @@ impl Operations {
         {
             operation.home_index = Some(home_index);
             operation.was_sent = true;
+            if let Some(epoch) = operation.get_epoch_mut() {
+                *epoch = self.epoch;
+            }
             let operation = operation.operation.clone();
             context.send_request(home_index, ClientRequest::Operation { request, operation });
         }

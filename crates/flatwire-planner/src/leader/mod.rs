@@ -7,7 +7,7 @@ mod operations;
 mod outbox;
 mod progress;
 mod proposals;
-mod refusals;
+mod recent_results;
 mod registration;
 mod repair;
 mod search;
@@ -29,7 +29,7 @@ pub(crate) use operations::Submission;
 use outbox::Outbox;
 pub(crate) use outbox::{Delivery, OutgoingRequest, Requester};
 use proposals::{Continuation, Proposals};
-pub(crate) use refusals::RecentRefusals;
+pub(crate) use recent_results::RecentResults;
 pub(crate) use registration::PageRequest;
 use repair::RepairQueue;
 use search::SearchResult;
@@ -88,7 +88,7 @@ pub(crate) struct Leader {
     proposals: Proposals,
     /// The names with an open or close in progress. The map is never iterated.
     pending_changes: HashMap<crate::ledger::FlowKey, PendingChange>,
-    refusals: RecentRefusals,
+    recent_results: RecentResults,
     sequencer: Sequencer,
     repairs: RepairQueue,
     installer: Installer,
@@ -102,11 +102,11 @@ pub(crate) struct Leader {
 impl Leader {
     /// Takes over a ledger that holds every entry of earlier leaders. Batches are numbered from
     /// `first_sequence`.
-    pub fn new(context: &Context, first_sequence: u64, refusals: RecentRefusals) -> Self {
+    pub fn new(context: &Context, first_sequence: u64, recent_results: RecentResults) -> Self {
         let mut leader = Self {
             proposals: Proposals::new(context, first_sequence),
             pending_changes: HashMap::new(),
-            refusals,
+            recent_results,
             sequencer: Sequencer::new(context.state),
             repairs: RepairQueue::default(),
             installer: Installer::default(),

@@ -41,12 +41,12 @@ impl Leader {
         is_confirmed: bool,
     ) {
         let requester = submission.requester;
-        if let Some(refusal) = self.refusals.get(&requester) {
-            return self.outbox.queue_result(requester, OperationResult::Refused(refusal), None);
+        if let Some(result) = self.recent_results.get(context, requester) {
+            return self.outbox.queue_result(requester, result, None);
         }
-        let key = match &submission.operation {
-            Operation::Open { name, spec, .. } => (spec.source, name.clone()),
-            Operation::Close { source, name, .. } => (*source, name.clone()),
+        let (key, epoch) = match &submission.operation {
+            Operation::Open { name, spec, epoch, .. } => ((spec.source, name.clone()), *epoch),
+            Operation::Close { source, name, epoch, .. } => ((*source, name.clone()), *epoch),
             &Operation::List { source, after } if is_confirmed => {
                 return self.outbox.queue_result(
                     requester,
@@ -58,6 +58,16 @@ impl Leader {
                 return self.proposals.push_continuation(Continuation::Dispatch(submission));
             }
         };
+        let (source, ledger_epoch) = (key.0, context.state.get_request_epoch(key.0));
+        if epoch < ledger_epoch {
+            let result = OperationResult::StaleEpoch { epoch: ledger_epoch };
+            return self.outbox.queue_result(requester, result, None);
+        }
+        if epoch > ledger_epoch && source.to_index() < context.state.get_network().endpoints.len() {
+            // Once this commits, an abandoned attempt is either in progress or can never start.
+            self.proposals.push_command(Command::AdvanceRequestEpoch { source, epoch });
+            return self.proposals.push_continuation(Continuation::Dispatch(submission));
+        }
         if let Some(PendingChange { deferred, .. }) = self.pending_changes.get_mut(&key) {
             return deferred.extend((deferred.len() < MAX_DEFERRED_COUNT).then_some(submission));
         }
@@ -81,7 +91,8 @@ impl Leader {
                     .push_continuation(Continuation::Dispatch(Submission { requester, operation }));
             }
             (Operation::Close { flow, .. }, _) => {
-                self.outbox.queue_result(
+                self.send_result(
+                    context,
                     requester,
                     OperationResult::Closed { was_open: false },
                     flow,
@@ -185,7 +196,8 @@ impl Leader {
         for requester in self.installer.take_waiters(flow) {
             if let Some(record) = record {
                 let (name, spec) = (record.grant.name.clone(), record.grant.spec.clone());
-                let operation = Operation::Open { name, spec, closed_flow: Some(flow) };
+                let epoch = context.state.get_request_epoch(spec.source);
+                let operation = Operation::Open { name, spec, closed_flow: Some(flow), epoch };
                 self.handle_submission(context, Submission { requester, operation });
             } else {
                 let relay = context.state.get_network().get_relay(relay).name.clone();
@@ -197,7 +209,7 @@ impl Leader {
     pub(super) fn finish_close(&mut self, context: &Context, key: &FlowKey, flow: FlowId) {
         if let Some(change) = self.pending_changes.remove(key) {
             let result = OperationResult::Closed { was_open: true };
-            self.outbox.queue_result(change.requester, result, Some(flow));
+            self.send_result(context, change.requester, result, Some(flow));
             self.dispatch_deferred(context, change.deferred);
         }
     }
@@ -208,8 +220,19 @@ impl Leader {
         requester: Requester,
         refusal: Refusal,
     ) {
-        self.refusals.insert(context.now_ns, requester, refusal.clone());
-        self.outbox.queue_result(requester, OperationResult::Refused(refusal), None);
+        self.send_result(context, requester, OperationResult::Refused(refusal), None);
+    }
+
+    /// Sends `result` with the instruction for `flow`, and stores it for duplicate submissions.
+    fn send_result(
+        &mut self,
+        context: &Context,
+        requester: Requester,
+        result: OperationResult,
+        flow: Option<FlowId>,
+    ) {
+        self.recent_results.insert(context, requester, result.clone());
+        self.outbox.queue_result(requester, result, flow);
     }
 
     fn dispatch_deferred(&mut self, context: &Context, deferred: Vec<Submission>) {

@@ -53,6 +53,10 @@ impl LedgerState {
                 self.stage_network(*is_forced, &mut released)
             }
             Command::CompleteNetwork { version } => self.complete_network(*version),
+            Command::AdvanceRequestEpoch { source, epoch } => {
+                self.request_epochs.insert(*source, self.get_request_epoch(*source).max(*epoch));
+                Ok(())
+            }
             Command::Book(grant) => self.book_flow(grant),
             Command::Activate(flow) => self.activate_flow(*flow),
             Command::Abort { flow, .. } => self.abort_flow(*flow, &mut released),

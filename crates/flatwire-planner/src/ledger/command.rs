@@ -4,7 +4,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use flatwire_model::{FlowId, Grant, Leg, RelayId};
+use flatwire_model::{EndpointId, FlowId, Grant, Leg, RelayId};
 use serde::{Deserialize, Serialize};
 
 /// One change to the ledger. Every replica checks its preconditions when it applies it.
@@ -52,6 +52,11 @@ pub(crate) enum Command {
     /// Ends the transition to `version`.
     CompleteNetwork {
         version: u64,
+    },
+    /// Raises the request epoch below which the opens and closes of `source` are ignored.
+    AdvanceRequestEpoch {
+        source: EndpointId,
+        epoch: u64,
     },
 }
 

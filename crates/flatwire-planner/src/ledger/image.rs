@@ -16,6 +16,7 @@ pub(crate) struct LedgerImage {
     next_flow: FlowId,
     clock_ms: u64,
     registrations: BTreeMap<RelayId, Registration>,
+    /// An entry with an empty name, which no flow has, stores its endpoint's request epoch in `flow`.
     tombstones: Vec<Tombstone>,
     flows: Vec<FlowRecord>,
     network_update: NetworkUpdate,
@@ -29,12 +30,17 @@ impl LedgerImage {
 
 impl LedgerState {
     pub(crate) fn to_image(&self) -> LedgerImage {
+        let request_epochs = self.request_epochs.iter().map(|(&source, &epoch)| Tombstone {
+            key: (source, String::new()),
+            flow: FlowId(epoch),
+            clock_ms: 0,
+        });
         LedgerImage {
             network: self.get_network().clone(),
             next_flow: self.next_flow,
             clock_ms: self.clock_ms,
             registrations: self.registrations.clone(),
-            tombstones: self.tombstones.iter().cloned().collect(),
+            tombstones: request_epochs.chain(self.tombstones.iter().cloned()).collect(),
             flows: self.flows.values().cloned().collect(),
             network_update: self.network_update.clone(),
         }
@@ -49,7 +55,14 @@ impl LedgerState {
             network_update: image.network_update,
             ..Self::new(image.network)
         };
-        image.tombstones.into_iter().for_each(|tombstone| state.tombstones.insert(tombstone));
+        for tombstone in image.tombstones {
+            let (source, name) = &tombstone.key;
+            if name.is_empty() {
+                state.request_epochs.insert(*source, tombstone.flow.0);
+            } else {
+                state.tombstones.insert(tombstone);
+            }
+        }
         for record in image.flows {
             state.book_committed_routes(&record.grant, record.iter_booked_routes().collect())?;
             state.insert_record(record);

@@ -48,6 +48,7 @@ pub struct LedgerState {
     clock_ms: u64,
     registrations: BTreeMap<RelayId, Registration>,
     tombstones: Tombstones,
+    request_epochs: BTreeMap<EndpointId, u64>,
     network_update: NetworkUpdate,
     open_flows: HashMap<FlowKey, FlowId>,
     open_flow_counts: HashMap<(EndpointId, FlowClass), usize>,
@@ -63,6 +64,7 @@ impl LedgerState {
             clock_ms: 0,
             registrations: BTreeMap::new(),
             tombstones: Tombstones::default(),
+            request_epochs: BTreeMap::new(),
             network_update: NetworkUpdate::default(),
             open_flows: HashMap::new(),
             open_flow_counts: HashMap::new(),
@@ -121,6 +123,11 @@ impl LedgerState {
     /// Returns the latest generation of `key` that was closed recently.
     pub(crate) fn find_closed_flow(&self, key: &FlowKey) -> Option<FlowId> {
         self.tombstones.get(key)
+    }
+
+    /// Returns the highest request epoch that a client of `source` has used.
+    pub(crate) fn get_request_epoch(&self, source: EndpointId) -> u64 {
+        self.request_epochs.get(&source).copied().unwrap_or(0)
     }
 
     /// Returns the incarnation of `relay` if `boot_id` is its latest registered boot.

@@ -91,3 +91,14 @@ fn dropped_booking_reroute_or_network_is_detected() {
     let network_version = state.get_network().version + 1;
     assert!(state.check_agreement(&Batch { network_version, ..Batch::default() }).is_err());
 }
+
+#[test]
+fn request_epoch_survives_a_snapshot_and_never_decreases_or_expires() {
+    let source = EndpointId(0);
+    let mut state = LedgerState::new(create_network(1, Policy::allow_all()));
+    let commands = [7, 3].map(|epoch| Command::AdvanceRequestEpoch { source, epoch }).into();
+    state.apply_batch(Arc::new(Batch { commands, ..Batch::default() }), 0);
+    let mut state = LedgerState::from_image(state.to_image()).unwrap();
+    state.apply_batch(Arc::new(Batch { clock_ms: 1 << 40, ..Batch::default() }), 0);
+    assert_eq!(state.get_request_epoch(source), 7);
+}

@@ -31,7 +31,7 @@ use tenure::{Tenure, TenureEvent};
 use crate::boot::BootGate;
 use crate::clock::Clock;
 use crate::executor::Executor;
-use crate::leader::{Context, PageRequest, RecentRefusals, Requester, Submission};
+use crate::leader::{Context, PageRequest, RecentResults, Requester, Submission};
 use crate::ledger::{Command, LedgerState};
 use crate::raft::{Replica, SharedReplica};
 use crate::rpc::RpcClient;
@@ -55,7 +55,7 @@ pub(crate) struct Resources {
     pub executor: Executor,
     pub gate: BootGate,
     pub files: Option<NodeFiles>,
-    pub refusals: RecentRefusals,
+    pub recent_results: RecentResults,
     pub replica: SharedReplica,
     pub rpc: RpcClient,
     pub status: Arc<Mutex<PlannerStatus>>,
@@ -236,8 +236,14 @@ impl Service {
                 leader.handle_registration(context, PageRequest { handle, relay, boot_id, after });
                 None
             }
-            (PlannerRequest::Submit { boot_id, operations }, Some(leader))
-                if leader.is_verified(relay) =>
+            // An earlier leader may have answered this copy.
+            (PlannerRequest::Submit { term, .. }, Some(leader))
+                if leader.is_verified(relay) && term < context.version.term =>
+            {
+                Some(PlannerReply::StaleTerm { term: context.version.term })
+            }
+            (PlannerRequest::Submit { boot_id, term, operations }, Some(leader))
+                if leader.is_verified(relay) && term == context.version.term =>
             {
                 for (token, operation) in operations {
                     let requester = Requester { relay, boot_id, token };

@@ -17,7 +17,7 @@ use super::announcement::{announce_term, campaign_after_term};
 use super::network_update::PendingUpdate;
 use crate::executor::Executor;
 use crate::leader::{
-    Context, Delivery, Leader, OutgoingRequest, Output, RecentRefusals, SearchJob, SearchOutput,
+    Context, Delivery, Leader, OutgoingRequest, Output, RecentResults, SearchJob, SearchOutput,
 };
 use crate::ledger::{AppliedBatch, Batch};
 use crate::raft::{LeaderId, Raft, Types};
@@ -54,7 +54,7 @@ pub(super) struct Tenure {
     raft: Raft,
     rpc: RpcClient,
     executor: Executor,
-    refusals: RecentRefusals,
+    recent_results: RecentResults,
 }
 
 impl Tenure {
@@ -82,7 +82,7 @@ impl Tenure {
             raft,
             rpc: resources.rpc.clone(),
             executor: resources.executor.clone(),
-            refusals: resources.refusals.clone(),
+            recent_results: resources.recent_results.clone(),
         }
     }
 
@@ -111,7 +111,8 @@ impl Tenure {
                 leader.handle_applied(context, applied)
             }
             None => {
-                self.leader = Some(Leader::new(context, self.next_sequence, self.refusals.clone()));
+                self.leader =
+                    Some(Leader::new(context, self.next_sequence, self.recent_results.clone()));
                 self.announce_leadership(context);
             }
         }

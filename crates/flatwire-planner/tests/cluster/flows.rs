@@ -41,7 +41,8 @@ async fn delayed_open_does_not_reopen_a_closed_flow() {
     let result = cluster.run_operation(INGRESS, create_open("a")).await;
     assert_eq!(result, OperationResult::StaleGeneration { closed_flow });
     let spec = create_spec(FlowClass::Trip);
-    let reopen = Operation::Open { name: "a".into(), spec, closed_flow: Some(closed_flow) };
+    let reopen =
+        Operation::Open { name: "a".into(), spec, closed_flow: Some(closed_flow), epoch: 0 };
     let flow = expect_grant(cluster.run_operation(INGRESS, reopen).await);
     assert!(flow > closed_flow);
     cluster.assert_converged([flow]).await;

@@ -1,11 +1,13 @@
 //! Tests of a planner group against the relays' control layer, in virtual time.
 
 mod disk;
+mod endpoint;
 mod epochs;
 mod faults;
 mod flows;
 mod harness;
 mod network;
 mod reroutes;
+mod retries;
 mod stored_format;
 mod workload;

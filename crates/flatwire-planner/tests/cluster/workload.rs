@@ -66,7 +66,7 @@ pub fn create_spec(class: FlowClass) -> FlowSpec {
 }
 
 pub fn create_open_with_spec(name: &str, spec: FlowSpec) -> Operation {
-    Operation::Open { name: name.into(), spec, closed_flow: None }
+    Operation::Open { name: name.into(), spec, closed_flow: None, epoch: 0 }
 }
 
 pub fn create_open(name: &str) -> Operation {
@@ -74,7 +74,12 @@ pub fn create_open(name: &str) -> Operation {
 }
 
 pub fn create_close(name: &str) -> Operation {
-    Operation::Close { source: EndpointId(INGRESS.0.into()), name: name.into(), flow: None }
+    Operation::Close {
+        source: EndpointId(INGRESS.0.into()),
+        name: name.into(),
+        flow: None,
+        epoch: 0,
+    }
 }
 
 #[track_caller]

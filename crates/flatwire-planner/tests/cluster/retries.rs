@@ -1,0 +1,89 @@
+//! A retried request has one outcome, however late its earlier copies arrive.
+
+use flatwire_control::messages::{OperationResult, PlannerRequest};
+use flatwire_flow::OperationError;
+use flatwire_model::{NS_PER_S, Refusal};
+
+use crate::endpoint::TestEndpoint;
+use crate::harness::Cluster;
+use crate::workload::*;
+
+/// Leaves an open in the paused first home, has it refused through the second, and frees the quota.
+async fn refuse_retried_open(seed: u64) -> TestEndpoint {
+    let mut endpoint = TestEndpoint::start(seed).await;
+    endpoint.open_flow("first").await.unwrap();
+    endpoint.homes[0].is_paused = true;
+    let result = endpoint.open_flow("second").await;
+    assert!(matches!(result, Err(OperationError::Refused(Refusal::Policy(_)))), "{result:?}");
+    assert_eq!(endpoint.close_flow("first").await, Ok(true));
+    endpoint
+}
+
+async fn replace_leader(cluster: &mut Cluster) {
+    cluster.crash_planner(cluster.find_leader().unwrap());
+    cluster.wait_until(5_000, |cluster| cluster.find_leader().is_some()).await;
+    cluster.advance_time(100).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_open_is_not_granted_through_a_resumed_home() {
+    let mut endpoint = refuse_retried_open(1).await;
+    endpoint.resume_homes().await;
+    endpoint.cluster.assert_converged([]).await;
+
+    let mut endpoint = endpoint.restart().await;
+    let flow = endpoint.open_flow("second").await.unwrap();
+    endpoint.cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_open_is_not_granted_by_the_next_leader() {
+    let mut endpoint = refuse_retried_open(2).await;
+    replace_leader(&mut endpoint.cluster).await;
+    endpoint.resume_homes().await;
+    endpoint.cluster.assert_converged([]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn closed_flow_is_not_reopened_after_its_tombstone_expires() {
+    let mut endpoint = TestEndpoint::start(3).await;
+    endpoint.homes[0].is_paused = true;
+    endpoint.open_flow("a").await.unwrap();
+    assert_eq!(endpoint.close_flow("a").await, Ok(true));
+    endpoint.advance_time(61_000).await;
+    // The commit of this request removes the tombstone.
+    assert_eq!(endpoint.close_flow("a").await, Ok(false));
+    endpoint.resume_homes().await;
+    endpoint.cluster.assert_converged([]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retried_close_does_not_close_the_next_generation() {
+    let mut endpoint = TestEndpoint::start(4).await;
+    endpoint.open_flow("a").await.unwrap();
+    endpoint.homes[0].is_paused = true;
+    assert_eq!(endpoint.close_flow("a").await, Ok(true));
+    let flow = endpoint.open_flow("a").await.unwrap();
+    endpoint.resume_homes().await;
+    endpoint.cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn submission_of_an_earlier_term_is_not_granted() {
+    let mut cluster = TestEndpoint::start(5).await.cluster;
+    cluster.open_flow("first").await;
+    let term = cluster.relays[&INGRESS].control.get_status().term;
+    let result = cluster.run_operation(INGRESS, create_open("second")).await;
+    assert!(matches!(result, OperationResult::Refused(_)), "{result:?}");
+    let token = *cluster.results.keys().last().unwrap();
+    cluster.run_operation(INGRESS, create_close("first")).await;
+    replace_leader(&mut cluster).await;
+
+    let operations = vec![(token, create_open("second"))];
+    let delayed_copy = PlannerRequest::Submit { boot_id: 0, term, operations };
+    let (now_ns, leader) = (cluster.get_now_ns(), cluster.find_leader());
+    let control = &mut cluster.relays.get_mut(&INGRESS).unwrap().control;
+    control.send_planner_request(now_ns, leader, &delayed_copy, NS_PER_S);
+    cluster.wait_until(1_000, |cluster| cluster.relays[&INGRESS].planner_reply.is_some()).await;
+    cluster.assert_converged([]).await;
+}
