@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use flatwire_audit::history::HistoryReport;
 use serde_json::Value;
 
+use crate::concurrency::acquire_cluster_permit;
 use crate::load::write_loaded_scenario;
 
 pub fn create_lab_command(subcommand: &str, input: &Path, output_directory: &Path) -> Command {
@@ -29,8 +30,9 @@ pub fn read_safe_report(output: &Output, output_directory: &Path) -> Value {
     report
 }
 
-#[test]
-fn loopback_run_writes_and_audits_the_output_directory() {
+#[tokio::test]
+async fn loopback_run_writes_and_audits_the_output_directory() {
+    let _permit = acquire_cluster_permit().await;
     check_run("loopback");
 }
 
@@ -128,8 +130,9 @@ impl Drop for RunningLab {
     }
 }
 
-#[test]
-fn concurrent_labs_leave_no_process_after_sigint_or_sigkill() {
+#[tokio::test]
+async fn concurrent_labs_leave_no_process_after_sigint_or_sigkill() {
+    let _permit = acquire_cluster_permit().await;
     let scenario = write_loaded_scenario("");
     let mut labs =
         ["INT", "KILL"].map(|signal| (signal, RunningLab::start(scenario.path(), signal)));

@@ -10,6 +10,7 @@ use flatwire_scenario::{Flow, Scenario};
 use indicatif::ProgressBar;
 use tokio::task::JoinSet;
 
+use crate::concurrency::acquire_cluster_permit;
 use crate::load::{create_loaded_scenario, write_loaded_scenario};
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -67,6 +68,7 @@ async fn check_recovery(cluster: &Cluster) -> anyhow::Result<()> {
 
 /// Replays the load with the rows of `faults.csv` in `fault_rows`.
 async fn check_faults(fault_rows: &str) -> anyhow::Result<()> {
+    let _permit = acquire_cluster_permit().await;
     let directory = write_loaded_scenario(fault_rows);
     let scenario =
         Scenario { faults: Scenario::read(directory.path())?.faults, ..create_loaded_scenario() };

@@ -1,6 +1,7 @@
 //! The lab on real processes. Every assertion holds under any host stall.
 
 mod commands;
+mod concurrency;
 mod faults;
 mod load;
 mod multihost;
