@@ -35,8 +35,10 @@ impl<'a> SharedWorker<'a> {
 
     pub fn run_primary(&self) {
         while self.is_running() {
+            // This also tells a standby thread that holds the lock to stop after its step.
+            self.primary_due_ns.store(self.clock.now_ns(), Relaxed);
             if let Some(wait) = self.try_step() {
-                self.primary_due_ns.store(wait.end_ns(), Relaxed);
+                self.primary_due_ns.store(wait.end_ns().max(self.clock.now_ns()), Relaxed);
                 wait.block_thread(&self.clock);
             }
         }
