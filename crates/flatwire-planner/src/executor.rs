@@ -14,9 +14,6 @@ pub(crate) struct Executor {
 impl Executor {
     pub fn with_threads(thread_count: usize) -> Self {
         let builder = ThreadPoolBuilder::new().num_threads(thread_count.max(1));
-        // Searches must not delay the relay on the same host. The call fails only if the process
-        // already has a lower priority.
-        let builder = builder.start_handler(|_| drop(flatwire_sys::thread::set_nice_value(10)));
         let pool = builder.thread_name(|index| format!("planner-search-{index}")).build();
         Self { pool: Some(Arc::new(pool.expect("the search threads can be started"))) }
     }

@@ -33,15 +33,6 @@ pub fn set_realtime_priority(priority: i32) -> io::Result<()> {
     set_policy(libc::SCHED_FIFO, priority)
 }
 
-/// Sets the nice value of the calling thread.
-pub fn set_nice_value(nice_value: i32) -> io::Result<()> {
-    // SAFETY: the call takes no pointer.
-    match unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, nice_value) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
-}
-
 /// Selects `SCHED_IDLE`, so that every other thread preempts this one.
 pub fn set_idle_priority() -> io::Result<()> {
     set_policy(libc::SCHED_IDLE, 0)
