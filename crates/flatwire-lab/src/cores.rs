@@ -73,8 +73,9 @@ impl CorePlan {
         const MAX_REALTIME_RELAYS_PER_CORE: usize = 3;
         let (cores, relay_count) = (thread::get_affinity()?, wiring.local_relays.len());
         let is_overloaded = is_overloaded(network, &wiring.local_relays, cores.len());
-        let allows_realtime =
-            options.allows_realtime && !is_overloaded && relay_count <= MAX_REALTIME_RELAYS_PER_CORE * cores.len();
+        let allows_realtime = options.allows_realtime
+            && !is_overloaded
+            && relay_count <= MAX_REALTIME_RELAYS_PER_CORE * cores.len();
         let thread_count = choose_thread_count(network, wiring, cores.len());
         let plan = if options.has_exclusive_cores {
             Self::divide_cores(cores, relay_count, thread_count)
