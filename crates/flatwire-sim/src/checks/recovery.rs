@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use flatwire_admission::{Outages, find_repair, needs_repair};
 use flatwire_model::FlowState;
 use flatwire_planner::{FlowPhase, LedgerState};
 use flatwire_replay::{Observation, ObservationKind};
 use flatwire_scenario::Scenario;
 
-/// Describes each unanswered request, and each flow whose sender sees fewer routes than it has.
+/// Describes each unanswered request, each omitted repair and each wrong flow state.
 pub(crate) fn find_recovery_errors(
     ledger: &LedgerState,
     scenario: &Scenario,
@@ -25,8 +26,12 @@ pub(crate) fn find_recovery_errors(
     }
     let active_records = ledger.iter_flows().filter(|record| record.phase == FlowPhase::Active);
     let unhealthy = active_records.filter_map(|record| {
-        let (name, has_all_routes) = (&record.grant.name, record.grant.has_all_routes());
-        let expected = if has_all_routes { FlowState::Protected } else { FlowState::Degraded };
+        let (grant, name, outages) = (&record.grant, &record.grant.name, &Outages::default());
+        if find_repair(ledger.get_links(), outages, grant).is_some() {
+            return Some(format!("flow {name} is not repaired although a route fits"));
+        }
+        let is_incomplete = needs_repair(ledger.get_network(), outages, grant);
+        let expected = if is_incomplete { FlowState::Degraded } else { FlowState::Protected };
         let state = states[name.as_str()].filter(|state| *state != expected)?;
         Some(format!("flow {name} stays {state} instead of {expected}"))
     });
