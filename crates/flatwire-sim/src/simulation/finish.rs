@@ -153,7 +153,10 @@ impl Simulation {
 
     fn wait_for_final_state(&mut self) -> Check {
         let end_ns = self.now_ns + RELEASE_TIMEOUT_NS;
+        let mut hold_ns = 0;
         let (has_passed, detail) = loop {
+            // A release that is already scheduled keeps its time when the hold shrinks.
+            hold_ns = hold_ns.max(self.find_longest_hold_ns());
             match self.inspect_final_state().as_deref() {
                 None => {
                     break (true, "not checked: the faults leave no leader at the end".to_owned());
@@ -161,7 +164,7 @@ impl Simulation {
                 Some([]) => {
                     break (true, "no dropped, duplicated or leaked reservation".to_owned());
                 }
-                Some(errors) if self.now_ns >= end_ns + 2 * self.find_longest_hold_ns() => {
+                Some(errors) if self.now_ns >= end_ns + 2 * hold_ns => {
                     break (false, format!("{} errors, such as: {}", errors.len(), errors[0]));
                 }
                 Some(_) => self.advance_time(self.now_ns + RELEASE_POLL_INTERVAL_NS),
