@@ -105,7 +105,11 @@ pub fn find_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<
         }
         view.add_routes(spec, &repair.added[viewed_count..]);
         viewed_count = repair.added.len();
-        let request = RouteRequest::new(&view, spec, leg.destination);
+        // A second search by price makes a repair about 40% slower (journal/choosing-schedules.md).
+        let request = RouteRequest {
+            compares_prices: false,
+            ..RouteRequest::new(&view, spec, leg.destination)
+        };
         let Some((kept, added)) =
             find_replacements(&view, request, old_leg, &health, &mut repair.settle_ns)
         else {

@@ -57,6 +57,8 @@ pub(crate) struct GraphEdge {
     pub receiver: RelayId,
     pub is_active: bool,
     pub uncertainty_ns: u64,
+    /// A lower limit of the hop's delay and age uncertainty, whatever the demand.
+    pub least_delay_ns: u64,
     /// The link's resource, then those of its shared-risk groups.
     pub resources: Vec<Resource>,
 }
@@ -83,11 +85,16 @@ impl Topology {
                 let next_resource = first_group + groups.len();
                 resources.push(*groups.entry(name).or_insert(next_resource));
             }
+            let uncertainty_ns = compute_hop_uncertainty_ns(&network, direction);
+            let idle_link = &idle_links[direction.to_index()];
             GraphEdge {
                 sender: network.get_sender(direction),
                 receiver: network.get_receiver(direction),
                 is_active: link.state == AdminState::Active,
-                uncertainty_ns: compute_hop_uncertainty_ns(&network, direction),
+                uncertainty_ns,
+                least_delay_ns: idle_link.fixed_delay_ns
+                    + idle_link.schedule.period_ns()
+                    + uncertainty_ns,
                 resources,
             }
         };
@@ -106,10 +113,8 @@ impl Topology {
         self.distances_ns[target.to_index()].get_or_init(|| {
             let iter_predecessors = |&relay: &RelayId| {
                 self.network.get_relay(relay).ports.iter().map(|port| {
-                    let index = port.to_reverse().to_index();
-                    let (edge, link) = (&self.edges[index], &self.idle_links[index]);
-                    let hop_ns = link.fixed_delay_ns + link.schedule.period_ns();
-                    (edge.sender, hop_ns + edge.uncertainty_ns)
+                    let edge = &self.edges[port.to_reverse().to_index()];
+                    (edge.sender, edge.least_delay_ns)
                 })
             };
             let mut distances_ns = vec![UNREACHABLE_NS; self.network.relays.len()];

@@ -56,8 +56,14 @@ fn iter_flow_paths(
     is_open_at_peak: bool,
 ) -> impl Iterator<Item = ReferencePath> {
     let traffic = Traffic::new(spec, 1);
-    let find_paths =
-        |&destination| RouteRequest::new(view, spec, destination).find_topological_paths(view);
+    let find_paths = move |&destination| {
+        let request = RouteRequest::new(view, spec, destination);
+        // The search stops at the first pair that fits, which may leave no slack for larger slots.
+        let margins_ns = [traffic.bound_ns / 8, traffic.bound_ns / 16, traffic.bound_ns / 32, 0];
+        (margins_ns.into_iter())
+            .find_map(|margin_ns| request.find_idle_paths(view, traffic.bound_ns - margin_ns))
+            .or_else(|| request.find_topological_paths(view))
+    };
     spec.destinations.iter().filter_map(find_paths).flatten().filter_map(move |path| {
         let links = path.directions.iter().map(|&direction| view.get_link(direction));
         let fixed_ns = path.uncertainty_ns + links.map(|link| link.fixed_delay_ns).sum::<u64>();

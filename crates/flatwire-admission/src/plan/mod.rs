@@ -106,12 +106,15 @@ pub fn find_upgrades(
     options: &PlanOptions,
 ) -> Result<Option<Plan>, PlanError> {
     let has_refusals = solver::count_avoidable_refusals(plan, forecast) != (0, 0);
-    if !has_refusals && plan.restoration_gaps.iter().all(|gap| gap.capacity_limited_count == 0) {
+    let gaps = plan.restoration_gaps.iter().filter(|gap| gap.capacity_limited_count > 0);
+    let relays: Vec<RelayId> = gaps.map(|gap| gap.relay).collect();
+    if !has_refusals && relays.is_empty() {
         return Ok(None);
     }
     let solver = Solver::new(&plan.network, forecast, options)?;
     if !solver.has_upgradable_link()? {
         return Ok(None);
     }
-    if has_refusals { solver.find_upgraded_plan() } else { solver.upgrade_for_failures() }.map(Some)
+    if has_refusals { solver.find_upgraded_plan() } else { solver.upgrade_for_failures(&relays) }
+        .map(Some)
 }

@@ -1,5 +1,6 @@
 //! Replays the forecast, and each relay failure, through the planner's own search.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use flatwire_model::{
@@ -48,16 +49,24 @@ pub(super) fn replay_setups(
         |ledger: &Ledger, spec| search_placement(ledger, &outages, spec).map(attach_routes);
     let mut outcomes = vec![Err(Refusal::Overloaded); forecast.len()];
     let mut releases: BTreeMap<(u64, usize), Vec<Route>> = BTreeMap::new();
+    let mut is_saturated = false;
     for batch in order.chunks(BATCH_SIZE.min(order.len() / 50 + 1)) {
         let now_ns = forecast[batch[0]].open_ns;
         for ((_, index), routes) in releases.extract_if(..(now_ns, 0), |_, _| true) {
             sizer.release_routes(&forecast[index].spec, &routes);
         }
 
+        // Where most flows are refused, searching the largest links first saves a search for each.
+        if is_saturated {
+            sizer.update_ceilings();
+        }
         let propose = |&index: &usize| {
             let spec: &FlowSpec = &forecast[index].spec;
             if let Some(Err(refusal)) = previous.get(index) {
                 return Err(refusal.clone());
+            }
+            if is_saturated && previous.is_empty() {
+                find_placement(sizer.get_largest_ledger(), &outages, spec)?;
             }
             let reused =
                 (previous.get(index).and_then(|outcome| outcome.as_ref().ok())).filter(|old| {
@@ -66,7 +75,7 @@ pub(super) fn replay_setups(
             Ok(reused.cloned().map(attach_routes).or_else(|| search(&sizer.ledger, spec)))
         };
         let mut proposals: Vec<_> = batch.par_iter().map(propose).collect();
-        if proposals.contains(&Ok(None)) {
+        if !is_saturated && proposals.contains(&Ok(None)) {
             // A refusal on the largest links is final, since the batch only adds demand.
             sizer.update_ceilings();
             let unplaced = proposals.par_iter_mut().zip(batch).filter(|entry| *entry.0 == Ok(None));
@@ -87,6 +96,8 @@ pub(super) fn replay_setups(
                 },
             );
         }
+        is_saturated =
+            2 * batch.iter().filter(|&&index| outcomes[index].is_err()).count() > batch.len();
         report_progress(batch.len());
     }
     outcomes
@@ -113,12 +124,13 @@ fn book_flow(
     }
 }
 
-/// Fails each relay in turn and repairs its flows, trips first, while their failed routes stay
+/// Fails each of `relays` and repairs its flows, trips first, while their failed routes stay
 /// booked. This happens just after the last setup. Grows `sizer` to what the worst failure needs.
 pub(super) fn replay_failures(
     sizer: &mut Sizer,
     forecast: &[ForecastFlow],
     outcomes: &[Outcome],
+    relays: &[RelayId],
     report_progress: impl Fn(usize) + Sync,
 ) -> Vec<RestorationGap> {
     let network = sizer.ledger.network();
@@ -155,8 +167,12 @@ pub(super) fn replay_failures(
         report_progress(1);
         (gap, sizer.slot_bytes)
     };
-    let results: Vec<_> =
-        relay_grants.into_par_iter().enumerate().with_max_len(1).map(replay).collect();
+    // The busiest relays start first, or one of them would run alone at the end.
+    let mut tasks: Vec<_> = relay_grants.into_iter().enumerate().collect();
+    tasks.retain(|(index, _)| relays.contains(&RelayId::from_index(*index)));
+    tasks.sort_by_key(|(_, grants)| Reverse(grants.len()));
+    let mut results: Vec<_> = tasks.into_iter().par_bridge().map(replay).collect();
+    results.sort_by_key(|(gap, _)| gap.relay);
     for (_, slot_bytes) in &results {
         sizer.raise_sizes(slot_bytes);
     }

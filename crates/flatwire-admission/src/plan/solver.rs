@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
 
-use flatwire_model::{FlowClass, MIN_CELL_BYTES, Network, Schedule};
+use flatwire_model::{FlowClass, Network, Refusal, RelayId, Schedule};
 use rayon::prelude::*;
 
 use super::estimate::{
@@ -13,7 +13,8 @@ use super::periods::{SlotFormat, choose_slot_formats, find_shortest_period_us};
 use super::replay::{replay_failures, replay_setups};
 use super::sizer::{Growth, Sizer, apply_schedules};
 use super::slots::{
-    MAX_CAPACITY_PERCENT, MAX_SLOT_BYTES, MIN_SLOT_BYTES, PERIODS_US, create_schedule,
+    MAX_CAPACITY_PERCENT, MAX_SLOT_BYTES, MIN_SLOT_BYTES, PERIODS_US, compute_slot_limit_bytes,
+    create_schedule,
 };
 use super::{ForecastFlow, Plan, PlanError, PlanOptions, Progress};
 
@@ -39,6 +40,16 @@ pub(super) struct Solver<'a> {
     order: Vec<usize>,
 }
 
+/// The relay failures that a replay includes.
+#[derive(Clone, Copy)]
+enum Failures<'a> {
+    None,
+    All,
+    /// None if a refusal is avoidable, because other schedules are then tried first.
+    AllUnlessRefused,
+    Only(&'a [RelayId]),
+}
+
 /// Slot sizes, with the plan that results from them.
 #[derive(Clone)]
 struct Solution {
@@ -57,8 +68,11 @@ impl<'a> Solver<'a> {
         let mut fastest = network.clone();
         for direction in network.iter_directions() {
             let period_us = find_shortest_period_us(network, direction)?;
-            let schedule = Schedule { cell_bytes: MIN_CELL_BYTES, period_us, cells_per_slot: 1 };
-            fastest.set_schedule(direction, schedule);
+            // Smaller slots would need several periods for one record, and rule out long paths.
+            let limit_bytes =
+                compute_slot_limit_bytes(period_us, network.get_link(direction).capacity_bps);
+            let slot_bytes = limit_bytes.expect("a cell fits this period").min(MIN_SLOT_BYTES);
+            fastest.set_schedule(direction, create_schedule(period_us, slot_bytes));
         }
         let paths = find_reference_paths(&Ledger::new(Arc::new(fastest)), forecast);
         let mut order: Vec<usize> = (0..forecast.len()).collect();
@@ -66,26 +80,33 @@ impl<'a> Solver<'a> {
         Ok(Self { network, forecast, options, paths, order })
     }
 
-    /// Tries shorter periods and larger slots for as long as that admits more flows.
+    /// Tries shorter periods and larger slots for as long as that admits more flows, or may admit
+    /// a refused trip.
     pub fn find_plan(mut self) -> Result<Plan, PlanError> {
         let has_headroom = self.options.has_failure_headroom;
-        let mut best = self.solve(1, Growth::WithinCapacity, has_headroom)?;
+        let failures = if has_headroom { Failures::AllUnlessRefused } else { Failures::None };
+        let mut best = self.solve(1, Growth::WithinCapacity, failures)?;
         if count_avoidable_refusals(&best.plan, self.forecast).0 > 0 {
             let forecast = self.forecast;
             self.order.sort_by_key(|&index| {
                 (forecast[index].open_ns, forecast[index].spec.class != FlowClass::Trip)
             });
         }
+        let mut refusal_counts = count_avoidable_refusals(&best.plan, self.forecast);
+        let mut has_improved = true;
         for scale in [2, 4] {
-            let refusal_counts = count_avoidable_refusals(&best.plan, self.forecast);
             if refusal_counts == (0, 0) {
                 break;
             }
-            let next = self.solve(scale, Growth::WithinCapacity, false)?;
-            if count_avoidable_refusals(&next.plan, self.forecast) >= refusal_counts {
-                break;
+            if !(has_improved || self.can_admit_refused_trip(&best.plan, scale)?) {
+                continue;
             }
-            best = next;
+            let next = self.solve(scale, Growth::WithinCapacity, Failures::None)?;
+            let next_counts = count_avoidable_refusals(&next.plan, self.forecast);
+            has_improved = next_counts < refusal_counts;
+            if has_improved {
+                (best, refusal_counts) = (next, next_counts);
+            }
         }
         Ok(if best.includes_failures == has_headroom {
             best.plan
@@ -94,8 +115,22 @@ impl<'a> Solver<'a> {
         })
     }
 
-    /// Grows the network's present schedules, which admit all flows, for restoration alone.
-    pub fn upgrade_for_failures(self) -> Result<Plan, PlanError> {
+    /// Returns whether the periods of `scale` meet the deadline of a trip that `plan` refuses for its
+    /// deadline, even with the largest slots, which take the longest to serialize.
+    fn can_admit_refused_trip(&self, plan: &Plan, scale: u64) -> Result<bool, PlanError> {
+        let formats = self.choose_formats(scale)?;
+        let slot_bytes: Vec<u64> = formats.iter().map(|format| format.limit_bytes).collect();
+        let ledger = Ledger::new(Arc::new(self.create_network(&formats, &slot_bytes)));
+        Ok(self.forecast.par_iter().zip(&plan.outcomes).any(|(flow, outcome)| {
+            flow.spec.class == FlowClass::Trip
+                && matches!(outcome, Err(Refusal::Deadline { .. }))
+                && search_placement(&ledger, &Outages::default(), &flow.spec).is_some()
+        }))
+    }
+
+    /// Grows the network's present schedules, which admit all flows, for restoration after a failure
+    /// of one of `relays`.
+    pub fn upgrade_for_failures(self, relays: &[RelayId]) -> Result<Plan, PlanError> {
         let schedules = self.network.links.iter().flat_map(|link| link.schedules);
         for scale in [1, 2, 4] {
             let formats = self.choose_formats(scale)?;
@@ -105,7 +140,9 @@ impl<'a> Solver<'a> {
                 .eq(formats.iter().map(|new| new.period_us))
             {
                 let slot_bytes = schedules.map(|schedule| schedule.slot_payload_bytes()).collect();
-                return Ok(self.grow_slots(formats, slot_bytes, Growth::WithUpgrades, true).plan);
+                return Ok(self
+                    .grow_slots(formats, slot_bytes, Growth::WithUpgrades, Failures::Only(relays))
+                    .plan);
             }
         }
         self.find_upgraded_plan()
@@ -125,32 +162,33 @@ impl<'a> Solver<'a> {
     }
 
     pub fn find_upgraded_plan(self) -> Result<Plan, PlanError> {
-        Ok(self.solve(2, Growth::WithUpgrades, self.options.has_failure_headroom)?.plan)
+        let failures =
+            if self.options.has_failure_headroom { Failures::All } else { Failures::None };
+        Ok(self.solve(2, Growth::WithUpgrades, failures)?.plan)
     }
 
     /// Sizes the links for the forecast, with periods divided and estimates multiplied by `scale`.
-    fn solve(
-        &self,
-        scale: u64,
-        growth: Growth,
-        includes_failures: bool,
-    ) -> Result<Solution, PlanError> {
+    fn solve(&self, scale: u64, growth: Growth, failures: Failures) -> Result<Solution, PlanError> {
         let formats = self.choose_formats(scale)?;
         let slot_bytes = self.estimate_slot_bytes(&formats, scale as f64);
-        Ok(self.grow_slots(formats, slot_bytes, growth, includes_failures))
+        Ok(self.grow_slots(formats, slot_bytes, growth, failures))
     }
 
     fn add_failure_headroom(&self, solution: Solution) -> Plan {
         let Solution { formats, slot_bytes, plan, .. } = solution;
-        let grown =
-            self.grow_slots(formats.clone(), slot_bytes.clone(), Growth::WithinCapacity, true);
+        let grown = self.grow_slots(
+            formats.clone(),
+            slot_bytes.clone(),
+            Growth::WithinCapacity,
+            Failures::All,
+        );
         // Larger slots take longer to serialize. Headroom must not cost an admission that way.
         if count_avoidable_refusals(&grown.plan, self.forecast)
             <= count_avoidable_refusals(&plan, self.forecast)
         {
             return grown.plan;
         }
-        self.replay_forecast(&formats, slot_bytes, None, true).0
+        self.replay_forecast(&formats, slot_bytes, None, Failures::All).plan
     }
 
     fn estimate_slot_bytes(&self, formats: &[SlotFormat], scale: f64) -> Vec<u64> {
@@ -175,16 +213,12 @@ impl<'a> Solver<'a> {
         formats: Vec<SlotFormat>,
         mut slot_bytes: Vec<u64>,
         growth: Growth,
-        includes_failures: bool,
+        failures: Failures,
     ) -> Solution {
         let mut rounds = std::iter::repeat_n(growth, self.options.max_round_count);
         loop {
-            let (mut plan, grown_bytes) = self.replay_forecast(
-                &formats,
-                slot_bytes.clone(),
-                rounds.next(),
-                includes_failures,
-            );
+            let Solution { mut plan, slot_bytes: grown_bytes, includes_failures, .. } =
+                self.replay_forecast(&formats, slot_bytes.clone(), rounds.next(), failures);
             let [old_sum, new_sum] =
                 [&slot_bytes, &grown_bytes].map(|sizes| sizes.iter().sum::<u64>());
             // Further rounds on a saturated network are slow, and its full links cannot grow.
@@ -230,21 +264,40 @@ impl<'a> Solver<'a> {
         formats: &[SlotFormat],
         slot_bytes: Vec<u64>,
         growth: Option<Growth>,
-        includes_failures: bool,
-    ) -> (Plan, Vec<u64>) {
+        failures: Failures,
+    ) -> Solution {
         let network = self.create_network(formats, &slot_bytes);
         let mut sizer = Sizer::new(network.clone(), formats, slot_bytes, growth);
         let progress = self.start_stage("admitting flows", self.forecast.len());
         let outcomes = replay_setups(&mut sizer, self.forecast, &self.order, &[], progress);
         let spare_bytes = sizer.compute_sizes_with_spare();
-        let mut restoration_gaps = Vec::new();
+        let mut plan = Plan { network, outcomes, restoration_gaps: Vec::new() };
+        let relays = match failures {
+            Failures::None => Vec::new(),
+            Failures::AllUnlessRefused
+                if count_avoidable_refusals(&plan, self.forecast) != (0, 0) =>
+            {
+                Vec::new()
+            }
+            Failures::All | Failures::AllUnlessRefused => {
+                (0..plan.network.relays.len()).map(RelayId::from_index).collect()
+            }
+            Failures::Only(relays) => relays.to_vec(),
+        };
+        let includes_failures = !relays.is_empty();
         if includes_failures {
-            let progress = self.start_stage("failing relays", network.relays.len());
-            restoration_gaps = replay_failures(&mut sizer, self.forecast, &outcomes, progress);
+            let progress = self.start_stage("failing relays", relays.len());
+            plan.restoration_gaps =
+                replay_failures(&mut sizer, self.forecast, &plan.outcomes, &relays, progress);
         }
         sizer.raise_sizes(&spare_bytes);
-        let network = self.create_network(formats, &sizer.slot_bytes);
-        (Plan { network, outcomes, restoration_gaps }, sizer.slot_bytes)
+        plan.network = self.create_network(formats, &sizer.slot_bytes);
+        Solution {
+            formats: formats.to_vec(),
+            slot_bytes: sizer.slot_bytes,
+            plan,
+            includes_failures,
+        }
     }
 
     /// Returns a function that reports a further count of completed steps.

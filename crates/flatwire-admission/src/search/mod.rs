@@ -2,6 +2,7 @@
 
 pub(crate) mod budgets;
 mod disjoint;
+mod frontier;
 pub(crate) mod paths;
 mod refusal;
 pub(crate) mod routes;

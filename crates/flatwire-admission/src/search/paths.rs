@@ -1,23 +1,25 @@
 //! A* search for one path between the home relays of two endpoints.
 
 use std::cell::{Cell, OnceCell};
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 
 use flatwire_model::budget::BUDGET_GRID_NS;
 use flatwire_model::{AdminState, DirectedLinkId, MAX_HOP_COUNT, Protection, RelayId, Route};
 
+use super::frontier::{Frontier, Label, Step};
 use super::view::View;
 use crate::bound::compute_delay_limit_ns;
 use crate::demand::{HopDemand, Traffic, find_interval};
-use crate::topology::{Resource, UNREACHABLE_NS};
+use crate::link::LinkLedger;
+use crate::topology::Resource;
 
 /// The cost of an avoided resource. It exceeds the cost of any path without one.
 const AVOIDANCE_COST: u64 = 1 << 48;
-/// The cost per hop that makes the search prefer the fewest hops. It also caps a link's cost.
+/// The cost per hop that makes the search prefer the fewest hops.
 const HOP_COST: u64 = 1 << 36;
 /// The number of search steps after which a finder reports that its work limit is reached.
 const WORK_LIMIT: usize = 10_000;
+/// The limit for a flow other than a trip, once the search has met a link without room for it.
+const SATURATED_WORK_LIMIT: usize = 2_500;
 
 /// The relays at which the routes of a leg may start and end, and what they must not share.
 #[derive(Clone, Debug)]
@@ -25,6 +27,7 @@ pub(crate) struct Terminals {
     pub sources: Vec<RelayId>,
     pub targets: Vec<RelayId>,
     pub protection: Protection,
+    pub is_trip: bool,
 }
 
 /// What the search minimizes.
@@ -54,14 +57,6 @@ enum Access {
     Excluded,
 }
 
-#[derive(Clone, Copy)]
-struct Label {
-    cost: u64,
-    delay_ns: u64,
-    arrival: Option<DirectedLinkId>,
-    is_settled: bool,
-}
-
 /// Finds paths for one leg over the links that are in service and have room for its traffic.
 pub(crate) struct PathFinder<'a> {
     view: &'a View<'a>,
@@ -72,8 +67,9 @@ pub(crate) struct PathFinder<'a> {
     burst_bytes: u64,
     bytes_per_second: u64,
     work_count: Cell<usize>,
+    work_limit: Cell<usize>,
     /// The results of [`Self::weigh_link`], which all A* runs of one search share.
-    link_weights: Vec<OnceCell<Option<(u64, u64)>>>,
+    link_weights: Vec<OnceCell<Option<(u32, u32)>>>,
 }
 
 impl<'a> PathFinder<'a> {
@@ -88,12 +84,13 @@ impl<'a> PathFinder<'a> {
             burst_bytes: demand.record_bytes * traffic.count_records(0),
             bytes_per_second: demand.compute_bytes_per_second(),
             work_count: Cell::new(0),
+            work_limit: Cell::new(WORK_LIMIT),
             link_weights: vec![OnceCell::new(); view.topology.edges.len()],
         }
     }
 
     pub fn has_reached_work_limit(&self) -> bool {
-        self.work_count.get() > WORK_LIMIT
+        self.work_count.get() > self.work_limit.get()
     }
 
     /// Finds the cheapest path that uses no `excluded` resource and the fewest `avoided` ones.
@@ -155,22 +152,34 @@ impl<'a> PathFinder<'a> {
         edge.resources.iter().copied().take(count).chain([edge.receiver.to_index()])
     }
 
-    /// Returns the cost and the least delay of `direction`, unless it cannot carry the traffic.
-    fn weigh_link(&self, direction: DirectedLinkId) -> Option<(u64, u64)> {
-        let edge = &self.view.topology.edges[direction.to_index()];
-        let (link, share) = (self.view.get_link(direction), self.view.share);
-        if !edge.is_active
-            || self.view.outages.directions.contains(&direction)
-            || !link.has_free_rate(self.bytes_per_second, share)
+    /// Returns the least budget index for one record, unless `link` lacks room for the traffic.
+    fn find_least_interval(&self, link: &LinkLedger) -> Option<usize> {
+        let share = self.view.share;
+        if !link.has_free_rate(self.bytes_per_second, share)
             || (self.burst_bytes > self.record_bytes
                 && BUDGET_GRID_NS[link.find_free_interval(self.burst_bytes, share)?]
                     > self.delay_limit_ns)
         {
             return None;
         }
-        let least_index = link.find_free_interval(self.record_bytes, share)?;
+        link.find_free_interval(self.record_bytes, share)
+    }
+
+    /// Returns the cost and the least delay of `direction`, unless it cannot carry the traffic.
+    fn weigh_link(&self, direction: DirectedLinkId) -> Option<(u32, u32)> {
+        let edge = &self.view.topology.edges[direction.to_index()];
+        if !edge.is_active || self.view.outages.directions.contains(&direction) {
+            return None;
+        }
+        let link = self.view.get_link(direction);
+        let Some(least_index) = self.find_least_interval(link) else {
+            if !self.terminals.is_trip {
+                self.work_limit.set(SATURATED_WORK_LIMIT);
+            }
+            return None;
+        };
         let fixed_ns = link.fixed_delay_ns + edge.uncertainty_ns;
-        let delay_ns = fixed_ns + BUDGET_GRID_NS[least_index];
+        let delay_ns = u32::try_from(fixed_ns + BUDGET_GRID_NS[least_index]).ok()?;
         let Metric::Price { ns_per_byte_price } = self.metric else {
             return Some((delay_ns, delay_ns));
         };
@@ -178,13 +187,15 @@ impl<'a> PathFinder<'a> {
         let budget_cost = (least_index..=find_interval(self.delay_limit_ns / 2).max(least_index))
             .step_by(4)
             .map(|index| BUDGET_GRID_NS[index] as f32 + prices[index] * ns_per_byte_price)
-            .fold(HOP_COST as f32, f32::min);
-        Some((fixed_ns + budget_cost as u64, delay_ns))
+            .fold(f32::MAX, f32::min);
+        Some(((fixed_ns as u32).saturating_add(budget_cost as u32), delay_ns))
     }
 
     fn search_graph(&self, access: &[Access], hop_cost: u64) -> Option<Candidate> {
         let topology = self.view.topology;
-        let mut frontier = Frontier::new(self);
+        let distance_factor = if matches!(self.metric, Metric::Delay) { 1 } else { 2 };
+        let mut frontier =
+            Frontier::new(topology, &self.terminals.targets, self.delay_limit_ns, distance_factor);
         for &source in &self.terminals.sources {
             let resources = self.get_attachment(0, source).into_iter().chain([source.to_index()]);
             if let Some(cost) = sum_access_cost(access, resources) {
@@ -192,7 +203,15 @@ impl<'a> PathFinder<'a> {
             }
         }
         let mut best: Option<(u64, RelayId)> = None;
-        while let Some((id, label)) = frontier.pop_below(best.map_or(u64::MAX, |(cost, _)| cost)) {
+        while let Some(step) = frontier.pop_below(best.map_or(u64::MAX, |(cost, _)| cost)) {
+            let id = match step {
+                Step::Settle(id) => id,
+                Step::Weigh(direction) => {
+                    self.relax_link(&mut frontier, access, direction, hop_cost);
+                    continue;
+                }
+            };
+            let label = frontier.labels[id.to_index()];
             self.work_count.update(|count| count + 1);
             if self.terminals.targets.contains(&id)
                 && let Some(cost) = sum_access_cost(access, self.get_attachment(1, id).into_iter())
@@ -204,24 +223,39 @@ impl<'a> PathFinder<'a> {
                 continue;
             }
             for &direction in &relay.ports {
-                let receiver = topology.edges[direction.to_index()].receiver;
-                if !frontier.labels[receiver.to_index()].is_settled
-                    && let Some(penalty) =
-                        sum_access_cost(access, self.iter_hop_resources(direction))
-                    && let Some((link_cost, delay_ns)) = *self.link_weights[direction.to_index()]
-                        .get_or_init(|| self.weigh_link(direction))
-                {
-                    let cost = label.cost + link_cost + hop_cost + penalty;
-                    frontier.relax_label(
-                        receiver,
-                        cost,
-                        label.delay_ns + delay_ns,
-                        Some(direction),
-                    );
+                if self.link_weights[direction.to_index()].get().is_some() {
+                    self.relax_link(&mut frontier, access, direction, hop_cost);
+                } else {
+                    frontier.defer_link(direction, &topology.edges[direction.to_index()]);
                 }
             }
         }
         best.map(|(cost, egress)| self.trace_path(&frontier.labels, egress, cost))
+    }
+
+    fn relax_link(
+        &self,
+        frontier: &mut Frontier,
+        access: &[Access],
+        direction: DirectedLinkId,
+        hop_cost: u64,
+    ) {
+        let index = direction.to_index();
+        let edge = &self.view.topology.edges[index];
+        if !frontier.labels[edge.receiver.to_index()].is_settled
+            && let Some(penalty) = sum_access_cost(access, self.iter_hop_resources(direction))
+            && let Some((link_cost, delay_ns)) =
+                *self.link_weights[index].get_or_init(|| self.weigh_link(direction))
+        {
+            let label = frontier.labels[edge.sender.to_index()];
+            let cost = label.cost + u64::from(link_cost) + hop_cost + penalty;
+            frontier.relax_label(
+                edge.receiver,
+                cost,
+                label.delay_ns + u64::from(delay_ns),
+                Some(direction),
+            );
+        }
     }
 
     fn trace_path(&self, labels: &[Label], egress: RelayId, cost: u64) -> Candidate {
@@ -248,60 +282,4 @@ fn sum_access_cost(
         Access::Avoided => Some(AVOIDANCE_COST),
         Access::Excluded => None,
     })
-}
-
-/// The labels and the priority queue of one A* run.
-struct Frontier<'a> {
-    labels: Vec<Label>,
-    queue: BinaryHeap<Reverse<(u64, RelayId)>>,
-    target_distances_ns: Vec<&'a [u64]>,
-    /// The estimated cost of a nanosecond of remaining distance.
-    distance_factor: u64,
-    delay_limit_ns: u64,
-}
-
-impl<'a> Frontier<'a> {
-    fn new(finder: &'a PathFinder) -> Self {
-        let topology = finder.view.topology;
-        let unreached = Label { cost: u64::MAX, delay_ns: 0, arrival: None, is_settled: false };
-        let targets = finder.terminals.targets.iter();
-        Self {
-            labels: vec![unreached; topology.network.relays.len()],
-            queue: BinaryHeap::with_capacity(64),
-            target_distances_ns: targets.map(|&target| topology.get_distances_ns(target)).collect(),
-            delay_limit_ns: finder.delay_limit_ns,
-            distance_factor: match finder.metric {
-                Metric::Delay => 1,
-                Metric::Price { .. } => 2,
-            },
-        }
-    }
-
-    /// Records a cheaper way to `relay`, unless no target is then within the delay limit.
-    fn relax_label(
-        &mut self,
-        relay: RelayId,
-        cost: u64,
-        delay_ns: u64,
-        arrival: Option<DirectedLinkId>,
-    ) {
-        let distances_ns = self.target_distances_ns.iter().map(|table| table[relay.to_index()]);
-        let remaining_ns = distances_ns.fold(UNREACHABLE_NS, u64::min);
-        let label = &mut self.labels[relay.to_index()];
-        if cost < label.cost && delay_ns + remaining_ns <= self.delay_limit_ns {
-            *label = Label { cost, delay_ns, arrival, is_settled: false };
-            self.queue.push(Reverse((cost + remaining_ns * self.distance_factor, relay)));
-        }
-    }
-
-    /// Settles the next relay through which a target may cost less than `cost_limit`.
-    fn pop_below(&mut self, cost_limit: u64) -> Option<(RelayId, Label)> {
-        loop {
-            let Reverse((_, relay)) = self.queue.pop().filter(|entry| entry.0.0 < cost_limit)?;
-            let label = &mut self.labels[relay.to_index()];
-            if !std::mem::replace(&mut label.is_settled, true) {
-                return Some((relay, *label));
-            }
-        }
-    }
 }

@@ -19,7 +19,8 @@ pub(crate) struct RouteRequest {
     pub terminals: Terminals,
     pub traffic: Traffic,
     pub route_count: usize,
-    pub may_split: bool,
+    /// Whether congested routes are compared with the result of a second search by price.
+    pub compares_prices: bool,
     /// The resources of the leg's other route.
     pub excluded: Vec<Resource>,
     /// The age uncertainty of the leg's other paths, which the new paths must allow for.
@@ -41,10 +42,15 @@ impl RouteRequest {
             .map(|endpoint| view.outages.select_home_relays(&view.topology.network, endpoint));
         let is_local = sources.len() == 1 && sources == targets;
         Self {
-            terminals: Terminals { sources, targets, protection: spec.protection },
+            terminals: Terminals {
+                sources,
+                targets,
+                protection: spec.protection,
+                is_trip: spec.class == FlowClass::Trip,
+            },
             traffic: Traffic::new(spec, 1),
             route_count: if is_local || spec.protection == Protection::None { 1 } else { 2 },
-            may_split: spec.class != FlowClass::Trip,
+            compares_prices: true,
             excluded: Vec::new(),
             other_uncertainty_ns: 0,
             max_uncertainty_ns: u64::MAX,
@@ -62,7 +68,9 @@ impl RouteRequest {
     pub fn find_unsplit_routes(&self, view: &View) -> Option<PricedRoutes> {
         let search = |metric| self.search_paths(view, metric, |paths| self.fit_routes(view, paths));
         let fastest = search(Metric::Delay)?;
-        let cheapest = derive_price_metric(view, &fastest.routes).and_then(search);
+        let cheapest = derive_price_metric(view, &fastest.routes)
+            .filter(|_| self.compares_prices)
+            .and_then(search);
         Some(cheapest.filter(|cheapest| cheapest.price < fastest.price).unwrap_or(fastest))
     }
 

@@ -11,7 +11,8 @@ use crate::validation::MAX_PATH_COUNT;
 impl RouteRequest {
     /// Finds disjoint paths for a fraction of the traffic, then extends each to a whole route.
     pub(super) fn find_split_routes(&self, view: &View) -> Option<Vec<Route>> {
-        if !self.may_split {
+        // A flow of one record per bound has no burst to divide, and hardly any rate.
+        if self.terminals.is_trip || self.traffic.count_records(self.traffic.bound_ns) == 1 {
             return None;
         }
         let find_seeds = |path_count| self.with_path_count(path_count).find_unsplit_routes(view);
