@@ -103,8 +103,10 @@ impl<'a> Solver<'a> {
             }
             let next = self.solve(scale, Growth::WithinCapacity, Failures::None)?;
             let next_counts = count_avoidable_refusals(&next.plan, self.forecast);
-            has_improved = next_counts < refusal_counts;
-            if has_improved {
+            // On a saturated network the count of refusals varies by a few without a cause.
+            has_improved =
+                next_counts < (refusal_counts.0, refusal_counts.1 - refusal_counts.1 / 100);
+            if next_counts < refusal_counts {
                 (best, refusal_counts) = (next, next_counts);
             }
         }
@@ -230,6 +232,7 @@ impl<'a> Solver<'a> {
             slot_bytes = grown_bytes;
             if new_sum == old_sum
                 || (is_settled && self.confirm_outcomes(&formats, &slot_bytes, &mut plan))
+                || is_saturated
             {
                 return Solution { formats, slot_bytes, plan, includes_failures };
             }
