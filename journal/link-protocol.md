@@ -37,6 +37,11 @@ delay cannot lower it. Alone it would charge a whole round trip per hop, so the 
 (least round trip less declared inbound latency) is credited back. The cost: added latency on the reverse
 direction also raises forward ages. The test harness checks `reported age ≥ true age` on every delivery.
 
+That credit was first granted from the first cell on, and the test with real sockets failed once on a busy
+host. A virtual-time test reproduced the likely cause: when a stall delays all of a link's first cells, their
+delay is credited to the other direction (3.1 ms reported, 4.9 ms true). The credit now waits for 16 timely
+samples.
+
 A clock that stands still (a suspended virtual machine) makes the round trip negative. Ages are then
 unknown until both filters have stepped.
 
@@ -66,7 +71,11 @@ A bare Noise message shows a curve point, and a retry repeats it. Both would mar
 therefore sealed under a key derived from the static keys, with a random nonce, since cell indices repeat
 after a reboot. Such cells are ignored while a session works, so a replay cannot disturb a live link.
 
+A handshake cell first waited for an empty guaranteed queue, to spare a direction that still works. The
+simulator found steady traffic keeping a restarted neighbor out for as long as it lasted. A retry now takes
+the next cell.
+
 ## Fuzzing
 
-Five targets ran for 90 s each with overflow checks and found no crash (57,000 to 33 million inputs per
+Seven targets ran for 100 s each with overflow checks and found no crash (127,000 to 70 million inputs per
 target). `link_cells` seals the fuzzer's bytes with valid keys, so it reaches the code behind authentication.

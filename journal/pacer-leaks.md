@@ -57,5 +57,18 @@ serialize them can see this signal.
 - **Noise ends before the next cut-off.** With 250 µs of noise on a 500 µs period, filling one link
   competed with releasing another.
 
-With these changes, runs of 60 blocks found no leak on one core (p = 0.88) or with a dedicated core
+## Disk interrupts
+
+With the changes above, runs of 60 blocks found no leak on one core (p = 0.88) or with a dedicated core
 (p = 0.56). Runs that short detect a planted shift of only 16 µs or more.
+Runs of 600 blocks on 8-core
+machines then did find leaks: AUC 0.70 to 0.72 on the tail of the residual, and 0.62 to 0.67 on the gaps
+between cells.
+
+`/proc/interrupts` on the development machine showed every disk interrupt on the last CPU, which is where
+the pacer put itself, and a storm means Raft writes. The pacer now takes the CPU with the fewest device
+interrupts. In the same commit the allocator stopped returning memory, which causes TLB flushes on the
+pacer's CPU, and the shortest cell gap grew from 30 µs to as much as 90 µs, since a slow send call had
+probably been setting it. The three were not measured apart. A run of 125 blocks afterwards found no leak
+(p = 0.13), but its 18 late cells were all in storm blocks. `docs/performance/leak.md` has the long runs. A
+host with one core cannot avoid its own disk interrupts.
