@@ -1,6 +1,6 @@
 # Leaks in the pacer
 
-The first pacer already did what the design asks: it woke early, finished all payload work, spun to the
+The first pacer already took the usual precautions: it woke early, finished all payload work, spun to the
 release time and added dither and wander. `flatwire bench leak` found nothing in 20 to 40 blocks. That showed
 only that the noise hid whatever was there from a short test, so I removed the noise and measured the
 signal itself.

@@ -80,5 +80,5 @@ Median delay of 8 hops above propagation, in ms, in virtual time, forward / reve
 
 Alignment helps one direction of a line. A mesh has conflicting paths, free-running clocks would need
 constant steering, and the bound would not improve. The short guard gains up to 3 ms, but leaves no time to
-finish a storm's work before the release, which is a leak. Neither is used: a 250 µs period meets the 4 ms
-target by itself.
+finish a storm's work before the release, which is a leak. Neither is used: in virtual time, a 250 µs period
+meets the 4 ms target by itself. Between real client processes it does not; see `docs/performance/relay.md`.

@@ -24,7 +24,7 @@ times its cover. A rate equal to the cover makes serializing one slot take a who
 **Wrong guess.** Planning inside the generator was expected to be cheap. With the first dimensioning code it
 took 4 s at 24 relays and 149 s at 400 (on a busy machine), and every test waited for it.
 
-**Files as people save them.** 416 variants of the eight files found three kinds of silent misreading, all
+**Files as people save them.** 416 differently saved copies of the eight files found three kinds of silent misreading, all
 fixed. A conduit name in decomposed Unicode became a second group, which would have granted "full" protection
 over a shared conduit; letter case and a misspelt `shared_risk_group` header had the same effect. `trip.` and
 full-width letters became the class `other`. A `Total` row became a site.
