@@ -16,8 +16,9 @@ use crate::alarm::{AlarmKind, Alarms};
 use crate::config::{Device, GatewayConfig};
 use crate::goose::GooseAdapter;
 use crate::monitor::serve_monitor;
+use crate::priority::maintain_priority;
 use crate::redundancy::Partner;
-use crate::tcp::{Role, SERVICE_QUEUE_CAPACITY, TcpAdapter};
+use crate::tcp::{Role, TcpAdapter};
 use crate::udp::UdpAdapter;
 use crate::uplink::Uplink;
 
@@ -32,6 +33,7 @@ type Injector = Box<dyn Fn(Bytes) + Send + Sync>;
 pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     let alarms = Alarms::new();
     alarms.start_logger(config.syslog_socket.clone())?;
+    tokio::spawn(maintain_priority());
     let address = config.monitor_address;
     let listener = TcpListener::bind(address)
         .await
@@ -222,10 +224,8 @@ async fn open_device(
 
 fn start_tcp_adapter(role: Role, uplink: &Arc<Uplink>, tasks: &mut JoinSet<()>) -> Injector {
     let flow = uplink.service.flow.as_ref().expect("a TCP service always has an outgoing flow");
-    let (queue, messages) = tokio::sync::mpsc::channel(SERVICE_QUEUE_CAPACITY);
-    tasks.spawn(
-        TcpAdapter::new(role, uplink.clone(), flow.max_message_bytes as usize).run(messages),
-    );
-    // A dropped message shows as a gap, which resets its stream.
-    Box::new(move |message| drop(queue.try_send(message)))
+    let adapter = TcpAdapter::new(role, uplink.clone(), flow.max_message_bytes as usize);
+    let (handle_message, accept_streams) = adapter.start_service();
+    tasks.spawn(accept_streams);
+    Box::new(handle_message)
 }

@@ -6,6 +6,7 @@ mod device_socket;
 mod gateway;
 mod goose;
 mod monitor;
+mod priority;
 mod redundancy;
 mod tcp;
 mod udp;

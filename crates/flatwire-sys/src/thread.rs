@@ -33,6 +33,11 @@ pub fn set_realtime_priority(priority: i32) -> io::Result<()> {
     set_policy(libc::SCHED_FIFO, priority)
 }
 
+/// Selects `SCHED_OTHER`, the default policy.
+pub fn set_normal_priority() -> io::Result<()> {
+    set_policy(libc::SCHED_OTHER, 0)
+}
+
 /// Selects `SCHED_IDLE`, so that every other thread preempts this one.
 pub fn set_idle_priority() -> io::Result<()> {
     set_policy(libc::SCHED_IDLE, 0)

@@ -27,8 +27,6 @@ use crate::uplink::Uplink;
 const MAX_STREAM_COUNT: usize = 32;
 /// Capacity of a stream's queue: a window of data segments, and as many status segments.
 const STREAM_QUEUE_CAPACITY: usize = 2 * WINDOW_SEGMENTS as usize;
-/// Capacity of a service's queue.
-pub(crate) const SERVICE_QUEUE_CAPACITY: usize = MAX_STREAM_COUNT * STREAM_QUEUE_CAPACITY;
 /// The limit on connecting to a device, and on waiting for the flow to open or reset a stream.
 const SETUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// Detects a device that lost power, whose connection would otherwise occupy a stream for ever.
@@ -78,29 +76,40 @@ struct Streams {
     tasks: JoinSet<()>,
 }
 
+/// Locks `streams` and removes those that have ended.
+fn lock_streams(streams: &std::sync::Mutex<Streams>) -> std::sync::MutexGuard<'_, Streams> {
+    let mut streams = streams.lock().expect("no holder of the lock panics");
+    while streams.tasks.try_join_next().is_some() {
+        streams.queues.retain(|_, queue| !queue.is_closed());
+    }
+    streams
+}
+
 impl<S: MessageSink> TcpAdapter<S> {
     pub fn new(role: Role, sink: S, max_message_bytes: usize) -> Arc<Self> {
         Arc::new(Self { role, sink, max_message_bytes, send_lock: Mutex::new(()) })
     }
 
-    /// Serves device connections and the peer's `messages` until that queue closes.
-    pub async fn run(self: Arc<Self>, mut messages: mpsc::Receiver<Bytes>) {
-        let mut streams = Streams::default();
+    /// Returns the handler of the peer's messages, and the future that accepts device connections.
+    /// The handler wakes the stream's task directly, which therefore writes to the device before the
+    /// client library's tasks write the acknowledgement to the relays.
+    pub fn start_service(self: Arc<Self>) -> (impl Fn(Bytes), impl Future<Output = ()>) {
+        let streams = Arc::new(std::sync::Mutex::default());
+        let accept_streams = self.clone().accept_streams(streams.clone());
+        let handle_message = move |message| match Segment::decode(&message) {
+            Some(segment) => self.dispatch_segment(&mut lock_streams(&streams), segment),
+            None => self.sink.report_reset(anyhow!("the peer's service is not TCP")),
+        };
+        (handle_message, accept_streams)
+    }
+
+    async fn accept_streams(self: Arc<Self>, streams: Arc<std::sync::Mutex<Streams>>) {
         // A random start keeps a restarted gateway's streams apart from those the peer still has.
-        let mut next_id: u32 = rand::random();
+        let mut id: u32 = rand::random();
         loop {
-            tokio::select! {
-                message = messages.recv() => match message.as_ref().map(Segment::decode) {
-                    Some(Some(segment)) => self.dispatch_segment(&mut streams, segment),
-                    Some(None) => self.sink.report_reset(anyhow!("the peer's service is not TCP")),
-                    None => return,
-                },
-                socket = self.accept_connection() => {
-                    next_id = next_id.wrapping_add(1);
-                    self.start_stream(&mut streams, next_id, self.clone().announce_stream(next_id, socket));
-                }
-                Some(_) = streams.tasks.join_next() => streams.queues.retain(|_, queue| !queue.is_closed()),
-            }
+            let socket = self.clone().announce_stream(id, self.accept_connection().await);
+            self.start_stream(&mut lock_streams(&streams), id, socket);
+            id = id.wrapping_add(1);
         }
     }
 

@@ -32,14 +32,20 @@ async fn start_adapters() -> (SocketAddr, TcpListener) {
     let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     let [(forward, forward_queue), (reverse, reverse_queue)] =
-        [(); 2].map(|()| mpsc::channel(SERVICE_QUEUE_CAPACITY));
-    tokio::spawn(
-        TcpAdapter::new(Role::Listen(listener), MemorySink(forward), 256).run(reverse_queue),
-    );
-    tokio::spawn(
-        TcpAdapter::new(Role::Connect(server.local_addr().unwrap()), MemorySink(reverse), 256)
-            .run(forward_queue),
-    );
+        [(); 2].map(|()| mpsc::channel(MAX_STREAM_COUNT * STREAM_QUEUE_CAPACITY));
+    for (role, sink, mut queue) in [
+        (Role::Listen(listener), forward, reverse_queue),
+        (Role::Connect(server.local_addr().unwrap()), reverse, forward_queue),
+    ] {
+        let (handle_message, accept_streams) =
+            TcpAdapter::new(role, MemorySink(sink), 256).start_service();
+        tokio::spawn(accept_streams);
+        tokio::spawn(async move {
+            while let Some(message) = queue.recv().await {
+                handle_message(message);
+            }
+        });
+    }
     (address, server)
 }
 
