@@ -8,7 +8,7 @@
 # Deadlines are raised to at least DEADLINE_MS, and those of the 8-hop trips to 150 ms.
 set -euo pipefail
 
-flatwire=${FLATWIRE:-$(dirname "$0")/../target/release/flatwire}
+source "$(dirname "$0")/common.sh"
 scenario=$(mktemp -d)
 trap 'rm -rf "$scenario"' EXIT
 
@@ -26,3 +26,13 @@ head -1 "$scenario/all-messages" >"$scenario/messages.csv"
     --network-latency-us 1500 --network-min-latency-us 300 "${@:5}"
 mv "$scenario/all-flows" "$4/scenario/flows.csv"
 mv "$scenario/all-messages" "$4/scenario/messages.csv"
+
+# Hosts open their flows independently. With TRIPS_FIRST=1, the other flows wait until the trips
+# are open, and the scenario is delayed by 15 s for them.
+if [[ ${TRIPS_FIRST:-0} == 1 ]]; then
+    cd "$4/scenario"
+    edit_rows messages.csv '$1 += 15'
+    edit_rows faults.csv '$1 += 15'
+    edit_rows flows.csv 'if ($9 > 0) { $9 += 15; $10 += 15 } else if ($4 != "trip") $9 = NR / 1400'
+    echo '{"duration_s": 35, "storm_start_s": 23, "storm_end_s": 31}' >manifest.json
+fi

@@ -5,15 +5,9 @@
 #   benchmarks/single-host.sh 400-relays DIRECTORY   400 relays with slots of PERIOD_US (8,000)
 set -euo pipefail
 
-flatwire=${FLATWIRE:-$(dirname "$0")/../target/release/flatwire}
+source "$(dirname "$0")/common.sh"
 directory=$2
 scenario=$directory/scenario
-
-# Applies the awk program $2 to the rows of the table $1.
-edit_rows() {
-    awk -F, -v OFS=, "NR > 1 { $2 } 1" "$1" >"$1.new"
-    mv "$1.new" "$1"
-}
 
 prepare_full_rate() {
     "$flatwire" lab generate --relays 12 --flow-scale 24 --setups-per-second 2000 --crash-leader \

@@ -1,0 +1,56 @@
+# Runs on several hosts
+
+The hosts were virtual machines joined by user-space tunnels, with a least round trip of 1.1 to
+3.4 ms. `docs/performance/scale.md` has the current figures.
+
+## Measuring latency without a common clock
+
+Half a message's round trip would measure the receipt's path too, and receipts are batched. The
+relays' own age field is what is being checked. So the lab relates the clocks itself, by echo
+exchanges outside the overlay, and states half the round trip as the error. That is 2.4 to 7.3 ms
+between two endpoints, and was 17 ms once when a host stalled. For the fault runs every endpoint is
+on one load host instead: the error is zero, and the history survives each power loss.
+
+## Partitions and power loss, 12 hosts
+
+36 relays and 3 planners on 11 hosts, 90 s, 88,493 messages, with a storm from 36 to 72 s. A power
+loss killed a host's processes and dropped the unsynced writes of its planner. Deadlines of 40 ms were
+raised to 100 ms before the first run, because the links had to be declared with 2.5 ms.
+
+| Run | Outside faults | Result |
+|---|---|---|
+| 1 | 4 partitions, 5 power losses (2 on a planner's host) | Failed: 73 owed misses, 22 owed rejections |
+| 2 | The same | Passed |
+| 3 | 3 partitions; a planner's host, then all three at once, lose power in the setup storm | Failed: 1 owed rejection; P2 and P4 held |
+| 4 | The same plan, which by mistake began 14 s later, so all three lost power just after the storm | Passed |
+
+No run had a duplicate, reordering, corruption, silent loss or dropped flow.
+
+Run 1: a partition also cut the load host off from the relays' API, which the history did not
+record, so the audit demanded deliveries from disconnected clients. `lab merge` now records such
+disconnects from the echo exchanges. They do not excuse a late outcome. In exchange, a host that is
+merely down no longer yields loss rows, which excused more than its crash rows do.
+
+Run 3: the load driver offered a burst 11.1 ms late and the next message on time, which exceeds the
+10 ms that policing tolerates. The library was right to reject it. The audit rightly does not excuse
+a late driver, so the driver now holds such a message back.
+
+## The storm, and what missed its trips
+
+| Hosts | Change | Missed trips | Traced to |
+|---|---|---|---|
+| 12 | 4 cores, up to 18,000 packets a second per host | 75 of 7,743 | Echo round trips outside the overlay reached 74 ms |
+| 12 | 8 cores, at most 8,000 packets a second | 651 | 649 refused: the script raised the deadlines of the wrong flows |
+| 12 | Script corrected | 7 | All 7 crossed one host during a slow echo exchange or a stall |
+| 63 | | 3,663 of 86,005 | 1,893 on 21 refused flows, 19 of them requested before every host was up. Of the rest, 1,365 crossed one host whose cores were stalled 40% of the time |
+| 63 | An agreed time for opening flows; that host replaced; route search at nice 10 | 3,378 | None refused. 1,023 crossed another host, stalled 55% of the time; 2,093 crossed two control-center hosts |
+| 400 | One relay per host | 3,405 | 3,167 on 38 flows refused for capacity; 238 failed or were rejected |
+| 400 | Trips opened before all other flows, since hosts do not share a file order | 1,281 | 548 on 8 flows still refused for capacity; 733 failed or were rejected, on hosts that stalled three times as much |
+
+Lowering the priority of the route search was meant to protect the relays of a control center. Misses
+on those hosts rose and the median setup went from 2.7 to 7.2 s. The hosts also stalled twice as much
+in that run, so it proves no harm, but it showed no gain and was reverted.
+
+A wrong guess on the way: that the generated 400-relay load could run unthinned. Its schedules put
+22 Gbit/s between the 63 hosts, and planning it under a cap of 4,000 cells a second had not finished
+after 10 CPU-minutes. The schedules are therefore planned for the trips and one in 25 other flows.
