@@ -63,8 +63,13 @@ Each non-zero run is a few slots, so these runs do not rank the strategies. Othe
 - At normal priority, another busy process on that CPU made 98% of the cells late.
 - Plain sleeping leaks at low rates.
 
-The default is therefore real-time, kept awake, and forced to sleep 7% of the time in short pieces. The
-standby thread costs a wake-up every 400 µs or so on another core, and is on.
+The default is therefore real-time, kept awake, and forced to sleep 7% of the time in short pieces.
+
+The standby thread's gain is unproven. In six later runs of 10 s on the idle host it had 0, 0, 108, 662, 808
+and 3,955 late cells per million, against none in six runs of 5 s without it. That led me to a bug: a standby
+that had taken over could keep the primary out of the lock. After the fix, on the busy host, 3 of 12 runs had
+late cells with it and 7 of 12 without. It stays on for that weak reason, at the cost of a wake-up every
+400 µs or so on another core. It cannot help when the core lacks time.
 
 ## Latency: period, phase and guard
 
