@@ -38,7 +38,11 @@ wall clock.
 - Under `faketime 2090-01-01` a relay's links never entered service. The tool shifts the wall clock in user
   space but not the kernel's receive timestamps, and the pacer trusted a timestamp of any age. With a lower
   limit on them, the unchanged test passes in 2090 and then in 1971.
+- Following the manual under the units' accounts showed two wrong steps. Publishing a version did not admit
+  the console's account, which is in `relay.toml`. A rotation key that root had created was unreadable to
+  the relay, so the version was refused.
 
 ## Not tried
 
-The guide's systemd step was not run: the namespaces have no init system.
+The guide's units were not started by systemd: the namespaces have no init system. Started by hand under
+the units' accounts, without their sandboxing, the relays, planner and gateways carried the command.
