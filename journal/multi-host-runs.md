@@ -23,6 +23,7 @@ raised to 100 ms before the first run, because the links had to be declared with
 | 2 | The same | Passed |
 | 3 | 3 partitions; a planner's host, then all three at once, lose power in the setup storm | Failed: 1 owed rejection; P2 and P4 held |
 | 4 | The same plan, which by mistake began 14 s later, so all three lost power just after the storm | Passed |
+| 5 | The same plan on 11 other hosts and a later commit; all three lost power in the storm | Failed: 24 owed misses; P2 and P4 held |
 
 No run had a duplicate, reordering, corruption, silent loss or dropped flow.
 
@@ -34,6 +35,11 @@ merely down no longer yields loss rows, which excused more than its crash rows d
 Run 3: the load driver offered a burst 11.1 ms late and the next message on time, which exceeds the
 10 ms that policing tolerates. The library was right to reject it. The audit rightly does not excuse
 a late driver, so the driver now holds such a message back.
+
+Run 5: the misses that the report lists were offered between 54.8 and 55.6 s, before the first power
+loss. In that second the echo round trip to one control center's host rose to 87 ms from all its
+neighbors, against a declared 5 ms, and both routes of those flows cross that host. The promise does
+not cover such a link, but the audit excuses only outages of a second or more. It was not repeated.
 
 ## The storm, and what missed its trips
 
