@@ -46,6 +46,7 @@ pub fn configure_network(
     let mut warnings = inventory.list_warnings();
     warnings.extend(complete_schedules(&mut inventory, &previous, &options.plan)?);
 
+    inventory.keep_drains(&previous);
     let mut network = merge_network(&previous, &inventory.network, &inventory.planners)?;
     update_authorities(&mut network.authority_keys, options)?;
     let is_changed = network != previous;

@@ -44,10 +44,12 @@ pub fn write_host_files(
         socket: DEFAULT_API_SOCKET.into(),
         planner_socket: planner.map(|_| PLANNER_SOCKET.into()),
         unix_users: unix_users.map(|user| user.principal.clone()).collect(),
-        tls: inventory.tls_addresses[relay.to_index()].map(|listen_address| TlsConfig {
-            listen_address,
-            certificate_file: "keys/api.crt".into(),
-            private_key_file: "keys/api.pem".into(),
+        tls: inventory.relay_settings[relay.to_index()].tls_address.map(|listen_address| {
+            TlsConfig {
+                listen_address,
+                certificate_file: "keys/api.crt".into(),
+                private_key_file: "keys/api.pem".into(),
+            }
         }),
     };
     let node = create_node(&inventory.network.get_relay(relay).name, "relay");

@@ -1,17 +1,16 @@
 //! The inventory directory of a real deployment.
 
 use std::fmt::Display;
-use std::net::SocketAddr;
 use std::path::Path;
 use std::str::FromStr;
 
-use flatwire_model::{Network, Planner};
+use flatwire_model::{AdminState, Network, Planner};
 use flatwire_scenario::table::Row;
 use flatwire_scenario::{FileError, Flow, Inventory, read_flows};
 
 use crate::access::{UnixUser, read_rules, read_users};
 use crate::links::{Interface, read_link_ends};
-use crate::nodes::{read_planners, read_relay_settings};
+use crate::nodes::{RelaySettings, read_planners, read_relay_settings};
 use crate::schedules::read_schedules;
 
 /// The lab's inventory tables with keys and addresses, and the tables that only a deployment has.
@@ -20,7 +19,7 @@ pub struct DeploymentInventory {
     pub(crate) network: Network,
     pub(crate) planners: Vec<Planner>,
     /// Indexed by `RelayId`.
-    pub(crate) tls_addresses: Vec<Option<SocketAddr>>,
+    pub(crate) relay_settings: Vec<RelaySettings>,
     /// The sender's interface, indexed by `DirectedLinkId`.
     pub(crate) interfaces: Vec<Option<Interface>>,
     /// Whether a direction's schedule is decided, indexed by `DirectedLinkId`.
@@ -34,7 +33,7 @@ impl DeploymentInventory {
     /// Reads and validates the tables in `directory`.
     pub fn read(directory: &Path) -> Result<Self, FileError> {
         let mut network = Inventory::read(directory)?.network;
-        let tls_addresses = read_relay_settings(&directory.join("relays.csv"), &mut network)?;
+        let relay_settings = read_relay_settings(&directory.join("relays.csv"), &mut network)?;
         let planners = read_planners(&directory.join("planners.csv"), &network)?;
         let interfaces = read_link_ends(&directory.join("links.csv"), &mut network)?;
         network.policy.rules = read_rules(&directory.join("policy.csv"), &network)?;
@@ -42,7 +41,18 @@ impl DeploymentInventory {
         let is_scheduled = read_schedules(&directory.join("schedule.csv"), &mut network)?;
         let has_forecast = directory.join("flows.csv").exists();
         let flows = has_forecast.then(|| read_flows(directory, &network)).transpose()?;
-        Ok(Self { network, planners, tls_addresses, interfaces, is_scheduled, unix_users, flows })
+        Ok(Self { network, planners, relay_settings, interfaces, is_scheduled, unix_users, flows })
+    }
+
+    /// Keeps each relay that is draining in `previous` draining, unless its row has a `state`.
+    pub(crate) fn keep_drains(&mut self, previous: &Network) {
+        for relay in previous.relays.iter().filter(|relay| relay.state == AdminState::Draining) {
+            if let Some(id) = self.network.find_relay(&relay.name)
+                && !self.relay_settings[id.to_index()].has_explicit_state
+            {
+                self.network.relays[id.to_index()].state = AdminState::Draining;
+            }
+        }
     }
 
     /// Lists what is valid but probably not intended.

@@ -10,11 +10,17 @@ use flatwire_scenario::table::{Row, read_table};
 
 use crate::inventory::parse_optional_field;
 
-/// Stores each relay's public key in `network`, and returns its TLS address.
+/// What a row of `relays.csv` says beyond the network description.
+pub struct RelaySettings {
+    pub tls_address: Option<SocketAddr>,
+    pub has_explicit_state: bool,
+}
+
+/// Reads each relay's key and state into `network`. The result is indexed by `RelayId`.
 pub fn read_relay_settings(
     path: &Path,
     network: &mut Network,
-) -> Result<Vec<Option<SocketAddr>>, FileError> {
+) -> Result<Vec<RelaySettings>, FileError> {
     let mut used_keys = HashSet::new();
     read_table(path, &["name", "site", "public_key"], |row| {
         let relay = resolve_relay(row, "name", network)?;
@@ -26,7 +32,10 @@ pub fn read_relay_settings(
                 "tls_address must be on the site LAN; a wildcard also listens on the links",
             ));
         }
-        Ok(address)
+        Ok(RelaySettings {
+            tls_address: address,
+            has_explicit_state: row.get_optional_text("state").is_some(),
+        })
     })
 }
 

@@ -182,3 +182,21 @@ fn plan_and_configure_read_the_same_latency_limits() {
         assert_eq!(limits_ns, [1_500_000, 0, 0]);
     }
 }
+
+#[test]
+fn drain_lasts_until_the_state_is_explicitly_active() {
+    let workspace = Workspace::create();
+    let relays = fs::read_to_string(workspace.directory.path().join("relays.csv")).unwrap();
+    for (state, expected) in [
+        ("draining", AdminState::Draining),
+        ("", AdminState::Draining),
+        ("active", AdminState::Active),
+    ] {
+        let states = ["state", state].into_iter().chain(std::iter::repeat(""));
+        workspace.edit_table("relays", |_| {
+            states.zip(relays.lines()).map(|(state, line)| format!("{state},{line}\n")).collect()
+        });
+        let network = workspace.configure_network().unwrap().network;
+        assert_eq!(network.get_network().relays[0].state, expected);
+    }
+}
