@@ -101,6 +101,12 @@ pub fn create_secret_file(path: &Path, content: &[u8]) -> Result<(), ConfigError
     })
 }
 
+/// Creates `directory` if it is missing, and makes it accessible to its owner only.
+pub fn create_private_directory(directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
+    fs::set_permissions(directory, Permissions::from_mode(0o700))
+}
+
 /// Returns the directory against which relative paths in the file at `path` are resolved.
 pub fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))

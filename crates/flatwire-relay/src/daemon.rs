@@ -1,10 +1,11 @@
 //! Start-up and the main loop.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use flatwire_config::file::create_private_directory;
 use flatwire_config::{RelayConfig, SignedNetwork};
 use flatwire_crypto::{PrivateKey, generate_seed};
 use flatwire_model::{AdminState, Network, RelayId};
@@ -52,8 +53,8 @@ pub fn run_relay(config: RelayConfig, clock: RelayClock) -> anyhow::Result<()> {
 
 fn lock_state_directory(config: &RelayConfig) -> anyhow::Result<File> {
     let directory = &config.node.state_directory;
-    let file =
-        fs::create_dir_all(directory).and_then(|()| File::create(directory.join("relay.lock")));
+    let file = create_private_directory(directory)
+        .and_then(|()| File::create(directory.join("relay.lock")));
     let file =
         file.with_context(|| format!("cannot write to state_directory {}", directory.display()))?;
     file.try_lock().with_context(|| format!("another relay is using {}", directory.display()))?;

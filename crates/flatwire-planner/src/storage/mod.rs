@@ -4,11 +4,12 @@ pub(crate) mod tables;
 mod writer;
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
 use aws_lc_rs::digest::{SHA256, digest};
+use flatwire_config::file::create_private_directory;
 use flatwire_control::messages::{decode, encode};
 use flatwire_model::Network;
 use openraft::impls::Membership;
@@ -41,7 +42,7 @@ impl Storage {
     /// Opens the database in `state_directory`, and creates an empty one if there is none.
     pub fn open_directory(state_directory: impl AsRef<Path>) -> Result<Self, PlannerError> {
         let state_directory = state_directory.as_ref();
-        fs::create_dir_all(state_directory)?;
+        create_private_directory(state_directory)?;
         let path = state_directory.join(DATABASE_FILE_NAME);
         let database = Builder::new().set_cache_size(CACHE_BYTES).create(path);
         let storage = Self::from_database(database.map_err(redb::Error::from)?)?;

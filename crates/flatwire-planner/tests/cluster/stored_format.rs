@@ -121,3 +121,12 @@ async fn follower_that_drops_a_granted_flow_stops() {
     assert!(error.contains(&format!("did not apply a change of flow {flow}")), "{error}");
     cluster.assert_converged([flow]).await;
 }
+
+#[test]
+fn state_directory_is_private() {
+    use std::os::unix::fs::PermissionsExt;
+    let directory = tempfile::tempdir().unwrap();
+    let state_directory = directory.path().join("planner");
+    flatwire_planner::Storage::open_directory(&state_directory).unwrap();
+    assert_eq!(state_directory.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+}

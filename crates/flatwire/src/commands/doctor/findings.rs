@@ -94,7 +94,7 @@ pub fn check_host(pacer: PacerStatus) -> anyhow::Result<Vec<Finding>> {
         check_capability(
             "pacer core",
             pacer.cpu.is_some(),
-            "the pacer shares its core; use a host with 4 or more cores",
+            "the pacer shares its core; use a host with 2 or more cores",
         ),
         check_capability(
             "real-time priority",
