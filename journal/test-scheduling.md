@@ -47,3 +47,8 @@ the unreachable relay. Each stall exceeds the silence timeout and doubles the ho
 longer than the time between stalls. The suite's grid needs all four links between sites for a
 protected flow, so one such link suffices for `NoRoute`. This is the likely cause, not a proven one. The
 refusal would be correct, because such a link cannot keep a delay bound, so nothing was changed.
+
+## Two cores
+
+With both changes, the 55 tests of the `flatwire` crate passed twice on two cores as root, and twice
+as an unprivileged user, in about 130 s each time.
