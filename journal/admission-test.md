@@ -29,9 +29,10 @@ a function of the grant alone, so a release subtracts exactly what was booked ev
 - The oracle that runs greedy senders failed on its first seed, in the safe direction. The demand took the minimum of the
   policer's and the spacer's counts, which treats all fragments of a later message as simultaneous. With the `(c mod n) × g`
   term, all 6,000 verdicts are explained by the grid or the rate cap.
-- pyRTA agrees on 499 of 500 sets at the limit. The other is a refusal of a set that fits. Its periods and budgets are whole
-  slots, so the coarse grid above 40 ms is the presumed cause. The suite first demanded all 500; it now demands that every
-  admission is confirmed, and 99% agreement.
+- pyRTA agreed on 499 of 500 sets at the limit. The other is a refusal of a set that fits, and the grid causes it: 15,627 bytes
+  are due by 44 ms, when the supply is 16,380, but the interval starts at 40 ms, when it is 14,860. For a while the suite accepted
+  99% agreement, which would have hidden four more wrong refusals. It now rounds the deadlines of refused sets down to the
+  grid, and demands all 500.
 - The two queue-key tests were checked by planting each wrong key in the forwarder. Each key failed its own test only.
 - The age uncertainty `U` first held only the filter margin and the slack quantum. The link layer can also overstate an age by
   the filter error, drift since the last round trip, one cell's serialization and latency variation on the reverse direction.

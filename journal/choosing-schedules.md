@@ -45,7 +45,28 @@ plane, and measured only together). One relay with over 5,000 flows made a seria
 - The search for upgrades continues from the plan's schedules.
 - A booking computes its staircase once.
 
-Half the remaining CPU time is A*. Weighing a link only when it leaves the queue is untried.
+A second pass started from an 18,000-flow grid that took 114 s of CPU on a loaded machine, and ended at 39 s. Most of it was six
+replays of all relay failures.
+
+| Change | Effect on that grid |
+|---|---|
+| A repair makes no second search by price | a later replay of failures takes 10 s of CPU instead of 16; cover 85.2 Gbit/s instead of 85.1 |
+| The search for upgrades fails only the relays whose gap is due to capacity | 2 s instead of 15 |
+| Failures are not replayed for schedules that refuse a flow and may be replaced | one replay less |
+| Reference paths respect the deadline (next section) | no second choice of periods: 69 s become 39, and cover falls to 68 Gbit/s |
+
+On an idle machine, two newly generated grids went from 5.2–6.2 s to 3.8–5.0 s, with 4% more and 1% less cover. Under a cap of
+4,000 cells a second, three quarters of a 400-relay forecast are refused, and one replay of the setups takes 30 s of CPU. It was
+repeated whenever growth broke one bound, at least eight times in all. A saturated replay is no longer repeated.
+
+## Trips with almost no slack
+
+A plan refused 12 trips for their deadline and admitted every other flow. Periods come from reference paths, and these ignored
+the deadline: a pair with an overlong second route was dropped, so the links of the feasible pair kept long periods. Passing the
+deadline to the search doubled the refusals, because the reference network had the smallest cells, which need several periods
+for one record. With 512-byte cells the search found a 12-hop route with 0.26 ms a hop, too little once slots grow. It now tries
+deadlines shorter by 1/8, 1/16 and 1/32 first, finds 11 hops with 0.48 ms each, and the plan admits all 1,000 trips. Shorter
+periods are also tried whenever they would meet a refused trip's deadline, even if the previous step gained nothing.
 
 ## Periods under a cell rate cap
 

@@ -11,9 +11,11 @@ case it is two A* runs. Cached candidate pairs were not built, since they go sta
 
 On 1,000 random graphs of 9 relays, with two protection levels each, it agrees with enumeration on existence in all 2,000 cases.
 When the test was written it missed the least feasible deadline in 29 of the 1,106 feasible ones, by under 1 ms: A* charges a
-path its own age uncertainty, whereas the bound charges the larger of the pair. The test first demanded equality, and now
-demands that the reported deadline is attainable and within 1 ms. Exactness would mean branching on every link of both paths,
-at each refusal.
+path its own age uncertainty, whereas the bound charges the larger of the pair. The test was relaxed to 1 ms, but this was a
+defect: a rejected pair excluded only its bottleneck link, so a feasible request could be refused. The search now falls back on
+excluding each link that adds to the delay, once the bottleneck branches have failed. All 1,106 are exact, and each is admitted
+at the enumerated deadline. Searches that succeeded before do no more A* runs. Saturated grids gained nothing (4,992 flows
+against 4,998).
 
 | Variation, mean of four saturated 400-relay grids | Flows |
 |---|---|
@@ -23,6 +25,18 @@ at each refusal.
 | No refinement of unbalanced pairs | 5,708 |
 
 The first search already weighs a link by the least budget that it can still give, which is why prices add only 1%.
+
+## Search cost
+
+On 1,000 relays the `search_speed` example measured 187 to 263 µs a search and 12 to 13 µs a booking, before the changes below.
+In profiles, 25 to 40% of the time went to reading link ledgers in A*. A link is now weighed only when it leaves the queue, and once
+a search. On a loaded machine, that and the fallback branches together changed the CPU time by less than the noise. Counting
+steps was more useful: on saturated grids, 0.5% of the searches reached the work limit and took 40% of all steps.
+
+| Change | Gain | Cost |
+|---|---|---|
+| No split search for a flow of one record per bound | 131,000 failing searches become 69,000 | none measured |
+| Work limit of 2,500 for other classes than trips, after a full link | 48 million steps at the limit become 21 million | 26,088 refusals of 34,000 instead of 26,041 |
 
 ## Splitting
 
