@@ -41,7 +41,11 @@ def read_relay_hosts(scenario: Path) -> dict[str, str]:
 
 def read_trip_hosts(scenario: Path, output_directory: Path) -> dict[str, set[str]]:
     relay_hosts = read_relay_hosts(scenario)
-    trips = {row["name"] for row in read_rows(scenario / "flows.csv") if row["class"] == "trip"}
+    trips = {
+        row["name"]
+        for row in read_rows(scenario / "flows.csv")
+        if row["class"] == "trip"
+    }
     hosts = {}
     for row in read_rows(output_directory / "admissions.csv"):
         if row["flow"] in trips:
@@ -57,7 +61,9 @@ def read_disturbances(output_directory: Path) -> Disturbances:
             start_ns, end_ns = int(row["start_ns"]), int(row["end_ns"])
             if end_ns - start_ns > MIN_STALL_NS:
                 for time_ms in range(start_ns // MS, end_ns // MS + 1):
-                    disturbances[time_ms].append({row["host"], row.get("peer", row["host"])})
+                    disturbances[time_ms].append(
+                        {row["host"], row.get("peer", row["host"])}
+                    )
     return disturbances
 
 
@@ -75,17 +81,24 @@ def main(scenario: Path, output_directory: Path) -> None:
     offers, deliveries = {}, {}
     for row in read_rows(output_directory / "history.csv"):
         if row["flow"] in trip_hosts and row["event"] == "offered":
-            offers[row["message_index"]] = (int(row["time_ns"]), trip_hosts[row["flow"]])
+            offers[row["message_index"]] = (
+                int(row["time_ns"]),
+                trip_hosts[row["flow"]],
+            )
         elif row["event"] == "delivered":
             deliveries[row["message_index"]] = int(row["time_ns"])
     totals: Counter[str] = Counter()
     disturbed: Counter[str] = Counter()
     for index, (offered_ns, hosts) in offers.items():
-        label = classify_latency(deliveries[index] - offered_ns if index in deliveries else None)
+        label = classify_latency(
+            deliveries[index] - offered_ns if index in deliveries else None
+        )
         times_ms = range(offered_ns // MS, (offered_ns + SLOW_NS) // MS)
         totals[label] += 1
         disturbed[label] += any(
-            affected <= hosts for time_ms in times_ms for affected in disturbances.get(time_ms, [])
+            affected <= hosts
+            for time_ms in times_ms
+            for affected in disturbances.get(time_ms, [])
         )
     for label, count in sorted(totals.items()):
         print(f"{label}: {count} trips, {disturbed[label]} disturbed")

@@ -25,7 +25,9 @@ def create_messages(flows: list[str], interval_s: float) -> list[tuple[float, st
     """Returns one message per flow and `interval_s`, at a random time in the interval's first half."""
     indices = range(int(DURATION_S / interval_s))
     return [
-        ((index + random.random() / 2) * interval_s, flow) for flow in flows for index in indices
+        ((index + random.random() / 2) * interval_s, flow)
+        for flow in flows
+        for index in indices
     ]
 
 
@@ -36,16 +38,24 @@ def write_scenario(directory: Path, period_us: int) -> None:
         (directory / f"{name}.csv").write_text("\n".join([header, *rows, ""]))
 
     links = [(index, (index + 1) % len(RELAYS)) for index in RELAYS]
-    kinds = ["control_center" if index in (2, 4, 6) else "substation" for index in RELAYS]
+    kinds = [
+        "control_center" if index in (2, 4, 6) else "substation" for index in RELAYS
+    ]
     messages = sorted(create_messages(TRIPS, 0.025) + create_messages(ALARMS, 1.0))
-    write_table("sites", "name,kind,x_km,y_km", (f"s{i},{kinds[i]},{i},0" for i in RELAYS))
+    write_table(
+        "sites", "name,kind,x_km,y_km", (f"s{i},{kinds[i]},{i},0" for i in RELAYS)
+    )
     write_table("relays", "name,site", (f"r{i},s{i}" for i in RELAYS))
     write_table(
         "links",
         "a,b,latency_ms,capacity_bps,shared_risk_group,loss_rate",
         (f"r{a},r{b},{1 if a < 8 else 4},1000000000,,0" for a, b in links),
     )
-    write_table("endpoints", "name,home_relays", ["trip,r0", "alarm,r0", "breaker,r8", "scada,r8"])
+    write_table(
+        "endpoints",
+        "name,home_relays",
+        ["trip,r0", "alarm,r0", "breaker,r8", "scada,r8"],
+    )
     write_table(
         "flows",
         "name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,"
@@ -54,9 +64,13 @@ def write_scenario(directory: Path, period_us: int) -> None:
         + [f"{flow},alarm,scada,alarm,2000,128,1,2,0," for flow in ALARMS],
     )
     write_table(
-        "messages", "time_s,flow,bytes", (f"{time_s:.6f},{flow},128" for time_s, flow in messages)
+        "messages",
+        "time_s,flow,bytes",
+        (f"{time_s:.6f},{flow},128" for time_s, flow in messages),
     )
-    write_table("faults", "time_s,action,target,value", [f"{DURATION_S / 2},crash_relay,r10,"])
+    write_table(
+        "faults", "time_s,action,target,value", [f"{DURATION_S / 2},crash_relay,r10,"]
+    )
     write_table(
         "schedule",
         "a,b,cell_bytes,period_us,cells_per_slot",
@@ -83,7 +97,9 @@ def main() -> None:
         ]
         print(f"Propagation: {PROPAGATION_MS} ms", flush=True)
         sys.exit(
-            subprocess.run([sys.argv[1], "lab", "run", directory, *options], check=False).returncode
+            subprocess.run(
+                [sys.argv[1], "lab", "run", directory, *options], check=False
+            ).returncode
         )
 
 

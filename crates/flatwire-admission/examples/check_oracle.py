@@ -91,9 +91,13 @@ def main() -> int:
     for case in cases:
         flows = [Flow(**flow) for flow in case["flows"]]
         grid = range(2 * HORIZON_SLOTS) if case["is_admitted"] else case["grid_slots"]
-        verdict = is_schedulable(flows, case["slot_bytes"], case["blocking_bytes"], grid)
+        verdict = is_schedulable(
+            flows, case["slot_bytes"], case["blocking_bytes"], grid
+        )
         if verdict != case["is_admitted"]:
-            print(f"pyRTA contradicts is_admitted in {json.dumps(case)}", file=sys.stderr)
+            print(
+                f"pyRTA contradicts is_admitted in {json.dumps(case)}", file=sys.stderr
+            )
             return 1
     print(f"pyRTA agrees on all {len(cases)} flow sets")
     return 0 if cases else 1
