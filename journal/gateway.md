@@ -39,3 +39,44 @@ admitted the profile's 16 records at 40 ms. A larger frame raises an alarm that 
   real flows were refused. The forecast now lists the real flows.
 - The libiec61850 test first failed with frames missing and no alarm. The subscriber library does the same on a bare
   bridge: it reported its first frame four times and missed the next two. The test now warms it up before counting.
+
+## The latency tail
+
+The first benchmark timed two gateways and a relay together: p50 0.28 to 0.40 ms and p99 1.3 to 8.6 ms, against a target
+of 0.5 ms for one gateway. The virtual cores had waited 18 to 49 s for their host in each run, so the result did not
+identify a cause. A preloaded library now timestamps each process's wake-up and write, and two controls alternate with
+the messages. On a host that waited under 0.1 s a run, the Python driver cost at most 49 µs at p99. `cat` as a gateway,
+which is little more than one wake-up, cost 85 to 130 µs without load.
+
+The gateway had two problems of its own:
+
+- **Other processes preempted it.** With a busy loop on each core, the ingress took up to 3 ms at p99, much of it after
+  the wake-up. It now runs at `SCHED_FIFO`. A LAN flood at that priority could starve a relay on the same core, so the
+  gateway drops to normal priority while it is saturated.
+- **TCP data passed two queues before the device write.** By the order of the tasks, the acknowledgements to both relays
+  were written first. The receive loop now wakes the stream's task directly.
+
+Ranges over three alternating runs of `2d149ba` and `758060a`, in µs. The second commit also has an unrelated pacer
+change (`8eee1d5`).
+
+| Figure | Before | After |
+|---|---|---|
+| Ingress p99, busy cores | 626–3,037 | 96–174 |
+| Egress p99, busy cores | 218–770 | 96–155 |
+| Ingress p99, no load | 184–244 | 142–232 |
+| Egress p99, no load, GOOSE and UDP (priority alone) | 319–380 | 156–223 |
+| Egress p99, no load, TCP (both changes) | 486–571 | 227–266 |
+| Egress p50 after the wake-up, TCP minus UDP (the queue alone) | 61–85 | 17–21 |
+| Ingress p50, no load | 69–97 | 87–127 |
+| Device to device p50, no load, GOOSE and UDP | 294–342 | 284–404 |
+
+The last two rows are the cost: without load the median rose, and the device-to-device p99 of GOOSE and UDP barely
+changed. We suppose that a real-time thread is more often woken on a halted core, but did not check it.
+
+Two alternatives were each tried once, on a contended host, and rejected. Ingress p99 with busy cores was 1.8 to 2.1 ms
+at normal priority, 2.1 to 2.5 ms with a 0.3 ms scheduler slice (which needs no privilege), and 0.5 to 0.6 ms with
+`SCHED_FIFO`. Idle-priority loops that keep the cores from halting left it at 0.7 to 1.5 ms. On that host the final code
+also missed the target, at 0.6 to 1.0 ms, and so did `cat`, at 0.7 to 0.8 ms.
+
+One egress sample read 4.5 s in a run whose largest total was 2.8 ms. That matches the second home relay timestamping the
+previous protocol's last message after the records were cleared. The script now waits before it clears them.

@@ -130,6 +130,8 @@ def measure_delays(
 ) -> dict[str, list[int]]:
     """Return the delays of each stage in nanoseconds. Controls alternate with the messages."""
     delays_ns = defaultdict(list)
+    # The second home relay may still have to write the previous channel's last message.
+    time.sleep(0.1)
     for stage in stages:
         stage.clear_records()
     for index in range(sample_count):
