@@ -60,3 +60,39 @@ in that run, so it proves no harm, but it showed no gain and was reverted.
 A wrong guess on the way: that the generated 400-relay load could run unthinned. Its schedules put
 22 Gbit/s between the 63 hosts, and planning it under a cap of 4,000 cells a second had not finished
 after 10 CPU-minutes. The schedules are therefore planned for the trips and one in 25 other flows.
+
+## Tracing the dropped flows
+
+The audit reported `DroppedFlow` after the leader crash, which suggested lost or wedged grants. We listed all
+150 flows, by repeating the audit without its limit on examples, and compared their histories with the
+relays' link logs, the timer probes and the echo exchanges. The audit is unchanged.
+
+**37 flows ended `down` on 63 hosts, all for one reason.** Each was granted one route through cc04-r1, which
+crashed at 12 s, and one over the link between sub03-r2 and sub37-r2. That link was out of service for high
+latency from 6.7 to 13.5 s, from 13.9 to 20.3 s and from 20.9 s on. Its round trip limit was about 3.3 ms,
+and its two hosts had median echo round trips to their neighbors of 19 and 12 ms. All 37 flows returned to
+`degraded` both times that the link returned, so their grants were intact. The audit does not take the relays'
+word for link state, and the lab records only echo outages of 1 s or more, so it considered that route intact.
+
+Why they got no replacement is inferred, since failed searches are logged only at debug level. We admitted
+the run's long-lived flows in their order to a ledger with the run's schedules (5,529 of 5,613 fitted, 34 of
+the 37 among them), applied both outages and ran the repair search. None of the 34 regained protection, and 8
+stayed down for lack of capacity into or inside cc04. So full links explain a part. The replay has other routes
+than the run and an instant planner. In the run, the planners reached term 4, searches ran at low priority
+during the setup storm, and the build predated the fix of a capacity leak in the leader's ledger.
+The priority and the leak have been corrected since, but the run was not repeated.
+
+The replay also showed a limit of the design: a flow that is down keeps its failed routes booked, and they
+can block other repairs. With all failed routes released, 6 of the 8 found a route. The same bookings let a
+flow resume without the planner when a link returns.
+
+**105 and 8 flows "accepted no further message".** The audit reports this when a flow's last answered message
+is an owed rejection. For 71 flows that was one message, and for none more than 5. Every one was rejected as
+older than the bound at the ingress, which is checked only after the flow is found open. No such rejection
+came sooner than the bound after the offer, so nothing points to a wrong clock offset. The flows ended
+`protected` (87) or `degraded` (26), and for 103 a later message of another flow with the same home relays was
+accepted. On 63 hosts the sources were on three hosts: those of cc07 (72 flows), cc04 (28) and sub50 (5).
+The probe of sub50's host was stalled for 88% of the storm. Those of the two control centers were stalled
+for 11%, against a median of 8%, which does not account for answers after up to 1 s. Sources homed on all 26 relays
+on those hosts were affected, which suggests the shared processors or load driver, but a share of the
+product is not excluded. On 400 hosts, the five source hosts were stalled for 9 to 32%, against a median of 1.6%.
