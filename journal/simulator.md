@@ -36,6 +36,8 @@ more hostile model or a larger grid, not from more seeds of the same kind.
 | The 4 ms flows; 1 of 10,000 | A link to a restarted neighbor stayed down until the traffic ended | The handshake waited for a cell with no guaranteed record, and every slot had one. |
 | The final-state check; 3 of 10,000 | An idle flow stayed `degraded` after it moved back to a restarted egress | The ingress had discarded that egress's old key, and only a message made it request a new one. |
 | The same; 1 of 10,000 | Protection took 10 s to return | No new route fitted until earlier capacity was released, and the hold was the link's 9 s busy period. This stays. |
+| Up to 31 overlapping failures; 1 of 10,000 | A message was delivered 0.75 ms after its 1 s bound | It waited for its receiver in an egress whose clock was 5,000 ppm slow. That wait now counts with a margin of 1/64. |
+| 400 relays with trip contracts of 512 messages a second | 12 trip flows refused, so 35,953 of 3,096,005 trips missed | Schedules were sized on reference paths that ignored the deadline, so links of long trips kept long periods. |
 
 The 4 ms flows were added because the small grids had missed the repair bug: their fastest flows sent
 every 10 ms or more.
@@ -49,3 +51,10 @@ every 10 ms or more.
   allows 1 ms. Smaller shifts are the leak test's job.
 - "Trips are restored first" was asserted on 30 flows, where it failed by 0.2 ms. Those flows are
   repaired in one batch. The assertion is now strict and runs on 3,000 flows.
+- The first sweep of 10,000 seeds failed 9 times and the second 10 times. Of those, 4 and 10 were errors
+  of the checks. A fixed 15 s limit for releases ignored hold times of 10 s. A paused sender's token
+  bucket stays shifted for longer than 1 s. And once routes that share a home counted as `degraded`,
+  that could be a correct final state. The replacement for the last check is stricter: it runs the
+  route search itself, and fails if any repair would fit.
+- One of the 9 looked like a third false alarm about shared homes. Its link states showed a relay cut
+  off for 4 s with no fault, which was the handshake bug above.
