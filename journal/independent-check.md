@@ -28,7 +28,8 @@ on the `short` plan. *Timing* checks need a host that runs every process within 
 | P3, P4 | A flow with a surviving route loses nothing; forwarding and restarted senders need no planner | `owed_delivery` | timing |
 | P3 | Senders see `degraded` and `down` | `flow_states` | timing |
 | P4 | No granted flow is dropped; no closed or refused one exists | `ledger_contents`, `spurious_close` | safety |
-| P4 | A repeated open makes one flow; identifiers are not reused | `flow_identity` | safety |
+| P2, P4 | A repeated open makes one flow with one bound; identifiers are not reused | `flow_identity` | safety |
+| P4 | An earlier attempt of an answered open or close has no effect | `ledger_contents`, `spurious_close` | safety |
 | P4 | A minority grants nothing, nor does a majority that needs an old or empty disk | `minority` | safety |
 | P4 | Admission continues with a majority | `admission_delay` | timing |
 | P4 | Closed flows free their reservations | `reservation_leak` | safety |
@@ -82,6 +83,22 @@ Wrong guesses and changes to the check itself:
   is three. The report prints the recorder's longest stall, and excuses nothing by it.
 - The clients' operation timeout rose from 2 s to 2.5 s, above the documented 2 s of repeated searches.
 
+## All plans on one commit
+
+All 13 plans ran once on `cffd4d9`, with seed 1 and `--jobs 5`, on 32 cores shared with a CI run. They
+recorded 186 faults, 257,930 offered messages, 3,960 grants and 4,851 flow lists. **Twelve passed, and
+`disks` failed `recovery`.** No other check failed. The last fault and the leak checks of `disks` did not run.
+
+After both followers restarted with empty disks, there was no leader and no grant for the 40 s until the
+timeout. Open flows kept delivering, and the former leader kept its 12 flows. The recorder's longest stall
+in that plan was 0.18 s. All three planners stayed in the first term of the new epoch, so no election began.
+
+The cause was derived from the logs and openraft's source. `advance_epoch` in the boot rule created a vote
+for `PlannerId::default()`, which is planner 0, and that planner was the running leader. When a leader
+receives a higher vote for itself, openraft keeps its old leader state and sets no election timer. The
+empty planners may not campaign. The line dates from the planner's first commit, `46df2f9`. The plan does not
+choose the leader, so a run that passes need not have covered this case.
+
 ## Review of corrected tests
 
 A script listed each hunk in the history that changes or removes lines of a test, or adds lines
@@ -95,10 +112,13 @@ inside one, and those were read. Corrections made before a test's first commit a
 | `1571417`, `a9d2411` | The gateway tests got faster, shorter links | Kept; the assertions are unchanged |
 | `e1cc90f` | The audit accepts paths that are not disjoint in a grant that arrives rerouted and `protected` | Kept; such paths are stale. `disjoint_routes` checks the ledger's |
 | `c731538` | The least wait between the two steps of a repair fell from the bound to 20 ms | Kept; the product's rule changed in the same commit |
+| `5045ddd` | The simulator's release timeout uses the longest hold seen while it waits, not the current one | Kept; a scheduled release keeps its time, and a permanent leak still fails |
+| `2bd17c8` | Routes that share a home may end as `degraded`, and the product's own `needs_repair` decides that | Kept; an omitted repair now fails, and `recovery` here requires `protected` |
+| `28993ba`, `e1c8f3a` | Test clusters run without real-time priority, and fewer at once | Kept; no assertion was weakened |
 
 The revocation test on real processes removes the relay and no longer replaces its key. Two tests in
 virtual time still assert that a replaced key loses its sessions, and the manual gives the 60 s that
-this takes. The other changes in `flatwire-control` are as strict or stricter.
+this takes. The other changes in `flatwire-control` are as strict or stricter. The review ends at `b90affe`.
 
 ## Not covered
 
@@ -109,3 +129,8 @@ this takes. The other changes in `flatwire-control` are as strict or stricter.
 - Recovery times are printed, not asserted. Routes are short, mostly two hops.
 - Loss of unsynced writes, clock drift, added latency, `planner restore`, `--lost-planner` and
   network updates.
+- Site loss, conduit cuts, flapping links, wall-clock steps and the replacement of a planner. Only the
+  product's own tests, listed in `docs/faults.md`, inject these.
+- `grants` compares the protection level and not the route count, so it accepts a grant that arrives `degraded`.
+- The two [remaining limits of retries](retried-requests.md#what-remains). The clients repeat each request
+  until it has a result. The 33 earlier runs also missed the five wrong results described there.
