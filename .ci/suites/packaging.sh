@@ -25,5 +25,5 @@ for unit in /usr/lib/systemd/system/flatwire-*.service; do
 done
 run_demo /usr/bin/flatwire
 
-cargo install --quiet --locked --git "file://$PWD" --root "$work_directory" --target-dir target/install flatwire
+cargo install --quiet --locked --git "file://$PWD" --root "$work_directory" flatwire
 run_demo "$work_directory/bin/flatwire"
