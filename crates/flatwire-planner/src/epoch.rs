@@ -5,7 +5,11 @@
 //! from values that the lost entries cannot have used.
 
 use flatwire_control::messages::EPOCH_SHIFT;
+use flatwire_model::PlannerId;
 
+/// Receives the vote that opens an epoch. A leader that learned of a higher vote for itself would
+/// neither step down nor campaign.
+pub(crate) const NONEXISTENT_PLANNER: PlannerId = PlannerId(u8::MAX);
 /// 2026-01-01T00:00Z.
 const FIRST_EPOCH_UNIX_TIME_S: u64 = 1_767_225_600;
 /// Exceeds the flows that can be opened in the one second between two epochs.

@@ -117,5 +117,5 @@ impl Poller {
 /// Moves the vote into the epoch after that of the most advanced log.
 fn advance_epoch(clearance: &mut Clearance<LeaderId, LogId>, clock: Clock) {
     let term = epoch::select_next_term(clearance.floor.leader_id.term, clock.read_unix_time_ms());
-    clearance.vote = clearance.vote.max(LeaderId { term, node_id: PlannerId::default() });
+    clearance.vote = clearance.vote.max(LeaderId { term, node_id: epoch::NONEXISTENT_PLANNER });
 }

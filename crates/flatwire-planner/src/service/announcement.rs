@@ -5,7 +5,7 @@ use std::time::Duration;
 use flatwire_control::messages::{
     PlannerNotification, RelayPosition, RelayReply, RelayRequest, decode, encode,
 };
-use flatwire_model::{ControlPriority, NodeId, PlannerId, RelayId};
+use flatwire_model::{ControlPriority, NodeId, RelayId};
 use openraft::raft::VoteRequest;
 
 use crate::raft::{LeaderId, LogId, Raft, Vote};
@@ -31,7 +31,7 @@ pub(super) async fn announce_term(rpc: RpcClient, relay: RelayId, term: u64) -> 
 /// Makes the leader `leader_id` step down and campaign in the term after `term`. openraft has no
 /// call that raises the term, so the leader votes in `term` for a node that does not exist.
 pub(super) async fn campaign_after_term(raft: Raft, leader_id: LeaderId, term: u64) {
-    let vote = Vote::new(term, PlannerId(u8::MAX));
+    let vote = Vote::new(term, crate::epoch::NONEXISTENT_PLANNER);
     let request = VoteRequest {
         vote,
         last_log_id: Some(LogId::new(vote.leader_id, 0)),

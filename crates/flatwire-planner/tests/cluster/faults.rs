@@ -178,3 +178,30 @@ async fn planner_with_another_ledger_stops() {
     assert!(matches!(error, PlannerError::ForeignLedger(_)), "{error}");
     cluster.assert_converged([]).await;
 }
+
+/// The empty planners adopt a vote in a new epoch, which must make any leader campaign again.
+#[tokio::test(start_paused = true)]
+async fn admission_resumes_under_each_leader_after_both_followers_are_wiped() {
+    let mut untested_leaders = std::collections::BTreeSet::from([0, 1, 2].map(PlannerId));
+    for seed in 0..64 {
+        let mut cluster = start_cluster(seed).await;
+        if !untested_leaders.remove(&cluster.find_leader().unwrap()) {
+            continue;
+        }
+        let old_flow = cluster.open_flow("a").await;
+        let followers = cluster.list_followers();
+        followers.iter().for_each(|id| cluster.crash_planner(*id));
+        cluster.advance_time(1_500).await;
+        for id in followers {
+            cluster.disks.remove(&id);
+            cluster.start_planner(id);
+        }
+        cluster.assert_converged([old_flow]).await;
+        let new_flow = cluster.open_flow("b").await;
+        cluster.assert_converged([old_flow, new_flow]).await;
+        if untested_leaders.is_empty() {
+            return;
+        }
+    }
+    panic!("no seed elected planners {untested_leaders:?}");
+}
