@@ -41,7 +41,7 @@ pub struct Arguments {
     /// The relays whose links are captured
     #[arg(long, value_delimiter = ',', default_value = "ingress,control-center,transit")]
     watch: Vec<experiment::Role>,
-    /// Flow requests a second in a storm block; the default needs about 10 cores for the lab
+    /// Flow requests a second in a storm block; use about 800 on a host with 8 cores
     #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(10..=5_000))]
     setups_per_second: u32,
     /// Confine all threads of each relay to the core of its pacer

@@ -1,0 +1,36 @@
+# Measuring leaks
+
+**Problem.** A constant rate can still reveal a storm through microseconds of send timing. The test must find
+that without false alarms, although the pacer's own wander correlates neighboring windows.
+
+## The statistic
+
+Whole blocks are permuted, so the test is exact under any autocorrelation. That needs 1,000 trainings for each
+link and window length. A random forest was not tried for that reason; ridge regression is linear in the labels,
+so its factorizations are computed once. Features are ranked first, so one 30 ms stall cannot dominate. The
+largest single-feature correlation runs beside it, and earned its place: one run had z = 4.5 at a held-out AUC
+of only 0.53. Held-out AUCs of 40-block runs were often below 0.5 (down to 0.31), which is why the verdict comes
+from the permutations and not from the AUC's interval.
+
+## The experiment, in order
+
+| Run | Result | Lesson |
+|---|---|---|
+| Coalescing pacer, all relays on 12 shared cores, 40 blocks | AUC 0.86–0.99 | The test finds a real naive pacer |
+| The same pacer on isolated cores, 30 blocks | p = 0.027 | Much of that was contention. Short runs miss even this pacer; 480 one-core blocks gave AUC 0.88 |
+| Spinning pacer, 40 blocks | no leak, 8 µs detectable | Too short to mean much |
+| One core, sleeping, 90 blocks | p = 0.009 | Spacing within a slot, and the wake-up tail |
+| Default, 500 blocks, 2 cores for the rest of the lab | "no leak", p = 0.97 | **Void:** 3,157 of 500,000 setups were granted. The benchmark now refuses a verdict if the storm was not carried |
+| Default, 600 blocks, one watched relay per machine | leak on all three relays, AUC up to 0.72 | The tail of the residuals on two, with 82 against 19 and 148 against 29 late cells; spacing on the third |
+| One core, 600 blocks | leak on one of three, AUC 0.67 | The other two hosts stalled more |
+| A relay with no flows, five machines, 480 blocks | leak on the one steady host, AUC 0.62; none on four noisy ones | A shared host leaks by itself, and noise hides it |
+| After moving the pacer off the disk interrupt's core and widening cell gaps, 1,500 blocks | default: none of three; one core: two of three | [Current figures](../docs/performance/leak.md). The two changes were not measured apart, and these hosts were noisier than the two that leaked most |
+
+[pacer-leaks.md](pacer-leaks.md) has the changes to the pacer.
+
+## Wrong guesses
+
+When 8-core machines delivered only a fifth of the alarms, I first blamed the link emulator and bypassed it,
+which did not help. I then suspected spinning event loops, because `top` showed four threads at 100%; those were
+process totals. Scheduler statistics showed the cause: the load driver and the unwatched relays waited three
+times as long for a core as they ran. Hence one watched relay per machine and 800 setups a second.
