@@ -99,6 +99,17 @@ receives a higher vote for itself, openraft keeps its old leader state and sets 
 empty planners may not campaign. The line dates from the planner's first commit, `46df2f9`. The plan does not
 choose the leader, so a run that passes need not have covered this case.
 
+`9e71a75` fixes it: the vote that opens an epoch names planner 255, which cannot exist because a network has
+at most 64. Its regression test, `admission_resumes_under_each_leader_after_both_followers_are_wiped`, runs
+in virtual time with each of the three planners as leader. It failed before the fix and passes after it.
+
+All 13 plans then ran once on `9e71a75`, with the same checks, limits, seed and `--jobs 5`, again beside a
+CI run. They recorded 187 faults, 244,373 offered messages, 3,864 grants and 4,994 flow lists. **All 13
+passed every safety and timing check.** The longest recovery took 6.0 s, in `random`, and the recorder's
+longest stall was 0.30 s. In `disks`, recovery took 0.7 s after both followers restarted with empty disks.
+The leader at that fault was planner 1, so this run did not repeat the failing case. The evidence for
+planner 0 is the regression test alone.
+
 ## Review of corrected tests
 
 A script listed each hunk in the history that changes or removes lines of a test, or adds lines
