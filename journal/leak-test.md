@@ -23,6 +23,7 @@ from the permutations and not from the AUC's interval.
 | Default, 500 blocks, 2 cores for the rest of the lab | "no leak", p = 0.97 | **Void:** 3,157 of 500,000 setups were granted. The benchmark now refuses a verdict if the storm was not carried |
 | Default, 600 blocks, one watched relay per machine | leak on all three relays, AUC up to 0.72 | The tail of the residuals on two, with 82 against 19 and 148 against 29 late cells; spacing on the third |
 | One core, 600 blocks | leak on one of three, AUC 0.67 | The other two hosts stalled more |
+| Default, an hour of 60 s blocks, the same build | leak on all three, AUC up to 0.94 at 60 s | Long windows turn a weak signal into a usable one. Not repeated after the changes below |
 | A relay with no flows, five machines, 480 blocks | leak on the one steady host, AUC 0.62; none on four noisy ones | A shared host leaks by itself, and noise hides it |
 | After moving the pacer off the disk interrupt's core and widening cell gaps, 1,500 blocks | default: none of three; one core: two of three | [Current figures](../docs/performance/leak.md). The two changes were not measured apart, and these hosts were noisier than the two that leaked most |
 
