@@ -250,6 +250,16 @@ fn second_crash_excuses_nothing_once_protection_is_restored() {
 }
 
 #[test]
+fn state_change_before_the_replay_is_no_restoration() {
+    let trips = assert_violations(&[], |run| {
+        run.rows.iter_mut().for_each(|row| row.time_ns += 1_000 * MS);
+        run.add_event(1, Event::Down, "");
+        run.add_event(6, Event::Protected, "");
+    });
+    assert_eq!(trips.restoration_time.sample_count, 0);
+}
+
+#[test]
 fn rerouted_flow_is_owed_until_a_fault_can_have_met_its_new_routes() {
     for (has_fault, expected) in [(false, &[OwedMiss][..]), (true, &[])] {
         assert_violations(expected, |run| {

@@ -104,16 +104,20 @@ impl FlowAudit<'_> {
 
     fn iter_restoration_times_ns(&self) -> impl Iterator<Item = u64> {
         let mut failure_ns = None;
-        self.record.state_changes.iter().filter_map(move |&(time_ns, state)| {
-            if state == Event::Protected {
-                return failure_ns.take().map(|failure_ns| time_ns.saturating_sub(failure_ns));
-            }
-            let changes = &self.timeline.network_changes;
-            let last_fault =
-                changes[..changes.partition_point(|change| change.0 <= time_ns)].last();
-            let cause = last_fault.filter(|(fault_ns, _)| time_ns - fault_ns < CONVERGENCE_NS);
-            failure_ns.get_or_insert(cause.map_or(time_ns, |(fault_ns, _)| *fault_ns));
-            None
-        })
+        // A flow can be briefly `down` while it opens, which is no failure.
+        let changes = self.record.state_changes.iter();
+        changes.filter(|change| change.0 >= self.replay_start_ns).filter_map(
+            move |&(time_ns, state)| {
+                if state == Event::Protected {
+                    return failure_ns.take().map(|failure_ns| time_ns.saturating_sub(failure_ns));
+                }
+                let changes = &self.timeline.network_changes;
+                let last_fault =
+                    changes[..changes.partition_point(|change| change.0 <= time_ns)].last();
+                let cause = last_fault.filter(|(fault_ns, _)| time_ns - fault_ns < CONVERGENCE_NS);
+                failure_ns.get_or_insert(cause.map_or(time_ns, |(fault_ns, _)| *fault_ns));
+                None
+            },
+        )
     }
 }
