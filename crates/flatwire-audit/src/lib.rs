@@ -4,4 +4,4 @@ pub mod capture;
 pub mod history;
 mod quantiles;
 
-pub use quantiles::Quantiles;
+pub use quantiles::{Quantiles, compute_median};

@@ -43,3 +43,10 @@ impl fmt::Display for Quantiles {
         )
     }
 }
+
+/// Returns the upper median of `values`, or zero if there are none.
+pub fn compute_median(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values = Vec::from_iter(values);
+    let middle = values.len() / 2;
+    if values.is_empty() { 0.0 } else { *values.select_nth_unstable_by(middle, f64::total_cmp).1 }
+}

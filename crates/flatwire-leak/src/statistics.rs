@@ -16,11 +16,6 @@ pub(crate) fn compute_variance(values: &[f64]) -> f64 {
     compute_mean(values.iter().map(|value| (value - mean).powi(2)))
 }
 
-pub(crate) fn compute_median(mut values: Vec<f64>) -> f64 {
-    let middle = values.len() / 2;
-    if values.is_empty() { 0.0 } else { *values.select_nth_unstable_by(middle, f64::total_cmp).1 }
-}
-
 /// Returns the entropy in bits of the histogram of `sorted_values` with bins of `bin_width`.
 pub(crate) fn compute_entropy(sorted_values: &[f64], bin_width: f64) -> f64 {
     let bins = sorted_values

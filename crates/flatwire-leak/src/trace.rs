@@ -3,8 +3,7 @@
 use std::ops::Range;
 
 use flatwire_audit::capture::{Cell, Schedule, fit_segments};
-
-use crate::statistics::compute_median;
+use flatwire_audit::compute_median;
 
 /// What an observer recorded on one link direction.
 #[derive(Clone, Debug)]
@@ -34,6 +33,6 @@ impl Trace {
     }
 
     pub(crate) fn compute_median_residual_ns(&self, interval_ns: Range<u64>) -> f64 {
-        compute_median(self.residuals_ns[self.find_cells(&interval_ns)].to_vec())
+        compute_median(self.residuals_ns[self.find_cells(&interval_ns)].iter().copied())
     }
 }

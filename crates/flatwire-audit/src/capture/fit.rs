@@ -1,6 +1,7 @@
 //! Fits one offset and one rate error to the cells of each sender process.
 
 use super::{Cell, Schedule};
+use crate::compute_median;
 
 const MAX_RATE_ERROR: f64 = 200e-6;
 const BLOCK_COUNT: usize = 32;
@@ -36,12 +37,6 @@ pub fn fit_segments<'a>(cells: &'a [Cell], schedule: &Schedule) -> Vec<Segment<'
             || (0.0..gap_ns as f64 + MAX_INDEX_LEAD_NS).contains(&distance_ns)
     };
     cells.chunk_by(is_same_process).map(|cells| fit_segment(cells, schedule)).collect()
-}
-
-fn compute_median(values: impl Iterator<Item = f64>) -> f64 {
-    let mut values = Vec::from_iter(values);
-    let middle = values.len() / 2;
-    if values.is_empty() { 0.0 } else { *values.select_nth_unstable_by(middle, f64::total_cmp).1 }
 }
 
 /// Uses the Theil-Sen estimator on block medians, so that stalls do not bias the fit.
