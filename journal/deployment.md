@@ -38,6 +38,10 @@ wall clock.
 - Under `faketime 2090-01-01` a relay's links never entered service. The tool shifts the wall clock in user
   space but not the kernel's receive timestamps, and the pacer trusted a timestamp of any age. With a lower
   limit on them, the unchanged test passes in 2090 and then in 1971.
+- The suite passed five times and then failed with `sem_open: File exists`. `faketime` names a semaphore in
+  `/dev/shm` after its PID, the end of the PID namespace kills it before it removes that, and PIDs in a new
+  namespace nearly repeat (193, 226, 238, 246, 248). Each run made the next more likely to fail. Each host now
+  has its own `/dev/shm`, and the suite passes with 3,000 such semaphores planted outside.
 - Following the manual under the units' accounts showed two wrong steps. Publishing a version did not admit
   the console's account, which is in `relay.toml`. A rotation key that root had created was unreadable to
   the relay, so the version was refused.

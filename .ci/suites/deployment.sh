@@ -36,13 +36,14 @@ wait_until() {
     cat attempt.log
 }
 
-# Gives a host its own /etc, /run and /var/lib.
+# Gives a host its own /etc, /run, /var/lib and /dev/shm. faketime names a semaphore in /dev/shm after
+# its PID and leaves it there when killed, and PIDs repeat in each new PID namespace.
 create_host() {
     mkdir "$1"
     unshare --net --mount sh -ec "
         mount -t tmpfs none $1 && mkdir $1/upper $1/work
         mount -t overlay none -o lowerdir=/etc,upperdir=$1/upper,workdir=$1/work /etc
-        mount -t tmpfs none /run && mount -t tmpfs none /var/lib
+        mount -t tmpfs none /run && mount -t tmpfs none /var/lib && mount -t tmpfs none /dev/shm
         mkdir -p /etc/flatwire && mount -t tmpfs none /etc/flatwire
         ip link set lo up && touch $1.ready && exec sleep infinity" &
     host_pids[$1]=$!
