@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use flatwire_model::{Network, PlannerId, PublicKey, RelayId};
 
-use crate::file::{ConfigError, write_toml};
+use crate::FileError;
+use crate::file::write_toml;
 use crate::{ApiConfig, KeyKind, NodeConfig, PlannerConfig, RelayConfig, SecretKey, SignedNetwork};
 
 /// A configuration file and its content.
@@ -37,9 +38,9 @@ pub fn write_deployment(
     directory: &Path,
     mut edit_relay: impl FnMut(RelayId, &mut RelayConfig),
     mut edit_planner: impl FnMut(PlannerId, &mut PlannerConfig),
-) -> Result<Deployment, ConfigError> {
+) -> Result<Deployment, FileError> {
     let directory =
-        std::path::absolute(directory).map_err(|error| ConfigError::new(directory, error))?;
+        std::path::absolute(directory).map_err(|error| FileError::new(directory, error))?;
     let authority_key_file = directory.join("authority.key");
     let authority_key = SecretKey::read_or_create(&authority_key_file, KeyKind::Authority)?;
     let network_file = directory.join("network.toml");
@@ -49,7 +50,7 @@ pub fn write_deployment(
 
     let create_node = |name: &str,
                        node_directory: &Path|
-     -> Result<(NodeConfig, PublicKey), ConfigError> {
+     -> Result<(NodeConfig, PublicKey), FileError> {
         let node = NodeConfig {
             name: name.to_owned(),
             network_file: network_file.clone(),
@@ -58,7 +59,7 @@ pub fn write_deployment(
             state_directory: node_directory.join("state"),
         };
         fs::create_dir_all(&node.state_directory)
-            .map_err(|error| ConfigError::new(&node.state_directory, error))?;
+            .map_err(|error| FileError::new(&node.state_directory, error))?;
         let key = SecretKey::read_or_create(&node.key_directory.join("node.key"), KeyKind::Node)?;
         Ok((node, key.to_public_key()))
     };
@@ -92,7 +93,7 @@ pub fn write_deployment(
     }
 
     let network = SignedNetwork::sign(&network, &authority_key)
-        .map_err(|error| ConfigError::new(&network_file, error))?;
+        .map_err(|error| FileError::new(&network_file, error))?;
     network.write(&network_file)?;
     Ok(Deployment { network, network_file, authority_key_file, relays, planners })
 }
@@ -100,7 +101,7 @@ pub fn write_deployment(
 fn write_config<C: serde::Serialize>(
     config_file: PathBuf,
     config: C,
-) -> Result<NodeFiles<C>, ConfigError> {
+) -> Result<NodeFiles<C>, FileError> {
     write_toml(&config_file, &config)?;
     Ok(NodeFiles { config_file, config })
 }

@@ -1,31 +1,17 @@
 //! Reading and durably writing versioned TOML files.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
+use flatwire_text::{FileError, find_line};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-/// Largest file that [`read_text`] accepts.
+/// Largest file that [`read_toml`] accepts.
 pub const MAX_FILE_BYTES: u64 = 128 << 20;
-
-/// A file that cannot be read, parsed or written.
-#[derive(Debug, thiserror::Error)]
-#[error("{}: {message}", path.display())]
-pub struct ConfigError {
-    pub path: PathBuf,
-    pub message: String,
-}
-
-impl ConfigError {
-    /// Creates an error about the file at `path`.
-    pub fn new(path: &Path, cause: impl std::fmt::Display) -> Self {
-        Self { path: path.to_owned(), message: cause.to_string() }
-    }
-}
 
 /// The `format_version` field of a stored file. Only version 1 deserializes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,42 +41,43 @@ struct FileHeader {
     _format_version: FormatVersion,
 }
 
-/// Reads a UTF-8 file of at most [`MAX_FILE_BYTES`].
-pub fn read_text(path: &Path) -> Result<String, ConfigError> {
-    let text = File::open(path)
-        .and_then(|file| io::read_to_string(file.take(MAX_FILE_BYTES + 1)))
-        .map_err(|error| ConfigError::new(path, error))?;
-    if text.len() as u64 > MAX_FILE_BYTES {
-        return Err(ConfigError::new(path, format!("size exceeds {MAX_FILE_BYTES} bytes")));
-    }
-    Ok(text)
+/// Reads a text file of at most [`MAX_FILE_BYTES`].
+fn read_text(path: &Path) -> Result<String, FileError> {
+    flatwire_text::read_text(path, MAX_FILE_BYTES)
+}
+
+/// Creates an error about the value at the byte `offset` of the TOML file at `path`.
+pub fn locate_error(path: &Path, offset: usize, cause: &str) -> FileError {
+    read_text(path).map_or_else(
+        |error| error,
+        |text| FileError::at_line(path, find_line(&text, offset), cause),
+    )
 }
 
 /// Parses a TOML file. An error names the line, but does not quote it: it may hold a secret.
-pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     let text = read_text(path)?;
     toml::from_str(&text).map_err(|error| {
         // An unsupported version explains any other error.
         let error = toml::from_str::<FileHeader>(&text).err().unwrap_or(error);
         let offset = error.span().map_or(0, |span| span.start);
-        let line = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
-        ConfigError::new(path, format!("line {line}: {}", error.message()))
+        FileError::at_line(path, find_line(&text, offset), error.message())
     })
 }
 
 /// Replaces the file at `path` with `value` as TOML, atomically and durably.
-pub fn write_toml<T: Serialize>(path: &Path, value: &T) -> Result<(), ConfigError> {
-    let text = toml::to_string(value).map_err(|error| ConfigError::new(path, error))?;
+pub fn write_toml<T: Serialize>(path: &Path, value: &T) -> Result<(), FileError> {
+    let text = toml::to_string(value).map_err(|error| FileError::new(path, error))?;
     replace_file(path, text.as_bytes())
 }
 
 /// Replaces the file at `path`, atomically and durably, and creates missing directories.
-pub fn replace_file(path: &Path, content: &[u8]) -> Result<(), ConfigError> {
+pub fn replace_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
     commit_file(path, content, 0o644, |file| Ok(file.persist(path)?))
 }
 
 /// Creates a file that only its owner can read. Fails if `path` exists.
-pub fn create_secret_file(path: &Path, content: &[u8]) -> Result<(), ConfigError> {
+pub fn create_secret_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
     commit_file(path, content, 0o600, |file| {
         file.persist_noclobber(path).map_err(|failure| match failure.error.kind() {
             io::ErrorKind::AlreadyExists => {
@@ -117,7 +104,7 @@ fn commit_file(
     content: &[u8],
     mode: u32,
     rename_file: impl FnOnce(NamedTempFile) -> io::Result<File>,
-) -> Result<(), ConfigError> {
+) -> Result<(), FileError> {
     let directory = get_parent_directory(path);
     let write_file = || {
         fs::create_dir_all(directory)?;
@@ -128,5 +115,5 @@ fn commit_file(
         rename_file(file)?;
         File::open(directory)?.sync_all()
     };
-    write_file().map_err(|error| ConfigError::new(path, error))
+    write_file().map_err(|error| FileError::new(path, error))
 }

@@ -7,7 +7,8 @@ use flatwire_crypto::PrivateKey;
 use flatwire_model::PublicKey;
 use serde::{Deserialize, Serialize};
 
-use crate::file::{ConfigError, FormatVersion, create_secret_file, read_toml};
+use crate::FileError;
+use crate::file::{FormatVersion, create_secret_file, read_toml};
 
 /// The purpose of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,25 +37,25 @@ impl SecretKey {
     }
 
     /// Generates a key and stores it at `path`. Fails if `path` exists.
-    pub fn create(path: &Path, kind: KeyKind) -> Result<Self, ConfigError> {
+    pub fn create(path: &Path, kind: KeyKind) -> Result<Self, FileError> {
         let key = Self::generate(kind);
-        let text = toml::to_string(&key).map_err(|error| ConfigError::new(path, error))?;
+        let text = toml::to_string(&key).map_err(|error| FileError::new(path, error))?;
         create_secret_file(path, text.as_bytes())?;
         Ok(key)
     }
 
     /// Reads the key at `path`, which must be of `kind`.
-    pub fn read(path: &Path, kind: KeyKind) -> Result<Self, ConfigError> {
+    pub fn read(path: &Path, kind: KeyKind) -> Result<Self, FileError> {
         let key: Self = read_toml(path)?;
         if key.kind != kind {
             let message = format!("key kind is {:?}, expected {kind:?}", key.kind);
-            return Err(ConfigError::new(path, message.to_lowercase()));
+            return Err(FileError::new(path, message.to_lowercase()));
         }
         Ok(key)
     }
 
     /// Reads the key at `path`, or creates it if the file does not exist.
-    pub fn read_or_create(path: &Path, kind: KeyKind) -> Result<Self, ConfigError> {
+    pub fn read_or_create(path: &Path, kind: KeyKind) -> Result<Self, FileError> {
         if path.exists() { Self::read(path, kind) } else { Self::create(path, kind) }
     }
 

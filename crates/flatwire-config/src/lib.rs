@@ -10,8 +10,9 @@ mod relay;
 mod signed;
 
 pub use deployment::{Deployment, NodeFiles, write_deployment};
-pub use file::{ConfigError, FormatVersion};
+pub use file::FormatVersion;
 pub use flatwire_pacer::WaitStrategy;
+pub use flatwire_text::FileError;
 pub use keys::{KeyKind, SecretKey};
 pub use node::{NodeConfig, PlannerConfig};
 pub use relay::{ApiConfig, DEFAULT_API_SOCKET, LinkOverride, PacerConfig, RelayConfig, TlsConfig};

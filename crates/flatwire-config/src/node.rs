@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use flatwire_model::PublicKey;
 use serde::{Deserialize, Serialize};
 
-use crate::file::{ConfigError, FormatVersion, get_parent_directory, read_toml};
+use crate::FileError;
+use crate::file::{FormatVersion, get_parent_directory, read_toml};
 use crate::keys::{KeyKind, SecretKey};
 use crate::signed::SignedNetwork;
 
@@ -28,11 +29,11 @@ pub struct NodeConfig {
 
 impl NodeConfig {
     /// Reads the later of `network_file` and the version saved by [`Self::store_network`].
-    pub fn load_network(&self) -> Result<SignedNetwork, ConfigError> {
+    pub fn load_network(&self) -> Result<SignedNetwork, FileError> {
         let installed = SignedNetwork::read(&self.network_file)?;
         installed
             .check_signer(&self.authority_keys)
-            .map_err(|error| ConfigError::new(&self.network_file, error))?;
+            .map_err(|error| FileError::new(&self.network_file, error))?;
         let stored_file = self.get_stored_network_file();
         if !stored_file.exists() {
             return Ok(installed);
@@ -43,15 +44,14 @@ impl NodeConfig {
     }
 
     /// Durably saves a version that has passed [`SignedNetwork::check_successor`].
-    pub fn store_network(&self, network: &SignedNetwork) -> Result<(), ConfigError> {
+    pub fn store_network(&self, network: &SignedNetwork) -> Result<(), FileError> {
         network.write(&self.get_stored_network_file())
     }
 
     /// Finds the secret half of `public_key` in `key_directory`.
-    pub fn load_key(&self, public_key: PublicKey) -> Result<SecretKey, ConfigError> {
+    pub fn load_key(&self, public_key: PublicKey) -> Result<SecretKey, FileError> {
         let directory = &self.key_directory;
-        let entries =
-            fs::read_dir(directory).map_err(|error| ConfigError::new(directory, error))?;
+        let entries = fs::read_dir(directory).map_err(|error| FileError::new(directory, error))?;
         let mut message = format!(
             "no *.key file has the public key {public_key} that the network lists for {:?}",
             self.name
@@ -66,7 +66,7 @@ impl NodeConfig {
                 Err(error) => message += &format!("; {error}"),
             }
         }
-        Err(ConfigError::new(directory, message))
+        Err(FileError::new(directory, message))
     }
 
     pub(crate) fn resolve_paths(&mut self, directory: &Path) {
@@ -99,7 +99,7 @@ impl PlannerConfig {
     }
 
     /// Reads the file at `path`, and resolves the relative paths in it.
-    pub fn read(path: &Path) -> Result<Self, ConfigError> {
+    pub fn read(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path)?;
         let directory = get_parent_directory(path);
         config.node.resolve_paths(directory);

@@ -7,7 +7,8 @@ use flatwire_model::{DirectedLinkId, Network, Principal};
 use flatwire_pacer::WaitStrategy;
 use serde::{Deserialize, Serialize};
 
-use crate::file::{ConfigError, FormatVersion, get_parent_directory, read_toml};
+use crate::FileError;
+use crate::file::{FormatVersion, get_parent_directory, read_toml};
 use crate::node::NodeConfig;
 
 /// The API socket of an installed relay.
@@ -79,7 +80,7 @@ impl RelayConfig {
     }
 
     /// Reads the file at `path`, and resolves the relative paths in it.
-    pub fn read(path: &Path) -> Result<Self, ConfigError> {
+    pub fn read(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path)?;
         let directory = get_parent_directory(path);
         config.node.resolve_paths(directory);

@@ -10,8 +10,9 @@ use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use flatwire_model::{Network, PublicKey};
 use serde::{Deserialize, Serialize};
 
+use crate::FileError;
 use crate::document::NetworkDocument;
-use crate::file::{ConfigError, FormatVersion, read_toml, write_toml};
+use crate::file::{FormatVersion, read_toml, write_toml};
 use crate::keys::SecretKey;
 
 const SIGNATURE_CONTEXT: &str = "flatwire network 1";
@@ -63,12 +64,12 @@ impl SignedNetwork {
     }
 
     /// Reads a network file.
-    pub fn read(path: &Path) -> Result<Self, ConfigError> {
-        Self::verify_file(read_toml(path)?).map_err(|error| ConfigError::new(path, error))
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        Self::verify_file(read_toml(path)?).map_err(|error| FileError::new(path, error))
     }
 
     /// Writes a network file, atomically and durably.
-    pub fn write(&self, path: &Path) -> Result<(), ConfigError> {
+    pub fn write(&self, path: &Path) -> Result<(), FileError> {
         write_toml(path, &self.to_file())
     }
 

@@ -67,7 +67,7 @@ fn signature_survives_line_endings_but_no_edit() {
     replace_text(&node.network_file, "format_version", "\u{feff}# comment\r\nformat_version");
     node.load_network().unwrap();
     replace_text(&node.network_file, "10000000", "20000000");
-    assert!(node.load_network().unwrap_err().message.contains("signature"));
+    assert!(node.load_network().unwrap_err().cause.contains("signature"));
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn errors_name_the_line_and_cause() {
     let path = &deployment.relays[0].config_file;
     replace_text(path, "name =", "nmae =");
     assert!(
-        RelayConfig::read(path).unwrap_err().message.starts_with("line 4: unknown field `nmae`")
+        RelayConfig::read(path).unwrap_err().to_string().contains("line 4: unknown field `nmae`")
     );
     replace_text(
         &deployment.network_file,
@@ -86,7 +86,7 @@ fn errors_name_the_line_and_cause() {
     assert!(
         SignedNetwork::read(&deployment.network_file)
             .unwrap_err()
-            .message
+            .cause
             .contains("unsupported format_version 2")
     );
 }

@@ -7,7 +7,9 @@ const EXAMPLE: &str = include_str!("../gateway.example.toml");
 fn describe_config(text: &str) -> Result<String, String> {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, text).unwrap();
-    GatewayConfig::read(file.path()).map(|config| config.to_string()).map_err(|error| error.message)
+    GatewayConfig::read(file.path())
+        .map(|config| config.to_string())
+        .map_err(|error| error.to_string())
 }
 
 #[test]
@@ -37,6 +39,6 @@ fn errors_name_the_line_and_the_cause() {
     ];
     for (original, replacement, expected) in cases {
         let message = describe_config(&EXAMPLE.replace(original, replacement)).unwrap_err();
-        assert!(message.starts_with(expected), "{message}");
+        assert!(message.contains(&format!(", {expected}")), "{message}");
     }
 }

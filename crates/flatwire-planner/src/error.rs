@@ -40,7 +40,7 @@ pub enum PlannerError {
     #[error("the network file has no planner named {0:?}")]
     UnknownPlanner(String),
     #[error(transparent)]
-    Config(#[from] flatwire_config::ConfigError),
+    Config(#[from] flatwire_config::FileError),
     #[error(transparent)]
     Io(#[from] io::Error),
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use flatwire_model::{DirectedLinkId, EndpointId, Network, PlannerId, RelayId, SiteId};
 
-use crate::error::FileError;
+use crate::FileError;
 use crate::inventory::{MAX_LATENCY_MS, resolve_relay};
 use crate::manifest::{MAX_TIME_S, convert_to_ns, convert_to_seconds};
 use crate::table::{Row, normalize_keyword, read_table, write_table};

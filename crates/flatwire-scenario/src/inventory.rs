@@ -5,7 +5,7 @@ use std::path::Path;
 
 use flatwire_model::{Link, Network, RelayId, Site, SiteId};
 
-use crate::error::FileError;
+use crate::FileError;
 use crate::manifest::convert_to_ns;
 use crate::table::{Row, normalize_keyword, read_table, write_table};
 

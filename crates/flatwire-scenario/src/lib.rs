@@ -1,6 +1,5 @@
 //! Scenario files, the files of an output directory, and the grid generator.
 
-mod error;
 mod fault;
 pub mod generate;
 mod inventory;
@@ -12,8 +11,8 @@ mod scenario;
 pub mod table;
 mod workload;
 
-pub use error::FileError;
 pub use fault::{Fault, FaultAction, PlannerTarget};
+pub use flatwire_text::FileError;
 pub use inventory::Inventory;
 pub use manifest::Manifest;
 pub use plan::{PlanArguments, plan_schedules, resolve_protection, write_plan};

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::error::FileError;
+use crate::FileError;
 use crate::table::read_text;
 
 /// Latest time in a scenario: 30 days.

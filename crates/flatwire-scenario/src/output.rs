@@ -6,7 +6,7 @@ pub use flatwire_audit::history::{Event as HistoryEvent, Row as HistoryRow};
 use flatwire_model::{Grant, NS_PER_US, Network, Protection, Refusal};
 use serde::{Deserialize, Serialize};
 
-use crate::error::FileError;
+use crate::FileError;
 use crate::table::write_table;
 
 /// Writes `value` as indented JSON.

@@ -8,7 +8,7 @@ use flatwire_admission::{
 };
 use flatwire_model::{FlowId, Network};
 
-use crate::error::FileError;
+use crate::FileError;
 use crate::output::{AdmissionRow, write_admissions, write_schedule};
 use crate::scenario::Scenario;
 use crate::workload::{Flow, create_forecast};

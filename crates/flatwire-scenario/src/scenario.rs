@@ -4,7 +4,7 @@ use std::path::Path;
 
 use flatwire_model::{Network, Policy};
 
-use crate::error::FileError;
+use crate::FileError;
 use crate::fault::{Fault, read_faults, write_faults};
 use crate::inventory::{Inventory, write_inventory};
 use crate::manifest::Manifest;

@@ -5,9 +5,10 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use csv::StringRecord;
+use flatwire_text::find_line;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::error::FileError;
+use crate::FileError;
 use crate::number::{infer_decimal_mark, parse_number};
 
 /// Largest file that is read: about 100 million rows of `messages.csv`.
@@ -16,33 +17,15 @@ pub const MAX_FILE_BYTES: u64 = 4 << 30;
 const MAX_HEADER_ROW_COUNT: usize = 50;
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
-/// Reads a UTF-8 file, or a UTF-16 file with a byte-order mark, in Unicode normal form C.
+/// Reads a text file in Unicode normal form C, so that equal names compare equal.
 pub fn read_text(path: &Path) -> Result<String, FileError> {
-    let to_error = |error| FileError::new(path, error);
-    let size_bytes = std::fs::metadata(path).map_err(to_error)?.len();
-    if size_bytes > MAX_FILE_BYTES {
-        return Err(FileError::new(
-            path,
-            format!("size {size_bytes} exceeds the limit of {MAX_FILE_BYTES} bytes"),
-        ));
-    }
-    let bytes = std::fs::read(path).map_err(to_error)?;
-    let (text, _, has_errors) = encoding_rs::UTF_8.decode(&bytes);
-    if has_errors {
-        let offset = text.find(char::REPLACEMENT_CHARACTER).unwrap_or(0);
-        return Err(FileError::at_line(
-            path,
-            find_line(&text, offset),
-            "invalid UTF-8; save the file as UTF-8",
-        ));
-    }
-    Ok(if text.is_ascii() { text.into_owned() } else { text.nfc().collect() })
+    let text = flatwire_text::read_text(path, MAX_FILE_BYTES)?;
+    Ok(if text.is_ascii() { text } else { text.nfc().collect() })
 }
 
-/// Returns the one-based line of the first character at or after `offset` that ends no line.
-fn find_line(text: &str, offset: usize) -> u64 {
-    let prefix = &text[..text.len() - text[offset..].trim_start_matches(['\r', '\n']).len()];
-    (1 + prefix.matches(['\r', '\n']).count() - prefix.matches("\r\n").count()) as u64
+/// Returns the one-based line of the row at `offset`, which may point at preceding line ends.
+fn find_row_line(text: &str, offset: usize) -> u64 {
+    find_line(text, text.len() - text[offset..].trim_start_matches(['\r', '\n']).len())
 }
 
 /// Converts a column name or keyword to snake case: `Latency (ms)` becomes `latency_ms`.
@@ -69,7 +52,7 @@ impl Row<'_> {
     /// Creates an error that names this row's file and line.
     pub fn create_error(&self, cause: impl Display) -> FileError {
         let offset = self.record.position().map_or(0, |position| position.byte() as usize);
-        FileError::at_line(self.table.path, find_line(self.table.text, offset), cause)
+        FileError::at_line(self.table.path, find_row_line(self.table.text, offset), cause)
     }
 
     /// Returns the trimmed field, unless it is empty or the table lacks `column`.

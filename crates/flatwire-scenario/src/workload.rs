@@ -6,7 +6,7 @@ use std::path::Path;
 use flatwire_admission::ForecastFlow;
 use flatwire_model::{EndpointId, FlowClass, FlowSpec, Network, Protection};
 
-use crate::error::FileError;
+use crate::FileError;
 use crate::manifest::{MAX_TIME_S, convert_to_ns, convert_to_seconds};
 use crate::table::{Row, normalize_keyword, read_table, write_table};
 

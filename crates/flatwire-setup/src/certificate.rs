@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::ensure;
 use flatwire_client::TLS_SERVER_NAME;
-use flatwire_config::ConfigError;
+use flatwire_config::FileError;
 use flatwire_config::file::{create_secret_file, replace_file};
 use flatwire_relay::compute_fingerprint;
 use rcgen::{CertificateParams, KeyPair};
@@ -33,10 +33,9 @@ pub fn create_certificate(certificate_file: &Path, private_key_file: &Path) -> a
 }
 
 /// Returns the fingerprint of the PEM certificate at `path`.
-pub fn read_fingerprint(path: &Path) -> Result<[u8; 32], ConfigError> {
+pub fn read_fingerprint(path: &Path) -> Result<[u8; 32], FileError> {
     let certificate = CertificateDer::from_pem_file(path);
-    let certificate = certificate.map_err(|error| {
-        ConfigError::new(path, format!("cannot read a PEM certificate: {error}"))
-    })?;
+    let certificate = certificate
+        .map_err(|error| FileError::new(path, format!("cannot read a PEM certificate: {error}")))?;
     Ok(compute_fingerprint(&certificate))
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use flatwire_config::file::{replace_file, write_toml};
 use flatwire_config::{
-    ApiConfig, ConfigError, DEFAULT_API_SOCKET, NodeConfig, PlannerConfig, RelayConfig, TlsConfig,
+    ApiConfig, DEFAULT_API_SOCKET, FileError, NodeConfig, PlannerConfig, RelayConfig, TlsConfig,
 };
 use flatwire_model::{PublicKey, RelayId};
 
@@ -21,7 +21,7 @@ pub fn write_host_files(
     inventory: &DeploymentInventory,
     relay: RelayId,
     authority_keys: &[PublicKey],
-) -> Result<(), ConfigError> {
+) -> Result<(), FileError> {
     let create_node = |name: &str, service: &str| NodeConfig {
         name: name.to_owned(),
         network_file: NETWORK_FILE_NAME.into(),
@@ -37,7 +37,7 @@ pub fn write_host_files(
         write_toml(&planner_file, &config)?;
     } else if planner_file.exists() {
         std::fs::remove_file(&planner_file)
-            .map_err(|error| ConfigError::new(&planner_file, error))?;
+            .map_err(|error| FileError::new(&planner_file, error))?;
     }
     let unix_users = inventory.unix_users.iter().filter(|user| user.relay == relay);
     let api = ApiConfig {

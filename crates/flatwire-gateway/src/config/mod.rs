@@ -8,8 +8,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use flatwire_client::RelayAddress;
-use flatwire_config::file::{read_text, read_toml};
-use flatwire_config::{ConfigError, FormatVersion};
+use flatwire_config::file::{locate_error, read_toml};
+use flatwire_config::{FileError, FormatVersion};
 use serde::Deserialize;
 use toml::Spanned;
 
@@ -62,14 +62,9 @@ type LocatedError = (usize, String);
 
 impl GatewayConfig {
     /// Reads the file at `path`. Relative paths in it start at the file's directory.
-    pub fn read(path: &Path) -> Result<Self, ConfigError> {
-        Self::validate(read_toml(path)?, path.parent().unwrap_or(path)).or_else(
-            |(offset, cause)| {
-                let line =
-                    read_text(path)?.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
-                Err(ConfigError::new(path, format!("line {line}: {cause}")))
-            },
-        )
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        Self::validate(read_toml(path)?, path.parent().unwrap_or(path))
+            .map_err(|(offset, cause)| locate_error(path, offset, &cause))
     }
 
     fn validate(file: ConfigFile, directory: &Path) -> Result<Self, LocatedError> {
