@@ -333,3 +333,25 @@ fn planner_faults_are_detected() {
         run.add_event(0, Event::Fault, "partition_planner y");
     });
 }
+
+#[test]
+fn only_a_verified_expiry_is_no_evidence_of_a_lost_grant() {
+    const EXPIRED: &str = "the message was older than the flow's bound when it reached the ingress";
+    const NOT_OPEN: &str = "the flow is not open for sending";
+    for (rejections, expected) in [
+        ([(EXPIRED, 50), (EXPIRED, 50)], &[OwedRejection][..]),
+        ([(EXPIRED, 50), (EXPIRED, 30)], &[OwedRejection, DroppedFlow]),
+        ([(EXPIRED, 50), (NOT_OPEN, 50)], &[OwedRejection, DroppedFlow]),
+        ([(NOT_OPEN, 0), (EXPIRED, 50)], &[OwedRejection, DroppedFlow]),
+    ] {
+        let trips = assert_violations(expected, |run| {
+            run.add_event(5_000, Event::Fault, "crash_planner leader");
+            for (message_index, (reason, delay_ms)) in (2..).zip(rejections) {
+                run.reject_message(message_index);
+                let row = run.get_row(message_index, Event::Rejected);
+                (row.detail, row.time_ns) = (reason, row.time_ns + delay_ms * MS);
+            }
+        });
+        assert_eq!(trips.missed_count, 2);
+    }
+}

@@ -12,6 +12,8 @@ use super::violation::{ViolationKind, Violations};
 
 /// Most distinct rejection reasons that are counted apart.
 const MAX_REASON_COUNT: usize = 32;
+/// Part of the reason with which an ingress that holds a flow's grant rejects a stale message.
+const EXPIRY_REASON: &str = "older than the flow's bound";
 
 pub(super) struct Grant {
     pub bound_ns: u64,
@@ -46,6 +48,8 @@ pub(super) struct MessageRecord {
     pub is_accepted: Option<bool>,
     /// The time of the `accepted` or `rejected` row.
     pub answer_ns: u64,
+    /// Whether the message was rejected with [`EXPIRY_REASON`].
+    pub is_reported_expired: bool,
     /// The index of the first destination's record in [`HistoryAuditor::destinations`].
     pub first_destination_index: usize,
 }
@@ -90,6 +94,7 @@ impl<'a> HistoryAuditor<'a> {
                 offer: None,
                 is_accepted: None,
                 answer_ns: u64::MAX,
+                is_reported_expired: false,
                 first_destination_index,
             }
         }));
@@ -204,6 +209,7 @@ impl<'a> HistoryAuditor<'a> {
                 message.answer_ns = row.time_ns;
                 let previous = message.is_accepted.replace(row.event == Event::Accepted);
                 if row.event == Event::Rejected {
+                    message.is_reported_expired = row.detail.as_ref().contains(EXPIRY_REASON);
                     self.count_rejection(row.detail.as_ref());
                 }
                 Ok(previous.map(|_| ViolationKind::ConflictingOutcome))

@@ -49,6 +49,7 @@ pub enum ViolationKind {
     /// A flow has more than one row in `admissions.csv`.
     DuplicatedFlow,
     /// A flow ended `down`, or rejected every message after a planner fault, with a route intact.
+    /// Messages that had verifiably expired count neither as rejected nor as accepted.
     DroppedFlow,
     MinorityGrant,
 }
