@@ -37,7 +37,9 @@ mod wiring;
 
 pub use capture::Captures;
 pub use clock::{read_clock_ns, sleep_until};
-pub use cluster::{Cluster, ClusterSummary, NodeSummary, ProcessUsage};
+pub use cluster::{
+    Cluster, ClusterSummary, HelperCommand, NodeEnvironment, NodeSummary, ProcessUsage,
+};
 pub use cores::CorePlan;
 pub use emulator::EmulatorStatistics;
 pub use ladder::create_ladder_scenario;

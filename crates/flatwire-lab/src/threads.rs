@@ -1,9 +1,14 @@
 //! Background threads that stop with their owner.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
+
+/// Locks `mutex`, also after a panic of its last holder, so that clean-up can proceed.
+pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 /// Tells the threads of a [`ThreadGroup`] when to return.
 #[derive(Clone, Default)]

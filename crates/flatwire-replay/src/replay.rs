@@ -1,6 +1,7 @@
 //! The applications of a scenario, each on the client library's [`EndpointCore`](flatwire_flow::EndpointCore).
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use flatwire_flow::api::RelayEvent;
@@ -14,7 +15,7 @@ use crate::endpoint::{ConnectionId, Endpoint, EndpointInput, ReplayOutput};
 use crate::fault::FaultStep;
 use crate::flows::FlowPhase;
 use crate::observation::{Observation, ObservationKind};
-use crate::timeline::{Action, Timeline, create_timelines};
+use crate::timeline::{Action, Timeline, create_timelines, spread_open_times};
 
 /// How often a shard checks whether the window over the initial flows has advanced.
 const OPEN_POLL_INTERVAL_NS: u64 = 2 * NS_PER_MS;
@@ -142,6 +143,13 @@ impl Replay {
         shards
     }
 
+    /// Spreads the requests for the scenario's initial flows over `interval_ns`. Drivers on separate
+    /// hosts share no window, so they keep the file order by using the same interval.
+    pub fn pace_initial_flows(&mut self, interval_ns: &Range<u64>) {
+        self.context.timeline.open_times_ns =
+            spread_open_times(&self.context.scenario, interval_ns);
+    }
+
     /// Sets the instant of the scenario's time 0.
     pub fn start_replay(&mut self, start_ns: u64) {
         self.start_ns = Some(start_ns);
@@ -193,7 +201,7 @@ impl Replay {
     /// Performs the actions and runs the timers that are due.
     pub fn handle_timeout(&mut self, now_ns: u64) {
         self.open_poll_ns = now_ns + OPEN_POLL_INTERVAL_NS;
-        while let Some(flow_index) = self.take_initial_flow() {
+        while let Some(flow_index) = self.take_initial_flow(now_ns) {
             self.start_action(now_ns, now_ns, Action::Open(flow_index));
         }
         while let Some((scheduled_ns, action)) = self.get_next_action()
@@ -238,9 +246,12 @@ impl Replay {
         }
     }
 
-    fn take_initial_flow(&mut self) -> Option<u32> {
-        let Timeline { initial_flows, open_window, .. } = &mut self.context.timeline;
-        let next = initial_flows.pop_front_if(|(rank, _)| open_window.contains_rank(*rank));
+    fn take_initial_flow(&mut self, now_ns: u64) -> Option<u32> {
+        let Timeline { initial_flows, open_window, open_times_ns, .. } = &mut self.context.timeline;
+        let next = initial_flows.pop_front_if(|(rank, flow_index)| {
+            open_window.contains_rank(*rank)
+                && open_times_ns.get(*flow_index as usize).is_none_or(|&time_ns| time_ns <= now_ns)
+        });
         next.map(|(_, flow_index)| flow_index)
     }
 

@@ -1,6 +1,7 @@
 //! The order in which a shard opens flows, offers messages and closes flows.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -52,8 +53,23 @@ pub(crate) struct Timeline {
     pub open_window: Arc<OpenWindow>,
     /// The rank and index of each flow that is still to be opened before the replay.
     pub initial_flows: VecDeque<(usize, u32)>,
+    /// The earliest request time of each initial flow, by flow index; empty if there is none.
+    pub open_times_ns: Arc<[u64]>,
     /// The remaining actions with their times from the start of the replay, in order.
     pub actions: VecDeque<(u64, Action)>,
+}
+
+/// Spreads the initial flows evenly over `interval_ns` in file order, and returns a request time for
+/// each flow index.
+pub(crate) fn spread_open_times(scenario: &Scenario, interval_ns: &Range<u64>) -> Arc<[u64]> {
+    let initial_count = scenario.flows.iter().filter(|flow| flow.open_time_ns == 0).count();
+    let step_ns = interval_ns.end.saturating_sub(interval_ns.start) / initial_count.max(1) as u64;
+    let times_ns = scenario.flows.iter().scan(interval_ns.start, |next_ns, flow| {
+        let time_ns = *next_ns;
+        *next_ns += if flow.open_time_ns == 0 { step_ns } else { 0 };
+        Some(time_ns)
+    });
+    times_ns.collect()
 }
 
 /// Divides the scenario's actions by the shard of their source endpoint.
@@ -88,6 +104,7 @@ pub(crate) fn create_timelines(
         .map(|initial_flows| Timeline {
             open_window: open_window.clone(),
             initial_flows,
+            open_times_ns: Arc::default(),
             actions: VecDeque::new(),
         })
         .collect();

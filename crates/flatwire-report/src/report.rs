@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use flatwire_audit::capture::{audit_capture, fit_segments};
 use flatwire_audit::history::HistoryReport;
+use flatwire_leak::{LeakReport, LeakVerdict, Trace, run_leak_test};
 use flatwire_scenario::output::write_json;
 use flatwire_scenario::{FileError, Scenario};
 use serde::Serialize;
@@ -28,6 +29,9 @@ pub struct Report {
     pub history: HistoryReport,
     /// Keyed by the capture name `A__B`.
     pub captures: BTreeMap<String, LinkReport>,
+    /// Present if the scenario has `leak_blocks`. A leak violates P1 if the pacers were spinning.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub leak_test: Option<LeakReport>,
     pub run: RunInfo,
 }
 
@@ -53,26 +57,34 @@ impl Report {
     }
 }
 
+/// Checks each capture, and applies the leak test to the first `block_count` windows.
 fn audit_links(
     output_directory: &Path,
     stalls: &StallSet,
-) -> Result<BTreeMap<String, LinkReport>, FileError> {
+    block_count: usize,
+) -> Result<(BTreeMap<String, LinkReport>, Option<LeakReport>), FileError> {
     let capture_directory = output_directory.join("captures");
     if !capture_directory.is_dir() {
-        return Ok(BTreeMap::new());
+        return Ok(Default::default());
     }
     let schedules = read_schedules(&output_directory.join("schedule.csv"))?;
     let windows = read_windows(&output_directory.join("windows.csv"))?;
-    map_capture_files(&list_captures(&capture_directory)?, &schedules, |_, capture, schedule| {
-        let segments = fit_segments(&capture.cells, schedule);
-        LinkReport {
+    let paths = list_captures(&capture_directory)?;
+    let links = map_capture_files(&paths, &schedules, |name, capture, schedule| {
+        let report = LinkReport {
             capture: audit_capture(&capture, schedule, &windows),
-            unexplained_cell_count: segments
+            unexplained_cell_count: fit_segments(&capture.cells, schedule)
                 .iter()
                 .map(|segment| stalls.count_unexplained_cells(segment, schedule))
                 .sum(),
-        }
-    })
+        };
+        (report, (block_count > 0).then(|| Trace::new(name.to_owned(), *schedule, capture.cells)))
+    })?;
+    let (reports, traces): (_, Vec<_>) =
+        links.into_iter().map(|(name, (report, trace))| ((name, report), trace)).unzip();
+    let traces = Vec::from_iter(traces.into_iter().flatten());
+    let blocks = windows.get(..block_count).filter(|_| !traces.is_empty());
+    Ok((reports, blocks.map(|blocks| run_leak_test(&traces, blocks))))
 }
 
 /// Audits the files in `output_directory` and writes the report beside them.
@@ -89,15 +101,18 @@ pub fn write_report(
     }
     let (history, captures) = rayon::join(
         || audit_history_files(scenario, output_directory, run.clock_error_ns),
-        || audit_links(output_directory, &stalls),
+        || audit_links(output_directory, &stalls, scenario.manifest.leak_blocks.len()),
     );
-    let (history, captures) = (history?, captures?);
+    let (history, (captures, leak_test)) = (history?, captures?);
+    let has_leak = run.is_spinning
+        && leak_test.as_ref().is_some_and(|report| report.verdict == LeakVerdict::Leak);
     let report = Report {
-        verdicts: Verdicts::new(&history, &captures),
+        verdicts: Verdicts::new(&history, &captures, has_leak),
         relay_count: scenario.network.relays.len(),
         endpoint_count: scenario.network.endpoints.len(),
         history,
         captures,
+        leak_test,
         run,
     };
     write_json(&output_directory.join("report.json"), &report)?;

@@ -130,15 +130,16 @@ impl Report {
             captures.clone().map(|capture| capture.wrong_size_count).sum::<u64>(),
             rate_difference * 100.0,
         );
-        let leaks = match self.run.is_spinning {
-            true => "not tested here; run `flatwire bench leak`",
-            false => "no claim: the pacers did not spin in this run",
+        let leaks = match (&self.leak_test, self.run.is_spinning) {
+            (Some(report), true) => report.format_summary(),
+            (None, true) => "not tested here; run `flatwire bench leak`".to_owned(),
+            (_, false) => "no claim: the pacers did not spin in this run".to_owned(),
         };
         vec![
             ("Captures", content),
             ("Schedule error, calm", format_period(|capture| &capture.calm)),
             ("Schedule error, storm", format_period(|capture| &capture.storm)),
-            ("Leaks below 1 ms", leaks.to_owned()),
+            ("Leaks below 1 ms", leaks),
         ]
     }
 

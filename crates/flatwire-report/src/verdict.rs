@@ -60,8 +60,16 @@ pub struct Verdicts {
 }
 
 impl Verdicts {
-    pub(crate) fn new(history: &HistoryReport, links: &BTreeMap<String, LinkReport>) -> Self {
-        let p1 = links.values().map(LinkReport::get_verdict).max().unwrap_or(Verdict::NotChecked);
+    pub(crate) fn new(
+        history: &HistoryReport,
+        links: &BTreeMap<String, LinkReport>,
+        has_leak: bool,
+    ) -> Self {
+        let link_verdicts = links.values().map(LinkReport::get_verdict);
+        let p1 = link_verdicts
+            .chain(has_leak.then_some(Verdict::Violated))
+            .max()
+            .unwrap_or(Verdict::NotChecked);
         let [p2, p3, p4] = [Promise::P2, Promise::P3, Promise::P4]
             .map(|promise| Verdict::from_check(history.has_held(promise)));
         Self { p1, p2, p3, p4 }

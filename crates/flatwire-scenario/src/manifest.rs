@@ -20,13 +20,16 @@ pub(crate) fn convert_to_seconds(time_ns: u64) -> f64 {
 }
 
 /// The length of the replay and the position of its storm.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     pub duration_s: f64,
     #[serde(default)]
     pub storm_start_s: f64,
     #[serde(default)]
     pub storm_end_s: f64,
+    /// For the leak test: whether each of the replay's first seconds is a storm, in random order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leak_blocks: Vec<bool>,
 }
 
 impl Manifest {
@@ -44,7 +47,7 @@ impl Manifest {
         let path = directory.join(FILE_NAME);
         let manifest: Self = serde_json::from_str(&read_text(&path)?)
             .map_err(|error| FileError::new(&path, error))?;
-        let Self { duration_s, storm_start_s, storm_end_s } = manifest;
+        let Self { duration_s, storm_start_s, storm_end_s, ref leak_blocks } = manifest;
         if ![0.0, storm_start_s, storm_end_s, duration_s, MAX_TIME_S].is_sorted() {
             return Err(FileError::new(
                 &path,
@@ -52,6 +55,12 @@ impl Manifest {
                     "expected 0 <= storm_start_s ({storm_start_s}) <= storm_end_s ({storm_end_s}) <= duration_s ({duration_s}) <= {MAX_TIME_S}"
                 ),
             ));
+        }
+        if leak_blocks.len() as f64 > storm_start_s {
+            let block_count = leak_blocks.len();
+            let cause =
+                format!("{block_count} leak_blocks end after storm_start_s ({storm_start_s})");
+            return Err(FileError::new(&path, cause));
         }
         Ok(manifest)
     }

@@ -1,7 +1,7 @@
 //! Properties of the reference load.
 
 use flatwire_admission::{PlanOptions, choose_schedules};
-use flatwire_model::{FlowClass, NS_PER_MS};
+use flatwire_model::{FlowClass, NS_PER_MS, NS_PER_S};
 use flatwire_scenario::generate::{GenerateOptions, generate_scenario};
 use flatwire_scenario::{Message, Scenario, create_forecast};
 
@@ -86,4 +86,22 @@ fn out_of_range_options_are_refused() {
     let error =
         generate_scenario(&GenerateOptions { relay_count: 5, ..Default::default() }).unwrap_err();
     assert_eq!(error.to_string(), "relay count 5 is outside the range 6 to 2000");
+}
+
+#[test]
+fn leak_blocks_precede_the_storm_and_carry_the_load_of_their_label() {
+    let options =
+        GenerateOptions { relay_count: 10, leak_block_count: 20, ..GenerateOptions::default() };
+    let scenario = generate_scenario(&options).unwrap();
+    let labels = &scenario.manifest.leak_blocks;
+    assert_eq!((labels.len(), labels.iter().filter(|&&is_storm| is_storm).count()), (20, 10));
+    assert_eq!(scenario.manifest.storm_ns(), 28 * NS_PER_S..36 * NS_PER_S);
+    for (block_index, &is_storm) in (0..).zip(labels) {
+        let is_in_block = |time_ns: &u64| *time_ns > 0 && time_ns / NS_PER_S == block_index;
+        let open_count =
+            scenario.flows.iter().map(|flow| flow.open_time_ns).filter(is_in_block).count();
+        let message_count =
+            scenario.messages.iter().map(|message| message.time_ns).filter(is_in_block).count();
+        assert_eq!((open_count, message_count > 300), (50 * usize::from(is_storm), is_storm));
+    }
 }

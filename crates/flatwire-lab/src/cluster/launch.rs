@@ -14,6 +14,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::net::UnixListener;
 use tokio::task::JoinSet;
 
+use super::helper::TemporaryDirectory;
 use super::planner_proxy::run_proxy;
 use super::process::{Process, ProcessSpec};
 use super::{Cluster, lock_mutex};
@@ -34,7 +35,7 @@ pub(crate) fn raise_file_limit() -> nix::Result<()> {
 
 impl Cluster {
     /// Starts the emulator and the processes without waiting for them.
-    pub(crate) fn launch(
+    pub(crate) async fn launch(
         scenario: Arc<Scenario>,
         options: ClusterOptions,
         wiring: Wiring,
@@ -42,8 +43,8 @@ impl Cluster {
         let (work_directory, temporary_directory) = match &options.work_directory {
             Some(directory) => (std::path::absolute(directory)?, None),
             None => {
-                let directory = tempfile::TempDir::with_prefix("flatwire-")?;
-                (directory.path().to_owned(), Some(directory))
+                let directory = TemporaryDirectory::create(&options.executable)?;
+                (directory.path.clone(), Some(directory))
             }
         };
         let log_directory =
@@ -88,7 +89,11 @@ impl Cluster {
             cluster.processes.insert(node, Arc::new(process.into()));
         }
         cluster.launch_ns = read_clock_ns();
-        cluster.processes.values().try_for_each(|process| lock_mutex(process).restart())?;
+        for process in cluster.processes.values() {
+            lock_mutex(process).restart()?;
+            // A caller that waits for a signal can cancel the launch here.
+            tokio::task::yield_now().await;
+        }
         Ok(cluster)
     }
 

@@ -1,6 +1,7 @@
 //! The relays and planners of a scenario as running processes.
 
 mod faults;
+mod helper;
 mod launch;
 mod planner_proxy;
 mod process;
@@ -10,25 +11,26 @@ mod summary;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 
 use anyhow::Context;
 use flatwire_client::{Client, ConnectOptions};
 use flatwire_config::Deployment;
 use flatwire_model::{DirectedLinkId, Network, NodeId, RelayId};
 use flatwire_scenario::Scenario;
+use helper::TemporaryDirectory;
+pub use helper::{HelperCommand, NodeEnvironment};
 pub(crate) use launch::raise_file_limit;
 use process::Process;
 pub use process::ProcessUsage;
 pub use summary::{ClusterSummary, NodeSummary};
-use tempfile::TempDir;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::capture::{CaptureSource, Captures, DatagramTap};
 use crate::cores::CorePlan;
 use crate::emulator::{Emulator, EmulatorStatistics};
 use crate::options::ClusterOptions;
-use crate::threads::ThreadGroup;
+use crate::threads::{ThreadGroup, lock_mutex};
 use crate::wiring::Wiring;
 
 /// Running relays, planners and emulated links. Dropping it kills the processes and removes the
@@ -40,7 +42,7 @@ pub struct Cluster {
     emulator: Emulator,
     _spinners: ThreadGroup<()>,
     wiring: Wiring,
-    _temporary_directory: Option<TempDir>,
+    _temporary_directory: Option<TemporaryDirectory>,
     work_directory: PathBuf,
     scenario: Arc<Scenario>,
     options: ClusterOptions,
@@ -53,8 +55,13 @@ pub struct Cluster {
     cold_start_ns: OnceLock<u64>,
 }
 
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        // The processes then exit in parallel, before each is waited for.
+        for process in self.processes.values() {
+            lock_mutex(process).send_signal(nix::sys::signal::Signal::SIGKILL);
+        }
+    }
 }
 
 impl Cluster {
@@ -66,8 +73,9 @@ impl Cluster {
     ) -> anyhow::Result<Self> {
         let scenario = scenario.into();
         raise_file_limit()?;
-        let wiring = Wiring::create(&scenario, &options)?;
-        let cluster = Self::launch(scenario, options, wiring)?;
+        let inputs = (Arc::clone(&scenario), options.clone());
+        let wiring = spawn_blocking(move || Wiring::create(&inputs.0, &inputs.1)).await??;
+        let cluster = Self::launch(scenario, options, wiring).await?;
         cluster.wait_until_ready().await?;
         Ok(cluster)
     }

@@ -14,6 +14,7 @@ use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 
+use super::helper::NodeEnvironment;
 use crate::clock::read_clock_ns;
 use crate::wiring::Namespace;
 
@@ -55,6 +56,19 @@ pub(crate) struct ProcessSpec {
     pub allows_realtime: bool,
 }
 
+impl ProcessSpec {
+    fn create_environment(&self) -> NodeEnvironment {
+        let arguments = self.arguments.iter().chain(&["--config"]).map(Into::into);
+        NodeEnvironment {
+            parent_pid: std::process::id(),
+            network_namespace: self.namespace.as_ref().map(Namespace::format_path),
+            cores: self.cores.clone(),
+            deny_realtime: !self.allows_realtime,
+            arguments: arguments.chain([self.config_file.clone().into()]).collect(),
+        }
+    }
+}
+
 /// A node that may be running. It is killed on drop, and by the kernel if the lab dies.
 pub(crate) struct Process {
     spec: ProcessSpec,
@@ -76,16 +90,10 @@ impl Process {
         let spec = &self.spec;
         let log = File::options().create(true).append(true).open(&spec.log_file);
         let log = log.with_context(|| spec.log_file.display().to_string())?;
-        let mut command = Command::new(&spec.executable);
-        command.args(spec.arguments).arg("--config").arg(&spec.config_file);
+        let mut command = spec.create_environment().create_command(&spec.executable);
         // In its own process group, the child does not get the terminal's Ctrl-C.
         command.process_group(0).stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
         command.env("NO_COLOR", "1");
-        let namespace = spec.namespace.as_ref().map(|namespace| namespace.0.clone());
-        flatwire_sys::supervision::supervise_child(&mut command, namespace, &spec.cores);
-        if !spec.allows_realtime {
-            flatwire_sys::supervision::deny_realtime_priority(&mut command);
-        }
         let (reply, result) = mpsc::channel();
         SPAWNER.send((command, reply)).ok().context("the spawner thread has ended")?;
         self.child = Some(result.recv()?.with_context(|| format!("cannot start {}", spec.label))?);

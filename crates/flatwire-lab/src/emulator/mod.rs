@@ -9,7 +9,7 @@ mod queue;
 use std::collections::BTreeMap;
 use std::net::{SocketAddrV4, UdpSocket};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Context;
 use direction::Direction;
@@ -24,7 +24,7 @@ use crate::capture::DatagramTap;
 use crate::clock::{get_time_until, read_clock_ns};
 use crate::cores::{CorePlan, ThreadRole, configure_thread};
 use crate::receive::{RECEIVE_BUFFER_BYTES, configure_receiver};
-use crate::threads::{StopFlag, ThreadGroup};
+use crate::threads::{StopFlag, ThreadGroup, lock_mutex};
 use crate::wiring::Wiring;
 
 /// How long a direction is overdue before a thread other than its primary serves it.
@@ -40,7 +40,7 @@ struct SharedDirection {
 
 impl SharedDirection {
     fn lock_state(&self) -> MutexGuard<'_, Direction> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+        lock_mutex(&self.state)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod shard;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use flatwire_client::RelayAddress;
@@ -30,6 +31,8 @@ pub(crate) struct LoadOptions {
     pub is_local_endpoint: Vec<bool>,
     /// Messages and faults before this time in the scenario are omitted.
     pub skipped_ns: u64,
+    /// The requests for the initial flows are spread over this interval.
+    pub open_interval_ns: Range<u64>,
     pub sink: ObservationSink,
 }
 
@@ -42,6 +45,7 @@ impl LoadOptions {
             relay_addresses: relays.map(|relay| cluster.get_api_socket(relay).into()).collect(),
             is_local_endpoint: vec![true; network.endpoints.len()],
             skipped_ns: 0,
+            open_interval_ns: 0..0,
             sink: Arc::new(|_| Ok(())),
         }
     }
@@ -71,6 +75,7 @@ impl LoadDriver {
             get_shard,
         ) {
             replay.skip_until(options.skipped_ns);
+            replay.pace_initial_flows(&options.open_interval_ns);
             let shard = Shard::new(replay, options.clone());
             driver.shards.push(shard.get_handles());
             let cores = cores.clone();

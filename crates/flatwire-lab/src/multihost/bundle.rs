@@ -9,14 +9,14 @@ use flatwire_config::file::create_secret_file;
 use flatwire_config::{FormatVersion, write_deployment};
 use flatwire_model::{Credential, DirectedLinkId, NamePattern, Principal, RelayId, Role, Schedule};
 use flatwire_scenario::output::write_json;
-use flatwire_scenario::{PlanArguments, Scenario, plan_schedules};
+use flatwire_scenario::{PlanArguments, Scenario};
 use flatwire_setup::{create_certificate, read_fingerprint};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::hosts::{Host, assign_endpoints, assign_relays, list_host_indices, read_hosts};
 use crate::options::ClusterOptions;
-use crate::run::find_busiest_directions;
+use crate::run::{find_busiest_directions, plan_with_overrides};
 use crate::wiring::{LinkEnds, Wiring, declare_min_latency, select_emulated_links};
 
 /// The TLS identities in a work directory.
@@ -53,6 +53,9 @@ pub struct BundleArguments {
     /// Capture one direction each of the N links that carry the most flows
     #[arg(long, value_name = "N", default_value_t = 2)]
     pub capture: usize,
+    /// A schedule.csv whose rows replace the chosen schedules of their directions
+    #[arg(long, value_name = "FILE")]
+    pub schedule: Option<PathBuf>,
     #[command(flatten)]
     pub plan: PlanArguments,
 }
@@ -68,7 +71,7 @@ pub(super) struct Layout {
     pub endpoint_hosts: Vec<usize>,
     pub captured_directions: Vec<DirectedLinkId>,
     schedules: Vec<[Schedule; 2]>,
-    network_latency_ns: u64,
+    pub network_latency_ns: u64,
     emulates_all_links: bool,
     first_port: u16,
     load_credential: Credential,
@@ -101,7 +104,7 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<()> {
                 (u64::from(arguments.network_min_latency_us) * 1_000).min(network_latency_ns);
         }
     }
-    let plan = plan_schedules(&mut scenario, &arguments.plan.to_options())?;
+    let plan = plan_with_overrides(&mut scenario, &arguments.plan, arguments.schedule.as_deref())?;
     let directory = &arguments.output_directory;
     scenario.write(&directory.join("scenario"))?;
     let layout = Layout {

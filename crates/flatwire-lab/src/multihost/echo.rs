@@ -12,18 +12,16 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::journal::{Journal, Record};
+use super::round_trips::{MIN_OUTAGE_NS, RoundTripLog, RoundTrips};
 use super::timebase::ClockSample;
 use crate::clock::{get_time_until, read_clock_ns};
 use crate::cores::{ThreadRole, configure_thread};
 use crate::threads::{StopFlag, ThreadGroup};
 
-/// The interval of heartbeats, and of requests to the hosts of neighbor relays.
-const TICK_NS: u64 = 50 * NS_PER_MS;
+/// The interval of requests to the hosts of neighbor relays. Both hosts of a pair send them.
+const TICK_NS: u64 = 20 * NS_PER_MS;
 /// A reference host answers every host, so each asks it only once in this many ticks.
-const REFERENCE_TICK_COUNT: u64 = 5;
-const SLOW_ROUND_TRIP_NS: u64 = 10 * NS_PER_MS;
-/// A shorter gap between successful exchanges is not recorded, and so excuses no missed message.
-const MIN_OUTAGE_NS: u64 = NS_PER_S;
+const REFERENCE_TICK_COUNT: u64 = 16;
 
 #[derive(Serialize, Deserialize)]
 struct Packet {
@@ -44,31 +42,20 @@ pub(super) struct Peer {
     reached_ns: Option<u64>,
     /// The best sample of the current second.
     best_sample: Option<ClockSample>,
-    round_trips_ns: Vec<u64>,
+    round_trips: RoundTripLog,
 }
 
 impl Peer {
-    pub fn new(address: SocketAddrV4) -> Self {
+    pub fn new(address: SocketAddrV4, declared_round_trip_ns: u64) -> Self {
         Self {
             address,
             is_reference: false,
             is_neighbor: false,
             reached_ns: None,
             best_sample: None,
-            round_trips_ns: Vec::new(),
+            round_trips: RoundTripLog::new(declared_round_trip_ns),
         }
     }
-}
-
-/// The round trips to the hosts of neighbor relays from the start of the replay on.
-#[derive(Debug, Default, Serialize)]
-pub(super) struct RoundTrips {
-    sample_count: usize,
-    over_10_ms_count: usize,
-    /// The least round trip to the most distant host.
-    max_least_ns: u64,
-    median_ns: u64,
-    max_ns: u64,
 }
 
 pub(super) struct EchoService {
@@ -147,13 +134,16 @@ impl Echo {
                 }
             }
         }
-        for (&index, peer) in &self.peers {
+        for (&index, peer) in &mut self.peers {
             record_outage(&self.journal, index, peer, read_clock_ns())?;
+            if let Some(record) = peer.round_trips.end_slow_interval(index) {
+                self.journal.append_record(&record)?;
+            }
             if let Some(sample) = peer.best_sample {
                 self.journal.append_record(&Record::Clock { peer: index, sample })?;
             }
         }
-        Ok(summarize_round_trips(&self.peers))
+        Ok(RoundTrips::new(self.peers.values().map(|peer| &peer.round_trips)))
     }
 
     fn send_requests(&self, includes_references: bool) -> anyhow::Result<()> {
@@ -187,12 +177,8 @@ impl Echo {
         let is_first_reply = peer.reached_ns.is_none();
         peer.reached_ns = peer.reached_ns.max(Some(sent_ns));
         if peer.is_neighbor && sent_ns >= self.start_ns {
-            peer.round_trips_ns.push(round_trip_ns);
-            if round_trip_ns > SLOW_ROUND_TRIP_NS {
-                self.journal.append_record(&Record::SlowExchange {
-                    peer: index,
-                    time_ns: sent_ns..now_ns,
-                })?;
+            for record in peer.round_trips.add_exchange(index, sent_ns..now_ns) {
+                self.journal.append_record(&record)?;
             }
         }
         if !peer.is_reference {
@@ -224,25 +210,5 @@ fn record_outage(journal: &Journal, index: usize, peer: &Peer, end_ns: u64) -> a
             journal.append_record(&Record::Outage { peer: index, time_ns: start_ns..end_ns })
         }
         _ => Ok(()),
-    }
-}
-
-fn summarize_round_trips(peers: &BTreeMap<usize, Peer>) -> RoundTrips {
-    let mut samples_ns: Vec<u64> =
-        peers.values().flat_map(|peer| peer.round_trips_ns.clone()).collect();
-    samples_ns.sort_unstable();
-    RoundTrips {
-        sample_count: samples_ns.len(),
-        over_10_ms_count: samples_ns
-            .iter()
-            .filter(|&&sample_ns| sample_ns > SLOW_ROUND_TRIP_NS)
-            .count(),
-        max_least_ns: peers
-            .values()
-            .filter_map(|peer| peer.round_trips_ns.iter().copied().min())
-            .max()
-            .unwrap_or(0),
-        median_ns: samples_ns.get(samples_ns.len() / 2).copied().unwrap_or(0),
-        max_ns: samples_ns.last().copied().unwrap_or(0),
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -77,17 +78,18 @@ pub async fn run_host(arguments: &HostArguments, progress: &ProgressBar) -> anyh
     let echo = run.start_echo_service()?;
     let wiring = run.bundle.create_wiring(&run.addresses, run.host);
     let cluster =
-        Cluster::launch(run.bundle.scenario.clone(), run.create_cluster_options()?, wiring)?;
+        Cluster::launch(run.bundle.scenario.clone(), run.create_cluster_options()?, wiring).await?;
     run.journal.append_record(&Record::Launched { time_ns: read_clock_ns() })?;
+    run.journal.sync_to_disk()?;
     let mut run_info = run.replay_share(&cluster, &echo, progress).await?.run_info;
     run_info.details["round_trips"] = serde_json::to_value(echo.finish()?)?;
     let mut probe = run_info.timer_probe.take().unwrap_or_default();
     if cluster.get_options().captured_directions.is_empty() {
         probe.stalls.retain(|stall| stall.end - stall.start > NS_PER_MS);
     }
+    sync_thread.stop_threads().swap_remove(0)?;
     run.journal
         .append_record(&Record::Finished { run_info: serde_json::to_string(&run_info)?, probe })?;
-    sync_thread.stop_threads().swap_remove(0)?;
     progress.finish_and_clear();
     run.journal.sync_to_disk()
 }
@@ -96,6 +98,7 @@ fn start_journal_sync(journal: Arc<Journal>) -> std::io::Result<ThreadGroup<anyh
     let mut threads = ThreadGroup::new();
     threads.spawn_thread("journal-sync", move |stop_flag| {
         while !stop_flag.is_set() {
+            journal.append_record(&Record::Heartbeat { time_ns: read_clock_ns() })?;
             journal.sync_to_disk()?;
             std::thread::sleep(SYNC_INTERVAL);
         }
@@ -154,9 +157,10 @@ impl<'a> HostRun<'a> {
         let (bundle, network) = (&self.bundle, &self.bundle.scenario.network);
         let get_address =
             |host: usize| SocketAddrV4::new(self.addresses[host], bundle.get_echo_port());
+        let create_peer = |host| Peer::new(get_address(host), 2 * bundle.layout.network_latency_ns);
         let mut peers = BTreeMap::new();
         for host in bundle.list_reference_hosts() {
-            peers.entry(host).or_insert_with(|| Peer::new(get_address(host))).is_reference = true;
+            peers.entry(host).or_insert_with(|| create_peer(host)).is_reference = true;
         }
         let outgoing = network
             .iter_directions()
@@ -169,7 +173,7 @@ impl<'a> HostRun<'a> {
             .filter(|(_, host)| **host == self.host);
         let homes = endpoints.flat_map(|(endpoint, _)| endpoint.home_relays.iter().copied());
         for host in neighbors.chain(homes).map(|relay| bundle.get_relay_host(relay)) {
-            peers.entry(host).or_insert_with(|| Peer::new(get_address(host))).is_neighbor = true;
+            peers.entry(host).or_insert_with(|| create_peer(host)).is_neighbor = true;
         }
         peers.remove(&self.host);
         EchoService::start(
@@ -238,6 +242,23 @@ impl<'a> HostRun<'a> {
         options
     }
 
+    /// Returns the start time on this host's clock. It is read on the first reference host's clock,
+    /// so that bursts coincide.
+    fn get_local_start_ns(&self, echo: &EchoService) -> u64 {
+        let samples = echo.best_samples.borrow();
+        samples.get(&self.bundle.list_reference_hosts()[0]).map_or(self.agreed_start_ns, |sample| {
+            self.agreed_start_ns + sample.local_ns - sample.remote_ns
+        })
+    }
+
+    /// Returns the interval in which all hosts request the initial flows. A flow that is requested
+    /// before the other hosts are up finds no route. The last fifth is left for the answers.
+    fn get_open_interval_ns(&self, echo: &EchoService) -> Range<u64> {
+        let lead_ns = u64::from(self.arguments.open_lead_time) * NS_PER_S;
+        let first_ns = self.get_local_start_ns(echo).saturating_sub(lead_ns);
+        first_ns..first_ns + lead_ns.saturating_sub(PREPARATION_MARGIN_NS) / 5 * 4
+    }
+
     /// Prepares until shortly before the start time, and then replays whether or not it is ready.
     async fn replay_share(
         &self,
@@ -249,13 +270,11 @@ impl<'a> HostRun<'a> {
         progress.set_message("waiting for the other hosts");
         let readiness =
             tokio::time::timeout(get_time_until(deadline_ns), cluster.wait_until_ready()).await;
-        // A flow that is requested before the other hosts are up finds no route.
-        sleep_until(
-            self.agreed_start_ns
-                .saturating_sub(u64::from(self.arguments.open_lead_time) * NS_PER_S),
-        )
-        .await;
-        let session = Session::start(cluster, self.create_load_options(cluster), progress)?;
+        let load_options = LoadOptions {
+            open_interval_ns: self.get_open_interval_ns(echo),
+            ..self.create_load_options(cluster)
+        };
+        let session = Session::start(cluster, load_options, progress)?;
         let opening =
             tokio::time::timeout(get_time_until(deadline_ns), session.wait_for_initial_flows())
                 .await;
@@ -265,17 +284,12 @@ impl<'a> HostRun<'a> {
                 Some("the relays were not ready; choose a later --start-time".to_owned())
             }
             (_, Err(_)) => {
-                Some("the initial flows were not open; choose a later --start-time".to_owned())
+                Some("the initial flows were not open; raise --open-lead-time".to_owned())
             }
             _ => None,
         };
         sleep_until(deadline_ns).await;
-        // The start time is read on the first reference host's clock, so that bursts coincide.
-        let sample =
-            echo.best_samples.borrow().get(&self.bundle.list_reference_hosts()[0]).copied();
-        let start_ns = sample.map_or(self.agreed_start_ns, |sample| {
-            self.agreed_start_ns + sample.local_ns - sample.remote_ns
-        });
+        let start_ns = self.get_local_start_ns(echo);
         let mut recording =
             session.replay_from(start_ns, &self.output_directory.join("captures")).await?;
         let name = format!("host {} ready at the start time", self.arguments.host);

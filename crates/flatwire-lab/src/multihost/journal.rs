@@ -7,13 +7,16 @@ use std::fs::File;
 use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Mutex;
 
 use anyhow::{Context, ensure};
 use flatwire_replay::Observation;
 use flatwire_report::ProbeResult;
 use serde::{Deserialize, Serialize};
 
+use super::round_trips::SlowInterval;
 use super::timebase::ClockSample;
+use crate::threads::lock_mutex;
 
 pub(super) const FILE_NAME: &str = "journal.bin";
 const FORMAT_VERSION: u8 = 1;
@@ -55,10 +58,19 @@ pub(super) enum Record {
         run_info: String,
         probe: ProbeResult,
     },
+    /// Every echo exchange with `peer` in the interval took longer than the declared round trip.
+    HighLatency {
+        peer: usize,
+        interval: SlowInterval,
+    },
 }
 
-/// Any thread may append.
-pub(super) struct Journal(File);
+/// Any thread may append. Only [`Self::sync_to_disk`] performs I/O, so a slow disk delays neither a
+/// message nor an echo exchange.
+pub(super) struct Journal {
+    file: Mutex<File>,
+    unwritten_bytes: Mutex<Vec<u8>>,
+}
 
 impl Journal {
     pub fn create(directory: &Path) -> anyhow::Result<Self> {
@@ -67,19 +79,20 @@ impl Journal {
         let mut file = file.with_context(|| path.display().to_string())?;
         file.write_all(&[FORMAT_VERSION])?;
         File::open(directory)?.sync_all()?;
-        Ok(Self(file))
+        Ok(Self { file: file.into(), unwritten_bytes: Mutex::default() })
     }
 
     pub fn append_record(&self, record: &Record) -> anyhow::Result<()> {
         let body = postcard::to_vec(record)?;
         let header = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
-        (&self.0)
-            .write_all(&[header.as_flattened(), &body].concat())
-            .context("cannot append to the journal")
+        lock_mutex(&self.unwritten_bytes).extend(header.as_flattened().iter().chain(&body));
+        Ok(())
     }
 
     pub fn sync_to_disk(&self) -> anyhow::Result<()> {
-        self.0.sync_data().context("cannot sync the journal")
+        let mut file = lock_mutex(&self.file);
+        let bytes = std::mem::take(&mut *lock_mutex(&self.unwritten_bytes));
+        file.write_all(&bytes).and_then(|()| file.sync_data()).context("cannot write the journal")
     }
 }
 
@@ -115,6 +128,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let journal = Journal::create(directory.path()).unwrap();
         (1..=2).for_each(|time_ns| journal.append_record(&Record::Heartbeat { time_ns }).unwrap());
+        journal.sync_to_disk().unwrap();
         let path = directory.path().join(FILE_NAME);
         let bytes = std::fs::read(&path).unwrap();
         for tail in [&[][..], &[0; 64]] {

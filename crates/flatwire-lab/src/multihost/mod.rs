@@ -9,6 +9,7 @@ mod incarnation;
 mod journal;
 mod merge;
 mod outages;
+mod round_trips;
 mod timebase;
 
 pub use bundle::{BundleArguments, write_bundle};

@@ -1,5 +1,5 @@
-//! `fault` rows for what happened to the hosts from outside: power loss and partitions. They come
-//! from the lab's heartbeats and echo exchanges, never from what the relays report.
+//! `fault` rows for what happened to the hosts from outside: power loss, partitions and high latency.
+//! They come from the lab's heartbeats and echo exchanges, never from what the relays report.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -24,7 +24,9 @@ pub(super) fn derive_outside_faults(
 ) -> Vec<Observation> {
     let restarts = incarnations.iter().flat_map(|incarnation| derive_restarts(bundle, incarnation));
     let outages = collect_outages(incarnations);
-    let faults = restarts.chain(derive_partitions(bundle, &outages));
+    let latencies =
+        incarnations.iter().flat_map(|incarnation| derive_latencies(bundle, incarnation));
+    let faults = restarts.chain(derive_partitions(bundle, &outages)).chain(latencies);
     let faults = faults.map(|(time_ns, action)| {
         Observation::from_fault(time_ns, action.format_detail(&bundle.scenario.network))
     });
@@ -116,6 +118,25 @@ fn derive_partitions(bundle: &Bundle, outages: &Outages) -> Vec<(u64, FaultActio
         for outage_ns in outages.get(&hosts).into_iter().flatten() {
             faults.push((outage_ns.start, FaultAction::SetLossRate(direction, 1.0)));
             faults.push((outage_ns.end, FaultAction::SetLossRate(direction, loss_rate)));
+        }
+    }
+    faults
+}
+
+/// Both hosts of a link measure its round trip, and each accounts for the direction that it sends.
+fn derive_latencies(bundle: &Bundle, incarnation: &Incarnation) -> Vec<(u64, FaultAction)> {
+    let (network, mut faults) = (&bundle.scenario.network, Vec::new());
+    for (peer, interval) in &incarnation.slow_intervals {
+        for direction in network.iter_directions().filter(|&direction| {
+            let relays = [network.get_sender(direction), network.get_receiver(direction)];
+            relays.map(|relay| bundle.get_relay_host(relay)) == [incarnation.host, *peer]
+        }) {
+            let set_latency = |excess_ns: u64| {
+                let latency_ns = network.get_link(direction).latency_ns + excess_ns / 2;
+                FaultAction::SetLatencyMs(direction, latency_ns as f64 / NS_PER_MS as f64)
+            };
+            faults.push((interval.time_ns.start, set_latency(interval.excess_ns)));
+            faults.push((interval.time_ns.end, set_latency(0)));
         }
     }
     faults

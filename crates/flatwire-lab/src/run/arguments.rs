@@ -1,6 +1,7 @@
 //! The command-line options that `lab run`, `lab up` and `demo` share.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use flatwire_admission::Plan;
@@ -68,10 +69,7 @@ impl ClusterArguments {
         default_capture_count: usize,
     ) -> anyhow::Result<ClusterOptions> {
         scenario.network.links.iter_mut().for_each(|link| declare_min_latency(link, 0));
-        let plan = plan_schedules(scenario, &self.plan.to_options())?;
-        if let Some(path) = &self.schedule {
-            apply_schedule_file(path, &mut scenario.network)?;
-        }
+        let plan = plan_with_overrides(scenario, &self.plan, self.schedule.as_deref())?;
         Ok(ClusterOptions {
             network_mode: self.network,
             captured_directions: find_busiest_directions(
@@ -83,7 +81,30 @@ impl ClusterArguments {
     }
 }
 
-fn apply_schedule_file(path: &Path, network: &mut Network) -> Result<(), FileError> {
+/// Chooses the schedules of `scenario`, and replaces those that `schedule_file` lists.
+pub(crate) fn plan_with_overrides(
+    scenario: &mut Scenario,
+    arguments: &PlanArguments,
+    schedule_file: Option<&Path>,
+) -> anyhow::Result<Plan> {
+    let overrides = schedule_file.map(|path| read_schedule_file(path, &scenario.network));
+    let overrides = BTreeMap::from_iter(overrides.transpose()?.unwrap_or_default());
+    let mut options = arguments.to_options();
+    if overrides.len() == scenario.network.iter_directions().len() {
+        // The plan then only ranks the directions for captures.
+        (options.has_failure_headroom, options.max_round_count) = (false, 1);
+    }
+    let plan = plan_schedules(scenario, &options)?;
+    for (direction, schedule) in overrides {
+        scenario.network.set_schedule(direction, schedule);
+    }
+    Ok(plan)
+}
+
+fn read_schedule_file(
+    path: &Path,
+    network: &Network,
+) -> Result<Vec<(DirectedLinkId, Schedule)>, FileError> {
     let columns = ["a", "b", "cell_bytes", "period_us", "cells_per_slot"];
     read_table(path, &columns, |row| {
         let find_relay = |column| {
@@ -105,10 +126,8 @@ fn apply_schedule_file(path: &Path, network: &mut Network) -> Result<(), FileErr
                 "the schedule takes {wire_bps} bit/s, more than capacity_bps {capacity_bps}"
             )));
         }
-        network.set_schedule(direction, schedule);
-        Ok(())
+        Ok((direction, schedule))
     })
-    .map(drop)
 }
 
 /// Returns the `count` directions that carry the most routes of `plan`.

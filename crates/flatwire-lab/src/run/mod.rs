@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
+pub(crate) use arguments::plan_with_overrides;
 pub use arguments::{ClusterArguments, SchedulingArguments, find_busiest_directions};
 use flatwire_report::Report;
 use flatwire_scenario::Scenario;
@@ -44,7 +45,10 @@ pub async fn run_scenario(
         output_directory,
         recording.run_info.timer_probe.iter().map(|probe| ("localhost", probe)),
     )?;
-    let report = recording.write_report(&scenario, output_directory);
+    let output_directory = output_directory.to_owned();
+    let report =
+        tokio::task::spawn_blocking(move || recording.write_report(&scenario, &output_directory))
+            .await?;
     progress.finish_and_clear();
     report
 }

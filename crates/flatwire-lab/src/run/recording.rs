@@ -52,19 +52,22 @@ pub(crate) fn write_stalls<'a>(
 }
 
 fn create_windows(manifest: &Manifest, start_ns: u64) -> Vec<WindowRow> {
-    let Manifest { duration_s, storm_start_s, storm_end_s } = *manifest;
+    let Manifest { duration_s, storm_start_s, storm_end_s, ref leak_blocks } = *manifest;
     let origin_s = start_ns as f64 / 1e9;
-    [
-        (0.0, storm_start_s, false),
-        (storm_start_s, storm_end_s, true),
-        (storm_end_s, duration_s, false),
-    ]
-    .into_iter()
-    .filter(|(start_s, end_s, _)| start_s < end_s)
-    .map(|(start_s, end_s, is_storm)| WindowRow {
-        start_s: origin_s + start_s,
-        end_s: origin_s + end_s,
-        is_storm,
-    })
-    .collect()
+    let blocks = (0..)
+        .zip(leak_blocks)
+        .map(|(index, &is_storm)| (f64::from(index), f64::from(index + 1), is_storm));
+    blocks
+        .chain([
+            (leak_blocks.len() as f64, storm_start_s, false),
+            (storm_start_s, storm_end_s, true),
+            (storm_end_s, duration_s, false),
+        ])
+        .filter(|(start_s, end_s, _)| start_s < end_s)
+        .map(|(start_s, end_s, is_storm)| WindowRow {
+            start_s: origin_s + start_s,
+            end_s: origin_s + end_s,
+            is_storm,
+        })
+        .collect()
 }

@@ -12,7 +12,7 @@ use nix::sched::{CloneFlags, setns, unshare};
 /// A network namespace that has no name and no mount. The kernel removes it, with its interfaces,
 /// when the lab and its children are gone, however they end.
 #[derive(Clone)]
-pub struct Namespace(pub(crate) Arc<OwnedFd>);
+pub struct Namespace(Arc<OwnedFd>);
 
 impl Namespace {
     /// Creates a namespace without IPv6, whose neighbor discovery would show in captures.

@@ -27,12 +27,14 @@ struct MessageGenerator<'a> {
     messages: Vec<Message>,
 }
 
-/// Returns the messages in time order. `storms_ns` is ordered, disjoint and not empty.
+/// Returns the messages in time order. `storms_ns` is ordered and disjoint. Every alarm fires
+/// at once in `flood_storm_ns`.
 pub(super) fn generate_messages(
     network: &Network,
     flows: &[Flow],
     duration_ns: u64,
     storms_ns: &[Range<u64>],
+    flood_storm_ns: &Range<u64>,
     options: &GenerateOptions,
     random: &mut Random,
 ) -> Vec<Message> {
@@ -59,9 +61,8 @@ pub(super) fn generate_messages(
         }
         generator.add_events(flow_indices, calm_start_ns..duration_ns, calm_rate);
     }
-    let storm_ns = &storms_ns[0];
-    let flood_ns =
-        (storm_ns.start + (storm_ns.end - storm_ns.start) / 4).next_multiple_of(NS_PER_MS);
+    let Range { start, end } = flood_storm_ns;
+    let flood_ns = (start + (end - start) / 4).next_multiple_of(NS_PER_MS);
     generator.enforce_contracts();
     generator.add_alarm_flood(&classes[&FlowClass::Alarm], flood_ns);
     let mut messages = generator.messages;

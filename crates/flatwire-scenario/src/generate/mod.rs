@@ -6,13 +6,15 @@ mod flows;
 mod messages;
 mod topology;
 
+use std::ops::Range;
+
 pub use blocks::generate_block_load;
 use flatwire_admission::PlanError;
-use flatwire_model::{FlowClass, Network, Policy, RelayId};
+use flatwire_model::{FlowClass, NS_PER_S, Network, Policy, RelayId};
 use rand::SeedableRng;
 
 use crate::fault::{Fault, FaultAction, PlannerTarget};
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, convert_to_seconds};
 use crate::scenario::Scenario;
 use crate::workload::Flow;
 
@@ -54,6 +56,9 @@ pub struct GenerateOptions {
     /// Also crash and restart the planner leader in the storm
     #[arg(long)]
     pub crash_leader: bool,
+    /// Begin with N further seconds, a random half of them storms, to which a run applies the leak test
+    #[arg(long = "leak-blocks", value_name = "N", default_value_t = 0)]
+    pub leak_block_count: u16,
 }
 
 impl Default for GenerateOptions {
@@ -67,6 +72,7 @@ impl Default for GenerateOptions {
             setups_per_second: None,
             loss_rate: 0.0,
             crash_leader: false,
+            leak_block_count: 0,
         }
     }
 }
@@ -99,7 +105,8 @@ impl GenerateOptions {
         check_range("flow_scale", self.flow_scale, 0.001, 100.0)?;
         check_range("calm_trips_per_second", self.calm_trips_per_second, 0.0, 10.0)?;
         check_range("loss_rate", self.loss_rate, 0.0, 1.0)?;
-        let setup_count = f64::from(self.get_setup_rate()) * self.duration_s;
+        let setup_count =
+            f64::from(self.get_setup_rate()) * (self.duration_s + f64::from(self.leak_block_count));
         check_range("setups_per_second * duration_s", setup_count, 0.0, MAX_TRANSIENT_FLOW_COUNT)
     }
 
@@ -139,21 +146,23 @@ pub fn generate_unsized_grid(
 pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario, GenerateError> {
     options.validate()?;
     let mut random = Random::seed_from_u64(options.seed);
-    let duration_s = options.duration_s;
+    let blocks =
+        blocks::draw_blocks(options.leak_block_count.into(), NS_PER_S, &mut random.clone());
+    let lead_s = blocks.len() as f64;
     let manifest = Manifest {
-        duration_s,
-        storm_start_s: duration_s * 2.0 / 5.0,
-        storm_end_s: duration_s * 4.0 / 5.0,
+        duration_s: lead_s + options.duration_s,
+        storm_start_s: lead_s + options.duration_s * 2.0 / 5.0,
+        storm_end_s: lead_s + options.duration_s * 4.0 / 5.0,
+        leak_blocks: blocks.iter().map(|block| block.is_storm).collect(),
     };
     let mut grid = topology::generate_grid(options.relay_count, &mut random);
-    let flows = flows::generate_flows(&mut grid, options, manifest.storm_ns(), &mut random);
-
-    let permanent_flows = flows.iter().filter(|flow| flow.close_time_ns.is_none());
-    let calm_rate: f64 =
-        permanent_flows.map(|flow| options.get_calm_message_rate(flow.spec.class)).sum();
-    let storm_s = manifest.storm_end_s - manifest.storm_start_s;
-    let message_count = (calm_rate * (duration_s + (STORM_FACTOR - 1.0) * storm_s)).round();
-    check_range("message count", message_count, 0.0, MAX_MESSAGE_COUNT)?;
+    let mut flows = flows::generate_flows(&mut grid, options, manifest.storm_ns(), &mut random);
+    let templates =
+        Vec::from_iter(flows.iter().filter(|flow| flow.close_time_ns.is_some()).cloned());
+    let mut storms_ns = blocks::list_storms(&blocks);
+    blocks::add_block_setups(&mut flows, &templates, &storms_ns, options, &mut random);
+    storms_ns.push(manifest.storm_ns());
+    check_message_count(options, &flows, manifest.duration_s, &storms_ns)?;
 
     let mut network = grid.network;
     network.policy = Policy::allow_all();
@@ -164,7 +173,8 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario, Generate
             &network,
             &flows,
             manifest.duration_ns(),
-            &[manifest.storm_ns()],
+            &storms_ns,
+            &manifest.storm_ns(),
             options,
             &mut random,
         ),
@@ -177,6 +187,20 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario, Generate
         flows,
         manifest,
     })
+}
+
+fn check_message_count(
+    options: &GenerateOptions,
+    flows: &[Flow],
+    duration_s: f64,
+    storms_ns: &[Range<u64>],
+) -> Result<(), GenerateError> {
+    let permanent_flows = flows.iter().filter(|flow| flow.close_time_ns.is_none());
+    let calm_rate: f64 =
+        permanent_flows.map(|flow| options.get_calm_message_rate(flow.spec.class)).sum();
+    let storm_s = convert_to_seconds(storms_ns.iter().map(|storm| storm.end - storm.start).sum());
+    let message_count = (calm_rate * (duration_s + (STORM_FACTOR - 1.0) * storm_s)).round();
+    check_range("message count", message_count, 0.0, MAX_MESSAGE_COUNT)
 }
 
 fn create_faults(manifest: &Manifest, busiest_relay: RelayId, crash_leader: bool) -> Vec<Fault> {

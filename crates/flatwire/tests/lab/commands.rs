@@ -103,6 +103,11 @@ impl RunningLab {
         lab
     }
 
+    fn send_signal(&self, signal: &str) {
+        let script = format!("kill -{signal} {}", self.child.id());
+        assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+    }
+
     fn count_realtime_threads(&self) -> usize {
         /// The index of `rt_priority` among the fields of `stat` that follow the thread name.
         const PRIORITY_INDEX: usize = 37;
@@ -131,21 +136,45 @@ impl Drop for RunningLab {
 }
 
 #[tokio::test]
-async fn concurrent_labs_leave_no_process_after_sigint_or_sigkill() {
+async fn concurrent_labs_leave_no_process_or_directory_after_sigint_or_sigkill() {
     let _permit = acquire_cluster_permit().await;
     let scenario = write_loaded_scenario("");
     let mut labs =
         ["INT", "KILL"].map(|signal| (signal, RunningLab::start(scenario.path(), signal)));
+    assert_eq!(count_work_directories(scenario.path()), 2);
     for (signal, lab) in &mut labs {
         assert_eq!(lab.count_running_nodes(), 9);
         assert_eq!(lab.count_realtime_threads(), 0, "--share-cores forbids real-time priority");
-        let script = format!("kill -{signal} {}", lab.child.id());
-        assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+        lab.send_signal(signal);
         assert_eq!(lab.child.wait().unwrap().success(), *signal == "INT");
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while lab.count_running_nodes() > 0 {
-            assert!(Instant::now() < deadline, "processes remain after SIG{signal}");
-            std::thread::sleep(Duration::from_millis(20));
-        }
+        wait_until("the nodes have exited", || lab.count_running_nodes() == 0);
+    }
+    wait_until("the directories are removed", || count_work_directories(scenario.path()) == 0);
+}
+
+#[tokio::test]
+async fn sigint_during_the_launch_leaves_no_directory() {
+    let _permit = acquire_cluster_permit().await;
+    let scenario = write_loaded_scenario("");
+    let mut command = create_lab_command("run", scenario.path(), &scenario.path().join("output"));
+    let child = command.arg("--share-cores").env("TMPDIR", scenario.path()).spawn().unwrap();
+    let mut lab = RunningLab { child, node_pids: Vec::new() };
+    wait_until("the launch has begun", || count_work_directories(scenario.path()) == 1);
+    lab.send_signal("INT");
+    assert_eq!(lab.child.wait().unwrap().code(), Some(130));
+    assert_eq!(count_work_directories(scenario.path()), 0);
+}
+
+fn count_work_directories(parent_directory: &Path) -> usize {
+    let names =
+        std::fs::read_dir(parent_directory).unwrap().map(|entry| entry.unwrap().file_name());
+    names.filter(|name| name.to_string_lossy().starts_with("flatwire-")).count()
+}
+
+fn wait_until(description: &str, is_satisfied: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !is_satisfied() {
+        assert!(Instant::now() < deadline, "timeout while waiting until {description}");
+        std::thread::sleep(Duration::from_millis(2));
     }
 }

@@ -17,6 +17,8 @@ pub enum Command {
     Cluster(cluster::Command),
     #[command(flatten)]
     Simulate(simulate::Command),
+    #[command(flatten)]
+    Helper(flatwire_lab::HelperCommand),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -24,5 +26,6 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Generate(command) => generate::run_command(command),
         Command::Cluster(command) => cluster::run_command(command),
         Command::Simulate(command) => simulate::run_command(command),
+        Command::Helper(command) => command.run_command().map(|()| ExitCode::SUCCESS),
     }
 }
