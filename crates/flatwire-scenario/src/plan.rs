@@ -19,12 +19,19 @@ pub struct PlanArguments {
     /// Cap on the cells a second that one relay emits
     #[arg(long, value_name = "N")]
     pub max_relay_cell_rate: Option<u64>,
+    /// Lower limit on the period of every link, for hosts that cannot wake more often
+    #[arg(long, value_name = "US", value_parser = clap::value_parser!(u32).range(..=50_000))]
+    pub min_period_us: Option<u32>,
 }
 
 impl PlanArguments {
     /// Converts the arguments to planning options.
     pub fn to_options(&self) -> PlanOptions {
-        PlanOptions { max_relay_cells_per_second: self.max_relay_cell_rate, ..Default::default() }
+        PlanOptions {
+            max_relay_cells_per_second: self.max_relay_cell_rate,
+            min_period_us: self.min_period_us.unwrap_or(0),
+            ..Default::default()
+        }
     }
 }
 

@@ -36,6 +36,8 @@ pub struct Progress {
 pub struct PlanOptions {
     /// A cap on the cells a second that one relay emits on all its links.
     pub max_relay_cells_per_second: Option<u64>,
+    /// A lower limit on every period, for hosts that cannot wake more often.
+    pub min_period_us: u32,
     /// Whether the schedules leave room to restore protection after any one relay failure.
     pub has_failure_headroom: bool,
     /// The most replays of the forecast in which links may grow.
@@ -48,6 +50,7 @@ impl Default for PlanOptions {
     fn default() -> Self {
         Self {
             max_relay_cells_per_second: None,
+            min_period_us: 0,
             has_failure_headroom: true,
             max_round_count: 3,
             on_progress: None,

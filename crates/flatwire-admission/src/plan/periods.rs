@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use flatwire_model::{AdminState, DirectedLinkId, NS_PER_US, Network, Relay};
 
-use super::PlanError;
 use super::estimate::{ReferencePath, estimate_flow_rates};
 use super::slots::{MAX_CELL_PAYLOAD_BYTES, MAX_SLOT_BYTES, PERIODS_US, compute_slot_limit_bytes};
+use super::{PlanError, PlanOptions};
 
 /// Every slot costs a wake-up, but a longer period than this slows control traffic noticeably.
 const PREFERRED_PERIOD_US: u64 = 2_000;
@@ -37,13 +37,15 @@ struct Need {
     bytes_per_second: f64,
 }
 
-/// Returns the shortest period at which the link of `direction` carries a cell.
+/// Returns the shortest period from `min_period_us` on at which the link of `direction` carries a cell.
 pub(super) fn find_shortest_period_us(
     network: &Network,
     direction: DirectedLinkId,
+    min_period_us: u32,
 ) -> Result<u32, PlanError> {
     let capacity_bps = network.get_link(direction).capacity_bps;
     (PERIODS_US.into_iter())
+        .filter(|&period_us| period_us >= min_period_us)
         .find(|&period_us| compute_slot_limit_bytes(period_us, capacity_bps).is_some())
         .ok_or_else(|| PlanError::LinkTooSlow {
             link: network.format_direction(direction),
@@ -52,12 +54,12 @@ pub(super) fn find_shortest_period_us(
 }
 
 /// Chooses the longest periods of which each path's slack holds `slots_per_hop` at every hop, then
-/// lengthens some where a relay would exceed `max_cell_rate`.
+/// lengthens some where a relay would exceed its cell rate.
 pub(super) fn choose_slot_formats(
     network: &Network,
     paths: &[ReferencePath],
     slots_per_hop: u64,
-    max_cell_rate: Option<u64>,
+    options: &PlanOptions,
 ) -> Result<Vec<SlotFormat>, PlanError> {
     let needs = collect_needs(network, paths);
     let mut formats = Vec::new();
@@ -72,14 +74,14 @@ pub(super) fn choose_slot_formats(
         let period_us = (PERIODS_US.into_iter())
             .filter(|&period_us| PREFERRED_PERIOD_US.is_multiple_of(period_us.into()))
             .filter(|&period_us| u64::from(period_us) <= max_period_us)
-            .fold(find_shortest_period_us(network, direction)?, u32::max);
+            .fold(find_shortest_period_us(network, direction, options.min_period_us)?, u32::max);
         formats.push(SlotFormat {
             period_us,
             limit_bytes: 0,
             upgraded_limit_bytes: MAX_SLOT_BYTES,
         });
     }
-    if let Some(max_cell_rate) = max_cell_rate {
+    if let Some(max_cell_rate) = options.max_relay_cells_per_second {
         for relay in &network.relays {
             limit_cell_rate(network, relay, &needs, max_cell_rate, &mut formats)?;
         }

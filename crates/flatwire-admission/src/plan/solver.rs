@@ -67,7 +67,7 @@ impl<'a> Solver<'a> {
     ) -> Result<Self, PlanError> {
         let mut fastest = network.clone();
         for direction in network.iter_directions() {
-            let period_us = find_shortest_period_us(network, direction)?;
+            let period_us = find_shortest_period_us(network, direction, options.min_period_us)?;
             // Smaller slots would need several periods for one record, and rule out long paths.
             let limit_bytes =
                 compute_slot_limit_bytes(period_us, network.get_link(direction).capacity_bps);
@@ -159,8 +159,7 @@ impl<'a> Solver<'a> {
     }
 
     fn choose_formats(&self, scale: u64) -> Result<Vec<SlotFormat>, PlanError> {
-        let max_cell_rate = self.options.max_relay_cells_per_second;
-        choose_slot_formats(self.network, &self.paths, 2 * scale, max_cell_rate)
+        choose_slot_formats(self.network, &self.paths, 2 * scale, self.options)
     }
 
     pub fn find_upgraded_plan(self) -> Result<Plan, PlanError> {
