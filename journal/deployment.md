@@ -46,7 +46,12 @@ wall clock.
   the console's account, which is in `relay.toml`. A rotation key that root had created was unreadable to
   the relay, so the version was refused.
 
-## Not tried
+## The units under systemd
 
-The guide's units were not started by systemd: the namespaces have no init system. Started by hand under
-the units' accounts, without their sandboxing, the relays, planner and gateways carried the command.
+Namespaces have no init system, so at first the units were only verified offline, and their system call filters
+and file protections had never met the programs. `.ci/suites/services.sh` now boots three `systemd-nspawn`
+containers with the package installed. I expected the filters to break something; all four units worked unchanged.
+Virtual machines would have needed a control channel and a kernel image, and software emulation is slow for a pacer.
+
+Not tried: that `LimitRTPRIO` gives the pacer real-time priority. The test host lacks `CAP_SYS_RESOURCE`, so a
+container on it cannot raise that limit.

@@ -2,6 +2,7 @@
 # Follows docs/deployment.md on three hosts, each a network and mount namespace, up to an IEC 104
 # command. Then checks the firewall against a capture, and wrong wall clocks. Needs root.
 set -euo pipefail
+source "$(dirname "$0")/../hosts.sh"
 
 if [[ ${1-} != --isolated ]]; then
     if ! type nft tcpdump faketime >/dev/null 2>&1; then
@@ -9,32 +10,12 @@ if [[ ${1-} != --isolated ]]; then
     fi
     work=$(mktemp -d)
     trap 'rm -rf "$work"' EXIT
-    python3 -m venv "$work/venv"
-    "$work/venv/bin/pip" install --quiet --disable-pip-version-check c104==2.2.1
-    ln -s "$(realpath "${FLATWIRE_BINARY:-target/release/flatwire}")" "$work/venv/bin/flatwire"
-    cp -r examples/inventory examples/iec104 "$0" "$work"
-    cd "$work"
-    # Every process and namespace ends with the PID namespace.
-    PATH=$work/venv/bin:$PATH unshare --net --pid --mount-proc --kill-child bash deployment.sh --isolated
+    prepare_work_directory "$work"
+    run_isolated "$work"
     exit
 fi
 
-hosts=(center-1 north-1 east-1)
-declare -A host_pids
 trap '(($? == 0)) || tail -n 20 ./*.log' EXIT
-
-run_on() {
-    nsenter --target "${host_pids[$1]}" --net --mount --wd="$PWD" "${@:2}"
-}
-
-wait_until() {
-    local deadline=$((SECONDS + 60))
-    until "$@" >attempt.log 2>&1; do
-        ((SECONDS < deadline)) || { echo "timeout: $*" && return 1; }
-        sleep 0.1
-    done
-    cat attempt.log
-}
 
 # Gives a host its own /etc, /run, /var/lib and /dev/shm. faketime names a semaphore in /dev/shm after
 # its PID and leaves it there when killed, and PIDs repeat in each new PID namespace.
@@ -50,26 +31,10 @@ create_host() {
     wait_until test -e "$1.ready"
 }
 
-configure_interface() {
-    run_on "$1" ip address add "$2/30" dev "$3"
-    run_on "$1" ip link set "$3" address "$4" up
-}
-
-for host in "${hosts[@]}"; do create_host "$host"; done
-while IFS=, read -r a b _ _ _ _ a_address a_interface a_mac b_address b_interface b_mac; do
-    ip link add "$a_interface" netns "${host_pids[$a]}" type veth peer "$b_interface" netns "${host_pids[$b]}"
-    configure_interface "$a" "$a_address" "$a_interface" "$a_mac"
-    configure_interface "$b" "$b_address" "$b_interface" "$b_mac"
-done < <(tail -n +2 inventory/links.csv)
+create_hosts
 
 echo "--- 1. Create the keys"
-flatwire key generate --authority authority.key
-for site in center north east; do
-    key=$(run_on "$site-1" flatwire key generate /etc/flatwire/keys/relay.key)
-    sed -i "s/${site^^}_KEY/$key/" inventory/relays.csv
-done
-key=$(run_on center-1 flatwire key generate /etc/flatwire/keys/planner.key)
-sed -i "s/PLANNER_KEY/$key/" inventory/planners.csv
+create_keys
 
 echo "--- 2. Describe and sign the network"
 flatwire check inventory

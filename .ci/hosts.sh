@@ -1,0 +1,55 @@
+# Three test hosts and the first steps of docs/deployment.md. The caller defines create_host, which
+# records in host_pids a process in the host's namespaces.
+
+# Fills the directory $1 with the examples and a Python environment that has c104.
+prepare_work_directory() {
+    python3 -m venv "$1/venv"
+    "$1/venv/bin/pip" install --quiet --disable-pip-version-check c104==2.2.1
+    ln -s "$(realpath "${FLATWIRE_BINARY:-target/release/flatwire}")" "$1/venv/bin/flatwire"
+    cp -r examples/inventory examples/iec104 "$1"
+}
+
+# Runs the calling script again in the directory $1. Every process and namespace ends with it.
+run_isolated() {
+    PATH=$1/venv/bin:$PATH unshare --net --pid --mount-proc --kill-child --wd="$1" bash "$(realpath "$0")" --isolated
+}
+
+hosts=(center-1 north-1 east-1)
+declare -A host_pids
+
+run_on() {
+    nsenter --target "${host_pids[$1]}" --net --mount --wd="$PWD" "${@:2}"
+}
+
+wait_until() {
+    local deadline=$((SECONDS + 60))
+    until "$@" >attempt.log 2>&1; do
+        ((SECONDS < deadline)) || { echo "timeout: $*" && return 1; }
+        sleep 0.1
+    done
+    cat attempt.log
+}
+
+configure_interface() {
+    run_on "$1" ip address add "$2/30" dev "$3"
+    run_on "$1" ip link set "$3" address "$4" up
+}
+
+create_hosts() {
+    for host in "${hosts[@]}"; do create_host "$host"; done
+    while IFS=, read -r a b _ _ _ _ a_address a_interface a_mac b_address b_interface b_mac; do
+        ip link add "$a_interface" netns "${host_pids[$a]}" type veth peer "$b_interface" netns "${host_pids[$b]}"
+        configure_interface "$a" "$a_address" "$a_interface" "$a_mac"
+        configure_interface "$b" "$b_address" "$b_interface" "$b_mac"
+    done < <(tail -n +2 inventory/links.csv)
+}
+
+create_keys() {
+    flatwire key generate --authority authority.key
+    for site in center north east; do
+        key=$(run_on "$site-1" flatwire key generate /etc/flatwire/keys/relay.key)
+        sed -i "s/${site^^}_KEY/$key/" inventory/relays.csv
+    done
+    key=$(run_on center-1 flatwire key generate /etc/flatwire/keys/planner.key)
+    sed -i "s/PLANNER_KEY/$key/" inventory/planners.csv
+}
