@@ -168,20 +168,40 @@ impl LinkLedger {
         drain_ns as u64 + self.schedule.period_ns()
     }
 
+    /// Returns whether `bytes` are free in the grid interval `index` and all later ones.
+    pub fn has_free_bytes(&self, bytes: u64, index: usize, share: Share) -> bool {
+        bytes <= self.profile().headroom_bytes[share as usize][index].into()
+    }
+
     /// Returns the first grid interval from which `bytes` are free in every interval.
     pub fn find_free_interval(&self, bytes: u64, share: Share) -> Option<usize> {
         let headroom = &self.profile().headroom_bytes[share as usize];
-        Some(headroom.partition_point(|&free| u64::from(free) < bytes))
-            .filter(|&index| index < BUDGET_COUNT)
+        // The result is usually small, so a scan touches fewer cache lines than a bisection.
+        let mut index = 0;
+        for chunk in headroom.chunks(16) {
+            let full_count = chunk.iter().filter(|&&free| u64::from(free) < bytes).count();
+            index += full_count;
+            if full_count < chunk.len() {
+                return Some(index);
+            }
+        }
+        None
     }
 
     /// Returns the index of the smallest budget with which `demand` passes the admission test.
     pub fn find_least_budget(&self, demand: &HopDemand, share: Share) -> Option<usize> {
+        let budget_ns = self.find_least_budget_ns(demand, share)?;
+        Some(BUDGET_GRID_NS.partition_point(|&point_ns| point_ns < budget_ns))
+    }
+
+    /// Like [`Self::find_least_budget`], before rounding up to the grid.
+    pub fn find_least_budget_ns(&self, demand: &HopDemand, share: Share) -> Option<u64> {
         let headroom = &self.profile().headroom_bytes[share as usize];
         let count_free_records = |index: usize| u64::from(headroom[index]) / demand.record_bytes;
         let tail_count = demand.count_tail_records();
+        let tail_bytes = tail_count * demand.record_bytes;
         if !self.has_free_rate(demand.compute_bytes_per_second(), share)
-            || count_free_records(TAIL_INDEX) < tail_count
+            || !self.has_free_bytes(tail_bytes, TAIL_INDEX, share)
         {
             return None;
         }
@@ -195,7 +215,7 @@ impl LinkLedger {
             budget_ns = BUDGET_GRID_NS[free_index].saturating_sub(span_ns).max(budget_ns);
             record_count = count_free_records(find_interval(budget_ns + span_ns));
         }
-        Some(BUDGET_GRID_NS.partition_point(|&point_ns| point_ns < budget_ns))
+        Some(budget_ns)
     }
 
     /// Returns the price of booking `demand` with the budget at `budget_index`.

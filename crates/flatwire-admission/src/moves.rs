@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use flatwire_model::{DirectedLinkId, FlowSpec, Grant, Network, Refusal};
 
-use crate::{
-    Ledger, Outages, Purpose, Repair, check_bound, find_placement, find_repair, needs_repair,
-};
+use crate::search::search_placement;
+use crate::{Ledger, Outages, Purpose, Repair, check_bound, find_repair, needs_repair};
 
 /// Most flows for which other routes are searched on behalf of one request.
 const MAX_CANDIDATE_COUNT: usize = 32;
@@ -63,7 +62,7 @@ pub fn find_moves(
         after_hold.book_routes(&grant.spec, &repair.added, Purpose::Setup).ok()?;
         after_hold.release_routes(&grant.spec, &repair.removed);
         moves.push((grant.clone(), repair));
-        if find_placement(&after_hold, outages, spec).is_ok() {
+        if search_placement(&after_hold, outages, spec).is_some() {
             return Some(moves);
         }
     }

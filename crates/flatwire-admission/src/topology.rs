@@ -3,14 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
-use flatwire_model::{AdminState, DirectedLinkId, EndpointId, Network, Refusal, RelayId};
+use flatwire_model::{
+    AdminState, DirectedLinkId, EndpointId, MAX_HOP_COUNT, Network, Refusal, RelayId,
+};
 use pathfinding::directed::dijkstra::dijkstra_all;
 
 use crate::bound::compute_hop_uncertainty_ns;
 use crate::link::LinkLedger;
-
-/// A distance that exceeds every bound, and that can be added to without overflow.
-pub(crate) const UNREACHABLE_NS: u64 = 1 << 50;
 
 /// Relays and link directions that are out of service.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -59,8 +58,20 @@ pub(crate) struct GraphEdge {
     pub uncertainty_ns: u64,
     /// A lower limit of the hop's delay and age uncertainty, whatever the demand.
     pub least_delay_ns: u64,
-    /// The link's resource, then those of its shared-risk groups.
+    /// The resources of the receiver and the link, then those of the link's shared-risk groups.
     pub resources: Vec<Resource>,
+}
+
+/// Lower limits for all paths from one relay to another.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Distance {
+    pub delay_ns: u64,
+    pub hop_count: usize,
+}
+
+impl Distance {
+    /// Exceeds every bound, and can be added to without overflow.
+    pub const UNREACHABLE: Self = Self { delay_ns: 1 << 50, hop_count: MAX_HOP_COUNT };
 }
 
 /// The part of a ledger that bookings do not change.
@@ -71,7 +82,7 @@ pub(crate) struct Topology {
     pub resource_count: usize,
     /// The links without demand.
     pub idle_links: Vec<Arc<LinkLedger>>,
-    distances_ns: Vec<OnceLock<Vec<u64>>>,
+    distances: Vec<OnceLock<Vec<Distance>>>,
 }
 
 impl Topology {
@@ -80,7 +91,10 @@ impl Topology {
         let mut groups = BTreeMap::new();
         let create_edge = |direction: DirectedLinkId| {
             let link = network.get_link(direction);
-            let mut resources = vec![network.relays.len() + direction.to_link().to_index()];
+            let mut resources = vec![
+                network.get_receiver(direction).to_index(),
+                network.relays.len() + direction.to_link().to_index(),
+            ];
             for name in &link.shared_risk_groups {
                 let next_resource = first_group + groups.len();
                 resources.push(*groups.entry(name).or_insert(next_resource));
@@ -103,31 +117,41 @@ impl Topology {
             edges,
             resource_count: first_group + groups.len(),
             idle_links,
-            distances_ns: vec![OnceLock::new(); network.relays.len()],
+            distances: vec![OnceLock::new(); network.relays.len()],
             network,
         }
     }
 
-    /// Returns a lower limit of the delay from each relay to `target`, computed on first use.
-    pub fn get_distances_ns(&self, target: RelayId) -> &[u64] {
-        self.distances_ns[target.to_index()].get_or_init(|| {
-            let iter_predecessors = |&relay: &RelayId| {
-                self.network.get_relay(relay).ports.iter().map(|port| {
+    /// Returns the distance from each relay to `target`, computed on first use.
+    pub fn get_distances(&self, target: RelayId) -> &[Distance] {
+        let find_costs = |get_cost: fn(&GraphEdge) -> u64| {
+            dijkstra_all(&target, |&relay| {
+                self.network.get_relay(relay).ports.iter().map(move |port| {
                     let edge = &self.edges[port.to_reverse().to_index()];
-                    (edge.sender, edge.least_delay_ns)
+                    (edge.sender, get_cost(edge))
                 })
-            };
-            let mut distances_ns = vec![UNREACHABLE_NS; self.network.relays.len()];
-            for (relay, (_, distance_ns)) in dijkstra_all(&target, iter_predecessors) {
-                distances_ns[relay.to_index()] = distance_ns;
+            })
+        };
+        self.distances[target.to_index()].get_or_init(|| {
+            let mut distances = vec![Distance::UNREACHABLE; self.network.relays.len()];
+            let hop_counts = find_costs(|_| 1);
+            for (relay, (_, delay_ns)) in find_costs(|edge| edge.least_delay_ns) {
+                let hop_count = hop_counts[&relay].1 as usize;
+                distances[relay.to_index()] = Distance { delay_ns, hop_count };
             }
-            distances_ns[target.to_index()] = 0;
-            distances_ns
+            distances[target.to_index()] = Distance { delay_ns: 0, hop_count: 0 };
+            distances
         })
     }
 
+    /// Returns whether new routes may pass through `relay`.
+    pub fn is_transit(&self, relay: RelayId) -> bool {
+        let relay = self.network.get_relay(relay);
+        relay.transit && relay.state == AdminState::Active
+    }
+
     pub fn get_link_resource(&self, direction: DirectedLinkId) -> Resource {
-        self.edges[direction.to_index()].resources[0]
+        self.edges[direction.to_index()].resources[1]
     }
 
     pub fn refuse_capacity(&self, direction: DirectedLinkId) -> Refusal {

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use super::astar::RunResult;
 use super::paths::{Candidate, PathFinder};
 use crate::topology::Resource;
 
@@ -21,6 +22,9 @@ pub(crate) struct Rejection {
 /// The cheapest path can force its partner onto a long detour. If an accepted pair is that
 /// unbalanced, this many further nodes are searched for a better one.
 const REFINEMENT_NODE_COUNT: usize = 4;
+
+/// A search that has no result after this many nodes tests whether all paths share a resource.
+const CUT_TEST_NODE_COUNT: usize = 16;
 
 /// The exclusion that a child node adds, after the index of the path that it applies to.
 pub(crate) type Branch = (usize, Resource);
@@ -38,7 +42,7 @@ fn create_child(node: &[Vec<Resource>], (path_index, resource): Branch) -> Node 
 }
 
 struct Search<'a, T, F> {
-    finder: &'a PathFinder<'a>,
+    finder: PathFinder<'a>,
     evaluate: F,
     best: Option<T>,
     /// The summed squares of the path costs of `best`.
@@ -51,7 +55,7 @@ struct Search<'a, T, F> {
 /// Returns the result of `evaluate` for `path_count` (1 or 2) cheap disjoint paths that use no
 /// `excluded` resource.
 pub(crate) fn find_disjoint_paths<T>(
-    finder: &PathFinder,
+    finder: PathFinder,
     path_count: usize,
     excluded: &[Resource],
     evaluate: impl FnMut(&[Candidate]) -> Result<T, Rejection>,
@@ -67,7 +71,7 @@ pub(crate) fn find_disjoint_paths<T>(
     };
     let mut visited = BTreeSet::new();
     let mut refinement_count = 0;
-    while let Some(node) = search.pop_node().filter(|_| !finder.has_reached_work_limit()) {
+    while let Some(node) = search.pop_node().filter(|_| !search.finder.has_reached_work_limit()) {
         if visited.contains(&node) {
             continue;
         }
@@ -77,8 +81,32 @@ pub(crate) fn find_disjoint_paths<T>(
             break;
         }
         visited.insert(node);
+        if visited.len() == CUT_TEST_NODE_COUNT
+            && path_count > 1
+            && search.best.is_none()
+            && has_unavoidable_resource(&mut search.finder, excluded)
+        {
+            break;
+        }
     }
     search.best
+}
+
+/// Returns whether every path within the bound uses the same resource, so that no two are disjoint.
+/// Branching finds that out only after it has tried all combinations of the other conflicts.
+fn has_unavoidable_resource(finder: &mut PathFinder, excluded: &[Resource]) -> bool {
+    let work_count = finder.work_count;
+    let RunResult::Found(first) = finder.find_path(excluded) else { return true };
+    let mut shared = finder.list_resources(&first);
+    while let Some(resource) = shared.pop() {
+        let RunResult::Found(other) = finder.find_path(&[excluded, &[resource]].concat()) else {
+            return true;
+        };
+        let other_resources = finder.list_resources(&other);
+        shared.retain(|resource| other_resources.contains(resource));
+    }
+    finder.work_count = work_count;
+    false
 }
 
 impl<T, F: FnMut(&[Candidate]) -> Result<T, Rejection>> Search<'_, T, F> {
@@ -88,22 +116,36 @@ impl<T, F: FnMut(&[Candidate]) -> Result<T, Rejection>> Search<'_, T, F> {
     }
 
     fn expand_node(&mut self, node: &[Vec<Resource>]) {
-        let Some(first) = self.finder.find_path(&node[0], &[]) else { return };
+        let RunResult::Found(first) = self.finder.find_path(&node[0]) else { return };
         let Some(second_excluded) = node.get(1) else { return self.offer_paths(node, &[first]) };
         let first_resources = self.finder.list_resources(&first);
         // The detour around the first path may be too slow. The unconstrained second path then
         // shows which resource the first path has to give up.
-        for avoided in [&first_resources[..], &[]] {
-            let Some(second) = self.finder.find_path(second_excluded, avoided) else { continue };
+        for avoids_first in [true, false] {
+            let second = if avoids_first {
+                self.finder.find_detour(second_excluded, &first_resources)
+            } else {
+                self.finder.find_path(second_excluded)
+            };
+            let second = match second {
+                RunResult::Found(second) => second,
+                RunResult::Blocked(resource) => return self.queue_conflict(node, resource),
+                RunResult::Unreachable => continue,
+            };
             let mut resources = self.finder.list_resources(&second).into_iter();
             if let Some(shared) = resources.find(|resource| first_resources.contains(resource)) {
-                return self.queue.extend([0, 1].map(|index| create_child(node, (index, shared))));
+                return self.queue_conflict(node, shared);
             }
             self.offer_paths(node, &[first.clone(), second]);
             if self.is_balanced {
                 break;
             }
         }
+    }
+
+    /// Queues the two children of `node` in which one path does without `resource`.
+    fn queue_conflict(&mut self, node: &[Vec<Resource>], resource: Resource) {
+        self.queue.extend([0, 1].map(|index| create_child(node, (index, resource))));
     }
 
     /// Evaluates `paths` if they beat the best so far, and queues the branches of a rejection.

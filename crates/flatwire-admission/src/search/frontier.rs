@@ -1,11 +1,9 @@
-//! The labels and the priority queue of one A* run.
+//! The labels and the priority queue of an A* run. The runs of one search reuse their memory.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use flatwire_model::{DirectedLinkId, RelayId};
-
-use crate::topology::{GraphEdge, Topology, UNREACHABLE_NS};
 
 /// The cheapest known path to one relay.
 #[derive(Clone, Copy)]
@@ -16,83 +14,56 @@ pub(super) struct Label {
     pub is_settled: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Step {
-    /// The relay's label is final.
-    Settle(RelayId),
-    /// The link may lie on the cheapest path, so its ledger must be read.
-    Weigh(DirectedLinkId),
+const UNREACHED: Label = Label { cost: u64::MAX, delay_ns: 0, arrival: None, is_settled: false };
+
+pub(super) struct Frontier {
+    /// The index of each relay's label. Relays that the run has not reached share the first label.
+    label_indices: Vec<u32>,
+    labels: Vec<Label>,
+    /// The estimated total cost in the high bits and the relay in the low bits, which compares
+    /// faster than a tuple.
+    queue: BinaryHeap<Reverse<u128>>,
 }
 
-pub(super) struct Frontier<'a> {
-    pub labels: Vec<Label>,
-    queue: BinaryHeap<Reverse<(u64, Step)>>,
-    target_distances_ns: Vec<&'a [u64]>,
-    /// The estimated cost of a nanosecond of remaining distance.
-    distance_factor: u64,
-    delay_limit_ns: u64,
-}
-
-impl<'a> Frontier<'a> {
-    pub fn new(
-        topology: &'a Topology,
-        targets: &[RelayId],
-        delay_limit_ns: u64,
-        distance_factor: u64,
-    ) -> Self {
-        let unreached = Label { cost: u64::MAX, delay_ns: 0, arrival: None, is_settled: false };
+impl Frontier {
+    pub fn new(relay_count: usize) -> Self {
         Self {
-            labels: vec![unreached; topology.network.relays.len()],
+            label_indices: vec![0; relay_count],
+            labels: Vec::with_capacity(128),
             queue: BinaryHeap::with_capacity(64),
-            target_distances_ns: targets.iter().map(|&id| topology.get_distances_ns(id)).collect(),
-            delay_limit_ns,
-            distance_factor,
         }
     }
 
-    /// Returns the estimated cost to a target, if this path to `relay` is the cheapest so far and a
-    /// target is still within the delay limit.
-    fn estimate_total_cost(&self, relay: RelayId, cost: u64, delay_ns: u64) -> Option<u64> {
-        let index = relay.to_index();
-        if cost >= self.labels[index].cost {
-            return None;
-        }
-        let distances_ns = self.target_distances_ns.iter().map(|table| table[index]);
-        let remaining_ns = distances_ns.fold(UNREACHABLE_NS, u64::min);
-        (delay_ns + remaining_ns <= self.delay_limit_ns)
-            .then(|| cost + remaining_ns * self.distance_factor)
+    /// Prepares a run.
+    pub fn clear(&mut self) {
+        self.label_indices.fill(0);
+        self.labels.clear();
+        self.labels.push(UNREACHED);
+        self.queue.clear();
     }
 
-    /// Records a cheaper path to `relay`.
-    pub fn relax_label(
-        &mut self,
-        relay: RelayId,
-        cost: u64,
-        delay_ns: u64,
-        arrival: Option<DirectedLinkId>,
-    ) {
-        if let Some(total_cost) = self.estimate_total_cost(relay, cost, delay_ns) {
-            self.labels[relay.to_index()] = Label { cost, delay_ns, arrival, is_settled: false };
-            self.queue.push(Reverse((total_cost, Step::Settle(relay))));
-        }
+    #[inline]
+    pub fn get_label(&self, relay: RelayId) -> &Label {
+        &self.labels[self.label_indices[usize::from(relay.0)] as usize]
     }
 
-    /// Queues a link of a settled relay at its least possible cost. Most never leave the queue.
-    pub fn defer_link(&mut self, direction: DirectedLinkId, edge: &GraphEdge) {
-        let label = self.labels[edge.sender.to_index()];
-        let [cost, delay_ns] = [label.cost, label.delay_ns].map(|sum| sum + edge.least_delay_ns);
-        if let Some(total_cost) = self.estimate_total_cost(edge.receiver, cost, delay_ns) {
-            self.queue.push(Reverse((total_cost, Step::Weigh(direction))));
-        }
+    /// Records a cheaper path to `relay`, through which a target costs about `total_cost`.
+    #[inline]
+    pub fn push_label(&mut self, relay: RelayId, label: Label, total_cost: u64) {
+        self.label_indices[usize::from(relay.0)] = self.labels.len() as u32;
+        self.labels.push(label);
+        self.queue.push(Reverse(u128::from(total_cost) << 64 | u128::from(relay.0)));
     }
 
-    /// Returns the next step through which a target may cost less than `cost_limit`.
-    pub fn pop_below(&mut self, cost_limit: u64) -> Option<Step> {
+    /// Settles the next relay through which a target may cost less than `cost_limit`.
+    #[inline]
+    pub fn pop_below(&mut self, cost_limit: u64) -> Option<(RelayId, Label)> {
         loop {
-            let Reverse((_, step)) = self.queue.pop().filter(|entry| entry.0.0 < cost_limit)?;
-            let Step::Settle(relay) = step else { return Some(step) };
-            if !std::mem::replace(&mut self.labels[relay.to_index()].is_settled, true) {
-                return Some(step);
+            let Reverse(key) = self.queue.pop().filter(|key| key.0 >> 64 < cost_limit.into())?;
+            let relay = RelayId(key as u16);
+            let label = &mut self.labels[self.label_indices[usize::from(relay.0)] as usize];
+            if !std::mem::replace(&mut label.is_settled, true) {
+                return Some((relay, *label));
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Route search. It only reads the ledger, so many searches can share one snapshot.
 
+mod astar;
 pub(crate) mod budgets;
 mod disjoint;
 mod frontier;
@@ -7,7 +8,9 @@ pub(crate) mod paths;
 mod refusal;
 pub(crate) mod routes;
 mod split;
+mod terminals;
 pub(crate) mod view;
+mod weights;
 
 use flatwire_model::{FlowId, FlowSpec, Grant, Leg, Protection, Refusal, Route};
 use serde::{Deserialize, Serialize};

@@ -4,9 +4,10 @@ use flatwire_model::timing::MAX_BOUND_NS;
 use flatwire_model::{NS_PER_US, Refusal};
 
 use super::disjoint::Rejection;
-use super::paths::{Candidate, Metric};
+use super::paths::Candidate;
 use super::routes::{RouteRequest, list_link_branches};
 use super::view::View;
+use super::weights::Metric;
 use crate::demand::Traffic;
 
 /// The smallest flow with the longest bound: it fits wherever the topology has routes.

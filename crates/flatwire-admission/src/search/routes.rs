@@ -4,8 +4,10 @@ use flatwire_model::{EndpointId, FlowClass, FlowSpec, Protection, Route};
 
 use super::budgets::{BudgetProblem, FittedPath};
 use super::disjoint::{Branch, Rejection, find_disjoint_paths};
-use super::paths::{Candidate, Metric, PathFinder, Terminals};
+use super::paths::{Candidate, PathFinder};
+use super::terminals::Terminals;
 use super::view::View;
+use super::weights::Metric;
 use crate::bound::{compute_delay_limit_ns, compute_route_uncertainty_ns};
 use crate::demand::Traffic;
 use crate::topology::Resource;
@@ -82,13 +84,14 @@ impl RouteRequest {
         evaluate: impl FnMut(&[Candidate]) -> Result<T, Rejection>,
     ) -> Option<T> {
         let finder = PathFinder::new(view, &self.terminals, self.traffic, metric);
-        find_disjoint_paths(&finder, self.route_count, &self.excluded, evaluate)
+        find_disjoint_paths(finder, self.route_count, &self.excluded, evaluate)
     }
 
     /// Excludes the resources of `route`, which is another route of the same leg.
     pub fn exclude_route(&mut self, view: &View, route: &Route) {
-        let finder = PathFinder::new(view, &self.terminals, self.traffic, Metric::Delay);
-        self.excluded.extend(finder.list_route_resources(route));
+        let directions = route.iter_hops().map(|hop| hop.direction);
+        let ends = [route.ingress, route.egress];
+        self.excluded.extend(self.terminals.list_resources(view.topology, ends, directions));
     }
 
     /// Makes the new routes and `route` tolerate each other's age uncertainty within the bound.

@@ -15,9 +15,13 @@ impl RouteRequest {
         if self.terminals.is_trip || self.traffic.count_records(self.traffic.bound_ns) == 1 {
             return None;
         }
-        let find_seeds = |path_count| self.with_path_count(path_count).find_unsplit_routes(view);
         // Most refusals end here: not even the smallest fraction fits.
-        find_seeds(MAX_PATH_COUNT)?;
+        let mut smallest_seeds =
+            Some(self.with_path_count(MAX_PATH_COUNT).find_unsplit_routes(view)?);
+        let mut find_seeds = |path_count| match path_count {
+            MAX_PATH_COUNT => smallest_seeds.take(),
+            _ => self.with_path_count(path_count).find_unsplit_routes(view),
+        };
         (2..=MAX_PATH_COUNT).find_map(|path_count| {
             let mut routes = find_seeds(path_count)?.routes;
             // Paths found later may have up to twice the age uncertainty of the seeds.
