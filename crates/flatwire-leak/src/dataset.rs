@@ -7,7 +7,7 @@ use nalgebra::{DMatrix, DVector};
 use rayon::prelude::*;
 
 use crate::features::extract_features;
-use crate::statistics::compute_ranks;
+use crate::statistics::{compute_mean, compute_ranks};
 use crate::trace::Trace;
 
 /// Standardized ranks of the features, which depend on no label and are robust to host stalls.
@@ -29,6 +29,19 @@ pub(crate) fn split_block(
     let window_count = (length_ns + window_ns / 10) / window_ns;
     let compute_edge_ns = move |index| start_ns + length_ns / window_count * index;
     (0..window_count).map(move |index| compute_edge_ns(index)..compute_edge_ns(index + 1))
+}
+
+/// Subtracts from each value the mean of the previous and the next block, which cancels noise that
+/// varies more slowly than the blocks do.
+fn subtract_adjacent_blocks(values: &[f64], block_rows: &[Range<usize>]) -> Vec<f64> {
+    let contrasts = block_rows.iter().enumerate().flat_map(|(index, rows)| {
+        let adjacent_rows = [index.wrapping_sub(1), index + 1].map(|index| block_rows.get(index));
+        let adjacent_values =
+            adjacent_rows.into_iter().flatten().flat_map(|rows| &values[rows.clone()]);
+        let baseline = compute_mean(adjacent_values.copied());
+        values[rows.clone()].iter().map(move |value| value - baseline)
+    });
+    contrasts.collect()
 }
 
 impl Dataset {
@@ -54,11 +67,16 @@ impl Dataset {
         let (feature_names, columns): (Vec<_>, Vec<_>) = names
             .into_iter()
             .enumerate()
-            .filter_map(|(index, (series, statistic))| {
-                let values: Vec<f64> = rows.iter().map(|row| row[index]).collect();
-                let column =
-                    DVector::from(compute_ranks(&values)).add_scalar(-0.5).try_normalize(1e-9)?;
-                Some((format!("{series}.{statistic}"), column * (rows.len() as f64).sqrt()))
+            .flat_map(|(index, (series, statistic))| {
+                let ranks = compute_ranks(&Vec::from_iter(rows.iter().map(|row| row[index])));
+                let contrasts = subtract_adjacent_blocks(&ranks, &block_rows);
+                let name = format!("{series}.{statistic}");
+                [(format!("{name}.contrast"), contrasts), (name, ranks)]
+            })
+            .filter_map(|(name, values)| {
+                let column = DVector::from(values);
+                let column = column.add_scalar(-column.mean()).try_normalize(1e-9)?;
+                Some((name, column * (rows.len() as f64).sqrt()))
             })
             .unzip();
         (!columns.is_empty()).then(|| Self {

@@ -7,7 +7,7 @@ use flatwire_audit::capture::Cell;
 use crate::statistics::{compute_entropy, compute_mean, compute_periodogram, compute_variance};
 use crate::trace::Trace;
 
-const QUANTILES: [(&str, f64); 9] = [
+const QUANTILES: [(&str, f64); 10] = [
     ("min", 0.0),
     ("p1", 0.01),
     ("p10", 0.1),
@@ -16,6 +16,7 @@ const QUANTILES: [(&str, f64); 9] = [
     ("p75", 0.75),
     ("p90", 0.9),
     ("p99", 0.99),
+    ("p99.9", 0.999),
     ("max", 1.0),
 ];
 const ENTROPY_BINS_NS: [(&str, f64); 2] = [("entropy_100ns", 100.0), ("entropy_4us", 4_000.0)];
@@ -24,6 +25,16 @@ const OCTAVES: [&str; 6] = ["octave_1", "octave_2", "octave_3", "octave_4", "oct
 /// A slow phase wander hides a shift of the mean, but not the step at the edge of a block.
 const STEP_SCALES_NS: [(&str, u64); 3] =
     [("20ms", 20_000_000), ("100ms", 100_000_000), ("500ms", 500_000_000)];
+/// The longest limits are beyond any decoy stall, so only the host's own stalls exceed them.
+const DELAY_LIMITS_NS: [(&str, f64); 7] = [
+    ("over_25us", 25e3),
+    ("over_50us", 50e3),
+    ("over_100us", 100e3),
+    ("over_200us", 200e3),
+    ("over_400us", 400e3),
+    ("over_800us", 800e3),
+    ("over_1600us", 1_600e3),
+];
 const SIBLING_BIN_NS: u64 = 10_000_000;
 
 /// A feature's series and statistic.
@@ -51,6 +62,7 @@ pub(crate) fn extract_features(
     features.add("cells", "rate", cells.len() as f64 / (window_ns.end - window_ns.start) as f64);
     if !siblings.is_empty() {
         features.add_sibling_differences(trace, siblings, window_ns);
+        features.add_sibling_gaps(cells, siblings);
     }
     features
 }
@@ -93,12 +105,31 @@ impl Features {
         self.add_distribution("residual", residuals_ns.to_vec());
         self.add_distribution("slot_gap", gaps_ns);
         self.add_distribution("cell_spacing", spacings_ns);
+        self.add_stall_counts(&slot_residuals_ns);
         let periodogram = compute_periodogram(&slot_residuals_ns);
         for (octave, name) in OCTAVES.into_iter().enumerate() {
             let band = &periodogram[periodogram.len() >> (octave + 1)..periodogram.len() >> octave];
             self.add("spectrum", name, compute_mean(band.iter().copied()));
         }
         self.add("spectrum", "peak", periodogram.into_iter().fold(0.0, f64::max));
+    }
+
+    /// Counts the slots that are later than both of the two before, which cancels any slow wander.
+    fn add_stall_counts(&mut self, slot_residuals_ns: &[f64]) {
+        let delays_ns = slot_residuals_ns.windows(3).map(|run| run[2] - run[0].max(run[1]));
+        for (name, limit_ns) in DELAY_LIMITS_NS {
+            let stall_count = delays_ns.clone().filter(|&delay_ns| delay_ns > limit_ns).count();
+            self.add("stalls", name, stall_count as f64);
+        }
+    }
+
+    /// A send call that waits for another link's call shows the duration of that call.
+    fn add_sibling_gaps(&mut self, cells: &[Cell], siblings: &[&Trace]) {
+        let gaps_ns = cells.iter().filter_map(|cell| {
+            let times_ns = siblings.iter().filter_map(|trace| trace.find_previous_ns(cell.time_ns));
+            Some((cell.time_ns - times_ns.max()?) as f64)
+        });
+        self.add_distribution("sibling_gap", gaps_ns.collect());
     }
 
     fn add_edge_steps(&mut self, trace: &Trace, window_ns: &Range<u64>) {

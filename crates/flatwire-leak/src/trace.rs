@@ -32,6 +32,12 @@ impl Trace {
         count_before(interval_ns.start)..count_before(interval_ns.end)
     }
 
+    /// Returns the capture time of the last cell before `time_ns`.
+    pub(crate) fn find_previous_ns(&self, time_ns: u64) -> Option<u64> {
+        let count = self.cells.partition_point(|cell| cell.time_ns < time_ns);
+        Some(self.cells[..count].last()?.time_ns)
+    }
+
     pub(crate) fn compute_median_residual_ns(&self, interval_ns: Range<u64>) -> f64 {
         compute_median(self.residuals_ns[self.find_cells(&interval_ns)].iter().copied())
     }

@@ -60,10 +60,7 @@ fn detect_leak(alter_storm_slot: impl Fn(&mut Vec<Cell>, &mut ChaCha8Rng)) -> St
     let clean_trace = create_trace("c__d", &blocks, 3, |_, _, _| {});
     let report = run_leak_test(&[trace, clean_trace], &blocks);
     assert_eq!(report.verdict, LeakVerdict::Leak, "{report}");
-    assert!(
-        report.results[0].auc.low > 0.6 && report.results[1].corrected_p_value > 0.01,
-        "{report}"
-    );
+    assert!(report.results[0].auc.low > 0.6, "{report}");
     report.results[0].best_feature.clone()
 }
 
@@ -105,6 +102,54 @@ fn detects_a_shift_that_appears_when_two_taps_cancel_shared_dither() {
 }
 
 #[test]
+fn detects_rare_stalls_that_are_shorter_than_frequent_decoys() {
+    let blocks = create_blocks(60, 1);
+    let trace = create_trace("a__b", &blocks, 2, |cells, is_storm, random| {
+        let stall_ns = u64::from(is_storm && random.random_bool(0.05)) * 70_000;
+        let slot_index = cells[0].cell_index / 2;
+        let wander_ns = (slot_index % 50).abs_diff(25) * 8_000;
+        let is_decoy = slot_index.is_multiple_of(5);
+        delay_slot(
+            cells,
+            wander_ns + if is_decoy { random.random_range(100_000..700_000) } else { stall_ns },
+        );
+    });
+    let report = run_leak_test(&[trace], &blocks);
+    assert_eq!(report.verdict, LeakVerdict::Leak, "{report}");
+    assert!(report.results[0].best_feature.starts_with("stalls.over_"), "{report}");
+}
+
+#[test]
+fn detects_a_send_call_that_waits_for_another_link() {
+    let blocks = create_blocks(60, 1);
+    let traces = [0, 1].map(|index| {
+        create_trace(["a__b", "a__c"][index], &blocks, 2, |cells, is_storm, random| {
+            let delays_ns = [(); 2].map(|()| random.random_range(0..200_000));
+            let (delay_ns, other_ns) = (delays_ns[index], delays_ns[1 - index]);
+            let other_end_ns = other_ns + 10_000 + u64::from(is_storm) * 200;
+            delay_slot(
+                cells,
+                if other_ns < delay_ns { delay_ns.max(other_end_ns) } else { delay_ns },
+            );
+        })
+    });
+    let report = run_leak_test(&traces, &blocks);
+    assert_eq!(report.verdict, LeakVerdict::Leak, "{report}");
+    assert!(report.results[0].best_feature.starts_with("sibling_gap"), "{report}");
+}
+
+#[test]
+fn detects_a_spacing_leak_under_a_slow_wander() {
+    let blocks = create_blocks(60, 1);
+    let trace = create_trace("a__b", &blocks, 2, |cells, is_storm, _| {
+        cells[1].time_ns += cells[0].cell_index / 10 + u64::from(is_storm) * 50;
+    });
+    let report = run_leak_test(&[trace], &blocks);
+    assert_eq!(report.verdict, LeakVerdict::Leak, "{report}");
+    assert!(report.results[0].best_feature.ends_with("contrast"), "{report}");
+}
+
+#[test]
 fn calm_against_calm_gives_uniform_p_values_despite_wander() {
     let p_values = Vec::from_iter((0..40).map(|seed| {
         let blocks = create_blocks(30, seed);
@@ -117,6 +162,19 @@ fn calm_against_calm_gives_uniform_p_values_despite_wander() {
     }));
     let count_below = |limit| p_values.iter().filter(|&&p_value| p_value <= limit).count();
     assert!(count_below(0.01) <= 2 && (12..=28).contains(&count_below(0.5)), "{p_values:?}");
+}
+
+#[test]
+fn clean_links_beside_a_leaking_link_are_not_reported() {
+    let blocks = create_blocks(60, 1);
+    let traces = Vec::from_iter((2..23).map(|seed| {
+        create_trace(&format!("{seed}__b"), &blocks, seed, |cells, is_storm, _| {
+            delay_slot(cells, u64::from(is_storm && seed == 2) * 2_000);
+        })
+    }));
+    let report = run_leak_test(&traces, &blocks);
+    let leaks = report.results.iter().filter(|result| result.corrected_p_value <= 0.01);
+    assert_eq!(Vec::from_iter(leaks.map(|result| &result.link)), ["2__b"], "{report}");
 }
 
 #[test]
