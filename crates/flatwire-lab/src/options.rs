@@ -48,6 +48,10 @@ pub struct ClusterOptions {
     /// delaying cells. The commands turn it on, as should a benchmark. It is off here because the
     /// real-time threads of concurrent clusters starve their planners (journal/test-scheduling.md).
     pub allows_realtime: bool,
+    /// Whether idle spinners keep all of the lab's cores from halting. On a virtual machine, each
+    /// wake-up of a core can stall another. The leak benchmark turns it on, so that those stalls do
+    /// not follow the lab's load (journal/leak-test.md). It is off here because it uses every core.
+    pub keeps_all_cores_awake: bool,
     /// Runs after the lab's own settings, so it can pin a relay or set its wait mode.
     pub edit_relay: ConfigEditor<RelayId, RelayConfig>,
     pub edit_planner: ConfigEditor<PlannerId, PlannerConfig>,
@@ -67,6 +71,7 @@ impl ClusterOptions {
             wait_strategy: None,
             has_exclusive_cores: false,
             allows_realtime: false,
+            keeps_all_cores_awake: false,
             edit_relay: Arc::new(|_, _| {}),
             edit_planner: Arc::new(|_, _| {}),
         }

@@ -64,7 +64,11 @@ impl Cluster {
             processes: BTreeMap::new(),
             _planner_proxies: JoinSet::new(),
             emulator: Emulator::start(&scenario, &wiring, &core_plan)?,
-            _spinners: keep_cores_awake(&core_plan.emulator_cores)?,
+            _spinners: keep_cores_awake(if options.keeps_all_cores_awake {
+                &core_plan.all_cores
+            } else {
+                &core_plan.emulator_cores
+            })?,
             _temporary_directory: temporary_directory,
             partition_flags: scenario
                 .network

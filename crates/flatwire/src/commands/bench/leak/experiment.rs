@@ -17,6 +17,7 @@ use super::Arguments;
 const RELAY_COUNT: usize = 10;
 /// The planners, the load driver and the unwatched relays need this many cores in a storm.
 const MIN_LAB_CORE_COUNT: usize = 6;
+const MAX_LAB_CORE_COUNT: usize = 16;
 const OUTAGE_NS: u64 = 400 * NS_PER_MS;
 
 /// A relay whose links can be watched. The discriminant is its identifier.
@@ -108,7 +109,10 @@ fn isolate_watched_relays(
     // A relay on a host of its own chooses the core of its pacer by the same rule.
     flatwire_sys::interrupts::sort_quietest_last(&mut lab_cores);
     let isolated_cores = lab_cores.split_off(core_count - isolated_count);
+    // A hypervisor throttles a virtual machine whose cores are all busy.
+    lab_cores.truncate((lab_cores.len() - 1).clamp(MIN_LAB_CORE_COUNT, MAX_LAB_CORE_COUNT));
     set_affinity(&lab_cores)?;
+    options.keeps_all_cores_awake = options.has_exclusive_cores;
     let wait_strategy = options.wait_strategy.take().unwrap_or(WaitStrategy::Auto);
     options.edit_relay = Arc::new(move |relay, config| {
         let mut assignments = roles.iter().zip(isolated_cores.chunks(cores_per_relay));
