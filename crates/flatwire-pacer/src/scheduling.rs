@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, thread};
 
-use flatwire_sys::interrupts::{retain_freed_memory, sort_quietest_last};
+use flatwire_sys::interrupts::sort_quietest_last;
+use flatwire_sys::memory::retain_freed_memory;
 use flatwire_sys::thread::{
     avoid_cpu, disable_timer_slack, get_affinity, set_affinity, set_idle_priority,
     set_realtime_priority,
@@ -57,7 +58,7 @@ pub fn configure_thread(
     if wait_strategy == KeepAwake {
         start_idle_spinner(Arc::clone(is_stopped))?;
     }
-    if has_own_cpu {
+    if wait_strategy != WaitStrategy::InsecureCoalesce {
         retain_freed_memory();
     }
     disable_timer_slack()?;
@@ -84,15 +85,15 @@ pub fn run_threads(worker: &SharedWorker, status: PacerStatus, allowed_cpus: &[u
     });
 }
 
-/// Returns the quietest spare CPU that no other pacer on this host has claimed, with its lock file.
+/// Returns the quietest spare CPU that no other pacer on this host has claimed, with its locked
+/// directory.
 fn claim_cpu() -> io::Result<Option<(usize, File)>> {
     // A virtual machine whose CPUs all spin stalls for tens of milliseconds.
     let spare_count = thread::available_parallelism()?.get() / 2;
     let mut cpus = get_affinity()?;
     sort_quietest_last(&mut cpus);
     Ok(cpus.into_iter().rev().take(spare_count).find_map(|cpu| {
-        let path = std::env::temp_dir().join(format!("flatwire-pacer-cpu{cpu}.lock"));
-        let file = File::create_new(&path).or_else(|_| File::open(&path)).ok()?;
+        let file = File::open(format!("/sys/devices/system/cpu/cpu{cpu}")).ok()?;
         file.try_lock().ok().map(|()| (cpu, file))
     }))
 }

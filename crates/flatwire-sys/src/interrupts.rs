@@ -10,16 +10,6 @@ pub fn sort_quietest_last(cpus: &mut [usize]) {
     cpus.sort_by_key(|cpu| Reverse(counts.get(cpu)));
 }
 
-/// Makes the allocator keep up to 32 MiB of freed memory per heap. Returning memory to the kernel
-/// interrupts every CPU that runs a thread of the process, to flush its TLB.
-pub fn retain_freed_memory() {
-    #[cfg(target_env = "gnu")]
-    for parameter in [libc::M_TRIM_THRESHOLD, libc::M_MMAP_THRESHOLD] {
-        // SAFETY: the call takes no pointer and only changes the allocator's thresholds.
-        unsafe { libc::mallopt(parameter, 32 << 20) };
-    }
-}
-
 /// Sums the numbered rows of `/proc/interrupts` by CPU.
 fn count_device_interrupts(table: &str) -> BTreeMap<usize, u64> {
     let mut rows = table.lines().map(str::split_whitespace);

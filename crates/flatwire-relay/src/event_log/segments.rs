@@ -1,9 +1,10 @@
 //! The files of one stream: `events/STREAM/INDEX.jsonl`, each a header line and one row a line.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::io::{self, BufWriter, ErrorKind, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
+
+use flatwire_sys::memory::evict_cached_pages;
 
 use super::entry::{EventRow, EventStream};
 
@@ -12,6 +13,9 @@ const HEADER_LINE: &[u8] = b"{\"format_version\":1}\n";
 const SEGMENT_BYTES: u64 = 4 << 20;
 /// Older segments are deleted.
 const MAX_SEGMENT_COUNT: usize = 64;
+/// A kernel without preemption allocates and clears the page cache of one write in a single step.
+/// A storm's rows in one write stalled a pacer on the same core for up to 5 ms.
+const WRITE_BYTES: usize = 4_096;
 
 struct Segment {
     file: File,
@@ -42,15 +46,20 @@ impl SegmentWriter {
         let segment =
             self.segment.take().filter(|segment| segment.valid_bytes < self.segment_bytes);
         let segment = self.segment.insert(segment.map_or_else(|| self.open_segment(), Ok)?);
-        let mut bytes = if segment.valid_bytes == 0 { HEADER_LINE.to_vec() } else { Vec::new() };
-        for row in rows {
-            serde_json::to_writer(&mut bytes, row)?;
-            bytes.push(b'\n');
-        }
         segment.file.set_len(segment.valid_bytes)?;
-        segment.file.write_all_at(&bytes, segment.valid_bytes)?;
+        segment.file.seek(SeekFrom::Start(segment.valid_bytes))?;
+        let mut writer = BufWriter::with_capacity(WRITE_BYTES, &segment.file);
+        if segment.valid_bytes == 0 {
+            writer.write_all(HEADER_LINE)?;
+        }
+        for row in rows {
+            serde_json::to_writer(&mut writer, row)?;
+            writer.write_all(b"\n")?;
+        }
+        writer.flush()?;
         segment.file.sync_data()?;
-        segment.valid_bytes += bytes.len() as u64;
+        segment.valid_bytes = writer.stream_position()?;
+        evict_cached_pages(&segment.file);
         Ok(())
     }
 
@@ -116,8 +125,6 @@ pub(super) fn read_complete_lines(path: &Path) -> io::Result<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
-
     use tempfile::TempDir;
 
     use super::super::entry::{Entry, EventKind, Fields};
