@@ -3,13 +3,14 @@
 //! The thread blocks on no lock, writes no log and allocates only when links are reconfigured. It
 //! exchanges commands and events with the rest of the relay through two lock-free rings.
 
-mod cell_gaps;
 mod clock;
+mod decoys;
 mod handle;
 mod load;
 mod options;
 mod port;
 mod scheduling;
+mod send_gate;
 mod send_latency;
 mod threads;
 mod waiting;

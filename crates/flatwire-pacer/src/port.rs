@@ -6,8 +6,8 @@ use flatwire_proto::{Forwarder, Slot};
 use flatwire_sys::udp::{CellSocket, ReceiveBatch};
 
 use crate::RelayClock;
-use crate::cell_gaps::CellGaps;
-use crate::send_latency::{LatencyCompensator, TARGET_LATENCY_NS};
+use crate::send_gate::{SendGate, SendRequest};
+use crate::send_latency::LatencyCompensator;
 
 /// A link may read this multiple of its scheduled cells per slot, to clear a backlog.
 const RECEIVE_LIMIT_FACTOR: u64 = 2;
@@ -17,8 +17,6 @@ const RECEIVE_LIMIT_MARGIN: u64 = 32;
 const WALL_STEP_THRESHOLD_NS: u64 = 20 * NS_PER_US;
 /// A timestamp that precedes the previous read of an empty socket by more than this is ignored.
 const MAX_ENQUEUE_DELAY_NS: u64 = 100 * NS_PER_US;
-/// From this long after the slot time, the remaining cells leave together to stay on schedule.
-const MAX_SPREAD_DELAY_NS: u64 = 850 * NS_PER_US;
 
 #[derive(Debug)]
 pub struct Port {
@@ -31,13 +29,12 @@ pub struct Port {
     socket: CellSocket,
     compensator: LatencyCompensator,
     has_transmit_timestamps: bool,
-    /// The release time of the next cell, moved clear of the other links.
-    pub release_ns: u64,
-    /// The release time of the first cell of the slot that was sent last.
-    first_release_ns: u64,
+    /// The earliest release time of the next cell.
+    pub earliest_ns: u64,
+    /// When the first send call of the latest slot started.
+    first_send_ns: u64,
     /// The part of `cells` that has been sent.
     sent_bytes: usize,
-    cell_gaps: Option<CellGaps>,
     /// Cells that may still be read before the next slot is filled.
     receive_budget: u64,
     /// How many cells GRO merged into the latest datagram.
@@ -58,10 +55,9 @@ impl Port {
             socket,
             compensator: LatencyCompensator::default(),
             has_transmit_timestamps: false,
-            release_ns: 0,
-            first_release_ns: 0,
+            earliest_ns: 0,
+            first_send_ns: 0,
             sent_bytes: 0,
-            cell_gaps: None,
             receive_budget: 0,
             cells_per_datagram: 1,
             wall_offset_ns: 0,
@@ -75,9 +71,7 @@ impl Port {
         std::mem::swap(&mut self.socket, &mut previous.socket);
     }
 
-    /// Turns on latency compensation and the gaps between cells.
-    pub fn enable_masking(&mut self) {
-        self.cell_gaps.get_or_insert_with(CellGaps::new);
+    pub fn enable_latency_compensation(&mut self) {
         self.has_transmit_timestamps = self.socket.enable_transmit_timestamps().is_ok();
     }
 
@@ -87,24 +81,31 @@ impl Port {
             && let Some(wall_time_ns) = self.socket.read_transmit_time_ns(batch)
         {
             self.compensator
-                .add_sample(wall_time_ns as i64 + wall_offset_ns - self.first_release_ns as i64);
+                .add_sample(wall_time_ns as i64 + wall_offset_ns - self.first_send_ns as i64);
         }
     }
 
-    /// Returns when to start the send call of the filled slot.
-    pub fn compute_send_ns(&self) -> Option<u64> {
-        // Later cells find the send path warm.
-        let delay_ns = if self.sent_bytes == 0 {
-            self.compensator.delay_ns()
-        } else {
-            TARGET_LATENCY_NS as u64
-        };
-        self.filled_slot.map(|_| self.release_ns + delay_ns)
+    /// Returns the delay from a release time to its send call.
+    pub fn get_send_delay_ns(&self) -> u64 {
+        self.compensator.delay_ns()
     }
 
-    pub fn fill_slot(&mut self, now_ns: u64, forwarder: &mut Forwarder) {
+    /// Returns the cost of sending the rest of the filled slot.
+    pub fn compute_pending_cost(&self, gate: &SendGate) -> u64 {
+        self.filled_slot.map_or(0, |Slot { schedule, .. }| {
+            let pending_bytes = (self.cells.len() - self.sent_bytes) as u64;
+            gate.compute_cost(schedule, pending_bytes / u64::from(schedule.cell_bytes))
+        })
+    }
+
+    pub fn fill_slot(&mut self, now_ns: u64, gate: &SendGate, forwarder: &mut Forwarder) {
         self.filled_ns = now_ns;
         self.filled_slot = forwarder.fill_slot(now_ns, self.index, &mut self.cells);
+        if let Some(slot) = self.filled_slot {
+            // A late slot that left right after its fill would show the duration of the fill.
+            let is_delayed = slot.release_ns == now_ns && gate.splits_slots(slot.schedule);
+            self.earliest_ns = slot.release_ns + u64::from(is_delayed) * 2 * gate.get_margin_ns();
+        }
         let expected_count = forwarder.count_inbound_cells_per_slot(self.index);
         // A pacer that lacks CPU time reads about as much as it sends. Reading ahead would move the
         // backlog into the record pool, whose cache misses and page faults slow it down further.
@@ -119,27 +120,33 @@ impl Port {
         };
     }
 
-    /// Waits for the send time and sends the filled slot. If it sends only one of the cells, it
-    /// returns the release time of the next.
-    pub fn release_cells(&mut self, clock: &RelayClock, forwarder: &mut Forwarder) -> Option<u64> {
-        let (send_ns, slot) = self.compute_send_ns().zip(self.filled_slot)?;
-        let gap_ns = self.cell_gaps.as_mut().and_then(|gaps| gaps.sample_gap_ns(slot.schedule));
-        let gap_ns = gap_ns.filter(|_| clock.now_ns() < slot.slot_time_ns + MAX_SPREAD_DELAY_NS);
+    /// Waits for `send_ns`, then sends the next cell of the filled slot, or all of its cells.
+    pub fn send_cells(
+        &mut self,
+        (send_ns, request): (u64, SendRequest),
+        clock: &RelayClock,
+        gate: &mut SendGate,
+        forwarder: &mut Forwarder,
+    ) {
+        let Some(slot) = self.filled_slot else { return };
         let (cell_bytes, remaining) =
             (slot.schedule.cell_bytes.into(), &self.cells[self.sent_bytes..]);
-        let cells = if gap_ns.is_some() { &remaining[..cell_bytes] } else { remaining };
+        let cells =
+            if gate.splits_slots(slot.schedule) { &remaining[..cell_bytes] } else { remaining };
         let sent_ns = clock.spin_until(send_ns);
         let has_error = self.socket.send_cells(cells, cell_bytes).is_err();
+        let release_ns = sent_ns - self.get_send_delay_ns();
+        gate.record_send(request, release_ns, (cells.len() / cell_bytes) as u64);
         if self.sent_bytes == 0 {
-            self.first_release_ns = self.release_ns;
+            // The first cells of other links, which carry the most urgent records, go in between.
+            (self.first_send_ns, self.earliest_ns) =
+                (sent_ns, release_ns + 2 * gate.get_margin_ns());
         }
         self.sent_bytes += cells.len();
-        if self.sent_bytes < self.cells.len() && !has_error {
-            return gap_ns.map(|gap_ns| self.release_ns + gap_ns);
+        if self.sent_bytes == self.cells.len() || has_error {
+            (self.filled_slot, self.sent_bytes) = (None, 0);
+            forwarder.record_send(&slot, sent_ns, has_error);
         }
-        (self.filled_slot, self.sent_bytes) = (None, 0);
-        forwarder.record_send(&slot, sent_ns, has_error);
-        None
     }
 
     /// Passes waiting cells to `forwarder`, and returns whether there were any.

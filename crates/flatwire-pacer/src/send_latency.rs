@@ -1,7 +1,7 @@
 //! Keeps the time from the send system call to the wire independent of the load.
 //!
 //! In a storm the kernel's send path is evicted from the caches, and cells leave several
-//! microseconds later although the call starts on time (`journal/pacer.md`).
+//! microseconds later although the call starts on time (`journal/pacer-leaks.md`).
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
@@ -10,9 +10,9 @@ use flatwire_model::{MIN_CELL_BYTES, NS_PER_US};
 use flatwire_sys::udp::CellSocket;
 
 /// Cells are steered to reach the device this long after their release time.
-pub const TARGET_LATENCY_NS: i64 = 40 * NS_PER_US as i64;
+const TARGET_LATENCY_NS: i64 = 20 * NS_PER_US as i64;
 /// Limits the effect of one outlier.
-const MAX_ERROR_NS: i64 = 20 * NS_PER_US as i64;
+const MAX_ERROR_NS: i64 = 4 * NS_PER_US as i64;
 /// Each slot corrects one part in this many of its error.
 const SMOOTHING_FACTOR: i64 = 4;
 
@@ -28,9 +28,10 @@ impl LatencyCompensator {
         self.delay_ns as u64
     }
 
-    /// Adds the measured time from a slot's release time to its transmit timestamp.
+    /// Adds the measured time from the start of a send call to its transmit timestamp.
     pub fn add_sample(&mut self, latency_ns: i64) {
-        let error_ns = (latency_ns - TARGET_LATENCY_NS).clamp(-MAX_ERROR_NS, MAX_ERROR_NS);
+        let error_ns =
+            (self.delay_ns + latency_ns - TARGET_LATENCY_NS).clamp(-MAX_ERROR_NS, MAX_ERROR_NS);
         self.delay_ns = (self.delay_ns - error_ns / SMOOTHING_FACTOR).clamp(0, TARGET_LATENCY_NS);
     }
 }
@@ -71,9 +72,9 @@ mod tests {
     #[test]
     fn a_step_in_kernel_latency_is_cancelled_within_twenty_slots() {
         let mut compensator = LatencyCompensator::default();
-        for kernel_ns in [5_000, 25_000, 12_000] {
+        for kernel_ns in [10_000, 18_000, 7_000] {
             compensator.add_sample(1_000_000_000);
-            (0..20).for_each(|_| compensator.add_sample(compensator.delay_ns + kernel_ns));
+            (0..20).for_each(|_| compensator.add_sample(kernel_ns));
             assert!((compensator.delay_ns + kernel_ns - TARGET_LATENCY_NS).abs() < 200);
         }
     }

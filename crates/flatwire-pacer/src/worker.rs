@@ -5,14 +5,16 @@
 
 use std::sync::Arc;
 
+use flatwire_crypto::generate_seed;
 use flatwire_model::NS_PER_US;
-use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent, compute_noise_range_ns};
-use flatwire_sys::clock::read_wall_time_ns;
+use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
+use flatwire_sys::clock::{TimerTicks, read_wall_time_ns};
 use flatwire_sys::notifier::Notifier;
 use flatwire_sys::udp::ReceiveBatch;
 use rtrb::{Consumer, Producer};
 
 use crate::port::Port;
+use crate::send_gate::{SendGate, SendRequest};
 use crate::send_latency::CacheWarmer;
 use crate::waiting::{Wait, WaitPolicy};
 use crate::{Activity, PacerLoad, PacerStatus, RelayClock, WaitStrategy};
@@ -21,9 +23,8 @@ use crate::{Activity, PacerLoad, PacerStatus, RelayClock, WaitStrategy};
 const RELEASE_MARGIN_NS: u64 = 30 * NS_PER_US;
 /// The send path is warmed this long before a release, unless a send has just done that.
 const WARM_UP_LEAD_NS: u64 = 110 * NS_PER_US;
-/// Exceeds the duration of a small send call. Two taps would see that duration, which depends on
-/// the load, if one send had to wait for another.
-const RELEASE_SPACING_NS: u64 = 35 * NS_PER_US;
+/// The step of a send call starts this long before it. The standby thread cannot take over in a step.
+const SEND_LEAD_NS: u64 = 5 * NS_PER_US;
 /// Work that no slot is waiting for does not start this close to a release time.
 const BACKGROUND_MARGIN_NS: u64 = 300 * NS_PER_US;
 /// Longest time that an event waits for its notification while the thread is never idle.
@@ -45,6 +46,8 @@ pub struct Worker {
     channels: Channels,
     batch: ReceiveBatch,
     policy: WaitPolicy,
+    gate: SendGate,
+    timer_ticks: TimerTicks,
     /// Absent if the host has no loopback interface.
     cache_warmer: Option<CacheWarmer>,
     /// When the send path last ran.
@@ -60,6 +63,8 @@ pub struct Worker {
 /// The earliest pending release and fill, each as a time and an index into `Worker::ports`.
 struct Deadlines {
     release: (u64, usize),
+    /// The request that `release` serves.
+    request: SendRequest,
     fill: (u64, usize),
     wake_ns: u64,
 }
@@ -74,6 +79,8 @@ impl Worker {
     ) -> Self {
         let mut worker = Self {
             forwarder,
+            timer_ticks: TimerTicks::new(clock.now_ns()),
+            gate: SendGate::new(generate_seed()),
             clock,
             ports,
             channels,
@@ -92,18 +99,17 @@ impl Worker {
 
     /// Does the most urgent piece of work.
     pub fn run_step(&mut self) -> Wait {
-        let Deadlines { release, fill, wake_ns } = self.find_deadlines();
+        let Deadlines { release, request, fill, wake_ns } = self.find_deadlines();
         let now_ns = self.clock.now_ns();
         let is_release_pending = release.0 <= now_ns + BACKGROUND_MARGIN_NS;
         let next_read_ns = self.input_read_ns + self.policy.get_read_interval_ns();
-        if release.0 <= now_ns + RELEASE_MARGIN_NS {
-            if let Some(next_ns) =
-                self.ports[release.1].release_cells(&self.clock, &mut self.forwarder)
-            {
-                self.schedule_release(now_ns, release.1, next_ns);
-            }
+        if release.0 <= now_ns + SEND_LEAD_NS {
+            let port = &mut self.ports[release.1];
+            port.send_cells((release.0, request), &self.clock, &mut self.gate, &mut self.forwarder);
             self.warmed_ns = now_ns;
             self.record_activity(Activity::Send, release.0.max(now_ns));
+        } else if release.0 <= now_ns + RELEASE_MARGIN_NS {
+            return Wait::SpinUntil(release.0 - SEND_LEAD_NS);
         } else if self.has_input_for_fill(fill) {
             self.fill_slot(now_ns, fill.1);
             self.record_activity(Activity::Fill, now_ns);
@@ -132,25 +138,7 @@ impl Worker {
     fn fill_slot(&mut self, now_ns: u64, port_index: usize) {
         let port = &mut self.ports[port_index];
         port.update_send_latency(self.wall_offset_ns, &mut self.batch);
-        port.fill_slot(now_ns, &mut self.forwarder);
-        if let Some(slot) = port.filled_slot {
-            self.schedule_release(now_ns, port_index, slot.release_ns);
-        }
-    }
-
-    /// Gives a port the first time from `release_ns` on that is clear of other releases.
-    fn schedule_release(&mut self, now_ns: u64, port_index: usize, mut release_ns: u64) {
-        let Some(slot) = self.ports[port_index].filled_slot else { return };
-        // With many links the spacing shrinks. It moves no release far beyond the noise range.
-        let range_ns = compute_noise_range_ns(self.policy.shortest_period_ns);
-        let spacing_ns = RELEASE_SPACING_NS.min(range_ns / self.ports.len() as u64);
-        let limit_ns = if release_ns > now_ns { slot.slot_time_ns + range_ns * 8 / 5 } else { 0 };
-        while release_ns <= limit_ns
-            && self.ports.iter().any(|port| port.release_ns.abs_diff(release_ns) < spacing_ns)
-        {
-            release_ns += spacing_ns;
-        }
-        self.ports[port_index].release_ns = release_ns;
+        port.fill_slot(now_ns, &self.gate, &mut self.forwarder);
     }
 
     /// Warms the send path if that is due, and returns the time of the next step for `release_ns`.
@@ -170,21 +158,31 @@ impl Worker {
     }
 
     fn find_deadlines(&self) -> Deadlines {
-        let mut deadlines =
-            Deadlines { release: (u64::MAX, 0), fill: (u64::MAX, 0), wake_ns: u64::MAX };
+        let (mut earliest, mut fill) = ((u64::MAX, 0), (u64::MAX, 0));
+        let (mut wake_ns, mut slot_time_ns, mut pending_cost) = (u64::MAX, u64::MAX, 0);
         for (index, port) in self.ports.iter().enumerate() {
             let Some(slot) = port.filled_slot.or_else(|| self.forwarder.get_next_slot(port.index))
             else {
                 continue;
             };
-            if let Some(send_ns) = port.compute_send_ns() {
-                deadlines.release = deadlines.release.min((send_ns, index));
+            if port.filled_slot.is_some() {
+                earliest = earliest.min((port.earliest_ns, index));
+                slot_time_ns = slot_time_ns.min(slot.slot_time_ns);
+                pending_cost += port.compute_pending_cost(&self.gate);
             } else {
-                deadlines.fill = deadlines.fill.min((self.policy.compute_fill_ns(&slot), index));
+                fill = fill.min((self.policy.compute_fill_ns(&slot), index));
             }
-            deadlines.wake_ns = deadlines.wake_ns.min(self.policy.compute_wake_ns(&slot));
+            wake_ns = wake_ns.min(self.policy.compute_wake_ns(&slot));
         }
-        deadlines
+        let (mut send_ns, port_index) = earliest;
+        let request = SendRequest { slot_time_ns, earliest_ns: send_ns, pending_cost };
+        if pending_cost > 0 {
+            send_ns = self
+                .gate
+                .plan_release_ns(request, |time_ns| self.timer_ticks.find_next_ns(time_ns))
+                + self.ports[port_index].get_send_delay_ns();
+        }
+        Deadlines { release: (send_ns, port_index), request, fill, wake_ns }
     }
 
     /// Passes commands and received cells to the forwarder, and its events to the ring.
@@ -196,6 +194,7 @@ impl Worker {
         let wall_time_ns = read_wall_time_ns() as i64;
         let wall_offset_ns = self.clock.now_ns() as i64 - wall_time_ns;
         self.wall_offset_ns = wall_offset_ns;
+        self.timer_ticks.synchronize_clock(self.clock.now_ns());
         for port in &mut self.ports {
             has_input |= port.receive_cells(
                 &self.clock,
@@ -248,7 +247,7 @@ impl Worker {
 
     fn configure_ports(&mut self) {
         if self.policy.strategy != WaitStrategy::InsecureCoalesce {
-            self.ports.iter_mut().for_each(Port::enable_masking);
+            self.ports.iter_mut().for_each(Port::enable_latency_compensation);
         }
     }
 
@@ -256,6 +255,9 @@ impl Worker {
         self.forwarder.reserve_memory();
         if self.policy.strategy == WaitStrategy::InsecureCoalesce {
             self.forwarder.disable_noise();
+        } else {
+            let schedules = self.forwarder.iter_slots().map(|slot| slot.schedule);
+            self.gate.set_schedules(&Vec::from_iter(schedules));
         }
         self.policy.shortest_period_ns = self.forwarder.find_shortest_period_ns();
     }

@@ -22,4 +22,4 @@ mod wire;
 pub use api::{ForwarderCommand, ForwarderEvent, LinkState, LinkStatistics, Slot};
 pub use forwarder::Forwarder;
 pub use key_exchange::{KeyExchangeCommand, KeyExchangeEvent, LinkKeyExchange};
-pub use noise::{MAX_NOISE_NS, ReleaseNoise, compute_noise_range_ns};
+pub use noise::{MAX_NOISE_NS, ReleaseNoise, Wander, compute_noise_range_ns};

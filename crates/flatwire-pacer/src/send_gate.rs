@@ -1,0 +1,205 @@
+//! Spaces the send calls of all links of a relay.
+//!
+//! A call that waits for the previous call, a fill or the kernel's timer tick shows how long that
+//! took, which depends on the load. The gate makes it wait for a longer, secret time instead, also
+//! while the pacer catches up after a stall.
+
+use flatwire_model::timing::GUARD_NS;
+use flatwire_model::{NS_PER_US, Schedule};
+use flatwire_proto::ReleaseNoise;
+
+use crate::decoys::DecoyStalls;
+
+/// The gate plans no call later than this after its slot time.
+const MAX_WINDOW_NS: u64 = 880 * NS_PER_US;
+/// Limits of the time that the calls of one slot of every link need at the least spacing.
+const MAX_BUDGET_NS: u64 = 600 * NS_PER_US;
+const MAX_BUDGET_PERCENT: u64 = 35;
+/// The fixed cost of a send call, in units of the cost of one cell.
+const CALL_COST: u64 = 24;
+/// Time per unit of cost: if there is slack, if there is none, and the least for which slots are split.
+const RELAXED_UNIT_NS: u64 = 2_400;
+const COMPRESSED_UNIT_NS: u64 = 1_440;
+const MIN_SPLIT_UNIT_NS: u64 = 640;
+/// The timer tick is avoided for this long, plus a secret margin on either side.
+const TICK_DURATION_NS: u64 = 40 * NS_PER_US;
+
+/// The next send call of a relay.
+#[derive(Clone, Copy, Debug)]
+pub struct SendRequest {
+    pub slot_time_ns: u64,
+    pub earliest_ns: u64,
+    /// The cost of all filled cells that are unsent, those of this call included.
+    pub pending_cost: u64,
+}
+
+#[derive(Debug)]
+pub struct SendGate {
+    /// All calls end this long after their slot time, before the next cut-off.
+    window_ns: u64,
+    min_unit_ns: u64,
+    /// Slots of up to this many cells take one call for each cell.
+    max_split_count: u16,
+    noise: ReleaseNoise,
+    decoys: DecoyStalls,
+    previous_release_ns: u64,
+    /// No call is released before this time.
+    open_ns: u64,
+    /// The secret samples for the next call: between 0.5 and 1, and between 0 and 1.
+    margin_factor: f64,
+    stall_fraction: f64,
+}
+
+impl SendGate {
+    /// Creates a gate that delays and splits nothing until [`Self::set_schedules`] is called.
+    pub fn new(seed: [u8; 32]) -> Self {
+        Self {
+            window_ns: 0,
+            min_unit_ns: 0,
+            max_split_count: 0,
+            noise: ReleaseNoise::new(seed, 1),
+            decoys: DecoyStalls::new(seed),
+            previous_release_ns: 0,
+            open_ns: 0,
+            margin_factor: 1.0,
+            stall_fraction: 0.0,
+        }
+    }
+
+    /// Fits the spacing to the `schedules` of all links.
+    pub fn set_schedules(&mut self, schedules: &[Schedule]) {
+        let period_ns = schedules.iter().map(|schedule| schedule.period_ns()).min().unwrap_or(0);
+        self.window_ns = MAX_WINDOW_NS.min(period_ns - GUARD_NS.min(period_ns / 2));
+        let budget_ns = MAX_BUDGET_NS.min(period_ns * MAX_BUDGET_PERCENT / 100);
+        for max_split_count in (0..=budget_ns / MIN_SPLIT_UNIT_NS / CALL_COST).rev() {
+            self.max_split_count = max_split_count as u16;
+            let costs = (schedules.iter())
+                .map(|&schedule| self.compute_cost(schedule, schedule.cells_per_slot.into()));
+            self.min_unit_ns = COMPRESSED_UNIT_NS.min(budget_ns / costs.sum::<u64>().max(1));
+            if self.min_unit_ns >= MIN_SPLIT_UNIT_NS {
+                break;
+            }
+        }
+    }
+
+    /// Returns whether each cell of `schedule` has its own call. The gaps within a GSO call carry no
+    /// noise, so on a link that does not serialize cells they show the speed of the CPU.
+    pub fn splits_slots(&self, schedule: Schedule) -> bool {
+        schedule.cells_per_slot <= self.max_split_count
+    }
+
+    /// Returns the cost of sending `cell_count` cells of a slot of `schedule`.
+    pub fn compute_cost(&self, schedule: Schedule, cell_count: u64) -> u64 {
+        cell_count + CALL_COST * if self.splits_slots(schedule) { cell_count } else { 1 }
+    }
+
+    /// Returns a secret time that exceeds the duration of a small step if the schedules allow it.
+    pub fn get_margin_ns(&self) -> u64 {
+        ((2 * CALL_COST * self.min_unit_ns) as f64 * self.margin_factor) as u64
+    }
+
+    /// Returns the release time of `request`. `find_tick_ns` returns the first timer tick at or
+    /// after its argument.
+    pub fn plan_release_ns(&self, request: SendRequest, find_tick_ns: impl Fn(u64) -> u64) -> u64 {
+        let earliest_ns = request.earliest_ns.max(self.open_ns);
+        let latest_ns =
+            request.slot_time_ns + self.window_ns - request.pending_cost * self.min_unit_ns;
+        let slack_ns = latest_ns.saturating_sub(earliest_ns);
+        let release_ns = earliest_ns + (slack_ns as f64 * self.stall_fraction) as u64;
+        let margin_ns = self.get_margin_ns();
+        let tick_ns = find_tick_ns(release_ns - TICK_DURATION_NS - margin_ns);
+        let clear_ns = tick_ns + TICK_DURATION_NS + margin_ns;
+        if tick_ns < release_ns + margin_ns && clear_ns <= latest_ns {
+            clear_ns
+        } else {
+            release_ns
+        }
+    }
+
+    /// Closes the gate for a secret time after the call of `request`, which sent `cell_count` cells
+    /// at the actual time `release_ns`.
+    pub fn record_send(&mut self, request: SendRequest, release_ns: u64, cell_count: u64) {
+        let elapsed_ns = release_ns.saturating_sub(self.previous_release_ns);
+        self.previous_release_ns = release_ns;
+        let remaining_ns = (request.slot_time_ns + self.window_ns).saturating_sub(release_ns);
+        let unit_ns =
+            (remaining_ns / request.pending_cost).clamp(self.min_unit_ns, RELAXED_UNIT_NS);
+        let [spacing_factor, margin_factor] =
+            [elapsed_ns, 0].map(|step_ns| f64::midpoint(self.noise.sample_fraction(step_ns), 1.0));
+        self.open_ns =
+            release_ns + (((CALL_COST + cell_count) * unit_ns) as f64 * spacing_factor) as u64;
+        self.margin_factor = margin_factor;
+        self.stall_fraction = self.decoys.sample_fraction(elapsed_ns);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::{NS_PER_MS, NS_PER_S};
+
+    use super::*;
+
+    const TICK_PERIOD_NS: u64 = 4 * NS_PER_MS;
+
+    fn create_gate(link_count: usize, period_us: u32, cells_per_slot: u16) -> (SendGate, Schedule) {
+        let schedule = Schedule { cells_per_slot, period_us, ..Schedule::default() };
+        let mut gate = SendGate::new([7; 32]);
+        gate.set_schedules(&vec![schedule; link_count]);
+        (gate, schedule)
+    }
+
+    /// Returns the slot time and the release times of 20,000 slots of 10 cells. Every second slot has
+    /// a tick 150 µs after its time. The host stalls until `stall_ns` after each slot time.
+    fn simulate_slots(stall_ns: u64) -> impl Iterator<Item = (u64, Vec<u64>)> {
+        let (mut gate, schedule) = create_gate(1, 2_000, 10);
+        (0..20_000).map(move |index| {
+            let slot_time_ns = NS_PER_S + index * schedule.period_ns() - 150 * NS_PER_US;
+            let releases_ns = (1..=10).rev().map(|cell_count| {
+                let pending_cost = gate.compute_cost(schedule, cell_count);
+                let request = SendRequest { slot_time_ns, earliest_ns: slot_time_ns, pending_cost };
+                let release_ns = gate
+                    .plan_release_ns(request, |time_ns| time_ns.next_multiple_of(TICK_PERIOD_NS))
+                    .max(slot_time_ns + stall_ns);
+                gate.record_send(request, release_ns, 1);
+                release_ns
+            });
+            (slot_time_ns, releases_ns.collect())
+        })
+    }
+
+    #[test]
+    fn decoys_use_the_window_and_never_exceed_it() {
+        let delays_ns =
+            simulate_slots(0).map(|(slot_time_ns, releases_ns)| releases_ns[9] - slot_time_ns);
+        let max_delay_ns = delays_ns.max().unwrap();
+        assert!((800 * NS_PER_US..=MAX_WINDOW_NS).contains(&max_delay_ns), "{max_delay_ns}");
+    }
+
+    #[test]
+    fn calls_stay_apart_after_a_stall_of_any_length() {
+        for stall_ns in [0, 700 * NS_PER_US, 5 * NS_PER_MS] {
+            for (_, releases_ns) in simulate_slots(stall_ns) {
+                assert!(releases_ns.windows(2).all(|pair| pair[1] - pair[0] >= 18 * NS_PER_US));
+            }
+        }
+    }
+
+    #[test]
+    fn no_call_overlaps_a_timer_tick() {
+        for release_ns in simulate_slots(0).flat_map(|(_, releases_ns)| releases_ns) {
+            let phase_ns = release_ns % TICK_PERIOD_NS;
+            assert!((70 * NS_PER_US..TICK_PERIOD_NS - 30 * NS_PER_US).contains(&phase_ns));
+        }
+    }
+
+    #[test]
+    fn slots_are_split_while_the_calls_of_all_links_fit_the_period() {
+        for (link_count, period_us, expected_count) in [(1, 2_000, 37), (5, 2_000, 7), (2, 250, 2)]
+        {
+            for cells_per_slot in 1..100 {
+                let (gate, schedule) = create_gate(link_count, period_us, cells_per_slot);
+                assert_eq!(gate.splits_slots(schedule), cells_per_slot <= expected_count);
+            }
+        }
+    }
+}
