@@ -1,13 +1,16 @@
 //! When the pacer sleeps and when it spins.
 
 use flatwire_model::{NS_PER_MS, NS_PER_US};
-use flatwire_proto::Slot;
+use flatwire_proto::{Forwarder, Slot};
 
+use crate::cutoff::CutoffPolicy;
 use crate::{PacerStatus, RelayClock, WaitStrategy};
 
 /// Longest time before a release at which the pacer wakes. An idle virtual CPU wakes later than a
 /// busy one, so a wake-up that misses the release reveals the load.
 const MAX_WAKE_LEAD_NS: u64 = NS_PER_MS;
+/// Exceeds the usual delay from the end of a sleep until the thread runs, on a virtual CPU that is awake.
+const WAKE_LATENCY_NS: u64 = 50 * NS_PER_US;
 /// The kernel stops a real-time thread that uses over 95% of a second for the rest of that second.
 /// The pacer prevents that by sleeping for at least this part of the time.
 const MIN_SLEEP_PERCENT: u64 = 7;
@@ -40,15 +43,31 @@ impl Wait {
 #[derive(Debug)]
 pub struct WaitPolicy {
     pub strategy: WaitStrategy,
-    pub shortest_period_ns: u64,
-    has_own_cpu: bool,
+    pub cutoff: CutoffPolicy,
+    pub has_own_cpu: bool,
+    shortest_period_ns: u64,
     /// The time up to which past sleeps satisfy [`MIN_SLEEP_PERCENT`].
     sleep_credit_end_ns: u64,
 }
 
 impl WaitPolicy {
     pub fn new(PacerStatus { wait_strategy, has_own_cpu, .. }: PacerStatus) -> Self {
-        Self { strategy: wait_strategy, shortest_period_ns: 0, has_own_cpu, sleep_credit_end_ns: 0 }
+        Self {
+            strategy: wait_strategy,
+            cutoff: CutoffPolicy::new(),
+            shortest_period_ns: 0,
+            has_own_cpu,
+            sleep_credit_end_ns: 0,
+        }
+    }
+
+    /// Adapts the policy to the schedules of the links of `forwarder`.
+    pub fn update_schedules(&mut self, forwarder: &Forwarder) {
+        self.shortest_period_ns = forwarder.find_shortest_period_ns();
+        // On a shared CPU the other threads evict the caches, so a fill needs the whole guard time.
+        if self.has_own_cpu {
+            self.cutoff.set_schedules(forwarder.iter_schedules());
+        }
     }
 
     /// Returns when to fill `slot`.
@@ -57,7 +76,7 @@ impl WaitPolicy {
         if self.strategy == WaitStrategy::InsecureCoalesce {
             slot.release_ns
         } else {
-            slot.prepare_ns
+            self.cutoff.compute_cutoff_ns(slot)
         }
     }
 
@@ -67,7 +86,7 @@ impl WaitPolicy {
         let wake_ns = slot.release_ns - MAX_WAKE_LEAD_NS.min(self.shortest_period_ns / 3);
         match self.strategy {
             WaitStrategy::InsecureCoalesce => slot.release_ns,
-            _ if self.has_own_cpu => wake_ns.min(slot.prepare_ns),
+            _ if self.has_own_cpu => wake_ns.min(self.compute_fill_ns(slot) - WAKE_LATENCY_NS),
             _ => wake_ns,
         }
     }
@@ -94,13 +113,17 @@ impl WaitPolicy {
         Wait::SleepUntil(wake_ns)
     }
 
-    /// Returns a short sleep if the thread has been too busy to find one.
-    pub fn plan_forced_sleep(&mut self, now_ns: u64) -> Option<Wait> {
+    /// Returns a short sleep if the thread has been too busy to find one. A sleep that would delay
+    /// the fill at `fill_ns` is postponed for up to two periods.
+    pub fn plan_forced_sleep(&mut self, now_ns: u64, fill_ns: u64) -> Option<Wait> {
         let is_exempt =
             matches!(self.strategy, WaitStrategy::Spin | WaitStrategy::InsecureCoalesce);
         let busy_ns = now_ns.saturating_sub(self.sleep_credit_end_ns).min(SLEEP_WINDOW_NS);
         let sleep_ns = busy_ns * MIN_SLEEP_PERCENT / 100;
-        (!is_exempt && sleep_ns >= MIN_SLEEP_NS).then(|| self.plan_wait(now_ns, now_ns + sleep_ns))
+        let ends_before_fill = now_ns + sleep_ns + WAKE_LATENCY_NS / 2 <= fill_ns;
+        let is_overdue = busy_ns / 2 >= self.shortest_period_ns.min(SLEEP_WINDOW_NS / 4);
+        let is_due = sleep_ns >= MIN_SLEEP_NS && (ends_before_fill || is_overdue);
+        (!is_exempt && is_due).then(|| self.plan_wait(now_ns, now_ns + sleep_ns))
     }
 }
 
@@ -116,7 +139,7 @@ mod tests {
         });
         let (mut now_ns, mut slept_ns) = (1_000 * NS_PER_MS, 0);
         while now_ns < 2_000 * NS_PER_MS {
-            let end_ns = policy.plan_forced_sleep(now_ns).map_or(now_ns, Wait::end_ns);
+            let end_ns = policy.plan_forced_sleep(now_ns, now_ns).map_or(now_ns, Wait::end_ns);
             slept_ns += end_ns - now_ns;
             now_ns = end_ns + 250 * NS_PER_US;
         }

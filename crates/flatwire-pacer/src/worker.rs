@@ -27,6 +27,8 @@ const WARM_UP_LEAD_NS: u64 = 110 * NS_PER_US;
 const SEND_LEAD_NS: u64 = 5 * NS_PER_US;
 /// Work that no slot is waiting for does not start this close to a release time.
 const BACKGROUND_MARGIN_NS: u64 = 300 * NS_PER_US;
+/// Exceeds the usual time to wake the owner. No wake-up starts this close to a cut-off.
+const NOTIFICATION_COST_NS: u64 = 20 * NS_PER_US;
 /// Longest time that an event waits for its notification while the thread is never idle.
 const MAX_NOTIFICATION_DELAY_NS: u64 = 250 * NS_PER_US;
 
@@ -113,11 +115,18 @@ impl Worker {
         } else if self.has_input_for_fill(fill) {
             self.fill_slot(now_ns, fill.1);
             self.record_activity(Activity::Fill, now_ns);
-        } else if !is_release_pending && let Some(wait) = self.policy.plan_forced_sleep(now_ns) {
+        } else if !is_release_pending
+            && let Some(wait) = self.policy.plan_forced_sleep(now_ns, fill.0)
+        {
             return wait;
         } else if fill.0 <= now_ns || (next_read_ns <= now_ns && !is_release_pending) {
             self.notify_owner(now_ns - MAX_NOTIFICATION_DELAY_NS);
             self.read_input(now_ns);
+        } else if wake_ns <= now_ns && request.pending_cost == 0 && self.policy.has_own_cpu {
+            if now_ns + NOTIFICATION_COST_NS < fill.0 {
+                self.notify_owner(now_ns);
+            }
+            return Wait::SpinUntil(fill.0.min(next_read_ns));
         } else if wake_ns <= now_ns {
             return Wait::SpinUntil(fill.0.min(self.prepare_release(now_ns, release.0)));
         } else if is_release_pending {
@@ -139,6 +148,9 @@ impl Worker {
         let port = &mut self.ports[port_index];
         port.update_send_latency(self.wall_offset_ns, &mut self.batch);
         port.fill_slot(now_ns, &self.gate, &mut self.forwarder);
+        if let Some(slot) = &port.filled_slot {
+            self.policy.cutoff.record_fill(slot);
+        }
     }
 
     /// Warms the send path if that is due, and returns the time of the next step for `release_ns`.
@@ -259,6 +271,6 @@ impl Worker {
             let schedules = self.forwarder.iter_slots().map(|slot| slot.schedule);
             self.gate.set_schedules(&Vec::from_iter(schedules));
         }
-        self.policy.shortest_period_ns = self.forwarder.find_shortest_period_ns();
+        self.policy.update_schedules(&self.forwarder);
     }
 }

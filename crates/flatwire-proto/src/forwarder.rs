@@ -6,7 +6,7 @@ use arrayvec::ArrayVec;
 use flatwire_model::timing::{CLOCK_DRIFT_PPM, GUARD_NS};
 use flatwire_model::{
     BudgetIndex, HOP_ENTRY_BYTES, InboundRecord, MAX_CONTROL_HOP_COUNT, MAX_HOP_COUNT, NS_PER_S,
-    Network, OutboundRecord, PortIndex, RecordBody, RelayId,
+    Network, OutboundRecord, PortIndex, RecordBody, RelayId, Schedule,
 };
 
 use crate::clock_filter::scale_by_ppm;
@@ -127,6 +127,11 @@ impl Forwarder {
     /// Returns the shortest send period of any link, or `u64::MAX` if there is no link.
     pub fn find_shortest_period_ns(&self) -> u64 {
         self.iter_slots().map(|slot| slot.schedule.period_ns()).min().unwrap_or(u64::MAX)
+    }
+
+    /// Iterates over the published outbound and inbound schedule of each link.
+    pub fn iter_schedules(&self) -> impl Iterator<Item = [Schedule; 2]> {
+        self.links.0.iter().flatten().map(|link| link.get_schedules())
     }
 
     /// Handles a request from the rest of the relay. A record for a removed link is dropped.

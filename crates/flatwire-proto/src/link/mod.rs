@@ -65,6 +65,10 @@ impl Link {
         }
     }
 
+    pub fn get_schedules(&self) -> [Schedule; 2] {
+        [self.config.schedule, self.config.inbound_schedule]
+    }
+
     pub fn get_statistics(&self) -> LinkStatistics {
         let round_trip_ns = self.peer.as_ref().and_then(|peer| peer.filter.round_trip_ns());
         let mut statistics =
