@@ -6,7 +6,7 @@ use clap::ValueEnum;
 use flatwire_audit::capture::Window;
 use flatwire_config::WaitStrategy;
 use flatwire_lab::ClusterOptions;
-use flatwire_model::{DirectedLinkId, EndpointId, NS_PER_MS, NS_PER_S, Network, RelayId};
+use flatwire_model::{DirectedLinkId, EndpointId, Link, NS_PER_MS, NS_PER_S, Network, RelayId};
 use flatwire_scenario::generate::{GenerateOptions, generate_block_load, generate_scenario};
 use flatwire_scenario::{Fault, FaultAction, Scenario};
 use flatwire_sys::thread::{get_affinity, set_affinity};
@@ -63,9 +63,11 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
         !flow.spec.destinations.iter().chain([&flow.spec.source]).any(is_at_transit_relay)
     });
     let mut options = arguments.cluster.plan_cluster(&mut scenario, 0)?;
-    // Latency does not affect send times, and links this short need no emulator.
+    // Latency does not affect send times. Links of 0.1 ms need no emulator, and it polls the
+    // others once per latency.
     for link in &mut scenario.network.links {
-        (link.min_latency_ns, link.latency_ns) = (0, NS_PER_MS / 10);
+        let latency_ns = if has_outages(link) { NS_PER_MS } else { NS_PER_MS / 10 };
+        (link.min_latency_ns, link.latency_ns) = (0, latency_ns);
     }
 
     if arguments.watch.contains(&Role::Idle) {
@@ -150,14 +152,16 @@ fn add_idle_relay(network: &mut Network) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Returns whether `link` is leased and no watched role is at either end.
+fn has_outages(link: &Link) -> bool {
+    !link.shared_risk_groups.is_empty()
+        && !Role::value_variants().iter().any(|role| link.relays.contains(&role.to_relay()))
+}
+
 /// Cuts another unwatched link in each second of storm, which makes the planner reroute its flows.
 fn create_outages(network: &Network, blocks: &[Window]) -> Vec<Fault> {
     let directions: Vec<DirectedLinkId> = (network.iter_directions())
-        .filter(|&direction| {
-            let link = network.get_link(direction);
-            !link.shared_risk_groups.is_empty()
-                && !Role::value_variants().iter().any(|role| link.relays.contains(&role.to_relay()))
-        })
+        .filter(|&direction| has_outages(network.get_link(direction)))
         .collect();
     let storms = blocks.iter().filter(|block| block.is_storm);
     let start_times_ns =
