@@ -9,8 +9,9 @@ use flatwire_proto::Slot;
 /// Upper estimates of the time to read and fill: for each link, and for each KiB of full cells.
 const LINK_COST_NS: u64 = 10 * NS_PER_US;
 const KIB_COST_NS: u64 = 1_500;
-/// Limit of the idle time between the last fill and the first release. It fits the send path's warm-up.
-const MAX_MARGIN_NS: u64 = 130 * NS_PER_US;
+/// Limit of the idle time between the last fill and the first release. It fits the send path's
+/// warm-up after a slow read.
+const MAX_MARGIN_NS: u64 = 250 * NS_PER_US;
 /// The margin takes at most one part in this many of the shortest period.
 const MARGIN_PERIOD_DIVISOR: u64 = 6;
 
@@ -89,7 +90,9 @@ mod tests {
         let cutoffs_ns = [(2, 1), (4, 1), (4, 20), (8, 100)]
             .map(|(link_count, cell_count)| create_policy(link_count, cell_count))
             .map(|policy| policy.compute_cutoff_ns(&slot));
-        assert!(cutoffs_ns[0] + MAX_MARGIN_NS < slot.release_ns);
+        assert!(
+            cutoffs_ns[0] + slot.schedule.period_ns() / MARGIN_PERIOD_DIVISOR < slot.release_ns
+        );
         assert!(cutoffs_ns.is_sorted_by(|later, earlier| later > earlier), "{cutoffs_ns:?}");
         assert_eq!(cutoffs_ns[3], slot.slot_time_ns - GUARD_NS);
     }

@@ -9,7 +9,7 @@ use flatwire_sys::interrupts::sort_quietest_last;
 use flatwire_sys::memory::retain_freed_memory;
 use flatwire_sys::thread::{
     avoid_cpu, disable_timer_slack, get_affinity, set_affinity, set_idle_priority,
-    set_realtime_priority,
+    set_low_priority, set_realtime_priority,
 };
 
 use crate::threads::SharedWorker;
@@ -55,9 +55,6 @@ pub fn configure_thread(
             io::Error::new(error.kind(), format!("cannot pin the pacer to cpu {cpu}: {error}"))
         })?;
     }
-    if wait_strategy == KeepAwake {
-        start_idle_spinner(Arc::clone(is_stopped))?;
-    }
     if wait_strategy != WaitStrategy::InsecureCoalesce {
         retain_freed_memory();
     }
@@ -65,6 +62,9 @@ pub fn configure_thread(
     // The kernel takes 50 ms of each second from a real-time thread that never sleeps. A low nice
     // value is no substitute: it takes the control group's CPU share from the other threads.
     let has_priority = wait_strategy != Spin && set_realtime_priority(REALTIME_PRIORITY).is_ok();
+    if wait_strategy == KeepAwake {
+        start_idle_spinner(Arc::clone(is_stopped), has_own_cpu && has_priority)?;
+    }
     let has_standby = has_own_cpu && has_priority && !options.disable_standby;
     Ok((PacerStatus { wait_strategy, cpu, has_own_cpu, has_standby, has_priority }, lock_file))
 }
@@ -99,9 +99,13 @@ fn claim_cpu() -> io::Result<Option<(usize, File)>> {
 }
 
 /// Starts a thread that inherits the caller's affinity and uses all idle time of that CPU.
-fn start_idle_spinner(is_stopped: Arc<AtomicBool>) -> io::Result<()> {
+///
+/// The scheduler moves kernel threads, which can block the pacer for milliseconds, to a CPU that
+/// runs only `SCHED_IDLE` threads. If `reserves_cpu` is set, the thread makes the CPU count as busy.
+fn start_idle_spinner(is_stopped: Arc<AtomicBool>, reserves_cpu: bool) -> io::Result<()> {
+    let set_priority = if reserves_cpu { set_low_priority } else { set_idle_priority };
     let spin = move || {
-        if set_idle_priority().is_ok() {
+        if set_priority().is_ok() {
             while !std::hint::black_box(is_stopped.load(Ordering::Relaxed)) {}
         }
     };

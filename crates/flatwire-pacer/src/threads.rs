@@ -10,8 +10,9 @@ use crate::RelayClock;
 use crate::waiting::Wait;
 use crate::worker::Worker;
 
-/// How late the primary thread must be for the standby thread to take over.
-const TAKEOVER_DELAY_NS: u64 = 400 * NS_PER_US;
+/// How late the primary thread must be for the standby thread to take over. A covered stall is then
+/// no longer than a decoy stall.
+const TAKEOVER_DELAY_NS: u64 = 150 * NS_PER_US;
 
 /// No thread ever blocks on the lock, and waits happen outside it. So a stall of the primary's CPU
 /// stops the cells only if it hits in the middle of a step.
