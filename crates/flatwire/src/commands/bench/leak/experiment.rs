@@ -18,6 +18,8 @@ const RELAY_COUNT: usize = 10;
 /// The planners, the load driver and the unwatched relays need this many cores in a storm.
 const MIN_LAB_CORE_COUNT: usize = 6;
 const MAX_LAB_CORE_COUNT: usize = 16;
+const MEMORY_DIRECTORY: &str = "/dev/shm";
+const MIN_LEDGER_SPACE_BYTES: u64 = 2 << 30;
 const OUTAGE_NS: u64 = 400 * NS_PER_MS;
 
 /// A relay whose links can be watched. The discriminant is its identifier.
@@ -91,6 +93,7 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
     options.captured_directions.dedup();
     options.capture_snapshot_bytes = arguments.snapshot_bytes;
     isolate_watched_relays(&mut options, arguments)?;
+    store_ledgers_in_memory(&mut options);
     Ok(Experiment { scenario, blocks, options })
 }
 
@@ -125,6 +128,19 @@ fn isolate_watched_relays(
         }
     });
     Ok(())
+}
+
+/// Moves the ledgers to a memory file system, if it has space. Real planners share a disk neither
+/// with each other nor with the watched relay, and one disk does not carry the storm.
+fn store_ledgers_in_memory(options: &mut ClusterOptions) {
+    let has_space = nix::sys::statvfs::statvfs(MEMORY_DIRECTORY).is_ok_and(|statistics| {
+        statistics.blocks_available() * statistics.fragment_size() >= MIN_LEDGER_SPACE_BYTES
+    });
+    if has_space && let Ok(directory) = tempfile::tempdir_in(MEMORY_DIRECTORY) {
+        options.edit_planner = Arc::new(move |_, config| {
+            config.node.state_directory = directory.path().join(&config.node.name);
+        });
+    }
 }
 
 /// Adds a link to the far site's other relay beside each leased link, so that flows can be rerouted.
