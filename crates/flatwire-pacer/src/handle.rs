@@ -16,6 +16,7 @@ use rtrb::{Consumer, Producer, PushError, RingBuffer};
 use crate::port::Port;
 use crate::scheduling::{configure_thread, run_threads};
 use crate::threads::SharedWorker;
+use crate::wakeup::OwnerWakeup;
 use crate::worker::{Channels, Worker};
 use crate::{PacerLoad, PacerOptions, PacerStatus, RelayClock};
 
@@ -60,12 +61,13 @@ pub fn start_pacer(
     let notifier = Arc::new(Notifier::new()?);
     let is_stopped = Arc::new(AtomicBool::new(false));
     let load = Arc::new(PacerLoad::default());
+    let wakeup = Arc::new(OwnerWakeup::new(Arc::clone(&notifier)));
     let channels = Channels {
         load: Arc::clone(&load),
         commands: command_consumer,
         events: event_producer,
         port_updates: port_update_consumer,
-        notifier: Arc::clone(&notifier),
+        wakeup: Arc::clone(&wakeup),
     };
     let (stop_flag, allowed_cpus) = (Arc::clone(&is_stopped), get_affinity()?);
     let (status_sender, status_receiver) = mpsc::channel();
@@ -74,7 +76,11 @@ pub fn start_pacer(
             Ok((status, _cpu_lock)) => {
                 let _ = status_sender.send(Ok(status));
                 let worker = Worker::new(forwarder, clock.clone(), ports, channels, status);
-                run_threads(&SharedWorker::new(worker, clock, &stop_flag), status, &allowed_cpus);
+                run_threads(
+                    &SharedWorker::new(worker, clock, &wakeup, &stop_flag),
+                    status,
+                    &allowed_cpus,
+                );
             }
             Err(error) => drop(status_sender.send(Err(error))),
         }

@@ -15,6 +15,7 @@ mod send_gate;
 mod send_latency;
 mod threads;
 mod waiting;
+mod wakeup;
 mod worker;
 
 pub use clock::RelayClock;

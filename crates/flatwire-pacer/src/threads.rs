@@ -8,6 +8,7 @@ use flatwire_model::NS_PER_US;
 
 use crate::RelayClock;
 use crate::waiting::Wait;
+use crate::wakeup::OwnerWakeup;
 use crate::worker::Worker;
 
 /// How late the primary thread must be for the standby thread to take over. A covered stall is then
@@ -21,15 +22,22 @@ pub struct SharedWorker<'a> {
     /// When the primary thread intends to run its next step.
     primary_due_ns: AtomicU64,
     clock: RelayClock,
+    wakeup: &'a OwnerWakeup,
     is_stopped: &'a AtomicBool,
 }
 
 impl<'a> SharedWorker<'a> {
-    pub fn new(worker: Worker, clock: RelayClock, is_stopped: &'a AtomicBool) -> Self {
+    pub fn new(
+        worker: Worker,
+        clock: RelayClock,
+        wakeup: &'a OwnerWakeup,
+        is_stopped: &'a AtomicBool,
+    ) -> Self {
         Self {
             worker: Mutex::new(worker),
             primary_due_ns: clock.now_ns().into(),
             clock,
+            wakeup,
             is_stopped,
         }
     }
@@ -46,7 +54,9 @@ impl<'a> SharedWorker<'a> {
     }
 
     pub fn run_standby(&self) {
+        self.wakeup.delegate_wakeups();
         while self.is_running() {
+            self.wakeup.deliver_wakeup();
             let takeover_ns = self.primary_due_ns.load(Relaxed) + TAKEOVER_DELAY_NS;
             let now_ns = self.clock.now_ns();
             let wait = if now_ns < takeover_ns {

@@ -9,7 +9,6 @@ use flatwire_crypto::generate_seed;
 use flatwire_model::NS_PER_US;
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
 use flatwire_sys::clock::{TimerTicks, read_wall_time_ns};
-use flatwire_sys::notifier::Notifier;
 use flatwire_sys::udp::ReceiveBatch;
 use rtrb::{Consumer, Producer};
 
@@ -17,6 +16,7 @@ use crate::port::Port;
 use crate::send_gate::{SendGate, SendRequest};
 use crate::send_latency::CacheWarmer;
 use crate::waiting::{Wait, WaitPolicy};
+use crate::wakeup::OwnerWakeup;
 use crate::{Activity, PacerLoad, PacerStatus, RelayClock, WaitStrategy};
 
 /// No other work starts this close to a release time.
@@ -37,7 +37,7 @@ pub struct Channels {
     pub commands: Consumer<ForwarderCommand>,
     pub events: Producer<ForwarderEvent>,
     pub port_updates: Consumer<Vec<Port>>,
-    pub notifier: Arc<Notifier>,
+    pub wakeup: Arc<OwnerWakeup>,
     pub load: Arc<PacerLoad>,
 }
 
@@ -221,6 +221,9 @@ impl Worker {
             self.channels.events.push(event).expect("the ring has a free entry");
             self.unnotified_since_ns.get_or_insert(now_ns);
         }
+        if self.channels.wakeup.is_delegated() {
+            self.notify_owner(now_ns);
+        }
         if has_input {
             self.record_activity(Activity::Receive, now_ns);
         }
@@ -253,7 +256,7 @@ impl Worker {
     /// Wakes the owner if events have been waiting since `time_ns` or earlier.
     fn notify_owner(&mut self, time_ns: u64) {
         if self.unnotified_since_ns.take_if(|since_ns| *since_ns <= time_ns).is_some() {
-            self.channels.notifier.notify();
+            self.channels.wakeup.request_wakeup();
         }
     }
 
