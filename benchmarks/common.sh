@@ -7,3 +7,7 @@ edit_rows() {
     awk -F, -v OFS=, -v CONVFMT=%.9f "NR > 1 { $2 } 1" "$1" >"$1.new"
     mv "$1.new" "$1"
 }
+
+fit_scenario() {
+    "$(dirname "$0")/fit_scenario.py" --flatwire "$flatwire" "$@"
+}

@@ -1,107 +1,166 @@
 #!/usr/bin/env python3
-"""Matches the missed and slow trips of a lab run against what the independent probes saw.
+"""Attributes each missed or slow trip of a lab run to the hosts or to the product.
 
 Usage: trace_trips.py SCENARIO OUTPUT_DIRECTORY
 
-A trip counts as disturbed if, while it was in flight, a host on one of its admitted paths stalled
-for over 3 ms, or an echo exchange between two of those hosts took over 10 ms. The share among the
-fast trips is the rate at which that happens by coincidence.
+Follows each trip along each admitted route that no crash had cut. A route's nominal latency is its
+propagation, plus half a period at each hop. Its host delay is the sum of the stalls and slow echo
+exchanges that the trip met. The limit is the bound for a missed trip, and 20 ms for a slow one.
+
+  refused   The flow was not admitted.
+  crashed   Every admitted route crosses a crashed relay.
+  schedule  The nominal latency of every route exceeds the limit.
+  host      On every route, the host delay takes all the time that is left to the limit.
+  shared    On every route, it takes at least half of that time.
+  product   Some route was less disturbed.
+
+Stalls of any core count, so the host delay is an upper estimate. The last line applies the rule for
+missed trips to the delivered ones, which shows how often it blames the hosts wrongly.
+OUTPUT_DIRECTORY/trip_trace.csv gets a row for each route of each missed or slow trip.
 """
 
-import csv
-import json
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 
-MS = 1_000_000
+from host_delays import MS, HostDelays
+from tables import Row, read_rows, write_rows
+
 SLOW_NS = 20 * MS
-MIN_STALL_NS = 3 * MS
-
-# The hosts of each stall or slow exchange, keyed by each millisecond that it covers.
-Disturbances = dict[int, list[set[str]]]
+# The nominal time between an application and its home relay.
+API_HOP_NS = MS // 2
 
 
-def read_rows(path: Path) -> Iterator[dict[str, str]]:
-    if path.exists():
-        with path.open(newline="") as file:
-            yield from csv.DictReader(file)
+@dataclass
+class Trip:
+    """One offered message. `routes` are the admitted routes that were intact."""
+
+    admission: Row
+    offered_ns: int
+    routes: list[list[str]]
+    answer: str = ""
+    latency_ns: int | None = None
 
 
-def read_relay_hosts(scenario: Path) -> dict[str, str]:
-    names = [row["name"] for row in read_rows(scenario / "relays.csv")]
-    layout_file = scenario.parent / "bundle.json"
-    if not layout_file.exists():
-        return dict.fromkeys(names, "localhost")
-    layout = json.loads(layout_file.read_text())
-    addresses = [layout["hosts"][host]["address"] for host in layout["relay_hosts"]]
-    return dict(zip(names, addresses, strict=True))
+@dataclass
+class RouteTrace:
+    """The modelled latency of one trip on one route."""
+
+    nominal_ns: int = 0
+    host_delay_ns: int = 0
+    # The largest single delay, and the relay at whose hop it occurred.
+    worst_hop: tuple[int, str] = (0, "")
 
 
-def read_trip_hosts(scenario: Path, output_directory: Path) -> dict[str, set[str]]:
-    relay_hosts = read_relay_hosts(scenario)
-    trips = {
-        row["name"]
-        for row in read_rows(scenario / "flows.csv")
-        if row["class"] == "trip"
-    }
-    hosts = {}
-    for row in read_rows(output_directory / "admissions.csv"):
-        if row["flow"] in trips:
-            relays = row["paths"].replace("|", ">").split(">")
-            hosts[row["flow"]] = {relay_hosts[relay] for relay in relays if relay}
-    return hosts
+class Tracer:
+    """Follows trips along routes."""
+
+    def __init__(self, scenario: Path, output_directory: Path) -> None:
+        self.delays = HostDelays(scenario, output_directory)
+        latencies_ns = {
+            frozenset([row["a"], row["b"]]): int(float(row["latency_ms"]) * MS)
+            for row in read_rows(scenario / "links.csv")
+        }
+        self.hops_ns = {
+            (row["a"], row["b"]): latencies_ns[frozenset([row["a"], row["b"]])] + int(row["period_us"]) * 500
+            for row in read_rows(output_directory / "schedule.csv")
+        }
+
+    def trace_route(self, offered_ns: int, route: list[str]) -> RouteTrace:
+        """Returns the delays that a trip met on `route` from `offered_ns` on."""
+        trace = RouteTrace()
+        for sender, receiver in pairwise([route[0], *route, route[-1]]):
+            time_ns = offered_ns + trace.nominal_ns + trace.host_delay_ns
+            hop_ns = self.hops_ns.get((sender, receiver), API_HOP_NS)
+            # A stall also slows the echo exchanges, so the two are not added.
+            delay_ns = max(
+                self.delays.compute_stall_delay_ns(sender, time_ns, hop_ns),
+                self.delays.compute_network_delay_ns(sender, receiver, time_ns),
+            )
+            trace.nominal_ns += hop_ns
+            trace.host_delay_ns += delay_ns
+            trace.worst_hop = max(trace.worst_hop, (delay_ns, sender))
+        return trace
 
 
-def read_disturbances(output_directory: Path) -> Disturbances:
-    disturbances = defaultdict(list)
-    for name in ["stalls.csv", "slow_exchanges.csv"]:
-        for row in read_rows(output_directory / name):
-            start_ns, end_ns = int(row["start_ns"]), int(row["end_ns"])
-            if end_ns - start_ns > MIN_STALL_NS:
-                for time_ms in range(start_ns // MS, end_ns // MS + 1):
-                    disturbances[time_ms].append(
-                        {row["host"], row.get("peer", row["host"])}
-                    )
-    return disturbances
+def read_trips(scenario: Path, output_directory: Path) -> dict[str, Trip]:
+    """Returns the offered trips by message index."""
+    names = {row["name"] for row in read_rows(scenario / "flows.csv") if row["class"] == "trip"}
+    admissions = {row["flow"]: row for row in read_rows(output_directory / "admissions.csv")}
+    trips: dict[str, Trip] = {}
+    crash_times_ns: dict[str, int] = {}
+    for row in read_rows(output_directory / "history.csv"):
+        event, index, time_ns = row["event"], row["message_index"], int(row["time_ns"])
+        if event == "fault" and row["detail"].startswith("crash_relay "):
+            crash_times_ns.setdefault(row["detail"].split()[1], time_ns)
+        elif event == "offered" and row["flow"] in names:
+            trips[index] = Trip(admissions[row["flow"]], time_ns, [])
+    # The clock error between hosts can put a delivery before its offer.
+    for row in read_rows(output_directory / "history.csv"):
+        if trip := trips.get(row["message_index"]):
+            elapsed_ns = int(row["time_ns"]) - trip.offered_ns
+            if row["event"] == "delivered":
+                trip.latency_ns = elapsed_ns
+            elif row["event"] in ("accepted", "rejected"):
+                trip.answer = f"{row['event']} after {elapsed_ns / MS:.1f} ms {row['detail']}".strip()
+    for trip in trips.values():
+        if trip.admission["outcome"] == "admitted":
+            end_ns = trip.offered_ns + int(trip.admission["bound_us"]) * 1_000
+            crashed = {relay for relay, crash_ns in crash_times_ns.items() if crash_ns < end_ns}
+            routes = (path.split(">") for path in trip.admission["paths"].split("|"))
+            trip.routes = [route for route in routes if crashed.isdisjoint(route)]
+    return trips
 
 
-def classify_latency(latency_ns: int | None) -> str:
-    if latency_ns is None:
-        return "not delivered"
-    if latency_ns > 2 * SLOW_NS:
-        return "over 40 ms"
-    return "20 to 40 ms" if latency_ns > SLOW_NS else "under 20 ms"
+def find_cause(trip: Trip, traces: list[RouteTrace], limit_ns: int) -> str:
+    """Returns why `trip` exceeded `limit_ns`, in the terms of the module's description."""
+    if not traces:
+        return "crashed" if trip.admission["outcome"] == "admitted" else "refused"
+    for cause, factor in [("schedule", 0), ("host", 1), ("shared", 2)]:
+        if all(trace.nominal_ns + factor * trace.host_delay_ns >= limit_ns for trace in traces):
+            return cause
+    return "product"
+
+
+def describe_routes(trip: Trip, traces: list[RouteTrace]) -> list[dict[str, object]]:
+    """Returns the columns of trip_trace.csv for each route of `trip`."""
+    return [
+        {
+            "flow": trip.admission["flow"],
+            "offered_ns": trip.offered_ns,
+            "bound_us": trip.admission["bound_us"],
+            "latency_ns": trip.latency_ns,
+            "nominal_ns": trace.nominal_ns,
+            "host_delay_ns": trace.host_delay_ns,
+            "worst_hop": trace.worst_hop[1] if trace.host_delay_ns else "",
+            "answer": trip.answer,
+            "route": ">".join(route),
+        }
+        for route, trace in zip(trip.routes, traces, strict=True)
+    ]
 
 
 def main(scenario: Path, output_directory: Path) -> None:
-    trip_hosts = read_trip_hosts(scenario, output_directory)
-    disturbances = read_disturbances(output_directory)
-    offers, deliveries = {}, {}
-    for row in read_rows(output_directory / "history.csv"):
-        if row["flow"] in trip_hosts and row["event"] == "offered":
-            offers[row["message_index"]] = (
-                int(row["time_ns"]),
-                trip_hosts[row["flow"]],
-            )
-        elif row["event"] == "delivered":
-            deliveries[row["message_index"]] = int(row["time_ns"])
-    totals: Counter[str] = Counter()
-    disturbed: Counter[str] = Counter()
-    for index, (offered_ns, hosts) in offers.items():
-        label = classify_latency(
-            deliveries[index] - offered_ns if index in deliveries else None
-        )
-        times_ms = range(offered_ns // MS, (offered_ns + SLOW_NS) // MS)
-        totals[label] += 1
-        disturbed[label] += any(
-            affected <= hosts
-            for time_ms in times_ms
-            for affected in disturbances.get(time_ms, [])
-        )
-    for label, count in sorted(totals.items()):
-        print(f"{label}: {count} trips, {disturbed[label]} disturbed")
+    tracer = Tracer(scenario, output_directory)
+    counts: dict[str, Counter[str]] = defaultdict(Counter)
+    rows = []
+    for index, trip in read_trips(scenario, output_directory).items():
+        traces = [tracer.trace_route(trip.offered_ns, route) for route in trip.routes]
+        group = "missed" if trip.latency_ns is None else "delivered"
+        cause = find_cause(trip, traces, int(trip.admission["bound_us"] or 0) * 1_000)
+        counts[group][cause] += 1
+        if (trip.latency_ns or 0) > SLOW_NS:
+            group, cause = "slow", find_cause(trip, traces, SLOW_NS)
+            counts[group][cause] += 1
+        if group != "delivered":
+            rows += [{"message_index": index, "group": group, "cause": cause, **columns} for columns in describe_routes(trip, traces)]
+    write_rows(output_directory / "trip_trace.csv", rows)
+    for group in ["missed", "slow"]:
+        print(f"{group}: {counts[group].total()}", dict(counts[group].most_common()))
+    delivered = counts["delivered"]
+    print(f"delivered: {delivered.total()}, of which {delivered['host']} would count as host and {delivered['shared']} as shared")
 
 
 if __name__ == "__main__":

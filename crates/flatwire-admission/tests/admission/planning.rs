@@ -110,3 +110,13 @@ fn consecutive_flows_reuse_capacity() {
     assert_eq!(count_admitted(&consecutive), 400);
     assert!(sum_cover_bps(&consecutive) * 4 < sum_cover_bps(&simultaneous));
 }
+
+#[test]
+fn no_period_is_below_min_period_us() {
+    let (network, forecast) = (create_parallel_paths(3), create_forecast(FlowClass::Trip, 20));
+    let options = PlanOptions { min_period_us: 3_500, ..PlanOptions::default() };
+    let plan = choose_schedules(&network, &forecast, &options).unwrap();
+    assert_eq!(count_admitted(&plan), 20);
+    let mut schedules = plan.network.links.iter().flat_map(|link| link.schedules);
+    assert!(schedules.all(|schedule| schedule.period_us >= 3_500));
+}

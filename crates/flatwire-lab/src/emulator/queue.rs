@@ -17,6 +17,8 @@ const MAX_BACKLOG_NS: u64 = 100 * NS_PER_MS;
 /// The limits of one UDP GSO call.
 const MAX_BATCH_PACKET_COUNT: usize = 64;
 const MAX_BATCH_BYTES: usize = 65_000;
+/// Bounds the memory that a direction keeps after it has released a backlog.
+const MAX_SPARE_BUFFER_COUNT: usize = 16;
 
 /// The current properties of a direction.
 #[derive(Clone, Copy, Debug)]
@@ -94,7 +96,9 @@ impl DelayQueue {
     pub fn release_batches(&mut self, now_ns: u64, mut send_batch: impl FnMut(&Batch)) {
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.release_ns <= now_ns) {
             send_batch(&batch);
-            self.spare_buffers.push(batch.data);
+            if self.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT {
+                self.spare_buffers.push(batch.data);
+            }
         }
     }
 
