@@ -133,7 +133,10 @@ impl Report {
         let leaks = match (&self.leak_test, self.run.is_spinning) {
             (Some(report), true) => report.format_summary(),
             (None, true) => "not tested here; run `flatwire bench leak`".to_owned(),
-            (_, false) => "no claim: the pacers did not spin in this run".to_owned(),
+            (Some(report), false) => {
+                format!("no claim, since not all pacers were spinning; {}", report.format_summary())
+            }
+            (None, false) => "no claim: the pacers did not spin in this run".to_owned(),
         };
         vec![
             ("Captures", content),

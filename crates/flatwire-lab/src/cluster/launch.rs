@@ -7,8 +7,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::{Context, ensure};
-use flatwire_config::{Deployment, write_deployment};
-use flatwire_model::{Network, NodeId, PlannerId};
+use flatwire_config::{Deployment, WaitStrategy, write_deployment};
+use flatwire_model::{NodeId, PlannerId};
 use flatwire_scenario::Scenario;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::net::UnixListener;
@@ -54,13 +54,7 @@ impl Cluster {
         }
         let core_plan = CorePlan::new(&scenario.network, &wiring, &options)?;
         let mut cluster = Self {
-            deployment: deploy_network(
-                &scenario.network,
-                &work_directory,
-                &options,
-                &wiring,
-                &core_plan,
-            )?,
+            deployment: deploy_network(&scenario, &work_directory, &options, &wiring, &core_plan)?,
             processes: BTreeMap::new(),
             _planner_proxies: JoinSet::new(),
             emulator: Emulator::start(&scenario, &wiring, &core_plan)?,
@@ -188,12 +182,17 @@ impl Cluster {
 }
 
 fn deploy_network(
-    network: &Network,
+    scenario: &Scenario,
     directory: &Path,
     options: &ClusterOptions,
     wiring: &Wiring,
     core_plan: &CorePlan,
 ) -> anyhow::Result<Deployment> {
+    let network = &scenario.network;
+    let is_leak_tested = |relay| {
+        !scenario.manifest.leak_blocks.is_empty()
+            && options.captured_directions.iter().any(|&link| network.get_sender(link) == relay)
+    };
     let deployment = write_deployment(
         &wiring.apply_to_network(network),
         directory,
@@ -201,6 +200,10 @@ fn deploy_network(
             let position = wiring.local_relays.iter().position(|&local| local == relay);
             config.pacer =
                 core_plan.create_pacer_config(position.unwrap_or(0), options.wait_strategy);
+            if is_leak_tested(relay) && config.pacer.wait_strategy == WaitStrategy::InsecureCoalesce
+            {
+                config.pacer.wait_strategy = options.wait_strategy.unwrap_or(WaitStrategy::Sleep);
+            }
             config.link_overrides = wiring.create_link_overrides(network, relay);
             (options.edit_relay)(relay, config);
         },

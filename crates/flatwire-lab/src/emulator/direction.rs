@@ -1,12 +1,13 @@
 //! The sockets around one direction's [`DelayQueue`].
 
 use std::io::IoSlice;
-use std::net::{SocketAddrV4, UdpSocket};
+use std::net::UdpSocket;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use flatwire_model::NS_PER_MS;
-use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrIn, sendmsg};
+use nix::errno::Errno;
+use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
 use serde::{Deserialize, Serialize};
 
 use super::queue::{Batch, DelayQueue, TICK_NS};
@@ -47,7 +48,6 @@ impl std::iter::Sum for EmulatorStatistics {
 pub(super) struct Direction {
     pub input: Arc<UdpSocket>,
     pub output: Arc<UdpSocket>,
-    pub destination: SocketAddrV4,
     pub queue: DelayQueue,
     pub tap: Option<DatagramTap>,
     pub statistics: EmulatorStatistics,
@@ -88,8 +88,7 @@ impl Direction {
             statistics.forwarded_count += packet_count;
             statistics.late_count += if lateness_ns > NS_PER_MS { packet_count } else { 0 };
             statistics.max_lateness_ns = statistics.max_lateness_ns.max(lateness_ns);
-            statistics.error_count +=
-                u64::from(send_batch(&self.output, self.destination, batch).is_err());
+            statistics.error_count += u64::from(send_batch(&self.output, batch).is_err());
         });
     }
 
@@ -118,15 +117,15 @@ impl Direction {
     }
 }
 
-fn send_batch(socket: &UdpSocket, destination: SocketAddrV4, batch: &Batch) -> nix::Result<usize> {
+fn send_batch(socket: &UdpSocket, batch: &Batch) -> nix::Result<usize> {
     let segment_bytes = batch.segment_bytes as u16;
     let segmentation = (batch.data.len() > batch.segment_bytes)
         .then_some(ControlMessage::UdpGsoSegments(&segment_bytes));
-    sendmsg(
-        socket.as_raw_fd(),
-        &[IoSlice::new(&batch.data)],
-        segmentation.as_slice(),
-        MsgFlags::MSG_DONTWAIT,
-        Some(&SockaddrIn::from(destination)),
-    )
+    let (data, flags) = ([IoSlice::new(&batch.data)], MsgFlags::MSG_DONTWAIT);
+    let send = || sendmsg::<()>(socket.as_raw_fd(), &data, segmentation.as_slice(), flags, None);
+    match send() {
+        // The call only reported that an earlier packet found the relay down.
+        Err(Errno::ECONNREFUSED) => send(),
+        result => result,
+    }
 }

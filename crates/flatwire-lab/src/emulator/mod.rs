@@ -129,9 +129,16 @@ pub(crate) fn choose_thread_count(network: &Network, wiring: &Wiring, core_count
         .min(loads.len())
 }
 
-fn bind_socket(address: SocketAddrV4) -> anyhow::Result<Arc<UdpSocket>> {
+/// A connected socket caches its route, which saves two table look-ups for each packet.
+fn connect_socket(
+    address: SocketAddrV4,
+    relay_address: SocketAddrV4,
+) -> anyhow::Result<Arc<UdpSocket>> {
     let socket = UdpSocket::bind(address)
         .with_context(|| format!("cannot bind the link emulator to {address}"))?;
+    socket
+        .connect(relay_address)
+        .with_context(|| format!("cannot connect the link emulator to {relay_address}"))?;
     configure_receiver(&socket)?;
     setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
     Ok(Arc::new(socket))
@@ -146,7 +153,10 @@ fn create_directions(
         let Some(addresses) = ends.get_local_emulator_addresses() else {
             continue;
         };
-        let sockets = [bind_socket(addresses[0])?, bind_socket(addresses[1])?];
+        let sockets = [
+            connect_socket(addresses[0], ends.relay_addresses[0])?,
+            connect_socket(addresses[1], ends.relay_addresses[1])?,
+        ];
         let conditions = Conditions {
             latency_ns: link.latency_ns.saturating_sub(ends.network_latency_ns),
             capacity_bps: link.capacity_bps,
@@ -158,7 +168,6 @@ fn create_directions(
             let direction = Direction {
                 input: sockets[id.to_side()].clone(),
                 output: sockets[receiver_side].clone(),
-                destination: ends.relay_addresses[receiver_side],
                 queue: DelayQueue::new(conditions, rand::random()),
                 tap: None,
                 statistics: EmulatorStatistics::default(),
