@@ -22,6 +22,8 @@ from tables import Row, read_rows, write_rows
 DEADLINE_STEP_MS = 10
 # A deadline at the least feasible value leaves no time for queueing behind other flows.
 DEADLINE_MARGIN = 1.15
+# The running planner gets the requests in a slightly different order, so the plan keeps a reserve.
+RESERVE_MS = 2
 MAX_ROUND_COUNT = 12
 
 
@@ -37,7 +39,8 @@ def fit_deadlines(flows: list[Row], sample_interval: int, plan_command: list[str
     trips = {flow["name"]: flow for flow in flows if flow["class"] == "trip"}
     others = [flow for flow in flows if flow["class"] != "trip"]
     for _ in range(MAX_ROUND_COUNT):
-        write_rows(directory / "flows.csv", [*trips.values(), *others[::sample_interval]])
+        planned_trips = [trip | {"deadline_ms": float(trip["deadline_ms"]) - RESERVE_MS} for trip in trips.values()]
+        write_rows(directory / "flows.csv", [*planned_trips, *others[::sample_interval]])
         subprocess.run(plan_command, check=True, stdout=subprocess.DEVNULL)
         admissions = read_rows(directory / "admissions.csv")
         refusals = [row for row in admissions if row["flow"] in trips and row["outcome"] == "refused"]
