@@ -34,21 +34,34 @@ def raise_deadline(trip: Row, reason: str) -> None:
     trip["deadline_ms"] = str((least_ms // DEADLINE_STEP_MS + 1) * DEADLINE_STEP_MS)
 
 
-def fit_deadlines(flows: list[Row], sample_interval: int, plan_command: list[str], directory: Path) -> None:
+def fit_deadlines(
+    flows: list[Row], sample_interval: int, plan_command: list[str], directory: Path
+) -> None:
     """Raises deadlines in `flows` until `plan_command` admits every trip in `directory`."""
     trips = {flow["name"]: flow for flow in flows if flow["class"] == "trip"}
     others = [flow for flow in flows if flow["class"] != "trip"]
     for _ in range(MAX_ROUND_COUNT):
-        planned_trips = [trip | {"deadline_ms": float(trip["deadline_ms"]) - RESERVE_MS} for trip in trips.values()]
-        write_rows(directory / "flows.csv", [*planned_trips, *others[::sample_interval]])
+        planned_trips = [
+            trip | {"deadline_ms": float(trip["deadline_ms"]) - RESERVE_MS}
+            for trip in trips.values()
+        ]
+        write_rows(
+            directory / "flows.csv", [*planned_trips, *others[::sample_interval]]
+        )
         subprocess.run(plan_command, check=True, stdout=subprocess.DEVNULL)
         admissions = read_rows(directory / "admissions.csv")
-        refusals = [row for row in admissions if row["flow"] in trips and row["outcome"] == "refused"]
+        refusals = [
+            row
+            for row in admissions
+            if row["flow"] in trips and row["outcome"] == "refused"
+        ]
         if not refusals:
             return
         for refusal in refusals:
             raise_deadline(trips[refusal["flow"]], refusal["reason"])
-        median_ms = statistics.median_low(float(trip["deadline_ms"]) for trip in trips.values())
+        median_ms = statistics.median_low(
+            float(trip["deadline_ms"]) for trip in trips.values()
+        )
         for flow in others:
             flow["deadline_ms"] = str(max(float(flow["deadline_ms"]), median_ms))
     sys.exit(f"trips are still refused after {MAX_ROUND_COUNT} plans")
@@ -58,19 +71,36 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--flatwire", default="flatwire", help="the executable")
-    parser.add_argument("--sample-interval", type=int, default=25, metavar="N", help="plan for one in N other flows")
-    parser.add_argument("--links", type=Path, help="plan with this links.csv, such as a bundle's")
+    parser.add_argument(
+        "--sample-interval",
+        type=int,
+        default=25,
+        metavar="N",
+        help="plan for one in N other flows",
+    )
+    parser.add_argument(
+        "--links", type=Path, help="plan with this links.csv, such as a bundle's"
+    )
     arguments, plan_options = parser.parse_known_args()
     flows = list(read_rows(arguments.scenario / "flows.csv"))
     with tempfile.TemporaryDirectory() as directory:
         shutil.copytree(arguments.scenario, directory, dirs_exist_ok=True)
         if arguments.links:
             shutil.copy(arguments.links, Path(directory, "links.csv"))
-        command = [arguments.flatwire, "plan", directory, "--output-directory", directory, *plan_options]
+        command = [
+            arguments.flatwire,
+            "plan",
+            directory,
+            "--output-directory",
+            directory,
+            *plan_options,
+        ]
         fit_deadlines(flows, arguments.sample_interval, command, Path(directory))
         shutil.copy(Path(directory, "schedule.csv"), arguments.scenario)
     write_rows(arguments.scenario / "flows.csv", flows)
-    counts = Counter(float(flow["deadline_ms"]) for flow in flows if flow["class"] == "trip")
+    counts = Counter(
+        float(flow["deadline_ms"]) for flow in flows if flow["class"] == "trip"
+    )
     print("Trip flows by deadline in ms:", dict(sorted(counts.items())))
 
 

@@ -36,7 +36,9 @@ class HostDelays:
         self.exchanges: dict[frozenset[str], list[Interval]] = defaultdict(list)
         if (output_directory / "slow_exchanges.csv").exists():
             layout = json.loads((scenario.parent / "bundle.json").read_text())
-            addresses = [layout["hosts"][host]["address"] for host in layout["relay_hosts"]]
+            addresses = [
+                layout["hosts"][host]["address"] for host in layout["relay_hosts"]
+            ]
             self.relay_hosts = dict(zip(names, addresses, strict=True))
             self.declared_round_trip_ns = 2 * layout["network_latency_ns"]
             for row in read_rows(output_directory / "slow_exchanges.csv"):
@@ -49,17 +51,24 @@ class HostDelays:
             stalls[row["host"]].append((int(row["start_ns"]), int(row["end_ns"])))
         self.stalls = {host: merge_intervals(rows) for host, rows in stalls.items()}
 
-    def compute_stall_delay_ns(self, relay: str, start_ns: int, duration_ns: int) -> int:
+    def compute_stall_delay_ns(
+        self, relay: str, start_ns: int, duration_ns: int
+    ) -> int:
         """Returns by how much stalls of any core of the host of `relay` delay a step that is due
         `duration_ns` after `start_ns`."""
         stalls = self.stalls.get(self.relay_hosts[relay], [])
         first_index = bisect_right(stalls, start_ns, key=lambda stall: stall[1])
         end_index = bisect_right(stalls, (start_ns + duration_ns, 0))
-        return sum(end_ns - max(start_ns, stall_ns) for stall_ns, end_ns in stalls[first_index:end_index])
+        return sum(
+            end_ns - max(start_ns, stall_ns)
+            for stall_ns, end_ns in stalls[first_index:end_index]
+        )
 
     def compute_network_delay_ns(self, sender: str, receiver: str, time_ns: int) -> int:
         """Returns the largest excess round trip between the hosts of two relays around `time_ns`."""
-        exchanges = self.exchanges[frozenset(self.relay_hosts[relay] for relay in (sender, receiver))]
+        exchanges = self.exchanges[
+            frozenset(self.relay_hosts[relay] for relay in (sender, receiver))
+        ]
         first_index = bisect_left(exchanges, (time_ns - MAX_ROUND_TRIP_NS, 0))
         end_index = bisect_left(exchanges, (time_ns + ECHO_MARGIN_NS, 0))
         excesses_ns = (

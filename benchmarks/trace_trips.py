@@ -64,7 +64,8 @@ class Tracer:
             for row in read_rows(scenario / "links.csv")
         }
         self.hops_ns = {
-            (row["a"], row["b"]): latencies_ns[frozenset([row["a"], row["b"]])] + int(row["period_us"]) * 500
+            (row["a"], row["b"]): latencies_ns[frozenset([row["a"], row["b"]])]
+            + int(row["period_us"]) * 500
             for row in read_rows(output_directory / "schedule.csv")
         }
 
@@ -87,8 +88,14 @@ class Tracer:
 
 def read_trips(scenario: Path, output_directory: Path) -> dict[str, Trip]:
     """Returns the offered trips by message index."""
-    names = {row["name"] for row in read_rows(scenario / "flows.csv") if row["class"] == "trip"}
-    admissions = {row["flow"]: row for row in read_rows(output_directory / "admissions.csv")}
+    names = {
+        row["name"]
+        for row in read_rows(scenario / "flows.csv")
+        if row["class"] == "trip"
+    }
+    admissions = {
+        row["flow"]: row for row in read_rows(output_directory / "admissions.csv")
+    }
     trips: dict[str, Trip] = {}
     crash_times_ns: dict[str, int] = {}
     for row in read_rows(output_directory / "history.csv"):
@@ -108,7 +115,9 @@ def read_trips(scenario: Path, output_directory: Path) -> dict[str, Trip]:
     for trip in trips.values():
         if trip.admission["outcome"] == "admitted":
             end_ns = trip.offered_ns + int(trip.admission["bound_us"]) * 1_000
-            crashed = {relay for relay, crash_ns in crash_times_ns.items() if crash_ns < end_ns}
+            crashed = {
+                relay for relay, crash_ns in crash_times_ns.items() if crash_ns < end_ns
+            }
             routes = (path.split(">") for path in trip.admission["paths"].split("|"))
             trip.routes = [route for route in routes if crashed.isdisjoint(route)]
     return trips
@@ -119,7 +128,10 @@ def find_cause(trip: Trip, traces: list[RouteTrace], limit_ns: int) -> str:
     if not traces:
         return "crashed" if trip.admission["outcome"] == "admitted" else "refused"
     for cause, factor in [("schedule", 0), ("host", 1), ("shared", 2)]:
-        if all(trace.nominal_ns + factor * trace.host_delay_ns >= limit_ns for trace in traces):
+        if all(
+            trace.nominal_ns + factor * trace.host_delay_ns >= limit_ns
+            for trace in traces
+        ):
             return cause
     return "product"
 
@@ -155,12 +167,17 @@ def main(scenario: Path, output_directory: Path) -> None:
             group, cause = "slow", find_cause(trip, traces, SLOW_NS)
             counts[group][cause] += 1
         if group != "delivered":
-            rows += [{"message_index": index, "group": group, "cause": cause, **columns} for columns in describe_routes(trip, traces)]
+            rows += [
+                {"message_index": index, "group": group, "cause": cause, **columns}
+                for columns in describe_routes(trip, traces)
+            ]
     write_rows(output_directory / "trip_trace.csv", rows)
     for group in ["missed", "slow"]:
         print(f"{group}: {counts[group].total()}", dict(counts[group].most_common()))
     delivered = counts["delivered"]
-    print(f"delivered: {delivered.total()}, of which {delivered['host']} would count as host and {delivered['shared']} as shared")
+    print(
+        f"delivered: {delivered.total()}, of which {delivered['host']} would count as host and {delivered['shared']} as shared"
+    )
 
 
 if __name__ == "__main__":

@@ -25,7 +25,9 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time from the last initial flow's answer to the scenario's time 0.
 const START_DELAY_NS: u64 = 300 * NS_PER_MS;
-/// Captures and the timer probe start this long before time 0.
+/// The timer probe starts before the captures, so that it sees a stall that delays their first cells.
+const PROBE_LEAD_NS: u64 = START_DELAY_NS;
+/// Captures start this long before time 0.
 const CAPTURE_LEAD_NS: u64 = 200 * NS_PER_MS;
 /// Receivers stay attached this long after the last outcome, so that a late duplicate is seen.
 const LINGER_NS: u64 = 100 * NS_PER_MS;
@@ -81,11 +83,12 @@ impl<'a> Session<'a> {
         let cluster = self.cluster;
         let end_ns = start_ns + cluster.get_scenario().manifest.duration_ns();
         self.load.start_replay(start_ns);
-        self.wait_until(start_ns, start_ns - CAPTURE_LEAD_NS).await;
+        self.wait_until(start_ns, start_ns - PROBE_LEAD_NS).await;
         // Concurrent clusters would each put a real-time probe thread on every core.
         let cores = &cluster.get_core_plan().all_cores;
         let probe_count = if cluster.get_options().allows_realtime { cores.len() } else { 1 };
         let probe = TimerProbe::start(&cores[..probe_count])?;
+        self.wait_until(start_ns, start_ns - CAPTURE_LEAD_NS).await;
         let captures = cluster.start_captures(capture_directory)?;
         cluster.take_emulator_statistics();
         let (initial_usage, usage_start_ns) = (cluster.read_usage(), read_clock_ns());

@@ -58,6 +58,7 @@ fn check_run(network: &str) {
             "{name}: {capture}"
         );
     }
+    assert_eq!(report["leak_test"]["untested_links"].as_array().unwrap().len(), 14);
     assert_eq!(report["run"]["processes"].as_array().unwrap().len(), 9);
     assert!(report["run"]["timer_probe"]["tick_count"].as_u64().unwrap() > 0);
     for name in ["schedule.csv", "admissions.csv", "history.csv", "windows.csv", "report.html"] {

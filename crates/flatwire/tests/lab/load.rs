@@ -11,8 +11,12 @@ const SETUP_INTERVAL_MS: usize = 50;
 /// Creates a ladder of 6 relays with permanent flows of each kind, and a setup every 50 ms.
 pub fn create_loaded_scenario() -> Scenario {
     let mut scenario = create_ladder_scenario(2);
-    scenario.manifest =
-        Manifest { duration_s: 3.0, storm_start_s: 1.0, storm_end_s: 2.0, ..Manifest::default() };
+    scenario.manifest = Manifest {
+        duration_s: 3.0,
+        storm_start_s: 1.0,
+        storm_end_s: 2.0,
+        leak_blocks: vec![false],
+    };
     add_flow(&mut scenario, "dual-homed", &["sender", "receiver"], Protection::Full, 0);
     add_flow(&mut scenario, "single-homed", &["at-a0", "at-b2"], Protection::Full, 0);
     add_flow(&mut scenario, "unprotected", &["at-a2", "at-a0"], Protection::None, 0);

@@ -1,5 +1,6 @@
 //! `lab bundle`, `lab host` and `lab merge`, with loopback addresses as the hosts.
 
+use std::path::Path;
 use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
@@ -57,8 +58,21 @@ fn merged_history_is_safe_and_shows_the_restart_of_a_host() {
     let output = create_lab_command("merge", &bundle, &merged).arg(results).output().unwrap();
     let report = read_safe_report(&output, &merged);
     assert_eq!(report["run"]["processes"].as_array().unwrap().len(), 9);
+    check_open_times(&merged, start_time);
     let history = std::fs::read_to_string(merged.join("history.csv")).unwrap();
     for detail in ["crash_relay a1", "restart_planner s1", "crash_relay b2"] {
         assert_eq!(history.matches(detail).count(), 1, "{detail}");
+    }
+}
+
+/// Asserts that none of the 4 initial flows was requested before its share of the default lead time.
+fn check_open_times(output_directory: &Path, start_time: u64) {
+    const LEAD_MS: u64 = 10_000;
+    const STEP_MS: usize = 1_800;
+    let admissions = std::fs::read_to_string(output_directory.join("admissions.csv")).unwrap();
+    let earliest_times_ms = (start_time * 1_000 - LEAD_MS..).step_by(STEP_MS);
+    for (row, earliest_ms) in admissions.lines().skip(1).take(4).zip(earliest_times_ms) {
+        let requested_ns: u64 = row.rsplit(',').nth(1).unwrap().parse().unwrap();
+        assert!(requested_ns / 1_000_000 >= earliest_ms, "{row}");
     }
 }
