@@ -41,12 +41,15 @@ pub struct Arguments {
     /// The relays whose links are captured
     #[arg(long, value_delimiter = ',', default_value = "ingress,control-center,transit")]
     watch: Vec<experiment::Role>,
-    /// Flow requests a second in a storm block; use about 800 on a host with 8 cores
+    /// Flow requests a second in a storm block
     #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(10..=5_000))]
     setups_per_second: u32,
     /// Confine all threads of each relay to the core of its pacer
     #[arg(long)]
     one_core: bool,
+    /// Let the lab's idle cores halt, as those of other software on a relay's host do
+    #[arg(long)]
+    halt_idle_cores: bool,
     /// Bytes stored of each captured frame
     #[arg(long, default_value_t = 128, value_parser = clap::value_parser!(u16).range(64..))]
     snapshot_bytes: u16,
@@ -154,6 +157,8 @@ fn describe_conditions(
         "cell_count": sum_captures(|capture| capture.total.cell_count),
         "calm_late_cell_count": sum_captures(|capture| capture.calm.off_schedule_count),
         "storm_late_cell_count": sum_captures(|capture| capture.storm.off_schedule_count),
+        "max_schedule_error_ns": audit.captures.values().map(|capture| capture.total.schedule_error.max_ns).max(),
+        "probe_max_lateness_ns": probe.max_lateness_ns,
         "probe_tick_count": probe.tick_count,
         "probe_late_tick_count": probe.late_tick_count,
     })

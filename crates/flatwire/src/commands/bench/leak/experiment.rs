@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use anyhow::Context;
 use clap::ValueEnum;
 use flatwire_audit::capture::Window;
 use flatwire_config::WaitStrategy;
@@ -19,7 +20,6 @@ const RELAY_COUNT: usize = 10;
 const MIN_LAB_CORE_COUNT: usize = 6;
 const MAX_LAB_CORE_COUNT: usize = 16;
 const MEMORY_DIRECTORY: &str = "/dev/shm";
-const MIN_LEDGER_SPACE_BYTES: u64 = 2 << 30;
 const OUTAGE_NS: u64 = 400 * NS_PER_MS;
 
 /// A relay whose links can be watched. The discriminant is its identifier.
@@ -93,7 +93,7 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
     options.captured_directions.dedup();
     options.capture_snapshot_bytes = arguments.snapshot_bytes;
     isolate_watched_relays(&mut options, arguments)?;
-    store_ledgers_in_memory(&mut options);
+    move_unwatched_ledgers(&mut options, network, &arguments.watch)?;
     Ok(Experiment { scenario, blocks, options })
 }
 
@@ -117,7 +117,7 @@ fn isolate_watched_relays(
     // A hypervisor throttles a virtual machine whose cores are all busy.
     lab_cores.truncate((lab_cores.len() - 1).clamp(MIN_LAB_CORE_COUNT, MAX_LAB_CORE_COUNT));
     set_affinity(&lab_cores)?;
-    options.keeps_all_cores_awake = options.has_exclusive_cores;
+    options.keeps_all_cores_awake = options.has_exclusive_cores && !arguments.halt_idle_cores;
     let wait_strategy = options.wait_strategy.take().unwrap_or(WaitStrategy::Auto);
     options.edit_relay = Arc::new(move |relay, config| {
         let mut assignments = roles.iter().zip(isolated_cores.chunks(cores_per_relay));
@@ -130,17 +130,25 @@ fn isolate_watched_relays(
     Ok(())
 }
 
-/// Moves the ledgers to a memory file system, if it has space. Real planners share a disk neither
-/// with each other nor with the watched relay, and one disk does not carry the storm.
-fn store_ledgers_in_memory(options: &mut ClusterOptions) {
-    let has_space = nix::sys::statvfs::statvfs(MEMORY_DIRECTORY).is_ok_and(|statistics| {
-        statistics.blocks_available() * statistics.fragment_size() >= MIN_LEDGER_SPACE_BYTES
-    });
-    if has_space && let Ok(directory) = tempfile::tempdir_in(MEMORY_DIRECTORY) {
-        options.edit_planner = Arc::new(move |_, config| {
+/// Moves the ledgers of other hosts' planners to a memory file system, because one disk does not
+/// carry all three in a storm. A watched relay's own planner stays on that relay's disk.
+fn move_unwatched_ledgers(
+    options: &mut ClusterOptions,
+    network: &Network,
+    roles: &[Role],
+) -> anyhow::Result<()> {
+    let directory = tempfile::tempdir_in(MEMORY_DIRECTORY)
+        .with_context(|| format!("cannot create a directory for ledgers in {MEMORY_DIRECTORY}"))?;
+    let planners = network.planners.iter();
+    let is_watched = Vec::from_iter(
+        planners.map(|planner| roles.iter().any(|role| role.to_relay() == planner.relay)),
+    );
+    options.edit_planner = Arc::new(move |planner, config| {
+        if !is_watched[planner.to_index()] {
             config.node.state_directory = directory.path().join(&config.node.name);
-        });
-    }
+        }
+    });
+    Ok(())
 }
 
 /// Adds a link to the far site's other relay beside each leased link, so that flows can be rerouted.
