@@ -89,6 +89,7 @@ async fn forward_events(
         match events.receive_batch().await {
             Ok(batch) => shared.update_state(|state, now_ns| {
                 if state.homes[home_index].connection.is_some() {
+                    state.core.prefetch_events(&batch);
                     batch
                         .into_iter()
                         .for_each(|event| state.core.handle_relay_event(now_ns, home_index, event));

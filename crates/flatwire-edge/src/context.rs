@@ -12,6 +12,9 @@ use crate::{ConnectionId, EdgeCounters, EdgeOutput};
 /// How long past the bound a message, or a removed flow, is remembered for its outcome.
 pub(crate) const RETENTION_NS: u64 = NS_PER_S;
 
+/// Most flows or timers of one kind that one call processes, so that a trip never waits for more.
+pub(crate) const MAX_STEP_ITEM_COUNT: usize = 64;
+
 /// An attached connection.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Client {

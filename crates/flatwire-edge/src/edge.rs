@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::Instruction;
-use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, PROTOCOL_VERSION, RelayEvent};
-use flatwire_model::{AdminState, EndpointId, NS_PER_MS, Network, RelayId};
+use flatwire_flow::api::{
+    ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, Message, PROTOCOL_VERSION, RelayEvent,
+};
+use flatwire_model::{AdminState, EndpointId, NS_PER_US, Network, RelayId};
 
 use crate::context::{Client, Context};
 use crate::egress::Egress;
@@ -16,10 +18,10 @@ use crate::receipt::decode_batch;
 use crate::{ConnectionId, EdgeOutput, EdgeStatus};
 
 /// The capacity to which the output queue shrinks after a burst.
-const IDLE_OUTPUT_CAPACITY: usize = 64;
+const IDLE_OUTPUT_CAPACITY: usize = 512;
 
-/// The interval at which keys are requested again while one is missing.
-const KEY_RETRY_INTERVAL_NS: u64 = 250 * NS_PER_MS;
+/// The delay until the timeout that continues work which did not fit in one step.
+const STEP_INTERVAL_NS: u64 = NS_PER_US;
 
 /// The ingress and egress of one relay. After a batch of inputs, drain `poll_output`.
 pub struct Edge {
@@ -28,7 +30,8 @@ pub struct Edge {
     operations: Operations,
     ingress: Ingress,
     egress: Egress,
-    key_retry_ns: Option<u64>,
+    /// The earliest time of the next timeout.
+    next_step_ns: u64,
 }
 
 impl Edge {
@@ -52,7 +55,7 @@ impl Edge {
             operations: Operations::default(),
             ingress: Ingress::default(),
             egress: Egress::default(),
-            key_retry_ns: None,
+            next_step_ns: now_ns,
         }
     }
 
@@ -88,13 +91,47 @@ impl Edge {
         self.egress.handle_record(&mut self.context, now_ns, origin_ns, body);
     }
 
+    /// Returns whether the record with this `body` may belong to a trip flow. It is not authenticated.
+    pub fn is_trip_record(&self, body: &[u8]) -> bool {
+        self.egress.is_trip_record(body)
+    }
+
+    /// Returns whether a driver should pass `request` on at once. It may queue the other requests,
+    /// in their order; no urgent request depends on one of them.
+    pub fn is_urgent_request(&self, request: &ClientRequest) -> bool {
+        use ClientRequest::*;
+        match *request {
+            Attach { .. } | Ping { .. } | Subscribe { .. } => true,
+            Operation { .. } | Acknowledge(_) => false,
+            // A flow that is not installed yet may turn out to be a trip flow.
+            Claim { flow, .. } | Release { flow } | Send(Message { flow, .. }) => {
+                self.ingress.is_trip_or_unknown(flow)
+            }
+        }
+    }
+
+    /// Makes the following calls of `handle_record` for `bodies` faster. It changes no state.
+    pub fn prefetch_records<'a>(&self, bodies: impl Iterator<Item = &'a [u8]>) {
+        self.egress.prefetch_flows(bodies);
+    }
+
+    /// Makes the following calls of `handle_request` for `requests` faster. It changes no state.
+    pub fn prefetch_requests(&self, connection: ConnectionId, requests: &[ClientRequest]) {
+        let Some(&source) = self.connections.get(&connection) else { return };
+        let flows = requests.iter().filter_map(|request| match request {
+            ClientRequest::Send(message) => Some(message.flow),
+            _ => None,
+        });
+        self.ingress.prefetch_flows(source, flows);
+    }
+
     /// Applies an output of the control layer.
     pub fn handle_control(&mut self, now_ns: u64, input: EdgeInput) {
         let Self { context, ingress, egress, .. } = self;
         match input {
             EdgeInput::Instruction(Instruction::Install { grant, is_ingress_enabled }) => {
                 if context.request_keys(&grant) {
-                    self.key_retry_ns.get_or_insert(now_ns + KEY_RETRY_INTERVAL_NS);
+                    ingress.schedule_key_retry(now_ns);
                 }
                 egress.install_flow(context, &grant);
                 ingress.install_flow(context, now_ns, grant, is_ingress_enabled);
@@ -108,7 +145,7 @@ impl Edge {
             }
             EdgeInput::Registered { .. } => {
                 context.is_registered = true;
-                ingress.report_all_statuses(context, now_ns);
+                ingress.handle_registration(context, now_ns);
             }
             EdgeInput::OperationResult { token, result } => {
                 self.operations.handle_result(context, ingress, token, result)
@@ -136,7 +173,7 @@ impl Edge {
     /// are out of service.
     pub fn handle_starting_relays(&mut self, now_ns: u64, relays: Arc<[RelayId]>) {
         self.context.set_starting_relays(relays);
-        self.key_retry_ns.get_or_insert(now_ns + KEY_RETRY_INTERVAL_NS);
+        self.ingress.schedule_key_retry(now_ns);
         self.ingress.report_all_statuses(&mut self.context, now_ns);
     }
 
@@ -145,6 +182,7 @@ impl Edge {
         self.context.network = network;
         self.context.is_planner_reachable = None;
         self.ingress.rebuild_routes(&self.context);
+        self.ingress.report_all_statuses(&mut self.context, now_ns);
         for (connection, endpoint) in self.connections.clone() {
             if let Err(reason) = self.check_home(endpoint) {
                 self.detach_connection(now_ns, connection, reason);
@@ -160,33 +198,28 @@ impl Edge {
             counters: self.context.counters,
             ..EdgeStatus::default()
         };
-        self.ingress.count_flows(&self.context, &mut status);
+        self.ingress.count_flows(&mut status);
         status
     }
 
-    /// Runs the timers that are due.
+    /// Runs a bounded number of the timers that are due. `poll_timeout` then reports the others.
     pub fn handle_timeout(&mut self, now_ns: u64) {
-        if self.key_retry_ns.is_some_and(|retry_ns| retry_ns <= now_ns) {
-            self.key_retry_ns = self
-                .ingress
-                .request_keys(&mut self.context)
-                .then_some(now_ns + KEY_RETRY_INTERVAL_NS);
-        }
+        self.next_step_ns = now_ns + STEP_INTERVAL_NS;
         self.ingress.handle_timeout(&mut self.context, now_ns);
         self.egress.handle_timeout(&mut self.context, now_ns);
     }
 
     /// Returns the time of the next call to `handle_timeout`.
     pub fn poll_timeout(&self) -> Option<u64> {
-        [self.ingress.poll_timeout(), self.egress.poll_timeout(), self.key_retry_ns]
-            .into_iter()
-            .flatten()
-            .min()
+        let timeouts = self.ingress.poll_timeout().into_iter().chain(self.egress.poll_timeout());
+        Some(timeouts.min()?.max(self.next_step_ns))
     }
 
     /// Returns the next output. An event may name a connection that has since ended.
     pub fn poll_output(&mut self) -> Option<EdgeOutput> {
         if self.context.outputs.is_empty() {
+            // This rewinds the ring buffer, so that the next outputs reuse cached memory.
+            self.context.outputs.clear();
             self.context.outputs.shrink_to(IDLE_OUTPUT_CAPACITY);
         }
         self.context.outputs.pop_front()

@@ -19,6 +19,13 @@ pub(crate) const MAX_PREDECESSOR_DISTANCE: u8 = 31;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct FlowHint(u32);
 
+impl FlowHint {
+    /// Reads the hint from the header of a record's `body`.
+    pub fn read(body: &[u8]) -> Option<Self> {
+        Some(FlowId(u64::from_be_bytes(*body.first_chunk()?) >> 24).into())
+    }
+}
+
 impl From<FlowId> for FlowHint {
     fn from(flow: FlowId) -> Self {
         Self(flow.0 as u32 & 0xf_ffff)
@@ -92,6 +99,7 @@ mod tests {
         #[test]
         fn every_header_has_one_encoding(bytes: [u8; HEADER_BYTES]) {
             prop_assert_eq!(Header::decode(&bytes).encode(), bytes);
+            prop_assert_eq!(FlowHint::read(&bytes), Some(Header::decode(&bytes).flow_hint));
         }
     }
 }

@@ -14,7 +14,7 @@ pub fn fuzz_messages(data: &[u8]) {
         let header = Header::decode(bytes);
         assert_eq!(header.encode(), *bytes);
         let payload = vec![0; header.nonce as usize % flatwire_model::MAX_RECORD_BODY_BYTES];
-        content.add_fragment(max_message_bytes, header.fragment, &payload);
+        content.add_fragment(max_message_bytes, header.fragment, &payload, &mut Default::default());
     }
     assert!(!matches!(content, Content::Complete(payload) if payload.len() > max_message_bytes));
 }

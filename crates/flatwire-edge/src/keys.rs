@@ -98,7 +98,8 @@ impl MessageKeys {
     /// Returns the payload if `ciphertext` is authentic for `flow`.
     pub fn open(&self, header: &Header, flow: FlowId, ciphertext: &[u8]) -> Option<RecordBody> {
         let key = &self.receive_keys.get(&(header.ingress, header.key_id))?.key;
-        let mut payload = RecordBody::try_from(ciphertext).ok()?;
+        let mut payload = RecordBody::new();
+        payload.try_extend_from_slice(ciphertext).ok()?;
         let payload_bytes = key
             .open_in_place(header.nonce.into(), &build_associated_data(header, flow), &mut payload)
             .ok()?

@@ -13,8 +13,8 @@ use crate::context::Context;
 const HOLD_NS: u64 = 5 * NS_PER_MS;
 /// Least time between two batches to one peer.
 const BATCH_INTERVAL_NS: u64 = 100 * NS_PER_MS;
-/// Most receipts in one batch. A full batch is sent at once.
-const MAX_BATCH_RECEIPT_COUNT: usize = 2_048;
+/// Most receipts in one batch, which the ingress processes in one call. A full batch is sent at once.
+const MAX_BATCH_RECEIPT_COUNT: usize = 512;
 const VERDICTS: [Verdict; 3] = [Verdict::Delivered, Verdict::NotDelivered, Verdict::Discarded];
 
 /// One verdict for `count` consecutive messages of one leg.

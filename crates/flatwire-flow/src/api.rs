@@ -4,7 +4,7 @@
 //! offset between the clocks from round trips, and converts in the direction that is safe.
 
 use bytes::Bytes;
-use flatwire_model::{FlowId, FlowSpec, Refusal};
+use flatwire_model::{FlowClass, FlowId, FlowSpec, Refusal};
 use serde::{Deserialize, Serialize};
 
 /// The version of this protocol.
@@ -173,6 +173,8 @@ pub struct IncomingFlow {
     pub flow: FlowId,
     pub name: String,
     pub source: String,
+    /// A relay of version 0.1 reports [`FlowClass::Other`] for every flow.
+    pub class: FlowClass,
     pub bound_ns: u64,
 }
 

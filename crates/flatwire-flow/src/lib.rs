@@ -4,8 +4,10 @@ pub mod api;
 mod clock;
 mod endpoint;
 mod policer;
+mod prefetch;
 mod resequencer;
 
 pub use bytes::Bytes;
 pub use endpoint::*;
 pub use policer::Policer;
+pub use prefetch::{PREFETCH_BATCH_SIZE, prefetch_entries};

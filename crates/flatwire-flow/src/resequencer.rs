@@ -5,6 +5,7 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
+use smallvec::SmallVec;
 
 /// Sender sessions start at random 62-bit sequence numbers, so numbers this close share a session.
 const SESSION_RADIUS: u64 = 1 << 24;
@@ -118,7 +119,7 @@ impl SessionOrder {
 /// Merges the copies of one flow's messages from all home relays.
 #[derive(Debug, Default)]
 pub(crate) struct Resequencer {
-    sessions: Vec<Session>,
+    sessions: SmallVec<[Session; 1]>,
     order: SessionOrder,
 }
 
@@ -169,6 +170,11 @@ impl Resequencer {
             let mut emit = |release| emit(self.order.check_release(release));
             session.release_waiting(sequence.saturating_add(1), &mut emit);
         }
+    }
+
+    /// Reads the fields that `insert` needs, for [`crate::prefetch_entries`].
+    pub fn read_hot_fields(&self) -> u64 {
+        self.order.last_sequence ^ self.sessions.last().map_or(0, |session| session.latest_sequence)
     }
 
     fn find_session(&self, sequence: u64) -> Option<usize> {

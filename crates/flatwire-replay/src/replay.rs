@@ -178,6 +178,13 @@ impl Replay {
         self.deliver_input(now_ns, connection.endpoint, EndpointInput::Disconnected(connection));
     }
 
+    /// Makes the following calls of `handle_event` for `events` faster. It changes no state.
+    pub fn prefetch_events(&self, connection: ConnectionId, events: &[RelayEvent]) {
+        if let Some(endpoint) = self.endpoints.get(&connection.endpoint) {
+            endpoint.core.prefetch_events(events);
+        }
+    }
+
     /// Processes an event. `now_ns` must be read after the event was received.
     pub fn handle_event(&mut self, now_ns: u64, connection: ConnectionId, event: RelayEvent) {
         self.deliver_input(now_ns, connection.endpoint, EndpointInput::Event(connection, event));

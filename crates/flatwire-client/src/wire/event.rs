@@ -47,8 +47,9 @@ impl From<RelayEvent> for proto::Event {
             }),
             RelayEvent::Subscribed { exclusive_ns } => Kind::Subscribed(exclusive_ns),
             RelayEvent::ReceiverFenced => Kind::ReceiverFenced(Empty {}),
-            RelayEvent::IncomingFlow(IncomingFlow { flow, name, source, bound_ns }) => {
-                Kind::IncomingFlow(proto::IncomingFlow { flow: flow.0, name, source, bound_ns })
+            RelayEvent::IncomingFlow(IncomingFlow { flow, name, source, class, bound_ns }) => {
+                let (flow, flow_class) = (flow.0, class.to_wire());
+                Kind::IncomingFlow(proto::IncomingFlow { flow, name, source, bound_ns, flow_class })
             }
             RelayEvent::IncomingFlowRemoved { flow } => Kind::IncomingFlowRemoved(flow.0),
             RelayEvent::Deliver(message) => Kind::Deliver(message.into()),
@@ -99,8 +100,15 @@ impl TryFrom<proto::Event> for RelayEvent {
             },
             Kind::Subscribed(exclusive_ns) => Self::Subscribed { exclusive_ns },
             Kind::ReceiverFenced(_) => Self::ReceiverFenced,
-            Kind::IncomingFlow(proto::IncomingFlow { flow, name, source, bound_ns }) => {
-                Self::IncomingFlow(IncomingFlow { flow: FlowId(flow), name, source, bound_ns })
+            Kind::IncomingFlow(proto::IncomingFlow {
+                flow,
+                name,
+                source,
+                bound_ns,
+                flow_class,
+            }) => {
+                let (flow, class) = (FlowId(flow), WireEnum::from_wire(flow_class)?);
+                Self::IncomingFlow(IncomingFlow { flow, name, source, class, bound_ns })
             }
             Kind::IncomingFlowRemoved(flow) => Self::IncomingFlowRemoved { flow: FlowId(flow) },
             Kind::Deliver(message) => Self::Deliver(message.try_into()?),

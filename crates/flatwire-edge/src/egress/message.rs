@@ -1,9 +1,25 @@
 //! Reassembly of one message from the fragments of all routes.
 
-use flatwire_flow::Bytes;
+use bytes::{Bytes, BytesMut};
 use flatwire_model::envelope::compute_fragment_payload_bytes;
 
 use crate::envelope::Fragment;
+
+/// Stores payloads in shared chunks, which saves two allocations for each.
+#[derive(Default)]
+pub(crate) struct PayloadArena(BytesMut);
+
+impl PayloadArena {
+    const CHUNK_BYTES: usize = 4_096;
+
+    fn store_payload(&mut self, payload: &[u8]) -> Bytes {
+        if !self.0.try_reclaim(payload.len()) {
+            self.0 = BytesMut::with_capacity(Self::CHUNK_BYTES);
+        }
+        self.0.extend_from_slice(payload);
+        self.0.split().freeze()
+    }
+}
 
 pub(crate) enum Content {
     Partial {
@@ -39,6 +55,7 @@ impl Content {
         max_message_bytes: usize,
         fragment: Fragment,
         payload: &[u8],
+        arena: &mut PayloadArena,
     ) -> bool {
         let bit = 1 << fragment.index;
         let Self::Partial { buffer, missing_mask } = self else { return false };
@@ -46,6 +63,10 @@ impl Content {
         let end = start + payload.len();
         if *missing_mask & bit == 0 || end > max_message_bytes {
             return false;
+        }
+        if fragment.index == 0 && fragment.is_last {
+            *self = Self::Complete(arena.store_payload(payload));
+            return true;
         }
         buffer.resize(buffer.len().max(end), 0);
         buffer[start..end].copy_from_slice(payload);

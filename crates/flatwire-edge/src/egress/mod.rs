@@ -1,28 +1,30 @@
 //! The flows that end at this relay: opening, reassembly, duplicate elimination and receipts.
 
+mod inline_map;
 mod message;
 mod subscription;
 mod table;
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
 
 use flatwire_flow::api::{RelayEvent, Verdict};
 use flatwire_model::{EndpointId, FlowId, Grant, NS_PER_MS, RecordBody};
+use rustc_hash::FxHashMap;
 
 pub(crate) use self::message::Content;
-use self::message::EgressMessage;
+use self::message::{EgressMessage, PayloadArena};
 use self::subscription::Subscription;
 use self::table::{FlowTable, MessageKey, Source};
 use crate::EdgeOutput;
-use crate::context::{Context, RETENTION_NS};
-use crate::envelope::{Fragment, Header};
+use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
+use crate::envelope::{FlowHint, Fragment, Header};
 use crate::receipt::ReceiptBatcher;
 
 /// Timers are rounded up to a multiple of this, so that a burst of messages shares one wakeup.
 const TIMER_RESOLUTION_NS: u64 = 20 * NS_PER_MS;
 
 enum Timer {
+    AnnounceFlow(EndpointId, FlowId),
     ExpireMessage(MessageKey),
     DeleteMessage(MessageKey),
     DeleteFlow(FlowId),
@@ -31,21 +33,27 @@ enum Timer {
 #[derive(Default)]
 pub(crate) struct Egress {
     flows: FlowTable,
-    subscriptions: BTreeMap<EndpointId, Subscription>,
+    subscriptions: FxHashMap<EndpointId, Subscription>,
+    /// The generation of the latest subscription.
+    last_generation: u64,
+    /// One for each destination, so that a stalled receiver keeps only its own payloads allocated.
+    arenas: FxHashMap<EndpointId, PayloadArena>,
     receipts: ReceiptBatcher,
-    timers: BTreeMap<u64, Vec<Timer>>,
+    timers: BTreeMap<u64, VecDeque<Timer>>,
 }
 
 impl Egress {
-    pub fn install_flow(&mut self, context: &Context, grant: &Arc<Grant>) {
+    pub fn install_flow(&mut self, context: &mut Context, grant: &Grant) {
+        let relay = context.relay;
         for (leg_index, leg) in grant.legs.iter().enumerate() {
-            for route in leg.routes.iter().filter(|route| route.egress == context.relay) {
+            for route in leg.routes.iter().filter(|route| route.egress == relay) {
                 let source = Source {
                     leg_index: leg_index as u8,
                     ingress: route.ingress,
                     destination: leg.destination,
                 };
                 self.flows.add_source(grant, source);
+                self.announce_flow(context, leg.destination, grant.flow);
             }
         }
     }
@@ -60,6 +68,14 @@ impl Egress {
 
     pub fn count_flows(&self) -> usize {
         self.flows.count_flows()
+    }
+
+    pub fn is_trip_record(&self, body: &[u8]) -> bool {
+        FlowHint::read(body).is_some_and(|hint| self.flows.is_trip_hint(hint))
+    }
+
+    pub fn prefetch_flows<'a>(&self, bodies: impl Iterator<Item = &'a [u8]>) {
+        self.flows.prefetch_flows(bodies.filter_map(FlowHint::read));
     }
 
     pub fn handle_record(
@@ -95,9 +111,9 @@ impl Egress {
         let (key, bound_ns, origin_ns) =
             ((destination, id, fragment.sequence), flow.bound_ns, origin_ns.min(now_ns));
         let mut is_new = false;
-        let message = flow.messages.entry((destination, fragment.sequence)).or_insert_with(|| {
+        let message = flow.messages.get_or_insert_with((destination, fragment.sequence), || {
             is_new = true;
-            Box::new(EgressMessage {
+            EgressMessage {
                 origin_ns,
                 arrival_ns: now_ns,
                 predecessor_distance: fragment.predecessor_distance,
@@ -110,10 +126,12 @@ impl Egress {
                     && origin_ns + bound_ns + RETENTION_NS > now_ns,
                 was_forwarded: false,
                 content: Content::EMPTY,
-            })
+            }
         });
         message.origin_ns = message.origin_ns.max(origin_ns);
-        let is_duplicate = !message.content.add_fragment(flow.max_message_bytes, fragment, payload);
+        let arena = self.arenas.entry(destination).or_default();
+        let is_duplicate =
+            !message.content.add_fragment(flow.max_message_bytes, fragment, payload, arena);
         context.counters.duplicate_fragment_count += u64::from(is_duplicate);
         context.counters.expired_fragment_count += u64::from(origin_ns + bound_ns <= now_ns);
         if !message.was_forwarded {
@@ -125,13 +143,15 @@ impl Egress {
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
-        while let Some(entry) = self.timers.first_entry().filter(|entry| *entry.key() <= now_ns) {
-            for timer in entry.remove() {
-                match timer {
-                    Timer::ExpireMessage(key) => self.expire_message(context, now_ns, key),
-                    Timer::DeleteMessage(key) => self.flows.delete_message(key),
-                    Timer::DeleteFlow(id) => self.delete_flow(context, now_ns, id),
+        for _ in 0..MAX_STEP_ITEM_COUNT {
+            match self.pop_due_timer(now_ns) {
+                Some(Timer::AnnounceFlow(destination, id)) => {
+                    self.announce_flow(context, destination, id)
                 }
+                Some(Timer::ExpireMessage(key)) => self.expire_message(context, now_ns, key),
+                Some(Timer::DeleteMessage(key)) => self.flows.delete_message(key),
+                Some(Timer::DeleteFlow(id)) => self.delete_flow(context, now_ns, id),
+                None => break,
             }
         }
         self.receipts.handle_timeout(context, now_ns);
@@ -153,7 +173,7 @@ impl Egress {
         };
         let hinted = self.flows.iter_hinted_flows(header.flow_hint);
         let mut candidates = hinted
-            .filter_map(|(id, flow)| flow.sources.iter().any(is_match).then_some(id))
+            .filter_map(|flow| flow.sources.iter().any(is_match).then_some(flow.id))
             .peekable();
         candidates.peek()?;
         let Some((id, payload)) =
@@ -178,9 +198,9 @@ impl Egress {
     }
 
     fn delete_flow(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
-        for source in self.flows.delete_flow(now_ns, id).unwrap_or_default() {
-            if let Some(subscription) = self.subscriptions.get_mut(&source.destination)
-                && subscription.announced_flows.remove(&id)
+        for (destination, generation) in self.flows.delete_flow(now_ns, id).unwrap_or_default() {
+            if let Some(subscription) = self.subscriptions.get(&destination)
+                && subscription.generation == generation
                 && let Some(connection) = subscription.connection
             {
                 context.send_event(connection, RelayEvent::IncomingFlowRemoved { flow: id });
@@ -188,7 +208,19 @@ impl Egress {
         }
     }
 
+    fn pop_due_timer(&mut self, now_ns: u64) -> Option<Timer> {
+        let mut entry = self.timers.first_entry().filter(|entry| *entry.key() <= now_ns)?;
+        let timer = entry.get_mut().pop_front();
+        if entry.get().is_empty() {
+            entry.remove();
+        }
+        timer
+    }
+
     fn set_timer(&mut self, time_ns: u64, timer: Timer) {
-        self.timers.entry(time_ns.next_multiple_of(TIMER_RESOLUTION_NS)).or_default().push(timer);
+        self.timers
+            .entry(time_ns.next_multiple_of(TIMER_RESOLUTION_NS))
+            .or_default()
+            .push_back(timer);
     }
 }

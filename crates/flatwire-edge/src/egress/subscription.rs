@@ -1,12 +1,11 @@
 //! The receiver sessions of the attached endpoints.
 
 use flatwire_flow::api::{Acknowledgement, IncomingFlow, Message, RelayEvent, Verdict};
-use flatwire_model::FlowId;
-use rustc_hash::FxHashSet;
+use flatwire_model::{EndpointId, FlowId};
 
 use super::message::Content;
 use super::table::EgressFlow;
-use super::{Egress, MessageKey};
+use super::{Egress, MessageKey, Timer};
 use crate::ConnectionId;
 use crate::context::{Client, Context};
 use crate::describe::get_endpoint_name;
@@ -19,8 +18,29 @@ pub(super) struct Subscription {
     exclusive_ns: u64,
     pub connection: Option<ConnectionId>,
     disconnected_ns: u64,
-    /// The flows described on `connection`.
-    pub announced_flows: FxHashSet<FlowId>,
+    /// Unique for each start or resumption of a session.
+    pub generation: u64,
+}
+
+impl Subscription {
+    /// Describes `flow` to the receiver, unless it is disconnected or has the description.
+    fn announce_flow(&self, context: &mut Context, destination: EndpointId, flow: &mut EgressFlow) {
+        let announcement = (destination, self.generation);
+        if let Some(connection) = self.connection
+            && !flow.announcements.contains(&announcement)
+        {
+            flow.announcements.retain(|(endpoint, _)| *endpoint != destination);
+            flow.announcements.push(announcement);
+            let info = IncomingFlow {
+                flow: flow.id,
+                name: flow.name.clone(),
+                source: get_endpoint_name(&context.network, flow.source_endpoint),
+                class: flow.class,
+                bound_ns: flow.bound_ns,
+            };
+            context.send_event(connection, RelayEvent::IncomingFlow(info));
+        }
+    }
 }
 
 impl Egress {
@@ -53,18 +73,22 @@ impl Egress {
             }
         };
         let connection = Some(client.connection);
+        self.last_generation += 1;
         let subscription = Subscription {
             session,
             started_ns,
             exclusive_ns,
             connection,
             disconnected_ns: now_ns,
-            announced_flows: FxHashSet::default(),
+            generation: self.last_generation,
         };
         self.subscriptions.insert(client.endpoint, subscription);
         context.send_event(client.connection, RelayEvent::Subscribed { exclusive_ns });
         for key in self.flows.list_messages(client.endpoint, session) {
             self.forward_message(context, now_ns, key, true);
+        }
+        for id in self.flows.iter_flow_ids(client.endpoint).collect::<Vec<_>>() {
+            self.set_timer(now_ns, Timer::AnnounceFlow(client.endpoint, id));
         }
     }
 
@@ -76,7 +100,6 @@ impl Egress {
                 .is_some()
         {
             subscription.disconnected_ns = now_ns;
-            subscription.announced_flows.clear();
         }
     }
 
@@ -93,8 +116,8 @@ impl Egress {
         let end_sequence = first_sequence.saturating_add(count.into());
         if let Some(flow) = self.flows.get_flow_mut(flow) {
             flow.messages
-                .range_mut((client.endpoint, first_sequence)..(client.endpoint, end_sequence))
-                .for_each(|(_, message)| message.content = Content::Finished);
+                .iter_range_mut((client.endpoint, first_sequence)..(client.endpoint, end_sequence))
+                .for_each(|message| message.content = Content::Finished);
         }
         let verdict = if is_delivered { Verdict::Delivered } else { Verdict::NotDelivered };
         self.send_receipt(context, now_ns, first_key, count, verdict);
@@ -116,6 +139,20 @@ impl Egress {
         }
     }
 
+    /// Describes a flow before its first message, which keeps that work out of a burst.
+    pub(super) fn announce_flow(
+        &mut self,
+        context: &mut Context,
+        destination: EndpointId,
+        id: FlowId,
+    ) {
+        if let Some(subscription) = self.subscriptions.get(&destination)
+            && let Some(flow) = self.flows.get_flow_mut(id)
+        {
+            subscription.announce_flow(context, destination, flow);
+        }
+    }
+
     /// Passes a message to the receiver if it is complete and unexpired, and the receiver connected.
     pub(super) fn forward_message(
         &mut self,
@@ -124,39 +161,36 @@ impl Egress {
         key: MessageKey,
         was_stored: bool,
     ) -> Option<()> {
-        let (destination, flow, sequence) = key;
-        let &mut EgressFlow { ref grant, bound_ns, ref mut messages, .. } =
-            self.flows.get_flow_mut(flow)?;
-        let subscription = self.subscriptions.get_mut(&destination)?;
+        let (destination, id, sequence) = key;
+        let flow = self.flows.get_flow_mut(id)?;
+        let subscription = self.subscriptions.get(&destination)?;
         let connection = subscription.connection?;
-        let mut candidates = messages.range_mut(..=(destination, sequence));
-        let (_, message) =
-            candidates.next_back().filter(|(found, _)| **found == (destination, sequence))?;
+        let message = flow.messages.get_mut(&(destination, sequence))?;
         let Content::Complete(payload) = &message.content else { return None };
         // Only this relay's clock measured the wait for the receiver. The margin covers a clock
         // that is up to 1.5% slow.
         let margin_ns = if was_stored { (now_ns - message.arrival_ns) / 64 } else { 0 };
         let origin_ns = message.origin_ns.saturating_sub(margin_ns);
-        if origin_ns + bound_ns <= now_ns {
+        if origin_ns + flow.bound_ns <= now_ns {
             return None;
         }
-        if subscription.announced_flows.insert(flow) {
-            let source = get_endpoint_name(&context.network, grant.spec.source);
-            let info = IncomingFlow { flow, name: grant.name.clone(), source, bound_ns };
-            context.send_event(connection, RelayEvent::IncomingFlow(info));
-        }
-        // A new session need not wait for a message that arrived before it started.
-        let predecessor_key =
-            (destination, sequence.wrapping_sub(message.predecessor_distance.into()));
-        let follows_other_session = candidates.next_back().is_some_and(|(key, earlier)| {
-            *key == predecessor_key && earlier.arrival_ns < subscription.started_ns
-        });
-        let predecessor_distance =
-            if follows_other_session { 0 } else { message.predecessor_distance };
-        let delivery =
-            Message { flow, sequence, predecessor_distance, origin_ns, payload: payload.clone() };
+        let predecessor_distance = message.predecessor_distance;
+        let mut delivery = Message {
+            flow: id,
+            sequence,
+            predecessor_distance,
+            origin_ns,
+            payload: payload.clone(),
+        };
         context.counters.delivered_message_count += u64::from(!message.was_forwarded);
         (message.is_undelivered, message.was_forwarded) = (false, true);
+        // A new session need not wait for a message that arrived before it started.
+        let predecessor_key = (destination, sequence.wrapping_sub(predecessor_distance.into()));
+        let predecessor = flow.messages.get_mut(&predecessor_key);
+        if predecessor.is_some_and(|message| message.arrival_ns < subscription.started_ns) {
+            delivery.predecessor_distance = 0;
+        }
+        subscription.announce_flow(context, destination, flow);
         context.send_event(connection, RelayEvent::Deliver(delivery));
         Some(())
     }

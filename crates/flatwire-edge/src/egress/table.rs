@@ -1,15 +1,17 @@
 //! The flows that end at this relay, indexed for the message path.
 //!
-//! A burst touches thousands of flows once each, so cache misses dominate. The maps are therefore
-//! hashed, and an entry holds what a fragment needs inline. No behavior depends on their order.
+//! A burst touches thousands of flows once each, so cache misses dominate. One hash lookup therefore
+//! leads to an entry that holds what a fragment needs inline. No behavior depends on hash order.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 
-use flatwire_model::{EndpointId, FlowId, Grant, RelayId};
-use rustc_hash::FxHashMap;
+use flatwire_flow::prefetch_entries;
+use flatwire_model::{EndpointId, FlowClass, FlowId, Grant, RelayId};
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use super::inline_map::InlineMap;
 use super::message::EgressMessage;
 use crate::envelope::FlowHint;
 
@@ -25,39 +27,59 @@ pub(super) struct Source {
 }
 
 pub(super) struct EgressFlow {
-    pub grant: Arc<Grant>,
+    pub id: FlowId,
+    pub name: String,
+    pub source_endpoint: EndpointId,
+    pub class: FlowClass,
     pub bound_ns: u64,
     pub max_message_bytes: usize,
     /// The routes of this and earlier versions. Empty once the flow is deleted, after which the
     /// entry remains only as the duplicate filter of its last messages.
     pub sources: SmallVec<[Source; 2]>,
+    /// For each destination, the generation of the last subscription that got the flow's description.
+    pub announcements: SmallVec<[(EndpointId, u64); 1]>,
     /// By destination and sequence number. Ingress policing and the retention time limit their count.
-    pub messages: BTreeMap<(EndpointId, u64), Box<EgressMessage>>,
+    pub messages: InlineMap<(EndpointId, u64), EgressMessage>,
     /// Set once the flow is removed: the time until which it is kept for messages in flight.
     pub deletion_ns: Option<u64>,
 }
 
+impl EgressFlow {
+    fn new(grant: &Grant) -> Self {
+        Self {
+            id: grant.flow,
+            name: grant.name.clone(),
+            source_endpoint: grant.spec.source,
+            class: grant.spec.class,
+            bound_ns: grant.bound_ns,
+            max_message_bytes: grant.spec.max_message_bytes as usize,
+            sources: SmallVec::new(),
+            announcements: SmallVec::new(),
+            messages: InlineMap::new(),
+            deletion_ns: None,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct FlowTable {
-    flows: FxHashMap<FlowId, EgressFlow>,
-    hints: FxHashMap<FlowHint, SmallVec<[FlowId; 1]>>,
+    flows: FxHashMap<FlowHint, SmallVec<[Box<EgressFlow>; 1]>>,
+    /// The keys of `flows` that have had a trip flow. Unlike `flows`, this set stays in the cache.
+    trip_hints: FxHashSet<FlowHint>,
     destinations: BTreeSet<(EndpointId, FlowId)>,
 }
 
 impl FlowTable {
-    pub fn add_source(&mut self, grant: &Arc<Grant>, source: Source) {
-        let flow = self.flows.entry(grant.flow).or_insert_with(|| EgressFlow {
-            grant: grant.clone(),
-            bound_ns: grant.bound_ns,
-            max_message_bytes: grant.spec.max_message_bytes as usize,
-            sources: SmallVec::new(),
-            messages: BTreeMap::new(),
-            deletion_ns: None,
+    pub fn add_source(&mut self, grant: &Grant, source: Source) {
+        self.trip_hints
+            .extend((grant.spec.class == FlowClass::Trip).then(|| FlowHint::from(grant.flow)));
+        let hinted = self.flows.entry(grant.flow.into()).or_default();
+        let index = hinted.iter().position(|flow| flow.id == grant.flow).unwrap_or_else(|| {
+            hinted.push(Box::new(EgressFlow::new(grant)));
+            hinted.len() - 1
         });
-        (flow.grant, flow.deletion_ns) = (grant.clone(), None);
-        if flow.sources.is_empty() {
-            self.hints.entry(grant.flow.into()).or_default().push(grant.flow);
-        }
+        let flow = &mut hinted[index];
+        flow.deletion_ns = None;
         if !flow.sources.contains(&source) {
             flow.sources.push(source);
             self.destinations.insert((source.destination, grant.flow));
@@ -66,59 +88,85 @@ impl FlowTable {
 
     /// Returns the flow unless it is deleted.
     pub fn get_flow_mut(&mut self, id: FlowId) -> Option<&mut EgressFlow> {
-        self.flows.get_mut(&id).filter(|flow| !flow.sources.is_empty())
+        let mut hinted = self.flows.get_mut(&id.into())?.iter_mut().map(Box::as_mut);
+        hinted.find(|flow| flow.id == id && !flow.sources.is_empty())
     }
 
     pub fn count_flows(&self) -> usize {
-        self.flows.values().filter(|flow| flow.deletion_ns.is_none()).count()
+        self.flows.values().flatten().filter(|flow| flow.deletion_ns.is_none()).count()
     }
 
-    pub fn iter_hinted_flows(&self, hint: FlowHint) -> impl Iterator<Item = (FlowId, &EgressFlow)> {
-        self.hints.get(&hint).into_iter().flatten().map(|id| (*id, &self.flows[id]))
+    pub fn iter_hinted_flows(&self, hint: FlowHint) -> impl Iterator<Item = &EgressFlow> {
+        self.flows.get(&hint).into_iter().flatten().map(Box::as_ref)
+    }
+
+    pub fn prefetch_flows(&self, hints: impl Iterator<Item = FlowHint>) {
+        prefetch_entries(hints.filter_map(|hint| self.flows.get(&hint)?.first()), |flow| {
+            let lengths =
+                flow.sources.len() + flow.announcements.len() + flow.messages.count_entries();
+            flow.id.0 ^ flow.bound_ns ^ lengths as u64
+        });
+    }
+
+    pub fn is_trip_hint(&self, hint: FlowHint) -> bool {
+        self.trip_hints.contains(&hint)
+    }
+
+    /// Iterates over the flows to `destination`, in increasing order.
+    pub fn iter_flow_ids(&self, destination: EndpointId) -> impl Iterator<Item = FlowId> {
+        let keys = (destination, FlowId(0))..=(destination, FlowId(u64::MAX));
+        self.destinations.range(keys).map(|&(_, id)| id)
     }
 
     /// Lists the messages for `destination` that arrived during `session`, in increasing order.
     pub fn list_messages(&self, destination: EndpointId, session: u64) -> Vec<MessageKey> {
-        let flows =
-            self.destinations.range((destination, FlowId(0))..=(destination, FlowId(u64::MAX)));
-        let iter_keys = |&(_, id): &(EndpointId, FlowId)| {
-            let messages =
-                self.flows[&id].messages.range((destination, 0)..=(destination, u64::MAX));
-            messages
-                .filter(move |(_, message)| message.receiver_session == Some(session))
-                .map(move |(&(_, sequence), _)| (destination, id, sequence))
-        };
-        flows.flat_map(iter_keys).collect()
+        let find_flow = |id: FlowId| self.iter_hinted_flows(id.into()).find(|flow| flow.id == id);
+        let mut keys = Vec::new();
+        for flow in self.iter_flow_ids(destination).filter_map(find_flow) {
+            keys.extend(flow.messages.iter().filter_map(|(&(endpoint, sequence), message)| {
+                (endpoint == destination && message.receiver_session == Some(session)).then_some((
+                    destination,
+                    flow.id,
+                    sequence,
+                ))
+            }));
+        }
+        keys.sort_unstable();
+        keys
     }
 
-    /// Deletes the flow if that is due, and returns its sources.
-    pub fn delete_flow(&mut self, now_ns: u64, id: FlowId) -> Option<SmallVec<[Source; 2]>> {
+    /// Deletes the flow if that is due, and returns its `announcements`.
+    pub fn delete_flow(
+        &mut self,
+        now_ns: u64,
+        id: FlowId,
+    ) -> Option<SmallVec<[(EndpointId, u64); 1]>> {
         let flow = self.get_flow_mut(id)?;
         flow.deletion_ns.filter(|&deletion_ns| deletion_ns <= now_ns)?;
-        let sources = std::mem::take(&mut flow.sources);
-        for source in &sources {
+        let announcements = std::mem::take(&mut flow.announcements);
+        for source in std::mem::take(&mut flow.sources) {
             self.destinations.remove(&(source.destination, id));
         }
-        let mut hinted = self.hints.remove(&id.into()).unwrap_or_default();
-        hinted.retain(|other| *other != id);
-        self.hints.extend((!hinted.is_empty()).then_some((id.into(), hinted)));
-        self.free_unused_memory(id);
-        Some(sources)
+        self.shrink_entry(id, |_| {});
+        Some(announcements)
     }
 
     pub fn delete_message(&mut self, (destination, id, sequence): MessageKey) {
-        if let Some(flow) = self.flows.get_mut(&id) {
-            flow.messages.remove(&(destination, sequence));
-            self.free_unused_memory(id);
-        }
+        self.shrink_entry(id, |flow| flow.messages.remove(&(destination, sequence)));
     }
 
-    fn free_unused_memory(&mut self, id: FlowId) {
-        match self.flows.get_mut(&id).filter(|flow| flow.messages.is_empty()) {
-            Some(flow) if flow.sources.is_empty() => drop(self.flows.remove(&id)),
-            // An emptied B-tree keeps its root node.
-            Some(flow) => flow.messages = BTreeMap::new(),
-            None => {}
+    /// Applies `shrink` to the entry of `id`, and frees the entry if that leaves it empty.
+    fn shrink_entry(&mut self, id: FlowId, mut shrink: impl FnMut(&mut EgressFlow)) {
+        let Entry::Occupied(mut hinted) = self.flows.entry(id.into()) else { return };
+        hinted.get_mut().retain(|flow| {
+            if flow.id == id {
+                shrink(flow);
+            }
+            !flow.sources.is_empty() || flow.messages.count_entries() > 0
+        });
+        if hinted.get().is_empty() {
+            hinted.remove();
+            self.trip_hints.remove(&id.into());
         }
     }
 }

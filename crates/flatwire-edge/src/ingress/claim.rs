@@ -96,8 +96,14 @@ impl Claim {
             connection: None,
             reported_status: None,
             last_sequence: None,
-            messages: VecDeque::new(),
+            messages: VecDeque::with_capacity(1),
         }
+    }
+
+    /// Reads the fields that `add_message` needs, for prefetching.
+    pub fn read_hot_fields(&self) -> u64 {
+        self.last_sequence.unwrap_or(0)
+            ^ self.messages.back().map_or(0, |message| message.expiry_ns)
     }
 
     pub fn was_accepted(&self, sequence: u64) -> bool {

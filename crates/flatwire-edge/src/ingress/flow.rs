@@ -28,6 +28,8 @@ pub(super) struct IngressFlow {
     /// The version that `routes` refers to.
     pub grant: Arc<Grant>,
     pub phase: Phase,
+    /// The latest result of [`Self::compute_state`].
+    pub state: FlowState,
     /// Set once the flow is removed: the time until which it is kept for its outcomes.
     pub deletion_ns: Option<u64>,
     /// The time by which the records of this relay's previous boot have drained.
@@ -36,7 +38,7 @@ pub(super) struct IngressFlow {
     pub policer: Policer,
     /// Makes the nominal arrivals conform to the booked demand, whatever the sender claims.
     shaper: Policer,
-    routes: Vec<LocalRoute>,
+    pub routes: Vec<LocalRoute>,
 }
 
 impl IngressFlow {
@@ -46,6 +48,7 @@ impl IngressFlow {
             |tolerance_ns| Policer::new(grant.spec.burst_messages, interval_ns, tolerance_ns);
         Self {
             phase: Phase::Installed,
+            state: FlowState::Protected,
             deletion_ns: None,
             drained_ns: if context.is_registered { 0 } else { context.boot_ns + grant.bound_ns },
             policer: build_bucket(POLICING_TOLERANCE_NS + CLOCK_TOLERANCE_NS),
@@ -67,6 +70,15 @@ impl IngressFlow {
 
     pub fn is_open(&self) -> bool {
         self.phase == Phase::Enabled && self.deletion_ns.is_none()
+    }
+
+    /// Reads the fields that `send_message` needs before those of the routes, for prefetching.
+    pub fn read_hot_fields(&self) -> u64 {
+        let grant = &self.grant;
+        let counts = Arc::strong_count(grant)
+            + grant.legs.first().map_or(0, |leg| leg.routes.len())
+            + self.routes.last().map_or(0, |route| route.leg_index);
+        self.policer.get_full_ns() ^ self.shaper.get_full_ns() ^ grant.bound_ns ^ counts as u64
     }
 
     /// Polices `message` and sends it on every local route. Returns the routes that carry it, as a

@@ -4,18 +4,21 @@ mod claim;
 mod flow;
 mod route;
 mod session;
+mod status;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use flatwire_flow::api::{IngressStatus, RelayEvent};
-use flatwire_model::{EndpointId, FlowId, FlowState, Grant};
+use flatwire_flow::prefetch_entries;
+use flatwire_model::{EndpointId, FlowClass, FlowId, Grant};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::claim::Claim;
 use self::flow::{IngressFlow, Phase};
 pub(crate) use self::route::LocalFragment;
-use crate::context::{Context, RETENTION_NS};
-use crate::{ConnectionId, EdgeStatus};
+use self::status::Scan;
+use crate::ConnectionId;
+use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
 
 /// A claim may precede the flow's installation, and then its source is not known. With the endpoint
 /// in the key, no endpoint can fence another's session.
@@ -23,12 +26,15 @@ type ClaimKey = (FlowId, EndpointId);
 
 #[derive(Default)]
 pub(crate) struct Ingress {
-    flows: BTreeMap<FlowId, IngressFlow>,
+    flows: FxHashMap<FlowId, Box<IngressFlow>>,
+    /// Classifies a request without a cache miss on its flow.
+    trip_flows: FxHashSet<FlowId>,
     names: BTreeMap<(EndpointId, String), FlowId>,
-    claims: BTreeMap<ClaimKey, Claim>,
+    claims: FxHashMap<ClaimKey, Box<Claim>>,
     connection_claims: BTreeMap<ConnectionId, BTreeSet<FlowId>>,
     /// The ends of restart drains and of the retention of removed flows.
     timeouts: BTreeSet<(u64, FlowId)>,
+    scan: Scan,
     /// Fragments for this relay's own egress.
     pub local_fragments: Vec<LocalFragment>,
 }
@@ -48,9 +54,13 @@ impl Ingress {
         if !has_route && !context.is_home(source, context.relay) {
             return self.remove_flow(context, now_ns, id);
         }
+        self.trip_flows.extend((grant.spec.class == FlowClass::Trip).then_some(id));
         let newest = self.names.entry((source, grant.name.clone())).or_insert(id);
         *newest = id.max(*newest);
-        let flow = self.flows.entry(id).or_insert_with(|| IngressFlow::new(context, grant.clone()));
+        let flow = self
+            .flows
+            .entry(id)
+            .or_insert_with(|| Box::new(IngressFlow::new(context, grant.clone())));
         if is_enabled || !flow.is_open() {
             flow.replace_routes(context, grant);
             flow.phase = if is_enabled { Phase::Enabled } else { Phase::Installed };
@@ -59,14 +69,13 @@ impl Ingress {
         if flow.drained_ns > now_ns {
             self.timeouts.insert((flow.drained_ns, id));
         }
-        self.report_status(context, now_ns, (id, source));
+        self.update_flow_state(context, now_ns, id);
     }
 
     pub fn stop_flow(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
         if let Some(flow) = self.flows.get_mut(&id) {
             flow.phase = Phase::Stopped;
-            let key = (id, flow.grant.spec.source);
-            self.report_status(context, now_ns, key);
+            self.update_flow_state(context, now_ns, id);
         }
     }
 
@@ -75,9 +84,23 @@ impl Ingress {
             let deletion_ns =
                 *flow.deletion_ns.get_or_insert(now_ns + flow.grant.bound_ns + RETENTION_NS);
             self.timeouts.insert((deletion_ns, id));
-            let key = (id, flow.grant.spec.source);
-            self.report_status(context, now_ns, key);
+            self.update_flow_state(context, now_ns, id);
         }
+    }
+
+    pub fn is_trip_or_unknown(&self, id: FlowId) -> bool {
+        self.trip_flows.contains(&id) || !self.flows.contains_key(&id)
+    }
+
+    pub fn prefetch_flows(&self, source: EndpointId, ids: impl Iterator<Item = FlowId> + Clone) {
+        let flows = ids.clone().filter_map(|id| self.flows.get(&id));
+        prefetch_entries(flows.clone(), |flow| flow.read_hot_fields());
+        prefetch_entries(flows, |flow| {
+            flow.routes.iter().fold(0, |digest, route| digest ^ route.read_hot_fields(&flow.grant))
+        });
+        prefetch_entries(ids.filter_map(|id| self.claims.get(&(id, source))), |claim| {
+            claim.read_hot_fields()
+        });
     }
 
     pub fn get_grant(&self, id: FlowId) -> Option<&Grant> {
@@ -94,51 +117,27 @@ impl Ingress {
         self.flows.values_mut().for_each(|flow| flow.replace_routes(context, flow.grant.clone()));
     }
 
-    /// Requests the keys that open flows lack, and returns whether there are any.
-    pub fn request_keys(&self, context: &mut Context) -> bool {
-        self.flows
-            .values()
-            .filter(|flow| flow.is_open() && context.request_keys(&flow.grant))
-            .count()
-            > 0
-    }
-
-    /// Tells each sender whose flow's status has changed.
-    pub fn report_all_statuses(&mut self, context: &mut Context, now_ns: u64) {
-        for key in self.claims.keys().copied().collect::<Vec<_>>() {
-            self.report_status(context, now_ns, key);
-        }
-    }
-
-    pub fn count_flows(&self, context: &Context, status: &mut EdgeStatus) {
-        for flow in self.flows.values().filter(|flow| flow.is_open()) {
-            let state = flow.compute_state(context);
-            status.ingress_flow_count += 1;
-            status.degraded_flow_count += usize::from(state == FlowState::Degraded);
-            status.down_flow_count += usize::from(state == FlowState::Down);
-        }
-    }
-
     pub fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
-        while self.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns)
-            && let Some((_, id)) = self.timeouts.pop_first()
-        {
+        self.advance_scan(context, now_ns);
+        let due = self.timeouts.extract_if(..=(now_ns, FlowId(u64::MAX)), |_| true);
+        for (_, id) in due.take(MAX_STEP_ITEM_COUNT).collect::<Vec<_>>() {
             let Some(flow) = self.flows.get(&id) else { continue };
-            let grant = flow.grant.clone();
             if flow.deletion_ns.is_some_and(|deletion_ns| deletion_ns <= now_ns) {
-                self.delete_flow(&grant);
+                self.delete_flow(&flow.grant.clone());
             } else {
-                self.report_status(context, now_ns, (id, grant.spec.source));
+                self.update_flow_state(context, now_ns, id);
             }
         }
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.timeouts.first().map(|(timeout_ns, _)| *timeout_ns)
+        let timeout_ns = self.timeouts.first().map(|(timeout_ns, _)| *timeout_ns);
+        timeout_ns.into_iter().chain(self.scan.poll_timeout()).min()
     }
 
     fn delete_flow(&mut self, grant: &Grant) {
         self.flows.remove(&grant.flow);
+        self.trip_flows.remove(&grant.flow);
         let name = (grant.spec.source, grant.name.clone());
         if self.names.get(&name) == Some(&grant.flow) {
             self.names.remove(&name);
@@ -147,7 +146,7 @@ impl Ingress {
     }
 
     /// Removes a claim from both indices.
-    fn take_claim(&mut self, key: ClaimKey) -> Option<Claim> {
+    fn take_claim(&mut self, key: ClaimKey) -> Option<Box<Claim>> {
         let claim = self.claims.remove(&key)?;
         if let Some(flows) =
             claim.connection.and_then(|connection| self.connection_claims.get_mut(&connection))
@@ -158,25 +157,6 @@ impl Ingress {
     }
 
     fn get_owned_flow(&self, (id, source): ClaimKey) -> Option<&IngressFlow> {
-        self.flows.get(&id).filter(|flow| flow.grant.spec.source == source)
-    }
-
-    fn compute_status(&self, context: &Context, now_ns: u64, key: ClaimKey) -> IngressStatus {
-        match self.get_owned_flow(key) {
-            Some(flow) => flow.compute_status(context, now_ns),
-            None if context.is_registered => IngressStatus::Absent,
-            None => IngressStatus::Starting,
-        }
-    }
-
-    fn report_status(&mut self, context: &mut Context, now_ns: u64, key: ClaimKey) {
-        let status = self.compute_status(context, now_ns, key);
-        if let Some(Claim { connection: Some(connection), reported_status: Some(reported), .. }) =
-            self.claims.get_mut(&key)
-            && *reported != status
-        {
-            reported.clone_from(&status);
-            context.send_event(*connection, RelayEvent::Status { flow: key.0, status });
-        }
+        self.flows.get(&id).map(Box::as_ref).filter(|flow| flow.grant.spec.source == source)
     }
 }

@@ -93,6 +93,14 @@ impl LocalRoute {
                 || !paths.iter().any(|path| context.is_path_in_service(path)))
     }
 
+    /// Reads the fields that `send_message` needs, for prefetching.
+    pub fn read_hot_fields(&self, grant: &Grant) -> u64 {
+        let state = &self.paths[self.path_index];
+        state.next_start_ns
+            ^ u64::from(state.hop_entries.is_some())
+            ^ self.get_route(grant).paths[self.path_index].spacing_ns
+    }
+
     pub fn advance_path(&mut self) {
         self.path_index = (self.path_index + 1) % self.paths.len();
     }

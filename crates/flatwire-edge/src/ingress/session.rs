@@ -41,12 +41,13 @@ impl Ingress {
             context.send_event(connection, RelayEvent::SenderFenced { flow });
             return Ok(());
         }
-        let mut claim = self.take_claim(key).unwrap_or_else(|| Claim::new(session, started_ns, 0));
+        let mut claim =
+            self.take_claim(key).unwrap_or_else(|| Box::new(Claim::new(session, started_ns, 0)));
         if claim.session != session {
             if let Some(previous) = claim.connection.filter(|previous| *previous != connection) {
                 context.send_event(previous, RelayEvent::SenderFenced { flow });
             }
-            claim = Claim::new(session, started_ns, claim.compute_drained_ns());
+            *claim = Claim::new(session, started_ns, claim.compute_drained_ns());
         }
         let (mut drained_ns, mut bucket_full_ns) = (claim.drained_ns, 0);
         if let Some(installed) = self.get_owned_flow(key) {

@@ -3,6 +3,7 @@
 
 mod clients;
 mod harness;
+mod priority;
 mod protocol;
 mod random_faults;
 mod routes;

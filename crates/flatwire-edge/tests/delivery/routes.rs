@@ -277,3 +277,26 @@ fn restarted_ingress_says_why_it_cannot_accept() {
     assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
     assert_eq!(harness.get_states(SENDER), [Down, Protected]);
 }
+
+#[test]
+fn flow_opened_ahead_of_the_link_state_of_its_ingress_starts_protected() {
+    for (down_links, delay_ms) in [(&[(0, 2), (1, 3)][..], 300), (&[(0, 2)], 20)] {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        harness.set_down_links(down_links);
+        let sender = harness.start_sender();
+        harness.run_ms(delay_ms);
+        harness.set_down_links(&[]);
+        harness.run_ms(1);
+        assert_eq!(harness.clients[sender].core.get_flow_state(FLOW), Some(Protected));
+        assert_eq!(harness.get_states(sender), []);
+    }
+}
+
+#[test]
+fn flow_that_is_down_when_it_is_opened_is_reported_down() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.set_down_links(&[(0, 2), (1, 3)]);
+    let sender = harness.start_sender();
+    harness.run_ms(600);
+    assert_eq!(harness.get_states(sender), [Down]);
+}

@@ -49,6 +49,16 @@ impl EndpointCore {
         self.advance_startup(now_ns);
     }
 
+    /// Makes the following calls of `handle_relay_event` for `events` faster. It changes no state.
+    pub fn prefetch_events(&self, events: &[RelayEvent]) {
+        if let Some(receiver) = &self.receiver {
+            receiver.prefetch_flows(events.iter().filter_map(|event| match event {
+                RelayEvent::Deliver(message) => Some(message.flow),
+                _ => None,
+            }));
+        }
+    }
+
     /// Processes an event. `now_ns` must be read after the event was received.
     pub fn handle_relay_event(&mut self, now_ns: u64, home_index: usize, event: RelayEvent) {
         let was_responsive = self.context.is_responsive(home_index);
@@ -57,7 +67,8 @@ impl EndpointCore {
             self.sender.update_sessions(&mut self.context, now_ns);
         }
         match event {
-            RelayEvent::Attached { home_count, client_ns, relay_ns, .. } => {
+            RelayEvent::Attached { relay, home_count, client_ns, relay_ns } => {
+                self.context.set_ping_phase(home_index, &relay);
                 self.context.handle_round_trip(now_ns, home_index, client_ns, relay_ns);
                 self.handle_attached(now_ns, home_index, home_count.into());
             }

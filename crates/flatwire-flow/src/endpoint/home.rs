@@ -1,8 +1,10 @@
 //! The connections to the home relays: attachment, clock offset and liveness.
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 
 use flatwire_model::{NS_PER_MS, NS_PER_US};
+use rustc_hash::FxBuildHasher;
 
 use super::{EndpointEvent, EndpointOutput, MAX_HOME_COUNT};
 use crate::api::ClientRequest;
@@ -29,6 +31,9 @@ pub(super) struct Connection {
     offset: Option<ClockOffset>,
     next_ping_ns: u64,
     ping_interval_ns: u64,
+    /// Derived from the name of the relay. The endpoints of one process thus ping a relay at the same
+    /// instants, which share writes, and different relays at different instants.
+    ping_phase_ns: u64,
     /// Set while no event has followed a request that needs an answer.
     reply_timeout_ns: Option<u64>,
     /// Reply timeouts since the last event.
@@ -96,6 +101,7 @@ impl Context {
             next_ping_ns: u64::MAX,
             reply_timeout_ns: Some(now_ns + REPLY_TIMEOUT_NS),
             ping_interval_ns: MIN_PING_INTERVAL_NS,
+            ping_phase_ns: 0,
             timeout_count: 0,
         });
     }
@@ -104,6 +110,13 @@ impl Context {
     pub fn close_connection(&mut self, home_index: usize) {
         self.homes[home_index] = Home::Unreachable;
         self.outputs.retain(|output| !matches!(output, EndpointOutput::Request { home_index: index, .. } if *index == home_index));
+    }
+
+    pub fn set_ping_phase(&mut self, home_index: usize, relay_name: &str) {
+        if let Home::Connected(connection) = &mut self.homes[home_index] {
+            connection.ping_phase_ns =
+                FxBuildHasher.hash_one(relay_name) % self.max_ping_interval_ns;
+        }
     }
 
     pub fn handle_round_trip(
@@ -119,8 +132,11 @@ impl Context {
         offset.merge(sample);
 
         if offset.get_uncertainty_ns(now_ns) <= TARGET_UNCERTAINTY_NS {
-            connection.next_ping_ns = now_ns + self.max_ping_interval_ns;
-            connection.ping_interval_ns = MIN_PING_INTERVAL_NS;
+            let interval_ns = self.max_ping_interval_ns;
+            connection.next_ping_ns =
+                now_ns + interval_ns - (now_ns + connection.ping_phase_ns) % interval_ns;
+            // Round trips that turn slow indicate load, to which rapid retries would add.
+            connection.ping_interval_ns = interval_ns / 4;
         } else {
             connection.next_ping_ns = now_ns + connection.ping_interval_ns;
             connection.ping_interval_ns =

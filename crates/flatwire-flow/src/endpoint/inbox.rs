@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use flatwire_model::{FlowId, NS_PER_S};
+use flatwire_model::{FlowClass, FlowId, NS_PER_S};
 
 use super::Delivery;
 use super::home::Context;
@@ -18,7 +18,8 @@ const ACKNOWLEDGEMENT_RETENTION_NS: u64 = NS_PER_S;
 /// admitted traffic.
 #[derive(Debug, Default)]
 pub(super) struct Inbox {
-    messages: VecDeque<(Arc<IncomingFlow>, Arrival)>,
+    /// The trips, which the application takes first, and the messages of the other classes.
+    queues: [VecDeque<(Arc<IncomingFlow>, Arrival)>; 2],
     /// Recent acknowledgements with their times. The last `unsent_count` have not been sent.
     acknowledgements: VecDeque<(u64, Acknowledgement)>,
     unsent_count: usize,
@@ -27,26 +28,32 @@ pub(super) struct Inbox {
 impl Inbox {
     pub fn push(&mut self, now_ns: u64, flow: &Arc<IncomingFlow>, release: Release) {
         match release {
-            Release::Message(arrival) => self.messages.push_back((flow.clone(), arrival)),
+            Release::Message(arrival) => {
+                let queue = &mut self.queues[usize::from(flow.class != FlowClass::Trip)];
+                queue.push_back((flow.clone(), arrival));
+            }
             Release::Gap(sequences) => self.acknowledge(now_ns, flow.flow, sequences, false),
         }
     }
 
     pub fn has_message(&self) -> bool {
-        !self.messages.is_empty()
+        self.queues.iter().any(|queue| !queue.is_empty())
     }
 
     pub fn take_message(&mut self, now_ns: u64) -> Option<Delivery> {
         self.expire_messages(now_ns);
-        let (flow, Arrival { sequence, expiry_ns, payload, .. }) = self.messages.pop_front()?;
+        let (flow, Arrival { sequence, expiry_ns, payload, .. }) =
+            self.queues.iter_mut().find_map(VecDeque::pop_front)?;
         self.acknowledge(now_ns, flow.flow, sequence..sequence.saturating_add(1), true);
         let age_ns = flow.bound_ns.saturating_sub(expiry_ns - now_ns);
         Some(Delivery { flow, sequence, age_ns, payload })
     }
 
     pub fn expire_messages(&mut self, now_ns: u64) {
-        while let Some((flow, Arrival { sequence, .. })) =
-            self.messages.pop_front_if(|(_, arrival)| arrival.expiry_ns <= now_ns)
+        while let Some((flow, Arrival { sequence, .. })) = self
+            .queues
+            .iter_mut()
+            .find_map(|queue| queue.pop_front_if(|(_, arrival)| arrival.expiry_ns <= now_ns))
         {
             self.acknowledge(now_ns, flow.flow, sequence..sequence.saturating_add(1), false);
         }
@@ -54,11 +61,11 @@ impl Inbox {
 
     /// Drops the messages without a statement, since a later session may deliver them.
     pub fn discard_messages(&mut self) {
-        self.messages.clear();
+        self.queues = Default::default();
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.messages.front().map(|(_, arrival)| arrival.expiry_ns)
+        self.queues.iter().filter_map(|queue| Some(queue.front()?.1.expiry_ns)).min()
     }
 
     /// Sends new acknowledgements to both homes, which gives receipts two independent paths.

@@ -13,6 +13,7 @@ use super::inbox::Inbox;
 use super::{EndpointEvent, MAX_HOME_COUNT};
 use crate::api::{ClientRequest, IncomingFlow, Message};
 use crate::clock::ClockOffset;
+use crate::prefetch_entries;
 use crate::resequencer::{Arrival, Resequencer};
 
 /// How long past a flow's bound its duplicate filter is kept once it is no longer in use.
@@ -25,6 +26,15 @@ struct Flow {
     /// The homes that have announced the flow on their current connection.
     home_mask: u8,
     retention_ns: u64,
+}
+
+impl Flow {
+    /// Returns the timer that removes the flow if no other home has announced it.
+    fn remove_home(&mut self, home_index: usize) -> Option<Reverse<(u64, Timer)>> {
+        let was_last = self.home_mask == 1 << home_index;
+        self.home_mask &= !(1 << home_index);
+        was_last.then(|| Reverse((self.retention_ns, Timer::Remove { flow: self.info.flow })))
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,7 +53,7 @@ pub(super) struct Receiver {
     /// before it is known.
     exclusive_ns: Option<i64>,
     is_fenced: bool,
-    flows: FxHashMap<FlowId, Flow>,
+    flows: FxHashMap<FlowId, Box<Flow>>,
     timers: BinaryHeap<Reverse<(u64, Timer)>>,
     pub inbox: Inbox,
 }
@@ -105,29 +115,33 @@ impl Receiver {
 
     pub fn handle_flow_added(&mut self, home_index: usize, info: IncomingFlow) {
         if !self.is_fenced {
-            let flow = self.flows.entry(info.flow).or_insert_with(|| Flow {
-                info: Arc::new(info),
-                resequencer: Resequencer::default(),
-                home_mask: 0,
-                retention_ns: 0,
+            let flow = self.flows.entry(info.flow).or_insert_with(|| {
+                Box::new(Flow {
+                    info: Arc::new(info),
+                    resequencer: Resequencer::default(),
+                    home_mask: 0,
+                    retention_ns: 0,
+                })
             });
             flow.home_mask |= 1 << home_index;
         }
     }
 
     pub fn handle_flow_removed(&mut self, home_index: usize, id: FlowId) {
-        if let Some(flow) = self.flows.get_mut(&id) {
-            if flow.home_mask == 1 << home_index {
-                self.timers.push(Reverse((flow.retention_ns, Timer::Remove { flow: id })));
-            }
-            flow.home_mask &= !(1 << home_index);
-        }
+        self.timers.extend(self.flows.get_mut(&id).and_then(|flow| flow.remove_home(home_index)));
     }
 
     pub fn handle_disconnected(&mut self, home_index: usize) {
-        for flow in self.flows.keys().copied().collect::<Vec<_>>() {
-            self.handle_flow_removed(home_index, flow);
-        }
+        self.timers.extend(self.flows.values_mut().filter_map(|flow| flow.remove_home(home_index)));
+    }
+
+    pub fn prefetch_flows(&self, ids: impl Iterator<Item = FlowId>) {
+        prefetch_entries(ids.filter_map(|id| self.flows.get(&id)), |flow| {
+            flow.retention_ns
+                ^ flow.resequencer.read_hot_fields()
+                ^ flow.info.bound_ns
+                ^ Arc::strong_count(&flow.info) as u64
+        });
     }
 
     pub fn handle_message(

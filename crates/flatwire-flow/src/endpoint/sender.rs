@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flatwire_model::FlowId;
+use flatwire_model::{FlowId, NS_PER_US};
 
 use super::home::Context;
 use super::outcome::Outcomes;
@@ -13,9 +13,18 @@ use super::{EndpointEvent, OperationError, SESSION_MARGIN_NS};
 use crate::api::{ClientRequest, FlowInfo, IngressStatus, Rejection, RequestId};
 use crate::clock::ClockOffset;
 
+/// Most sessions that one call updates after a change of a home, so that a trip never waits for more.
+const MAX_STEP_SESSION_COUNT: usize = 128;
+/// The time between two such calls.
+const STEP_INTERVAL_NS: u64 = 200 * NS_PER_US;
+
 #[derive(Debug, Default)]
 pub(super) struct Sender {
     sessions: BTreeMap<FlowId, Box<Session>>,
+    /// The name and flow of each session.
+    names: BTreeSet<(String, FlowId)>,
+    /// The time at which an update of all sessions continues, and the first flow that it has not reached.
+    next_update: Option<(u64, FlowId)>,
     /// The timeouts of the sessions in [`Phase::Starting`].
     timeouts: BTreeSet<(u64, FlowId)>,
     pub outcomes: Outcomes,
@@ -35,6 +44,7 @@ impl Sender {
         let existing =
             self.sessions.remove(&flow).filter(|session| !matches!(session.phase, Phase::Fenced));
         let mut session = existing.unwrap_or_else(|| {
+            self.names.insert((info.name.clone(), flow));
             let session = Session::new(now_ns, info.clone(), first_sequence);
             context
                 .iter_attached()
@@ -51,7 +61,8 @@ impl Sender {
 
     pub fn release_session(&mut self, context: &mut Context, flow: FlowId) {
         self.set_phase(context, flow, Phase::Fenced, Some(OperationError::NotFound));
-        if self.sessions.remove(&flow).is_some() {
+        if let Some(session) = self.sessions.remove(&flow) {
+            self.names.remove(&(session.info.name.clone(), flow));
             for (home_index, _) in context.iter_attached() {
                 context.send_request(home_index, ClientRequest::Release { flow });
             }
@@ -66,11 +77,8 @@ impl Sender {
     }
 
     pub fn find_flow(&self, name: &str) -> Option<FlowId> {
-        self.sessions
-            .values()
-            .rev()
-            .find(|session| session.info.name == name)
-            .map(|session| session.info.flow)
+        let keys = (name.to_owned(), FlowId(0))..=(name.to_owned(), FlowId(u64::MAX));
+        self.names.range(keys).next_back().map(|(_, flow)| *flow)
     }
 
     pub fn send(
@@ -125,16 +133,14 @@ impl Sender {
     }
 
     pub fn handle_disconnected(&mut self, context: &mut Context, now_ns: u64, home_index: usize) {
-        for flow in self.sessions.keys().copied().collect::<Vec<_>>() {
-            self.handle_status(context, now_ns, home_index, flow, None);
-        }
+        self.sessions.values_mut().for_each(|session| session.statuses[home_index] = None);
+        self.update_sessions(context, now_ns);
     }
 
-    /// Reports the changes of state that follow from a home's change of responsiveness.
+    /// Reports the changes of state that follow from a change of a home. Timeouts continue what
+    /// exceeds one step.
     pub fn update_sessions(&mut self, context: &mut Context, now_ns: u64) {
-        for flow in self.sessions.keys().copied().collect::<Vec<_>>() {
-            self.update_session(context, now_ns, flow);
-        }
+        self.update_sessions_from(context, now_ns, FlowId(0));
     }
 
     /// Takes the instants of `RelayEvent::Claimed`, converted to the client's clock.
@@ -180,18 +186,30 @@ impl Sender {
         {
             self.update_session(context, now_ns, flow);
         }
+        if let Some((_, flow)) = self.next_update.filter(|&(time_ns, _)| time_ns <= now_ns) {
+            self.update_sessions_from(context, now_ns, flow);
+        }
         self.outcomes.handle_timeout(context, now_ns);
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
         let start_ns = self.timeouts.first().map(|(timeout_ns, _)| *timeout_ns);
-        start_ns.into_iter().chain(self.outcomes.poll_timeout()).min()
+        let update_ns = self.next_update.map(|(time_ns, _)| time_ns);
+        [start_ns, update_ns, self.outcomes.poll_timeout()].into_iter().flatten().min()
+    }
+
+    fn update_sessions_from(&mut self, context: &mut Context, now_ns: u64, first_flow: FlowId) {
+        let mut flows = self.sessions.range(first_flow..).map(|(flow, _)| *flow);
+        let step_flows: Vec<_> = flows.by_ref().take(MAX_STEP_SESSION_COUNT).collect();
+        self.next_update = flows.next().map(|flow| (now_ns + STEP_INTERVAL_NS, flow));
+        step_flows.into_iter().for_each(|flow| self.update_session(context, now_ns, flow));
     }
 
     /// Activates the session if it is due, and reports a change of the flow's state.
     fn update_session(&mut self, context: &mut Context, now_ns: u64, flow: FlowId) {
         let Some(session) = self.sessions.get_mut(&flow) else { return };
-        let start_ns = session.compute_start_ns(context);
+        let is_starting = matches!(session.phase, Phase::Starting { .. });
+        let start_ns = if is_starting { session.compute_start_ns(context, now_ns) } else { 0 };
         match &mut session.phase {
             Phase::Starting { timeout_ns, .. } if start_ns > now_ns => {
                 self.timeouts.remove(&(std::mem::replace(timeout_ns, start_ns), flow));

@@ -11,6 +11,11 @@ use crate::Policer;
 use crate::api::{ClientRequest, FlowInfo, IngressStatus, RequestId, RouteHealth};
 use crate::clock::ClockOffset;
 
+/// How long the start of a session waits for granted routes that an ingress reports out of service.
+/// The planner can learn that a link is in service before the ingress does.
+const LINK_STATE_TIMEOUT_NS: u64 = 25 * NS_PER_MS;
+/// The same for a flow that would otherwise start `Down`.
+const DOWN_START_TIMEOUT_NS: u64 = 500 * NS_PER_MS;
 /// How long the start of a session waits for a second home once the flow has a usable route.
 const PARTIAL_START_TIMEOUT_NS: u64 = 1_000 * NS_PER_MS;
 /// How long the start of a session waits for any usable route.
@@ -43,6 +48,8 @@ pub(super) struct Session {
     /// The time after which no message of an earlier session can be delivered.
     pub drained_ns: u64,
     started_ns: u64,
+    /// When the starting session first had a route to each destination.
+    routed_ns: Option<u64>,
 }
 
 impl Session {
@@ -61,6 +68,7 @@ impl Session {
             statuses: Default::default(),
             drained_ns: now_ns,
             started_ns: now_ns,
+            routed_ns: None,
         }
     }
 
@@ -71,7 +79,7 @@ impl Session {
     }
 
     /// Returns the time at which the session becomes active unless a home reports something new.
-    pub fn compute_start_ns(&self, context: &Context) -> u64 {
+    pub fn compute_start_ns(&mut self, context: &Context, now_ns: u64) -> u64 {
         let statuses = &self.statuses[..context.homes.len()];
         let is_settled = statuses.iter().enumerate().all(|(home_index, status)| match status {
             None => context.is_unreachable(home_index),
@@ -83,6 +91,10 @@ impl Session {
         let wait_ns = match self.compute_state(context) {
             FlowState::Down if !is_settled || statuses.iter().all(Option::is_none) => {
                 START_TIMEOUT_NS
+            }
+            FlowState::Down => DOWN_START_TIMEOUT_NS,
+            FlowState::Degraded if is_settled && self.lacks_first_routes(context) => {
+                *self.routed_ns.get_or_insert(now_ns) - self.started_ns + LINK_STATE_TIMEOUT_NS
             }
             _ if is_settled => 0,
             _ => PARTIAL_START_TIMEOUT_NS,
@@ -130,6 +142,20 @@ impl Session {
             }
         }
         state
+    }
+
+    /// Returns whether every home has the first version of the grant, which the planner routed over
+    /// links in service, and yet reports one of its routes out of service.
+    fn lacks_first_routes(&self, context: &Context) -> bool {
+        let count_home_routes = |home_index| {
+            let health =
+                self.get_health(context, home_index).filter(|health| health.version == 1)?;
+            let counts = (0..health.local_route_counts.len())
+                .filter_map(|leg_index| self.count_routes(context, home_index, leg_index));
+            Some(counts.map(usize::from).sum::<usize>())
+        };
+        let route_count: Option<usize> = (0..context.homes.len()).map(count_home_routes).sum();
+        route_count.is_some_and(|count| count < self.info.routes.len())
     }
 
     /// Returns whether one home that has answered is the ingress of every route that the flow ever had.

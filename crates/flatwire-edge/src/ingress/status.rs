@@ -1,0 +1,113 @@
+//! The methods of [`Ingress`] that keep the flows' states current and report them to senders.
+
+use flatwire_flow::api::{IngressStatus, RelayEvent};
+use flatwire_model::{FlowId, FlowState, NS_PER_MS};
+
+use super::claim::Claim;
+use super::{ClaimKey, Ingress};
+use crate::EdgeStatus;
+use crate::context::{Context, MAX_STEP_ITEM_COUNT};
+
+/// The interval at which keys are requested again while one is missing.
+const KEY_RETRY_INTERVAL_NS: u64 = 250 * NS_PER_MS;
+
+/// An incremental pass over all flows.
+#[derive(Default)]
+pub(super) struct Scan {
+    remaining_flows: Vec<FlowId>,
+    /// Whether another pass must follow this one.
+    is_requested: bool,
+    /// Whether this pass also requests missing keys.
+    requests_keys: bool,
+    /// The time of the next pass that requests missing keys.
+    key_retry_ns: Option<u64>,
+}
+
+impl Scan {
+    pub fn poll_timeout(&self) -> Option<u64> {
+        let is_running = self.is_requested || !self.remaining_flows.is_empty();
+        if is_running { Some(0) } else { self.key_retry_ns }
+    }
+}
+
+impl Ingress {
+    /// Tells each sender whose flow's status has changed. Timeouts continue what exceeds one step.
+    pub fn report_all_statuses(&mut self, context: &mut Context, now_ns: u64) {
+        self.scan.is_requested = true;
+        self.advance_scan(context, now_ns);
+    }
+
+    /// Also tells the senders whose flow turned out not to be installed here.
+    pub fn handle_registration(&mut self, context: &mut Context, now_ns: u64) {
+        let keys = self.claims.keys().copied().filter(|&key| self.get_owned_flow(key).is_none());
+        for key in keys.collect::<Vec<_>>() {
+            self.report_status(context, now_ns, key);
+        }
+        self.report_all_statuses(context, now_ns);
+    }
+
+    /// Has the keys that open flows lack requested again, until none is missing.
+    pub fn schedule_key_retry(&mut self, now_ns: u64) {
+        self.scan.key_retry_ns.get_or_insert(now_ns + KEY_RETRY_INTERVAL_NS);
+    }
+
+    pub fn count_flows(&self, status: &mut EdgeStatus) {
+        for flow in self.flows.values().filter(|flow| flow.is_open()) {
+            status.ingress_flow_count += 1;
+            status.degraded_flow_count += usize::from(flow.state == FlowState::Degraded);
+            status.down_flow_count += usize::from(flow.state == FlowState::Down);
+        }
+    }
+
+    pub(super) fn advance_scan(&mut self, context: &mut Context, now_ns: u64) {
+        let scan = &mut self.scan;
+        if scan.remaining_flows.is_empty() {
+            scan.requests_keys = scan.key_retry_ns.take_if(|time_ns| *time_ns <= now_ns).is_some();
+            if std::mem::take(&mut scan.is_requested) || scan.requests_keys {
+                scan.remaining_flows.extend(self.flows.keys());
+            }
+        }
+        for _ in 0..MAX_STEP_ITEM_COUNT {
+            let Some(id) = self.scan.remaining_flows.pop() else { return };
+            self.update_flow_state(context, now_ns, id);
+            if self.scan.requests_keys
+                && let Some(flow) = self.flows.get(&id).filter(|flow| flow.is_open())
+                && context.request_keys(&flow.grant)
+            {
+                self.schedule_key_retry(now_ns);
+            }
+        }
+    }
+
+    pub(super) fn update_flow_state(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
+        if let Some(flow) = self.flows.get_mut(&id) {
+            flow.state = flow.compute_state(context);
+            let key = (id, flow.grant.spec.source);
+            self.report_status(context, now_ns, key);
+        }
+    }
+
+    pub(super) fn compute_status(
+        &self,
+        context: &Context,
+        now_ns: u64,
+        key: ClaimKey,
+    ) -> IngressStatus {
+        match self.get_owned_flow(key) {
+            Some(flow) => flow.compute_status(context, now_ns),
+            None if context.is_registered => IngressStatus::Absent,
+            None => IngressStatus::Starting,
+        }
+    }
+
+    fn report_status(&mut self, context: &mut Context, now_ns: u64, key: ClaimKey) {
+        let status = self.compute_status(context, now_ns, key);
+        if let Some(Claim { connection: Some(connection), reported_status: Some(reported), .. }) =
+            self.claims.get_mut(&key).map(Box::as_mut)
+            && *reported != status
+        {
+            reported.clone_from(&status);
+            context.send_event(*connection, RelayEvent::Status { flow: key.0, status });
+        }
+    }
+}

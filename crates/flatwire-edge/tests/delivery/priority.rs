@@ -1,0 +1,101 @@
+//! Trips ahead of other messages, and work over all flows in bounded steps.
+
+use std::sync::Arc;
+
+use flatwire_control::EdgeInput;
+use flatwire_control::messages::Instruction;
+use flatwire_flow::EndpointEvent;
+use flatwire_flow::api::ClientRequest;
+use flatwire_model::{FlowClass, FlowId, FlowState, Grant};
+
+use crate::harness::*;
+
+const ALARM_FLOW_COUNT: usize = 1_000;
+
+fn iter_alarm_flows() -> impl Iterator<Item = FlowId> {
+    (100..).map(FlowId).take(ALARM_FLOW_COUNT)
+}
+
+/// Adds alarm flows between the endpoints of the trip flow.
+fn start_with_alarm_flows() -> Harness {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    for flow in iter_alarm_flows() {
+        let mut grant = Grant { flow, name: flow.to_string(), ..(*harness.grant).clone() };
+        grant.spec.class = FlowClass::Alarm;
+        let install = Instruction::Install { grant: Arc::new(grant), is_ingress_enabled: true };
+        harness.broadcast_control(EdgeInput::Instruction(install));
+        let client = &mut harness.clients[SENDER];
+        client.core.attach_flow(harness.now_ns - client.start_ns, flow.to_string());
+    }
+    harness.run_ms(100);
+    harness
+}
+
+#[test]
+fn application_takes_a_trip_before_the_alarms_that_arrived_earlier() {
+    let mut harness = start_with_alarm_flows();
+    harness.clients[RECEIVER].is_taking = false;
+    let client = &mut harness.clients[SENDER];
+    for flow in iter_alarm_flows() {
+        client.core.send(harness.now_ns - client.start_ns, flow, "alarm".into()).unwrap();
+    }
+    harness.run_ms(10);
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_ms(10);
+    harness.clients[RECEIVER].is_taking = true;
+    harness.run_ms(1);
+    let payloads = harness.get_payloads(RECEIVER);
+    assert_eq!((&payloads[0][..], payloads.len()), (&b"trip"[..], 1 + ALARM_FLOW_COUNT));
+
+    let egress = &harness.relays[2].edge;
+    let (alarms, trips) = harness.records.split_at(2 * ALARM_FLOW_COUNT);
+    assert!(!alarms.iter().any(|record| egress.is_trip_record(&record.body)));
+    assert_eq!(trips.iter().filter(|record| egress.is_trip_record(&record.body)).count(), 2);
+}
+
+#[test]
+fn requests_are_urgent_unless_their_flow_is_known_to_be_no_trip_flow() {
+    let harness = start_with_alarm_flows();
+    let is_urgent =
+        |flow| harness.relays[0].edge.is_urgent_request(&ClientRequest::Release { flow });
+    assert!(is_urgent(FLOW) && is_urgent(FlowId(u64::MAX)));
+    assert!(!iter_alarm_flows().any(is_urgent));
+}
+
+#[test]
+fn link_failure_is_reported_for_every_flow_in_bounded_steps() {
+    let mut harness = start_with_alarm_flows();
+    let relay = &mut harness.relays[0];
+    let down_links = [find_direction(0, 2).to_link()].into();
+    relay
+        .edge
+        .handle_control(harness.now_ns + relay.offset_ns, EdgeInput::LinkState { down_links });
+    assert!(relay.edge.get_status().degraded_flow_count <= 64);
+    harness.run_ms(5);
+    assert_eq!(harness.relays[0].edge.get_status().degraded_flow_count, 1 + ALARM_FLOW_COUNT);
+    assert_eq!(harness.get_states(SENDER), [FlowState::Degraded; 1 + ALARM_FLOW_COUNT]);
+}
+
+#[test]
+fn link_that_recovers_during_the_reports_leaves_every_flow_protected() {
+    let mut harness = start_with_alarm_flows();
+    harness.set_down_links(&[(0, 2)]);
+    assert!((1..ALARM_FLOW_COUNT).contains(&harness.get_states(SENDER).len()));
+    harness.set_down_links(&[]);
+    harness.run_ms(5);
+    let core = &harness.clients[SENDER].core;
+    assert!(iter_alarm_flows().all(|flow| core.get_flow_state(flow) == Some(FlowState::Protected)));
+}
+
+#[test]
+fn loss_of_a_home_is_reported_for_every_flow_in_bounded_steps() {
+    let mut harness = start_with_alarm_flows();
+    harness.crash_relay(0);
+    let events = std::iter::from_fn(|| harness.clients[SENDER].core.poll_event());
+    let first_count =
+        events.filter(|event| matches!(event, EndpointEvent::FlowState { .. })).count();
+    assert!(first_count <= 128);
+    harness.run_ms(5);
+    let expected = vec![FlowState::Degraded; 1 + ALARM_FLOW_COUNT - first_count];
+    assert_eq!(harness.get_states(SENDER), expected);
+}
