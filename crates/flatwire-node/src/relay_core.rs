@@ -129,17 +129,29 @@ impl RelayCore {
             return Some(RelayOutput::Forwarder(command));
         }
         loop {
-            let output = match self.edge.poll_output() {
-                Some(output) => self.route_edge_output(now_ns, output),
-                None => {
-                    let output = self.control.poll_output(now_ns)?;
-                    self.route_control_output(now_ns, output)
-                }
-            };
-            if output.is_some() {
-                return output;
+            if let Some(output) = self.poll_edge_output(now_ns) {
+                return Some(output);
+            }
+            let output = self.control.poll_output(now_ns)?;
+            if let Some(output) = self.route_control_output(now_ns, output) {
+                return Some(output);
             }
         }
+    }
+
+    /// Returns the next record or client event, without running the control layer.
+    pub fn poll_edge_output(&mut self, now_ns: u64) -> Option<RelayOutput> {
+        loop {
+            let output = self.edge.poll_output()?;
+            if let Some(output) = self.route_edge_output(now_ns, output) {
+                return Some(output);
+            }
+        }
+    }
+
+    /// Returns the ingress and egress, with which a driver classifies and prefetches its input.
+    pub fn get_edge(&self) -> &Edge {
+        &self.edge
     }
 
     /// Sends `query` through the overlay.

@@ -1,6 +1,7 @@
 //! Start-up and the main loop.
 
 use std::fs::File;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,11 +13,13 @@ use flatwire_model::{AdminState, Network, RelayId};
 use flatwire_node::RelayCore;
 use flatwire_pacer::RelayClock;
 use flatwire_proto::ForwarderCommand;
+use flatwire_sys::priority::{PriorityPolicy, maintain_priority};
+use flatwire_sys::thread::set_normal_priority;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::api::access::AccessTable;
 use crate::api::{check_api_config, start_api};
@@ -29,11 +32,25 @@ use crate::pacer::{Pacer, get_port_addresses};
 use crate::planner_socket::serve_planners;
 
 const STATISTICS_INTERVAL: Duration = Duration::from_secs(1);
+/// Small against the 1 ms resolution of the runtime's timers.
+const TIMER_TOLERANCE: Duration = Duration::from_micros(100);
+
+/// Every trip passes through the event loop, so it preempts the host's ordinary threads. Only a
+/// flood takes more than `max_utilization`; an alarm burst lasts a fraction of `check_interval`.
+const PRIORITY_POLICY: PriorityPolicy = PriorityPolicy {
+    realtime_priority: 10,
+    check_interval: Duration::from_millis(250),
+    max_utilization: 0.9,
+    resume_utilization: 0.6,
+};
 
 /// Runs a relay on the calling thread until SIGTERM or SIGINT.
 pub fn run_relay(config: RelayConfig, clock: RelayClock) -> anyhow::Result<()> {
     let _state_lock = lock_state_directory(&config)?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .on_thread_start(|| drop(set_normal_priority()))
+        .enable_all()
+        .build()?;
     runtime.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
@@ -109,6 +126,13 @@ async fn start_tasks(
     tasks.spawn(serve_peer_requests(driver.clone()));
     tasks.spawn(run_core(driver.clone()));
     tasks.spawn(run_periodic_work(driver.clone()));
+    let pacer_status = driver.lock().pacer.handle.status();
+    if pacer_status.has_priority && pacer_status.has_own_cpu {
+        tokio::spawn(async {
+            let error = maintain_priority(PRIORITY_POLICY, sleep).await;
+            tracing::warn!(%error, "the event loop has normal priority");
+        });
+    }
     if let Some(path) = &config.api.planner_socket {
         tasks.spawn(serve_planners(bind_unix_listener(path)?, driver.clone()));
     }
@@ -121,11 +145,17 @@ async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
     #[expect(deprecated, reason = "the notifier owns its descriptor, so registering it is sound")]
     let notifier =
         AsyncFd::with_interest(driver.lock().pacer.handle.notifier(), Interest::READABLE)?;
+    let mut timer = pin!(sleep(Duration::ZERO));
     loop {
         let delay = driver.lock().step_core();
         if delay.is_zero() {
             tokio::task::yield_now().await;
             continue;
+        }
+        // Moving a timer costs more than a step that finds no work.
+        let deadline = Instant::now() + delay.min(STATISTICS_INTERVAL);
+        if timer.is_elapsed() || deadline + TIMER_TOLERANCE < timer.deadline() {
+            timer.as_mut().reset(deadline);
         }
         tokio::select! {
             biased;
@@ -134,7 +164,7 @@ async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
                 notifier.get_ref().clear();
             }
             () = driver.wait_for_update() => {}
-            () = sleep(delay) => {}
+            () = &mut timer => {}
         }
     }
 }

@@ -5,7 +5,7 @@
 
 mod api;
 mod daemon;
-mod deferred;
+
 mod driver;
 pub mod event_log;
 mod listener;

@@ -1,9 +1,8 @@
 //! What a relay reports to the console.
 
-use std::collections::HashMap;
-
 use flatwire_model::{FlowClass, FlowId, Grant};
 use flatwire_node::RelayStatus;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::event_log::EventKind;
@@ -46,7 +45,7 @@ pub struct FlowLatency {
 pub struct DeliveryStatistics {
     pub trips: TripCounters,
     /// The latency of each flow, and the time of its last message.
-    latencies: HashMap<FlowId, (FlowLatency, u64)>,
+    latencies: FxHashMap<FlowId, (FlowLatency, u64)>,
 }
 
 impl DeliveryStatistics {

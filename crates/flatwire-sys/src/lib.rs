@@ -8,6 +8,7 @@ pub mod ethernet;
 pub mod interrupts;
 pub mod memory;
 pub mod notifier;
+pub mod priority;
 pub mod supervision;
 pub mod thread;
 pub mod udp;

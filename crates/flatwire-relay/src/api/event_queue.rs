@@ -27,7 +27,7 @@ struct QueueState {
 }
 
 impl EventQueue {
-    /// Appends `event`. If that exceeds the limit, frees the queue and returns the status to close it with.
+    /// Appends `event`, without waking the consumer. If that exceeds the limit, frees the queue and returns the status to close it with.
     pub fn push_event(&self, event: RelayEvent) -> Result<(), Status> {
         let mut state = self.lock_state();
         state.queued_bytes += estimate_bytes(&event);
@@ -38,8 +38,12 @@ impl EventQueue {
             )));
         }
         state.events.push_back(event);
-        state.wake_consumer();
         Ok(())
+    }
+
+    /// Has the queued events sent.
+    pub fn flush_events(&self) {
+        self.lock_state().wake_consumer();
     }
 
     /// Ends the stream with `status`, after the queued events.

@@ -5,6 +5,7 @@ pub mod event_queue;
 mod tls;
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_client::wire::proto::relay_server::{Relay, RelayServer};
@@ -14,6 +15,8 @@ use flatwire_config::ApiConfig;
 use flatwire_node::ConnectionId;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryFutureExt};
+use prost::Message;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::Server;
@@ -26,6 +29,14 @@ use crate::management::serve_management_request;
 
 /// A TLS client that stops answering HTTP/2 pings for this long is disconnected.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Most memory in the queued requests of one stream. Reading this far ahead lets a trip overtake
+/// about 4,000 earlier requests of its own stream.
+const MAX_READ_AHEAD_BYTES: usize = MAX_REQUEST_BYTES;
+/// What a request counts in addition to its encoded size.
+const REQUEST_OVERHEAD_BYTES: usize = 1_024;
+/// Most that one stream reads in one turn, so that a flooding client cannot delay the others.
+const MAX_TURN_BYTES: usize = 512 * REQUEST_OVERHEAD_BYTES;
 
 /// Checks that the accounts in `config` exist and that its TLS files are readable.
 pub fn check_api_config(config: &ApiConfig) -> anyhow::Result<()> {
@@ -76,13 +87,13 @@ impl Relay for Service {
         let (connection, events) =
             driver.lock().open_attachment(Identity::from_request(&request)?)?;
         tokio::spawn(async move {
-            let result = forward_requests(&driver, connection, request.into_inner()).await;
+            let read_ahead = Arc::new(Semaphore::new(MAX_READ_AHEAD_BYTES));
+            let result =
+                forward_requests(&driver, connection, &read_ahead, request.into_inner()).await;
+            // The answers to the queued requests precede the end of the stream.
+            let _permit = read_ahead.acquire_many(MAX_READ_AHEAD_BYTES as u32).await;
             let status = result.err().unwrap_or_else(|| Status::ok(""));
-            driver.update(|driver| {
-                // The answers to the last requests precede the end of the stream.
-                driver.step_core();
-                driver.close_attachment(connection, status);
-            });
+            driver.update(|driver| driver.close_attachment(connection, status));
         });
         Ok(Response::new(events.into_stream().boxed()))
     }
@@ -100,20 +111,30 @@ impl Relay for Service {
 async fn forward_requests(
     driver: &SharedDriver,
     connection: ConnectionId,
+    read_ahead: &Arc<Semaphore>,
     mut batches: Streaming<RequestBatch>,
 ) -> Result<(), Status> {
+    let mut turn_bytes = 0;
     while let Some(batch) = batches.message().await? {
         if batch.requests.len() > MAX_BATCH_ITEM_COUNT {
             return Err(Status::invalid_argument(format!(
                 "a batch holds at most {MAX_BATCH_ITEM_COUNT} requests"
             )));
         }
+        let batch_bytes =
+            batch.encoded_len() + batch.requests.len().max(1) * REQUEST_OVERHEAD_BYTES;
         let requests = decode_all(batch.requests)?;
-        if !driver.update(|driver| driver.handle_requests(connection, requests)) {
+        let permit =
+            read_ahead.clone().acquire_many_owned(batch_bytes.min(MAX_READ_AHEAD_BYTES) as u32);
+        let permit = permit.await.expect("the semaphore is never closed");
+        if !driver.update(|driver| driver.handle_requests(connection, requests, permit)) {
             break;
         }
-        // One batch for each turn, so that a flooding client cannot delay the others.
-        tokio::task::yield_now().await;
+        turn_bytes += batch_bytes;
+        if turn_bytes >= MAX_TURN_BYTES {
+            turn_bytes = 0;
+            tokio::task::yield_now().await;
+        }
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Derives events from the requests, events and instructions that pass through the driver.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flatwire_control::messages::Instruction;
@@ -10,6 +10,7 @@ use flatwire_flow::api::{
 use flatwire_model::{EndpointId, FlowClass, FlowId, Grant, MAX_NAME_BYTES, NS_PER_S, Network};
 use flatwire_node::ConnectionId;
 use jiff::Timestamp;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::entry::{Entry, EventKind, EventStream, Fields};
 use super::writer::EntryQueue;
@@ -32,20 +33,20 @@ struct PendingTrip {
 struct Client {
     endpoint: EndpointId,
     /// The flow name of each unanswered `Open`.
-    opens: HashMap<RequestId, String>,
+    opens: BTreeMap<RequestId, String>,
 }
 
 pub struct Recorder {
     pub(crate) statistics: DeliveryStatistics,
     queue: EntryQueue,
     network: Arc<Network>,
-    grants: HashMap<FlowId, Arc<Grant>>,
+    grants: FxHashMap<FlowId, Arc<Grant>>,
     /// Spares the messages of other classes a lookup in `grants`.
-    trip_flows: HashSet<FlowId>,
-    clients: HashMap<ConnectionId, Client>,
+    trip_flows: FxHashSet<FlowId>,
+    clients: FxHashMap<ConnectionId, Client>,
     sent_trips: BTreeMap<TripKey, PendingTrip>,
     received_trips: BTreeMap<TripKey, PendingTrip>,
-    rejection_counts: HashMap<FlowId, u32>,
+    rejection_counts: FxHashMap<FlowId, u32>,
 }
 
 impl Recorder {
@@ -54,12 +55,12 @@ impl Recorder {
             statistics: DeliveryStatistics::default(),
             queue,
             network,
-            grants: HashMap::new(),
-            trip_flows: HashSet::new(),
-            clients: HashMap::new(),
+            grants: FxHashMap::default(),
+            trip_flows: FxHashSet::default(),
+            clients: FxHashMap::default(),
             sent_trips: BTreeMap::new(),
             received_trips: BTreeMap::new(),
-            rejection_counts: HashMap::new(),
+            rejection_counts: FxHashMap::default(),
         };
         recorder.record_change(EventKind::NetworkApplied, "relay started");
         recorder
@@ -108,7 +109,7 @@ impl Recorder {
                 let client = self
                     .network
                     .find_endpoint(endpoint)
-                    .map(|endpoint| Client { endpoint, opens: HashMap::new() });
+                    .map(|endpoint| Client { endpoint, opens: BTreeMap::new() });
                 self.clients.extend(client.map(|client| (connection, client)));
             }
             (

@@ -1,24 +1,27 @@
 //! The relay core and the destinations of its outputs.
 
-use std::collections::HashMap;
+mod deferred;
+mod step;
+
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use flatwire_control::messages::decode;
 use flatwire_control::{ReplyHandle, RequestError};
 use flatwire_flow::api::{ClientRequest, Message, RelayEvent};
-use flatwire_model::{ControlDatagram, NS_PER_MS, Network, NodeId, PortIndex};
+use flatwire_model::{ControlDatagram, InboundRecord, Network, NodeId, RecordBody};
 use flatwire_node::{
     ConnectionId, Query, QueryId, QueryReply, RelayCore, RelayOutput, RelayStatus,
 };
 use flatwire_pacer::RelayClock;
-use flatwire_proto::{ForwarderEvent, LinkState};
-use tokio::sync::{Notify, mpsc, oneshot};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 use tonic::Status;
 
+use self::deferred::{DeferredQueue, DeferredWork};
+use self::step::QueuedRequests;
 use crate::api::access::{AccessTable, Identity};
 use crate::api::event_queue::EventQueue;
-use crate::deferred::{DeferredQueue, DeferredWork};
 use crate::event_log::Recorder;
 use crate::management::peer::PeerRequest;
 use crate::operations::UpdateState;
@@ -28,8 +31,6 @@ use crate::pacer::Pacer;
 const MAX_ATTACHMENT_COUNT: usize = 65_536;
 /// Most management queries that wait for an answer from the overlay.
 const MAX_QUERY_COUNT: usize = 8_192;
-/// Most pacer events between two turns of the other tasks.
-const MAX_STEP_EVENT_COUNT: usize = 256;
 
 type QueryResult = Result<QueryReply, RequestError>;
 
@@ -83,9 +84,17 @@ pub struct Driver {
     pub updates: Arc<UpdateState>,
     pub peer_requests: Option<mpsc::Sender<(ReplyHandle, Option<PeerRequest>)>>,
     pub planners: HashMap<NodeId, mpsc::Sender<ControlDatagram>>,
-    attachments: HashMap<ConnectionId, Attachment>,
+    attachments: FxHashMap<ConnectionId, Attachment>,
     next_connection: ConnectionId,
+    /// The requests that are not urgent.
+    queued_requests: VecDeque<QueuedRequests>,
+    /// The origin time and body of the guaranteed records that are not trips.
+    message_records: VecDeque<(u64, RecordBody)>,
+    control_records: VecDeque<InboundRecord>,
     deferred: DeferredQueue,
+    /// The connections with events that can wait for a more urgent one or for `next_flush_ns`.
+    unflushed_connections: FxHashSet<ConnectionId>,
+    next_flush_ns: u64,
     queries: HashMap<QueryId, oneshot::Sender<QueryResult>>,
 }
 
@@ -107,37 +116,16 @@ impl Driver {
             updates: Arc::new(updates),
             peer_requests: None,
             planners: HashMap::new(),
-            attachments: HashMap::new(),
+            attachments: FxHashMap::default(),
             next_connection: ConnectionId(0),
+            queued_requests: VecDeque::new(),
+            message_records: VecDeque::new(),
+            control_records: VecDeque::new(),
             deferred: DeferredQueue::default(),
+            unflushed_connections: FxHashSet::default(),
+            next_flush_ns: 0,
             queries: HashMap::new(),
         }
-    }
-
-    /// Feeds pacer events and timers to the core, and delivers its outputs. Returns the time until
-    /// the next step is due.
-    pub fn step_core(&mut self) -> Duration {
-        // After a stall, waiting receipts and replies must precede the timeouts that they cancel.
-        let is_drained = self.drain_pacer_events();
-        let now_ns = self.clock.now_ns();
-        self.run_deferred_work(now_ns, if is_drained { MAX_STEP_EVENT_COUNT } else { 0 });
-        let is_overdue = self
-            .core
-            .poll_timeout()
-            .is_some_and(|timeout_ns| now_ns.saturating_sub(timeout_ns) > 100 * NS_PER_MS);
-        if is_drained || is_overdue {
-            self.core.handle_timeout(now_ns);
-        }
-        while let Some(output) = self.core.poll_output(self.clock.now_ns()) {
-            self.dispatch_output(output);
-        }
-        if !is_drained || !self.deferred.is_empty() {
-            self.pacer.flush_backlog();
-            return Duration::ZERO;
-        }
-        let retry_ns = if self.pacer.flush_backlog() { u64::MAX } else { now_ns + NS_PER_MS / 4 };
-        let next_ns = self.core.poll_timeout().unwrap_or(u64::MAX).min(retry_ns);
-        Duration::from_nanos(next_ns.saturating_sub(self.clock.now_ns()))
     }
 
     pub fn open_attachment(
@@ -160,21 +148,27 @@ impl Driver {
     pub fn close_attachment(&mut self, connection: ConnectionId, status: Status) {
         if let Some(attachment) = self.attachments.remove(&connection) {
             attachment.events.close(status);
-            self.run_deferred_work(self.clock.now_ns(), usize::MAX);
+            for acknowledgements in self.deferred.take_acknowledgements(connection) {
+                let request = ClientRequest::Acknowledge(acknowledgements);
+                self.core.handle_client_request(self.clock.now_ns(), connection, request);
+            }
             self.recorder.handle_disconnect(connection);
             self.core.handle_client_disconnect(self.clock.now_ns(), connection);
         }
     }
 
-    /// Passes `requests` to the core. Returns whether `connection` is still open.
+    /// Passes the urgent ones of `requests` to the core, and queues the others with `permit`.
+    /// Returns whether `connection` is still open.
     pub fn handle_requests(
         &mut self,
         connection: ConnectionId,
         requests: Vec<ClientRequest>,
+        permit: OwnedSemaphorePermit,
     ) -> bool {
-        let Some(attachment) = self.attachments.get_mut(&connection) else { return false };
         let now_ns = self.clock.now_ns();
+        let mut queued_requests = Vec::new();
         for request in requests {
+            let Some(attachment) = self.attachments.get_mut(&connection) else { return false };
             if let ClientRequest::Attach { endpoint, .. } = &request {
                 if let Err(reason) = self.access.check_attachment(attachment.identity, endpoint) {
                     self.send_event(connection, RelayEvent::Detached { reason });
@@ -183,13 +177,22 @@ impl Driver {
                 attachment.endpoint.get_or_insert_with(|| endpoint.clone());
             }
             self.recorder.handle_request(now_ns, connection, &request);
-            match request {
-                ClientRequest::Acknowledge(acknowledgements) => {
-                    let work = DeferredWork::Acknowledge { connection, acknowledgements };
-                    self.deferred.push_work(now_ns, work);
-                }
-                request => self.core.handle_client_request(now_ns, connection, request),
+            if attachment.endpoint.is_none() || self.core.get_edge().is_urgent_request(&request) {
+                self.feed_request(now_ns, connection, request);
+            } else if let ClientRequest::Acknowledge(acknowledgements) = request {
+                while self.deferred.is_full() && self.run_deferred_work(now_ns) {}
+                self.deferred
+                    .push_work(now_ns, DeferredWork::Acknowledge { connection, acknowledgements });
+            } else {
+                queued_requests.push(request);
             }
+        }
+        if !queued_requests.is_empty() {
+            self.queued_requests.push_back(QueuedRequests {
+                connection,
+                requests: queued_requests,
+                _permit: permit,
+            });
         }
         true
     }
@@ -224,48 +227,23 @@ impl Driver {
         Ok(receiver)
     }
 
-    /// Does the overdue work, and other work up to `max_item_count`.
-    fn run_deferred_work(&mut self, now_ns: u64, max_item_count: usize) {
-        let mut item_count = 0;
-        while (item_count < max_item_count || self.deferred.is_overdue(now_ns))
-            && let Some((time_ns, work)) = self.deferred.pop_work()
-        {
-            item_count += work.count_items();
-            match work {
-                DeferredWork::Acknowledge { connection, acknowledgements } => {
-                    let request = ClientRequest::Acknowledge(acknowledgements);
-                    self.core.handle_client_request(now_ns, connection, request);
-                }
-                DeferredWork::RecordDelivery { flow, origin_ns } => {
-                    self.recorder.record_delivery(time_ns, flow, origin_ns)
-                }
-            }
+    fn feed_request(&mut self, now_ns: u64, connection: ConnectionId, request: ClientRequest) {
+        if self.attachments.contains_key(&connection) {
+            self.core.handle_client_request(now_ns, connection, request);
+            self.dispatch_edge_outputs(now_ns);
         }
     }
 
-    /// Returns whether the event ring is empty.
-    fn drain_pacer_events(&mut self) -> bool {
-        for _ in 0..MAX_STEP_EVENT_COUNT {
-            let Some(event) = self.pacer.handle.poll_event() else { return true };
-            if let ForwarderEvent::LinkState { port, state } = event {
-                self.log_link_state(port, state);
-            }
-            self.core.handle_forwarder_event(self.clock.now_ns(), event);
+    fn dispatch_edge_outputs(&mut self, now_ns: u64) {
+        while let Some(output) = self.core.poll_edge_output(now_ns) {
+            self.dispatch_output(now_ns, output);
         }
-        false
     }
 
-    fn log_link_state(&self, port: PortIndex, state: LinkState) {
-        let network = self.core.get_network();
-        let direction = network.get_relay(self.core.get_relay_id()).ports[port.to_index()];
-        tracing::info!(link = network.format_direction(direction), ?state, "link state changed");
-    }
-
-    fn dispatch_output(&mut self, output: RelayOutput) {
+    fn dispatch_output(&mut self, now_ns: u64, output: RelayOutput) {
         match output {
             RelayOutput::Forwarder(command) => self.pacer.send_command(command),
             RelayOutput::Client { connection, event } => {
-                let now_ns = self.clock.now_ns();
                 if let RelayEvent::Deliver(Message { flow, origin_ns, .. }) = event {
                     self.deferred
                         .push_work(now_ns, DeferredWork::RecordDelivery { flow, origin_ns });
@@ -300,9 +278,19 @@ impl Driver {
             RelayEvent::Detached { reason } => Err(Status::permission_denied(reason)),
             _ => Ok(()),
         };
+        let may_wait = matches!(
+            event,
+            RelayEvent::Accepted { .. }
+                | RelayEvent::IncomingFlow(_)
+                | RelayEvent::IncomingFlowRemoved { .. }
+        );
         if let Err(status) = attachment.events.push_event(event).and(detachment) {
             tracing::warn!(reason = status.message(), "client detached");
             self.close_attachment(connection, status);
+        } else if may_wait {
+            self.unflushed_connections.insert(connection);
+        } else {
+            attachment.events.flush_events();
         }
     }
 }

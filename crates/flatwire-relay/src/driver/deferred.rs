@@ -1,4 +1,4 @@
-//! Bookkeeping that yields to the messages waiting in the pacer's ring.
+//! Bookkeeping that yields to waiting messages.
 
 use std::collections::VecDeque;
 
@@ -17,7 +17,7 @@ pub enum DeferredWork {
 }
 
 impl DeferredWork {
-    pub fn count_items(&self) -> usize {
+    fn count_items(&self) -> usize {
         match self {
             Self::Acknowledge { acknowledgements, .. } => acknowledgements.len().max(1),
             Self::RecordDelivery { .. } => 1,
@@ -33,14 +33,34 @@ pub struct DeferredQueue {
 }
 
 impl DeferredQueue {
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+    /// Returns whether work must be done before more is added.
+    pub fn is_full(&self) -> bool {
+        self.item_count > MAX_ITEM_COUNT
     }
 
     /// Returns whether the oldest work must be done even though messages are waiting.
     pub fn is_overdue(&self, now_ns: u64) -> bool {
-        self.item_count > MAX_ITEM_COUNT
+        self.is_full()
             || self.entries.front().is_some_and(|(time_ns, _)| time_ns + MAX_DELAY_NS <= now_ns)
+    }
+
+    /// Removes and returns the acknowledgements of `connection`.
+    pub fn take_acknowledgements(&mut self, connection: ConnectionId) -> Vec<Vec<Acknowledgement>> {
+        let mut batches = Vec::new();
+        self.entries.retain_mut(|(_, work)| {
+            let item_count = work.count_items();
+            match work {
+                DeferredWork::Acknowledge { connection: sender, acknowledgements }
+                    if *sender == connection =>
+                {
+                    self.item_count -= item_count;
+                    batches.push(std::mem::take(acknowledgements));
+                    false
+                }
+                _ => true,
+            }
+        });
+        batches
     }
 
     pub fn push_work(&mut self, now_ns: u64, work: DeferredWork) {
