@@ -18,6 +18,10 @@ pub(crate) enum ThreadRole {
     Probe,
     /// Stands for hardware, so it preempts the pacers.
     Emulator,
+    /// Stands for the processors of devices with trip flows, so it preempts the relays' event loops.
+    TripDevices,
+    /// Stands for the processors of other devices, so it preempts planners and captures.
+    OtherDevices,
     Ordinary,
     KeepAwake,
 }
@@ -29,6 +33,8 @@ pub(crate) fn configure_thread(role: ThreadRole, cores: &[usize]) {
     match role {
         ThreadRole::Probe => thread::set_realtime_priority(99),
         ThreadRole::Emulator => thread::set_realtime_priority(98),
+        ThreadRole::TripDevices => thread::set_realtime_priority(20),
+        ThreadRole::OtherDevices => thread::set_realtime_priority(5),
         ThreadRole::Ordinary => Ok(()),
         ThreadRole::KeepAwake => thread::set_idle_priority(),
     }
@@ -46,6 +52,9 @@ pub struct CorePlan {
     pub pacer_cores: Vec<usize>,
     /// The cores of everything else. They include `pacer_cores` unless the host has many.
     pub shared_cores: Vec<usize>,
+    /// The first `shared_cores`, one for the other threads of each relay, or none if there are too
+    /// few. A real-time thread that is not pinned migrates whenever it is preempted.
+    pub event_loop_cores: Vec<usize>,
     /// Whether the cells alone may take every core.
     pub is_overloaded: bool,
     /// Whether pacers and the emulator may have real-time priority. Too many such threads on a
@@ -92,6 +101,7 @@ impl CorePlan {
             allows_realtime: true,
             emulator_cores: Vec::new(),
             pacer_cores: Vec::new(),
+            event_loop_cores: Vec::new(),
             shared_cores: all_cores.clone(),
             all_cores,
         }
@@ -104,6 +114,7 @@ impl CorePlan {
         relay_count: usize,
         emulator_thread_count: usize,
     ) -> Self {
+        const MIN_LOAD_DRIVER_CORE_COUNT: usize = 4;
         let mut plan = Self::share_cores(all_cores);
         let shared_cores = &mut plan.shared_cores;
         if 4 * emulator_thread_count <= shared_cores.len() {
@@ -114,6 +125,9 @@ impl CorePlan {
             plan.pacer_cores = shared_cores[remaining_count..].to_vec();
             if remaining_count >= relay_count.max(3) {
                 shared_cores.truncate(remaining_count);
+            }
+            if remaining_count >= relay_count + MIN_LOAD_DRIVER_CORE_COUNT {
+                plan.event_loop_cores = shared_cores[..relay_count].to_vec();
             }
         }
         plan
@@ -134,7 +148,11 @@ impl CorePlan {
         PacerConfig {
             wait_strategy: wait_strategy.unwrap_or(default_strategy),
             core,
-            other_cores: self.shared_cores.clone(),
+            other_cores: self
+                .event_loop_cores
+                .get(position..=position)
+                .unwrap_or(&self.shared_cores)
+                .to_vec(),
         }
     }
 }

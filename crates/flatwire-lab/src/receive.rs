@@ -10,7 +10,8 @@ use crate::clock::read_wall_clock_ns;
 
 /// Holds the largest UDP GRO batch.
 pub(crate) const RECEIVE_BUFFER_BYTES: usize = 65_536;
-const SOCKET_BUFFER_BYTES: usize = 32 << 20;
+/// Holds about 2 s of a captured link at full rate, during which a write to the disk may block.
+const SOCKET_BUFFER_BYTES: usize = 128 << 20;
 
 /// What one receive call returned: a packet, or several of `segment_bytes` each.
 pub(crate) struct Received<'a> {

@@ -1,22 +1,22 @@
 //! The load driver: shards of a [`Replay`], each on its own thread, on the relays' gRPC API.
 
+mod assignment;
 mod shard;
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use assignment::{assign_endpoints, plan_threads};
 use flatwire_client::RelayAddress;
-use flatwire_model::{EndpointId, RelayId};
+use flatwire_model::RelayId;
 use flatwire_replay::{FaultStep, Observation, Replay, ReplayProgress};
 use shard::{Shard, ShardInput};
 use tokio::sync::{mpsc, watch};
 
 use crate::clock::read_clock_ns;
 use crate::cluster::Cluster;
-use crate::cores::{ThreadRole, configure_thread};
+use crate::cores::configure_thread;
 use crate::threads::ThreadGroup;
-
-const MAX_SHARD_COUNT: usize = 16;
 
 /// Takes a shard's observations before the requests that follow from them are sent. Whatever it
 /// leaves in the vector is returned by [`LoadDriver::finish`].
@@ -27,7 +27,7 @@ pub(crate) type ObservationSink =
 pub(crate) struct LoadOptions {
     /// Indexed by [`RelayId`].
     pub relay_addresses: Vec<RelayAddress>,
-    /// Indexed by [`EndpointId`].
+    /// Indexed by `EndpointId`.
     pub is_local_endpoint: Vec<bool>,
     /// Messages and faults before this time in the scenario are omitted.
     pub skipped_ns: u64,
@@ -59,28 +59,26 @@ pub(crate) struct LoadDriver {
 impl LoadDriver {
     /// Connects the local endpoints and opens their initial flows.
     pub fn start(cluster: &Cluster, options: &Arc<LoadOptions>) -> anyhow::Result<Self> {
-        let (network, cores) = (cluster.get_network(), &cluster.get_core_plan().shared_cores);
-        let shard_count = (cores.len() / 2).clamp(1, MAX_SHARD_COUNT);
-        // The endpoints of a relay share a shard, and so one connection.
-        let get_shard = |endpoint: EndpointId| {
-            let home = network.get_endpoint(endpoint).home_relays[0];
-            options.is_local_endpoint[endpoint.to_index()].then_some(home.to_index() % shard_count)
-        };
-        let mut driver = Self { shards: Vec::new(), threads: ThreadGroup::new() };
-        for mut replay in Replay::create_shards(
+        let (scenario, plan) = (cluster.get_scenario(), cluster.get_core_plan());
+        let mut threads = plan_threads(plan, cluster.get_local_relays());
+        let shards = assign_endpoints(scenario, &options.is_local_endpoint, &mut threads);
+        let get_shard = |endpoint| shards.get(&endpoint).copied();
+        let replays = Replay::create_shards(
             read_clock_ns(),
-            cluster.get_scenario(),
+            scenario,
             rand::random(),
-            shard_count,
+            threads.len(),
             get_shard,
-        ) {
+        );
+        let mut driver = Self { shards: Vec::new(), threads: ThreadGroup::new() };
+        for (mut replay, thread) in replays.into_iter().zip(threads) {
             replay.skip_until(options.skipped_ns);
             replay.pace_initial_flows(&options.open_interval_ns);
             let shard = Shard::new(replay, options.clone());
             driver.shards.push(shard.get_handles());
-            let cores = cores.clone();
+
             driver.threads.spawn_thread("load-driver", move |_| {
-                configure_thread(ThreadRole::Ordinary, &cores);
+                configure_thread(thread.role, &thread.cores);
                 tokio::runtime::Builder::new_current_thread()
                     .enable_all()
                     .build()?

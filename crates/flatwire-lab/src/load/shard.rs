@@ -96,6 +96,7 @@ impl Shard {
                 self.replay.handle_connected(read_clock_ns(), connection);
             }
             ShardInput::Events(connection, events) => {
+                self.replay.prefetch_events(connection, &events);
                 for event in events {
                     self.replay.handle_event(read_clock_ns(), connection, event);
                 }

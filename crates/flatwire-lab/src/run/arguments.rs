@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use flatwire_admission::Plan;
@@ -139,6 +140,19 @@ pub fn find_busiest_directions(plan: &Plan, count: usize) -> Vec<DirectedLinkId>
         route_counts[hop.direction.to_index()] += 1;
     }
     directions.sort_by_key(|direction| Reverse(route_counts[direction.to_index()]));
+    // The cells of a captured direction are sent and received one by one, and at full rate two such
+    // directions overload a pacer's core. So directions that share no relay come first.
+    let mut used_relays = BTreeSet::new();
+    let (mut directions, overlapping): (Vec<_>, Vec<_>) =
+        directions.into_iter().partition(|&direction| {
+            let relays = [plan.network.get_sender(direction), plan.network.get_receiver(direction)];
+            let is_disjoint = relays.iter().all(|relay| !used_relays.contains(relay));
+            if is_disjoint {
+                used_relays.extend(relays);
+            }
+            is_disjoint
+        });
+    directions.extend(overlapping);
     directions.truncate(count);
     directions
 }
