@@ -3,6 +3,7 @@
 
 mod network;
 mod receiver;
+mod trips;
 
 use std::future::poll_fn;
 use std::ops::Range;
@@ -26,6 +27,7 @@ use crate::network::{
     ALARM_RECEIVER, DEVICE_COUNT, LOCAL_RECEIVER, SUBSTATION_COUNT, format_device,
 };
 use crate::receiver::Receiver;
+use crate::trips::TripProbe;
 
 const PAYLOAD: &[u8] = &[0; 128];
 const ALARM_TARGET_NS: u64 = 40 * NS_PER_MS;
@@ -46,12 +48,23 @@ pub struct Arguments {
     pub flows_per_round: usize,
 }
 
-/// Simultaneous alarms, timed from the instant at which all of them were due.
+/// The latencies of a set of messages.
 #[derive(Debug, Serialize)]
 pub struct BurstReport {
     pub latency: Quantiles,
-    /// The alarms that the application did not take within 40 ms.
+    /// The messages that the application did not take within 40 ms.
     pub missed_count: usize,
+}
+
+impl BurstReport {
+    fn new(sent_count: usize, latencies_ns: Vec<u64>) -> Self {
+        let on_time_count =
+            latencies_ns.iter().filter(|&&latency_ns| latency_ns <= ALARM_TARGET_NS).count();
+        Self {
+            missed_count: sent_count - on_time_count,
+            latency: latencies_ns.into_iter().collect(),
+        }
+    }
 }
 
 /// The results, in the order of measurement. Memory is the largest peak resident size of a relay.
@@ -60,7 +73,12 @@ pub struct Report {
     /// From `send` to `receive` between two endpoints of one relay: two API hops and no link.
     pub local_latency: Quantiles,
     pub memory_mib_at_3000_flows: f64,
+    /// Simultaneous alarms, timed from the instant at which all of them were due.
     pub bursts: Vec<BurstReport>,
+    /// Trips during the bursts, timed from `send`.
+    pub trips_to_alarm_receiver: BurstReport,
+    /// The same trips at another endpoint of the same relays.
+    pub trips_to_other_receiver: BurstReport,
     pub memory_mib_after_bursts: f64,
     /// After each round of short-lived flows, while the alarm flows stay open.
     pub memory_mib_by_round: Vec<f64>,
@@ -74,7 +92,8 @@ pub fn run_benchmark(executable: PathBuf, arguments: Arguments) -> anyhow::Resul
     flatwire_lab::run_until_interrupted(async {
         let options = ClusterOptions { allows_realtime: true, ..ClusterOptions::new(executable) };
         let cluster = Cluster::start(network::create_scenario()?, options).await?;
-        set_affinity(&cluster.get_core_plan().shared_cores)?;
+        let plan = cluster.get_core_plan();
+        set_affinity(&plan.shared_cores[plan.event_loop_cores.len()..])?;
         // Real devices share no processor, so they get one thread for each substation.
         let runtime = device_runtime.insert(
             Builder::new_multi_thread().worker_threads(SUBSTATION_COUNT).enable_all().build()?,
@@ -94,17 +113,23 @@ async fn measure_cluster(cluster: Cluster, arguments: &Arguments) -> anyhow::Res
     for index in 0..DEVICE_COUNT {
         devices.push(cluster.connect_sender(&format_device(index)).await?);
     }
-    let local_latency = measure_local_latency(&cluster, &devices[0]).await?;
+    let local_receiver = Receiver::start(&cluster, LOCAL_RECEIVER).await?;
+    let local_latency = measure_local_latency(&devices[0], &local_receiver).await?;
+    let mut trips = TripProbe::open(&cluster, &local_receiver.client).await?;
 
     eprintln!("sending {} simultaneous alarms", arguments.alarms);
     let mut flows = open_alarm_flows(&devices, 0..MEMORY_FLOW_COUNT).await?;
-    measure_burst(&flows, &receiver).await?;
+    measure_burst(Instant::now() + BURST_INTERVAL, &flows, &receiver).await?;
     let memory_mib_at_3000_flows = read_relay_memory_mib(&cluster);
     flows.extend(open_alarm_flows(&devices, MEMORY_FLOW_COUNT..arguments.alarms as usize).await?);
     let mut bursts = Vec::new();
     for _ in 0..BURST_COUNT {
-        bursts.push(measure_burst(&flows, &receiver).await?);
+        let start = Instant::now() + BURST_INTERVAL;
+        let (burst, ()) =
+            tokio::try_join!(measure_burst(start, &flows, &receiver), trips.send_trips(start))?;
+        bursts.push(burst);
     }
+    let [trips_to_alarm_receiver, trips_to_other_receiver] = trips.create_reports(&receiver);
     let memory_mib_after_bursts = read_relay_memory_mib(&cluster);
 
     eprintln!("opening and closing {} flows", 10 * arguments.flows_per_round);
@@ -121,6 +146,8 @@ async fn measure_cluster(cluster: Cluster, arguments: &Arguments) -> anyhow::Res
         local_latency,
         memory_mib_at_3000_flows,
         bursts,
+        trips_to_alarm_receiver,
+        trips_to_other_receiver,
         memory_mib_after_bursts,
         memory_mib_by_round,
     })
@@ -137,8 +164,7 @@ fn create_alarm_options(destination: &str) -> FlowOptions {
     }
 }
 
-async fn measure_local_latency(cluster: &Cluster, device: &Client) -> anyhow::Result<Quantiles> {
-    let receiver = Receiver::start(cluster, LOCAL_RECEIVER).await?;
+async fn measure_local_latency(device: &Client, receiver: &Receiver) -> anyhow::Result<Quantiles> {
     let options =
         FlowOptions { peak_messages_per_second: 1_000.0, ..create_alarm_options(LOCAL_RECEIVER) };
     let flow = device.open_flow("local", options).await?;
@@ -172,8 +198,11 @@ async fn open_alarm_flows(
     Ok(opens.buffered(CONCURRENT_OPEN_COUNT).try_collect().await?)
 }
 
-async fn measure_burst(flows: &[FlowSender], receiver: &Receiver) -> anyhow::Result<BurstReport> {
-    let start = Instant::now() + BURST_INTERVAL;
+async fn measure_burst(
+    start: Instant,
+    flows: &[FlowSender],
+    receiver: &Receiver,
+) -> anyhow::Result<BurstReport> {
     let tasks = (0..DEVICE_COUNT).map(|device_index| {
         let flows: Vec<_> = flows[device_index..].iter().step_by(DEVICE_COUNT).cloned().collect();
         tokio::spawn(async move {
@@ -184,13 +213,7 @@ async fn measure_burst(flows: &[FlowSender], receiver: &Receiver) -> anyhow::Res
         })
     });
     try_join_all(tasks).await?;
-    let latencies_ns = receiver.take_latencies_ns(start);
-    let on_time_count =
-        latencies_ns.iter().filter(|&&latency_ns| latency_ns <= ALARM_TARGET_NS).count();
-    Ok(BurstReport {
-        missed_count: flows.len() - on_time_count,
-        latency: latencies_ns.into_iter().collect(),
-    })
+    Ok(BurstReport::new(flows.len(), receiver.take_latencies_ns(start)))
 }
 
 async fn run_short_lived_flows(devices: &[Client], indices: Range<usize>) -> anyhow::Result<()> {

@@ -5,7 +5,9 @@ use flatwire_scenario::Scenario;
 
 /// The dual-homed endpoint that receives every alarm.
 pub const ALARM_RECEIVER: &str = "scada";
-/// An endpoint at the relay of the first device.
+/// Another endpoint at the same two relays, which receives only trips.
+pub const TRIP_RECEIVER: &str = "breaker";
+/// An endpoint at the relay of the first device. It also sends the trips.
 pub const LOCAL_RECEIVER: &str = "local-receiver";
 pub const DEVICE_COUNT: usize = 400;
 pub const SUBSTATION_COUNT: usize = 8;
@@ -30,6 +32,7 @@ pub fn create_scenario() -> Result<Scenario, NetworkError> {
     network.add_link(create_link(centers))?;
     network.add_planner("planner", centers[0])?;
     network.add_endpoint(ALARM_RECEIVER, &centers)?;
+    network.add_endpoint(TRIP_RECEIVER, &centers)?;
     let mut substations = Vec::new();
     for index in 0..SUBSTATION_COUNT {
         let relay = network.add_relay(&format!("substation-{index}"), site)?;

@@ -4,13 +4,16 @@ use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::Instant;
 
-use flatwire_client::{Client, ConnectOptions};
+use flatwire_client::{Client, ConnectOptions, FlowClass};
 use flatwire_lab::Cluster;
 use tokio::sync::oneshot;
 
 /// Records the time at which the application takes each message. Dropping it ends the thread.
 pub struct Receiver {
+    pub client: Client,
     delivery_times: mpsc::Receiver<Instant>,
+    /// The sequence number and delivery time of each trip.
+    pub trip_times: mpsc::Receiver<(u64, Instant)>,
     _stop: oneshot::Sender<()>,
 }
 
@@ -20,25 +23,31 @@ impl Receiver {
             cluster.get_home_sockets(endpoint)?.into_iter().map(PathBuf::from).collect();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (time_sender, delivery_times) = mpsc::channel();
+        let (trip_sender, trip_times) = mpsc::channel();
         let connected = runtime.spawn(async move {
             let options = ConnectOptions::new(endpoint, sockets)?.enable_receiving();
             let client = Client::connect(options).await?;
+            let receiver = client.clone();
             tokio::spawn(async move {
-                while client.receive().await.is_some() && time_sender.send(Instant::now()).is_ok() {
+                while let Some(delivery) = receiver.receive().await {
+                    if delivery.flow.class == FlowClass::Trip {
+                        trip_sender.send((delivery.sequence, Instant::now())).ok();
+                    } else {
+                        time_sender.send(Instant::now()).ok();
+                    }
                 }
             });
-            anyhow::Ok(())
+            anyhow::Ok(client)
         });
 
         let (stop, stopped) = oneshot::channel();
         std::thread::Builder::new()
             .name("receiver".into())
             .spawn(move || runtime.block_on(stopped))?;
-        connected.await??;
-        Ok(Self { delivery_times, _stop: stop })
+        Ok(Self { client: connected.await??, delivery_times, trip_times, _stop: stop })
     }
 
-    /// Returns the time from `start` to each delivery since the last call.
+    /// Returns the time from `start` to each other delivery since the last call.
     pub fn take_latencies_ns(&self, start: Instant) -> Vec<u64> {
         self.delivery_times.try_iter().map(|time| (time - start).as_nanos() as u64).collect()
     }

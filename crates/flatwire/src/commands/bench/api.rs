@@ -31,9 +31,15 @@ fn print_report(report: &Report) -> std::io::Result<()> {
         .bursts
         .iter()
         .map(|burst| ("alarm burst", burst.latency, burst.missed_count.to_string()));
+    let trips = [
+        ("trips to the same receiver", &report.trips_to_alarm_receiver),
+        ("trips to another receiver", &report.trips_to_other_receiver),
+    ]
+    .map(|(name, trips)| (name, trips.latency, trips.missed_count.to_string()));
     let rows = [("within one relay", report.local_latency, "-".to_owned())]
         .into_iter()
         .chain(bursts)
+        .chain(trips)
         .map(|(name, latency, missed)| {
             let [p50, p99, max] = [latency.p50_ns, latency.p99_ns, latency.max_ns].map(format_ms);
             [name.to_owned(), p50, p99, max, missed]
