@@ -23,7 +23,7 @@ pub use link::{MAX_RATE_PERCENT, RESERVED_PERCENT};
 pub use moves::{MoveCandidates, find_moves};
 pub use plan::{
     ForecastFlow, Plan, PlanError, PlanOptions, Progress, RestorationGap, choose_schedules,
-    find_upgrades, fit_schedule,
+    find_upgrades, fit_schedule, is_leased,
 };
 pub use repair::{Repair, find_repair, needs_repair};
 pub use search::{Placement, find_best_protection, find_placement, refit_routes};

@@ -1,15 +1,19 @@
 //! Chooses, ahead of time, schedules under which a forecast of flows is admitted.
 
+mod control;
 mod estimate;
+mod failures;
 mod periods;
+mod reference;
 mod replay;
+mod rounds;
 mod sizer;
 mod slots;
 mod solver;
 
 use std::sync::Arc;
 
-use flatwire_model::{FlowSpec, Network, Refusal, RelayId};
+use flatwire_model::{DirectedLinkId, FlowSpec, Network, Refusal, RelayId};
 
 pub use self::slots::fit_schedule;
 use self::solver::Solver;
@@ -21,6 +25,18 @@ pub struct ForecastFlow {
     pub spec: FlowSpec,
     pub open_ns: u64,
     pub close_ns: Option<u64>,
+}
+
+impl ForecastFlow {
+    fn is_open_at(&self, time_ns: u64) -> bool {
+        (self.open_ns..=self.close_ns.unwrap_or(u64::MAX)).contains(&time_ns)
+    }
+}
+
+/// Returns whether `direction` joins two sites. Only the cover of such links is paid for.
+pub fn is_leased(network: &Network, direction: DirectedLinkId) -> bool {
+    let [a, b] = network.get_link(direction).relays.map(|id| network.get_relay(id).site);
+    a != b
 }
 
 /// The position within one stage of planning. Stages repeat until the schedules stop changing.
@@ -108,7 +124,8 @@ pub fn find_upgrades(
     forecast: &[ForecastFlow],
     options: &PlanOptions,
 ) -> Result<Option<Plan>, PlanError> {
-    let has_refusals = solver::count_avoidable_refusals(plan, forecast) != (0, 0);
+    let has_refusals =
+        solver::count_avoidable_refusals(&plan.network, forecast, &plan.outcomes) != (0, 0);
     let gaps = plan.restoration_gaps.iter().filter(|gap| gap.capacity_limited_count > 0);
     let relays: Vec<RelayId> = gaps.map(|gap| gap.relay).collect();
     if !has_refusals && relays.is_empty() {

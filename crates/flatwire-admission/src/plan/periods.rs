@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use flatwire_model::{AdminState, DirectedLinkId, NS_PER_US, Network, Relay};
 
-use super::estimate::{ReferencePath, estimate_flow_rates};
+use super::estimate::estimate_flow_rates;
+use super::reference::ReferencePath;
 use super::slots::{MAX_CELL_PAYLOAD_BYTES, MAX_SLOT_BYTES, PERIODS_US, compute_slot_limit_bytes};
 use super::{PlanError, PlanOptions};
 
@@ -13,6 +14,8 @@ const PREFERRED_PERIOD_US: u64 = 2_000;
 
 /// Under a cell rate cap, a trip's path counts as this many other paths.
 const TRIP_WEIGHT: f64 = 100.0;
+/// The weight of a replacement path, relative to that of a working path.
+const REPLACEMENT_WEIGHT: f64 = 0.01;
 
 /// The choices for one direction that sizing does not revise.
 #[derive(Clone, Copy, Debug)]
@@ -53,58 +56,72 @@ pub(super) fn find_shortest_period_us(
         })
 }
 
-/// Chooses the longest periods of which each path's slack holds `slots_per_hop` at every hop, then
-/// lengthens some where a relay would exceed its cell rate.
-pub(super) fn choose_slot_formats(
-    network: &Network,
-    paths: &[ReferencePath],
-    slots_per_hop: u64,
-    options: &PlanOptions,
-) -> Result<Vec<SlotFormat>, PlanError> {
-    let needs = collect_needs(network, paths);
-    let mut formats = Vec::new();
-    for (direction, need) in network.iter_directions().zip(&needs) {
-        // Serializing a slot takes most of a period on a link that its schedule nearly fills.
-        let half_capacity_bps = network.get_link(direction).capacity_bps as f64 / 2.0;
-        let is_busy = 8.0 * need.bytes_per_second > half_capacity_bps;
-        let max_period_us = (need.slack_weights.keys().next().unwrap_or(&u64::MAX)
-            / (slots_per_hop + u64::from(is_busy)))
-        .min((MAX_SLOT_BYTES as f64 * 1e6 / (2.0 * need.bytes_per_second)) as u64)
-        .min(PREFERRED_PERIOD_US);
-        let period_us = (PERIODS_US.into_iter())
-            .filter(|&period_us| PREFERRED_PERIOD_US.is_multiple_of(period_us.into()))
-            .filter(|&period_us| u64::from(period_us) <= max_period_us)
-            .fold(find_shortest_period_us(network, direction, options.min_period_us)?, u32::max);
-        formats.push(SlotFormat {
-            period_us,
-            limit_bytes: 0,
-            upgraded_limit_bytes: MAX_SLOT_BYTES,
-        });
+/// The needs of all directions, from which formats for several scales are chosen.
+pub(super) struct PeriodChooser<'a> {
+    network: &'a Network,
+    options: &'a PlanOptions,
+    needs: Vec<Need>,
+}
+
+impl<'a> PeriodChooser<'a> {
+    pub fn new(network: &'a Network, paths: &[ReferencePath], options: &'a PlanOptions) -> Self {
+        Self { network, options, needs: collect_needs(network, paths) }
     }
-    if let Some(max_cell_rate) = options.max_relay_cells_per_second {
-        for relay in &network.relays {
-            limit_cell_rate(network, relay, &needs, max_cell_rate, &mut formats)?;
+
+    /// Chooses the longest periods of which each path's slack holds `2 * scale` at every hop, then
+    /// lengthens some where a relay would exceed its cell rate.
+    pub fn choose_formats(&self, scale: u64) -> Result<Vec<SlotFormat>, PlanError> {
+        let Self { network, options, needs } = self;
+        let mut formats = Vec::new();
+        for (direction, need) in network.iter_directions().zip(needs) {
+            let max_period_us =
+                need.compute_max_period_us(network.get_link(direction).capacity_bps, 2 * scale);
+            let period_us = (PERIODS_US.into_iter())
+                .filter(|&period_us| PREFERRED_PERIOD_US.is_multiple_of(period_us.into()))
+                .filter(|&period_us| u64::from(period_us) <= max_period_us)
+                .fold(
+                    find_shortest_period_us(network, direction, options.min_period_us)?,
+                    u32::max,
+                );
+            formats.push(SlotFormat {
+                period_us,
+                limit_bytes: 0,
+                upgraded_limit_bytes: MAX_SLOT_BYTES,
+            });
         }
+        if let Some(max_cell_rate) = options.max_relay_cells_per_second {
+            for relay in &network.relays {
+                limit_cell_rate(network, relay, needs, max_cell_rate, &mut formats)?;
+            }
+        }
+        for (direction, format) in network.iter_directions().zip(&mut formats) {
+            let capacity_bps = network.get_link(direction).capacity_bps;
+            format.limit_bytes = compute_slot_limit_bytes(format.period_us, capacity_bps)
+                .expect("the period is no shorter than the link's shortest")
+                .min(format.upgraded_limit_bytes);
+        }
+        Ok(formats)
     }
-    for (direction, format) in network.iter_directions().zip(&mut formats) {
-        let capacity_bps = network.get_link(direction).capacity_bps;
-        format.limit_bytes = compute_slot_limit_bytes(format.period_us, capacity_bps)
-            .expect("the period is no shorter than the link's shortest")
-            .min(format.upgraded_limit_bytes);
-    }
-    Ok(formats)
 }
 
 fn collect_needs(network: &Network, paths: &[ReferencePath]) -> Vec<Need> {
-    let rates = estimate_flow_rates(paths, &vec![f64::INFINITY; network.iter_directions().len()]);
+    let direction_count = network.iter_directions().len();
+    let periods_ns = vec![u64::from(PERIODS_US[0]) * NS_PER_US; direction_count];
+    let rates =
+        estimate_flow_rates(network, paths, &vec![f64::INFINITY; direction_count], &periods_ns);
     let create_need = |bytes_per_second| Need { slack_weights: BTreeMap::new(), bytes_per_second };
     let mut needs: Vec<Need> = rates.into_iter().map(create_need).collect();
     for path in paths {
+        let class_weight = if path.is_trip { TRIP_WEIGHT } else { 1.0 };
+        // A replacement path is rarely in use, so half as many slots a hop suffice for it.
+        let (slack_factor, weight) =
+            if path.failed_relay.is_some() { (2, REPLACEMENT_WEIGHT) } else { (1, 1.0) };
         for direction in &path.directions {
-            let hop_slack_us = path.slack_ns / NS_PER_US / path.directions.len() as u64;
+            let hop_slack_us =
+                slack_factor * (path.slack_ns / NS_PER_US / path.directions.len() as u64);
             let weights = &mut needs[direction.to_index()].slack_weights;
             *weights.entry(hop_slack_us).or_default() +=
-                if path.is_trip { TRIP_WEIGHT } else { 1.0 };
+                class_weight * weight * path.leg_count as f64;
         }
     }
     needs
@@ -159,6 +176,20 @@ fn limit_cell_rate(
 }
 
 impl Need {
+    /// Returns the longest period of which every path's slack holds `slots_per_hop` at each hop.
+    fn compute_max_period_us(&self, capacity_bps: u64, slots_per_hop: u64) -> u64 {
+        let hop_slack_us = *self.slack_weights.keys().next().unwrap_or(&u64::MAX);
+        let compute_fill_time_us = |bytes: u64| (bytes as f64 * 1e6 / self.bytes_per_second) as u64;
+        // Serializing a slot takes most of a period on a link that its schedule nearly fills.
+        let is_busy = 8.0 * self.bytes_per_second > capacity_bps as f64 / 2.0;
+        // While slots hold a full cell, a shorter period adds no headers and leaves more slack.
+        let efficient_us = compute_fill_time_us(2 * MAX_CELL_PAYLOAD_BYTES).max(hop_slack_us / 8);
+        (hop_slack_us / (slots_per_hop + u64::from(is_busy)))
+            .min(compute_fill_time_us(MAX_SLOT_BYTES / 2))
+            .min(efficient_us)
+            .min(PREFERRED_PERIOD_US)
+    }
+
     /// Returns the harm of `period_us` to control traffic and to the paths. A path's part rises
     /// steeply as the period nears its slack per hop.
     fn compute_cost(&self, period_us: f64) -> f64 {

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use flatwire_model::budget::BUDGET_GRID_NS;
-use flatwire_model::{FlowSpec, Network, Route};
+use flatwire_model::{FlowSpec, Network, Route, Schedule};
 
+use super::is_leased;
 use super::periods::SlotFormat;
-use super::slots::create_schedule;
+use super::slots::{MAX_CAPACITY_PERCENT, create_schedule};
 use crate::demand::iter_route_demands;
 use crate::ledger::{Ledger, Purpose};
 use crate::link::LinkLedger;
@@ -15,7 +16,13 @@ use crate::search::view::View;
 use crate::topology::Outages;
 
 /// The forecast fills a link to at most this, so that it also fits when it arrives in another order.
-const TARGET_UTILIZATION: f32 = 0.7;
+const MAX_FILL_RATIO: f64 = 0.8;
+/// A link that is too small grows by this fraction at a time.
+const GROWTH_DIVISOR: u64 = 6;
+/// The cost of cover inside a site, relative to leased cover.
+const SITE_COST: f64 = 0.2;
+/// Upgraded capacities are multiples of this.
+const CAPACITY_STEP_BPS: u64 = 500_000;
 
 /// How far the links may grow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,8 +53,9 @@ pub(super) struct Sizer<'a> {
     is_stale: Vec<bool>,
 }
 
-/// Returns `network` with the schedules that have these formats and slot payloads.
-pub(super) fn apply_schedules(
+/// Returns `network` with the schedules that have these formats and slot payloads, and with
+/// a higher capacity for each link that they outgrow.
+pub(super) fn create_network(
     network: &Network,
     formats: &[SlotFormat],
     slot_bytes: &[u64],
@@ -57,6 +65,13 @@ pub(super) fn apply_schedules(
         network.iter_directions().zip(formats.iter().zip(slot_bytes))
     {
         network.set_schedule(direction, create_schedule(format.period_us, bytes));
+    }
+    for link in &mut network.links {
+        let wire_bps = link.schedules.iter().map(Schedule::wire_bps).fold(0, u64::max);
+        let needed_bps = wire_bps * 100 / MAX_CAPACITY_PERCENT;
+        if needed_bps > link.capacity_bps {
+            link.capacity_bps = needed_bps.next_multiple_of(CAPACITY_STEP_BPS);
+        }
     }
     network
 }
@@ -132,20 +147,25 @@ impl<'a> Sizer<'a> {
         &self.ceilings[growth as usize].ledger
     }
 
-    /// Returns the slot sizes at which no link is fuller than [`TARGET_UTILIZATION`].
-    pub fn compute_sizes_with_spare(&self) -> Vec<u64> {
+    /// Grows the links that the booked demand fills to more than [`MAX_FILL_RATIO`].
+    pub fn add_spare_capacity(&mut self) {
         let compute_size = |(link, format): (&Arc<LinkLedger>, &SlotFormat)| {
-            let factor = link.profile().utilization / TARGET_UTILIZATION;
-            ((link.schedule.slot_payload_bytes() as f32 * factor) as u64).min(format.limit_bytes)
+            let factor = link.compute_fill_ratio() / MAX_FILL_RATIO;
+            ((link.schedule.slot_payload_bytes() as f64 * factor) as u64).min(format.limit_bytes)
         };
-        let links = self.ledger.links.iter().zip(self.formats);
-        links.filter(|_| self.growth.is_some()).map(compute_size).collect()
+        let slot_bytes = self.ledger.links.iter().zip(self.formats).map(compute_size).collect();
+        self.raise_sizes([slot_bytes]);
     }
 
-    /// Raises the resulting sizes to `slot_bytes`, without changing the ledger.
-    pub fn raise_sizes(&mut self, slot_bytes: &[u64]) {
-        for (bytes, &needed_bytes) in self.slot_bytes.iter_mut().zip(slot_bytes) {
-            *bytes = needed_bytes.max(*bytes);
+    /// Grows each link to its largest entry in `sizes`.
+    pub fn raise_sizes(&mut self, sizes: impl IntoIterator<Item = Vec<u64>>) {
+        for least_bytes in sizes {
+            for (bytes, least_bytes) in self.slot_bytes.iter_mut().zip(least_bytes) {
+                *bytes = least_bytes.max(*bytes);
+            }
+        }
+        for (link, &bytes) in self.ledger.links.iter_mut().zip(&self.slot_bytes) {
+            resize_link(link, bytes);
         }
     }
 
@@ -156,31 +176,28 @@ impl<'a> Sizer<'a> {
         purpose: Purpose,
         search: impl Fn(&Ledger) -> Option<(T, Vec<Route>)>,
     ) -> Option<(T, Vec<Route>)> {
-        if let Some(found) = search(&self.ledger) {
-            return Some(found);
-        }
         self.update_ceilings();
+        let Some(growth) = self.growth else { return search(&self.ledger) };
         let outages = Outages::default();
-        for level in 0..=self.growth? as usize {
+        for level in 0..=growth as usize {
             let Some((_, routes)) = search(&self.ceilings[level].ledger) else { continue };
             let get_limit_bytes = self.ceilings[level].get_limit_bytes;
             let mut undo_log = Vec::new();
-            while let Some(index) = self.find_link_to_grow(spec, &routes, purpose, get_limit_bytes)
-            {
-                let (bytes, format) = (self.slot_bytes[index], &self.formats[index]);
-                undo_log.push((index, bytes, Arc::clone(&self.ledger.links[index])));
-                self.slot_bytes[index] = (bytes + bytes / 4).min(get_limit_bytes(format));
-                resize_link(&mut self.ledger.links[index], self.slot_bytes[index]);
+            loop {
+                let next_index = self.find_link_to_grow(spec, &routes, purpose, get_limit_bytes);
                 // A search that fails costs far more than fitting the known routes.
                 let view = View::new(&self.ledger, &outages, purpose.to_share(spec.class));
-                if refit_in_view(&view, spec, &routes).is_some()
+                if (next_index.is_none() || refit_in_view(&view, spec, &routes).is_some())
                     && let Some(found) = search(&self.ledger)
                 {
                     return Some(found);
                 }
-            }
-            if let Some(found) = search(&self.ledger) {
-                return Some(found);
+                let Some(index) = next_index else { break };
+                let (bytes, format) = (self.slot_bytes[index], &self.formats[index]);
+                undo_log.push((index, bytes, Arc::clone(&self.ledger.links[index])));
+                self.slot_bytes[index] =
+                    (bytes + bytes / GROWTH_DIVISOR).min(get_limit_bytes(format));
+                resize_link(&mut self.ledger.links[index], self.slot_bytes[index]);
             }
             for (index, bytes, link) in undo_log.into_iter().rev() {
                 (self.slot_bytes[index], self.ledger.links[index]) = (bytes, link);
@@ -189,7 +206,8 @@ impl<'a> Sizer<'a> {
         None
     }
 
-    /// Returns the link that falls the furthest short of its budget in `routes` and can still grow.
+    /// Returns the link that can still grow and that, for the cost of its growth, falls the
+    /// furthest short of its budget in `routes`.
     fn find_link_to_grow(
         &self,
         spec: &FlowSpec,
@@ -203,10 +221,14 @@ impl<'a> Sizer<'a> {
             let least_ns = (self.ledger.links[index])
                 .find_least_budget(&demand, purpose.to_share(spec.class))
                 .map_or(u64::MAX, |budget_index| BUDGET_GRID_NS[budget_index]);
-            let can_grow = self.slot_bytes[index] < get_limit_bytes(&self.formats[index]);
-            (can_grow && least_ns > hop.budget.to_ns())
-                .then(|| (least_ns - hop.budget.to_ns(), index))
+            let (bytes, format) = (self.slot_bytes[index], &self.formats[index]);
+            let shortfall_ns = least_ns.saturating_sub(hop.budget.to_ns());
+            let cost =
+                if is_leased(self.ledger.network(), hop.direction) { 1.0 } else { SITE_COST };
+            (bytes < get_limit_bytes(format) && shortfall_ns > 0).then(|| {
+                (shortfall_ns as f64 / (cost * bytes as f64 * format.slots_per_second()), index)
+            })
         });
-        shortfalls.max().map(|(_, index)| index)
+        shortfalls.max_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, index)| index)
     }
 }

@@ -1,62 +1,40 @@
-//! Starts from estimated slot sizes and replays the forecast until no link has to grow.
+//! Tries sets of periods with estimated slot sizes, and keeps the one that admits the most.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
 
-use flatwire_model::{FlowClass, Network, Refusal, RelayId, Schedule};
+use flatwire_model::{FlowClass, Network, Refusal, RelayId};
 use rayon::prelude::*;
 
-use super::estimate::{
-    ReferencePath, estimate_control_rates, estimate_flow_rates, find_reference_paths,
-};
-use super::periods::{SlotFormat, choose_slot_formats, find_shortest_period_us};
-use super::replay::{replay_failures, replay_setups};
-use super::sizer::{Growth, Sizer, apply_schedules};
-use super::slots::{
-    MAX_CAPACITY_PERCENT, MAX_SLOT_BYTES, MIN_SLOT_BYTES, PERIODS_US, compute_slot_limit_bytes,
-    create_schedule,
-};
-use super::{ForecastFlow, Plan, PlanError, PlanOptions, Progress};
-
+use super::estimate::estimate_slot_bytes;
+use super::periods::{PeriodChooser, SlotFormat};
+use super::reference::{ReferencePath, find_reference_paths};
+use super::replay::Outcome;
+use super::rounds::{Rounds, Solution};
+use super::sizer::{Growth, create_network};
+use super::slots::{MAX_SLOT_BYTES, PERIODS_US, create_schedule};
+use super::{ForecastFlow, Plan, PlanError, PlanOptions};
 use crate::ledger::Ledger;
 use crate::search::search_placement;
 use crate::topology::Outages;
 
-/// Replays end once the links grow by less than this part of their summed size.
-const SETTLED_GROWTH_PERCENT: u64 = 5;
-/// A replay with more refusals than this is not repeated.
-const SATURATED_REFUSAL_COUNT: usize = 100;
-/// Receipts and acknowledgments take up to this fraction of the opposite direction's rate.
-const REVERSE_RATE_FRACTION: f64 = 1.0 / 16.0;
-/// Upgraded capacities are multiples of this.
-const CAPACITY_STEP_BPS: u64 = 500_000;
+/// The factors by which periods are shortened and estimates raised while flows are refused.
+const SCALES: [u64; 3] = [1, 2, 4];
 
 pub(super) struct Solver<'a> {
     network: &'a Network,
     forecast: &'a [ForecastFlow],
     options: &'a PlanOptions,
     paths: Vec<ReferencePath>,
-    /// The indices of `forecast` in the order of admission.
-    order: Vec<usize>,
+    periods: PeriodChooser<'a>,
+    /// The relays whose failure needs headroom.
+    relays: Vec<RelayId>,
 }
 
-/// The relay failures that a replay includes.
-#[derive(Clone, Copy)]
-enum Failures<'a> {
-    None,
-    All,
-    /// None if a refusal is avoidable, because other schedules are then tried first.
-    AllUnlessRefused,
-    Only(&'a [RelayId]),
-}
-
-/// Slot sizes, with the plan that results from them.
-#[derive(Clone)]
-struct Solution {
-    formats: Vec<SlotFormat>,
-    slot_bytes: Vec<u64>,
-    plan: Plan,
-    includes_failures: bool,
+/// The result of one scale, before any relay failure.
+struct Attempt<'a> {
+    rounds: Rounds<'a>,
+    solution: Solution,
+    refusal_counts: (usize, usize),
 }
 
 impl<'a> Solver<'a> {
@@ -65,86 +43,114 @@ impl<'a> Solver<'a> {
         forecast: &'a [ForecastFlow],
         options: &'a PlanOptions,
     ) -> Result<Self, PlanError> {
-        let mut fastest = network.clone();
-        for direction in network.iter_directions() {
-            let period_us = find_shortest_period_us(network, direction, options.min_period_us)?;
-            // Smaller slots would need several periods for one record, and rule out long paths.
-            let limit_bytes =
-                compute_slot_limit_bytes(period_us, network.get_link(direction).capacity_bps);
-            let slot_bytes = limit_bytes.expect("a cell fits this period").min(MIN_SLOT_BYTES);
-            fastest.set_schedule(direction, create_schedule(period_us, slot_bytes));
-        }
-        let paths = find_reference_paths(&Ledger::new(Arc::new(fastest)), forecast);
-        let mut order: Vec<usize> = (0..forecast.len()).collect();
-        order.sort_by_key(|&index| forecast[index].open_ns);
-        Ok(Self { network, forecast, options, paths, order })
+        let paths = find_reference_paths(network, forecast, options)?;
+        let periods = PeriodChooser::new(network, &paths, options);
+        let relays = (0..network.relays.len()).map(RelayId::from_index);
+        let relays = relays.filter(|_| options.has_failure_headroom).collect();
+        Ok(Self { network, forecast, options, paths, periods, relays })
     }
 
     /// Tries shorter periods and larger slots for as long as that admits more flows, or may admit
     /// a refused trip.
-    pub fn find_plan(mut self) -> Result<Plan, PlanError> {
-        let has_headroom = self.options.has_failure_headroom;
-        let failures = if has_headroom { Failures::AllUnlessRefused } else { Failures::None };
-        let mut best = self.solve(1, Growth::WithinCapacity, failures)?;
-        if count_avoidable_refusals(&best.plan, self.forecast).0 > 0 {
-            let forecast = self.forecast;
-            self.order.sort_by_key(|&index| {
-                (forecast[index].open_ns, forecast[index].spec.class != FlowClass::Trip)
-            });
-        }
-        let mut refusal_counts = count_avoidable_refusals(&best.plan, self.forecast);
+    pub fn find_plan(self) -> Result<Plan, PlanError> {
+        let mut best = self.try_scale(SCALES[0], false)?;
+        let has_trips_first = best.refusal_counts.0 > 0;
         let mut has_improved = true;
-        for scale in [2, 4] {
-            if refusal_counts == (0, 0) {
+        for &scale in &SCALES[1..] {
+            if best.refusal_counts == (0, 0) {
                 break;
             }
-            if !(has_improved || self.can_admit_refused_trip(&best.plan, scale)?) {
+            if !(has_improved || self.can_admit_refused_trip(&best.solution.outcomes, scale)?) {
                 continue;
             }
-            let next = self.solve(scale, Growth::WithinCapacity, Failures::None)?;
-            let next_counts = count_avoidable_refusals(&next.plan, self.forecast);
+            let next = self.try_scale(scale, has_trips_first)?;
             // On a saturated network the count of refusals varies by a few without a cause.
-            has_improved =
-                next_counts < (refusal_counts.0, refusal_counts.1 - refusal_counts.1 / 100);
-            if next_counts < refusal_counts {
-                (best, refusal_counts) = (next, next_counts);
+            let (trip_count, flow_count) = best.refusal_counts;
+            has_improved = next.refusal_counts < (trip_count, flow_count - flow_count / 100);
+            if next.refusal_counts < best.refusal_counts {
+                best = next;
             }
         }
-        Ok(if best.includes_failures == has_headroom {
-            best.plan
-        } else {
-            self.add_failure_headroom(best)
-        })
+        Ok(self.add_failure_headroom(best))
     }
 
-    /// Returns whether the periods of `scale` meet the deadline of a trip that `plan` refuses for its
-    /// deadline, even with the largest slots, which take the longest to serialize.
-    fn can_admit_refused_trip(&self, plan: &Plan, scale: u64) -> Result<bool, PlanError> {
-        let formats = self.choose_formats(scale)?;
+    fn try_scale(&self, scale: u64, has_trips_first: bool) -> Result<Attempt<'a>, PlanError> {
+        let formats = self.periods.choose_formats(scale)?;
+        let slot_bytes = estimate_slot_bytes(self.network, &self.paths, &formats, scale as f64);
+        let rounds = self.create_rounds(formats, Growth::WithinCapacity, has_trips_first);
+        let solution = rounds.grow_slots(slot_bytes, &[]);
+        let refusal_counts =
+            count_avoidable_refusals(self.network, self.forecast, &solution.outcomes);
+        Ok(Attempt { rounds, solution, refusal_counts })
+    }
+
+    fn create_rounds(
+        &self,
+        formats: Vec<SlotFormat>,
+        growth: Growth,
+        has_trips_first: bool,
+    ) -> Rounds<'a> {
+        let Self { network, forecast, options, .. } = *self;
+        let mut order: Vec<usize> = (0..forecast.len()).collect();
+        order.sort_by_key(|&index| {
+            let flow = &forecast[index];
+            (flow.open_ns, has_trips_first && flow.spec.class != FlowClass::Trip)
+        });
+        Rounds { network, forecast, options, order, formats, growth }
+    }
+
+    /// Returns whether the periods of `scale` meet the deadline of a trip that `outcomes` refuse for
+    /// its deadline, even with the largest slots, which take the longest to serialize.
+    fn can_admit_refused_trip(&self, outcomes: &[Outcome], scale: u64) -> Result<bool, PlanError> {
+        let formats = self.periods.choose_formats(scale)?;
         let slot_bytes: Vec<u64> = formats.iter().map(|format| format.limit_bytes).collect();
-        let ledger = Ledger::new(Arc::new(self.create_network(&formats, &slot_bytes)));
-        Ok(self.forecast.par_iter().zip(&plan.outcomes).any(|(flow, outcome)| {
+        let ledger = Ledger::new(Arc::new(create_network(self.network, &formats, &slot_bytes)));
+        Ok(self.forecast.par_iter().zip(outcomes).any(|(flow, outcome)| {
             flow.spec.class == FlowClass::Trip
                 && matches!(outcome, Err(Refusal::Deadline { .. }))
                 && search_placement(&ledger, &Outages::default(), &flow.spec).is_some()
         }))
     }
 
+    fn add_failure_headroom(&self, attempt: Attempt) -> Plan {
+        let Attempt { rounds, solution, refusal_counts } = attempt;
+        if self.relays.is_empty() {
+            return rounds.create_plan(solution);
+        }
+        let Solution { slot_bytes, outcomes, .. } = &solution;
+        let copy = Solution {
+            slot_bytes: slot_bytes.clone(),
+            outcomes: outcomes.clone(),
+            ..Solution::default()
+        };
+        let grown = if solution.is_saturated() || self.options.max_round_count <= 1 {
+            rounds.confirm_solution(copy, &self.relays)
+        } else {
+            let first = rounds.replay_forecast(copy, Some(rounds.growth), &self.relays);
+            if first.slot_bytes == *slot_bytes {
+                return rounds.create_plan(first);
+            }
+            rounds.grow_slots(first.slot_bytes, &self.relays)
+        };
+        // Larger slots take longer to serialize. Headroom must not cost an admission that way.
+        if count_avoidable_refusals(self.network, self.forecast, &grown.outcomes) <= refusal_counts
+        {
+            return rounds.create_plan(grown);
+        }
+        rounds.create_plan(rounds.replay_forecast(solution, None, &self.relays))
+    }
+
     /// Grows the network's present schedules, which admit all flows, for restoration after a failure
     /// of one of `relays`.
     pub fn upgrade_for_failures(self, relays: &[RelayId]) -> Result<Plan, PlanError> {
         let schedules = self.network.links.iter().flat_map(|link| link.schedules);
-        for scale in [1, 2, 4] {
-            let formats = self.choose_formats(scale)?;
-            if schedules
-                .clone()
-                .map(|old| old.period_us)
-                .eq(formats.iter().map(|new| new.period_us))
-            {
+        for scale in SCALES {
+            let formats = self.periods.choose_formats(scale)?;
+            let periods_us = formats.iter().map(|format| format.period_us);
+            if periods_us.eq(schedules.clone().map(|schedule| schedule.period_us)) {
                 let slot_bytes = schedules.map(|schedule| schedule.slot_payload_bytes()).collect();
-                return Ok(self
-                    .grow_slots(formats, slot_bytes, Growth::WithUpgrades, Failures::Only(relays))
-                    .plan);
+                let rounds = self.create_rounds(formats, Growth::WithUpgrades, false);
+                return Ok(rounds.create_plan(rounds.grow_slots(slot_bytes, relays)));
             }
         }
         self.find_upgraded_plan()
@@ -152,179 +158,38 @@ impl<'a> Solver<'a> {
 
     /// Returns whether the capacity of any link limits it more than the relay cell rate does.
     pub fn has_upgradable_link(&self) -> Result<bool, PlanError> {
-        Ok(self
-            .choose_formats(1)?
-            .iter()
-            .any(|format| format.limit_bytes < format.upgraded_limit_bytes))
-    }
-
-    fn choose_formats(&self, scale: u64) -> Result<Vec<SlotFormat>, PlanError> {
-        choose_slot_formats(self.network, &self.paths, 2 * scale, self.options)
+        let formats = self.periods.choose_formats(SCALES[0])?;
+        Ok(formats.iter().any(|format| format.limit_bytes < format.upgraded_limit_bytes))
     }
 
     pub fn find_upgraded_plan(self) -> Result<Plan, PlanError> {
-        let failures =
-            if self.options.has_failure_headroom { Failures::All } else { Failures::None };
-        Ok(self.solve(2, Growth::WithUpgrades, failures)?.plan)
-    }
-
-    /// Sizes the links for the forecast, with periods divided and estimates multiplied by `scale`.
-    fn solve(&self, scale: u64, growth: Growth, failures: Failures) -> Result<Solution, PlanError> {
-        let formats = self.choose_formats(scale)?;
-        let slot_bytes = self.estimate_slot_bytes(&formats, scale as f64);
-        Ok(self.grow_slots(formats, slot_bytes, growth, failures))
-    }
-
-    fn add_failure_headroom(&self, solution: Solution) -> Plan {
-        let Solution { formats, slot_bytes, plan, .. } = solution;
-        let grown = self.grow_slots(
-            formats.clone(),
-            slot_bytes.clone(),
-            Growth::WithinCapacity,
-            Failures::All,
-        );
-        // Larger slots take longer to serialize. Headroom must not cost an admission that way.
-        if count_avoidable_refusals(&grown.plan, self.forecast)
-            <= count_avoidable_refusals(&plan, self.forecast)
-        {
-            return grown.plan;
+        let formats = self.periods.choose_formats(SCALES[1])?;
+        let slot_bytes = estimate_slot_bytes(self.network, &self.paths, &formats, SCALES[1] as f64);
+        let rounds = self.create_rounds(formats, Growth::WithUpgrades, false);
+        let mut solution = rounds.grow_slots(slot_bytes, &[]);
+        // Where even upgraded links are saturated, no upgrade provides headroom.
+        if !solution.is_saturated() {
+            solution = rounds.grow_slots(solution.slot_bytes, &self.relays);
         }
-        self.replay_forecast(&formats, slot_bytes, None, Failures::All).plan
-    }
-
-    fn estimate_slot_bytes(&self, formats: &[SlotFormat], scale: f64) -> Vec<u64> {
-        let compute_limit =
-            |format: &SlotFormat| format.limit_bytes as f64 * format.slots_per_second();
-        let rate_limits: Vec<f64> = formats.iter().map(compute_limit).collect();
-        let flow_rates = estimate_flow_rates(&self.paths, &rate_limits);
-        let control_rates = estimate_control_rates(self.network);
-        (self.network.iter_directions().zip(formats))
-            .map(|(direction, format)| {
-                let rate = (scale * flow_rates[direction.to_index()])
-                    .max(REVERSE_RATE_FRACTION * flow_rates[direction.to_reverse().to_index()])
-                    .max(control_rates[direction.to_index()]);
-                let bytes = (rate / format.slots_per_second()) as u64;
-                bytes.max(MIN_SLOT_BYTES).min(format.limit_bytes)
-            })
-            .collect()
-    }
-
-    fn grow_slots(
-        &self,
-        formats: Vec<SlotFormat>,
-        mut slot_bytes: Vec<u64>,
-        growth: Growth,
-        failures: Failures,
-    ) -> Solution {
-        let mut rounds = std::iter::repeat_n(growth, self.options.max_round_count);
-        loop {
-            let Solution { mut plan, slot_bytes: grown_bytes, includes_failures, .. } =
-                self.replay_forecast(&formats, slot_bytes.clone(), rounds.next(), failures);
-            let [old_sum, new_sum] =
-                [&slot_bytes, &grown_bytes].map(|sizes| sizes.iter().sum::<u64>());
-            // Further rounds on a saturated network are slow, and its full links cannot grow.
-            let is_saturated = plan.outcomes.iter().filter(|outcome| outcome.is_err()).count()
-                > SATURATED_REFUSAL_COUNT;
-            let is_settled = is_saturated
-                || rounds.len() == 0
-                || (new_sum - old_sum) * 100 <= old_sum * SETTLED_GROWTH_PERCENT;
-            slot_bytes = grown_bytes;
-            if new_sum == old_sum
-                || (is_settled && self.confirm_outcomes(&formats, &slot_bytes, &mut plan))
-                || is_saturated
-            {
-                return Solution { formats, slot_bytes, plan, includes_failures };
-            }
-        }
-    }
-
-    /// A link that grew after an admission takes longer to serialize a slot than was assumed then.
-    /// Places the flows again whose bounds that breaks, and returns whether none was lost.
-    fn confirm_outcomes(
-        &self,
-        formats: &[SlotFormat],
-        slot_bytes: &[u64],
-        plan: &mut Plan,
-    ) -> bool {
-        let mut sizer = Sizer::new(plan.network.clone(), formats, slot_bytes.to_vec(), None);
-        let progress = self.start_stage("checking bounds", self.forecast.len());
-        let outcomes =
-            replay_setups(&mut sizer, self.forecast, &self.order, &plan.outcomes, progress);
-        let previous = std::mem::replace(&mut plan.outcomes, outcomes);
-        previous.iter().zip(&plan.outcomes).all(|(old, new)| old.is_err() || new.is_ok())
-    }
-
-    fn create_network(&self, formats: &[SlotFormat], slot_bytes: &[u64]) -> Network {
-        let mut network = apply_schedules(self.network, formats, slot_bytes);
-        raise_capacities(&mut network);
-        network
-    }
-
-    /// Returns the plan and the slot sizes after any growth.
-    fn replay_forecast(
-        &self,
-        formats: &[SlotFormat],
-        slot_bytes: Vec<u64>,
-        growth: Option<Growth>,
-        failures: Failures,
-    ) -> Solution {
-        let network = self.create_network(formats, &slot_bytes);
-        let mut sizer = Sizer::new(network.clone(), formats, slot_bytes, growth);
-        let progress = self.start_stage("admitting flows", self.forecast.len());
-        let outcomes = replay_setups(&mut sizer, self.forecast, &self.order, &[], progress);
-        let spare_bytes = sizer.compute_sizes_with_spare();
-        let mut plan = Plan { network, outcomes, restoration_gaps: Vec::new() };
-        let relays = match failures {
-            Failures::None => Vec::new(),
-            Failures::AllUnlessRefused
-                if count_avoidable_refusals(&plan, self.forecast) != (0, 0) =>
-            {
-                Vec::new()
-            }
-            Failures::All | Failures::AllUnlessRefused => {
-                (0..plan.network.relays.len()).map(RelayId::from_index).collect()
-            }
-            Failures::Only(relays) => relays.to_vec(),
-        };
-        let includes_failures = !relays.is_empty();
-        if includes_failures {
-            let progress = self.start_stage("failing relays", relays.len());
-            plan.restoration_gaps =
-                replay_failures(&mut sizer, self.forecast, &plan.outcomes, &relays, progress);
-        }
-        sizer.raise_sizes(&spare_bytes);
-        plan.network = self.create_network(formats, &sizer.slot_bytes);
-        Solution {
-            formats: formats.to_vec(),
-            slot_bytes: sizer.slot_bytes,
-            plan,
-            includes_failures,
-        }
-    }
-
-    /// Returns a function that reports a further count of completed steps.
-    fn start_stage(&self, stage: &'static str, total_count: usize) -> impl Fn(usize) + Sync {
-        let counter = AtomicUsize::new(0);
-        move |step_count| {
-            let completed_count = counter.fetch_add(step_count, Ordering::Relaxed) + step_count;
-            if let Some(on_progress) = &self.options.on_progress {
-                on_progress(Progress { stage, completed_count, total_count });
-            }
-        }
+        Ok(rounds.create_plan(solution))
     }
 }
 
 /// Counts the refused trips, and all refused flows, that an idle network of fast links would admit.
-pub(super) fn count_avoidable_refusals(plan: &Plan, forecast: &[ForecastFlow]) -> (usize, usize) {
+pub(super) fn count_avoidable_refusals(
+    network: &Network,
+    forecast: &[ForecastFlow],
+    outcomes: &[Outcome],
+) -> (usize, usize) {
     let fast_ledger = LazyLock::new(|| {
-        let mut network = plan.network.clone();
+        let mut network = network.clone();
         for link in &mut network.links {
             link.schedules = [create_schedule(PERIODS_US[0], MAX_SLOT_BYTES); 2];
             link.capacity_bps = u64::MAX;
         }
         Ledger::new(Arc::new(network))
     });
-    let classes: Vec<FlowClass> = (forecast.par_iter().zip(&plan.outcomes))
+    let classes: Vec<FlowClass> = (forecast.par_iter().zip(outcomes))
         .filter(|(flow, outcome)| {
             outcome.is_err()
                 && search_placement(&fast_ledger, &Outages::default(), &flow.spec).is_some()
@@ -332,15 +197,4 @@ pub(super) fn count_avoidable_refusals(plan: &Plan, forecast: &[ForecastFlow]) -
         .map(|(flow, _)| flow.spec.class)
         .collect();
     (classes.iter().filter(|&&class| class == FlowClass::Trip).count(), classes.len())
-}
-
-/// Raises the capacity of each link whose schedules have outgrown it.
-fn raise_capacities(network: &mut Network) {
-    for link in &mut network.links {
-        let wire_bps = link.schedules.iter().map(Schedule::wire_bps).fold(0, u64::max);
-        let needed_bps = wire_bps * 100 / MAX_CAPACITY_PERCENT;
-        if needed_bps > link.capacity_bps {
-            link.capacity_bps = needed_bps.next_multiple_of(CAPACITY_STEP_BPS);
-        }
-    }
 }

@@ -8,7 +8,7 @@ pub(crate) mod paths;
 mod refusal;
 pub(crate) mod routes;
 mod split;
-mod terminals;
+pub(crate) mod terminals;
 pub(crate) mod view;
 mod weights;
 

@@ -8,7 +8,7 @@ use crate::topology::{GraphEdge, Resource, Topology};
 pub(super) const ATTACHMENT_COUNT: usize = 4;
 
 /// The relays at which the routes of a leg may start and end, and what they must not share.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Terminals {
     pub sources: Vec<RelayId>,
     pub targets: Vec<RelayId>,
