@@ -7,6 +7,7 @@ use flatwire_model::{DirectedLinkId, FlowClass, FlowSpec, Hop, Network, Refusal,
 use serde::{Deserialize, Serialize};
 
 use crate::demand::{HopDemand, Traffic, iter_route_demands};
+use crate::edge_load::EdgeLoads;
 use crate::link::{LinkLedger, Share};
 use crate::topology::Topology;
 use crate::validation::{validate_route, validate_traffic};
@@ -35,6 +36,7 @@ impl Purpose {
 pub struct Ledger {
     pub(crate) topology: Arc<Topology>,
     pub(crate) links: Vec<Arc<LinkLedger>>,
+    pub(crate) edge_loads: EdgeLoads,
 }
 
 impl Ledger {
@@ -45,7 +47,8 @@ impl Ledger {
             Arc::new(LinkLedger::new(network.get_schedule(direction), fixed_delay_ns))
         };
         let links: Vec<_> = network.iter_directions().map(create_link).collect();
-        Self { topology: Arc::new(Topology::new(network, links.clone())), links }
+        let edge_loads = EdgeLoads::new(network.relays.len());
+        Self { topology: Arc::new(Topology::new(network, links.clone())), links, edge_loads }
     }
 
     /// Returns the network that the ledger describes.
@@ -58,6 +61,7 @@ impl Ledger {
     /// whether a grant's bound survives the change.
     pub fn with_network(&self, network: Arc<Network>) -> Result<Self, Refusal> {
         let mut ledger = Self::new(network);
+        ledger.edge_loads = self.edge_loads.with_relay_count(ledger.network().relays.len());
         for (direction, old_link) in self.network().iter_directions().zip(&self.links) {
             let refuse = || self.topology.refuse_capacity(direction);
             let link = ledger.links.get_mut(direction.to_index()).ok_or_else(refuse)?;
@@ -73,7 +77,9 @@ impl Ledger {
         routes: impl IntoIterator<Item = &'a Route>,
         purpose: Purpose,
     ) -> Result<(), Refusal> {
-        let demands = self.list_demands(spec, routes)?;
+        let routes = Vec::from_iter(routes);
+        let demands = self.list_demands(spec, &routes)?;
+        self.check_edge_loads(spec, &routes, purpose)?;
         let share = purpose.to_share(spec.class);
         for (booked_count, (hop, demand)) in demands.iter().enumerate() {
             let link = &mut self.links[hop.direction.to_index()];
@@ -82,7 +88,22 @@ impl Ledger {
                 return Err(self.topology.refuse_capacity(hop.direction));
             }
         }
+        routes.iter().for_each(|route| self.edge_loads.add_route(spec, route));
         Ok(())
+    }
+
+    /// Checks that the ends of `routes` can process them. Relays serve trips first, and a
+    /// replacement route takes over an existing load, so neither is refused for that.
+    pub(crate) fn check_edge_loads(
+        &self,
+        spec: &FlowSpec,
+        routes: &[&Route],
+        purpose: Purpose,
+    ) -> Result<(), Refusal> {
+        match purpose.to_share(spec.class) {
+            Share::Unreserved => self.edge_loads.check_routes(self.network(), spec, routes),
+            Share::Whole => Ok(()),
+        }
     }
 
     /// Books `routes` without the admission test, because another release has admitted them. A link
@@ -92,10 +113,12 @@ impl Ledger {
         spec: &FlowSpec,
         routes: impl IntoIterator<Item = &'a Route>,
     ) -> Result<(), Refusal> {
-        for (hop, demand) in self.list_demands(spec, routes)? {
+        let routes = Vec::from_iter(routes);
+        for (hop, demand) in self.list_demands(spec, &routes)? {
             Arc::make_mut(&mut self.links[hop.direction.to_index()])
                 .add_demand(&demand, hop.budget.0.into());
         }
+        routes.iter().for_each(|route| self.edge_loads.add_route(spec, route));
         Ok(())
     }
 
@@ -113,10 +136,10 @@ impl Ledger {
         overbooked.map_or(Ok(()), |hop| Err(self.topology.refuse_capacity(hop.direction)))
     }
 
-    fn list_demands<'a>(
+    fn list_demands(
         &self,
         spec: &FlowSpec,
-        routes: impl IntoIterator<Item = &'a Route>,
+        routes: &[&Route],
     ) -> Result<Vec<(Hop, HopDemand)>, Refusal> {
         validate_traffic(spec)?;
         let mut demands = Vec::new();
@@ -138,6 +161,7 @@ impl Ledger {
     ) {
         for route in routes {
             self.subtract_demands(iter_route_demands(spec, route));
+            self.edge_loads.subtract_route(spec, route);
         }
     }
 

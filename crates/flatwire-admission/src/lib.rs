@@ -5,6 +5,7 @@
 
 mod bound;
 mod demand;
+mod edge_load;
 mod explain;
 mod ledger;
 mod link;
@@ -23,7 +24,7 @@ pub use link::{MAX_RATE_PERCENT, RESERVED_PERCENT};
 pub use moves::{MoveCandidates, find_moves};
 pub use plan::{
     ForecastFlow, Plan, PlanError, PlanOptions, Progress, RestorationGap, choose_schedules,
-    find_upgrades, fit_schedule, is_leased,
+    compute_least_cover_bps, find_upgrades, fit_schedule, is_leased,
 };
 pub use repair::{Repair, find_repair, needs_repair};
 pub use search::{Placement, find_best_protection, find_placement, refit_routes};

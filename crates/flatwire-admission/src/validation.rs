@@ -63,6 +63,9 @@ pub(crate) fn validate_route(
     route: &Route,
 ) -> Result<(), Refusal> {
     check_range("the path count", route.paths.len(), 1..=MAX_PATH_COUNT)?;
+    for relay in [route.ingress, route.egress] {
+        check_range("the relay number", relay.to_index() + 1, 1..=network.relays.len())?;
+    }
     let max_spacing_ns = Traffic::new(spec, route.paths.len()).compute_max_spacing_ns();
     for path in &route.paths {
         check_range("the hop count", path.hops.len(), 0..=MAX_HOP_COUNT)?;

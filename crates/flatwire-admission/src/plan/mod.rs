@@ -3,6 +3,7 @@
 mod control;
 mod estimate;
 mod failures;
+mod lower_bound;
 mod periods;
 mod reference;
 mod replay;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 use flatwire_model::{DirectedLinkId, FlowSpec, Network, Refusal, RelayId};
 
+pub use self::lower_bound::compute_least_cover_bps;
 pub use self::slots::fit_schedule;
 use self::solver::Solver;
 use crate::search::Placement;

@@ -127,6 +127,9 @@ impl<'a> Sizer<'a> {
 
     /// Copies the current demand to the ceilings. A link that has outgrown one replaces it.
     pub fn update_ceilings(&mut self) {
+        for ceiling in &mut self.ceilings {
+            ceiling.ledger.edge_loads = self.ledger.edge_loads.clone();
+        }
         for (index, link) in self.ledger.links.iter().enumerate() {
             if std::mem::take(&mut self.is_stale[index]) {
                 for ceiling in &mut self.ceilings {

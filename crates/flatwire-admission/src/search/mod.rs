@@ -12,13 +12,15 @@ pub(crate) mod terminals;
 pub(crate) mod view;
 mod weights;
 
-use flatwire_model::{FlowId, FlowSpec, Grant, Leg, Protection, Refusal, Route};
+use flatwire_model::{FlowId, FlowSpec, Grant, Leg, Protection, Refusal, RelayId, Route};
 use serde::{Deserialize, Serialize};
 
 use self::routes::RouteRequest;
+use self::terminals::Terminals;
 use self::view::View;
 
 use crate::demand::Traffic;
+use crate::edge_load::Side;
 use crate::ledger::{Ledger, Purpose};
 use crate::link::Share;
 use crate::topology::Outages;
@@ -50,7 +52,8 @@ pub fn find_placement(
     spec: &FlowSpec,
 ) -> Result<Placement, Refusal> {
     validate_spec(ledger.network(), spec)?;
-    search_legs(ledger, outages, spec, RouteRequest::explain_refusal)
+    let placement = search_legs(ledger, outages, spec, RouteRequest::explain_refusal)?;
+    check_edge_loads(ledger, spec, placement)
 }
 
 /// Like [`find_placement`], but does not spend time on the cause of a refusal.
@@ -60,7 +63,28 @@ pub(crate) fn search_placement(
     spec: &FlowSpec,
 ) -> Option<Placement> {
     validate_spec(ledger.network(), spec).ok()?;
-    search_legs(ledger, outages, spec, |_, _| ()).ok()
+    check_edge_loads(ledger, spec, search_legs(ledger, outages, spec, |_, _| ()).ok()?).ok()
+}
+
+fn check_edge_loads(
+    ledger: &Ledger,
+    spec: &FlowSpec,
+    placement: Placement,
+) -> Result<Placement, Refusal> {
+    ledger.check_edge_loads(spec, &Vec::from_iter(placement.iter_routes()), Purpose::Setup)?;
+    Ok(placement)
+}
+
+/// A leg of one route can avoid a home relay that has no processing time left.
+fn avoid_full_homes(ledger: &Ledger, spec: &FlowSpec, terminals: &mut Terminals) {
+    for (homes, side) in
+        [(&mut terminals.sources, Side::Ingress), (&mut terminals.targets, Side::Egress)]
+    {
+        let has_room = |&home: &RelayId| ledger.edge_loads.has_room(spec, home, side, 1);
+        if homes.iter().any(has_room) {
+            homes.retain(has_room);
+        }
+    }
 }
 
 fn search_legs<E>(
@@ -75,7 +99,10 @@ fn search_legs<E>(
         if let Some(previous) = legs.last() {
             view.add_routes(spec, &previous.routes);
         }
-        let request = RouteRequest::new(&view, spec, destination);
+        let mut request = RouteRequest::new(&view, spec, destination);
+        if request.route_count == 1 {
+            avoid_full_homes(ledger, spec, &mut request.terminals);
+        }
         let routes = request.find_routes(&view).ok_or_else(|| explain(&request, &view))?;
         legs.push(Leg { destination, routes });
     }

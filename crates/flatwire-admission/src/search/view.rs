@@ -22,7 +22,7 @@ pub(crate) struct View<'a> {
 
 impl<'a> View<'a> {
     pub fn new(ledger: &'a Ledger, outages: &'a Outages, share: Share) -> Self {
-        let Ledger { topology, links } = ledger;
+        let Ledger { topology, links, .. } = ledger;
         Self { topology, outages, share, links, changed_links: BTreeMap::new() }
     }
 

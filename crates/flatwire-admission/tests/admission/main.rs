@@ -1,6 +1,7 @@
 //! Tests of the admission crate through its public interface.
 
 mod counterexamples;
+mod edge_load;
 mod exhaustive;
 mod oracle;
 mod planning;

@@ -1,7 +1,8 @@
 //! The choice of schedules and upgrades.
 
 use flatwire_admission::{
-    ForecastFlow, Plan, PlanError, PlanOptions, choose_schedules, find_upgrades,
+    ForecastFlow, Plan, PlanError, PlanOptions, choose_schedules, compute_least_cover_bps,
+    find_upgrades,
 };
 use flatwire_model::*;
 
@@ -119,4 +120,42 @@ fn no_period_is_below_min_period_us() {
     assert_eq!(count_admitted(&plan), 20);
     let mut schedules = plan.network.links.iter().flat_map(|link| link.schedules);
     assert!(schedules.all(|schedule| schedule.period_us >= 3_500));
+}
+
+#[test]
+fn every_unrestorable_flow_is_counted_exactly() {
+    let mut network = create_parallel_paths(3);
+    network.links[4].capacity_bps = 1_544_000;
+    // The slow path takes every small flow and no large one. A sample of the repairs would miscount.
+    let mut forecast = create_forecast(FlowClass::Alarm, 60);
+    for (index, flow) in forecast.iter_mut().enumerate() {
+        if index % 20 != 19 {
+            flow.spec.message_interval_ns = NS_PER_MS;
+        }
+    }
+    network.links[..4].iter_mut().for_each(|link| link.capacity_bps = 1_000_000_000);
+    let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
+    assert_eq!(count_admitted(&plan), 60);
+    let gaps = plan.restoration_gaps.iter();
+    let gaps =
+        Vec::from_iter(gaps.map(|gap| (gap.relay.0, gap.flow_count, gap.capacity_limited_count)));
+    assert_eq!(gaps, [(2, 57, 57), (3, 57, 57)]);
+}
+
+#[test]
+fn cover_of_one_link_is_near_its_lower_bound() {
+    let mut network = create_network(&[(0, 1, 1_000)]);
+    let site = Site { name: "remote".into(), ..network.sites[0].clone() };
+    network.relays[1].site = network.add_site(site).unwrap();
+    let mut forecast = create_forecast(FlowClass::Trip, 1_000);
+    forecast.iter_mut().for_each(|flow| flow.spec.protection = Protection::None);
+    let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
+    assert_eq!(count_admitted(&plan), 1_000);
+    let least_bps = compute_least_cover_bps(&plan, &forecast);
+    let cover_bps = plan.network.get_schedule(DirectedLinkId(0)).wire_bps();
+    assert!((least_bps..least_bps * 3 / 2).contains(&cover_bps), "{least_bps} {cover_bps}");
+
+    network.links[0].capacity_bps = least_bps;
+    let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
+    assert!(count_admitted(&plan) < 1_000);
 }

@@ -7,7 +7,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use flatwire_admission::{PlanOptions, Progress, choose_schedules, find_upgrades};
+use flatwire_admission::{
+    PlanOptions, Progress, choose_schedules, compute_least_cover_bps, find_upgrades,
+};
 
 use flatwire_scenario::{
     Inventory, PlanArguments, create_forecast, read_flows, resolve_protection, write_plan,
@@ -61,7 +63,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     write_plan(&output_directory, &plan, &flows)?;
     let upgrades = find_upgrades(&plan, &forecast, &options)?;
     progress_bar.finish_and_clear();
-    summary::print_admissions(&plan, &flows);
+    summary::print_admissions(&plan, &flows, compute_least_cover_bps(&plan, &forecast));
     summary::report_restoration_gaps(&output_directory, &plan)?;
     summary::report_upgrades(&output_directory, &plan, upgrades.as_ref())?;
     Ok(ExitCode::SUCCESS)

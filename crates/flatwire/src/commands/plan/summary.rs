@@ -3,21 +3,20 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use flatwire_admission::Plan;
+use flatwire_admission::{Plan, is_leased};
 use flatwire_model::Link;
 use flatwire_scenario::table::write_table;
 use flatwire_scenario::{FileError, Flow};
 
 const MAX_PRINTED_ROW_COUNT: usize = 10;
 
-pub fn print_admissions(plan: &Plan, flows: &[Flow]) {
+pub fn print_admissions(plan: &Plan, flows: &[Flow], least_cover_bps: u64) {
     let network = &plan.network;
     let (mut leased_bps, mut site_bps, mut max_cell_rate) = (0, 0, 0.0_f64);
     for relay in &network.relays {
         let mut cell_rate = 0.0;
         for &port in &relay.ports {
-            let is_in_site = network.get_relay(network.get_receiver(port)).site == relay.site;
-            let sum_bps = if is_in_site { &mut site_bps } else { &mut leased_bps };
+            let sum_bps = if is_leased(network, port) { &mut leased_bps } else { &mut site_bps };
             *sum_bps += network.get_schedule(port).wire_bps();
             cell_rate += network.get_schedule(port).cells_per_second();
         }
@@ -27,6 +26,10 @@ pub fn print_admissions(plan: &Plan, flows: &[Flow]) {
         "cover: {} between sites, {} within sites; at most {max_cell_rate:.0} cells/s per relay",
         format_rate(leased_bps),
         format_rate(site_bps)
+    );
+    println!(
+        "lower bound between sites, without failure headroom: {}",
+        format_rate(least_cover_bps)
     );
     let mut class_counts: BTreeMap<_, (usize, usize)> = BTreeMap::new();
     for (flow, outcome) in flows.iter().zip(&plan.outcomes) {
