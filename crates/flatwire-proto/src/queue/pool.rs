@@ -6,6 +6,9 @@ use flatwire_model::ControlPriority;
 
 use crate::wire::record::{Record, RecordBytes};
 
+/// How many records ahead of its use a free entry is prefetched.
+const PREFETCH_DISTANCE: usize = 4;
+
 /// The local times of a guaranteed record on one hop.
 #[derive(Clone, Copy, Debug)]
 pub struct HopTimes {
@@ -28,7 +31,9 @@ pub enum RecordClass {
     Link,
 }
 
+/// Aligned to a cache line, so that a short record touches as few lines as possible.
 #[derive(Debug, Default)]
+#[repr(C, align(64))]
 pub struct StoredRecord {
     pub class: RecordClass,
     pub bytes: RecordBytes,
@@ -64,9 +69,21 @@ impl RecordPool {
             self.records.push(StoredRecord::default());
             RecordHandle(self.records.len() as u32 - 1)
         });
+        if let Some(&later_handle) = self.free_handles.iter().nth_back(PREFETCH_DISTANCE) {
+            self.prefetch_record(later_handle);
+        }
         self[handle].class = class;
         record.encode_into(&mut self[handle].bytes);
         handle
+    }
+
+    /// Starts to load an entry into the CPU cache. An entry stays in the send history for a round
+    /// trip, so at high rates it has left the cache when it is reused.
+    pub fn prefetch_record(&self, handle: RecordHandle) {
+        let address: *const StoredRecord = &self[handle];
+        for offset in (0..size_of::<StoredRecord>()).step_by(align_of::<StoredRecord>()) {
+            branches::prefetch_read_data::<_, 0>(address.wrapping_byte_add(offset));
+        }
     }
 
     pub fn free_record(&mut self, handle: RecordHandle) {
