@@ -35,8 +35,7 @@ impl CutoffPolicy {
     pub fn set_schedules(&mut self, schedules: impl Iterator<Item = [Schedule; 2]>) {
         let (mut work_ns, mut margin_ns) = (0, MAX_MARGIN_NS);
         for [outbound, inbound] in schedules {
-            let byte_count = count_slot_bytes(outbound) + count_slot_bytes(inbound);
-            work_ns += LINK_COST_NS + byte_count * KIB_COST_NS / 1_024;
+            work_ns += estimate_work_ns([outbound, inbound]);
             margin_ns = margin_ns.min(outbound.period_ns() / MARGIN_PERIOD_DIVISOR);
         }
         self.lead_ns = work_ns + margin_ns;
@@ -56,8 +55,11 @@ impl CutoffPolicy {
     }
 }
 
-fn count_slot_bytes(schedule: Schedule) -> u64 {
-    u64::from(schedule.cell_bytes) * u64::from(schedule.cells_per_slot)
+/// Returns the time to read and fill one slot of a link with these two `schedules`, if all cells are full.
+pub fn estimate_work_ns(schedules: [Schedule; 2]) -> u64 {
+    let byte_counts = schedules
+        .map(|schedule| u64::from(schedule.cell_bytes) * u64::from(schedule.cells_per_slot));
+    LINK_COST_NS + byte_counts.iter().sum::<u64>() * KIB_COST_NS / 1_024
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ use flatwire_model::timing::GUARD_NS;
 use flatwire_model::{NS_PER_US, Schedule};
 use flatwire_proto::ReleaseNoise;
 
+use crate::cutoff::estimate_work_ns;
 use crate::decoys::DecoyStalls;
 
 /// The gate plans no call later than this after its slot time.
@@ -35,7 +36,7 @@ pub struct SendRequest {
 
 #[derive(Debug)]
 pub struct SendGate {
-    /// All calls end this long after their slot time, before the next cut-off.
+    /// All calls end this long after their slot time, which leaves time to read and fill the next slots.
     window_ns: u64,
     min_unit_ns: u64,
     /// Slots of up to this many cells take one call for each cell.
@@ -69,7 +70,9 @@ impl SendGate {
     /// Fits the spacing to the `schedules` of all links.
     pub fn set_schedules(&mut self, schedules: &[Schedule]) {
         let period_ns = schedules.iter().map(|schedule| schedule.period_ns()).min().unwrap_or(0);
-        self.window_ns = MAX_WINDOW_NS.min(period_ns - GUARD_NS.min(period_ns / 2));
+        let work_ns = schedules.iter().map(|&schedule| estimate_work_ns([schedule; 2])).sum();
+        let reserved_ns = GUARD_NS.min(period_ns / 2).max(work_ns);
+        self.window_ns = MAX_WINDOW_NS.min(period_ns.saturating_sub(reserved_ns));
         let budget_ns = MAX_BUDGET_NS.min(period_ns * MAX_BUDGET_PERCENT / 100);
         for max_split_count in (0..=budget_ns / MIN_SPLIT_UNIT_NS / CALL_COST).rev() {
             self.max_split_count = max_split_count as u16;
@@ -182,6 +185,13 @@ mod tests {
                 assert!(releases_ns.windows(2).all(|pair| pair[1] - pair[0] >= 18 * NS_PER_US));
             }
         }
+    }
+
+    #[test]
+    fn the_window_leaves_time_for_the_work_of_large_slots() {
+        let [small_ns, large_ns, overloaded_ns] =
+            [4, 27, 1_000].map(|cell_count| create_gate(8, 1_000, cell_count).0.window_ns);
+        assert_eq!([small_ns, large_ns, overloaded_ns], [NS_PER_MS - GUARD_NS, 596 * NS_PER_US, 0]);
     }
 
     #[test]
