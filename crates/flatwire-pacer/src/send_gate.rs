@@ -39,6 +39,7 @@ pub struct SendGate {
     /// All calls end this long after their slot time, which leaves time to read and fill the next slots.
     window_ns: u64,
     min_unit_ns: u64,
+    max_unit_ns: u64,
     /// Slots of up to this many cells take one call for each cell.
     max_split_count: u16,
     noise: ReleaseNoise,
@@ -57,6 +58,7 @@ impl SendGate {
         Self {
             window_ns: 0,
             min_unit_ns: 0,
+            max_unit_ns: 0,
             max_split_count: 0,
             noise: ReleaseNoise::new(seed, 1),
             decoys: DecoyStalls::new(seed),
@@ -70,9 +72,6 @@ impl SendGate {
     /// Fits the spacing to the `schedules` of all links.
     pub fn set_schedules(&mut self, schedules: &[Schedule]) {
         let period_ns = schedules.iter().map(|schedule| schedule.period_ns()).min().unwrap_or(0);
-        let work_ns = schedules.iter().map(|&schedule| estimate_work_ns([schedule; 2])).sum();
-        let reserved_ns = GUARD_NS.min(period_ns / 2).max(work_ns);
-        self.window_ns = MAX_WINDOW_NS.min(period_ns.saturating_sub(reserved_ns));
         let budget_ns = MAX_BUDGET_NS.min(period_ns * MAX_BUDGET_PERCENT / 100);
         for max_split_count in (0..=budget_ns / MIN_SPLIT_UNIT_NS / CALL_COST).rev() {
             self.max_split_count = max_split_count as u16;
@@ -83,6 +82,12 @@ impl SendGate {
                 break;
             }
         }
+        // A relay whose calls take the whole budget needs the rest of the period to read and sleep.
+        let is_busy = self.min_unit_ns < COMPRESSED_UNIT_NS;
+        let reserved_ns = if is_busy { period_ns / 2 } else { GUARD_NS.min(period_ns / 2) };
+        let work_ns = schedules.iter().map(|&schedule| estimate_work_ns([schedule; 2])).sum();
+        self.window_ns = MAX_WINDOW_NS.min(period_ns.saturating_sub(reserved_ns.max(work_ns)));
+        self.max_unit_ns = if is_busy { self.min_unit_ns } else { RELAXED_UNIT_NS };
     }
 
     /// Returns whether each cell of `schedule` has its own call. The gaps within a GSO call carry no
@@ -126,7 +131,7 @@ impl SendGate {
         self.previous_release_ns = release_ns;
         let remaining_ns = (request.slot_time_ns + self.window_ns).saturating_sub(release_ns);
         let unit_ns =
-            (remaining_ns / request.pending_cost).clamp(self.min_unit_ns, RELAXED_UNIT_NS);
+            (remaining_ns / request.pending_cost).clamp(self.min_unit_ns, self.max_unit_ns);
         let [spacing_factor, margin_factor] =
             [elapsed_ns, 0].map(|step_ns| f64::midpoint(self.noise.sample_fraction(step_ns), 1.0));
         self.open_ns =
