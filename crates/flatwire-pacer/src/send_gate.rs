@@ -194,9 +194,9 @@ mod tests {
 
     #[test]
     fn the_window_leaves_time_for_the_work_of_large_slots() {
-        let [small_ns, large_ns, overloaded_ns] =
-            [4, 27, 1_000].map(|cell_count| create_gate(8, 1_000, cell_count).0.window_ns);
-        assert_eq!([small_ns, large_ns, overloaded_ns], [NS_PER_MS - GUARD_NS, 596 * NS_PER_US, 0]);
+        let windows_us = [1, 27, 40, 1_000]
+            .map(|cell_count| create_gate(8, 1_000, cell_count).0.window_ns / NS_PER_US);
+        assert_eq!(windows_us, [700, 500, 440, 0]);
     }
 
     #[test]
