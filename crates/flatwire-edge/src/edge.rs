@@ -12,6 +12,7 @@ use flatwire_model::{AdminState, EndpointId, NS_PER_US, Network, RelayId};
 
 use crate::context::{Client, Context};
 use crate::egress::Egress;
+use crate::envelope::FlowHint;
 use crate::ingress::{Ingress, LocalFragment};
 use crate::operations::Operations;
 use crate::receipt::decode_batch;
@@ -112,7 +113,7 @@ impl Edge {
 
     /// Makes the following calls of `handle_record` for `bodies` faster. It changes no state.
     pub fn prefetch_records<'a>(&self, bodies: impl Iterator<Item = &'a [u8]>) {
-        self.egress.prefetch_flows(bodies);
+        self.egress.prefetch_flows(bodies.filter_map(FlowHint::read));
     }
 
     /// Makes the following calls of `handle_request` for `requests` faster. It changes no state.
@@ -303,9 +304,12 @@ impl Edge {
                     "Acknowledge exceeds the limit of {MAX_ACKNOWLEDGEMENT_COUNT} ranges"
                 ));
             }
-            ClientRequest::Acknowledge(batch) => batch
-                .into_iter()
-                .for_each(|range| egress.handle_acknowledgement(context, now_ns, client, range)),
+            ClientRequest::Acknowledge(batch) => {
+                egress.prefetch_flows(batch.iter().map(|range| range.flow.into()));
+                for range in batch {
+                    egress.handle_acknowledgement(context, now_ns, client, range);
+                }
+            }
         }
         Ok(())
     }

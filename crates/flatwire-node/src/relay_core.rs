@@ -108,12 +108,15 @@ impl RelayCore {
 
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now_ns: u64) {
-        let is_due =
-            |timeout_ns: Option<u64>| timeout_ns.is_some_and(|timeout_ns| timeout_ns <= now_ns);
-        if is_due(self.edge.poll_timeout()) {
+        if self.edge.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns) {
             self.edge.handle_timeout(now_ns);
         }
-        if is_due(self.control.poll_timeout()) {
+        self.handle_control_timeout(now_ns);
+    }
+
+    /// Runs only the control layer's timers. Those of the edge can wait for the end of a burst.
+    pub fn handle_control_timeout(&mut self, now_ns: u64) {
+        if self.control.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns) {
             self.control.handle_timeout(now_ns);
         }
     }

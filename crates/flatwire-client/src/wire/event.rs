@@ -119,7 +119,7 @@ impl TryFrom<proto::Event> for RelayEvent {
 impl From<OperationReply> for reply::Kind {
     fn from(reply: OperationReply) -> Self {
         match reply {
-            OperationReply::Granted(info) => Self::Granted((*info).into()),
+            OperationReply::Granted(info) => Self::Granted(Box::new((*info).into())),
             OperationReply::Refused(refusal) => Self::Refused(refusal.into()),
             OperationReply::StaleEpoch { epoch } => Self::StaleEpoch(epoch),
             OperationReply::StaleGeneration { closed_flow } => Self::StaleGeneration(closed_flow.0),
@@ -139,7 +139,7 @@ impl TryFrom<reply::Kind> for OperationReply {
     fn try_from(kind: reply::Kind) -> Result<Self, DecodeError> {
         use reply::Kind;
         Ok(match kind {
-            Kind::Granted(info) => Self::Granted(Box::new(info.try_into()?)),
+            Kind::Granted(info) => Self::Granted(Box::new((*info).try_into()?)),
             Kind::Refused(refusal) => Self::Refused(refusal.try_into()?),
             Kind::StaleEpoch(epoch) => Self::StaleEpoch { epoch },
             Kind::StaleGeneration(flow) => Self::StaleGeneration { closed_flow: FlowId(flow) },

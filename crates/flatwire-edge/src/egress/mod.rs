@@ -74,8 +74,8 @@ impl Egress {
         FlowHint::read(body).is_some_and(|hint| self.flows.is_trip_hint(hint))
     }
 
-    pub fn prefetch_flows<'a>(&self, bodies: impl Iterator<Item = &'a [u8]>) {
-        self.flows.prefetch_flows(bodies.filter_map(FlowHint::read));
+    pub fn prefetch_flows(&self, hints: impl Iterator<Item = FlowHint>) {
+        self.flows.prefetch_flows(hints);
     }
 
     pub fn handle_record(

@@ -7,7 +7,7 @@ use flatwire_model::{FlowId, NS_PER_MS};
 use flatwire_node::ConnectionId;
 
 /// Longer than an alarm burst, and small against the 1 s in which an outcome is due.
-const MAX_DELAY_NS: u64 = 50 * NS_PER_MS;
+pub const MAX_DELAY_NS: u64 = 50 * NS_PER_MS;
 const MAX_ITEM_COUNT: usize = 65_536;
 
 /// Work that no delivery waits for.

@@ -95,6 +95,8 @@ pub struct Driver {
     /// The connections with events that can wait for a more urgent one or for `next_flush_ns`.
     unflushed_connections: FxHashSet<ConnectionId>,
     next_flush_ns: u64,
+    /// Since when every step has left messages waiting.
+    burst_start_ns: Option<u64>,
     queries: HashMap<QueryId, oneshot::Sender<QueryResult>>,
 }
 
@@ -124,6 +126,7 @@ impl Driver {
             deferred: DeferredQueue::default(),
             unflushed_connections: FxHashSet::default(),
             next_flush_ns: 0,
+            burst_start_ns: None,
             queries: HashMap::new(),
         }
     }

@@ -12,7 +12,7 @@ use flatwire_proto::{ForwarderEvent, LinkState};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Driver;
-use super::deferred::DeferredWork;
+use super::deferred::{DeferredWork, MAX_DELAY_NS};
 
 const SLICE_NS: u64 = 200 * NS_PER_US;
 /// Most pacer events that one step reads.
@@ -49,7 +49,7 @@ impl Driver {
         });
         let has_input = self.run_slice(Self::feed_control_record) || !is_ring_empty;
         // After a stall, waiting receipts and replies must precede the timeouts that they cancel.
-        self.run_timers(if has_input { MAX_TIMER_DELAY_NS } else { 0 });
+        self.run_timers(if has_input { MAX_TIMER_DELAY_NS } else { 0 }, has_messages);
         let has_outputs = self.run_slice(Self::dispatch_next_output);
         let retry_ns = if self.pacer.flush_backlog() { u64::MAX } else { RING_RETRY_INTERVAL_NS };
         let flush_ns = self.flush_connections();
@@ -146,13 +146,19 @@ impl Driver {
     }
 
     /// Runs the timers if the first has been due for `min_delay_ns`.
-    fn run_timers(&mut self, min_delay_ns: u64) {
+    fn run_timers(&mut self, min_delay_ns: u64, has_messages: bool) {
         let now_ns = self.clock.now_ns();
+        self.burst_start_ns = has_messages.then(|| self.burst_start_ns.unwrap_or(now_ns));
         if self
             .core
             .poll_timeout()
-            .is_some_and(|time_ns| time_ns.saturating_add(min_delay_ns) <= now_ns)
+            .is_none_or(|time_ns| now_ns < time_ns.saturating_add(min_delay_ns))
         {
+            return;
+        }
+        if self.burst_start_ns.is_some_and(|start_ns| now_ns < start_ns + MAX_DELAY_NS) {
+            self.core.handle_control_timeout(now_ns);
+        } else {
             self.core.handle_timeout(now_ns);
         }
     }
