@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::pool::RecordHandle;
+use super::pool::{RecordHandle, RecordPool};
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Entry {
@@ -40,8 +40,13 @@ impl<const LIMIT: usize> DeadlineQueue<LIMIT> {
         true
     }
 
-    pub fn pop_record(&mut self) -> Option<RecordHandle> {
-        self.heap.pop().map(|Reverse(entry)| entry.handle)
+    /// Removes the first record, and prefetches the next one from `pool`.
+    pub fn pop_record(&mut self, pool: &RecordPool) -> Option<RecordHandle> {
+        let Reverse(entry) = self.heap.pop()?;
+        if let Some(Reverse(next)) = self.heap.peek() {
+            pool.prefetch_record(next.handle);
+        }
+        Some(entry.handle)
     }
 
     /// Removes the records that are eligible at `time_ns`, and passes each with its key to `consume`.

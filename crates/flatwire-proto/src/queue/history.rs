@@ -18,6 +18,8 @@ struct SentRecord {
 #[derive(Debug, Default)]
 pub struct SendHistory {
     records: VecDeque<SentRecord>,
+    /// No entry of `records` spans more cells than this.
+    max_cell_count: u64,
 }
 
 impl SendHistory {
@@ -38,6 +40,8 @@ impl SendHistory {
         if self.records.len() >= Self::LIMIT {
             self.free_oldest(pool);
         }
+        let previous_count = if self.records.is_empty() { 0 } else { self.max_cell_count };
+        self.max_cell_count = previous_count.max(cells.end - cells.start);
         self.records.push_back(SentRecord { cells, sent_ns, handle: Some(handle) });
     }
 
@@ -58,8 +62,10 @@ impl SendHistory {
     /// Removes the records that overlap `cells`, newest first. A repeated request finds none.
     pub fn take_records(&mut self, cells: Range<u64>) -> impl Iterator<Item = RecordHandle> {
         let start = self.records.partition_point(|record| record.cells.end <= cells.start);
+        let end_limit = cells.end.saturating_add(self.max_cell_count);
+        let end = self.records.partition_point(|record| record.cells.end < end_limit);
         self.records
-            .range_mut(start..)
+            .range_mut(start..end.max(start))
             .rev()
             .filter(move |record| record.cells.start < cells.end)
             .filter_map(|record| record.handle.take())
@@ -69,5 +75,24 @@ impl SendHistory {
         if let Some(handle) = self.records.pop_front().and_then(|record| record.handle) {
             pool.free_record(handle);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::queue::RecordClass;
+    use crate::wire::record::Record;
+
+    #[test]
+    fn a_request_finds_a_preempted_record_that_ends_long_after_the_lost_cell() {
+        let (mut history, mut pool) = (SendHistory::default(), RecordPool::default());
+        let handles = [0..1, 1..3, 3..4, 20..21, 2..40, 40..41].map(|cells| {
+            let handle = pool.store_record(&Record::Link { body: &[] }, RecordClass::Link);
+            history.push_record(handle, cells, 0, &mut pool);
+            handle
+        });
+        assert_eq!(Vec::from_iter(history.take_records(2..3)), [handles[4], handles[1]]);
+        assert_eq!(history.take_records(2..3).count(), 0);
     }
 }

@@ -94,8 +94,8 @@ impl Scheduler {
         loop {
             let handle = match stream {
                 Stream::Control => self.control.pop_record(pool),
-                Stream::Guaranteed => self.guaranteed.pop_record(),
-                Stream::Spare => self.spare.pop_record(),
+                Stream::Guaranteed => self.guaranteed.pop_record(pool),
+                Stream::Spare => self.spare.pop_record(pool),
             }?;
             let expiry_ns = match pool[handle].class {
                 RecordClass::Guaranteed(times) => times.deadline_ns + MAX_BOUND_NS,
