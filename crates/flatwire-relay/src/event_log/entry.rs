@@ -91,12 +91,15 @@ pub(super) struct Fields {
 }
 
 impl Entry {
-    pub fn into_row(self) -> EventRow {
+    pub fn to_row(&self) -> EventRow {
         let Self { time, network, event, fields } = self;
+        let (time, event) = (*time, *event);
         let get_name = |id: EndpointId| Some(network.endpoints.get(id.to_index())?.name.clone());
         let grant = fields.grant.as_deref();
-        let (source, flow) =
-            grant.map(|grant| (grant.spec.source, grant.name.clone())).or(fields.request).unzip();
+        let (source, flow) = grant
+            .map(|grant| (grant.spec.source, grant.name.clone()))
+            .or_else(|| fields.request.clone())
+            .unzip();
         EventRow {
             time,
             event,
@@ -108,8 +111,8 @@ impl Entry {
             bound_us: grant.map(|grant| grant.bound_ns.div_ceil(NS_PER_US)),
             network_version: network.version,
             detail: match grant {
-                Some(grant) if event == EventKind::Installed => format_grant(&network, grant),
-                _ => fields.detail,
+                Some(grant) if event == EventKind::Installed => format_grant(network, grant),
+                _ => fields.detail.clone(),
             },
         }
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use flatwire_sys::memory::evict_cached_pages;
 
-use super::entry::{EventRow, EventStream};
+use super::entry::{Entry, EventStream};
 
 const HEADER_LINE: &[u8] = b"{\"format_version\":1}\n";
 /// A segment takes no further rows once it has this size.
@@ -38,9 +38,9 @@ impl SegmentWriter {
         }
     }
 
-    /// Appends `rows` durably. After an error, repeating the call stores no row twice.
-    pub fn append_rows(&mut self, rows: &[EventRow]) -> io::Result<()> {
-        if rows.is_empty() {
+    /// Appends one row for each of `entries` durably. After an error, repeating the call stores no row twice.
+    pub fn append_rows(&mut self, entries: &[Entry]) -> io::Result<()> {
+        if entries.is_empty() {
             return Ok(());
         }
         let segment =
@@ -52,8 +52,8 @@ impl SegmentWriter {
         if segment.valid_bytes == 0 {
             writer.write_all(HEADER_LINE)?;
         }
-        for row in rows {
-            serde_json::to_writer(&mut writer, row)?;
+        for entry in entries {
+            serde_json::to_writer(&mut writer, &entry.to_row())?;
             writer.write_all(b"\n")?;
         }
         writer.flush()?;
@@ -66,10 +66,12 @@ impl SegmentWriter {
     /// Continues the last segment if it has room, so that a restart loop evicts nothing.
     fn open_segment(&self) -> io::Result<Segment> {
         let segments = list_segments(&self.directory)?;
-        if let Some((_, path)) = segments.last() {
+        if let Some((_, path)) = segments.last()
+            && fs::metadata(path)?.len() < self.segment_bytes
+        {
             let lines = read_complete_lines(path)?;
             let valid_bytes = lines.len() as u64;
-            if valid_bytes < self.segment_bytes && has_supported_version(&lines) {
+            if has_supported_version(&lines) {
                 return Ok(Segment { file: File::options().write(true).open(path)?, valid_bytes });
             }
         }
@@ -127,7 +129,7 @@ pub(super) fn read_complete_lines(path: &Path) -> io::Result<Vec<u8>> {
 mod tests {
     use tempfile::TempDir;
 
-    use super::super::entry::{Entry, EventKind, Fields};
+    use super::super::entry::{EventKind, Fields};
     use super::super::{EventCursor, EventQuery, read_event_page};
     use super::*;
 
@@ -139,7 +141,7 @@ mod tests {
             event: EventKind::Accepted,
             fields,
         };
-        writer.append_rows(&[entry.into_row()]).unwrap();
+        writer.append_rows(&[entry]).unwrap();
     }
 
     fn read_sequences(directory: &TempDir) -> anyhow::Result<Vec<u64>> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use strum::VariantArray;
 
-use super::entry::{Entry, EventKind, EventRow, EventStream, Fields};
+use super::entry::{Entry, EventKind, EventStream, Fields};
 use super::segments::SegmentWriter;
 
 /// The thread wakes at this interval whatever the load. A crash loses at most the last one.
@@ -23,7 +23,7 @@ struct Batch {
 }
 
 impl Batch {
-    fn into_rows(mut self) -> Vec<EventRow> {
+    fn into_entries(mut self) -> Vec<Entry> {
         if let Some(last) = self.entries.last().filter(|_| self.dropped_count > 0) {
             let fields = Fields {
                 detail: format!("{} events are missing", self.dropped_count),
@@ -36,7 +36,7 @@ impl Batch {
                 fields,
             });
         }
-        self.entries.into_iter().map(Entry::into_row).collect()
+        self.entries
     }
 }
 
@@ -53,9 +53,9 @@ impl EntryQueue {
         }
     }
 
-    fn take_rows(&self, stream: EventStream) -> Vec<EventRow> {
+    fn take_entries(&self, stream: EventStream) -> Vec<Entry> {
         let batch = std::mem::take(&mut *self.lock_batch(stream));
-        batch.into_rows()
+        batch.into_entries()
     }
 
     fn lock_batch(&self, stream: EventStream) -> MutexGuard<'_, Batch> {
@@ -83,7 +83,7 @@ pub fn start_writer(state_directory: &Path) -> std::io::Result<(EntryQueue, Writ
         stream,
         queue: queue.clone(),
         segments: SegmentWriter::new(state_directory, stream),
-        unwritten_rows: Vec::new(),
+        unwritten_entries: Vec::new(),
     };
     let mut writers: Vec<_> = EventStream::VARIANTS.iter().map(create_writer).collect();
     let (stop, stop_receiver) = mpsc::channel();
@@ -106,16 +106,16 @@ struct StreamWriter {
     stream: EventStream,
     queue: EntryQueue,
     segments: SegmentWriter,
-    /// The rows of a failed write, which are retried before any later ones.
-    unwritten_rows: Vec<EventRow>,
+    /// The entries of a failed write, which are retried before any later ones.
+    unwritten_entries: Vec<Entry>,
 }
 
 impl StreamWriter {
     fn store_entries(&mut self) -> std::io::Result<()> {
-        self.segments.append_rows(&self.unwritten_rows)?;
-        self.unwritten_rows = self.queue.take_rows(self.stream);
-        self.segments.append_rows(&self.unwritten_rows)?;
-        self.unwritten_rows = Vec::new();
+        self.segments.append_rows(&self.unwritten_entries)?;
+        self.unwritten_entries = self.queue.take_entries(self.stream);
+        self.segments.append_rows(&self.unwritten_entries)?;
+        self.unwritten_entries = Vec::new();
         Ok(())
     }
 }
