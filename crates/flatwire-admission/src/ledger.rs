@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::demand::{HopDemand, Traffic, iter_route_demands};
 use crate::edge_load::EdgeLoads;
 use crate::link::{LinkLedger, Share};
+use crate::price::Pricing;
 use crate::topology::Topology;
 use crate::validation::{validate_route, validate_traffic};
 
@@ -42,9 +43,10 @@ pub struct Ledger {
 impl Ledger {
     /// Creates a ledger with no demand.
     pub fn new(network: Arc<Network>) -> Self {
+        let pricing = Pricing::new(&network);
         let create_link = |direction| {
             let fixed_delay_ns = HopTiming::new(&network, direction).total_ns();
-            Arc::new(LinkLedger::new(network.get_schedule(direction), fixed_delay_ns))
+            Arc::new(LinkLedger::new(network.get_schedule(direction), fixed_delay_ns, pricing))
         };
         let links: Vec<_> = network.iter_directions().map(create_link).collect();
         let edge_loads = EdgeLoads::new(network.relays.len());

@@ -11,6 +11,7 @@ mod ledger;
 mod link;
 mod moves;
 mod plan;
+mod price;
 mod repair;
 mod search;
 mod topology;
@@ -24,9 +25,9 @@ pub use link::{MAX_RATE_PERCENT, RESERVED_PERCENT};
 pub use moves::{MoveCandidates, find_moves};
 pub use plan::{
     ForecastFlow, Plan, PlanError, PlanOptions, Progress, RestorationGap, choose_schedules,
-    compute_least_cover_bps, find_upgrades, fit_schedule, is_leased,
+    compute_least_cover_bps, find_upgrades, fit_schedule,
 };
 pub use repair::{Repair, find_repair, needs_repair};
 pub use search::{Placement, find_best_protection, find_placement, refit_routes};
-pub use topology::Outages;
+pub use topology::{Outages, is_leased};
 pub use validation::{MAX_BURST_MESSAGES, MAX_MESSAGES_PER_SECOND, MAX_PATH_COUNT, validate_spec};

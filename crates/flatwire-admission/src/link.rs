@@ -6,6 +6,7 @@ use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
 use flatwire_model::{MAX_BLOCKING_BYTES, NS_PER_S, Schedule};
 
 use crate::demand::{HopDemand, TAIL_INDEX, find_interval};
+use crate::price::Pricing;
 
 /// The part of each link's supply that only trips and replacement routes may use.
 pub const RESERVED_PERCENT: u64 = 10;
@@ -46,6 +47,7 @@ pub(crate) struct LinkLedger {
     pub schedule: Schedule,
     /// The hop's worst-case delay without its budget.
     pub fixed_delay_ns: u64,
+    pub pricing: Pricing,
     supply_bytes_per_second: u64,
     demand_bytes_per_second: u64,
     arrival_burst_bytes: u64,
@@ -55,7 +57,7 @@ pub(crate) struct LinkLedger {
 }
 
 impl LinkLedger {
-    pub fn new(schedule: Schedule, fixed_delay_ns: u64) -> Self {
+    pub fn new(schedule: Schedule, fixed_delay_ns: u64, pricing: Pricing) -> Self {
         let slot_bytes = schedule.slot_guaranteed_bytes();
         let supply_bytes = std::array::from_fn(|index| {
             // One slot less puts the tail on a line that stays below the staircase.
@@ -67,6 +69,7 @@ impl LinkLedger {
         Self {
             schedule,
             fixed_delay_ns,
+            pricing,
             supply_bytes_per_second: slot_bytes * NS_PER_S / schedule.period_ns(),
             demand_bytes_per_second: 0,
             arrival_burst_bytes: 0,
@@ -263,28 +266,10 @@ impl LinkLedger {
         for index in (0..BUDGET_COUNT).rev() {
             let byte_share = 1.0 / self.supply_bytes[index].max(1) as f32;
             let utilization = self.demand_bytes[index] as f32 * byte_share;
-            price += INTERVAL_WEIGHTS[index] * compute_scarcity(utilization) * byte_share;
+            price += self.pricing.compute_window_price(index, utilization) * byte_share;
             profile.prices[index] = price;
             profile.utilization = profile.utilization.max(utilization);
         }
         profile
     }
-}
-
-/// The width of each grid interval on a logarithmic scale.
-const INTERVAL_WEIGHTS: [f32; BUDGET_COUNT] = {
-    let mut weights = [1.0; BUDGET_COUNT];
-    let mut index = 0;
-    while index < TAIL_INDEX {
-        weights[index] = 1.0 - BUDGET_GRID_NS[index] as f32 / BUDGET_GRID_NS[index + 1] as f32;
-        index += 1;
-    }
-    weights
-};
-
-/// The factor by which utilization raises a price. It is steep at every load, so the fullest link
-/// of a path gets most of the slack long before it is full. Unlike `powi`, repeated squaring gives
-/// the same bits on every platform. The cap keeps the price of an overbooked link finite.
-fn compute_scarcity(utilization: f32) -> f32 {
-    (0..4).fold(1.0 + 5.0 * utilization.min(2.0), |value, _| value * value)
 }

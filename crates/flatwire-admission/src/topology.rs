@@ -11,6 +11,12 @@ use pathfinding::directed::dijkstra::dijkstra_all;
 use crate::bound::compute_hop_uncertainty_ns;
 use crate::link::LinkLedger;
 
+/// Returns whether `direction` joins two sites. Only the cover of such links is paid for.
+pub fn is_leased(network: &Network, direction: DirectedLinkId) -> bool {
+    let [a, b] = network.get_link(direction).relays.map(|id| network.get_relay(id).site);
+    a != b
+}
+
 /// Relays and link directions that are out of service.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outages {

@@ -138,9 +138,7 @@ impl Instance {
     }
 
     pub fn is_leased(&self, direction: DirectedLinkId) -> bool {
-        let [a, b] =
-            self.network.get_link(direction).relays.map(|id| self.network.get_relay(id).site);
-        a != b
+        flatwire_admission::is_leased(&self.network, direction)
     }
 
     pub fn sum_leased_bps(&self) -> u64 {

@@ -7,11 +7,11 @@ use flatwire_model::{NS_PER_S, NS_PER_US, Network};
 use rayon::prelude::*;
 
 use super::control::estimate_control_rates;
-use super::is_leased;
 use super::periods::SlotFormat;
 use super::reference::ReferencePath;
 use super::slots::{MAX_CELL_PAYLOAD_BYTES, MIN_SLOT_BYTES};
 use crate::demand::{HopDemand, find_interval};
+use crate::topology::is_leased;
 
 /// Covers the control share, the reserved share and the cap on the summed rate.
 const RATE_MARGIN: f64 = 1.4;

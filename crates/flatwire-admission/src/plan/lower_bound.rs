@@ -8,9 +8,10 @@ use pathfinding::directed::dijkstra::dijkstra_reach;
 use rayon::prelude::*;
 
 use super::reference::find_peak_time_ns;
-use super::{ForecastFlow, Plan, is_leased};
+use super::{ForecastFlow, Plan};
 use crate::bound::compute_delay_limit_ns;
 use crate::demand::{HopDemand, Traffic};
+use crate::topology::is_leased;
 
 /// The least summed cost from each relay to each other.
 struct CostTable<'a> {

@@ -14,7 +14,7 @@ mod solver;
 
 use std::sync::Arc;
 
-use flatwire_model::{DirectedLinkId, FlowSpec, Network, Refusal, RelayId};
+use flatwire_model::{FlowSpec, Network, Refusal, RelayId};
 
 pub use self::lower_bound::compute_least_cover_bps;
 pub use self::slots::fit_schedule;
@@ -33,12 +33,6 @@ impl ForecastFlow {
     fn is_open_at(&self, time_ns: u64) -> bool {
         (self.open_ns..=self.close_ns.unwrap_or(u64::MAX)).contains(&time_ns)
     }
-}
-
-/// Returns whether `direction` joins two sites. Only the cover of such links is paid for.
-pub fn is_leased(network: &Network, direction: DirectedLinkId) -> bool {
-    let [a, b] = network.get_link(direction).relays.map(|id| network.get_relay(id).site);
-    a != b
 }
 
 /// The position within one stage of planning. Stages repeat until the schedules stop changing.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use flatwire_model::budget::BUDGET_GRID_NS;
 use flatwire_model::{FlowSpec, Network, Route, Schedule};
 
-use super::is_leased;
 use super::periods::SlotFormat;
 use super::slots::{MAX_CAPACITY_PERCENT, create_schedule};
 use crate::demand::iter_route_demands;
@@ -14,6 +13,7 @@ use crate::link::LinkLedger;
 use crate::search::refit_in_view;
 use crate::search::view::View;
 use crate::topology::Outages;
+use crate::topology::is_leased;
 
 /// The forecast fills a link to at most this, so that it also fits when it arrives in another order.
 const MAX_FILL_RATIO: f64 = 0.8;
@@ -80,7 +80,8 @@ fn resize_link(link: &mut Arc<LinkLedger>, slot_bytes: u64) {
     let schedule = create_schedule(link.schedule.period_us, slot_bytes);
     // Rounding to whole cells can make a slightly larger request carry a few bytes less.
     if schedule.slot_payload_bytes() > link.schedule.slot_payload_bytes() {
-        let resized = LinkLedger::new(schedule, link.fixed_delay_ns).with_demand_of(link);
+        let resized =
+            LinkLedger::new(schedule, link.fixed_delay_ns, link.pricing).with_demand_of(link);
         *link = Arc::new(resized.expect("a larger slot supplies no less"));
     }
 }

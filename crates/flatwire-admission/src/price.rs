@@ -1,0 +1,69 @@
+//! The prices by which the search divides slack and compares routes. No admission depends on them.
+
+use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
+use flatwire_model::{NS_PER_MS, Network};
+
+use crate::topology::is_leased;
+
+/// Schedules that take more of the leased capacity than this cannot grow much.
+const SCARCE_CAPACITY_PERCENT: u64 = 75;
+/// Windows below the bound of trips and alarms are discounted where cover is scarce.
+const DISCOUNTED_WINDOW_NS: u64 = 40 * NS_PER_MS;
+
+/// How all links of a network price their windows. `journal/capacity.md` has the measurements.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Pricing {
+    /// Favors equal budgets. That leaves short windows to replacement routes and long trips, which
+    /// would otherwise need a larger schedule.
+    Growable,
+    /// Favors budgets that are spread over all windows, with which a fixed schedule holds the most.
+    Scarce,
+}
+
+impl Pricing {
+    pub fn new(network: &Network) -> Self {
+        let leased = network.iter_directions().filter(|&direction| is_leased(network, direction));
+        let (mut cover_bps, mut capacity_bps) = (0, 0_u64);
+        for direction in leased {
+            cover_bps += network.get_schedule(direction).wire_bps();
+            capacity_bps = capacity_bps.saturating_add(network.get_link(direction).capacity_bps);
+        }
+        if cover_bps > capacity_bps / 100 * SCARCE_CAPACITY_PERCENT {
+            Self::Scarce
+        } else {
+            Self::Growable
+        }
+    }
+
+    /// Returns the price of the whole supply of the grid interval `index`. It is steep at every
+    /// `utilization`, so the fullest link of a path gets most of the slack long before it is full.
+    #[inline]
+    pub fn compute_window_price(self, index: usize, utilization: f32) -> f32 {
+        // The cap keeps the price of an overbooked link finite.
+        let scarcity = compute_scarcity(utilization.min(2.0));
+        let factor = match self {
+            Self::Growable => scarcity,
+            Self::Scarce => {
+                let ratio = (BUDGET_GRID_NS[index] as f32 / DISCOUNTED_WINDOW_NS as f32).min(1.0);
+                ratio * ratio
+            }
+        };
+        INTERVAL_WEIGHTS[index] * scarcity * factor
+    }
+}
+
+/// The width of each grid interval on a logarithmic scale.
+const INTERVAL_WEIGHTS: [f32; BUDGET_COUNT] = {
+    let mut weights = [1.0; BUDGET_COUNT];
+    let mut index = 0;
+    while index + 1 < BUDGET_COUNT {
+        weights[index] = 1.0 - BUDGET_GRID_NS[index] as f32 / BUDGET_GRID_NS[index + 1] as f32;
+        index += 1;
+    }
+    weights
+};
+
+/// Returns `(1 + 5 × utilization)⁸`. Unlike `powi`, squaring gives the same bits on every platform.
+fn compute_scarcity(utilization: f32) -> f32 {
+    (0..3).fold(1.0 + 5.0 * utilization, |value, _| value * value)
+}
