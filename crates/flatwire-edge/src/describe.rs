@@ -24,17 +24,21 @@ pub fn describe_grant(network: &Network, grant: &Grant) -> FlowInfo {
     }
 }
 
-/// Replaces the endpoint names of `spec` with identifiers.
+/// Replaces the endpoint names of `spec` with identifiers. An unknown name gets one that no network
+/// defines, and the first such name also yields a refusal.
 pub(crate) fn resolve_spec(
     network: &Network,
     spec: &FlowSpec<String>,
-) -> Result<FlowSpec, Refusal> {
-    let resolve_name = |name: &String| {
-        let endpoint = network.find_endpoint(name);
-        endpoint.ok_or_else(|| Refusal::InvalidRequest(format!("unknown endpoint {name:?}")))
+) -> (FlowSpec, Option<Refusal>) {
+    let mut refusal = None;
+    let mut resolve_name = |name: &String| {
+        network.find_endpoint(name).unwrap_or_else(|| {
+            refusal.get_or_insert(Refusal::InvalidRequest(format!("unknown endpoint {name:?}")));
+            EndpointId(u32::MAX)
+        })
     };
-    let destinations = spec.destinations.iter().map(resolve_name).collect::<Result<_, _>>()?;
-    Ok(replace_endpoints(spec, resolve_name(&spec.source)?, destinations))
+    let destinations = spec.destinations.iter().map(&mut resolve_name).collect();
+    (replace_endpoints(spec, resolve_name(&spec.source), destinations), refusal)
 }
 
 pub(crate) fn get_endpoint_name(network: &Network, id: EndpointId) -> String {

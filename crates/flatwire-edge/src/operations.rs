@@ -18,6 +18,8 @@ struct PendingOperation {
     client: Client,
     request: RequestId,
     operation: Operation,
+    /// Set for an open with a destination that this relay's network version lacks.
+    local_refusal: Option<Refusal>,
 }
 
 #[derive(Default)]
@@ -48,14 +50,24 @@ impl Operations {
             }
             FlowOperation::Open { name, spec, closed_flow, epoch } => check_name(&name)
                 .and_then(|()| check_spec(context, source, &spec))
-                .map(|spec| Operation::Open { name, spec, closed_flow, epoch }),
+                .and_then(|(spec, refusal)| match refusal {
+                    Some(refusal) if epoch == 0 => Err(refusal),
+                    // An abandoned attempt may be valid at the other home. Only a planner cancels it.
+                    _ => Ok((Operation::Open { name, spec, closed_flow, epoch }, refusal)),
+                }),
             FlowOperation::Close { name, flow, epoch } => {
-                check_name(&name).map(|()| Operation::Close { source, name, flow, epoch })
+                check_name(&name).map(|()| (Operation::Close { source, name, flow, epoch }, None))
             }
-            FlowOperation::List { after } => Ok(Operation::List { source: Some(source), after }),
+            FlowOperation::List { after } => {
+                Ok((Operation::List { source: Some(source), after }, None))
+            }
         };
-        if let Err(refusal) = operation.and_then(|operation| {
-            self.submit(context, ingress, PendingOperation { client, request, operation })
+        if let Err(refusal) = operation.and_then(|(operation, local_refusal)| {
+            self.submit(
+                context,
+                ingress,
+                PendingOperation { client, request, operation, local_refusal },
+            )
         }) {
             context.send_event(
                 client.connection,
@@ -71,7 +83,8 @@ impl Operations {
         token: OperationToken,
         result: OperationResult,
     ) {
-        let Some(PendingOperation { client, request, operation }) = self.pending.remove(&token)
+        let Some(PendingOperation { client, request, operation, local_refusal }) =
+            self.pending.remove(&token)
         else {
             return;
         };
@@ -81,7 +94,13 @@ impl Operations {
         };
         let reply = match (result, operation) {
             (OperationResult::Granted(flow), _) => reply_with_grant(ingress.get_grant(flow)),
-            (OperationResult::Refused(refusal), _) => OperationReply::Refused(refusal),
+            // The abandoned attempt may have opened the flow, which a later network version shows.
+            (OperationResult::Refused(Refusal::Conflict), _) if local_refusal.is_some() => {
+                OperationReply::Pending
+            }
+            (OperationResult::Refused(refusal), _) => {
+                OperationReply::Refused(local_refusal.unwrap_or(refusal))
+            }
             (OperationResult::StaleGeneration { closed_flow }, _) => {
                 OperationReply::StaleGeneration { closed_flow }
             }
@@ -138,18 +157,18 @@ fn check_spec(
     context: &Context,
     source: EndpointId,
     spec: &FlowSpec<String>,
-) -> Result<FlowSpec, Refusal> {
+) -> Result<(FlowSpec, Option<Refusal>), Refusal> {
     if !(1..=MAX_DESTINATION_COUNT).contains(&spec.destinations.len()) {
         return Err(Refusal::InvalidRequest(format!(
             "a flow must have 1 to {MAX_DESTINATION_COUNT} destinations"
         )));
     }
-    let resolved = resolve_spec(&context.network, spec)?;
+    let (resolved, refusal) = resolve_spec(&context.network, spec);
     if resolved.source != source {
         return Err(Refusal::InvalidRequest(format!(
             "source {:?} is not the attached endpoint",
             spec.source
         )));
     }
-    Ok(resolved)
+    Ok((resolved, refusal))
 }

@@ -95,6 +95,7 @@ impl EndpointCore {
                 self.handle_disconnected(now_ns, home_index);
                 self.context.outputs.push_back(EndpointOutput::Reconnect { home_index });
             } else if was_responsive && !self.context.is_responsive(home_index) {
+                self.operations.handle_unresponsive_home(&mut self.context, home_index);
                 self.sender.update_sessions(&mut self.context, now_ns);
             }
         }

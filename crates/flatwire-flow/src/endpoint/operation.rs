@@ -93,6 +93,14 @@ impl Operations {
         }
     }
 
+    /// Moves the attempts at a silent home to the other one, if that answers. After a power loss the
+    /// connection stays open for seconds.
+    pub fn handle_unresponsive_home(&mut self, context: &mut Context, home_index: usize) {
+        if context.iter_attached().any(|(index, _)| context.is_responsive(index)) {
+            self.handle_connection_change(context, home_index);
+        }
+    }
+
     /// Returns the granted flow if `request` now needs a sender session to complete.
     pub fn handle_reply(
         &mut self,

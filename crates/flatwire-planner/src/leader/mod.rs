@@ -1,6 +1,7 @@
 //! The leader's logic, without I/O. All of it is volatile: a new leader derives what remains to be
 //! done from the ledger.
 
+mod cancellations;
 mod installer;
 mod job_size;
 mod operations;
@@ -23,6 +24,7 @@ use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{LedgerVersion, OperationResult, PlannerReply};
 use flatwire_model::{AdminState, FlowId, FlowSpec, Refusal, Route};
 
+use cancellations::Cancellations;
 use installer::Installer;
 use operations::PendingChange;
 pub(crate) use operations::Submission;
@@ -88,6 +90,7 @@ pub(crate) struct Leader {
     proposals: Proposals,
     /// The names with an open or close in progress. The map is never iterated.
     pending_changes: HashMap<crate::ledger::FlowKey, PendingChange>,
+    cancellations: Cancellations,
     recent_results: RecentResults,
     sequencer: Sequencer,
     repairs: RepairQueue,
@@ -106,6 +109,7 @@ impl Leader {
         let mut leader = Self {
             proposals: Proposals::new(context, first_sequence),
             pending_changes: HashMap::new(),
+            cancellations: Cancellations::default(),
             recent_results,
             sequencer: Sequencer::new(context.state),
             repairs: RepairQueue::default(),

@@ -59,17 +59,21 @@ impl Leader {
             }
         };
         let (source, ledger_epoch) = (key.0, context.state.get_request_epoch(key.0));
-        if epoch < ledger_epoch {
-            let result = OperationResult::StaleEpoch { epoch: ledger_epoch };
-            return self.outbox.queue_result(requester, result, None);
+        let stale_result = OperationResult::StaleEpoch { epoch: ledger_epoch };
+        if !self.cancellations.observe_epoch(source, epoch, ledger_epoch) {
+            return self.outbox.queue_result(requester, stale_result, None);
         }
-        if epoch > ledger_epoch && source.to_index() < context.state.get_network().endpoints.len() {
+        let is_known_source = source.to_index() < context.state.get_network().endpoints.len();
+        if epoch > ledger_epoch && is_known_source {
             // Once this commits, an abandoned attempt is either in progress or can never start.
             self.proposals.push_command(Command::AdvanceRequestEpoch { source, epoch });
             return self.proposals.push_continuation(Continuation::Dispatch(submission));
         }
         if let Some(PendingChange { deferred, .. }) = self.pending_changes.get_mut(&key) {
             return deferred.extend((deferred.len() < MAX_DEFERRED_COUNT).then_some(submission));
+        }
+        if self.cancellations.is_cancelled(&key, epoch) {
+            return self.outbox.queue_result(requester, stale_result, None);
         }
         match (submission.operation, context.state.find_open_flow(&key)) {
             (Operation::Open { spec, closed_flow, .. }, None) => {
@@ -78,7 +82,13 @@ impl Leader {
             (Operation::Close { flow, .. }, Some(record))
                 if flow.is_none_or(|flow| flow == record.grant.flow) =>
             {
-                self.start_close(requester, key, record.grant.flow);
+                let flow = record.grant.flow;
+                self.start_close(requester, key, Command::Close(flow), Some(flow));
+            }
+            (Operation::Close { flow: None, .. }, None) if is_known_source => {
+                let epoch = self.cancellations.cancel_name(&key, ledger_epoch);
+                let command = Command::AdvanceRequestEpoch { source, epoch };
+                self.start_close(requester, key, command, None);
             }
             (Operation::Open { spec, .. }, Some(record))
                 if spec == record.grant.spec
@@ -129,9 +139,15 @@ impl Leader {
         }
     }
 
-    fn start_close(&mut self, requester: Requester, key: FlowKey, flow: FlowId) {
+    fn start_close(
+        &mut self,
+        requester: Requester,
+        key: FlowKey,
+        command: Command,
+        flow: Option<FlowId>,
+    ) {
         self.pending_changes.insert(key.clone(), PendingChange { requester, deferred: Vec::new() });
-        self.proposals.push_command(Command::Close(flow));
+        self.proposals.push_command(command);
         self.proposals.push_continuation(Continuation::Close { key, flow });
     }
 
@@ -206,10 +222,10 @@ impl Leader {
         }
     }
 
-    pub(super) fn finish_close(&mut self, context: &Context, key: &FlowKey, flow: FlowId) {
+    pub(super) fn finish_close(&mut self, context: &Context, key: &FlowKey, flow: Option<FlowId>) {
         if let Some(change) = self.pending_changes.remove(key) {
-            let result = OperationResult::Closed { was_open: true };
-            self.send_result(context, change.requester, result, Some(flow));
+            let result = OperationResult::Closed { was_open: flow.is_some() };
+            self.send_result(context, change.requester, result, flow);
             self.dispatch_deferred(context, change.deferred);
         }
     }

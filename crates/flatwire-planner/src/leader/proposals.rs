@@ -20,7 +20,7 @@ const SPACING_PER_BATCH_NS: u64 = 100 * NS_PER_US;
 pub(super) enum Continuation {
     Dispatch(Submission),
     Refuse { key: FlowKey, spec: FlowSpec, refusal: Refusal },
-    Close { key: FlowKey, flow: FlowId },
+    Close { key: FlowKey, flow: Option<FlowId> },
     Page(PageRequest),
     Verify { relay: RelayId, position: RelayPosition },
 }

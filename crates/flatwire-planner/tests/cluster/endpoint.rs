@@ -18,8 +18,8 @@ pub struct Home {
     /// A paused home leaves the client's requests in its socket buffer.
     pub is_paused: bool,
     relay: RelayId,
-    edge: Edge,
-    requests: Vec<ClientRequest>,
+    pub edge: Edge,
+    pub requests: Vec<ClientRequest>,
     /// Maps the cluster's tokens to the edge's.
     tokens: BTreeMap<OperationToken, OperationToken>,
 }
@@ -27,6 +27,8 @@ pub struct Home {
 pub struct TestEndpoint {
     pub cluster: Cluster,
     pub homes: [Home; 2],
+    /// The destination of the next open.
+    pub destination: String,
     core: EndpointCore,
 }
 
@@ -55,7 +57,7 @@ impl TestEndpoint {
             let edge = Edge::new(now_ns, relay, cluster.network.clone());
             Home { is_paused: false, relay, edge, requests: Vec::new(), tokens: BTreeMap::new() }
         });
-        let mut endpoint = Self { cluster, homes, core };
+        let mut endpoint = Self { cluster, homes, core, destination: format!("e{}", EGRESS.0) };
         endpoint.advance_time(10).await;
         endpoint
     }
@@ -63,7 +65,7 @@ impl TestEndpoint {
     pub async fn open_flow(&mut self, name: &str) -> Result<FlowId, OperationError> {
         let spec = FlowSpec {
             source: format!("e{}", INGRESS.0),
-            destinations: vec![format!("e{}", EGRESS.0)],
+            destinations: vec![self.destination.clone()],
             class: FlowClass::Trip,
             deadline_ns: 200 * NS_PER_MS,
             max_message_bytes: 64,

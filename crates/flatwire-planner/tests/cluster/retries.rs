@@ -1,8 +1,10 @@
 //! A retried request has one outcome, however late its earlier copies arrive.
 
+use std::sync::Arc;
+
 use flatwire_control::messages::{OperationResult, PlannerRequest};
 use flatwire_flow::OperationError;
-use flatwire_model::{NS_PER_S, Refusal};
+use flatwire_model::{NS_PER_S, Network, Refusal};
 
 use crate::endpoint::TestEndpoint;
 use crate::harness::Cluster;
@@ -86,4 +88,57 @@ async fn submission_of_an_earlier_term_is_not_granted() {
     control.send_planner_request(now_ns, leader, &delayed_copy, NS_PER_S);
     cluster.wait_until(1_000, |cluster| cluster.relays[&INGRESS].planner_reply.is_some()).await;
     cluster.assert_converged([]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn close_that_finds_nothing_cancels_the_pending_open_of_another_process() {
+    for is_leader_replaced in [false, true] {
+        let mut endpoint = TestEndpoint::start(6).await;
+        endpoint.homes.iter_mut().for_each(|home| home.is_paused = true);
+        assert_eq!(endpoint.open_flow("a").await, Err(OperationError::Pending));
+        let result = endpoint.cluster.run_operation(INGRESS, create_close("a")).await;
+        assert_eq!(result, OperationResult::Closed { was_open: false });
+        if is_leader_replaced {
+            replace_leader(&mut endpoint.cluster).await;
+        }
+        endpoint.resume_homes().await;
+        endpoint.cluster.assert_converged([]).await;
+
+        let mut endpoint = endpoint.restart().await;
+        let flow = endpoint.open_flow("a").await.unwrap();
+        endpoint.cluster.assert_converged([flow]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn close_that_finds_nothing_leaves_requests_for_other_names_valid() {
+    let mut cluster = start_cluster(7).await;
+    cluster.run_operation(INGRESS, create_close("a")).await;
+    let flow = cluster.open_flow("b").await;
+    cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_that_one_home_refuses_as_unknown_is_not_granted_through_the_other() {
+    let mut endpoint = TestEndpoint::start(8).await;
+    // Only the first home has the network version in which the destination has this name.
+    let json = serde_json::to_string(&*endpoint.cluster.network).unwrap();
+    let renamed: Network = serde_json::from_str(&json.replace("\"e5\"", "\"added\"")).unwrap();
+    endpoint.homes[0].edge.handle_network(endpoint.cluster.get_now_ns(), Arc::new(renamed));
+    endpoint.homes[0].is_paused = true;
+    endpoint.destination = "added".into();
+    let expected = Refusal::InvalidRequest("unknown endpoint \"added\"".into());
+    assert_eq!(endpoint.open_flow("a").await, Err(OperationError::Refused(expected)));
+    endpoint.resume_homes().await;
+    endpoint.cluster.assert_converged([]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_leaves_a_silent_home_within_half_a_second() {
+    let mut endpoint = TestEndpoint::start(9).await;
+    endpoint.homes[0].is_paused = true;
+    let start_ms = endpoint.cluster.now_ms;
+    endpoint.open_flow("a").await.unwrap();
+    let latency_ms = endpoint.cluster.now_ms - start_ms;
+    assert!(latency_ms < 500, "latency_ms is {latency_ms}");
 }
