@@ -174,6 +174,9 @@ pub enum PlannerRequest {
     Status,
     /// An operator command, which the relay does not interpret.
     Operator(Vec<u8>),
+    /// The socket of this planner, which the sending relay hosts, has closed. It is only a hint that
+    /// the planner has failed. Answered with [`PlannerReply::Accepted`] by leader and follower alike.
+    Disconnected(PlannerId),
 }
 
 /// A planner's answer to a [`PlannerRequest`].

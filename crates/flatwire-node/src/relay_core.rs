@@ -92,6 +92,11 @@ impl RelayCore {
         self.control.handle_planner_datagram(now_ns, datagram);
     }
 
+    /// Reports that the socket of the local `planner` has closed.
+    pub fn handle_planner_disconnect(&mut self, now_ns: u64, planner: flatwire_model::PlannerId) {
+        self.control.handle_planner_disconnect(now_ns, planner);
+    }
+
     /// Supplies the static key that the next [`Self::handle_network`] lists for this relay.
     pub fn set_private_key(&mut self, private_key: PrivateKey) {
         self.key_exchange.add_private_key(private_key.clone());

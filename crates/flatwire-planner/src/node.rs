@@ -20,8 +20,10 @@ use crate::boot::{self, BootGate, Poller};
 use crate::clock::Clock;
 use crate::executor::Executor;
 use crate::raft::membership::reconcile_membership;
-use crate::raft::{LogStore, PeerServer, Raft, Runtime, SharedReplica, StateMachine, list_members};
-use crate::rpc::{RpcClient, RpcDriver};
+use crate::raft::{
+    Failover, LogStore, PeerServer, Raft, Runtime, SharedReplica, StateMachine, list_members,
+};
+use crate::rpc::RpcDriver;
 use crate::service::{IncomingRequest, NodeFiles, Resources, Service};
 use crate::storage::Writer;
 use crate::{Backup, LedgerState, PlannerError, Storage};
@@ -29,6 +31,7 @@ use crate::{Backup, LedgerState, PlannerError, Storage};
 /// Further requests are dropped, and their senders retry after a timeout.
 const MAX_QUEUED_REQUEST_COUNT: usize = 16_384;
 const MAX_CONCURRENT_PEER_REQUEST_COUNT: usize = 1_024;
+const MAX_QUEUED_HINT_COUNT: usize = 16;
 
 /// The identity and settings of a planner.
 pub struct PlannerOptions {
@@ -143,12 +146,16 @@ pub fn start_planner(
         }
         NodeId::Planner(_) => drop(peer_sender.try_send((handle, body))),
     }));
-    tasks
-        .spawn(Runtime::scope(rng.random(), serve_peers(gate.clone(), rpc.clone(), peer_requests)));
+    let failover = Failover { id, gate: gate.clone(), rpc: rpc.clone() };
+    let (failure_hints, hint_receiver) = mpsc::channel(MAX_QUEUED_HINT_COUNT);
+    tasks.spawn(Runtime::scope(rng.random(), async {
+        tokio::join!(serve_peers(failover.clone(), peer_requests), failover.run(hint_receiver));
+    }));
     let resources = Resources {
         id,
         clock,
         executor: executor.clone(),
+        failure_hints,
         gate: gate.clone(),
         files: node_config.map(|config| NodeFiles { config, stored_version: network.version }),
         recent_results: Default::default(),
@@ -185,12 +192,8 @@ fn connect_transport(
     transport
 }
 
-async fn serve_peers(
-    gate: BootGate,
-    rpc: RpcClient,
-    mut requests: mpsc::Receiver<(ReplyHandle, Vec<u8>)>,
-) {
-    let (server, rpc) = (&PeerServer::new(gate), &rpc);
+async fn serve_peers(failover: Failover, mut requests: mpsc::Receiver<(ReplyHandle, Vec<u8>)>) {
+    let (server, rpc) = (&PeerServer::new(failover.clone()), &failover.rpc);
     stream::poll_fn(|context| requests.poll_recv(context))
         .for_each_concurrent(MAX_CONCURRENT_PEER_REQUEST_COUNT, |(handle, body)| async move {
             rpc.send_reply(handle, server.serve_request(&body).await);

@@ -27,6 +27,7 @@ enum Action {
     },
     Reply(ReplyHandle, Vec<u8>),
     SetNetwork(Arc<Network>, Option<PrivateKey>),
+    ReadRoundTripLimit(NodeId, oneshot::Sender<Option<u64>>),
 }
 
 /// Queues messages for the transport task. Each caller limits its own outstanding requests.
@@ -58,6 +59,13 @@ impl RpcClient {
         let (sender, receiver) = oneshot::channel();
         self.send_request(peer, priority, body, timeout, |result| drop(sender.send(result)));
         receiver.await.unwrap_or(Err(RequestError::Timeout))
+    }
+
+    /// See [`Transport::get_round_trip_limit_ns`]. The priority is that of Raft's heartbeats.
+    pub async fn read_round_trip_limit(&self, peer: NodeId) -> Option<Duration> {
+        let (sender, receiver) = oneshot::channel();
+        let _ = self.0.send(Action::ReadRoundTripLimit(peer, sender));
+        receiver.await.ok()?.map(Duration::from_nanos)
     }
 
     pub fn send_reply(&self, handle: ReplyHandle, body: Vec<u8>) {
@@ -135,6 +143,10 @@ impl RpcDriver {
                 self.transport.handle_network(now_ns, network);
             }
             Action::SetNetwork(..) => {}
+            Action::ReadRoundTripLimit(peer, sender) => {
+                let _ = sender
+                    .send(self.transport.get_round_trip_limit_ns(peer, ControlPriority::Consensus));
+            }
         }
     }
 

@@ -38,7 +38,8 @@ async fn serve_planner(mut stream: UnixStream, driver: SharedDriver) -> anyhow::
             principal.name
         );
     }
-    let planner = NodeId::Planner(read_planner_id(&mut stream).await?);
+    let planner_id = read_planner_id(&mut stream).await?;
+    let planner = NodeId::Planner(planner_id);
     let (outbound_sender, mut outbound) = mpsc::channel(QUEUE_DATAGRAM_COUNT);
     let (inbound_sender, mut inbound) = mpsc::channel(MAX_BATCH_DATAGRAM_COUNT);
     // Dropping the previous sender ends the planner's previous connection.
@@ -54,8 +55,11 @@ async fn serve_planner(mut stream: UnixStream, driver: SharedDriver) -> anyhow::
             });
         }
     };
-    tokio::select! {
+    let result = tokio::select! {
         result = exchange_datagrams(stream, &mut outbound, &inbound_sender) => Ok(result?),
         () = forward_datagrams => Ok(()),
-    }
+    };
+    driver
+        .update(|driver| driver.core.handle_planner_disconnect(driver.clock.now_ns(), planner_id));
+    result
 }

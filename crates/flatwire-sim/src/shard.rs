@@ -165,6 +165,16 @@ impl Shard {
         }
     }
 
+    fn crash_planner(&mut self, now_ns: u64, id: PlannerId) {
+        let Some(planner) = self.planners.iter_mut().find(|host| host.id == id) else { return };
+        if planner.get_handle().is_some() && !planner.is_partitioned {
+            let arrival_ns = self.environment.get_local_arrival_ns(now_ns);
+            self.relays[planner.relay_index]
+                .push_input(arrival_ns, RelayInput::PlannerDisconnect(id));
+        }
+        planner.crash_process(&mut self.environment.random);
+    }
+
     fn update_wire(&mut self, direction: DirectedLinkId, update: impl FnOnce(&mut Wire)) {
         let network = &self.environment.network;
         let port_index = network.get_port(direction).to_index();
@@ -188,7 +198,7 @@ impl Shard {
             Restart(Relay(id)) => {
                 self.update_relay(id, |host, shared| host.start_process(now_ns, shared))
             }
-            Crash(Planner(id)) => self.update_planner(id, PlannerHost::crash_process),
+            Crash(Planner(id)) => self.crash_planner(now_ns, id),
             Restart(Planner(id)) => {
                 self.update_planner(id, |host, random| host.start_process(now_ns, bug, random))
             }

@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{
-    ControlDatagram, ControlPriority, NS_PER_S, Network, NodeId, PortIndex, RelayId,
+    ControlDatagram, ControlPriority, NS_PER_S, Network, NodeId, PlannerId, PortIndex, RelayId,
 };
 
 use self::requests::OwnerRequest;
 use crate::agent::{Agent, LinkReporter};
-use crate::messages::{Operation, OperationToken, RelayRequest, decode};
+use crate::messages::{Operation, OperationToken, PlannerRequest, RelayRequest, decode, encode};
 use crate::router::{ControlBody, Router, decode_body};
 use crate::transport::find_public_key;
 use crate::{
@@ -20,6 +20,8 @@ use crate::{
 };
 
 const PEER_MESSAGE_TIMEOUT_NS: u64 = 2 * NS_PER_S;
+/// A later hint would gain nothing over the election timeout.
+const HINT_TIMEOUT_NS: u64 = NS_PER_S / 2;
 
 /// Transport, router and planner agent. After a batch of inputs, drain [`Self::poll_output`].
 pub struct RelayControl {
@@ -89,6 +91,17 @@ impl RelayControl {
             self.route_datagram(now_ns, datagram);
         } else {
             self.agent.transport.count_rejected_datagram();
+        }
+    }
+
+    /// Tells the other planners that the socket of the local `planner` has closed, so that they need
+    /// not wait for an election timeout.
+    pub fn handle_planner_disconnect(&mut self, now_ns: u64, planner: PlannerId) {
+        let planners = (0..self.network.planners.len()).map(PlannerId::from_index);
+        for peer in planners.filter(|peer| *peer != planner).map(NodeId::Planner) {
+            let body = encode(&PlannerRequest::Disconnected(planner));
+            let priority = ControlPriority::Consensus;
+            self.agent.transport.send_request(now_ns, peer, priority, body, HINT_TIMEOUT_NS);
         }
     }
 

@@ -47,9 +47,13 @@ impl Congestion {
         self.doubled_window / 2
     }
 
+    pub fn get_round_trip_limit_ns(&self) -> Option<u64> {
+        Some(self.smoothed_rtt_ns? + 4 * self.rtt_variation_ns)
+    }
+
     pub fn get_probe_timeout_ns(&self) -> u64 {
-        self.smoothed_rtt_ns.map_or(INITIAL_PROBE_TIMEOUT_NS, |rtt_ns| {
-            rtt_ns + 4 * self.rtt_variation_ns + ACK_DELAY_NS + REORDER_ALLOWANCE_NS
+        self.get_round_trip_limit_ns().map_or(INITIAL_PROBE_TIMEOUT_NS, |limit_ns| {
+            limit_ns + ACK_DELAY_NS + REORDER_ALLOWANCE_NS
         })
     }
 

@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{
-    AdminState, ControlDatagram, NS_PER_MS, NS_PER_US, Network, NodeId, PublicKey,
+    AdminState, ControlDatagram, ControlPriority, NS_PER_MS, NS_PER_US, Network, NodeId, PublicKey,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -131,6 +131,13 @@ impl Transport {
     /// Returns whether `peer` has left a handshake unanswered on each route.
     pub fn is_unreachable(&self, peer: NodeId) -> bool {
         self.peers.get(&peer).is_none_or(|peer| peer.sessions.timer.get_attempt_count() > 3)
+    }
+
+    /// Returns the smoothed round trip to `peer` plus four deviations, once it has been measured. It
+    /// includes the delay of acknowledgements, so an immediate reply takes less.
+    pub fn get_round_trip_limit_ns(&self, peer: NodeId, priority: ControlPriority) -> Option<u64> {
+        let channel = self.peers.get(&peer)?.channels[priority as usize].as_ref()?;
+        channel.recovery.congestion.get_round_trip_limit_ns()
     }
 
     /// Returns the number of peers with a session.

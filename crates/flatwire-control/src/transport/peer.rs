@@ -15,7 +15,7 @@ pub struct Peer {
     id: NodeId,
     pub sessions: Sessions,
     pub boot_id: Option<u64>,
-    channels: [Option<Box<Channel>>; ControlPriority::ALL.len()],
+    pub channels: [Option<Box<Channel>>; ControlPriority::ALL.len()],
     route: RouteSelector,
     /// This peer's entry in the transport's timer queue.
     pub timer_ns: Option<u64>,

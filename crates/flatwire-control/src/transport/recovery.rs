@@ -19,7 +19,7 @@ struct SentPacket {
 #[derive(Default)]
 pub struct Recovery {
     in_flight: BTreeMap<u64, SentPacket>,
-    congestion: Congestion,
+    pub congestion: Congestion,
     /// One past the largest acknowledged packet number.
     acknowledged_end: u64,
     /// One past the last packet that was in flight while the window was full.

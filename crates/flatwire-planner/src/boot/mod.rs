@@ -49,7 +49,8 @@ pub(crate) async fn start_raft(
     if Some(clearance.vote) > vote {
         log_store.save_vote(&Vote { leader_id: clearance.vote, committed: false }).await?;
     }
-    let raft = Raft::new(poller.id, create_config(), poller.rpc.clone(), log_store, state_machine);
+    let config = create_config(&poller.network);
+    let raft = Raft::new(poller.id, config, poller.rpc.clone(), log_store, state_machine);
     let raft = raft.await.map_err(PlannerError::from_consensus)?;
     gate.set_stage(Stage::Cleared { raft: raft.clone(), ledger_id, floor: clearance.floor });
     Ok(raft)

@@ -47,6 +47,8 @@ pub(crate) enum PeerRequest {
     Report,
     /// [`MemberReport`](crate::boot::MemberReport) of an entry that the leader has just committed.
     Fence,
+    /// The [`LogId`] at the end of the log, if the leader of this vote does not answer a probe.
+    ProbeLeader(Vote),
 }
 
 /// The serializable form of an [`AppendResult`].

@@ -1,12 +1,14 @@
 //! The adapters between openraft and this crate's storage, ledger and transport.
 
 mod client;
+mod failover;
 mod log_store;
 pub(crate) mod membership;
 mod runtime;
 mod server;
 mod snapshot;
 mod state_machine;
+mod timing;
 mod watch;
 
 use std::collections::BTreeSet;
@@ -18,6 +20,7 @@ use openraft::{Config, SnapshotPolicy};
 use openraft_rt::deterministic_rng::DeterministicRng;
 
 pub(crate) use client::{PeerClient, PeerRequest};
+pub(crate) use failover::Failover;
 pub(crate) use log_store::LogStore;
 pub(crate) use server::PeerServer;
 pub(crate) use state_machine::{Replica, SharedReplica, StateMachine};
@@ -48,13 +51,14 @@ pub(crate) type SnapshotData = Arc<Vec<u8>>;
 pub(crate) type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
 
 /// Returns the Raft settings. A follower campaigns after the leader's lease
-/// (`election_timeout_max`) plus one election timeout: 450 to 600 ms after the last heartbeat.
-pub(crate) fn create_config() -> Arc<Config> {
+/// (`election_timeout_max`) plus one election timeout: 6 to 8 intervals after the last heartbeat.
+pub(crate) fn create_config(network: &Network) -> Arc<Config> {
+    let heartbeat_interval = timing::compute_heartbeat_interval_ms(network);
     let config = Config {
         cluster_name: "flatwire".into(),
-        heartbeat_interval: 75,
-        election_timeout_min: 150,
-        election_timeout_max: 300,
+        heartbeat_interval,
+        election_timeout_min: 2 * heartbeat_interval,
+        election_timeout_max: 4 * heartbeat_interval,
         enable_pre_vote: Some(true),
         backoff: Some("50ms".into()),
         snapshot_policy: SnapshotPolicy::Never,

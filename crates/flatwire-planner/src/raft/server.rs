@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use super::client::{AppendReply, PeerRequest, SnapshotChunk};
-use super::{LeaderId, LogId, Snapshot, Types, Vote};
+use super::{Failover, LeaderId, LogId, Snapshot, Types, Vote};
 use crate::boot::BootGate;
 
 const REORDER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -24,6 +24,7 @@ struct PartialSnapshot {
 
 pub(crate) struct PeerServer {
     gate: BootGate,
+    failover: Failover,
     partial_snapshot: Mutex<PartialSnapshot>,
     /// The greatest vote and last log identifier of the append requests passed to Raft.
     submitted: Mutex<Option<(LeaderId, Option<LogId>)>>,
@@ -31,9 +32,10 @@ pub(crate) struct PeerServer {
 }
 
 impl PeerServer {
-    pub fn new(gate: BootGate) -> Self {
+    pub fn new(failover: Failover) -> Self {
         Self {
-            gate,
+            gate: failover.gate.clone(),
+            failover,
             partial_snapshot: Mutex::default(),
             submitted: Mutex::default(),
             submission: Notify::new(),
@@ -45,6 +47,9 @@ impl PeerServer {
         match (decode(body), self.gate.get_raft()) {
             (Some(PeerRequest::Report), _) => encode(&self.gate.read_report().await),
             (Some(PeerRequest::Fence), _) => encode(&self.gate.commit_fence().await),
+            (Some(PeerRequest::ProbeLeader(vote)), Some(_)) => {
+                encode(&self.failover.probe_leader(vote).await)
+            }
             (Some(PeerRequest::Append { request, is_pipelined }), Some(raft)) => {
                 if is_pipelined {
                     self.wait_for_predecessor(&request).await;

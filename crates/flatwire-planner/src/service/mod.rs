@@ -53,6 +53,8 @@ pub(crate) struct Resources {
     pub id: PlannerId,
     pub clock: Clock,
     pub executor: Executor,
+    /// Takes the planners that may have failed.
+    pub failure_hints: mpsc::Sender<PlannerId>,
     pub gate: BootGate,
     pub files: Option<NodeFiles>,
     pub recent_results: RecentResults,
@@ -209,12 +211,26 @@ impl Service {
             PlannerRequest::Status => PlannerReply::Status(self.status.clone()),
             PlannerRequest::LinkState { down_links } => {
                 self.link_state.handle_report(now_ns, &self.network, relay, down_links);
+                self.report_failures(|_, host| self.link_state.outages.relays.contains(&host));
+                PlannerReply::Accepted
+            }
+            PlannerRequest::Disconnected(suspect) => {
+                self.report_failures(|planner, host| (planner, host) == (suspect, relay));
                 PlannerReply::Accepted
             }
             request => return Some((relay, handle, request)),
         };
         self.resources.rpc.send_reply(handle, encode(&reply));
         None
+    }
+
+    /// Sends a failure hint for each planner and host relay for which `is_suspect` holds.
+    fn report_failures(&self, is_suspect: impl Fn(PlannerId, RelayId) -> bool) {
+        for (id, planner) in (0..).map(PlannerId::from_index).zip(&self.network.planners) {
+            if is_suspect(id, planner.relay) {
+                let _ = self.resources.failure_hints.try_send(id);
+            }
+        }
     }
 
     /// Passes `request` to the leader. Returns the reply unless the leader sends it later.

@@ -3,6 +3,7 @@
 mod disk;
 mod endpoint;
 mod epochs;
+mod failover;
 mod faults;
 mod flows;
 mod harness;

@@ -18,6 +18,7 @@ const MAX_OVERDUE_TIMEOUT_COUNT: u32 = 10_000;
 pub(crate) enum RelayInput {
     Client(ReplayOutput),
     Planner(ControlDatagram),
+    PlannerDisconnect(flatwire_model::PlannerId),
 }
 
 /// What reaches a client from a relay.
@@ -59,6 +60,9 @@ impl RelayHost {
         match input {
             RelayInput::Planner(datagram) => {
                 process.core.handle_planner_datagram(local_ns, datagram)
+            }
+            RelayInput::PlannerDisconnect(planner) => {
+                process.core.handle_planner_disconnect(local_ns, planner)
             }
             RelayInput::Client(ReplayOutput::Connect(connection)) => {
                 process.connections.insert(to_core_id(connection).0, connection);

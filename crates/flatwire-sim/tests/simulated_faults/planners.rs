@@ -5,7 +5,7 @@ use flatwire_scenario::FaultAction::{self, *};
 use flatwire_scenario::PlannerTarget::{All, Leader, One};
 use flatwire_scenario::output::AdmissionOutcome;
 
-use crate::grid::{FAST, Grid, MEDIUM};
+use crate::grid::{FAST, Grid, MEDIUM, MS};
 use crate::results::{assert_no_missed_trip, measure_admission_gap_ms};
 
 /// A schedule and the setups a second that run on it.
@@ -33,7 +33,7 @@ fn fail_planners(load: Load, faults: &[(u64, FaultAction)], since_ms: u64, limit
 }
 
 fn fail_leader(load: Load) {
-    fail_planners(load, &[(500, CrashPlanner(Leader))], 500, 1_000);
+    fail_planners(load, &[(500, CrashPlanner(Leader))], 500, 150);
     fail_planners(load, &[(500, PausePlannerMs(Leader, 1_200.0))], 500, 1_000);
     fail_planners(
         load,
@@ -81,4 +81,14 @@ fn old_or_empty_disk_forms_no_majority_with_a_lagging_planner() {
         ];
         assert!(fail_planners(LIGHT, &faults, 1_500, 4_000) >= 2_000);
     }
+}
+
+#[test]
+fn planners_admit_flows_over_a_round_trip_above_75_ms() {
+    let schedule = Schedule { cell_bytes: 1_472, period_us: 24_000, cells_per_slot: 8 };
+    let mut grid = Grid::create_ring(schedule, 3.0);
+    grid.scenario.network.links.iter_mut().for_each(|link| link.latency_ns = 30 * MS);
+    let flow = grid.add_idle_flow("a0", "b0");
+    (flow.spec.deadline_ns, flow.open_time_ns) = (1_000 * MS, 1_500 * MS);
+    assert_eq!(grid.run_checked().admissions[0].outcome, AdmissionOutcome::Admitted);
 }

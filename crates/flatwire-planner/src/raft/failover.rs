@@ -1,0 +1,93 @@
+//! Starts an election without the election timeout when a hint says that the leader has failed.
+//!
+//! A hint only triggers probes. A follower campaigns if a majority of the voters each get no answer
+//! from the leader, and Raft's rules decide that election like any other.
+
+use std::time::Duration;
+
+use flatwire_model::{ControlPriority, NodeId, PlannerId};
+use futures_util::future::ready;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::TransferLeaderRequest;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout};
+
+use super::{LogId, PeerClient, PeerRequest, Raft, Vote};
+use crate::boot::{BootGate, MemberReport};
+use crate::rpc::RpcClient;
+
+/// Least time between two checks of one leader. Each check could coincide with a brief stall.
+const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The probes of one planner.
+#[derive(Clone)]
+pub(crate) struct Failover {
+    pub id: PlannerId,
+    pub gate: BootGate,
+    pub rpc: RpcClient,
+}
+
+fn read_vote(raft: &Raft) -> Vote {
+    raft.server_metrics().borrow_watched().vote
+}
+
+impl Failover {
+    /// Checks the leader when `hints` names it.
+    pub async fn run(self, mut hints: mpsc::Receiver<PlannerId>) {
+        let mut last_check: Option<(Vote, Instant)> = None;
+        while let Some(suspect) = hints.recv().await {
+            let Some(raft) = self.gate.get_raft() else { continue };
+            let vote = read_vote(&raft);
+            let is_repeated = last_check
+                .is_some_and(|(checked, time)| checked == vote && time.elapsed() < CHECK_INTERVAL);
+            // The boot rule enables elections, and a leadership transfer ignores that setting.
+            let may_campaign = suspect != self.id && raft.runtime_config().is_elect_enabled();
+            if vote.committed && vote.leader_id.node_id == suspect && may_campaign && !is_repeated {
+                last_check = Some((vote, Instant::now()));
+                if self.check_candidacy(&raft, vote).await {
+                    tracing::info!(%suspect, "a majority cannot reach the leader; campaigning");
+                    let request = TransferLeaderRequest::new(vote, self.id, None);
+                    // After a failure the election timeout applies.
+                    let _ = raft.handle_transfer_leader(request).await;
+                }
+            }
+        }
+    }
+
+    /// Returns whether a majority finds the leader of `vote` silent, and this planner has the most
+    /// advanced log among them. The identifier breaks ties, as it does between votes.
+    async fn check_candidacy(&self, raft: &Raft, vote: Vote) -> bool {
+        let request_probe = |peer| async move {
+            let client = self.create_client(peer);
+            Some((client.call_peer::<LogId>(PeerRequest::ProbeLeader(vote)).await.ok()?, peer))
+        };
+        let peers = raft.voter_ids().filter(|id| ![self.id, vote.leader_id.node_id].contains(id));
+        let required_count = raft.voter_ids().count() / 2;
+        let replies = FuturesUnordered::from_iter(peers.map(request_probe)).filter_map(ready);
+        let (own_log_id, positions) =
+            tokio::join!(self.probe_leader(vote), replies.take(required_count).collect::<Vec<_>>());
+        own_log_id.is_some_and(|log_id| {
+            positions.len() == required_count
+                && positions.iter().all(|position| *position < (log_id, self.id))
+        })
+    }
+
+    /// Returns the end of the local log if this planner follows the leader of `vote`, and that leader
+    /// does not answer within the measured round trip.
+    pub async fn probe_leader(&self, vote: Vote) -> Option<LogId> {
+        let leader = Some(vote.leader_id.node_id).filter(|leader| *leader != self.id)?;
+        let round_trip = self.rpc.read_round_trip_limit(NodeId::Planner(leader)).await?;
+        let client = self.create_client(leader);
+        let reply = timeout(round_trip, client.call_peer::<MemberReport>(PeerRequest::Report));
+        if matches!(reply.await, Ok(Ok(_))) {
+            return None;
+        }
+        let report = self.gate.read_report().await?.report;
+        report.last_log_id.filter(|_| report.vote == Some(vote.leader_id))
+    }
+
+    fn create_client(&self, peer: PlannerId) -> PeerClient {
+        PeerClient { rpc: self.rpc.clone(), peer, priority: ControlPriority::Consensus }
+    }
+}

@@ -1,0 +1,28 @@
+//! The heartbeat interval that a network's schedules permit.
+
+use flatwire_model::timing::HopTiming;
+use flatwire_model::{AdminState, DirectedLinkId, NS_PER_MS, Network, RelayId};
+use pathfinding::prelude::dijkstra_all;
+
+use super::list_members;
+
+const MIN_HEARTBEAT_INTERVAL_MS: u64 = 75;
+
+/// openraft discards a heartbeat's reply that takes longer than the interval. The interval therefore
+/// covers the longest round trip between two planners, with 50% added for detours and queueing.
+pub(super) fn compute_heartbeat_interval_ms(network: &Network) -> u64 {
+    let to_edge = |&port: &DirectedLinkId| {
+        let delay_ns =
+            HopTiming::new(network, port).total_ns() + network.get_schedule(port).period_ns();
+        (network.get_link(port).state != AdminState::Removed)
+            .then_some((network.get_receiver(port), delay_ns))
+    };
+    let iter_edges = |relay: &RelayId| network.get_relay(*relay).ports.iter().filter_map(to_edge);
+    let members = list_members(network).into_iter();
+    let hosts: Vec<_> = members.map(|id| network.planners[id.to_index()].relay).collect();
+    let delays_ns = hosts.iter().flat_map(|source| {
+        let paths = dijkstra_all(source, iter_edges);
+        hosts.iter().filter_map(move |target| Some(paths.get(target)?.1))
+    });
+    (3 * delays_ns.max().unwrap_or(0)).div_ceil(NS_PER_MS).max(MIN_HEARTBEAT_INTERVAL_MS)
+}

@@ -1,0 +1,62 @@
+//! Elections that a failure hint starts.
+
+use flatwire_model::{NodeId, PlannerId};
+
+use crate::harness::Cluster;
+use crate::workload::*;
+
+async fn start_stable_cluster(planner_count: usize, seed: u64) -> (Cluster, PlannerId) {
+    let mut cluster = Cluster::start(create_network(planner_count, 64), seed).await;
+    cluster.advance_time(1_000).await;
+    let leader = cluster.find_leader().unwrap();
+    (cluster, leader)
+}
+
+fn report_disconnect(cluster: &mut Cluster, planner: PlannerId) {
+    let (now_ns, host) = (cluster.get_now_ns(), cluster.network.planners[planner.to_index()].relay);
+    cluster.relays.get_mut(&host).unwrap().control.handle_planner_disconnect(now_ns, planner);
+}
+
+#[tokio::test(start_paused = true)]
+async fn opens_in_progress_are_granted_within_100_ms_of_a_leader_exit() {
+    for (planner_count, seed) in [3, 5].into_iter().cycle().zip(0..12) {
+        let (mut cluster, leader) = start_stable_cluster(planner_count, seed).await;
+        let mut tokens = Vec::new();
+        for index in 0..30 {
+            tokens.push(cluster.submit_operation(INGRESS, create_open(&index.to_string())));
+            cluster.advance_time(1).await;
+        }
+        cluster.crash_planner(leader);
+        report_disconnect(&mut cluster, leader);
+        cluster.wait_until(100, |cluster| cluster.results.len() == tokens.len()).await;
+        let flows: Vec<_> = cluster.results.values().cloned().map(expect_grant).collect();
+        cluster.assert_converged(flows).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_is_replaced_within_100_ms_of_the_link_state_of_its_relay() {
+    let (mut cluster, leader) = start_stable_cluster(3, 1).await;
+    cluster.crash_relay(cluster.network.planners[leader.to_index()].relay);
+    cluster.wait_until(100, |cluster| cluster.find_leader().is_some_and(|id| id != leader)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_hints_do_not_replace_a_leader_that_a_majority_reaches() {
+    for planner_count in [3, 5] {
+        let (mut cluster, leader) = start_stable_cluster(planner_count, 2).await;
+        let get_term =
+            |cluster: &Cluster| cluster.planners[&leader].handle.get_status().version.term;
+        let expected_term = get_term(&cluster);
+        for index in 0..1_200 {
+            // The leader stalls for 200 ms between two checks.
+            cluster.partitioned.clear();
+            cluster
+                .partitioned
+                .extend((100..110).contains(&index).then_some(NodeId::Planner(leader)));
+            report_disconnect(&mut cluster, leader);
+            cluster.advance_time(20).await;
+        }
+        assert_eq!((cluster.find_leader(), get_term(&cluster)), (Some(leader), expected_term));
+    }
+}
