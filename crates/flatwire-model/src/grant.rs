@@ -22,13 +22,12 @@ pub struct Grant {
 }
 
 impl Grant {
-    /// Returns false while a protected leg is reduced to one route over the network.
+    /// Returns false while a leg has no route, or a protected leg has only one over the network.
     pub fn has_all_routes(&self) -> bool {
-        self.spec.protection == Protection::None
-            || self
-                .legs
-                .iter()
-                .all(|leg| !matches!(&leg.routes[..], [only] if only.ingress != only.egress))
+        self.legs.iter().all(|leg| match &leg.routes[..] {
+            [only] => self.spec.protection == Protection::None || only.ingress == only.egress,
+            routes => !routes.is_empty(),
+        })
     }
 
     /// Iterates over the routes of all legs.

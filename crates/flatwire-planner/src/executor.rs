@@ -1,6 +1,7 @@
 //! Where CPU-heavy work runs: on the calling task in the simulator, on threads in the daemon.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -9,13 +10,22 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 #[derive(Clone, Default)]
 pub(crate) struct Executor {
     pool: Option<Arc<ThreadPool>>,
+    /// The virtual time that one route search takes. It is zero with a pool.
+    pub simulated_search_time: Duration,
 }
 
 impl Executor {
     pub fn with_threads(thread_count: usize) -> Self {
         let builder = ThreadPoolBuilder::new().num_threads(thread_count.max(1));
         let pool = builder.thread_name(|index| format!("planner-search-{index}")).build();
-        Self { pool: Some(Arc::new(pool.expect("the search threads can be started"))) }
+        Self {
+            pool: Some(Arc::new(pool.expect("the search threads can be started"))),
+            ..Self::default()
+        }
+    }
+
+    pub fn without_threads(simulated_search_time: Duration) -> Self {
+        Self { pool: None, simulated_search_time }
     }
 
     pub fn has_threads(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use flatwire_config::NodeConfig;
 use flatwire_control::messages::PlannerStatus;
@@ -44,6 +45,8 @@ pub struct PlannerOptions {
     /// With `None` the planner starts no thread and reads no wall clock, so that a simulation
     /// replays; disk writes and route searches then block the runtime.
     pub search_thread_count: Option<usize>,
+    /// The virtual time that one route search takes if `search_thread_count` is `None`.
+    pub simulated_search_time: Duration,
     /// Planners whose state the boot rule does not wait for. Entries that only they hold are lost.
     pub lost_planners: BTreeSet<PlannerId>,
     /// Where to store new network versions and find rotated keys. Needs a multi-threaded runtime.
@@ -64,6 +67,7 @@ impl PlannerOptions {
             private_key,
             seed,
             search_thread_count: None,
+            simulated_search_time: Duration::ZERO,
             lost_planners: BTreeSet::new(),
             node_config: None,
         }
@@ -127,12 +131,14 @@ pub fn start_planner(
         private_key,
         seed,
         search_thread_count,
+        simulated_search_time,
         lost_planners,
         node_config,
     } = options;
     let mut rng = ChaCha20Rng::from_seed(seed);
     let clock = Clock::new(search_thread_count.is_some());
-    let executor = search_thread_count.map(Executor::with_threads).unwrap_or_default();
+    let executor = search_thread_count
+        .map_or(Executor::without_threads(simulated_search_time), Executor::with_threads);
     let transport = connect_transport(id, &network, private_key, rng.random());
     let (driver, rpc) = RpcDriver::new(transport, network.version, clock);
     let (gate, replica, status) = (BootGate::default(), SharedReplica::new(), Arc::default());

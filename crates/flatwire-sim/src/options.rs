@@ -40,6 +40,9 @@ pub struct SimulationOptions {
     /// How well the hosts keep time
     #[arg(long, value_enum, default_value_t)]
     pub host_timing: HostTiming,
+    /// Virtual time that the leader needs for one route search
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
+    pub search_time_us: u16,
     /// A defect to inject, which a check must then detect
     #[arg(long, value_enum)]
     pub planted_bug: Option<PlantedBug>,

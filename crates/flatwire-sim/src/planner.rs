@@ -11,7 +11,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 
 use crate::disk::Disk;
-use crate::{PlantedBug, Random};
+use crate::{PlantedBug, Random, SimulationOptions};
 
 /// The resolution of tokio's timers. A planner handles its input once per tick.
 const TICK_NS: u64 = NS_PER_MS;
@@ -87,22 +87,23 @@ impl PlannerHost {
     pub fn start_process(
         &mut self,
         now_ns: u64,
-        planted_bug: Option<PlantedBug>,
+        simulation: SimulationOptions,
         random: &mut Random,
     ) {
-        if planted_bug == Some(PlantedBug::IgnoredSync) {
+        if simulation.planted_bug == Some(PlantedBug::IgnoredSync) {
             self.disk.ignore_syncs();
         }
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
         let runtime = runtime.expect("a runtime without I/O needs no system resource");
         let (inbound, inbound_receiver) = mpsc::channel(CHANNEL_CAPACITY);
         let (outbound_sender, outbound) = mpsc::channel(CHANNEL_CAPACITY);
-        let options = PlannerOptions::new(
+        let mut options = PlannerOptions::new(
             self.id,
             self.network.clone(),
             self.private_key.clone(),
             random.random(),
         );
+        options.simulated_search_time = Duration::from_micros(simulation.search_time_us.into());
         let storage = Storage::open_backend(self.disk.clone())
             .expect("the database must open after any power loss");
         let handle = {

@@ -190,7 +190,7 @@ impl Shard {
         if let Restart(node) = step {
             self.apply_fault(now_ns, Crash(node));
         }
-        let bug = self.environment.options.planted_bug;
+        let options = self.environment.options;
         match step {
             Crash(Relay(id)) => {
                 self.update_relay(id, |host, shared| host.crash_process(now_ns, shared))
@@ -200,7 +200,7 @@ impl Shard {
             }
             Crash(Planner(id)) => self.crash_planner(now_ns, id),
             Restart(Planner(id)) => {
-                self.update_planner(id, |host, random| host.start_process(now_ns, bug, random))
+                self.update_planner(id, |host, random| host.start_process(now_ns, options, random))
             }
             Pause { node: Relay(id), duration_ns } => {
                 self.update_relay(id, |host, _| host.pause_process(now_ns + duration_ns))

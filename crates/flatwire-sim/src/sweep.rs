@@ -16,7 +16,7 @@ pub fn simulate_seed(
     let host_timing = if seed.is_multiple_of(3) { HostTiming::Typical } else { HostTiming::Limit };
     simulate_scenario(
         Arc::new(generate_random_scenario(seed)),
-        SimulationOptions { seed, host_timing, planted_bug },
+        SimulationOptions { seed, host_timing, planted_bug, search_time_us: 0 },
     )
 }
 

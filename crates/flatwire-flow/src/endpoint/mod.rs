@@ -134,6 +134,7 @@ impl EndpointCore {
         starts_session: bool,
     ) -> RequestId {
         let deadline_ns = now_ns.saturating_add(self.config.operation_timeout_ns);
+        self.context.expect_replies(now_ns);
         self.operations.submit(&mut self.context, deadline_ns, operation, starts_session)
     }
 }

@@ -3,7 +3,7 @@
 
 mod cancellations;
 mod installer;
-mod job_size;
+mod job;
 mod operations;
 mod outbox;
 mod progress;
@@ -11,6 +11,8 @@ mod proposals;
 mod recent_results;
 mod registration;
 mod repair;
+mod retries;
+mod scan;
 mod search;
 mod sequencer;
 mod settling;
@@ -26,6 +28,7 @@ use flatwire_model::{AdminState, FlowId, FlowSpec, Refusal, Route};
 
 use cancellations::Cancellations;
 use installer::Installer;
+pub(crate) use job::{SearchJob, SearchOutput};
 use operations::PendingChange;
 pub(crate) use operations::Submission;
 use outbox::Outbox;
@@ -34,8 +37,7 @@ use proposals::{Continuation, Proposals};
 pub(crate) use recent_results::RecentResults;
 pub(crate) use registration::PageRequest;
 use repair::RepairQueue;
-use search::SearchResult;
-pub(crate) use search::{SearchJob, SearchOutput};
+use search::{SearchResult, SearchTask};
 use sequencer::Sequencer;
 use verification::VERIFICATION_TIMEOUT_NS;
 
@@ -69,9 +71,13 @@ impl Context<'_> {
     }
 
     fn is_in_service(&self, route: &Route) -> bool {
-        !self.outages.relays.contains(&route.ingress)
-            && route.iter_hops().all(|hop| !self.outages.directions.contains(&hop.direction))
+        is_in_service(self.outages, route)
     }
+}
+
+fn is_in_service(outages: &Outages, route: &Route) -> bool {
+    !outages.relays.contains(&route.ingress)
+        && route.iter_hops().all(|hop| !outages.directions.contains(&hop.direction))
 }
 
 /// An action that the service performs for the leader.
@@ -142,7 +148,9 @@ impl Leader {
     /// Processes the effects of one of this leader's batches.
     pub fn handle_applied(&mut self, context: &Context, applied: AppliedBatch) {
         let continuations = self.proposals.complete_batch();
-        self.repairs.note_release(!applied.released.is_empty());
+        if !applied.released.is_empty() {
+            self.repairs.note_release();
+        }
         self.sequencer.release_reservations(applied.released);
         for (command, result) in applied.batch.commands.iter().zip(applied.results) {
             self.handle_command_result(context, command, result);
@@ -209,7 +217,13 @@ impl Leader {
 
     /// Proposes the placements and repairs that a search found.
     pub fn handle_search_output(&mut self, context: &Context, output: SearchOutput) {
-        self.sequencer.return_ledger(context.now_ns, output.ledger);
+        self.sequencer.return_ledger(output.ledger);
+        for task in output.skipped_tasks.into_iter().rev() {
+            match task {
+                SearchTask::Open(open) => self.sequencer.requeue_open(open),
+                SearchTask::Repair { grant, .. } => self.repairs.requeue_flow(context, &grant),
+            }
+        }
         for result in output.results {
             match result {
                 SearchResult::Placed(open, placement) => {

@@ -4,42 +4,37 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_admission::{Outages, needs_repair};
-use flatwire_model::{FlowClass, FlowId, Grant, NS_PER_MS};
+use flatwire_model::{FlowId, Grant};
 
 use super::Context;
+use super::retries::{RepairKey, RetryQueue};
+use super::scan::Scanner;
+use super::search::SearchTask;
 use super::settling::SettlingFlows;
 use crate::ledger::{FlowPhase, FlowRecord, Reservation};
 
-/// The links of a crashed relay are reported one by one, and a route searched meanwhile may use the
-/// others. A scan therefore waits until the link state has not changed for this long.
-const QUIET_TIME_NS: u64 = 15 * NS_PER_MS;
-const MAX_SCAN_DELAY_NS: u64 = 60 * NS_PER_MS;
-/// Least time between two rounds of searches for the flows for which nothing fitted.
-const RETRY_INTERVAL_NS: u64 = 250 * NS_PER_MS;
-/// Most retries in one job, so that flows that cannot be repaired barely delay opens.
-const MAX_JOB_RETRY_COUNT: usize = 8;
-
-type FlowSet = BTreeSet<(FlowClass, FlowId)>;
+const MAX_JOB_REPAIR_COUNT: usize = 128;
 
 #[derive(Default)]
 pub(super) struct RepairQueue {
-    /// Flows that have not been searched since the outages changed.
-    urgent: FlowSet,
-    /// Flows in the current round of retries.
-    retrying: FlowSet,
-    /// Flows for which nothing fitted.
-    deferred: FlowSet,
+    /// Flows that have not been searched since their routes failed or changed.
+    urgent: BTreeSet<RepairKey>,
+    retries: RetryQueue,
     /// Flows in a search, or with a proposed reroute that adds the given routes.
     in_progress: BTreeMap<FlowId, Option<Reservation>>,
     settling: SettlingFlows,
-    /// The outages of the running job.
+    scanner: Scanner,
+    /// The outages and the release count of the running job.
     searched_outages: Arc<Outages>,
-    scanned_outages: Arc<Outages>,
-    /// The time of the first change of the outages since the last scan.
-    first_change_ns: Option<u64>,
-    next_scan_ns: Option<u64>,
-    has_released_capacity: bool,
-    next_retry_ns: u64,
+    searched_release_count: u64,
+}
+
+fn create_repair_key(grant: &Grant) -> RepairKey {
+    (grant.spec.class, grant.flow)
+}
+
+fn count_live_routes(outages: &Outages, grant: &Grant) -> usize {
+    grant.iter_routes().filter(|route| super::is_in_service(outages, route)).count()
 }
 
 fn is_degraded(context: &Context, record: &FlowRecord) -> bool {
@@ -49,7 +44,7 @@ fn is_degraded(context: &Context, record: &FlowRecord) -> bool {
 
 impl RepairQueue {
     pub fn count_flows(&self) -> usize {
-        self.urgent.len() + self.retrying.len() + self.deferred.len() + self.in_progress.len()
+        self.urgent.len() + self.retries.count_flows() + self.in_progress.len()
     }
 
     pub fn has_urgent_flows(&self) -> bool {
@@ -60,8 +55,8 @@ impl RepairQueue {
         self.in_progress.contains_key(&flow)
     }
 
-    pub fn note_release(&mut self, has_released_capacity: bool) {
-        self.has_released_capacity |= has_released_capacity;
+    pub fn note_release(&mut self) {
+        self.retries.note_release();
     }
 
     /// Records that every relay in service has applied the current revision of `flow`.
@@ -77,100 +72,111 @@ impl RepairQueue {
         self.check_flow(context, flow);
     }
 
-    /// Queues `flow` if it needs new routes.
+    /// Queues `flow`, which has changed, if it needs new routes.
     pub fn check_flow(&mut self, context: &Context, flow: FlowId) {
         if let Some(record) = context.state.get_flow(flow) {
+            self.retries.remove_flow(create_repair_key(&record.grant));
             self.check_record(context, record);
         }
     }
 
+    /// A flow whose search has failed becomes urgent again only if it has lost another route.
     fn check_record(&mut self, context: &Context, record: &FlowRecord) {
-        let key = (record.grant.spec.class, record.grant.flow);
-        self.retrying.remove(&key);
-        self.deferred.remove(&key);
-        if is_degraded(context, record) && !self.in_progress.contains_key(&key.1) {
-            let queue = if self.settling.is_settling(context, record) {
-                &mut self.deferred
-            } else {
-                &mut self.urgent
-            };
-            queue.insert(key);
+        let key = create_repair_key(&record.grant);
+        let has_lost_route = |count| count_live_routes(context.outages, &record.grant) < count;
+        if !is_degraded(context, record) {
+            self.retries.remove_flow(key);
+        } else if !self.is_in_progress(key.1)
+            && self.retries.get_live_route_count(key).is_none_or(has_lost_route)
+        {
+            self.retries.remove_flow(key);
+            self.urgent.insert(key);
         }
     }
 
-    /// Scans all flows if the outages have changed, and starts a round of retries if one is due.
+    /// Processes the timers, and continues the scan that follows a change of the outages.
     pub fn update_queue(&mut self, context: &Context) {
         while let Some(flow) = self.settling.pop_settled(context.now_ns) {
             self.check_flow(context, flow);
         }
-        if !Arc::ptr_eq(&self.scanned_outages, context.outages) {
-            let latest_ns = *self.first_change_ns.get_or_insert(context.now_ns) + MAX_SCAN_DELAY_NS;
-            self.next_scan_ns = Some(latest_ns.min(context.outage_change_ns + QUIET_TIME_NS));
+        let previous = self.scanner.outages.clone();
+        for record in self.scanner.poll_records(context) {
+            self.check_record(context, record);
         }
-        if self.next_scan_ns.take_if(|scan_ns| *scan_ns <= context.now_ns).is_some() {
-            self.first_change_ns = None;
-            self.scanned_outages = context.outages.clone();
-            context.state.iter_flows().for_each(|record| self.check_record(context, record));
+        let current = &self.scanner.outages;
+        if !Arc::ptr_eq(&previous, current) && !previous.directions.is_subset(&current.directions) {
+            self.retries.retry_all();
         }
-        if self.find_retry_time().is_some_and(|retry_ns| retry_ns <= context.now_ns) {
-            self.has_released_capacity = false;
-            self.retrying = std::mem::take(&mut self.deferred);
-        }
-    }
-
-    fn find_retry_time(&self) -> Option<u64> {
-        let is_useful =
-            self.has_released_capacity && self.retrying.is_empty() && !self.deferred.is_empty();
-        is_useful.then_some(self.next_retry_ns)
+        self.retries.handle_timeout(context.now_ns);
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
-        let settling_ns = self.settling.poll_timeout();
-        [self.next_scan_ns, self.find_retry_time(), settling_ns].into_iter().flatten().min()
+        let timeouts_ns = [
+            self.scanner.poll_timeout(),
+            self.retries.poll_timeout(),
+            self.settling.poll_timeout(),
+        ];
+        timeouts_ns.into_iter().flatten().min()
     }
 
-    /// Takes up to `max_count` grants for a job.
-    pub fn take_grants(&mut self, context: &Context, max_count: usize) -> Vec<Arc<Grant>> {
+    /// Takes the tasks of a job, trips first: those of urgent flows, or else the due retries.
+    pub fn take_tasks(&mut self, context: &Context) -> Vec<SearchTask> {
         self.searched_outages = context.outages.clone();
-        let mut grants = Vec::new();
-        for (queue, limit) in
-            [(&mut self.urgent, max_count), (&mut self.retrying, MAX_JOB_RETRY_COUNT)]
+        self.searched_release_count = self.retries.release_count;
+        let (is_retry, mut tasks) = (self.urgent.is_empty(), Vec::new());
+        while tasks.len() < MAX_JOB_REPAIR_COUNT
+            && let Some(key @ (_, flow)) = self.select_queue(is_retry).pop_first()
         {
-            while grants.len() < limit
-                && let Some(key @ (_, flow)) = queue.pop_first()
-            {
-                let record =
-                    context.state.get_flow(flow).filter(|record| is_degraded(context, record));
-                match record {
-                    Some(record) if self.settling.is_settling(context, record) => {
-                        self.deferred.extend([key])
-                    }
-                    record => grants.extend(record.map(|record| record.grant.clone())),
+            match context.state.get_flow(flow).filter(|record| is_degraded(context, record)) {
+                Some(record) if self.settling.is_settling(context, record) => {
+                    self.defer_flow(context, &record.grant)
                 }
+                Some(record) => {
+                    self.in_progress.insert(flow, None);
+                    tasks.push(SearchTask::Repair { grant: record.grant.clone(), is_retry });
+                }
+                None => self.retries.remove_flow(key),
             }
         }
-        self.in_progress.extend(grants.iter().map(|grant| (grant.flow, None)));
-        grants
+        tasks
+    }
+
+    fn select_queue(&mut self, is_retry: bool) -> &mut BTreeSet<RepairKey> {
+        if is_retry { &mut self.retries.due } else { &mut self.urgent }
+    }
+
+    /// Takes back a task for which its job had no time.
+    pub fn requeue_flow(&mut self, context: &Context, grant: &Grant) {
+        let key = create_repair_key(grant);
+        self.in_progress.remove(&grant.flow);
+        self.select_queue(self.retries.get_live_route_count(key).is_some()).insert(key);
+        self.check_missed_scan(context, grant.flow);
     }
 
     /// Records that the search for `grant` found nothing.
     pub fn defer_flow(&mut self, context: &Context, grant: &Grant) {
         tracing::debug!(context.now_ns, grant.name, "no new route fits");
         self.in_progress.remove(&grant.flow);
-        self.next_retry_ns = context.now_ns + RETRY_INTERVAL_NS;
-        if Arc::ptr_eq(&self.searched_outages, context.outages) {
-            self.deferred.insert((grant.spec.class, grant.flow));
-        } else {
-            self.check_flow(context, grant.flow);
+        let live_route_count = count_live_routes(&self.searched_outages, grant);
+        let (key, release_count) = (create_repair_key(grant), self.searched_release_count);
+        self.retries.insert_failure(context.now_ns, key, live_route_count, release_count);
+        self.check_missed_scan(context, grant.flow);
+    }
+
+    /// A scan skips the flows of the running job.
+    fn check_missed_scan(&mut self, context: &Context, flow: FlowId) {
+        if !Arc::ptr_eq(&self.searched_outages, context.outages)
+            && let Some(record) = context.state.get_flow(flow)
+        {
+            self.check_record(context, record);
         }
     }
 
     pub fn start_reroute(&mut self, added: Reservation, settle_ns: u64) {
         self.settling.insert_flow(added.grant.flow, added.grant.version + 1, settle_ns);
         // A flow that is moved for another may be queued. It is checked again after the reroute.
-        for queue in [&mut self.urgent, &mut self.retrying, &mut self.deferred] {
-            queue.remove(&(added.grant.spec.class, added.grant.flow));
-        }
+        self.urgent.remove(&create_repair_key(&added.grant));
+        self.retries.remove_flow(create_repair_key(&added.grant));
         self.in_progress.insert(added.grant.flow, Some(added));
     }
 

@@ -7,14 +7,13 @@ use flatwire_admission::{Ledger, MoveCandidates};
 use flatwire_model::{FlowClass, FlowId, NS_PER_MS, NS_PER_S, Refusal};
 
 use super::Context;
-use super::job_size::{JobSize, MAX_JOB_OPEN_COUNT};
+use super::job::SearchJob;
 use super::repair::RepairQueue;
-use super::search::{MoveTask, QueuedOpen, SearchJob, SearchTask};
+use super::search::{MoveTask, QueuedOpen, SearchTask};
 use crate::epoch;
 use crate::ledger::{LedgerState, Reservation};
 
-/// Small, so that the first new routes, which are those of trips, are proposed early.
-const MAX_JOB_REPAIR_COUNT: usize = 128;
+const MAX_JOB_OPEN_COUNT: usize = 512;
 /// The number of queued opens at which further trips and alarms are refused.
 const MAX_URGENT_QUEUE_LENGTH: usize = 65_536;
 /// The number of queued opens at which further flows of the other classes are refused.
@@ -44,7 +43,6 @@ pub(super) struct Sequencer {
     next_alarm_move_ns: u64,
     move_timer_ns: Option<u64>,
     next_flow: u64,
-    job_size: JobSize,
 }
 
 impl Sequencer {
@@ -59,7 +57,6 @@ impl Sequencer {
             next_alarm_move_ns: 0,
             move_timer_ns: None,
             next_flow: state.get_next_flow().0,
-            job_size: JobSize::new(),
         }
     }
 
@@ -72,6 +69,11 @@ impl Sequencer {
 
     pub fn push_open(&mut self, open: QueuedOpen) {
         self.queues.entry(open.spec.class).or_default().push_back(open);
+    }
+
+    /// Takes back an open for which its job had no time.
+    pub fn requeue_open(&mut self, open: QueuedOpen) {
+        self.queues.entry(open.spec.class).or_default().push_front(open);
     }
 
     /// Schedules another search if `refusal` may be temporary: links may be about to enter service,
@@ -132,7 +134,7 @@ impl Sequencer {
         context: &Context,
         repairs: &RepairQueue,
     ) -> Option<Box<MoveTask>> {
-        let is_due = context.now_ns >= self.next_move_ns && !repairs.has_urgent_flows();
+        let is_due = context.now_ns >= self.next_move_ns;
         let (open, refusal) = self.move_requests.pop_front_if(|_| is_due)?;
         self.next_move_ns = context.now_ns + MOVE_INTERVAL_NS;
         self.next_alarm_move_ns = context.now_ns + ALARM_MOVE_INTERVAL_NS;
@@ -182,28 +184,29 @@ impl Sequencer {
         repairs: &mut RepairQueue,
     ) -> Option<SearchJob> {
         self.ledger.as_ref()?;
-        let grants = repairs.take_grants(context, MAX_JOB_REPAIR_COUNT);
-        let mut tasks: Vec<_> = grants.into_iter().map(SearchTask::Repair).collect();
-        let max_task_count = tasks.len() + self.job_size.max_open_count;
-        // While admitted flows wait for new routes, only new trips compete with them.
+        // While admitted flows wait for their first search, only new trips compete with them.
         let last_class =
             if repairs.has_urgent_flows() { FlowClass::Trip } else { FlowClass::Other };
+        let repair_tasks = repairs.take_tasks(context);
+        let mut open_tasks = Vec::new();
         for (_, queue) in self.queues.range_mut(..=last_class) {
-            let open_count = queue.len().min(max_task_count - tasks.len());
-            tasks.extend(queue.drain(..open_count).map(SearchTask::Open));
+            let open_count = queue.len().min(MAX_JOB_OPEN_COUNT - open_tasks.len());
+            open_tasks.extend(queue.drain(..open_count).map(SearchTask::Open));
         }
-        let move_task = self.take_move_task(context, repairs);
-        if tasks.is_empty() && move_task.is_none() && self.released.len() < MAX_JOB_OPEN_COUNT {
+        let task_lists = [repair_tasks, open_tasks];
+        let may_move = last_class != FlowClass::Trip;
+        let move_task = may_move.then(|| self.take_move_task(context, repairs)).flatten();
+        let is_idle = may_move && move_task.is_none() && task_lists.iter().all(Vec::is_empty);
+        if is_idle && self.released.len() < MAX_JOB_OPEN_COUNT {
             return None;
         }
-        self.job_size.start_job(context.now_ns, tasks.len());
         let released = std::mem::take(&mut self.released);
         Some(SearchJob {
             ledger: self.ledger.take()?,
             released,
             outages: context.outages.clone(),
             move_task,
-            tasks,
+            task_lists,
         })
     }
 
@@ -219,8 +222,7 @@ impl Sequencer {
         })
     }
 
-    pub fn return_ledger(&mut self, now_ns: u64, ledger: Ledger) {
-        self.job_size.finish_job(now_ns);
+    pub fn return_ledger(&mut self, ledger: Ledger) {
         self.ledger = Some(ledger);
     }
 }

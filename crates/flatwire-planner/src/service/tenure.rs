@@ -172,8 +172,7 @@ impl Tenure {
         }
         let (executor, events) = (self.executor.clone(), self.event_sender.clone());
         self.tasks.spawn(async move {
-            let output = executor.run_in_pool(|executor| job.run_searches(executor)).await;
-            let _ = events.send(TenureEvent::Searched(output));
+            let _ = events.send(TenureEvent::Searched(job.run(executor).await));
         });
     }
 

@@ -42,6 +42,8 @@ pub struct Cluster {
     /// Nodes whose datagrams are dropped, with no change of the link state.
     pub partitioned: BTreeSet<NodeId>,
     pub lost_planners: BTreeSet<PlannerId>,
+    /// Applies to the planners that start later.
+    pub search_time: Duration,
     pub results: BTreeMap<OperationToken, OperationResult>,
     /// The time, destination and size of every datagram that a planner sent.
     pub trace: Vec<(u64, NodeId, usize)>,
@@ -68,6 +70,7 @@ impl Cluster {
             disks: BTreeMap::new(),
             partitioned: BTreeSet::new(),
             lost_planners: BTreeSet::new(),
+            search_time: Duration::ZERO,
             results: BTreeMap::new(),
             trace: Vec::new(),
             records: Vec::new(),
@@ -97,6 +100,7 @@ impl Cluster {
         let storage = Storage::open_backend(self.disks.entry(id).or_default().clone()).unwrap();
         let key = derive_key(NodeId::Planner(id));
         let mut options = PlannerOptions::new(id, self.network.clone(), key, self.rng.random());
+        options.simulated_search_time = self.search_time;
         options.lost_planners = self.lost_planners.clone();
         let (inbound, inbound_receiver) = mpsc::channel(8_192);
         let (outbound_sender, outbound) = mpsc::channel(8_192);

@@ -6,6 +6,7 @@ mod epochs;
 mod failover;
 mod faults;
 mod flows;
+mod full_links;
 mod harness;
 mod network;
 mod reroutes;

@@ -86,7 +86,7 @@ pub(super) fn create_shards(
             planner_network.clone(),
             private_key,
         );
-        planner.start_process(now_ns, options.planted_bug, random);
+        planner.start_process(now_ns, options, random);
         shards[shard_index].planners.push(planner);
     }
     shards

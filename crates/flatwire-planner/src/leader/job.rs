@@ -1,0 +1,152 @@
+//! One round of route searches: in parallel against a snapshot, then booked one at a time.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use flatwire_admission::{Ledger, Outages};
+
+use super::search::{MoveTask, SearchResult, SearchTask};
+use crate::executor::Executor;
+use crate::ledger::Reservation;
+
+/// More searches per snapshot keep the threads busier, but more of their results conflict.
+const TASKS_PER_THREAD: usize = 4;
+/// In a smaller network a search costs less than waking a thread (journal/setup-storm.md).
+const MIN_PARALLEL_LINK_COUNT: usize = 64;
+/// A job starts no further task of a list after this time, since a new repair waits for the job.
+const LIST_TIME_LIMIT: Duration = Duration::from_millis(4);
+
+/// Searches to run on the speculative ledger, after `released` is subtracted from it.
+pub(crate) struct SearchJob {
+    pub(super) ledger: Ledger,
+    pub(super) released: Vec<Reservation>,
+    pub(super) outages: Arc<Outages>,
+    /// Each list has its own time limit.
+    pub(super) task_lists: [Vec<SearchTask>; 2],
+    pub(super) move_task: Option<Box<MoveTask>>,
+}
+
+/// The speculative ledger with every successful result booked.
+pub(crate) struct SearchOutput {
+    pub(super) ledger: Ledger,
+    pub(super) results: Vec<SearchResult>,
+    /// The tasks past the time limit, in their original order.
+    pub(super) skipped_tasks: Vec<SearchTask>,
+}
+
+impl SearchJob {
+    /// Runs the job on the threads of `executor`, or else takes its simulated search time.
+    pub async fn run(self, executor: Executor) -> SearchOutput {
+        let search_time = executor.simulated_search_time;
+        let output = executor.run_in_pool(|executor| self.run_searches(executor)).await;
+        if !search_time.is_zero() {
+            tokio::time::sleep(search_time * output.results.len() as u32).await;
+        }
+        output
+    }
+
+    fn run_searches(self, executor: &Executor) -> SearchOutput {
+        let Self { mut ledger, released, outages, task_lists, move_task } = self;
+        for Reservation { grant, routes } in &released {
+            ledger.release_routes(&grant.spec, routes);
+        }
+        let mut output = SearchOutput { ledger, results: Vec::new(), skipped_tasks: Vec::new() };
+        for mut tasks in task_lists {
+            let searched_count = output.search_list(executor, &outages, &tasks);
+            output.skipped_tasks.extend(tasks.drain(searched_count..));
+        }
+        if let Some(task) = move_task {
+            task.search_moves(&mut output.ledger, &outages, &mut output.results);
+        }
+        output
+    }
+}
+
+impl SearchOutput {
+    /// Searches and books `tasks` until the time limit, and returns how many it searched.
+    fn search_list(
+        &mut self,
+        executor: &Executor,
+        outages: &Outages,
+        tasks: &[SearchTask],
+    ) -> usize {
+        let Self { ledger, results, .. } = self;
+        let is_parallel = ledger.network().links.len() >= MIN_PARALLEL_LINK_COUNT;
+        let other_thread_count = if is_parallel { executor.count_threads() - 1 } else { 0 };
+        let (start, mut searched_count) = (executor.has_threads().then(Instant::now), 0);
+        for chunk in tasks.chunks(1 + other_thread_count * TASKS_PER_THREAD) {
+            let candidates = executor.map_items(chunk, |task| task.search_routes(ledger, outages));
+            for (task, candidate) in chunk.iter().zip(candidates) {
+                results.push(task.book_candidate(ledger, outages, candidate));
+            }
+            searched_count += chunk.len();
+            let simulated_time = executor.simulated_search_time * searched_count as u32;
+            if start.map_or(simulated_time, |start| start.elapsed()) >= LIST_TIME_LIMIT {
+                break;
+            }
+        }
+        searched_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_admission::find_placement;
+    use flatwire_model::{
+        FlowClass, FlowSpec, Link, NS_PER_MS, NS_PER_S, Network, Protection, RelayId, Site,
+    };
+
+    use super::super::search::QueuedOpen;
+    use super::*;
+
+    /// Creates a full mesh, and a specification whose source has 11 links to compete for.
+    fn create_mesh() -> (Arc<Network>, FlowSpec) {
+        let mut network = Network::default();
+        let site = Site { name: "site".into(), is_control_center: false, x_km: 0.0, y_km: 0.0 };
+        let site = network.add_site(site).unwrap();
+        for index in 0..12 {
+            let relay = network.add_relay(&format!("r{index}"), site).unwrap();
+            for other in (0..index).map(RelayId) {
+                network.add_link(Link::new([relay, other], NS_PER_MS, 1_000_000_000)).unwrap();
+            }
+        }
+        let spec = FlowSpec {
+            source: network.add_endpoint("source", &[RelayId(0)]).unwrap(),
+            destinations: vec![network.add_endpoint("destination", &[RelayId(1)]).unwrap()],
+            class: FlowClass::Alarm,
+            deadline_ns: 40 * NS_PER_MS,
+            max_message_bytes: 250,
+            burst_messages: 2,
+            message_interval_ns: NS_PER_S,
+            protection: Protection::Full,
+        };
+        (Arc::new(network), spec)
+    }
+
+    #[test]
+    fn parallel_searches_fill_the_links_without_overbooking() {
+        let (network, spec) = create_mesh();
+        assert!(network.links.len() >= MIN_PARALLEL_LINK_COUNT);
+        let open = QueuedOpen {
+            name: String::new(),
+            spec: spec.clone(),
+            arrival_ns: 0,
+            has_moved_flows: false,
+        };
+        let mut replica = Ledger::new(network);
+        let mut output = SearchOutput {
+            ledger: replica.clone(),
+            results: Vec::new(),
+            skipped_tasks: Vec::new(),
+        };
+        let tasks: Vec<_> = (0..400).map(|_| SearchTask::Open(open.clone())).collect();
+        let executor = Executor::with_threads(8);
+        while output.results.len() < tasks.len() {
+            output.search_list(&executor, &Outages::default(), &tasks[output.results.len()..]);
+        }
+        let results = output.results;
+        assert!(matches!(results[..], [SearchResult::Placed(..), .., SearchResult::Refused(..)]));
+        assert!(results.iter().all(|result| result.book_routes(&mut replica).is_ok()));
+        assert!(find_placement(&replica, &Outages::default(), &spec).is_err());
+    }
+}
