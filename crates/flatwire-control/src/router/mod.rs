@@ -24,8 +24,10 @@ use crate::{ControlOutput, EdgeInput};
 pub const ROUTE_INDICES: [usize; 4] = [0, 1, 2, 1];
 /// Link-state changes within this interval are reported together.
 const MIN_REPORT_INTERVAL_NS: u64 = 5 * NS_PER_MS;
-/// Limits the searches for alternative routes, which share a thread with the ingress and egress.
-const SEARCH_LIMIT: RateLimit = RateLimit::new(NS_PER_MS, 16);
+/// Limits the searches for alternative routes, which share a thread with the ingress and egress. A
+/// search visits up to every link, so the mean interval grows with their number.
+const SEARCH_INTERVAL_PER_LINK_NS: u64 = 8_000;
+const SEARCH_BURST_COUNT: u64 = 64;
 
 pub struct Router {
     relay: RelayId,
@@ -40,6 +42,7 @@ pub struct Router {
 
 impl Router {
     pub fn new(now_ns: u64, relay: RelayId, network: Arc<Network>) -> Self {
+        let search_interval_ns = SEARCH_INTERVAL_PER_LINK_NS * network.links.len() as u64;
         Self {
             relay,
             network,
@@ -48,7 +51,7 @@ impl Router {
             down_links: Arc::default(),
             starting_relays: Arc::default(),
             next_report_ns: 0,
-            search_limit: SEARCH_LIMIT,
+            search_limit: RateLimit::new(search_interval_ns, SEARCH_BURST_COUNT),
         }
     }
 

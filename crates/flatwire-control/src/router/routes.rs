@@ -26,6 +26,8 @@ pub struct Routes {
     root: RelayId,
     /// In increasing order.
     down_links: Vec<LinkId>,
+    /// The cost of each link direction without overlaps, filled by the first search.
+    link_costs_ns: Vec<Option<u64>>,
     primary_tree: Option<Tree>,
     alternatives: BTreeMap<(RelayId, usize), Vec<DirectedLinkId>>,
 }
@@ -33,7 +35,13 @@ pub struct Routes {
 impl Routes {
     pub fn new(root: RelayId, mut down_links: Vec<LinkId>) -> Self {
         down_links.sort_unstable();
-        Self { root, down_links, primary_tree: None, alternatives: BTreeMap::new() }
+        Self {
+            root,
+            down_links,
+            link_costs_ns: Vec::new(),
+            primary_tree: None,
+            alternatives: BTreeMap::new(),
+        }
     }
 
     /// Returns whether [`Self::find_path`] needs no search specific to `destination`.
@@ -48,6 +56,10 @@ impl Routes {
         destination: RelayId,
         route_index: usize,
     ) -> Option<ControlPath> {
+        if self.link_costs_ns.is_empty() {
+            let directions = network.iter_directions();
+            self.link_costs_ns = directions.map(|id| self.compute_cost_ns(network, id)).collect();
+        }
         let route = self.find_route(network, destination, route_index);
         (1..=MAX_CONTROL_HOP_COUNT)
             .contains(&route.len())
@@ -99,34 +111,26 @@ impl Routes {
             }
             for &direction in &relay.ports {
                 let next = network.get_receiver(direction);
-                if cost_ns < costs_ns[next.to_index()]
-                    && let Some(link_cost_ns) = self.compute_cost_ns(network, direction, avoided)
-                    && cost_ns + link_cost_ns < costs_ns[next.to_index()]
-                {
-                    costs_ns[next.to_index()] = cost_ns + link_cost_ns;
+                let Some(link_cost_ns) = self.link_costs_ns[direction.to_index()] else { continue };
+                let (mut next_cost_ns, best_ns) =
+                    (cost_ns + link_cost_ns, costs_ns[next.to_index()]);
+                if next_cost_ns < best_ns {
+                    next_cost_ns += count_overlaps(network, direction, avoided) * OVERLAP_COST_NS;
+                }
+                if next_cost_ns < best_ns {
+                    costs_ns[next.to_index()] = next_cost_ns;
                     tree[next.to_index()] = Some(direction);
-                    frontier.push(Reverse((cost_ns + link_cost_ns, next)));
+                    frontier.push(Reverse((next_cost_ns, next)));
                 }
             }
         }
         tree
     }
 
-    fn compute_cost_ns(
-        &self,
-        network: &Network,
-        direction: DirectedLinkId,
-        avoided: &[DirectedLinkId],
-    ) -> Option<u64> {
+    fn compute_cost_ns(&self, network: &Network, direction: DirectedLinkId) -> Option<u64> {
         let link = network.get_link(direction);
         let receiver = network.get_receiver(direction);
         let schedule = network.get_schedule(direction);
-        let count_overlaps = |&other: &DirectedLinkId| {
-            let groups = &network.get_link(other).shared_risk_groups;
-            u64::from(other == direction)
-                + u64::from(network.get_sender(other) == receiver)
-                + u64::from(groups.iter().any(|group| link.shared_risk_groups.contains(group)))
-        };
         let is_down = self.down_links.binary_search(&direction.to_link()).is_ok();
         let is_draining =
             [link.state, network.get_relay(receiver).state].contains(&AdminState::Draining);
@@ -136,9 +140,21 @@ impl Routes {
                 + schedule.period_ns() * REFERENCE_BYTES / schedule.slot_payload_bytes().max(1)
                 + u64::from(is_down) * DOWN_LINK_COST_NS
                 + u64::from(is_draining) * DRAINING_COST_NS
-                + avoided.iter().map(count_overlaps).sum::<u64>() * OVERLAP_COST_NS
         })
     }
+}
+
+/// Counts the links, transit relays and shared-risk groups that `direction` shares with `avoided`.
+fn count_overlaps(network: &Network, direction: DirectedLinkId, avoided: &[DirectedLinkId]) -> u64 {
+    let groups = &network.get_link(direction).shared_risk_groups;
+    let receiver = network.get_receiver(direction);
+    let count_shared = |&other: &DirectedLinkId| {
+        let other_groups = &network.get_link(other).shared_risk_groups;
+        u64::from(other == direction)
+            + u64::from(network.get_sender(other) == receiver)
+            + u64::from(groups.iter().any(|group| other_groups.contains(group)))
+    };
+    avoided.iter().map(count_shared).sum()
 }
 
 fn trace_route(network: &Network, tree: &Tree, destination: RelayId) -> Vec<DirectedLinkId> {
