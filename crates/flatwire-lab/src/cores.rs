@@ -50,6 +50,8 @@ pub struct CorePlan {
     pub emulator_cores: Vec<usize>,
     /// One for each relay of this host, or none if there are too few.
     pub pacer_cores: Vec<usize>,
+    /// The only core of each relay's process if relays far outnumber cores, and otherwise empty.
+    pub process_cores: Vec<usize>,
     /// The cores of everything else. They include `pacer_cores` unless the host has many.
     pub shared_cores: Vec<usize>,
     /// The first `shared_cores`, one for the other threads of each relay, or none if there are too
@@ -72,6 +74,22 @@ fn is_overloaded(network: &Network, relays: &[RelayId], core_count: usize) -> bo
     slot_rate > MAX_SLOT_RATE_PER_CORE * core_count as u64
 }
 
+/// Estimates the microseconds a second that `relay` runs on a host whose caches it finds cold.
+fn estimate_load(network: &Network, relay: RelayId) -> u64 {
+    const SLOT_US: u64 = 25;
+    const CELL_US: u64 = 8;
+    const PLANNER_TRAFFIC_US: u64 = 300_000;
+    let has_planner = network.planners.iter().any(|planner| planner.relay == relay);
+    let schedules = network.get_relay(relay).ports.iter().map(|&port| network.get_schedule(port));
+    schedules
+        .map(|schedule| {
+            (SLOT_US + CELL_US * u64::from(schedule.cells_per_slot)) * NS_PER_S
+                / schedule.period_ns()
+        })
+        .chain(has_planner.then_some(PLANNER_TRAFFIC_US))
+        .sum()
+}
+
 impl CorePlan {
     /// Divides the cores of the calling thread among the local part of `wiring`.
     pub(crate) fn new(
@@ -79,18 +97,23 @@ impl CorePlan {
         wiring: &Wiring,
         options: &ClusterOptions,
     ) -> io::Result<Self> {
-        const MAX_REALTIME_RELAYS_PER_CORE: usize = 3;
+        const MAX_UNPINNED_RELAYS_PER_CORE: usize = 3;
+        const MIN_PARTITIONED_CORE_COUNT: usize = 16;
         let (cores, relay_count) = (thread::get_affinity()?, wiring.local_relays.len());
         let is_overloaded = is_overloaded(network, &wiring.local_relays, cores.len());
+        let is_crowded = relay_count > MAX_UNPINNED_RELAYS_PER_CORE * cores.len();
+        let thread_count = choose_thread_count(network, wiring, cores.len());
+        let plan = if !options.has_exclusive_cores {
+            Self::share_cores(cores)
+        } else if is_crowded && cores.len() >= MIN_PARTITIONED_CORE_COUNT {
+            let loads = wiring.local_relays.iter().map(|&relay| estimate_load(network, relay));
+            Self::partition_relays(cores, &Vec::from_iter(loads), thread_count)
+        } else {
+            Self::divide_cores(cores, relay_count, thread_count)
+        };
         let allows_realtime = options.allows_realtime
             && !is_overloaded
-            && relay_count <= MAX_REALTIME_RELAYS_PER_CORE * cores.len();
-        let thread_count = choose_thread_count(network, wiring, cores.len());
-        let plan = if options.has_exclusive_cores {
-            Self::divide_cores(cores, relay_count, thread_count)
-        } else {
-            Self::share_cores(cores)
-        };
+            && (!is_crowded || !plan.process_cores.is_empty());
         Ok(Self { is_overloaded, allows_realtime, ..plan })
     }
 
@@ -101,6 +124,7 @@ impl CorePlan {
             allows_realtime: true,
             emulator_cores: Vec::new(),
             pacer_cores: Vec::new(),
+            process_cores: Vec::new(),
             event_loop_cores: Vec::new(),
             shared_cores: all_cores.clone(),
             all_cores,
@@ -133,6 +157,33 @@ impl CorePlan {
         plan
     }
 
+    /// Keeps a fifth of the cores for the load driver and the planners, and balances the relays'
+    /// `loads` over those that the emulator leaves.
+    fn partition_relays(
+        all_cores: Vec<usize>,
+        loads: &[u64],
+        emulator_thread_count: usize,
+    ) -> Self {
+        let mut plan = Self::share_cores(all_cores);
+        let mut relay_cores = plan.shared_cores.split_off(plan.all_cores.len() / 5);
+        plan.emulator_cores = relay_cores.split_off(relay_cores.len() - emulator_thread_count);
+        let mut core_loads = Vec::from_iter(relay_cores.into_iter().map(|core| (0, core)));
+        let mut positions = Vec::from_iter(0..loads.len());
+        positions.sort_by_key(|&position| std::cmp::Reverse(loads[position]));
+        plan.process_cores = vec![0; loads.len()];
+        for position in positions {
+            let (core_load, core) = core_loads.iter_mut().min().expect("half of the cores remain");
+            *core_load += loads[position];
+            plan.process_cores[position] = *core;
+        }
+        plan
+    }
+
+    /// Returns the cores of the process of this host's relay at `position`.
+    pub(crate) fn get_relay_cores(&self, position: usize) -> &[usize] {
+        self.process_cores.get(position..=position).unwrap_or(&self.all_cores)
+    }
+
     /// Returns the settings of this host's relay at `position`.
     pub(crate) fn create_pacer_config(
         &self,
@@ -151,6 +202,7 @@ impl CorePlan {
             other_cores: self
                 .event_loop_cores
                 .get(position..=position)
+                .or(self.process_cores.get(position..=position))
                 .unwrap_or(&self.shared_cores)
                 .to_vec(),
         }
@@ -186,5 +238,12 @@ mod tests {
             assert_eq!(plan.shared_cores.len(), shared_count);
             assert_eq!(plan.create_pacer_config(0, None).wait_strategy, expected);
         }
+    }
+
+    #[test]
+    fn partition_balances_relays_and_keeps_them_off_the_other_cores() {
+        let plan = CorePlan::partition_relays((0..4).collect(), &[1, 3, 1, 1], 1);
+        assert_eq!((plan.shared_cores, plan.emulator_cores), (vec![0], vec![3]));
+        assert_eq!(plan.process_cores, [2, 1, 2, 2]);
     }
 }

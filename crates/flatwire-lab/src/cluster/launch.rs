@@ -139,14 +139,14 @@ impl Cluster {
     }
 
     fn create_process_spec(&self, node: NodeId, log_directory: &Path) -> ProcessSpec {
-        let (arguments, name, config_file, cores): (&[&str], _, _, _) = match node {
+        let (arguments, name, config_file, cores): (&[&str], _, _, &[usize]) = match node {
             NodeId::Relay(relay) => {
                 let files = &self.deployment.relays[relay.to_index()];
                 (
                     &["relay", "--clock-faults-from-stdin"],
                     &files.config.node.name,
                     &files.config_file,
-                    &self.core_plan.all_cores,
+                    self.core_plan.get_relay_cores(self.wiring.get_local_position(relay)),
                 )
             }
             NodeId::Planner(planner) => {
@@ -175,7 +175,7 @@ impl Cluster {
                 .namespaces
                 .as_ref()
                 .map(|namespaces| namespaces.relays[relay_index].clone()),
-            cores: cores.clone(),
+            cores: cores.to_vec(),
             allows_realtime: self.options.allows_realtime && !self.core_plan.is_overloaded,
         }
     }
@@ -197,9 +197,8 @@ fn deploy_network(
         &wiring.apply_to_network(network),
         directory,
         |relay, config| {
-            let position = wiring.local_relays.iter().position(|&local| local == relay);
-            config.pacer =
-                core_plan.create_pacer_config(position.unwrap_or(0), options.wait_strategy);
+            config.pacer = core_plan
+                .create_pacer_config(wiring.get_local_position(relay), options.wait_strategy);
             if is_leak_tested(relay) && config.pacer.wait_strategy == WaitStrategy::InsecureCoalesce
             {
                 config.pacer.wait_strategy = options.wait_strategy.unwrap_or(WaitStrategy::Sleep);

@@ -82,6 +82,11 @@ impl Wiring {
         })
     }
 
+    /// Returns the index of `relay` in `local_relays`, or 0 for a relay of another host.
+    pub fn get_local_position(&self, relay: RelayId) -> usize {
+        self.local_relays.iter().position(|&local| local == relay).unwrap_or(0)
+    }
+
     pub fn get_ends(&self, direction: DirectedLinkId) -> &LinkEnds {
         &self.links[direction.to_link().to_index()]
     }
