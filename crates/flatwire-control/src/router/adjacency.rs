@@ -9,7 +9,8 @@ use super::wire::{Advertisement, FloodPacket, UPDATE_HEADER_BYTES};
 const WINDOW_PACKETS: usize = 8;
 /// After a transmission that empties the queues, further changes accumulate for this long.
 const BATCH_INTERVAL_NS: u64 = 3 * NS_PER_MS;
-const RETRANSMIT_TIMEOUT_NS: u64 = 50 * NS_PER_MS;
+const MIN_RETRANSMIT_TIMEOUT_NS: u64 = 50 * NS_PER_MS;
+const MAX_RETRANSMIT_TIMEOUT_NS: u64 = 1_600 * NS_PER_MS;
 const MAX_PENDING_ACK_COUNT: usize = 32;
 
 struct SentUpdate {
@@ -31,6 +32,9 @@ pub struct Adjacency {
     next_packet_id: u32,
     next_send_ns: u64,
     round_trip_ns: u64,
+    /// Doubles when an acknowledgement comes too late, because retransmissions would keep a slow
+    /// neighbor overloaded. Loss alone does not raise it.
+    retransmit_timeout_ns: u64,
 }
 
 impl Adjacency {
@@ -48,6 +52,7 @@ impl Adjacency {
             next_send_ns: 0,
             is_sync_due: true,
             round_trip_ns,
+            retransmit_timeout_ns: MIN_RETRANSMIT_TIMEOUT_NS,
         }
     }
 
@@ -58,7 +63,13 @@ impl Adjacency {
     }
 
     pub fn handle_acks(&mut self, packet_ids: &[u32]) {
+        let previous_count = self.in_flight.len();
         self.in_flight.retain(|update| !packet_ids.contains(&update.packet_id));
+        let has_late_ack = previous_count - self.in_flight.len() < packet_ids.len();
+        let timeout_ns = self.retransmit_timeout_ns;
+        self.retransmit_timeout_ns =
+            if has_late_ack { 2 * timeout_ns } else { timeout_ns - timeout_ns / 8 }
+                .clamp(MIN_RETRANSMIT_TIMEOUT_NS, MAX_RETRANSMIT_TIMEOUT_NS);
     }
 
     fn may_send_update(&self) -> bool {
@@ -123,9 +134,31 @@ impl Adjacency {
         self.in_flight.push_back(SentUpdate {
             is_sync_requested,
             packet_id,
-            deadline_ns: now_ns + self.round_trip_ns + RETRANSMIT_TIMEOUT_NS,
+            deadline_ns: now_ns + self.round_trip_ns + self.retransmit_timeout_ns,
             origins: advertisements.iter().map(|&(origin, _)| origin).collect(),
         });
         FloodPacket::Update { packet_id, is_sync_requested, advertisements }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retransmissions_end_if_every_acknowledgement_takes_300_ms() {
+        let mut adjacency = Adjacency::new(BTreeSet::new(), 0, 0);
+        let mut acks = VecDeque::new();
+        for now_ns in (0..2_000).map(|time_ms| time_ms * NS_PER_MS) {
+            if let Some((_, packet_id)) = acks.pop_front_if(|(due_ns, _)| *due_ns <= now_ns) {
+                adjacency.handle_acks(&[packet_id]);
+            }
+            if let Some(FloodPacket::Update { packet_id, .. }) =
+                adjacency.poll_packet(now_ns, &BTreeMap::new())
+            {
+                acks.push_back((now_ns + 300 * NS_PER_MS, packet_id));
+            }
+        }
+        assert_eq!(adjacency.poll_timeout(), None);
     }
 }
