@@ -74,7 +74,7 @@ def main() -> None:
     parser.add_argument(
         "--sample-interval",
         type=int,
-        default=25,
+        default=100,
         metavar="N",
         help="plan for one in N other flows",
     )

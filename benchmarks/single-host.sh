@@ -2,7 +2,7 @@
 # Runs the whole storm on one large host. Needs root and a release build.
 #
 #   benchmarks/single-host.sh full-rate DIRECTORY    12 relays at 200,000 cells a second each
-#   benchmarks/single-host.sh 400-relays DIRECTORY   400 relays with slots of PERIOD_US (8,000)
+#   benchmarks/single-host.sh 400-relays DIRECTORY   400 relays with slots of PERIOD_US (12,000)
 set -euo pipefail
 
 source "$(dirname "$0")/common.sh"
@@ -24,16 +24,14 @@ prepare_full_rate() {
 }
 
 prepare_400_relays() {
-    local period_us=${PERIOD_US:-8000}
-    "$flatwire" lab generate --relays 400 --crash-leader --duration-s 10 --output-directory "$scenario"
-    # Eight hops with such long slots cannot have a bound of 40 ms.
-    edit_rows "$scenario/flows.csv" 'if ($5 < 250) $5 = 250'
-    "$flatwire" plan "$scenario" --output-directory "$directory"
-    # The planned byte rates, in fewer slots.
-    edit_rows "$directory/schedule.csv" "bytes = \$3 * \$5 * $period_us / \$4;
-        \$4 = $period_us; \$5 = int((bytes + 1471) / 1472); \$3 = int(bytes / \$5)"
+    "$flatwire" lab generate --relays 400 --crash-leader --duration-s 10 --leak-blocks 24 \
+        --output-directory "$scenario"
+    fit_scenario "$scenario" --min-period-us "${PERIOD_US:-12000}" --no-failure-headroom >&2
+    mv "$scenario/schedule.csv" "$directory"
 }
 
+# Between 400 namespaces, a cell takes 40% more CPU time than on loopback.
+network=$([[ $1 == 400-relays ]] && echo loopback || echo netns)
 test -e "$directory/schedule.csv" || "prepare_${1/-/_}" >/dev/null
-"$flatwire" lab run "$scenario" --network netns --schedule "$directory/schedule.csv" \
+"$flatwire" lab run "$scenario" --network "$network" --schedule "$directory/schedule.csv" \
     --output-directory "$directory/result" "${@:3}"

@@ -242,8 +242,8 @@ mod tests {
 
     #[test]
     fn partition_balances_relays_and_keeps_them_off_the_other_cores() {
-        let plan = CorePlan::partition_relays((0..4).collect(), &[1, 3, 1, 1], 1);
-        assert_eq!((plan.shared_cores, plan.emulator_cores), (vec![0], vec![3]));
+        let plan = CorePlan::partition_relays((0..5).collect(), &[1, 3, 1, 1], 2);
+        assert_eq!((plan.shared_cores, plan.emulator_cores), (vec![0], vec![3, 4]));
         assert_eq!(plan.process_cores, [2, 1, 2, 2]);
     }
 }
