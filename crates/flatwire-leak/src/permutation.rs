@@ -33,9 +33,9 @@ fn create_labelling(blocks: &[Window], index: usize) -> Vec<bool> {
     labels
 }
 
-/// Returns `blocks` with labels that are independent of the true ones.
-pub(crate) fn shuffle_labels(blocks: &[Window]) -> Vec<Window> {
-    let labels = create_labelling(blocks, LABELLING_COUNT);
+/// Returns `blocks` with labels that are independent of the true ones and differ for each `index`.
+pub(crate) fn shuffle_labels(blocks: &[Window], index: usize) -> Vec<Window> {
+    let labels = create_labelling(blocks, LABELLING_COUNT + index);
     blocks.iter().zip(labels).map(|(block, is_storm)| Window { is_storm, ..*block }).collect()
 }
 

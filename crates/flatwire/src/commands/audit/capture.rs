@@ -15,7 +15,7 @@ pub struct Arguments {
     /// The calm and storm windows [default: windows.csv in or above PATH, if there is one]
     #[arg(long)]
     windows: Option<PathBuf>,
-    /// Also find the smallest planted shift that the leak test detects; takes five times as long
+    /// Also find the smallest planted shift that the leak test detects; takes six times as long
     #[arg(long)]
     sensitivity: bool,
     /// Print one JSON object
