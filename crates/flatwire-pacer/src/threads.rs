@@ -56,8 +56,8 @@ impl<'a> SharedWorker<'a> {
     pub fn run_standby(&self) {
         self.wakeup.delegate_wakeups();
         while self.is_running() {
-            self.wakeup.deliver_wakeup();
             let takeover_ns = self.primary_due_ns.load(Relaxed) + TAKEOVER_DELAY_NS;
+            self.wakeup.deliver_wakeup();
             let now_ns = self.clock.now_ns();
             let wait = if now_ns < takeover_ns {
                 Wait::SleepUntil(takeover_ns)

@@ -113,6 +113,12 @@ impl WaitPolicy {
         Wait::SleepUntil(wake_ns)
     }
 
+    /// Returns whether a forced sleep may delay a release. While the links catch up in turn, one of
+    /// them always has a release pending.
+    pub fn is_sleep_urgent(&self, now_ns: u64) -> bool {
+        now_ns >= self.sleep_credit_end_ns + SLEEP_WINDOW_NS
+    }
+
     /// Returns a short sleep if the thread has been too busy to find one. A sleep that would delay
     /// the fill at `fill_ns` is postponed for up to two periods.
     pub fn plan_forced_sleep(&mut self, now_ns: u64, fill_ns: u64) -> Option<Wait> {
@@ -144,5 +150,19 @@ mod tests {
             now_ns = end_ns + 250 * NS_PER_US;
         }
         assert!((60..80).contains(&(slept_ns / NS_PER_MS)), "slept_ns = {slept_ns}");
+    }
+
+    #[test]
+    fn urgent_sleeps_alone_avoid_throttling() {
+        let mut policy = WaitPolicy::new(PacerStatus::default());
+        let (mut now_ns, mut slept_ns) = (1_000 * NS_PER_MS, 0);
+        while now_ns < 2_000 * NS_PER_MS {
+            if policy.is_sleep_urgent(now_ns) {
+                let end_ns = policy.plan_forced_sleep(now_ns, now_ns).unwrap().end_ns();
+                (slept_ns, now_ns) = (slept_ns + end_ns - now_ns, end_ns);
+            }
+            now_ns += 50 * NS_PER_US;
+        }
+        assert!(slept_ns > 60 * NS_PER_MS, "slept_ns = {slept_ns}");
     }
 }

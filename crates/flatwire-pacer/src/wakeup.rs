@@ -45,3 +45,28 @@ impl OwnerWakeup {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::io::Read;
+    use std::os::fd::AsFd;
+
+    use super::*;
+
+    #[test]
+    fn a_delegated_request_reaches_the_notifier_once_and_only_on_delivery() {
+        let notifier = Arc::new(Notifier::new().unwrap());
+        let mut file = File::from(notifier.as_fd().try_clone_to_owned().unwrap());
+        let mut take_notification = || file.read(&mut [0; 8]).is_ok();
+        let wakeup = OwnerWakeup::new(notifier);
+        wakeup.request_wakeup();
+        assert!(take_notification());
+        wakeup.delegate_wakeups();
+        wakeup.request_wakeup();
+        for is_expected in [false, true, false] {
+            assert_eq!(take_notification(), is_expected);
+            wakeup.deliver_wakeup();
+        }
+    }
+}

@@ -115,7 +115,7 @@ impl Worker {
         } else if self.has_input_for_fill(fill) {
             self.fill_slot(now_ns, fill.1);
             self.record_activity(Activity::Fill, now_ns);
-        } else if !is_release_pending
+        } else if (!is_release_pending || self.policy.is_sleep_urgent(now_ns))
             && let Some(wait) = self.policy.plan_forced_sleep(now_ns, fill.0)
         {
             return wait;
