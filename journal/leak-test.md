@@ -25,13 +25,35 @@ from the permutations and not from the AUC's interval.
 | One core, 600 blocks | leak on one of three, AUC 0.67 | The other two hosts stalled more |
 | Default, an hour of 60 s blocks, the same build | leak on all three, AUC up to 0.94 at 60 s | Long windows turn a weak signal into a usable one. Not repeated after the changes below |
 | A relay with no flows, five machines, 480 blocks | leak on the one steady host, AUC 0.62; none on four noisy ones | A shared host leaks by itself, and noise hides it |
-| After moving the pacer off the disk interrupt's core and widening cell gaps, 1,500 blocks | default: none of three; one core: two of three | [Current figures](../docs/performance/leak.md). The two changes were not measured apart, and these hosts were noisier than the two that leaked most |
+| After moving the pacer off the disk interrupt's core and widening cell gaps, 1,500 blocks | default: none of three; one core: two of three | AUC up to 0.62 with one core. The two changes were not measured apart, and these hosts were noisier than the two that leaked most |
 
 [pacer-leaks.md](pacer-leaks.md) has the changes to the pacer.
+
+## The lab's own share
+
+The lab's load follows the storm too, and reaches the watched relay through the hypervisor. Ten 8-core machines ran one seed
+for 100 blocks in each variant:
+
+| Idle cores | Timer probe ticks over 1 ms late, of about 1.3 million |
+|---|---|
+| Halt | 529 to 77,306 |
+| The lab's are kept awake | 608 to 2,797 |
+
+Awake cores make the host quieter, which makes the test more sensitive, and they remove a channel that separate hosts do
+not have. A planner on the relay's own host does have it, so `--halt-idle-cores` restores it and both are reported. One core must stay
+idle, or the hypervisor throttles the machine every 100 ms. Part of the improvement since 0.1.0 is thus the benchmark's: the
+0.1.0 relay passed 700 blocks of it, as a control center (p = 0.81) and as a one-core ingress (p = 0.78).
+
+At 2,000 setups a second, three of ten machines delivered under half of the alarms with all state on one disk, and none did with all
+state in memory. Only the ledgers of unwatched planners moved to memory, since a watched host's own disk is a real channel.
+
+The features for stalls, gaps between links and contrasts were added with the masking that they attack. With them, 3 of 500 clean
+synthetic links had p ≤ 0.01 and 23 had p ≤ 0.05. Twice the test claimed to detect a shift of 63 ns, its smallest step. The likely cause
+is that the shuffled labels were a false positive already, so the search now first checks that they are not.
 
 ## Wrong guesses
 
 When 8-core machines delivered only a fifth of the alarms, I first blamed the link emulator and bypassed it,
 which did not help. I then suspected spinning event loops, because `top` showed four threads at 100%; those were
 process totals. Scheduler statistics showed the cause: the load driver and the unwatched relays waited three
-times as long for a core as they ran. Hence one watched relay per machine and 800 setups a second.
+times as long for a core as they ran. Hence one watched relay per machine and, at first, 800 setups a second.

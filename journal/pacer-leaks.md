@@ -5,6 +5,8 @@ release time and added dither and wander. `flatwire bench leak` found nothing in
 only that the noise hid whatever was there from a short test, so I removed the noise and measured the
 signal itself.
 
+This file ends at release 0.1.0. [pacer-stalls.md](pacer-stalls.md) and [pacer-masking.md](pacer-masking.md) continue it.
+
 The figures are single runs of 14 to 90 one-second blocks, on veth links with 2 ms periods, on a 32-core
 virtual machine that was also compiling. They guided the work and are not results. "Shift" is storm less
 calm, over six captured links.
@@ -70,5 +72,5 @@ the pacer put itself, and a storm means Raft writes. The pacer now takes the CPU
 interrupts. In the same commit the allocator stopped returning memory, which causes TLB flushes on the
 pacer's CPU, and the shortest cell gap grew from 30 µs to as much as 90 µs, since a slow send call had
 probably been setting it. The three were not measured apart. A run of 125 blocks afterwards found no leak
-(p = 0.13), but its 18 late cells were all in storm blocks. `docs/performance/leak.md` has the long runs. A
+(p = 0.13), but its 18 late cells were all in storm blocks. [leak-test.md](leak-test.md) has the long runs. A
 host with one core cannot avoid its own disk interrupts.

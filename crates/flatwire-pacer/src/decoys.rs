@@ -1,4 +1,4 @@
-//! Secret stalls that hide changes in the rate of the host's own (`journal/pacer-leaks.md`).
+//! Secret stalls that hide changes in the rate of the host's own (`journal/pacer-masking.md`).
 
 use std::f64::consts::SQRT_2;
 

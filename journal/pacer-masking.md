@@ -1,0 +1,45 @@
+# Spacing send calls, and decoy stalls
+
+**Problem.** The trace described in [pacer-stalls.md](pacer-stalls.md) showed that 1% to 13% of a slot's first send calls
+started over 5 µs late, and up to 17% of later calls over 1 µs. A call that waits for something shows how long that took, and most
+things take 5% to 20% longer in a storm. In addition, all noise had one correlation time, 0.3 s, so every statistic of a 60 s
+window was nearly constant and a small change stood out.
+
+## The timer tick
+
+Late starts were 8% to 11% on the ingress and control-center relays and 1% to 3% on the transit relay, on every host.
+I suspected the links' calls of colliding. Folding the late starts by `CLOCK_MONOTONIC` modulo 4 ms put most of them within
+100 µs: the kernel's tick, which is phase-locked to a 2 ms period, fell into the noise range of those two relays. The
+pacer now predicts the tick and moves a call behind it, by a secret margin, since a fixed one would leave a sharp
+edge to measure against.
+
+## One gate for all links
+
+Release spacing and cell gaps were two mechanisms, and both gave up late in a slot: after a stall the cells left back to back.
+Any window with a stall then had the bare duration of a call as its minimum spacing. One gate now spaces every call from the
+actual start of the previous one. With the tick avoided and the gate in place, 0.2% to 4% of first calls still start over 5 µs late on
+most hosts, and 8% on the slowest. The share still follows the load (1.7% against 2.1% on one core, z = 4.2 over 700 blocks).
+
+## Masking the remainder
+
+| Option | Outcome |
+|---|---|
+| More stationary noise | Not tried: each microsecond costs eight on a trip, and it averages out |
+| Delays of single cells | Rejected on reasoning: a real stall hits all links, so two taps tell them apart |
+| One heavy-tailed decoy with a wandering rate | Rejected on reasoning: the rate of long decoys gives away that of short ones |
+| Stalls of the whole gate in seven octave bands, each with its own 1/f rate | Chosen |
+
+Decoys are fractions of the slack before the end of the window, so they cannot make a cell late by themselves. Residuals above
+250 µs went from about 0.2% of slots to 1% to 4%, while storms change the host's own share by about 0.05%.
+
+The gain of the decoys by themselves is **not demonstrated**: a one-core control center without them also passed 700 blocks
+(p = 0.67), although its trace differed between calm and storm. They stay because the trace shows the signal that they cover.
+
+Decoys that span several periods would also cover 250 µs links. In 200 blocks they gave p = 0.46, against 0.046 without, which
+proves nothing, and they delayed 15% of the slots by over 250 µs. They are not used.
+
+## What stays unmasked
+
+The gaps within a GSO call. With 12 cells a slot on veth their 10th, 50th and 90th percentiles were 0.19, 0.20 and 0.26 µs in both calm
+and storm on a dedicated core. A call for each cell takes 8 to 10 µs, which 200,000 cells a second cannot afford, and this kernel has no
+queueing discipline that honors a transmit time.
