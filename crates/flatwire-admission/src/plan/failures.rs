@@ -29,7 +29,7 @@ enum GapCause {
 }
 
 /// What happened to one leg after one failure.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct LegRepair {
     /// The resulting legs and the added routes of each repair.
     steps: Vec<(Vec<Leg>, Vec<Route>)>,
@@ -38,7 +38,7 @@ struct LegRepair {
 
 /// The repairs of a replay, by failed relay and then by flow and leg index. A later replay on
 /// larger slots books them again where they still keep their bounds, and so needs few searches.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct RepairLog(BTreeMap<RelayId, BTreeMap<(usize, usize), LegRepair>>);
 
 impl RepairLog {

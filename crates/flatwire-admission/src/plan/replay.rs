@@ -7,7 +7,6 @@ use rayon::prelude::*;
 
 use super::ForecastFlow;
 use super::sizer::Sizer;
-use crate::bound::compute_max_delay_ns;
 use crate::ledger::{Ledger, Purpose};
 use crate::search::{Placement, find_placement, search_placement};
 use crate::topology::Outages;
@@ -62,10 +61,8 @@ pub(super) fn replay_setups(
             if is_saturated && previous.is_empty() {
                 find_placement(sizer.get_largest_ledger(), &outages, spec)?;
             }
-            let reused =
-                (previous.get(index).and_then(|outcome| outcome.as_ref().ok())).filter(|old| {
-                    compute_max_delay_ns(sizer.ledger.network(), spec, &old.legs) <= old.bound_ns
-                });
+            let reused = (previous.get(index).and_then(|outcome| outcome.as_ref().ok()))
+                .filter(|old| old.keeps_bound(sizer.ledger.network(), spec));
             Ok(reused.cloned().map(attach_routes).or_else(|| search(&sizer.ledger, spec)))
         };
         let mut proposals: Vec<_> = batch.par_iter().with_min_len(task_size).map(propose).collect();

@@ -3,12 +3,14 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use flatwire_model::{Network, RelayId};
+use rayon::prelude::*;
 
 use super::failures::{RepairLog, replay_failures};
 use super::periods::SlotFormat;
 use super::replay::{Outcome, replay_setups};
 use super::sizer::{Growth, Sizer, create_network};
 use super::{ForecastFlow, Plan, PlanOptions, Progress};
+use crate::ledger::Ledger;
 
 /// Fresh replays end once the links grow by less than this part of their summed size.
 const SETTLED_GROWTH_PERCENT: u64 = 2;
@@ -29,10 +31,12 @@ pub(super) struct Rounds<'a> {
 }
 
 /// Slot sizes, with the result of the replay that led to them.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Solution {
     pub slot_bytes: Vec<u64>,
     pub outcomes: Vec<Outcome>,
+    /// The demand of `outcomes` after the last setup.
+    pub ledger: Option<Ledger>,
     pub repairs: RepairLog,
 }
 
@@ -87,12 +91,22 @@ impl Rounds<'_> {
         growth: Option<Growth>,
         relays: &[RelayId],
     ) -> Solution {
-        let Solution { slot_bytes, outcomes: old_outcomes, mut repairs } = previous;
+        let Solution { slot_bytes, outcomes: old_outcomes, ledger, mut repairs } = previous;
         let network = create_network(self.network, &self.formats, &slot_bytes);
         let mut sizer = Sizer::new(network, &self.formats, slot_bytes, growth);
-        let progress = self.start_stage("admitting flows", self.forecast.len());
-        let outcomes =
-            replay_setups(&mut sizer, self.forecast, &self.order, &old_outcomes, progress);
+        let keeps_bound = |(flow, outcome): (&ForecastFlow, &Outcome)| {
+            outcome
+                .iter()
+                .all(|placement| placement.keeps_bound(sizer.ledger.network(), &flow.spec))
+        };
+        let is_valid = self.forecast.par_iter().zip(&old_outcomes).all(keeps_bound);
+        let outcomes = if is_valid && ledger.is_some_and(|ledger| sizer.adopt_demand(&ledger)) {
+            old_outcomes.clone()
+        } else {
+            let progress = self.start_stage("admitting flows", self.forecast.len());
+            replay_setups(&mut sizer, self.forecast, &self.order, &old_outcomes, progress)
+        };
+        let ledger = Some(sizer.ledger.clone());
         if old_outcomes.is_empty() {
             sizer.add_spare_capacity();
         }
@@ -102,7 +116,7 @@ impl Rounds<'_> {
             repairs =
                 replay_failures(&mut sizer, self.forecast, &outcomes, relays, repairs, progress);
         }
-        Solution { slot_bytes: sizer.slot_bytes, outcomes, repairs }
+        Solution { slot_bytes: sizer.slot_bytes, outcomes, ledger, repairs }
     }
 
     pub fn create_plan(&self, solution: Solution) -> Plan {

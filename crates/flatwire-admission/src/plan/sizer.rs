@@ -109,6 +109,17 @@ impl<'a> Sizer<'a> {
         Self { ceilings, ledger, slot_bytes, formats, growth, is_stale: vec![true; formats.len()] }
     }
 
+    /// Takes the demand of `ledger`, unless a link now supplies less. Returns whether it did.
+    pub fn adopt_demand(&mut self, ledger: &Ledger) -> bool {
+        let get_bytes = |link: &Arc<LinkLedger>| link.schedule.slot_payload_bytes();
+        let mut links = self.ledger.links.iter().zip(&ledger.links);
+        links.all(|(new, old)| get_bytes(new) >= get_bytes(old))
+            && ledger
+                .with_network(Arc::clone(self.ledger.network()))
+                .map(|adopted| self.ledger = adopted)
+                .is_ok()
+    }
+
     /// Books `routes` if they pass the admission test, and returns whether they did.
     pub fn book_routes(&mut self, spec: &FlowSpec, routes: &[Route], purpose: Purpose) -> bool {
         self.mark_stale(routes);

@@ -55,20 +55,22 @@ impl<'a> Solver<'a> {
     pub fn find_plan(self) -> Result<Plan, PlanError> {
         let mut best = self.try_scale(SCALES[0], false)?;
         let has_trips_first = best.refusal_counts.0 > 0;
+        // Much of a saturated replay is sequential, so the other scales run side by side.
+        let chunk_size = if best.solution.is_saturated() { SCALES.len() } else { 1 };
         let mut has_improved = true;
-        for &scale in &SCALES[1..] {
-            if best.refusal_counts == (0, 0) {
+        for scales in SCALES[1..].chunks(chunk_size) {
+            if best.refusal_counts == (0, 0)
+                || !(has_improved
+                    || self.can_admit_refused_trip(&best.solution.outcomes, scales[0])?)
+            {
                 break;
             }
-            if !(has_improved || self.can_admit_refused_trip(&best.solution.outcomes, scale)?) {
-                continue;
-            }
-            let next = self.try_scale(scale, has_trips_first)?;
-            // On a saturated network the count of refusals varies by a few without a cause.
-            let (trip_count, flow_count) = best.refusal_counts;
-            has_improved = next.refusal_counts < (trip_count, flow_count - flow_count / 100);
-            if next.refusal_counts < best.refusal_counts {
-                best = next;
+            let attempts = scales.par_iter().map(|&scale| self.try_scale(scale, has_trips_first));
+            for next in attempts.collect::<Result<Vec<_>, _>>()? {
+                has_improved = next.refusal_counts < best.refusal_counts;
+                if has_improved {
+                    best = next;
+                }
             }
         }
         Ok(self.add_failure_headroom(best))
@@ -117,17 +119,11 @@ impl<'a> Solver<'a> {
         if self.relays.is_empty() {
             return rounds.create_plan(solution);
         }
-        let Solution { slot_bytes, outcomes, .. } = &solution;
-        let copy = Solution {
-            slot_bytes: slot_bytes.clone(),
-            outcomes: outcomes.clone(),
-            ..Solution::default()
-        };
         let grown = if solution.is_saturated() || self.options.max_round_count <= 1 {
-            rounds.confirm_solution(copy, &self.relays)
+            rounds.confirm_solution(solution.clone(), &self.relays)
         } else {
-            let first = rounds.replay_forecast(copy, Some(rounds.growth), &self.relays);
-            if first.slot_bytes == *slot_bytes {
+            let first = rounds.replay_forecast(solution.clone(), Some(rounds.growth), &self.relays);
+            if first.slot_bytes == solution.slot_bytes {
                 return rounds.create_plan(first);
             }
             rounds.grow_slots(first.slot_bytes, &self.relays)

@@ -12,13 +12,14 @@ pub(crate) mod terminals;
 pub(crate) mod view;
 mod weights;
 
-use flatwire_model::{FlowId, FlowSpec, Grant, Leg, Protection, Refusal, RelayId, Route};
+use flatwire_model::{FlowId, FlowSpec, Grant, Leg, Network, Protection, Refusal, RelayId, Route};
 use serde::{Deserialize, Serialize};
 
 use self::routes::RouteRequest;
 use self::terminals::Terminals;
 use self::view::View;
 
+use crate::bound::compute_max_delay_ns;
 use crate::demand::Traffic;
 use crate::edge_load::Side;
 use crate::ledger::{Ledger, Purpose};
@@ -37,6 +38,11 @@ impl Placement {
     /// Iterates over the routes of all legs.
     pub fn iter_routes(&self) -> impl Iterator<Item = &Route> {
         self.legs.iter().flat_map(|leg| &leg.routes)
+    }
+
+    /// Returns whether every path keeps the bound with the schedules of `network`.
+    pub(crate) fn keeps_bound(&self, network: &Network, spec: &FlowSpec) -> bool {
+        compute_max_delay_ns(network, spec, &self.legs) <= self.bound_ns
     }
 
     /// Returns the first version of the flow's grant.
