@@ -133,6 +133,7 @@ impl Shared {
     pub fn close(&self) {
         self.closed.cancel();
         let mut state = self.lock_state();
+        state.core.flush_acknowledgements();
         state.flush_outputs(read_clock_ns());
         state.operations.clear();
         state.collectors.clear();

@@ -99,3 +99,25 @@ fn loss_of_a_home_is_reported_for_every_flow_in_bounded_steps() {
     let expected = vec![FlowState::Degraded; 1 + ALARM_FLOW_COUNT - first_count];
     assert_eq!(harness.get_states(SENDER), expected);
 }
+
+#[test]
+fn acknowledgements_of_alarms_share_requests_and_those_of_trips_do_not_wait() {
+    let mut harness = start_with_alarm_flows();
+    harness.clients[RECEIVER].is_taking = false;
+    let mut count_requests = |flow| {
+        let sender = &mut harness.clients[SENDER];
+        sender.core.send(harness.now_ns - sender.start_ns, flow, "message".into()).unwrap();
+        harness.run_ms(4);
+        let receiver = &mut harness.clients[RECEIVER];
+        receiver.core.take_delivery(harness.now_ns - receiver.start_ns).unwrap();
+        std::iter::from_fn(|| receiver.core.poll_output()).count()
+    };
+    assert_eq!(
+        [FlowId(100), FlowId(101), FLOW, FlowId(102)].map(&mut count_requests),
+        [2, 0, 2, 2]
+    );
+    assert_eq!(count_requests(FlowId(103)), 0);
+    harness.run_ms(30);
+    // The other acknowledgements were taken above, and did not reach a relay.
+    assert_eq!(harness.get_outcomes(SENDER), [flatwire_flow::Outcome::Confirmed]);
+}

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use flatwire_model::{FlowClass, FlowId, NS_PER_S};
+use flatwire_model::{FlowClass, FlowId, NS_PER_MS, NS_PER_S};
 
 use super::Delivery;
 use super::home::Context;
@@ -13,6 +13,11 @@ use crate::resequencer::{Arrival, Release};
 
 /// How long an acknowledgement is repeated to a home that reconnects.
 const ACKNOWLEDGEMENT_RETENTION_NS: u64 = NS_PER_S;
+
+/// Least time between two requests that acknowledge no trip. Each request wakes both home relays.
+const FLUSH_INTERVAL_NS: u64 = 10 * NS_PER_MS;
+/// The number of acknowledgements that are sent regardless of that interval.
+const MAX_UNSENT_COUNT: usize = 256;
 
 /// Messages leave when they expire, so a stalled application holds at most one bound's worth of
 /// admitted traffic.
@@ -23,6 +28,9 @@ pub(super) struct Inbox {
     /// Recent acknowledgements with their times. The last `unsent_count` have not been sent.
     acknowledgements: VecDeque<(u64, Acknowledgement)>,
     unsent_count: usize,
+    /// The time until which further acknowledgements are collected.
+    next_flush_ns: u64,
+    pub is_flush_due: bool,
 }
 
 impl Inbox {
@@ -45,11 +53,18 @@ impl Inbox {
         let (flow, Arrival { sequence, expiry_ns, payload, .. }) =
             self.queues.iter_mut().find_map(VecDeque::pop_front)?;
         self.acknowledge(now_ns, flow.flow, sequence..sequence.saturating_add(1), true);
+        // The egress logs the arrival of this acknowledgement as the time of delivery.
+        self.is_flush_due |= flow.class == FlowClass::Trip;
         let age_ns = flow.bound_ns.saturating_sub(expiry_ns - now_ns);
         Some(Delivery { flow, sequence, age_ns, payload })
     }
 
-    pub fn expire_messages(&mut self, now_ns: u64) {
+    pub fn handle_timeout(&mut self, now_ns: u64) {
+        self.expire_messages(now_ns);
+        self.check_flush(now_ns);
+    }
+
+    fn expire_messages(&mut self, now_ns: u64) {
         while let Some((flow, Arrival { sequence, .. })) = self
             .queues
             .iter_mut()
@@ -65,11 +80,17 @@ impl Inbox {
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.queues.iter().filter_map(|queue| Some(queue.front()?.1.expiry_ns)).min()
+        let expiries = self.queues.iter().filter_map(|queue| Some(queue.front()?.1.expiry_ns));
+        expiries
+            .chain((self.unsent_count > 0 && !self.is_flush_due).then_some(self.next_flush_ns))
+            .min()
     }
 
-    /// Sends new acknowledgements to both homes, which gives receipts two independent paths.
+    /// Sends the acknowledgements that are due to both homes, which gives receipts two independent paths.
     pub fn flush_acknowledgements(&mut self, context: &mut Context) {
+        if !std::mem::take(&mut self.is_flush_due) {
+            return;
+        }
         let first_index = self.acknowledgements.len() - std::mem::take(&mut self.unsent_count);
         for (home_index, _) in context.iter_attached() {
             self.send_acknowledgements(context, home_index, first_index);
@@ -105,5 +126,12 @@ impl Inbox {
             Acknowledgement { flow, first_sequence: sequences.start, count, is_delivered };
         self.acknowledgements.push_back((now_ns, acknowledgement));
         self.unsent_count += 1;
+        self.check_flush(now_ns);
+    }
+
+    fn check_flush(&mut self, now_ns: u64) {
+        if self.unsent_count >= if now_ns < self.next_flush_ns { MAX_UNSENT_COUNT } else { 1 } {
+            (self.is_flush_due, self.next_flush_ns) = (true, now_ns + FLUSH_INTERVAL_NS);
+        }
     }
 }

@@ -122,6 +122,13 @@ impl EndpointCore {
         self.receiver.as_mut()?.inbox.take_message(now_ns)
     }
 
+    /// Makes `poll_output` return the acknowledgements that wait for a timeout. Call it before closing.
+    pub fn flush_acknowledgements(&mut self) {
+        if let Some(receiver) = &mut self.receiver {
+            receiver.inbox.is_flush_due = true;
+        }
+    }
+
     /// Returns the next notification for the application.
     pub fn poll_event(&mut self) -> Option<EndpointEvent> {
         self.context.events.pop_front()

@@ -208,7 +208,7 @@ impl Receiver {
                 }
             }
         }
-        self.inbox.expire_messages(now_ns);
+        self.inbox.handle_timeout(now_ns);
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
