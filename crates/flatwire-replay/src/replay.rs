@@ -211,16 +211,22 @@ impl Replay {
         while let Some(flow_index) = self.take_initial_flow(now_ns) {
             self.start_action(now_ns, now_ns, Action::Open(flow_index));
         }
-        while let Some((scheduled_ns, action)) = self.get_next_action()
-            && scheduled_ns <= now_ns
-        {
-            self.context.timeline.actions.pop_front();
-            self.start_action(now_ns, scheduled_ns, action);
-        }
+        self.perform_actions(now_ns, usize::MAX);
         let due = self.timers.iter().take_while(|(timer_ns, _)| *timer_ns <= now_ns);
         for id in due.map(|&(_, id)| id).collect::<Vec<_>>() {
             self.update_endpoint(id, |endpoint, context| endpoint.handle_timeout(now_ns, context));
         }
+    }
+
+    /// Performs up to `max_count` of the actions that are due. Returns whether it reached that limit.
+    pub fn perform_actions(&mut self, now_ns: u64, max_count: usize) -> bool {
+        for _ in 0..max_count {
+            let next = self.get_next_action().filter(|&(scheduled_ns, _)| scheduled_ns <= now_ns);
+            let Some((scheduled_ns, action)) = next else { return false };
+            self.context.timeline.actions.pop_front();
+            self.start_action(now_ns, scheduled_ns, action);
+        }
+        true
     }
 
     /// Returns when [`handle_timeout`](Self::handle_timeout) is next due.

@@ -14,6 +14,16 @@ pub fn retain_freed_memory() {
     }
 }
 
+/// Touches each page of the capacity of `block`, and frees it. After [`retain_freed_memory`], the
+/// thread that allocated `block` gets that memory again without a page fault.
+pub fn prefault_block(mut block: Vec<u8>) {
+    const PAGE_BYTES: usize = 4_096;
+    for byte in block.spare_capacity_mut().iter_mut().step_by(PAGE_BYTES) {
+        byte.write(0);
+    }
+    std::hint::black_box(block);
+}
+
 /// Advises the kernel to free the clean cached pages of `file`, so that later writes reuse them.
 pub fn evict_cached_pages(file: &File) {
     let _ = posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);

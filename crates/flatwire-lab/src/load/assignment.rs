@@ -1,7 +1,7 @@
 //! The division of the endpoints among the load driver's threads.
 //!
 //! Real devices share no processor. So a device with trip flows never shares a thread with one that
-//! has none, and the threads of one pool get about equal numbers of flows.
+//! has none, and the cores get about equal numbers of flows.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -11,43 +11,55 @@ use flatwire_scenario::Scenario;
 
 use crate::cores::{CorePlan, ThreadRole};
 
-const MAX_POOLED_THREAD_COUNT: usize = 16;
-
-/// The endpoints that a thread may run.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Pool {
-    Trips,
-    /// The other endpoints of which this relay is the only home. On the core of its event loop they
-    /// exchange messages with it without an inter-processor interrupt.
-    Relay(RelayId),
-    Rest,
-}
+const MAX_SEPARATE_THREAD_COUNT: usize = 16;
 
 pub(super) struct DriverThread {
     pub role: ThreadRole,
     pub cores: Vec<usize>,
-    pool: Pool,
+    has_trips: bool,
+    /// The relay whose event loop shares the core, and preempts this thread.
+    relay: Option<RelayId>,
+    relay_flow_count: usize,
     flow_count: usize,
 }
 
-/// Returns the threads for the endpoints of `local_relays`.
+impl DriverThread {
+    /// Returns the memory for its flows, messages and observations, up to what the allocator retains.
+    pub fn estimate_heap_bytes(&self) -> usize {
+        (self.flow_count * (16 << 10)).min(24 << 20)
+    }
+}
+
+/// Returns the threads for the endpoints of `local_relays`. Of those that share no core with one
+/// event loop, every third is for trips.
 pub(super) fn plan_threads(plan: &CorePlan, local_relays: &[RelayId]) -> Vec<DriverThread> {
-    let create_thread = |pool, cores: &[usize]| {
-        let role = match pool {
-            _ if !plan.allows_realtime => ThreadRole::Ordinary,
-            Pool::Trips => ThreadRole::TripDevices,
-            _ => ThreadRole::OtherDevices,
+    let create_thread = |has_trips, relay, cores: &[usize]| {
+        let role = match (plan.allows_realtime, has_trips) {
+            (true, true) => ThreadRole::TripDevices,
+            (true, false) => ThreadRole::OtherDevices,
+            (false, _) => ThreadRole::Ordinary,
         };
-        DriverThread { role, cores: cores.to_vec(), pool, flow_count: 0 }
+        DriverThread {
+            role,
+            cores: cores.to_vec(),
+            has_trips,
+            relay,
+            relay_flow_count: 0,
+            flow_count: 0,
+        }
     };
     let core_sets = match plan.event_loop_cores.len() {
         0 => vec![&plan.shared_cores[..]; (plan.shared_cores.len() / 2).max(2)],
         count => plan.shared_cores[count..].chunks(1).collect(),
     };
-    let pools = [Pool::Trips, Pool::Rest, Pool::Rest].into_iter().cycle();
-    let pooled = pools.zip(core_sets).take(MAX_POOLED_THREAD_COUNT);
-    let relays = local_relays.iter().copied().map(Pool::Relay).zip(plan.event_loop_cores.chunks(1));
-    pooled.chain(relays).map(|(pool, cores)| create_thread(pool, cores)).collect()
+    let mut threads = Vec::new();
+    for (index, cores) in core_sets.into_iter().take(MAX_SEPARATE_THREAD_COUNT).enumerate() {
+        threads.push(create_thread(index % 3 == 0, None, cores));
+    }
+    for (&relay, &core) in local_relays.iter().zip(&plan.event_loop_cores) {
+        threads.push(create_thread(false, Some(relay), &[core]));
+    }
+    threads
 }
 
 /// Returns the index into `threads` of each local endpoint that has a flow.
@@ -56,17 +68,19 @@ pub(super) fn assign_endpoints(
     is_local_endpoint: &[bool],
     threads: &mut [DriverThread],
 ) -> BTreeMap<EndpointId, usize> {
+    let groups = group_endpoints(scenario, is_local_endpoint);
+    for thread in threads.iter_mut() {
+        let is_attached = |homes: &[RelayId]| thread.relay.is_some_and(|id| homes.contains(&id));
+        let attached = groups.iter().filter(|((homes, _), _)| is_attached(homes));
+        thread.relay_flow_count = attached.map(|(_, group)| group.flow_count).sum();
+    }
     let mut indices = BTreeMap::new();
-    for ((homes, has_trips), group) in group_endpoints(scenario, is_local_endpoint) {
-        let has_thread = |pool| threads.iter().any(|thread| thread.pool == pool);
-        let pool = match *homes {
-            _ if has_trips => Pool::Trips,
-            [home] if has_thread(Pool::Relay(home)) => Pool::Relay(home),
-            _ => Pool::Rest,
-        };
-        let candidates = threads.iter_mut().enumerate().filter(|(_, thread)| thread.pool == pool);
-        let (index, thread) =
-            candidates.min_by_key(|(_, thread)| thread.flow_count).expect("each pool has a thread");
+    for ((_, has_trips), group) in groups {
+        let candidates =
+            threads.iter_mut().enumerate().filter(|(_, thread)| thread.has_trips == has_trips);
+        let (index, thread) = candidates
+            .min_by_key(|(_, thread)| thread.flow_count + thread.relay_flow_count / 2)
+            .expect("plan_threads returns both kinds of thread");
         thread.flow_count += group.flow_count;
         indices.extend(group.endpoints.into_iter().map(|endpoint| (endpoint, index)));
     }

@@ -10,6 +10,7 @@ use assignment::{assign_endpoints, plan_threads};
 use flatwire_client::RelayAddress;
 use flatwire_model::RelayId;
 use flatwire_replay::{FaultStep, Observation, Replay, ReplayProgress};
+use flatwire_sys::memory::{prefault_block, retain_freed_memory};
 use shard::{Shard, ShardInput};
 use tokio::sync::{mpsc, watch};
 
@@ -70,6 +71,7 @@ impl LoadDriver {
             threads.len(),
             get_shard,
         );
+        retain_freed_memory();
         let mut driver = Self { shards: Vec::new(), threads: ThreadGroup::new() };
         for (mut replay, thread) in replays.into_iter().zip(threads) {
             replay.skip_until(options.skipped_ns);
@@ -78,6 +80,9 @@ impl LoadDriver {
             driver.shards.push(shard.get_handles());
 
             driver.threads.spawn_thread("load-driver", move |_| {
+                // Growing a heap takes a lock of the whole process, for which all shards would wait
+                // in an alarm burst.
+                prefault_block(Vec::with_capacity(thread.estimate_heap_bytes()));
                 configure_thread(thread.role, &thread.cores);
                 tokio::runtime::Builder::new_current_thread()
                     .enable_all()

@@ -20,6 +20,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Most inputs that are processed before the requests that they caused are sent.
 const INPUT_BATCH_SIZE: usize = 256;
+/// The same for the actions that are due.
+const ACTION_BATCH_SIZE: usize = 256;
 
 pub(super) enum ShardInput {
     Connected(ConnectionId, mpsc::Sender<ClientRequest>),
@@ -77,15 +79,26 @@ impl Shard {
                 is_stopped |= matches!(input, ShardInput::Stop);
                 self.handle_input(input);
             }
-            self.replay.handle_timeout(read_clock_ns());
-            observations.extend(self.replay.drain_observations());
-            (self.options.sink)(&mut observations)?;
-            while let Some(output) = self.replay.poll_output() {
-                self.perform_output(output)?;
+            // The messages of a burst all count as offered now, but the first leave before the last.
+            let now_ns = read_clock_ns();
+            while self.replay.perform_actions(now_ns, ACTION_BATCH_SIZE) {
+                self.flush_outputs(&mut observations)?;
+                tokio::task::yield_now().await;
             }
+            self.replay.handle_timeout(now_ns);
+            self.flush_outputs(&mut observations)?;
             self.progress.send_replace(self.replay.get_progress());
         }
         Ok(observations)
+    }
+
+    fn flush_outputs(&mut self, observations: &mut Vec<Observation>) -> anyhow::Result<()> {
+        observations.extend(self.replay.drain_observations());
+        (self.options.sink)(observations)?;
+        while let Some(output) = self.replay.poll_output() {
+            self.perform_output(output)?;
+        }
+        Ok(())
     }
 
     fn handle_input(&mut self, input: ShardInput) {
