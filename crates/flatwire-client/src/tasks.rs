@@ -15,6 +15,9 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const REFUSED_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
+/// Most events that one stream handles before the application gets a turn to take its messages.
+const MAX_TURN_EVENT_COUNT: usize = 256;
+
 /// Keeps a stream to one home relay open until the client is closed.
 pub(crate) async fn maintain_connection(
     shared: Arc<Shared>,
@@ -85,8 +88,13 @@ async fn forward_events(
     home_index: usize,
     mut events: EventStream,
 ) -> ConnectError {
+    let mut turn_event_count = 0;
     loop {
-        match events.receive_batch().await {
+        if turn_event_count >= MAX_TURN_EVENT_COUNT {
+            turn_event_count = 0;
+            tokio::task::yield_now().await;
+        }
+        match events.receive_batch().await.inspect(|batch| turn_event_count += batch.len()) {
             Ok(batch) => shared.update_state(|state, now_ns| {
                 if state.homes[home_index].connection.is_some() {
                     state.core.prefetch_events(&batch);
