@@ -1,6 +1,7 @@
 //! Measures the client API on a real cluster: its latency, the delivery of simultaneous alarms to
 //! one receiver, and relay memory under long-lived and short-lived flows.
 
+mod cores;
 mod network;
 mod receiver;
 mod trips;
@@ -23,6 +24,7 @@ use serde::Serialize;
 use tokio::runtime::Builder;
 use tokio::time::{sleep, sleep_until};
 
+use crate::cores::Cores;
 use crate::network::{
     ALARM_RECEIVER, DEVICE_COUNT, LOCAL_RECEIVER, SUBSTATION_COUNT, format_device,
 };
@@ -92,13 +94,13 @@ pub fn run_benchmark(executable: PathBuf, arguments: Arguments) -> anyhow::Resul
     flatwire_lab::run_until_interrupted(async {
         let options = ClusterOptions { allows_realtime: true, ..ClusterOptions::new(executable) };
         let cluster = Cluster::start(network::create_scenario()?, options).await?;
-        let plan = cluster.get_core_plan();
-        set_affinity(&plan.shared_cores[plan.event_loop_cores.len()..])?;
+        let cores = Cores::new(cluster.get_core_plan());
+        set_affinity(&cores.devices)?;
         // Real devices share no processor, so they get one thread for each substation.
         let runtime = device_runtime.insert(
             Builder::new_multi_thread().worker_threads(SUBSTATION_COUNT).enable_all().build()?,
         );
-        let mut measurement = pin!(measure_cluster(cluster, &arguments));
+        let mut measurement = pin!(measure_cluster(cluster, &cores, &arguments));
         poll_fn(|context| {
             let _guard = runtime.enter();
             measurement.as_mut().poll(context)
@@ -107,15 +109,19 @@ pub fn run_benchmark(executable: PathBuf, arguments: Arguments) -> anyhow::Resul
     })
 }
 
-async fn measure_cluster(cluster: Cluster, arguments: &Arguments) -> anyhow::Result<Report> {
-    let receiver = Receiver::start(&cluster, ALARM_RECEIVER).await?;
+async fn measure_cluster(
+    cluster: Cluster,
+    cores: &Cores,
+    arguments: &Arguments,
+) -> anyhow::Result<Report> {
+    let receiver = Receiver::start(&cluster, ALARM_RECEIVER, &cores.alarm_receiver).await?;
     let mut devices = Vec::new();
     for index in 0..DEVICE_COUNT {
         devices.push(cluster.connect_sender(&format_device(index)).await?);
     }
-    let local_receiver = Receiver::start(&cluster, LOCAL_RECEIVER).await?;
+    let local_receiver = Receiver::start(&cluster, LOCAL_RECEIVER, &cores.trips).await?;
     let local_latency = measure_local_latency(&devices[0], &local_receiver).await?;
-    let mut trips = TripProbe::open(&cluster, &local_receiver.client).await?;
+    let mut trips = TripProbe::open(&cluster, &local_receiver.client, &cores.trips).await?;
 
     eprintln!("sending {} simultaneous alarms", arguments.alarms);
     let mut flows = open_alarm_flows(&devices, 0..MEMORY_FLOW_COUNT).await?;

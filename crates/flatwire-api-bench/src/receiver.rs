@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use flatwire_client::{Client, ConnectOptions, FlowClass};
 use flatwire_lab::Cluster;
+use flatwire_sys::thread::set_affinity;
 use tokio::sync::oneshot;
 
 /// Records the time at which the application takes each message. Dropping it ends the thread.
@@ -18,7 +19,11 @@ pub struct Receiver {
 }
 
 impl Receiver {
-    pub async fn start(cluster: &Cluster, endpoint: &'static str) -> anyhow::Result<Self> {
+    pub async fn start(
+        cluster: &Cluster,
+        endpoint: &'static str,
+        cores: &[usize],
+    ) -> anyhow::Result<Self> {
         let sockets: Vec<_> =
             cluster.get_home_sockets(endpoint)?.into_iter().map(PathBuf::from).collect();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -40,10 +45,12 @@ impl Receiver {
             anyhow::Ok(client)
         });
 
+        let cores = cores.to_vec();
         let (stop, stopped) = oneshot::channel();
-        std::thread::Builder::new()
-            .name("receiver".into())
-            .spawn(move || runtime.block_on(stopped))?;
+        std::thread::Builder::new().name("receiver".into()).spawn(move || {
+            set_affinity(&cores).ok();
+            runtime.block_on(stopped)
+        })?;
         Ok(Self { client: connected.await??, delivery_times, trip_times, _stop: stop })
     }
 

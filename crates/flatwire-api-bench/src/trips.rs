@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use flatwire_client::{Client, FlowClass, FlowOptions, FlowSender};
 use flatwire_lab::Cluster;
+use flatwire_sys::thread::set_affinity;
 
 use crate::network::{ALARM_RECEIVER, TRIP_RECEIVER};
 use crate::receiver::Receiver;
@@ -17,13 +18,14 @@ const TRIP_INTERVAL: Duration = Duration::from_millis(1);
 pub(crate) struct TripProbe {
     flow: FlowSender,
     receiver: Receiver,
+    cores: Vec<usize>,
     /// By sequence number.
     send_times: HashMap<u64, Instant>,
 }
 
 impl TripProbe {
-    pub async fn open(cluster: &Cluster, sender: &Client) -> anyhow::Result<Self> {
-        let receiver = Receiver::start(cluster, TRIP_RECEIVER).await?;
+    pub async fn open(cluster: &Cluster, sender: &Client, cores: &[usize]) -> anyhow::Result<Self> {
+        let receiver = Receiver::start(cluster, TRIP_RECEIVER, cores).await?;
         let options = FlowOptions {
             burst_messages: TRIPS_PER_BURST,
             peak_messages_per_second: 1.0 / TRIP_INTERVAL.as_secs_f64(),
@@ -32,6 +34,7 @@ impl TripProbe {
         Ok(Self {
             flow: sender.open_flow("trip", options).await?,
             receiver,
+            cores: cores.to_vec(),
             send_times: HashMap::new(),
         })
     }
@@ -44,7 +47,11 @@ impl TripProbe {
             std::thread::sleep(due_time.saturating_duration_since(Instant::now()));
             anyhow::Ok((Instant::now(), flow.send_tracked(PAYLOAD)?))
         };
-        let trips = tokio::task::spawn_blocking(|| (0..TRIPS_PER_BURST).map(send_trip).collect());
+        let cores = self.cores.clone();
+        let trips = tokio::task::spawn_blocking(move || {
+            set_affinity(&cores)?;
+            (0..TRIPS_PER_BURST).map(send_trip).collect()
+        });
         let trips: anyhow::Result<Vec<_>> = trips.await?;
         for (send_time, trip) in trips? {
             self.send_times.insert(trip.sequence, send_time);
