@@ -78,7 +78,7 @@ fn is_overloaded(network: &Network, relays: &[RelayId], core_count: usize) -> bo
 fn estimate_load(network: &Network, relay: RelayId) -> u64 {
     const SLOT_US: u64 = 25;
     const CELL_US: u64 = 8;
-    const PLANNER_TRAFFIC_US: u64 = 300_000;
+    const PLANNER_TRAFFIC_US: u64 = 80_000;
     let has_planner = network.planners.iter().any(|planner| planner.relay == relay);
     let schedules = network.get_relay(relay).ports.iter().map(|&port| network.get_schedule(port));
     schedules
@@ -157,7 +157,7 @@ impl CorePlan {
         plan
     }
 
-    /// Keeps a fifth of the cores for the load driver and the planners, and balances the relays'
+    /// Keeps a sixth of the cores for the load driver and the planners, and balances the relays'
     /// `loads` over those that the emulator leaves.
     fn partition_relays(
         all_cores: Vec<usize>,
@@ -165,7 +165,7 @@ impl CorePlan {
         emulator_thread_count: usize,
     ) -> Self {
         let mut plan = Self::share_cores(all_cores);
-        let mut relay_cores = plan.shared_cores.split_off(plan.all_cores.len() / 5);
+        let mut relay_cores = plan.shared_cores.split_off(plan.all_cores.len() / 6);
         plan.emulator_cores = relay_cores.split_off(relay_cores.len() - emulator_thread_count);
         let mut core_loads = Vec::from_iter(relay_cores.into_iter().map(|core| (0, core)));
         let mut positions = Vec::from_iter(0..loads.len());
@@ -242,8 +242,8 @@ mod tests {
 
     #[test]
     fn partition_balances_relays_and_keeps_them_off_the_other_cores() {
-        let plan = CorePlan::partition_relays((0..5).collect(), &[1, 3, 1, 1], 2);
-        assert_eq!((plan.shared_cores, plan.emulator_cores), (vec![0], vec![3, 4]));
+        let plan = CorePlan::partition_relays((0..6).collect(), &[1, 3, 1, 1], 3);
+        assert_eq!((plan.shared_cores, plan.emulator_cores), (vec![0], vec![3, 4, 5]));
         assert_eq!(plan.process_cores, [2, 1, 2, 2]);
     }
 }
