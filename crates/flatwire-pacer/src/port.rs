@@ -104,7 +104,7 @@ impl Port {
         if let Some(slot) = self.filled_slot {
             // A late slot that left right after its fill would show the duration of the fill.
             let is_delayed = slot.release_ns == now_ns && gate.splits_slots(slot.schedule);
-            self.earliest_ns = slot.release_ns + u64::from(is_delayed) * 2 * gate.get_margin_ns();
+            self.earliest_ns = slot.release_ns + u64::from(is_delayed) * gate.get_hold_ns();
         }
         let expected_count = forwarder.count_inbound_cells_per_slot(self.index);
         // A pacer that lacks CPU time reads about as much as it sends. Reading ahead would move the
@@ -139,8 +139,7 @@ impl Port {
         gate.record_send(request, release_ns, (cells.len() / cell_bytes) as u64);
         if self.sent_bytes == 0 {
             // The first cells of other links, which carry the most urgent records, go in between.
-            (self.first_send_ns, self.earliest_ns) =
-                (sent_ns, release_ns + 2 * gate.get_margin_ns());
+            (self.first_send_ns, self.earliest_ns) = (sent_ns, release_ns + gate.get_hold_ns());
         }
         self.sent_bytes += cells.len();
         if self.sent_bytes == self.cells.len() || has_error {

@@ -16,6 +16,8 @@ const MAX_WINDOW_NS: u64 = 880 * NS_PER_US;
 /// Limits of the time that the calls of one slot of every link need at the least spacing.
 const MAX_BUDGET_NS: u64 = 600 * NS_PER_US;
 const MAX_BUDGET_PERCENT: u64 = 35;
+/// A late slot is held twice. Longer holds would keep the link from catching up.
+const MAX_HOLD_PERCENT: u64 = 10;
 /// The fixed cost of a send call, in units of the cost of one cell.
 const CALL_COST: u64 = 24;
 /// Time per unit of cost: if there is slack, if there is none, and the least for which slots are split.
@@ -40,6 +42,7 @@ pub struct SendGate {
     window_ns: u64,
     min_unit_ns: u64,
     max_unit_ns: u64,
+    max_hold_ns: u64,
     /// Slots of up to this many cells take one call for each cell.
     max_split_count: u16,
     noise: ReleaseNoise,
@@ -59,6 +62,7 @@ impl SendGate {
             window_ns: 0,
             min_unit_ns: 0,
             max_unit_ns: 0,
+            max_hold_ns: 0,
             max_split_count: 0,
             noise: ReleaseNoise::new(seed, 1),
             decoys: DecoyStalls::new(seed),
@@ -88,6 +92,8 @@ impl SendGate {
         let work_ns = schedules.iter().map(|&schedule| estimate_work_ns([schedule; 2])).sum();
         self.window_ns = MAX_WINDOW_NS.min(period_ns.saturating_sub(reserved_ns.max(work_ns)));
         self.max_unit_ns = if is_busy { self.min_unit_ns } else { RELAXED_UNIT_NS };
+        self.max_hold_ns =
+            (4 * CALL_COST * self.min_unit_ns).min(period_ns * MAX_HOLD_PERCENT / 100);
     }
 
     /// Returns whether each cell of `schedule` has its own call. The gaps within a GSO call carry no
@@ -104,6 +110,11 @@ impl SendGate {
     /// Returns a secret time that exceeds the duration of a small step if the schedules allow it.
     pub fn get_margin_ns(&self) -> u64 {
         ((2 * CALL_COST * self.min_unit_ns) as f64 * self.margin_factor) as u64
+    }
+
+    /// Returns the secret time for which a link waits after a late fill, and after its first cell.
+    pub fn get_hold_ns(&self) -> u64 {
+        (self.max_hold_ns as f64 * self.margin_factor) as u64
     }
 
     /// Returns the release time of `request`. `find_tick_ns` returns the first timer tick at or
@@ -197,6 +208,18 @@ mod tests {
         let windows_us = [1, 27, 40, 1_000]
             .map(|cell_count| create_gate(8, 1_000, cell_count).0.window_ns / NS_PER_US);
         assert_eq!(windows_us, [700, 500, 440, 0]);
+    }
+
+    #[test]
+    fn the_waits_of_a_late_slot_leave_time_to_catch_up() {
+        for period_us in [250, 500, 1_000, 2_000] {
+            for cell_count in 1..50 {
+                let (gate, schedule) = create_gate(1, period_us, cell_count);
+                let spacing_ns = gate.compute_cost(schedule, cell_count.into()) * gate.min_unit_ns;
+                let wait_ns = 2 * gate.get_hold_ns() + spacing_ns;
+                assert!(wait_ns < schedule.period_ns() * 6 / 10, "{wait_ns} ns for {schedule:?}");
+            }
+        }
     }
 
     #[test]
