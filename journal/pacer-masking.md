@@ -7,7 +7,7 @@ window was nearly constant and a small change stood out.
 
 ## The timer tick
 
-Late starts were 8% to 11% on the ingress and control-center relays and 1% to 3% on the transit relay, on every host.
+Late starts were 6% to 13% on the ingress and control-center relays and 1% to 3% on the transit relay.
 I suspected the links' calls of colliding. Folding the late starts by `CLOCK_MONOTONIC` modulo 4 ms put most of them within
 100 µs: the kernel's tick, which is phase-locked to a 2 ms period, fell into the noise range of those two relays. The
 pacer now predicts the tick and moves a call behind it, by a secret margin, since a fixed one would leave a sharp

@@ -13,7 +13,7 @@ A "stall" is a slot over 0.9 ms late after one that was not.
 
 ## The pacer's own wake-up calls
 
-With its own core, a relay had two to four times as many stalls in a storm on four of five hosts, also with no
+With its own core, a relay had 1.7 to 4.7 times as many stalls in a storm on four of five hosts, also with no
 disk in use. With one core it had no such excess, which was the opposite of what I expected. The only thing that the
 pacer does more often in a storm, and only with two cores, is to wake the event loop on a halted virtual CPU.
 
@@ -25,7 +25,7 @@ pacer does more often in a storm, and only with two cores, is to wake the event 
 
 A twelfth host had over 2,000 stalls, in all variants alike. My reading is that the hypervisor sometimes runs the
 woken CPU on the waker's physical core; I could not see the host's scheduler. The standby thread now does the
-waking, for about 100 µs more at the egress. A second experiment with 10 s blocks gave 93 against 309 stalls for the first
+waking, for about 100 µs more at the egress. A second experiment with 10 s blocks gave 84 against 298 stalls for the first
 two variants together and 33 against 83 for the last, so some dependence on the load remains on busy hosts.
 
 Two attempts on that remainder, on four quiet hosts for 300 s each, did not pay:
