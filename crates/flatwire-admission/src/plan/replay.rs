@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use super::ForecastFlow;
 use super::sizer::Sizer;
 use crate::ledger::{Ledger, Purpose};
-use crate::search::{Placement, find_placement, search_placement};
+use crate::search::{Placement, check_placement, find_placement, search_placement};
 use crate::topology::Outages;
 
 /// Requests that are searched in parallel against one snapshot. It is constant, so that a plan
@@ -18,10 +18,18 @@ const BATCH_SIZE: usize = 256;
 const STOP_DELAY_NS: u64 = 200 * NS_PER_MS;
 
 pub(super) type Outcome = Result<Placement, Refusal>;
+/// A placement with a copy of its routes.
+type Found = (Placement, Vec<Route>);
+/// `Ok(None)` if only a search with growth can place the flow.
+type Proposal = Result<Option<Found>, Refusal>;
 
-fn attach_routes(placement: Placement) -> (Placement, Vec<Route>) {
+fn attach_routes(placement: Placement) -> Found {
     let routes = placement.iter_routes().cloned().collect();
     (placement, routes)
+}
+
+fn search_routes(ledger: &Ledger, spec: &FlowSpec) -> Option<Found> {
+    search_placement(ledger, &Outages::default(), spec).map(attach_routes)
 }
 
 /// Admits the flows at the indices in `order`, releasing those that close on the way. Returns the
@@ -33,63 +41,36 @@ pub(super) fn replay_setups(
     previous: &[Outcome],
     report_progress: impl Fn(usize),
 ) -> Vec<Outcome> {
-    let outages = Outages::default();
-    let search =
-        |ledger: &Ledger, spec| search_placement(ledger, &outages, spec).map(attach_routes);
     let mut outcomes = vec![Err(Refusal::Overloaded); forecast.len()];
     let mut releases: BTreeMap<(u64, usize), Vec<Route>> = BTreeMap::new();
     let mut is_saturated = false;
-    let batch_size = BATCH_SIZE.min(order.len() / 50 + 1);
-    // Waking threads costs more than a small batch of searches, or than checking known routes.
-    let is_parallel = 2 * batch_size > BATCH_SIZE && previous.is_empty();
-    let task_size = if is_parallel { 4 } else { batch_size };
-    for batch in order.chunks(batch_size) {
+    for batch in order.chunks(BATCH_SIZE.min(order.len() / 50 + 1)) {
         let now_ns = forecast[batch[0]].open_ns;
         for ((_, index), routes) in releases.extract_if(..(now_ns, 0), |_, _| true) {
             sizer.release_routes(&forecast[index].spec, &routes);
         }
-
-        // Where most flows are refused, searching the largest links first saves a search for each.
-        if is_saturated {
-            sizer.update_ceilings();
-        }
-        let propose = |&index: &usize| {
-            let spec: &FlowSpec = &forecast[index].spec;
-            if let Some(Err(refusal)) = previous.get(index) {
-                return Err(refusal.clone());
-            }
-            if is_saturated && previous.is_empty() {
-                find_placement(sizer.get_largest_ledger(), &outages, spec)?;
-            }
-            let reused = (previous.get(index).and_then(|outcome| outcome.as_ref().ok()))
-                .filter(|old| old.keeps_bound(sizer.ledger.network(), spec));
-            Ok(reused.cloned().map(attach_routes).or_else(|| search(&sizer.ledger, spec)))
+        let proposals = if previous.is_empty() {
+            let specs = Vec::from_iter(batch.iter().map(|&index| &forecast[index].spec));
+            search_batch(sizer, &specs, is_saturated)
+        } else {
+            let reuse = |&index: &usize| {
+                let old = previous[index].clone()?;
+                Ok(old
+                    .keeps_bound(sizer.ledger.network(), &forecast[index].spec)
+                    .then(|| attach_routes(old)))
+            };
+            batch.iter().map(reuse).collect()
         };
-        let mut proposals: Vec<_> = batch.par_iter().with_min_len(task_size).map(propose).collect();
-        if !is_saturated && proposals.contains(&Ok(None)) {
-            // A refusal on the largest links is final, since the batch only adds demand.
-            sizer.update_ceilings();
-            let unplaced = proposals
-                .par_iter_mut()
-                .zip(batch)
-                .with_min_len(task_size)
-                .filter(|entry| *entry.0 == Ok(None));
-            unplaced.for_each(|(proposal, &index)| {
-                let largest = sizer.get_largest_ledger();
-                *proposal = find_placement(largest, &outages, &forecast[index].spec).map(|_| None);
-            });
-        }
         for (&index, proposal) in batch.iter().zip(proposals) {
             let ForecastFlow { spec, close_ns, .. } = &forecast[index];
-            outcomes[index] = proposal.and_then(|found| book_flow(sizer, spec, found)).map(
-                |(placement, routes)| {
-                    if let Some(close_ns) = close_ns {
-                        let hold_ns = STOP_DELAY_NS + sizer.ledger.compute_hold_ns(spec, &routes);
-                        releases.insert((close_ns.saturating_add(hold_ns), index), routes);
-                    }
-                    placement
-                },
-            );
+            let booked = proposal.and_then(|found| book_flow(sizer, spec, found));
+            outcomes[index] = booked.map(|(placement, routes)| {
+                if let Some(close_ns) = close_ns {
+                    let hold_ns = STOP_DELAY_NS + sizer.ledger.compute_hold_ns(spec, &routes);
+                    releases.insert((close_ns.saturating_add(hold_ns), index), routes);
+                }
+                placement
+            });
         }
         is_saturated =
             2 * batch.iter().filter(|&&index| outcomes[index].is_err()).count() > batch.len();
@@ -98,25 +79,49 @@ pub(super) fn replay_setups(
     outcomes
 }
 
+/// Searches `specs` against one snapshot. A refusal on the largest links is final, since the batch
+/// only adds demand. Where most flows are refused, searching those links first saves a search each.
+fn search_batch(sizer: &mut Sizer, specs: &[&FlowSpec], is_saturated: bool) -> Vec<Proposal> {
+    // Waking threads costs more than a small batch of searches.
+    let task_size = if 2 * specs.len() > BATCH_SIZE { 1 } else { specs.len() };
+    let mut proposals = vec![Ok(None); specs.len()];
+    let update_unplaced =
+        |proposals: &mut [Proposal], propose: &(dyn Fn(&FlowSpec) -> Proposal + Sync)| {
+            (proposals.par_iter_mut().zip(specs).with_min_len(task_size))
+                .filter(|(proposal, _)| **proposal == Ok(None))
+                .for_each(|(proposal, spec)| *proposal = propose(spec));
+        };
+    if !is_saturated {
+        update_unplaced(&mut proposals, &|spec| Ok(search_routes(&sizer.ledger, spec)));
+    }
+    if proposals.contains(&Ok(None)) {
+        sizer.update_ceilings();
+        update_unplaced(&mut proposals, &|spec| {
+            check_placement(sizer.get_largest_ledger(), spec)?;
+            Ok(is_saturated.then(|| search_routes(&sizer.ledger, spec)).flatten())
+        });
+    }
+    proposals
+}
+
 /// Books `proposal` if it still fits, and otherwise searches again, with growth.
 fn book_flow(
     sizer: &mut Sizer,
     spec: &FlowSpec,
-    mut proposal: Option<(Placement, Vec<Route>)>,
-) -> Result<(Placement, Vec<Route>), Refusal> {
-    let outages = Outages::default();
+    mut proposal: Option<Found>,
+) -> Result<Found, Refusal> {
     loop {
         if let Some(found) =
             proposal.filter(|found| sizer.book_routes(spec, &found.1, Purpose::Setup))
         {
             return Ok(found);
         }
-        let search = |ledger: &Ledger| search_placement(ledger, &outages, spec).map(attach_routes);
-        proposal = match search(&sizer.ledger)
-            .or_else(|| sizer.grow_until_found(spec, Purpose::Setup, search))
-        {
-            None => Some(attach_routes(find_placement(&sizer.ledger, &outages, spec)?)),
-            found => found,
-        };
+        sizer.update_ceilings();
+        check_placement(sizer.get_largest_ledger(), spec)?;
+        let search = |ledger: &Ledger| search_routes(ledger, spec);
+        proposal = Some(match find_placement(&sizer.ledger, &Outages::default(), spec) {
+            Ok(placement) => attach_routes(placement),
+            Err(refusal) => sizer.grow_until_found(spec, Purpose::Setup, search).ok_or(refusal)?,
+        });
     }
 }

@@ -58,7 +58,7 @@ pub fn find_placement(
     spec: &FlowSpec,
 ) -> Result<Placement, Refusal> {
     validate_spec(ledger.network(), spec)?;
-    let placement = search_legs(ledger, outages, spec, RouteRequest::explain_refusal)?;
+    let placement = search_legs(ledger, outages, spec, true, RouteRequest::explain_refusal)?;
     check_edge_loads(ledger, spec, placement)
 }
 
@@ -69,7 +69,15 @@ pub(crate) fn search_placement(
     spec: &FlowSpec,
 ) -> Option<Placement> {
     validate_spec(ledger.network(), spec).ok()?;
-    check_edge_loads(ledger, spec, search_legs(ledger, outages, spec, |_, _| ()).ok()?).ok()
+    check_edge_loads(ledger, spec, search_legs(ledger, outages, spec, true, |_, _| ()).ok()?).ok()
+}
+
+/// Like [`find_placement`] without outages, but does not spend time on finding cheap routes.
+pub(crate) fn check_placement(ledger: &Ledger, spec: &FlowSpec) -> Result<(), Refusal> {
+    validate_spec(ledger.network(), spec)?;
+    let placement =
+        search_legs(ledger, &Outages::default(), spec, false, RouteRequest::explain_refusal)?;
+    check_edge_loads(ledger, spec, placement).map(drop)
 }
 
 fn check_edge_loads(
@@ -97,6 +105,7 @@ fn search_legs<E>(
     ledger: &Ledger,
     outages: &Outages,
     spec: &FlowSpec,
+    compares_prices: bool,
     explain: impl Fn(&RouteRequest, &View) -> E,
 ) -> Result<Placement, E> {
     let mut view = View::new(ledger, outages, Purpose::Setup.to_share(spec.class));
@@ -105,7 +114,8 @@ fn search_legs<E>(
         if let Some(previous) = legs.last() {
             view.add_routes(spec, &previous.routes);
         }
-        let mut request = RouteRequest::new(&view, spec, destination);
+        let mut request =
+            RouteRequest { compares_prices, ..RouteRequest::new(&view, spec, destination) };
         if request.route_count == 1 {
             avoid_full_homes(ledger, spec, &mut request.terminals);
         }
