@@ -6,6 +6,8 @@ mod fifo;
 mod instance;
 mod links;
 mod report;
+#[cfg(test)]
+mod simulation;
 mod upper_bound;
 mod wfq;
 

@@ -17,7 +17,7 @@ pub(crate) struct WfqFeatures {
     pub has_route_choice: bool,
 }
 
-struct Wfq<'a> {
+pub(crate) struct Wfq<'a> {
     links: &'a CellLinks,
     /// A hop's share of the slack is proportional to its weight.
     weights: Vec<f64>,
@@ -36,15 +36,11 @@ pub(crate) fn count_wfq_flows(instance: &Instance, features: WfqFeatures) -> usi
         let exponents =
             [(0.5, 0.0), (1.0, 0.0), (0.25, 0.25), (0.5, 0.125), (0.5, 0.25), (0.75, 0.125)];
         let counts = exponents.map(|(load_exponent, scarcity_exponent)| {
-            let weights = (instance.offered_bytes.iter().zip(&links.cell_rates))
-                .map(|(bytes, cell_rate)| ((bytes + 1_000.0) / cell_rate).powf(load_exponent))
-                .collect();
-            let utilizations = vec![0.0; links.cell_rates.len()];
-            let mut wfq = Wfq { links: &links, weights, scarcity_exponent, utilizations };
+            let mut wfq = Wfq::new(instance, &links, load_exponent, scarcity_exponent);
             instance
                 .requests
                 .iter()
-                .filter(|request| wfq.admit_flow(request, candidate_count))
+                .filter(|request| wfq.admit_flow(request, candidate_count).is_some())
                 .count()
         });
         counts.into_iter().fold(0, usize::max)
@@ -52,8 +48,25 @@ pub(crate) fn count_wfq_flows(instance: &Instance, features: WfqFeatures) -> usi
     cell_sizes.par_iter().map(count_for_size).max().unwrap_or_default()
 }
 
-impl Wfq<'_> {
-    fn admit_flow(&mut self, request: &Request, candidate_count: usize) -> bool {
+impl<'a> Wfq<'a> {
+    pub fn new(
+        instance: &Instance,
+        links: &'a CellLinks,
+        load_exponent: f64,
+        scarcity_exponent: f64,
+    ) -> Self {
+        let weights = (instance.offered_bytes.iter().zip(&links.cell_rates))
+            .map(|(bytes, cell_rate)| ((bytes + 1_000.0) / cell_rate).powf(load_exponent))
+            .collect();
+        Self { links, weights, scarcity_exponent, utilizations: vec![0.0; links.cell_rates.len()] }
+    }
+
+    /// Reserves rates for `request`, and returns its share of the direction of each hop.
+    pub fn admit_flow(
+        &mut self,
+        request: &Request,
+        candidate_count: usize,
+    ) -> Option<Vec<(usize, f64)>> {
         let fit_leg = |leg: &Leg| {
             let mut shares = Vec::new();
             for route in &leg.routes {
@@ -65,11 +78,9 @@ impl Wfq<'_> {
             Some((prices.sum::<f64>(), shares))
         };
         let fitted = request.candidates.iter().take(candidate_count).filter_map(fit_leg);
-        let Some((_, shares)) = fitted.min_by(|left, right| left.0.total_cmp(&right.0)) else {
-            return false;
-        };
-        shares.into_iter().for_each(|(index, share)| self.utilizations[index] += share);
-        true
+        let (_, shares) = fitted.min_by(|left, right| left.0.total_cmp(&right.0))?;
+        shares.iter().for_each(|&(index, share)| self.utilizations[index] += share);
+        Some(shares)
     }
 
     /// Returns the share of each direction that `route` reserves. A hop with too little free rate
