@@ -69,3 +69,12 @@ In all 24 runs the slowest trip, 8.5 to 14 ms above propagation, was sent 110 ms
 put its delay between the application and the ingress relay. That is when the ingress learns of the failure and
 reports 3,040 flows as degraded, which it did in one step. The relay now serves trips first and does such work
 in slices.
+
+## A pacer that never caught up
+
+The first runs with the schedules of `flatwire plan`, two cells every 250 µs, had good latency, but 7,585 to
+11,512 of 256,000 captured cells were late, by up to 39 ms. A run with one cell a slot missed 685 trips. The
+captures showed 740 cells in 100 ms where 800 were due, for most of a second. The new send gate held a late slot
+after its fill and again after its first cell, for times that suited 2 ms periods. With the calls and the forced
+sleep, a late slot then took longer than a period. Each hold is now at most a tenth of the period. On a busy host
+that took one run from 23,279 late cells to 51.
