@@ -193,3 +193,19 @@ fn random_placements_pass_the_recheck_and_release_to_zero() {
     }
     assert!(split_count > 10, "{split_count}");
 }
+
+/// The dead ends keep A* busy until the backward search has found the targets enclosed.
+#[test]
+fn trap_at_the_destination_of_a_large_graph_is_resolved() {
+    let trap = [(0, 1, 0), (1, 2, 0), (2, 3, 0), (0, 2, 9_000), (1, 3, 9_000)];
+    let dead_ends =
+        Vec::from_iter((4..60).map(|relay| (if relay < 11 { 0 } else { 4 + relay % 7 }, relay, 0)));
+    let spec = create_spec(0, 3, Protection::Full);
+    let network = create_network(&[&trap[..], &dead_ends].concat());
+    let grant = admit_flow(&mut create_ledger(&network), &spec).unwrap();
+    assert_eq!(list_paths(&network, grant.iter_routes()), [[0, 1, 3], [0, 2, 3]]);
+
+    let network = create_network(&[&trap[..4], &dead_ends].concat());
+    let refusal = admit_flow(&mut create_ledger(&network), &spec).unwrap_err();
+    assert_eq!(refusal, Refusal::NoRoute { protection: Protection::Full });
+}
