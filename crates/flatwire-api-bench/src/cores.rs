@@ -1,6 +1,10 @@
 //! The cores of the benchmark's applications, which stand for separate machines.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use flatwire_lab::CorePlan;
+use flatwire_sys::thread::set_affinity;
+use tokio::runtime::{Builder, Runtime};
 
 use crate::network::SUBSTATION_COUNT;
 
@@ -26,5 +30,19 @@ impl Cores {
                 trips: cores.to_vec(),
             },
         }
+    }
+
+    /// Real devices share no processor, so they get one pinned thread for each substation.
+    pub fn build_device_runtime(&self) -> std::io::Result<Runtime> {
+        let (cores, thread_count) = (self.devices.clone(), AtomicUsize::new(0));
+        let pin_thread = move || {
+            let index = thread_count.fetch_add(1, Ordering::Relaxed);
+            set_affinity(&[cores[index % cores.len()]]).ok();
+        };
+        Builder::new_multi_thread()
+            .worker_threads(SUBSTATION_COUNT)
+            .on_thread_start(pin_thread)
+            .enable_all()
+            .build()
     }
 }

@@ -21,13 +21,11 @@ use flatwire_sys::thread::set_affinity;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use tokio::runtime::Builder;
+
 use tokio::time::{sleep, sleep_until};
 
 use crate::cores::Cores;
-use crate::network::{
-    ALARM_RECEIVER, DEVICE_COUNT, LOCAL_RECEIVER, SUBSTATION_COUNT, format_device,
-};
+use crate::network::{ALARM_RECEIVER, DEVICE_COUNT, LOCAL_RECEIVER, format_device};
 use crate::receiver::Receiver;
 use crate::trips::TripProbe;
 
@@ -96,10 +94,7 @@ pub fn run_benchmark(executable: PathBuf, arguments: Arguments) -> anyhow::Resul
         let cluster = Cluster::start(network::create_scenario()?, options).await?;
         let cores = Cores::new(cluster.get_core_plan());
         set_affinity(&cores.devices)?;
-        // Real devices share no processor, so they get one thread for each substation.
-        let runtime = device_runtime.insert(
-            Builder::new_multi_thread().worker_threads(SUBSTATION_COUNT).enable_all().build()?,
-        );
+        let runtime = device_runtime.insert(cores.build_device_runtime()?);
         let mut measurement = pin!(measure_cluster(cluster, &cores, &arguments));
         poll_fn(|context| {
             let _guard = runtime.enter();
