@@ -102,8 +102,8 @@ impl Edge {
     pub fn is_urgent_request(&self, request: &ClientRequest) -> bool {
         use ClientRequest::*;
         match *request {
-            Attach { .. } | Ping { .. } | Subscribe { .. } => true,
-            Operation { .. } | Acknowledge(_) => false,
+            Attach { .. } | Ping { .. } => true,
+            Operation { .. } | Subscribe { .. } | Acknowledge(_) => false,
             // A flow that is not installed yet may turn out to be a trip flow.
             Claim { flow, .. } | Release { flow } | Send(Message { flow, .. }) => {
                 self.ingress.is_trip_or_unknown(flow)

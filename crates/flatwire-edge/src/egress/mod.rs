@@ -24,7 +24,12 @@ use crate::receipt::ReceiptBatcher;
 const TIMER_RESOLUTION_NS: u64 = 20 * NS_PER_MS;
 
 enum Timer {
-    AnnounceFlow(EndpointId, FlowId),
+    /// Describes the flows from `first_id` on to a subscription, one for each timer.
+    AnnounceFlows {
+        destination: EndpointId,
+        generation: u64,
+        first_id: FlowId,
+    },
     ExpireMessage(MessageKey),
     DeleteMessage(MessageKey),
     DeleteFlow(FlowId),
@@ -145,8 +150,8 @@ impl Egress {
     pub fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
         for _ in 0..MAX_STEP_ITEM_COUNT {
             match self.pop_due_timer(now_ns) {
-                Some(Timer::AnnounceFlow(destination, id)) => {
-                    self.announce_flow(context, destination, id)
+                Some(Timer::AnnounceFlows { destination, generation, first_id }) => {
+                    self.announce_next_flow(context, destination, generation, first_id)
                 }
                 Some(Timer::ExpireMessage(key)) => self.expire_message(context, now_ns, key),
                 Some(Timer::DeleteMessage(key)) => self.flows.delete_message(key),

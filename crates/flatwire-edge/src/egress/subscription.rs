@@ -87,9 +87,11 @@ impl Egress {
         for key in self.flows.list_messages(client.endpoint, session) {
             self.forward_message(context, now_ns, key, true);
         }
-        for id in self.flows.iter_flow_ids(client.endpoint).collect::<Vec<_>>() {
-            self.set_timer(now_ns, Timer::AnnounceFlow(client.endpoint, id));
-        }
+        let (destination, generation) = (client.endpoint, self.last_generation);
+        self.set_timer(
+            now_ns,
+            Timer::AnnounceFlows { destination, generation, first_id: FlowId(0) },
+        );
     }
 
     pub fn handle_disconnect(&mut self, now_ns: u64, client: Client) {
@@ -150,6 +152,22 @@ impl Egress {
             && let Some(flow) = self.flows.get_flow_mut(id)
         {
             subscription.announce_flow(context, destination, flow);
+        }
+    }
+
+    pub(super) fn announce_next_flow(
+        &mut self,
+        context: &mut Context,
+        destination: EndpointId,
+        generation: u64,
+        first_id: FlowId,
+    ) {
+        let is_current = self.subscriptions[&destination].generation == generation;
+        let next_id = self.flows.iter_flow_ids(destination, first_id).next();
+        let Some(id) = next_id.filter(|_| is_current) else { return };
+        self.announce_flow(context, destination, id);
+        if let Some(first_id) = id.0.checked_add(1).map(FlowId) {
+            self.set_timer(0, Timer::AnnounceFlows { destination, generation, first_id });
         }
     }
 

@@ -112,9 +112,13 @@ impl FlowTable {
         self.trip_hints.contains(&hint)
     }
 
-    /// Iterates over the flows to `destination`, in increasing order.
-    pub fn iter_flow_ids(&self, destination: EndpointId) -> impl Iterator<Item = FlowId> {
-        let keys = (destination, FlowId(0))..=(destination, FlowId(u64::MAX));
+    /// Iterates over the flows to `destination` from `first_id` on, in increasing order.
+    pub fn iter_flow_ids(
+        &self,
+        destination: EndpointId,
+        first_id: FlowId,
+    ) -> impl Iterator<Item = FlowId> {
+        let keys = (destination, first_id)..=(destination, FlowId(u64::MAX));
         self.destinations.range(keys).map(|&(_, id)| id)
     }
 
@@ -122,7 +126,7 @@ impl FlowTable {
     pub fn list_messages(&self, destination: EndpointId, session: u64) -> Vec<MessageKey> {
         let find_flow = |id: FlowId| self.iter_hinted_flows(id.into()).find(|flow| flow.id == id);
         let mut keys = Vec::new();
-        for flow in self.iter_flow_ids(destination).filter_map(find_flow) {
+        for flow in self.iter_flow_ids(destination, FlowId(0)).filter_map(find_flow) {
             keys.extend(flow.messages.iter().filter_map(|(&(endpoint, sequence), message)| {
                 (endpoint == destination && message.receiver_session == Some(session)).then_some((
                     destination,

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::Instruction;
+use flatwire_edge::ConnectionId;
 use flatwire_flow::EndpointEvent;
-use flatwire_flow::api::ClientRequest;
+use flatwire_flow::api::{ClientRequest, PROTOCOL_VERSION, RelayEvent};
 use flatwire_model::{FlowClass, FlowId, FlowState, Grant};
 
 use crate::harness::*;
@@ -120,4 +121,24 @@ fn acknowledgements_of_alarms_share_requests_and_those_of_trips_do_not_wait() {
     harness.run_ms(30);
     // The other acknowledgements were taken above, and did not reach a relay.
     assert_eq!(harness.get_outcomes(SENDER), [flatwire_flow::Outcome::Confirmed]);
+}
+
+#[test]
+fn new_receiver_gets_each_flow_described_once_before_any_message() {
+    let mut harness = start_with_alarm_flows();
+    let attach = ClientRequest::Attach {
+        protocol_version: PROTOCOL_VERSION,
+        endpoint: "dual_sink".into(),
+        client_ns: 0,
+    };
+    let subscribe = |session| ClientRequest::Subscribe { session, started_ns: u64::MAX };
+    for request in [attach, subscribe(1), subscribe(2)] {
+        harness.queue_input(2, 0, RelayInput::Request(ConnectionId(1), request));
+    }
+    harness.run_ms(30);
+    let described = harness.unrouted_events.iter().filter_map(|event| match event {
+        RelayEvent::IncomingFlow(info) => Some(info.flow),
+        _ => None,
+    });
+    assert!(described.eq(std::iter::once(FLOW).chain(iter_alarm_flows())));
 }
