@@ -22,7 +22,7 @@ pub struct ClusterArguments {
     /// How the relays are connected
     #[arg(long, value_enum, default_value_t)]
     pub network: NetworkMode,
-    /// Capture the N link directions that carry the most flows
+    /// Capture the N link directions that carry the most flows, first those that share no relay
     #[arg(long, value_name = "N")]
     pub capture: Option<usize>,
     /// A schedule.csv whose rows replace the chosen schedules of their directions
