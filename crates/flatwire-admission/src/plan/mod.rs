@@ -52,7 +52,7 @@ pub struct PlanOptions {
     pub min_period_us: u32,
     /// Whether the schedules leave room to restore protection after any one relay failure.
     pub has_failure_headroom: bool,
-    /// The most replays of the forecast in which links may grow.
+    /// The most consecutive replays that search all routes anew.
     pub max_round_count: usize,
     /// Called from several threads as planning advances.
     pub on_progress: Option<Arc<dyn Fn(Progress) + Send + Sync>>,

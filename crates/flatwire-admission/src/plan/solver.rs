@@ -164,7 +164,9 @@ impl<'a> Solver<'a> {
         let rounds = self.create_rounds(formats, Growth::WithUpgrades, false);
         let mut solution = rounds.grow_slots(slot_bytes, &[]);
         // Where even upgraded links are saturated, no upgrade provides headroom.
-        if !solution.is_saturated() {
+        if !solution.is_saturated()
+            || count_avoidable_refusals(self.network, self.forecast, &solution.outcomes) == (0, 0)
+        {
             solution = rounds.grow_slots(solution.slot_bytes, &self.relays);
         }
         Ok(rounds.create_plan(solution))
