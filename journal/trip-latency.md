@@ -78,3 +78,10 @@ captures showed 740 cells in 100 ms where 800 were due, for most of a second. Th
 after its fill and again after its first cell, for times that suited 2 ms periods. With the calls and the forced
 sleep, a late slot then took longer than a period. Each hold is now at most a tenth of the period. On a busy host
 that took one run from 23,279 late cells to 51.
+
+I then tried `bench relay` with eight links and short periods, and found an older form of the same fault, which
+0.1.0 has too. At one cell every 250 µs, 16% to 100% of the cells were late while the pacer spun half of the
+time. Each late slot waited for its latency compensation, which was too short to fill another slot in, so the
+eight waits added up. A relay with over 10,000 slots a second now sends a late slot at once. Six trials of 1 s on
+a busy host went from 95–100% late cells to none in five and 2.6% in one. The price is that such a relay's late
+slots show the duration of their fill.

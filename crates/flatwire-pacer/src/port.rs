@@ -102,9 +102,11 @@ impl Port {
         self.filled_ns = now_ns;
         self.filled_slot = forwarder.fill_slot(now_ns, self.index, &mut self.cells);
         if let Some(slot) = self.filled_slot {
-            // A late slot that left right after its fill would show the duration of the fill.
-            let is_delayed = slot.release_ns == now_ns && gate.splits_slots(slot.schedule);
-            self.earliest_ns = slot.release_ns + u64::from(is_delayed) * gate.get_hold_ns();
+            self.earliest_ns = if slot.release_ns == now_ns {
+                gate.plan_late_release_ns(slot.schedule, now_ns, self.get_send_delay_ns())
+            } else {
+                slot.release_ns
+            };
         }
         let expected_count = forwarder.count_inbound_cells_per_slot(self.index);
         // A pacer that lacks CPU time reads about as much as it sends. Reading ahead would move the

@@ -5,7 +5,7 @@
 //! while the pacer catches up after a stall.
 
 use flatwire_model::timing::GUARD_NS;
-use flatwire_model::{NS_PER_US, Schedule};
+use flatwire_model::{NS_PER_S, NS_PER_US, Schedule};
 use flatwire_proto::ReleaseNoise;
 
 use crate::cutoff::estimate_work_ns;
@@ -18,6 +18,8 @@ const MAX_BUDGET_NS: u64 = 600 * NS_PER_US;
 const MAX_BUDGET_PERCENT: u64 = 35;
 /// A late slot is held twice. Longer holds would keep the link from catching up.
 const MAX_HOLD_PERCENT: u64 = 10;
+/// The links of a relay wait in turn, so above this many slots a second no late slot can be held.
+const MAX_HELD_SLOT_RATE: u64 = 10_000;
 /// The fixed cost of a send call, in units of the cost of one cell.
 const CALL_COST: u64 = 24;
 /// Time per unit of cost: if there is slack, if there is none, and the least for which slots are split.
@@ -43,6 +45,8 @@ pub struct SendGate {
     min_unit_ns: u64,
     max_unit_ns: u64,
     max_hold_ns: u64,
+    /// Summed over all links.
+    slots_per_second: u64,
     /// Slots of up to this many cells take one call for each cell.
     max_split_count: u16,
     noise: ReleaseNoise,
@@ -63,6 +67,7 @@ impl SendGate {
             min_unit_ns: 0,
             max_unit_ns: 0,
             max_hold_ns: 0,
+            slots_per_second: 0,
             max_split_count: 0,
             noise: ReleaseNoise::new(seed, 1),
             decoys: DecoyStalls::new(seed),
@@ -92,6 +97,8 @@ impl SendGate {
         let work_ns = schedules.iter().map(|&schedule| estimate_work_ns([schedule; 2])).sum();
         self.window_ns = MAX_WINDOW_NS.min(period_ns.saturating_sub(reserved_ns.max(work_ns)));
         self.max_unit_ns = if is_busy { self.min_unit_ns } else { RELAXED_UNIT_NS };
+        self.slots_per_second =
+            schedules.iter().map(|schedule| NS_PER_S / schedule.period_ns()).sum();
         self.max_hold_ns =
             (4 * CALL_COST * self.min_unit_ns).min(period_ns * MAX_HOLD_PERCENT / 100);
     }
@@ -115,6 +122,22 @@ impl SendGate {
     /// Returns the secret time for which a link waits after a late fill, and after its first cell.
     pub fn get_hold_ns(&self) -> u64 {
         (self.max_hold_ns as f64 * self.margin_factor) as u64
+    }
+
+    /// Returns the earliest release of a slot of `schedule` that was filled late, at `fill_ns`. A slot
+    /// that left right away would show the duration of the fill. The call follows the release by
+    /// `send_delay_ns`.
+    pub fn plan_late_release_ns(
+        &self,
+        schedule: Schedule,
+        fill_ns: u64,
+        send_delay_ns: u64,
+    ) -> u64 {
+        if self.slots_per_second > MAX_HELD_SLOT_RATE {
+            fill_ns - send_delay_ns
+        } else {
+            fill_ns + u64::from(self.splits_slots(schedule)) * self.get_hold_ns()
+        }
     }
 
     /// Returns the release time of `request`. `find_tick_ns` returns the first timer tick at or
@@ -154,7 +177,7 @@ impl SendGate {
 
 #[cfg(test)]
 mod tests {
-    use flatwire_model::{NS_PER_MS, NS_PER_S};
+    use flatwire_model::NS_PER_MS;
 
     use super::*;
 
@@ -219,6 +242,18 @@ mod tests {
                 let wait_ns = 2 * gate.get_hold_ns() + spacing_ns;
                 assert!(wait_ns < schedule.period_ns() * 6 / 10, "{wait_ns} ns for {schedule:?}");
             }
+        }
+    }
+
+    #[test]
+    fn late_slots_of_many_links_wait_less_than_half_a_period_in_all() {
+        let send_delay_ns = 20 * NS_PER_US;
+        for link_count in 1..=16 {
+            let (gate, schedule) = create_gate(link_count, 250, 1);
+            let send_ns =
+                gate.plan_late_release_ns(schedule, NS_PER_S, send_delay_ns) + send_delay_ns;
+            let wait_ns = (send_ns - NS_PER_S) * link_count as u64;
+            assert!(wait_ns < schedule.period_ns() / 2, "{wait_ns} ns for {link_count} links");
         }
     }
 
