@@ -19,6 +19,8 @@ const MIN_LIMIT_FRACTION: f64 = 0.85;
 /// band's decoy rate from the others and subtract it.
 #[derive(Debug)]
 pub struct DecoyStalls {
+    /// Multiplies the probability of every band. At most 1.
+    pub rate_scale: f64,
     rng: ChaCha12Rng,
     rates: [Wander; BAND_COUNT],
     limit: Wander,
@@ -28,7 +30,7 @@ impl DecoyStalls {
     pub fn new(seed: [u8; 32]) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
         let rates = std::array::from_fn(|_| Wander::new(&mut rng));
-        Self { rates, limit: Wander::new(&mut rng), rng }
+        Self { rate_scale: 1.0, rates, limit: Wander::new(&mut rng), rng }
     }
 
     /// Returns the next send call's stall as a fraction of its slack, which is usually 0.
@@ -36,7 +38,7 @@ impl DecoyStalls {
     pub fn sample_fraction(&mut self, elapsed_ns: u64) -> f64 {
         let rng = &mut self.rng;
         let mut limit = 1.0 - (1.0 - MIN_LIMIT_FRACTION) * self.limit.sample_value(elapsed_ns, rng);
-        let (mut probability, mut fraction) = (FIRST_BAND_PROBABILITY, 0.0_f64);
+        let (mut probability, mut fraction) = (FIRST_BAND_PROBABILITY * self.rate_scale, 0.0_f64);
         for rate in &mut self.rates {
             let factor = MAX_RATE_FACTOR.powf(2.0 * rate.sample_value(elapsed_ns, rng) - 1.0);
             if rng.random_bool(probability * factor) {

@@ -13,6 +13,10 @@ use crate::decoys::DecoyStalls;
 
 /// The gate plans no call later than this after its slot time.
 const MAX_WINDOW_NS: u64 = 880 * NS_PER_US;
+/// With short periods, decoy stalls span several slots, as a fill that overruns does.
+const MIN_DECOY_WINDOW_NS: u64 = 500 * NS_PER_US;
+/// Shorter periods get fewer decoy stalls for each call, and so the same number a second.
+const FULL_DECOY_RATE_PERIOD_NS: u64 = 1_000 * NS_PER_US;
 /// Limits of the time that the calls of one slot of every link need at the least spacing.
 const MAX_BUDGET_NS: u64 = 600 * NS_PER_US;
 const MAX_BUDGET_PERCENT: u64 = 35;
@@ -42,6 +46,8 @@ pub struct SendRequest {
 pub struct SendGate {
     /// All calls end this long after their slot time, which leaves time to read and fill the next slots.
     window_ns: u64,
+    /// How far a decoy stall may move calls beyond the window.
+    decoy_extension_ns: u64,
     min_unit_ns: u64,
     max_unit_ns: u64,
     max_hold_ns: u64,
@@ -64,6 +70,7 @@ impl SendGate {
     pub fn new(seed: [u8; 32]) -> Self {
         Self {
             window_ns: 0,
+            decoy_extension_ns: 0,
             min_unit_ns: 0,
             max_unit_ns: 0,
             max_hold_ns: 0,
@@ -96,6 +103,10 @@ impl SendGate {
         let reserved_ns = if is_busy { period_ns / 2 } else { GUARD_NS.min(period_ns / 2) };
         let work_ns = schedules.iter().map(|&schedule| estimate_work_ns([schedule; 2])).sum();
         self.window_ns = MAX_WINDOW_NS.min(period_ns.saturating_sub(reserved_ns.max(work_ns)));
+        let can_catch_up = work_ns <= period_ns / 2;
+        self.decoy_extension_ns =
+            if can_catch_up { MIN_DECOY_WINDOW_NS.saturating_sub(self.window_ns) } else { 0 };
+        self.decoys.rate_scale = (period_ns as f64 / FULL_DECOY_RATE_PERIOD_NS as f64).min(1.0);
         self.max_unit_ns = if is_busy { self.min_unit_ns } else { RELAXED_UNIT_NS };
         self.slots_per_second =
             schedules.iter().map(|schedule| NS_PER_S / schedule.period_ns()).sum();
@@ -146,7 +157,7 @@ impl SendGate {
         let earliest_ns = request.earliest_ns.max(self.open_ns);
         let latest_ns =
             request.slot_time_ns + self.window_ns - request.pending_cost * self.min_unit_ns;
-        let slack_ns = latest_ns.saturating_sub(earliest_ns);
+        let slack_ns = (latest_ns + self.decoy_extension_ns).saturating_sub(earliest_ns);
         let release_ns = earliest_ns + (slack_ns as f64 * self.stall_fraction) as u64;
         let margin_ns = self.get_margin_ns();
         let tick_ns = find_tick_ns(release_ns - TICK_DURATION_NS - margin_ns);
@@ -215,6 +226,23 @@ mod tests {
             simulate_slots(0).map(|(slot_time_ns, releases_ns)| releases_ns[9] - slot_time_ns);
         let max_delay_ns = delays_ns.max().unwrap();
         assert!((800 * NS_PER_US..=MAX_WINDOW_NS).contains(&max_delay_ns), "{max_delay_ns}");
+    }
+
+    #[test]
+    fn decoys_span_short_periods_unless_the_relay_cannot_catch_up() {
+        for (cell_count, expected_us) in [(1, 350..500), (10, 0..125)] {
+            let (mut gate, schedule) = create_gate(6, 250, cell_count);
+            let delays_ns = (0..100_000).map(|index| {
+                let slot_time_ns = NS_PER_S + index * schedule.period_ns();
+                let request =
+                    SendRequest { slot_time_ns, earliest_ns: slot_time_ns, pending_cost: 25 };
+                let release_ns = gate.plan_release_ns(request, |time_ns| time_ns + NS_PER_S);
+                gate.record_send(request, release_ns, 1);
+                release_ns - slot_time_ns
+            });
+            let max_delay_us = delays_ns.max().unwrap() / NS_PER_US;
+            assert!(expected_us.contains(&max_delay_us), "max_delay_us = {max_delay_us}");
+        }
     }
 
     #[test]
