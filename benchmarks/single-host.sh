@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the whole storm on one large host. Needs root and a release build.
 #
-#   benchmarks/single-host.sh full-rate DIRECTORY    12 relays at 200,000 cells a second each
+#   benchmarks/single-host.sh full-rate DIRECTORY    12 relays at 200,000 cells a second each, from SEED
 #   benchmarks/single-host.sh 400-relays DIRECTORY   400 relays with slots of PERIOD_US (12,000)
 set -euo pipefail
 
@@ -11,7 +11,7 @@ scenario=$directory/scenario
 
 prepare_full_rate() {
     "$flatwire" lab generate --relays 12 --flow-scale 24 --setups-per-second 2000 --crash-leader \
-        --duration-s 10 --output-directory "$scenario"
+        --duration-s 10 ${SEED:+--seed "$SEED"} --output-directory "$scenario"
     edit_rows "$scenario/links.csv" '$4 = "1000000000"'
     # Each relay divides 100 cells a slot among its links.
     awk -F, -v OFS=, '
