@@ -1,18 +1,17 @@
 //! The composition of client connections, ingress and egress.
 
+mod lookahead;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::Instruction;
-use flatwire_flow::api::{
-    ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, Message, PROTOCOL_VERSION, RelayEvent,
-};
+use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, PROTOCOL_VERSION, RelayEvent};
 use flatwire_model::{AdminState, EndpointId, NS_PER_US, Network, RelayId};
 
 use crate::context::{Client, Context};
 use crate::egress::Egress;
-use crate::envelope::FlowHint;
 use crate::ingress::{Ingress, LocalFragment};
 use crate::operations::Operations;
 use crate::receipt::decode_batch;
@@ -90,40 +89,6 @@ impl Edge {
     /// Takes the fields of an `InboundRecord::Guaranteed`.
     pub fn handle_record(&mut self, now_ns: u64, origin_ns: u64, body: &[u8]) {
         self.egress.handle_record(&mut self.context, now_ns, origin_ns, body);
-    }
-
-    /// Returns whether the record with this `body` may belong to a trip flow. It is not authenticated.
-    pub fn is_trip_record(&self, body: &[u8]) -> bool {
-        self.egress.is_trip_record(body)
-    }
-
-    /// Returns whether a driver should pass `request` on at once. It may queue the other requests,
-    /// in their order; no urgent request depends on one of them.
-    pub fn is_urgent_request(&self, request: &ClientRequest) -> bool {
-        use ClientRequest::*;
-        match *request {
-            Attach { .. } | Ping { .. } => true,
-            Operation { .. } | Subscribe { .. } | Acknowledge(_) => false,
-            // A flow that is not installed yet may turn out to be a trip flow.
-            Claim { flow, .. } | Release { flow } | Send(Message { flow, .. }) => {
-                self.ingress.is_trip_or_unknown(flow)
-            }
-        }
-    }
-
-    /// Makes the following calls of `handle_record` for `bodies` faster. It changes no state.
-    pub fn prefetch_records<'a>(&self, bodies: impl Iterator<Item = &'a [u8]>) {
-        self.egress.prefetch_flows(bodies.filter_map(FlowHint::read));
-    }
-
-    /// Makes the following calls of `handle_request` for `requests` faster. It changes no state.
-    pub fn prefetch_requests(&self, connection: ConnectionId, requests: &[ClientRequest]) {
-        let Some(&source) = self.connections.get(&connection) else { return };
-        let flows = requests.iter().filter_map(|request| match request {
-            ClientRequest::Send(message) => Some(message.flow),
-            _ => None,
-        });
-        self.ingress.prefetch_flows(source, flows);
     }
 
     /// Applies an output of the control layer.
