@@ -1,6 +1,6 @@
 """Controls the processes of one `flatwire lab up` cluster and of its endpoints.
 
-A node is a relay name, an endpoint name, or `planner-` and a site name.
+A node is a relay name, an endpoint name, `BURST_SENDER`, or `planner-` and a site name.
 """
 
 import itertools
@@ -38,8 +38,11 @@ def wait_for_exit(pidfd: int, timeout_s: float) -> bool:
 
 
 class Cluster:
-    def __init__(self, directory: Path, planner_count: int, seed: int) -> None:
+    def __init__(
+        self, directory: Path, planner_count: int, seed: int, initial_binary: str
+    ) -> None:
         self.directory, self.seed = directory, seed
+        self.initial_binary = initial_binary
         self.record = Record(directory)
         write_scenario(directory / "scenario", planner_count)
         options = [
@@ -53,7 +56,7 @@ class Cluster:
             self.lab = subprocess.Popen(
                 [
                     *SUPERVISOR,
-                    BINARY,
+                    initial_binary,
                     "lab",
                     "up",
                     f"{directory}/scenario",
@@ -76,9 +79,10 @@ class Cluster:
         }
         self.planners = list(planners)
         self.nodes = self.summary["relays"] | planners
-        self.pidfds = {
-            name: os.pidfd_open(node["pid"]) for name, node in self.nodes.items()
-        }
+        # The executable of each node's next start.
+        self.binaries = dict.fromkeys(self.nodes, initial_binary)
+        self.pids = {name: node["pid"] for name, node in self.nodes.items()}
+        self.pidfds = {name: os.pidfd_open(pid) for name, pid in self.pids.items()}
         self.namespaces = {
             name: os.open(f"/proc/{node['pid']}/ns/net", os.O_RDONLY)
             for name, node in self.nodes.items()
@@ -102,7 +106,7 @@ class Cluster:
             role = "relay" if node in self.relays else "planner"
             command = [
                 *self.get_namespace_prefix(node),
-                BINARY,
+                self.binaries[node],
                 role,
                 "--config",
                 self.nodes[node]["config_file"],
@@ -121,6 +125,7 @@ class Cluster:
         self.record_action("start", node)
         with (self.directory / "logs" / f"started-{node}.log").open("a") as log:
             process = subprocess.Popen([*SUPERVISOR, *command], stdout=log, stderr=log)
+        self.pids[node] = process.pid
         self.pidfds[node] = os.pidfd_open(process.pid)
 
     def signal_node(self, node: str, signal_number: int) -> None:
@@ -185,9 +190,9 @@ class Cluster:
                 relay, f"ip saddr {'!=' if relay in side else '=='} {{ {addresses} }}"
             )
 
-    def cut_link(self, sender: str, receiver: str) -> None:
+    def cut_link(self, sender: str, receiver: str, match: str = "") -> None:
         self.isolate_node(
-            receiver, f"ip saddr {{ {','.join(self.get_addresses(sender))} }}"
+            receiver, f"ip saddr {{ {','.join(self.get_addresses(sender))} }} {match}"
         )
 
     def heal_partition(self) -> None:

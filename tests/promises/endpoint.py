@@ -15,9 +15,10 @@ from pathlib import Path
 from typing import Any
 
 import flatwire
-from grid import PERMANENT_FLOWS, RECEIVERS, create_spec
+from grid import BURST_FLOWS, BURST_SENDER, PERMANENT_FLOWS, RECEIVERS, create_spec
 from record import Record, is_storm
 
+BURST_INTERVAL_S = 0.6
 CHURN_THREAD_COUNT = 5
 # Above the 2 s for which a planner may repeat a search, and short enough to cause retries.
 OPERATION_TIMEOUT_S = 2.5
@@ -86,41 +87,49 @@ class Endpoint:
                 "result", message=message, sent=sent, rejection=str(error)
             )
 
+    def send_message(
+        self,
+        flow: flatwire.Flow,
+        spec: dict[str, Any],
+        rng: random.Random,
+        result_executor: ThreadPoolExecutor,
+    ) -> None:
+        message = f"{self.session}.{next(self.message_indices)}"
+        size = rng.randint(16, spec["max_message_bytes"])
+        payload = (f"{message} ".encode() + rng.randbytes(size))[:size]
+        self.record.append_event(
+            "offer",
+            message=message,
+            flow=f"{self.name}/{flow.info.name}",
+            session=self.session,
+            destinations=spec["destinations"],
+            bound_s=flow.info.bound_ms / 1e3,
+            digest=compute_digest(payload),
+        )
+        try:
+            pending = flow.send(payload)
+            result_executor.submit(
+                self.record_result, message, time.monotonic(), pending
+            )
+        except flatwire.RejectedError as error:
+            self.record.append_event(
+                "result",
+                message=message,
+                sent=time.monotonic(),
+                rejection=str(error),
+            )
+
     def send_messages(
         self, flow: flatwire.Flow, spec: dict[str, Any], end: float, rng: random.Random
     ) -> None:
         """Send bursts, some of which exceed the contract, until monotonic time `end`."""
-        info, state = flow.info, None
-        name = f"{self.name}/{info.name}"
+        name, state = f"{self.name}/{flow.info.name}", None
         with ThreadPoolExecutor(1) as result_executor:
             while time.monotonic() < end and not self.stop.is_set():
                 if state != (state := flow.state):
                     self.record.append_event("state", flow=name, state=state)
                 for _ in range(rng.choice([1, 1, 1, 1, 2, 3, 5])):
-                    message = f"{self.session}.{next(self.message_indices)}"
-                    size = rng.randint(16, spec["max_message_bytes"])
-                    payload = (f"{message} ".encode() + rng.randbytes(size))[:size]
-                    self.record.append_event(
-                        "offer",
-                        message=message,
-                        flow=name,
-                        session=self.session,
-                        destinations=spec["destinations"],
-                        bound_s=info.bound_ms / 1e3,
-                        digest=compute_digest(payload),
-                    )
-                    try:
-                        pending = flow.send(payload)
-                        result_executor.submit(
-                            self.record_result, message, time.monotonic(), pending
-                        )
-                    except flatwire.RejectedError as error:
-                        self.record.append_event(
-                            "result",
-                            message=message,
-                            sent=time.monotonic(),
-                            rejection=str(error),
-                        )
+                    self.send_message(flow, spec, rng, result_executor)
                 rate = spec["peak_messages_per_second"] / (
                     1 if is_storm(time.monotonic()) else 20
                 )
@@ -209,6 +218,27 @@ class Endpoint:
                 )
                 self.close_flow(name)
 
+    def run_bursts(self, name: str) -> None:
+        """Send the whole burst allowance of flow `name` at each multiple of BURST_INTERVAL_S."""
+        spec, rng = (
+            BURST_FLOWS[name],
+            random.Random(f"{self.seed}/{self.session}/{name}"),
+        )
+        flow = self.open_flow(name, spec)
+        assert flow, f"flow {name} was refused"
+        with ThreadPoolExecutor(1) as result_executor:
+            while not self.stop.wait(-time.monotonic() % BURST_INTERVAL_S):
+                for _ in range(spec["burst_messages"]):
+                    self.send_message(flow, spec, rng, result_executor)
+
+    def run_burst_sender(self) -> None:
+        run_threads(
+            [
+                threading.Thread(target=self.run_bursts, args=(name,))
+                for name in BURST_FLOWS
+            ]
+        )
+
     def run_sender(self) -> None:
         with self.record.path.open() as lines:
             granted = {
@@ -226,10 +256,16 @@ class Endpoint:
             threading.Thread(target=self.run_churn, args=(index,))
             for index in range(CHURN_THREAD_COUNT)
         ]
-        for thread in threads:
-            thread.start()
-        for thread in threads:
-            thread.join()
+        run_threads(threads)
+
+
+def run_threads(threads: list[threading.Thread]) -> None:
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        # Python runs signal handlers only in this thread, and only when it wakes.
+        while thread.is_alive():
+            thread.join(0.1)
 
 
 def exit_on_exception(arguments: threading.ExceptHookArgs) -> None:
@@ -239,9 +275,13 @@ def exit_on_exception(arguments: threading.ExceptHookArgs) -> None:
 
 if __name__ == "__main__":
     threading.excepthook = exit_on_exception
-    endpoint = Endpoint(Path(sys.argv[1]), sys.argv[2], int(sys.argv[3]), sys.argv[4])
+    is_burst_sender = sys.argv[2] == BURST_SENDER
+    endpoint_name = "single-sender" if is_burst_sender else sys.argv[2]
+    endpoint = Endpoint(Path(sys.argv[1]), endpoint_name, int(sys.argv[3]), sys.argv[4])
     with endpoint.client:
         if endpoint.name in RECEIVERS:
             endpoint.receive_messages()
+        elif is_burst_sender:
+            endpoint.run_burst_sender()
         else:
             endpoint.run_sender()

@@ -13,6 +13,7 @@ from record import get_flow_states
 
 ALL_ENDPOINTS = [*SENDERS, *RECEIVERS]
 DUAL_HOMED = ["dual-sender", "dual-receiver"]
+TEN_PERCENT_MATCH = "numgen random mod 10 0"
 
 
 @dataclass
@@ -42,7 +43,7 @@ def apply_fault(cluster: Cluster, method: str, nodes: list[str]) -> Callable[[],
         "pause": [cluster.pause_node, cluster.resume_node],
         "drop-input": [cluster.isolate_node, cluster.reconnect_node],
         "loss": [
-            lambda node: cluster.isolate_node(node, "numgen random mod 10 0"),
+            lambda node: cluster.isolate_node(node, TEN_PERCENT_MATCH),
             cluster.reconnect_node,
         ],
         "save": [cluster.kill_node, cluster.save_disk, cluster.start_node],
@@ -66,6 +67,11 @@ def inject_fault(cluster: Cluster, method: str, nodes: list[str], fault: Fault) 
     undo_fault = apply_fault(cluster, method, nodes)
     yield fault
     undo_fault()
+    yield None
+
+
+def run_without_fault(name: str, duration_s: float = 3) -> Plan:
+    yield Fault(name, ALL_ENDPOINTS, duration_s=duration_s)
     yield None
 
 
@@ -278,21 +284,3 @@ def plan_short_faults(cluster: Cluster) -> Plan:
         ("kill", [*cluster.nodes, "dual-sender"]),
     ]:
         yield from inject_fault(cluster, method, nodes, Fault("nodes"))
-
-
-# Each plan with its planner count.
-PLANS: dict[str, tuple[Callable[[Cluster], Plan], int]] = {
-    "transit": (plan_transit_faults, 3),
-    "links": (plan_link_faults, 3),
-    "edge": (plan_edge_faults, 3),
-    "planners": (plan_planner_faults, 3),
-    "five-planners": (plan_planner_faults, 5),
-    "disks": (plan_disk_faults, 3),
-    "clients": (plan_client_faults, 3),
-    "rolling": (plan_rolling_restart, 3),
-    "replay": (plan_replay_faults, 3),
-    "long-pause": (partial(plan_long_fault, "pause", ["a1", "planner-c1"]), 3),
-    "long-partition": (partial(plan_long_fault, "partition", ["a1", "t1", "c1"]), 3),
-    "random": (plan_random_faults, 3),
-    "short": (plan_short_faults, 3),
-}

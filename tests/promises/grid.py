@@ -8,6 +8,8 @@ TRANSIT_RELAYS = ["t1", "t2", "t3"]
 EDGE_RELAYS = ["a1", "a2", "b1", "b2"]
 SENDERS = {"dual-sender": "a1;a2", "single-sender": "a1"}
 RECEIVERS = {"dual-receiver": "b1;b2", "single-receiver": "b1", "local-receiver": "a1"}
+# A second process of `single-sender`, which sends on BURST_FLOWS.
+BURST_SENDER = "burst-sender"
 SHARED_RISK_LINKS = [{"a1", "t1"}, {"a2", "t2"}]
 
 
@@ -38,6 +40,13 @@ PERMANENT_FLOWS = {
     "multicast": create_spec(list(RECEIVERS), "alarm", 400, 100),
     "fragmented": create_spec(["single-receiver"], "telemetry", 900, 2000, "relay", 10),
     "unprotected": create_spec(["single-receiver"], "other", 400, 100, "none"),
+}
+
+# These cross no link, so their bursts can exceed what one step of the relay's event loop serves.
+BURST_FLOWS = {
+    f"burst-{index}": create_spec(["local-receiver"], flow_class, 900, 40, "none", 200)
+    | {"burst_messages": 100}
+    for index, flow_class in enumerate(["alarm", "alarm", "telemetry", "trip"] * 2)
 }
 
 

@@ -10,7 +10,8 @@ from pathlib import Path
 import check_captures
 import check_ledger
 import check_messages
-from faults import PLANS
+from cluster import BINARY
+from plans import PLANS, UPGRADE_PLANS
 from record import Record, select_events
 from recorder import record_run
 
@@ -48,7 +49,8 @@ def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
     directory = options.output_directory.resolve() / plan_name
     if not options.check_only:
         directory.mkdir(parents=True)
-        record_run(directory, plan_name, options.seed)
+        binary = options.old_binary if plan_name in UPGRADE_PLANS else BINARY
+        record_run(directory, plan_name, options.seed, binary)
     events = Record(directory).read_events()
     events += check_captures.read_link_events(
         directory, select_events(events, "clock")[0]
@@ -96,7 +98,11 @@ def check_plan(options: argparse.Namespace, plan_name: str) -> bool:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output-directory", type=Path, required=True)
-    parser.add_argument("--plans", nargs="+", choices=list(PLANS), default=list(PLANS))
+    parser.add_argument("--plans", nargs="+", choices=list(PLANS))
+    parser.add_argument(
+        "--old-binary",
+        help="the previous release, on which the upgrade plans start; they are omitted without it",
+    )
     parser.add_argument(
         "--seed", type=int, default=1, help="seeds the load and the random plan"
     )
@@ -110,6 +116,12 @@ if __name__ == "__main__":
         "--check-only", action="store_true", help="check an existing output directory"
     )
     arguments = parser.parse_args()
+    available_plans = [
+        name for name in PLANS if arguments.old_binary or name not in UPGRADE_PLANS
+    ]
+    arguments.plans = arguments.plans or available_plans
+    if not set(arguments.plans) <= set(available_plans):
+        parser.error("the upgrade plans need --old-binary")
     with ProcessPoolExecutor(arguments.jobs) as executor:
         verdicts = list(executor.map(partial(check_plan, arguments), arguments.plans))
     sys.exit(0 if all(verdicts) else 1)

@@ -12,8 +12,9 @@ from urllib.request import urlopen
 
 import flatwire
 from cluster import BINARY, RECOVERY_TIMEOUT_S, SUPERVISOR, Cluster, wait_until_empty
-from faults import PLANS, Plan
+from faults import Plan
 from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS, create_spec
+from plans import PLANS
 from record import get_flow_states, select_events
 
 
@@ -185,9 +186,9 @@ def run_plan(cluster: Cluster, plan: Plan) -> None:
     wait_until_empty(lambda: record_ledger(cluster, "a2"))
 
 
-def record_run(directory: Path, plan_name: str, seed: int) -> None:
+def record_run(directory: Path, plan_name: str, seed: int, initial_binary: str) -> None:
     create_plan, planner_count = PLANS[plan_name]
-    cluster = Cluster(directory, planner_count, seed)
+    cluster = Cluster(directory, planner_count, seed, initial_binary)
     cluster.record.append_event("clock", unix_time=time.time())
     stop = threading.Event()
     pollers = [
@@ -204,7 +205,7 @@ def record_run(directory: Path, plan_name: str, seed: int) -> None:
         run_plan(cluster, create_plan(cluster))
         close_all_flows(cluster)
         record_capacity(cluster)
-    except (TimeoutError, flatwire.FlatwireError) as error:
+    except (AssertionError, TimeoutError, flatwire.FlatwireError) as error:
         statuses = {
             relay: cluster.query_relay(relay, "status") for relay in cluster.relays
         }

@@ -1,0 +1,148 @@
+"""Fault plans for leader failover, retried requests and the restoration of protection."""
+
+import random
+import time
+from itertools import permutations, product
+
+import flatwire
+from cluster import RECOVERY_TIMEOUT_S, Cluster
+from faults import (
+    ALL_ENDPOINTS,
+    DUAL_HOMED,
+    TEN_PERCENT_MATCH,
+    Fault,
+    Plan,
+    apply_fault,
+    inject_fault,
+    sort_planners,
+)
+from grid import TRANSIT_RELAYS, create_spec
+
+
+def plan_failovers(cluster: Cluster) -> Plan:
+    """Cause true and false failure hints, also while the suspected leader keeps running."""
+    for method, index, is_relay, duration_s in [
+        ("kill", 0, False, 0),
+        ("terminate", 0, False, 0.5),
+        ("kill", 0, True, 0),
+        ("kill", 0, True, 1),
+        ("pause", 0, True, 0.3),
+        ("pause", 0, True, 1),
+        ("drop-input", 0, True, 1),
+        ("loss", 0, True, 2),
+        ("kill", 1, True, 0.5),
+    ]:
+        planner = sort_planners(cluster)[index]
+        node = planner.removeprefix("planner-") if is_relay else planner
+        fault = Fault(
+            ["leader", "follower"][index], ALL_ENDPOINTS, duration_s=duration_s
+        )
+        yield from inject_fault(cluster, method, [node], fault)
+    for _ in range(2):
+        leader = sort_planners(cluster)[0]
+        nodes = [leader.removeprefix("planner-"), leader]
+        yield from inject_fault(
+            cluster, "kill", nodes, Fault("leader's host", ALL_ENDPOINTS)
+        )
+    for index in [1, -1]:
+        # The hint reaches a follower whose log lacks committed entries.
+        planners = sort_planners(cluster)
+        resume_follower = apply_fault(cluster, "pause", [planners[index]])
+        yield Fault("pause follower", ALL_ENDPOINTS, duration_s=1)
+        start_leader = apply_fault(cluster, "kill", planners[:1])
+        resume_follower()
+        yield Fault("kill leader beside a lagging follower", ALL_ENDPOINTS)
+        start_successor = apply_fault(
+            cluster,
+            "kill",
+            [name for name in sort_planners(cluster) if name != planners[0]][:1],
+        )
+        yield Fault("kill its successor", ALL_ENDPOINTS, len(planners) > 3)
+        start_leader()
+        start_successor()
+        yield None
+
+
+def plan_retries(cluster: Cluster) -> Plan:
+    """Pause homes for about the 400 ms after which a client moves its requests to the other."""
+    rng = random.Random(cluster.seed)
+    for relay, kills_leader in product(["a1", "a2"] * 3, [False, True]):
+        leaders = sort_planners(cluster)[:kills_leader]
+        resume_relay = apply_fault(cluster, "pause", [relay])
+        yield Fault(f"pause {relay}", DUAL_HOMED, duration_s=rng.uniform(0.3, 1.5))
+        start_leader = apply_fault(cluster, "kill", leaders)
+        resume_relay()
+        yield Fault(f"resume {relay} and kill {leaders}", DUAL_HOMED, duration_s=0.5)
+        start_leader()
+        yield None
+    for index, kills_leader in enumerate([False, True] * 2):
+        yield from cancel_pending_open(cluster, f"cancelled-{index}", kills_leader)
+
+
+def cancel_pending_open(cluster: Cluster, name: str, kills_leader: bool) -> Plan:
+    """Close `name` from a second client while a paused home holds the first client's open."""
+    sockets, key = cluster.summary["endpoints"]["dual-sender"], f"dual-sender/{name}"
+    with (
+        flatwire.Client("dual-sender", sockets[:1], timeout_s=1) as opener,
+        flatwire.Client(
+            "dual-sender", sockets[1:], timeout_s=RECOVERY_TIMEOUT_S
+        ) as closer,
+    ):
+        # Without the current request epoch, the open would be stale whatever the close does.
+        opener.close_flow("never-opened")
+        resume_relay = apply_fault(cluster, "pause", ["a1"])
+        cluster.record.append_event("request", flow=key)
+        try:
+            opener.open_flow(
+                name, **create_spec(["dual-receiver"], "trip", 400, 40, "none", 1)
+            )
+            raise AssertionError(f"{key} was granted through a paused relay")
+        except flatwire.PendingError:
+            cluster.record.append_event(
+                "close", flow=key, was_open=closer.close_flow(name)
+            )
+        start_leader = apply_fault(
+            cluster, "kill", sort_planners(cluster)[:kills_leader]
+        )
+        yield Fault(f"cancel {name} with {kills_leader=}", DUAL_HOMED, duration_s=0.5)
+        resume_relay()
+        yield Fault(f"deliver the cancelled open of {name}", DUAL_HOMED)
+        start_leader()
+        yield None
+
+
+def plan_restorations(cluster: Cluster) -> Plan:
+    """Kill a second transit relay once protection is restored without the first."""
+    for index, (first, second) in enumerate(permutations(TRANSIT_RELAYS, 2)):
+        leaders = sort_planners(cluster)[: index % 2]
+        start_first = apply_fault(cluster, "kill", [first])
+        time.sleep(0.03 * index)
+        start_leader = apply_fault(cluster, "kill", leaders)
+        yield Fault(f"kill {[first, *leaders]}", ALL_ENDPOINTS, duration_s=0.5)
+        start_leader()
+        yield None
+        start_second = apply_fault(cluster, "kill", [second])
+        yield Fault(f"kill {second} after {first}", ALL_ENDPOINTS)
+        # Every repair has now failed several times, and must be retried.
+        start_first()
+        yield None
+        start_second()
+        yield None
+
+
+def plan_lossy_links(cluster: Cluster) -> Plan:
+    """Take every direct path from a1 to b1 out of service by loss, so that only detours remain.
+
+    Once the loss ends, the admitted routes pass every cell again, and delivery is owed.
+    """
+    for duration_s, transit in product([0.8, 1.2, 2], TRANSIT_RELAYS):
+        links = [("a1", other) for other in TRANSIT_RELAYS if other != transit] + [
+            (transit, "b1")
+        ]
+        for sender, receiver in links:
+            cluster.cut_link(sender, receiver, TEN_PERCENT_MATCH)
+        yield Fault(f"loss on {links}", duration_s=duration_s)
+        for _, receiver in links:
+            cluster.reconnect_node(receiver)
+        yield Fault(f"end of the loss on {links}", ALL_ENDPOINTS, duration_s=0.5)
+        yield None

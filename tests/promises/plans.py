@@ -1,0 +1,48 @@
+"""The names of the fault plans."""
+
+from collections.abc import Callable
+from functools import partial
+
+import faults
+import planner_faults
+import relay_faults
+import upgrades
+from cluster import Cluster
+
+# Each plan with its planner count.
+PlanTable = dict[str, tuple[Callable[[Cluster], faults.Plan], int]]
+
+# These start on the previous release.
+UPGRADE_PLANS: PlanTable = {
+    "upgrade-relays-first": (partial(upgrades.plan_rolling_upgrade, False), 3),
+    "upgrade-planners-first": (partial(upgrades.plan_rolling_upgrade, True), 3),
+    "upgrade-cold": (upgrades.plan_cold_upgrade, 3),
+    "upgrade-restore": (upgrades.plan_backup_restore, 3),
+}
+
+PLANS: PlanTable = {
+    "transit": (faults.plan_transit_faults, 3),
+    "links": (faults.plan_link_faults, 3),
+    "edge": (faults.plan_edge_faults, 3),
+    "planners": (faults.plan_planner_faults, 3),
+    "five-planners": (faults.plan_planner_faults, 5),
+    "disks": (faults.plan_disk_faults, 3),
+    "clients": (faults.plan_client_faults, 3),
+    "rolling": (faults.plan_rolling_restart, 3),
+    "replay": (faults.plan_replay_faults, 3),
+    "long-pause": (partial(faults.plan_long_fault, "pause", ["a1", "planner-c1"]), 3),
+    "long-partition": (
+        partial(faults.plan_long_fault, "partition", ["a1", "t1", "c1"]),
+        3,
+    ),
+    "random": (faults.plan_random_faults, 3),
+    "short": (faults.plan_short_faults, 3),
+    "failover": (planner_faults.plan_failovers, 3),
+    "five-failover": (planner_faults.plan_failovers, 5),
+    "retries": (planner_faults.plan_retries, 3),
+    "restoration": (planner_faults.plan_restorations, 3),
+    "lossy-links": (planner_faults.plan_lossy_links, 3),
+    "backlog": (relay_faults.plan_backlogs, 3),
+    "realtime": (relay_faults.plan_realtime_faults, 3),
+    **UPGRADE_PLANS,
+}
