@@ -11,6 +11,9 @@ use crate::options::ClusterOptions;
 use crate::threads::ThreadGroup;
 use crate::wiring::Wiring;
 
+/// A host with fewer cores reserves none of them if its relays outnumber them.
+const MIN_PARTITIONED_CORE_COUNT: usize = 16;
+
 /// What one of the lab's threads does.
 #[derive(Clone, Copy)]
 pub(crate) enum ThreadRole {
@@ -98,14 +101,15 @@ impl CorePlan {
         options: &ClusterOptions,
     ) -> io::Result<Self> {
         const MAX_UNPINNED_RELAYS_PER_CORE: usize = 3;
-        const MIN_PARTITIONED_CORE_COUNT: usize = 16;
         let (cores, relay_count) = (thread::get_affinity()?, wiring.local_relays.len());
         let is_overloaded = is_overloaded(network, &wiring.local_relays, cores.len());
         let is_crowded = relay_count > MAX_UNPINNED_RELAYS_PER_CORE * cores.len();
         let thread_count = choose_thread_count(network, wiring, cores.len());
-        let plan = if !options.has_exclusive_cores {
+        let plan = if !options.has_exclusive_cores
+            || cores.len() < relay_count.min(MIN_PARTITIONED_CORE_COUNT)
+        {
             Self::share_cores(cores)
-        } else if is_crowded && cores.len() >= MIN_PARTITIONED_CORE_COUNT {
+        } else if is_crowded {
             let loads = wiring.local_relays.iter().map(|&relay| estimate_load(network, relay));
             Self::partition_relays(cores, &Vec::from_iter(loads), thread_count)
         } else {

@@ -261,8 +261,12 @@ impl Bundle {
                 .captured_directions
                 .iter()
                 .find(|direction| direction.to_link().to_index() == link_index);
+            // The host with fewer relays has more time to spare.
+            let default_side = std::cmp::min_by_key(link_index % 2, 1 - link_index % 2, |&side| {
+                layout.relay_hosts.iter().filter(|&&host| host == hosts[side]).count()
+            });
             let emulator_host =
-                hosts[captured.map_or(link_index % 2, |direction| direction.to_side())];
+                hosts[captured.map_or(default_side, |direction| direction.to_side())];
             let get_address = |host: usize, offset: usize| {
                 SocketAddrV4::new(
                     addresses[host],
