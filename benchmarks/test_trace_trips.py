@@ -25,6 +25,7 @@ TABLES = {
         "time_ns,event,flow,message_index,detail",
         f"{100 * MS},offered,f,0,",
     ],
+    "windows.csv": ["0,1,1"],
     "stalls.csv": ["host,start_ns,end_ns"],
     "slow_exchanges.csv": ["host,peer,start_ns,end_ns"],
 }

@@ -123,6 +123,13 @@ def read_trips(scenario: Path, output_directory: Path) -> dict[str, Trip]:
     return trips
 
 
+def read_storm_interval(output_directory: Path) -> range:
+    """Returns the times in ns of the last storm, which follows any leak blocks."""
+    rows = (output_directory / "windows.csv").read_text().split()
+    start_s, end_s, _ = [row for row in rows if row.endswith(",1")][-1].split(",")
+    return range(int(float(start_s) * 1e9), int(float(end_s) * 1e9))
+
+
 def find_cause(trip: Trip, traces: list[RouteTrace], limit_ns: int) -> str:
     """Returns why `trip` exceeded `limit_ns`, in the terms of the module's description."""
     if not traces:
@@ -158,11 +165,13 @@ def main(scenario: Path, output_directory: Path) -> None:
     tracer = Tracer(scenario, output_directory)
     counts: dict[str, Counter[str]] = defaultdict(Counter)
     rows = []
+    storm_ns = read_storm_interval(output_directory)
     for index, trip in read_trips(scenario, output_directory).items():
         traces = [tracer.trace_route(trip.offered_ns, route) for route in trip.routes]
         group = "missed" if trip.latency_ns is None else "delivered"
         cause = find_cause(trip, traces, int(trip.admission["bound_us"] or 0) * 1_000)
         counts[group][cause] += 1
+        counts["storm"][group] += trip.offered_ns in storm_ns
         if (trip.latency_ns or 0) > SLOW_NS:
             group, cause = "slow", find_cause(trip, traces, SLOW_NS)
             counts[group][cause] += 1
@@ -172,6 +181,9 @@ def main(scenario: Path, output_directory: Path) -> None:
                 for columns in describe_routes(trip, traces)
             ]
     write_rows(output_directory / "trip_trace.csv", rows)
+    print(
+        f"in the last storm: {counts['storm']['missed']} of {counts['storm'].total()} missed"
+    )
     for group in ["missed", "slow"]:
         print(f"{group}: {counts[group].total()}", dict(counts[group].most_common()))
     delivered = counts["delivered"]

@@ -355,3 +355,19 @@ fn only_a_verified_expiry_is_no_evidence_of_a_lost_grant() {
         assert_eq!(trips.missed_count, 2);
     }
 }
+
+#[test]
+fn measured_high_latency_excuses_no_miss_and_only_a_flow_without_another_route() {
+    let cases: [(&[&'static str], &[ViolationKind]); 3] = [
+        (&["crash_relay b", "high_latency_ms c>d 6500"], &[OwedMiss]),
+        (&["crash_relay b", "high_latency_ms c>d 2000"], &[OwedMiss, DroppedFlow]),
+        (&["high_latency_ms c>d 6500"], &[OwedMiss, DroppedFlow]),
+    ];
+    for (faults, expected) in cases {
+        assert_violations(expected, |run| {
+            faults.iter().for_each(|fault| run.add_event(3_000, Event::Fault, fault));
+            run.fail_message(1);
+            run.add_event(9_000, Event::Down, "");
+        });
+    }
+}

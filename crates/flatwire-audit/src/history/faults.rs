@@ -15,6 +15,8 @@ const MAX_LIGHT_LOSS_RATE: f64 = 1e-3;
 pub(super) enum Element {
     Relay(usize),
     Link(usize),
+    /// The round trip of a link, as a probe outside the overlay measured it. It excuses no miss.
+    RoundTrip(usize),
     Endpoint(usize),
     /// A majority of the planners.
     Quorum,
@@ -176,6 +178,10 @@ impl FaultTimeline {
                 let is_slow = (value * 1e6).round() as u64 > path.propagation_ns;
                 let cause = Cause::Latency { sender: path.relays[0] };
                 self.set_impaired(Element::Link(path.links[0]), cause, is_slow, time_ns);
+            }
+            ("high_latency_ms", _, Some(path)) => {
+                self.network_changes.pop();
+                self.add_interruption(Element::RoundTrip(path.links[0]), fault);
             }
             // Any other action, such as a step of the wall clock, excuses nothing.
             _ => drop(self.network_changes.pop()),

@@ -50,7 +50,8 @@ impl FlowAudit<'_> {
         class.report.unrestored_flow_count +=
             u64::from(final_state.is_some_and(|state| state != Event::Protected));
         if final_state == Some(Event::Down)
-            && self.analyze_legs().iter().all(|leg| leg.intact_until_ns == u64::MAX)
+            && let Some(&(down_ns, _)) = self.record.state_changes.last()
+            && self.analyze_legs().iter().all(|leg| leg.has_usable_route(down_ns))
         {
             violations.add(ViolationKind::DroppedFlow, || format!("flow {name} ended down"));
         }

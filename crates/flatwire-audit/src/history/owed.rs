@@ -16,6 +16,7 @@ pub(super) const CONVERGENCE_NS: u64 = NS_PER_S;
 pub(super) struct LegSurvival<'a> {
     audit: &'a FlowAudit<'a>,
     grant: &'a Grant,
+    paths: &'a [Path],
     endpoints: [usize; 2],
     /// Until this time, a route of `admissions.csv` had met no fault, nor had its replacement.
     pub intact_until_ns: u64,
@@ -32,6 +33,7 @@ impl<'a> LegSurvival<'a> {
         Self {
             audit,
             grant,
+            paths: &leg.paths,
             endpoints: [audit.flow.source, audit.flow.destinations[leg_index]],
             intact_until_ns: one_route_ns
                 .max(all_paths_ns)
@@ -49,6 +51,19 @@ impl<'a> LegSurvival<'a> {
             |&index: &usize| self.audit.timeline.is_impaired(Element::Endpoint(index), &window_ns);
         !self.endpoints.iter().any(is_impaired)
             && (end_ns < self.intact_until_ns || self.has_replacement_route(offered_ns, &window_ns))
+    }
+
+    /// Returns whether a route was intact to the end, and had no link that the relays had to take
+    /// out of service for its latency at `time_ns`.
+    pub fn has_usable_route(&self, time_ns: u64) -> bool {
+        let window_ns = time_ns.saturating_sub(CONVERGENCE_NS)..time_ns;
+        let is_slow =
+            |&link: &usize| self.audit.timeline.is_impaired(Element::RoundTrip(link), &window_ns);
+        self.intact_until_ns == u64::MAX
+            && self.paths.iter().any(|path| {
+                find_first_failure_ns(self.audit, path, false) == u64::MAX
+                    && !path.links.iter().any(is_slow)
+            })
     }
 
     /// Clients do not see replacement routes, but the state that the sender was told implies one.

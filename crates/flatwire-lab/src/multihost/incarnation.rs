@@ -9,7 +9,6 @@ use flatwire_report::RunInfo;
 
 use super::bundle::Bundle;
 use super::journal::{self, Record, read_records};
-use super::round_trips::SlowInterval;
 use super::timebase::Timebase;
 
 /// What one start of `lab host` recorded, on the reference clock.
@@ -27,7 +26,7 @@ pub(super) struct Incarnation {
     pub clock_error_ns: u64,
     pub outages: Vec<(usize, Range<u64>)>,
     pub slow_exchanges: Vec<(usize, Range<u64>)>,
-    pub slow_intervals: Vec<(usize, SlowInterval)>,
+    pub slow_intervals: Vec<(usize, Range<u64>)>,
     /// Absent if the host was killed before the end.
     pub run_info: Option<RunInfo>,
     records: Vec<Record>,
@@ -131,9 +130,8 @@ impl Incarnation {
                 Record::SlowExchange { peer, time_ns } => {
                     self.slow_exchanges.push((peer, convert_range(time_ns)))
                 }
-                Record::HighLatency { peer, interval: SlowInterval { time_ns, excess_ns } } => {
-                    let interval = SlowInterval { time_ns: convert_range(time_ns), excess_ns };
-                    self.slow_intervals.push((peer, interval));
+                Record::HighLatency { peer, time_ns } => {
+                    self.slow_intervals.push((peer, convert_range(time_ns)))
                 }
                 Record::Observations(observations) => {
                     // Every host records each planned fault; the reference host's row stands for all.

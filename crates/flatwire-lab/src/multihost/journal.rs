@@ -14,7 +14,6 @@ use flatwire_replay::Observation;
 use flatwire_report::ProbeResult;
 use serde::{Deserialize, Serialize};
 
-use super::round_trips::SlowInterval;
 use super::timebase::ClockSample;
 use crate::threads::lock_mutex;
 
@@ -61,7 +60,7 @@ pub(super) enum Record {
     /// Every echo exchange with `peer` in the interval took longer than the declared round trip.
     HighLatency {
         peer: usize,
-        interval: SlowInterval,
+        time_ns: Range<u64>,
     },
 }
 

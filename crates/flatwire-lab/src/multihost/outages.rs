@@ -26,11 +26,11 @@ pub(super) fn derive_outside_faults(
     let outages = collect_outages(incarnations);
     let latencies =
         incarnations.iter().flat_map(|incarnation| derive_latencies(bundle, incarnation));
-    let faults = restarts.chain(derive_partitions(bundle, &outages)).chain(latencies);
+    let faults = restarts.chain(derive_partitions(bundle, &outages));
     let faults = faults.map(|(time_ns, action)| {
         Observation::from_fault(time_ns, action.format_detail(&bundle.scenario.network))
     });
-    faults.chain(derive_disconnects(bundle, &outages)).collect()
+    faults.chain(derive_disconnects(bundle, &outages)).chain(latencies).collect()
 }
 
 fn derive_restarts(bundle: &Bundle, incarnation: &Incarnation) -> Vec<(u64, FaultAction)> {
@@ -123,21 +123,19 @@ fn derive_partitions(bundle: &Bundle, outages: &Outages) -> Vec<(u64, FaultActio
     faults
 }
 
-/// Both hosts of a link measure its round trip, and each accounts for the direction that it sends.
-fn derive_latencies(bundle: &Bundle, incarnation: &Incarnation) -> Vec<(u64, FaultAction)> {
+/// Returns a `high_latency_ms` row for each direction that the host sent over a slow network.
+fn derive_latencies(bundle: &Bundle, incarnation: &Incarnation) -> Vec<Observation> {
     let (network, mut faults) = (&bundle.scenario.network, Vec::new());
-    for (peer, interval) in &incarnation.slow_intervals {
-        for direction in network.iter_directions().filter(|&direction| {
+    for (peer, Range { start, end }) in &incarnation.slow_intervals {
+        let directions = network.iter_directions().filter(|&direction| {
             let relays = [network.get_sender(direction), network.get_receiver(direction)];
             relays.map(|relay| bundle.get_relay_host(relay)) == [incarnation.host, *peer]
-        }) {
-            let set_latency = |excess_ns: u64| {
-                let latency_ns = network.get_link(direction).latency_ns + excess_ns / 2;
-                FaultAction::SetLatencyMs(direction, latency_ns as f64 / NS_PER_MS as f64)
-            };
-            faults.push((interval.time_ns.start, set_latency(interval.excess_ns)));
-            faults.push((interval.time_ns.end, set_latency(0)));
-        }
+        });
+        let duration_ms = (end - start).div_ceil(NS_PER_MS);
+        faults.extend(directions.map(|direction| {
+            let name = network.format_direction(direction);
+            Observation::from_fault(*start, format!("high_latency_ms {name} {duration_ms}"))
+        }));
     }
     faults
 }

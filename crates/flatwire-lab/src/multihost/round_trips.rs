@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use flatwire_model::timing::FILTER_MARGIN_NS;
 use flatwire_model::{NS_PER_MS, NS_PER_S};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::journal::Record;
 
@@ -13,18 +13,11 @@ pub(super) const MIN_OUTAGE_NS: u64 = NS_PER_S;
 /// A single exchange is recorded if it exceeds the declared round trip by this much.
 const MIN_RECORDED_EXCESS_NS: u64 = 2 * NS_PER_MS;
 
-/// An interval in which no exchange kept the declared round trip.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct SlowInterval {
-    pub time_ns: Range<u64>,
-    /// The excess of the fastest exchange over the declared round trip.
-    pub excess_ns: u64,
-}
-
 pub(super) struct RoundTripLog {
     declared_ns: u64,
     samples_ns: Vec<u64>,
-    slow_interval: Option<SlowInterval>,
+    /// The current interval in which no exchange has kept the declared round trip.
+    slow_interval: Option<Range<u64>>,
 }
 
 impl RoundTripLog {
@@ -44,20 +37,18 @@ impl RoundTripLog {
         if excess_ns <= FILTER_MARGIN_NS {
             return self.end_slow_interval(peer).into_iter();
         }
-        let interval =
-            self.slow_interval.get_or_insert(SlowInterval { time_ns: sent_ns..sent_ns, excess_ns });
-        interval.time_ns.end = interval.time_ns.end.max(sent_ns);
-        interval.excess_ns = interval.excess_ns.min(excess_ns);
+        let interval = self.slow_interval.get_or_insert(sent_ns..sent_ns);
+        interval.end = interval.end.max(sent_ns);
         (excess_ns > MIN_RECORDED_EXCESS_NS)
             .then_some(Record::SlowExchange { peer, time_ns })
             .into_iter()
     }
 
-    /// Ends the current [`SlowInterval`], and returns its record if it is long enough for a fault.
+    /// Ends the current slow interval, and returns its record if it is long enough for a fault.
     pub fn end_slow_interval(&mut self, peer: usize) -> Option<Record> {
-        let interval = self.slow_interval.take()?;
-        (interval.time_ns.end - interval.time_ns.start >= MIN_OUTAGE_NS)
-            .then_some(Record::HighLatency { peer, interval })
+        let time_ns = self.slow_interval.take()?;
+        (time_ns.end - time_ns.start >= MIN_OUTAGE_NS)
+            .then_some(Record::HighLatency { peer, time_ns })
     }
 }
 
@@ -107,10 +98,9 @@ mod tests {
 
     #[test]
     fn high_latency_needs_a_second_without_one_timely_exchange() {
-        let interval = SlowInterval { time_ns: 0..NS_PER_S, excess_ns: NS_PER_MS };
         assert_eq!(
             collect_records(&[5, 5, 5, 5, 5, 4, 5, 5, 5, 5, 5, 3]),
-            [Record::HighLatency { peer: 7, interval }]
+            [Record::HighLatency { peer: 7, time_ns: 0..NS_PER_S }]
         );
         assert_eq!(collect_records(&[5, 5, 5, 5, 5, 3, 5, 5, 5, 5, 5, 3]), []);
     }
