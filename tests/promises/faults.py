@@ -13,7 +13,6 @@ from record import get_flow_states
 
 ALL_ENDPOINTS = [*SENDERS, *RECEIVERS]
 DUAL_HOMED = ["dual-sender", "dual-receiver"]
-TEN_PERCENT_MATCH = "numgen random mod 10 0"
 
 
 @dataclass
@@ -43,7 +42,7 @@ def apply_fault(cluster: Cluster, method: str, nodes: list[str]) -> Callable[[],
         "pause": [cluster.pause_node, cluster.resume_node],
         "drop-input": [cluster.isolate_node, cluster.reconnect_node],
         "loss": [
-            lambda node: cluster.isolate_node(node, TEN_PERCENT_MATCH),
+            lambda node: cluster.isolate_node(node, "numgen random mod 10 0"),
             cluster.reconnect_node,
         ],
         "save": [cluster.kill_node, cluster.save_disk, cluster.start_node],

@@ -9,7 +9,6 @@ from cluster import RECOVERY_TIMEOUT_S, Cluster
 from faults import (
     ALL_ENDPOINTS,
     DUAL_HOMED,
-    TEN_PERCENT_MATCH,
     Fault,
     Plan,
     apply_fault,
@@ -131,7 +130,7 @@ def plan_restorations(cluster: Cluster) -> Plan:
 
 
 def plan_lossy_links(cluster: Cluster) -> Plan:
-    """Take every direct path from a1 to b1 out of service by loss, so that only detours remain.
+    """Take every direct path from a1 to b1 out of service by 40% loss, so that only detours remain.
 
     Once the loss ends, the admitted routes pass every cell again, and delivery is owed.
     """
@@ -140,7 +139,7 @@ def plan_lossy_links(cluster: Cluster) -> Plan:
             (transit, "b1")
         ]
         for sender, receiver in links:
-            cluster.cut_link(sender, receiver, TEN_PERCENT_MATCH)
+            cluster.cut_link(sender, receiver, "numgen random mod 10 < 4")
         yield Fault(f"loss on {links}", duration_s=duration_s)
         for _, receiver in links:
             cluster.reconnect_node(receiver)
