@@ -17,6 +17,9 @@ which may stop reading or flood.
 | Logs | A token bucket for each log statement, and a writer thread. | One bucket for all: a flapping link would hide every other line. |
 | Trip record | The runtime queues identifiers; a thread resolves names, writes and syncs once a second. | A sync for each trip puts the disk on the message path. The price of the choice is the last second at a crash. |
 
+The first and fourth rows were later revised: a stream now reads ahead into a bounded queue, so that
+[trips can overtake](trips-at-full-rate.md).
+
 Anonymous memory of a relay in a four-relay test network, test profile, one run: 2.1 MB idle, and 36 MB with
 3,000 attachments on one connection, so about 11 KB each. The latency of the API hop was not measured alone.
 
