@@ -113,13 +113,18 @@ impl RelayCore {
 
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now_ns: u64) {
-        if self.edge.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns) {
-            self.edge.handle_timeout(now_ns);
-        }
+        self.handle_edge_timeout(now_ns);
         self.handle_control_timeout(now_ns);
     }
 
-    /// Runs only the control layer's timers. Those of the edge can wait for the end of a burst.
+    /// Runs only the edge's timers, which can wait for the end of a burst.
+    pub fn handle_edge_timeout(&mut self, now_ns: u64) {
+        if self.edge.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns) {
+            self.edge.handle_timeout(now_ns);
+        }
+    }
+
+    /// Runs only the control layer's timers.
     pub fn handle_control_timeout(&mut self, now_ns: u64) {
         if self.control.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns) {
             self.control.handle_timeout(now_ns);

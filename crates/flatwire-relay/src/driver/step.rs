@@ -48,7 +48,7 @@ impl Driver {
                 && driver.run_deferred_work(now_ns)
         });
         let has_input = self.run_slice(Self::feed_control_record) || !is_ring_empty;
-        // After a stall, waiting receipts and replies must precede the timeouts that they cancel.
+        // After a stall, waiting replies must precede the timeouts that they cancel.
         self.run_timers(if has_input { MAX_TIMER_DELAY_NS } else { 0 }, has_messages);
         let has_outputs = self.run_slice(Self::dispatch_next_output);
         let retry_ns = if self.pacer.flush_backlog() { u64::MAX } else { RING_RETRY_INTERVAL_NS };
@@ -145,21 +145,17 @@ impl Driver {
         self.dispatch_edge_outputs(now_ns);
     }
 
-    /// Runs the timers if the first has been due for `min_delay_ns`.
+    /// Runs the control layer's timers once they have been due for `min_delay_ns`, and the edge's
+    /// except at the start of a burst.
     fn run_timers(&mut self, min_delay_ns: u64, has_messages: bool) {
         let now_ns = self.clock.now_ns();
         self.burst_start_ns = has_messages.then(|| self.burst_start_ns.unwrap_or(now_ns));
-        if self
-            .core
-            .poll_timeout()
-            .is_none_or(|time_ns| now_ns < time_ns.saturating_add(min_delay_ns))
-        {
-            return;
-        }
-        if self.burst_start_ns.is_some_and(|start_ns| now_ns < start_ns + MAX_DELAY_NS) {
+        let timeout_ns = self.core.poll_timeout().unwrap_or(u64::MAX);
+        if timeout_ns.saturating_add(min_delay_ns) <= now_ns {
             self.core.handle_control_timeout(now_ns);
-        } else {
-            self.core.handle_timeout(now_ns);
+        }
+        if self.burst_start_ns.is_none_or(|start_ns| start_ns + MAX_DELAY_NS <= now_ns) {
+            self.core.handle_edge_timeout(now_ns);
         }
     }
 
