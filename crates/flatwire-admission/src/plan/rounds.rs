@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use flatwire_model::{Network, RelayId};
+use flatwire_model::{FlowClass, Network, RelayId};
 use rayon::prelude::*;
 
 use super::failures::{RepairLog, replay_failures};
@@ -11,6 +11,7 @@ use super::replay::{Outcome, replay_setups};
 use super::sizer::{Growth, Sizer, create_network};
 use super::{ForecastFlow, Plan, PlanOptions, Progress};
 use crate::ledger::Ledger;
+use crate::search::Placement;
 
 /// Fresh replays end once the links grow by less than this part of their summed size.
 const SETTLED_GROWTH_PERCENT: u64 = 2;
@@ -108,7 +109,14 @@ impl Rounds<'_> {
         };
         let ledger = Some(sizer.ledger.clone());
         if old_outcomes.is_empty() {
-            sizer.add_spare_capacity();
+            let trips = self
+                .forecast
+                .iter()
+                .zip(&outcomes)
+                .filter(|(flow, _)| flow.spec.class == FlowClass::Trip);
+            sizer.add_spare_capacity(
+                trips.flat_map(|(_, outcome)| outcome).flat_map(Placement::iter_routes),
+            );
         }
         if !relays.is_empty() {
             repairs.retain_unchanged(&old_outcomes, &outcomes);
