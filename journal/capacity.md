@@ -1,14 +1,14 @@
 # Flows per leased megabit
 
 Cover is paid for around the clock, so the question is how many protected 40 ms flows a given cover admits. The targets were 6
-times FIFO, 3 times WFQ and 85% of a yardstick. The results are 2.73, 2.65 and 84%.
+times FIFO, 3 times WFQ and 85% of a yardstick. The results are 2.78, 2.71 and 85.0%; release 0.1.0 had 2.73, 2.65 and 83.5%.
 
 Ratios of 3.09, 2.92 and 82% were published first, with 5,160 flows. The same search code later admitted 5,866, so those figures
 probably came from a build whose generator still had two planes. The baselines' counts rose more than flatwire's.
 
 ## Each lever by itself
 
-`flatwire bench capacity --variations`: the mean of five held-out grids under two cover models, of 13,000 flows offered.
+`flatwire bench capacity --variations` in release 0.1.0: the mean of five held-out grids under two cover models, of 13,000 flows offered.
 
 | Lever | Without | With | Gain | Decision |
 |---|---|---|---|---|
@@ -39,7 +39,7 @@ Steeper was always better, and the gains were flattening. A power also tells the
 are nearly empty. The code uses `(u + 0.2)^16`. Slots of at least 200, 400, 800 and 1,300 bytes gave 5,695, 5,775, 5,855 and 5,741:
 small cells lose to headers, long periods to waiting.
 
-## Cheaper short windows: tried and rejected
+## Cheaper short windows everywhere: tried and rejected
 
 A link holds the most flows when their budgets are spread over all windows, whereas the price favors equal budgets. So the price
 of a window `x` below 40 ms was multiplied by `(x / 40 ms)^a` in `compute_profile`. Flows are means over seeds 1 and 2; cover is
@@ -59,12 +59,66 @@ The best gain, 2.8%, came with about 1% fewer trips. Flows then fill the short w
 need, and planning enlarges those links: with failure headroom, `a` = 3 and power 8 took 114 Gbit/s instead of 85. That gain
 might have met the yardstick target, but a user would lease more cover for the same flows.
 
+## Cheaper short windows where cover is scarce: built
+
+Spreading pays when schedules are fixed and costs when they can be chosen, so the price now depends on whether the schedules take
+over 75% of the leased capacity. Means of seeds 1 to 3; `a` is the exponent above.
+
+| Variation | Flows | Trips among them |
+|---|---|---|
+| Unchanged | 5,168 | 729 |
+| `a` = 2 | 5,261 | 726 |
+| **`a` = 2, power 8 (chosen)** | **5,282** | **730** |
+| `a` = 4 below 30 ms, power 8 | 5,317 | 709 |
+| `a` = 2 only on each link that its schedule fills | 5,186 | 722 |
+| the same with power 8, scaled to equal the old price at full load | 5,218 | 724 |
+
+The best total was rejected because it trades trips for alarms. A choice per link was the first design and lost most of the gain:
+the undiscounted links inside sites became relatively dear. Multiplying the scarce links' prices by 25,600 restored it, but would
+make an idle slow link look worse than a congested fast one. So the choice is made for the whole network. Applied to a planned
+grid, the chosen price raised the cover from 18.6 to 24.7 Gbit/s, which is why it is conditional. Held-out grids gained 1.9% (seeds
+101 to 105) and 2.0% (201 to 205). The baselines are unchanged; their counts moved by up to 0.9% with ties among the candidate routes.
+
+Each of these was tried by itself on seeds 1 and 2, against 5,005 flows, and none was kept.
+
+| Variation | Flows | Why not |
+|---|---|---|
+| `a` = 4 once a link is 30, 50 or 70% full | 5,088, 5,068, 5,034 | at 50%, 6% more planned cover |
+| Exact division of the slack by dynamic programming | 5,045 | slower, and only 0.3% on top of `a` = 2 |
+| No unallocated 1/32 of the bound; 1/64 | 5,108; 5,052 | more repairs would take two steps |
+| Search by price from 30% load; prices weighted 4 times; a quarter | 5,008; 4,994; 4,987 | no gain |
+| Periods by the square root of the link rate; any multiple of 0.25 ms | 4,976 to 5,011 | no gain |
+
+The fixed allowances cannot shrink while relays of release 0.1.0 add them to nominal starts themselves, and the budget grid is
+part of the wire format.
+
+## Why FIFO is this strong
+
+The model behind the target had FIFO at a third to a half of hop-weighted WFQ. Here it is at 97%. A link with the cap `d` holds
+`C × d` one-cell bursts, and so does a WFQ link on which each flow reserves `1 / d`. Twelve of 13 offered flows are such alarms with
+one deadline, so tuned caps and tuned weights are the same scheme. One assumption at a time, on seeds 1 and 2:
+
+| Assumption | FIFO | WFQ |
+|---|---|---|
+| The benchmark | 1,669 | 1,775 |
+| A cell must hold the largest message | 1,539 | 1,607 |
+| WFQ divides the slack equally | | 1,257 |
+| The 5,000 control and telemetry flows are offered too; only 40 ms flows count | 975 | 1,684 |
+| Both the largest cells and the slower flows | 910 | 1,594 |
+| Caps must let every route of up to 8 hops meet its deadline (best: one cap) | 560 | |
+
+Slower flows take a FIFO queue's room in full and a WFQ link's hardly at all. With them FIFO falls to 58% of WFQ, near the model's
+proportion. The model's code is not available, so that it offered such flows is an inference. The benchmark was left as it is:
+neither baseline is wrong, and a workload chosen after the fact to hurt one would prove nothing.
+
+The admitted sets keep their bounds. `simulation.rs` in the baselines crate sends greedy traffic through FIFO and virtual-clock
+queues. On six 400-relay instances, with one typical tuning, the worst delay was 62% of the slack under FIFO and 79% under WFQ. Its
+senders all start at once, which need not be the worst case. Those FIFO sets held no 8-hop trip at all.
+
 ## Why the targets are missed
 
-- Six times this FIFO would be 12,918 flows, which exceeds the LP bound of 9,637. The first guess was that per-link caps had made
-  the baseline unfairly strong, but a single cap admits only 9% fewer. A tuned cap refuses long routes, which probably leaves room
-  for many short ones; flatwire refuses nothing that fits.
-- On uneven links a route mostly has one bottleneck, which gets nearly all the slack: 92% of the yardstick. On sized links every
-  hop is a bottleneck, and the yardstick spends the same slack at each: 79%.
+- Six times this FIFO would be 12,888 flows, which exceeds the LP bound of 9,634.
+- On uneven links a route mostly has one bottleneck, which gets nearly all the slack: 93% of the yardstick. On sized links every
+  hop is a bottleneck, and the yardstick spends the same slack at each: 81%.
 - On the earlier grids, a cover of 20 Mbit/s gave 86% of the yardstick, but only because the yardstick had run out of flows to admit. The default was
   halved after that was seen, which also raised the ratio to WFQ from 2.66.

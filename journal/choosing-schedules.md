@@ -2,7 +2,8 @@
 
 Schedules must admit a forecast under the *online* planner, whose budgets depend on the order of requests. An optimal offline
 assignment would prove nothing about that. So a closed-form estimate is followed by replays through the planner's own search, in
-which links grow by a quarter wherever a flow or a repair does not fit.
+which links grow wherever a flow or a repair does not fit. The last two sections revise the estimate, the fill limit and the
+replays that the earlier ones describe for release 0.1.0.
 
 ## The estimate
 
@@ -73,3 +74,56 @@ periods are also tried whenever they would meet a refused trip's deadline, even 
 The first rule lengthened all links without trips, up to 8 ms, before it touched one with a trip. A smooth cost, in which a trip counts
 as 100 other flows, admitted 1,058 instead of 985 of 1,080 alarms at 4,000 cells a second. At 2,500 it admitted 52 more alarms and 114
 fewer control flows. Both rules admitted every trip.
+
+## Less cover
+
+Unless another is named, figures are Gbit/s between sites on one 400-relay grid (seed 11), where release 0.1.0 planned 30.1.
+
+The `√B` rule was wrong for a tree. A byte with the budget `b` takes the rate `1 / b` on a hub as on a leaf, so equal budgets are
+cheapest, and only hops inside sites, which cost no lease, should get less. The estimate now sums EDF demand that way, over the
+working paths plus the replacement paths of each relay failure.
+
+| Step, each on top of the last | Cover |
+|---|---|
+| The new estimate, with the old periods | 30.6 |
+| Periods that also suit replacement paths | 20.7 |
+| Budgets rounded to periods in the estimate, cost-aware growth, shorter periods on busy leased links (2.2 by themselves) | 17.4 |
+| Larger budgets inside sites, which cut their cover from 49 to 38; links filled to 80%; growth by a sixth | 18.6 |
+| Links of tight trips filled to 60% | 20.4 |
+
+The guess was that the estimate mattered most. It was the periods: an 8-hop trip's replacement has 10 hops and 0.8 ms for each, of
+which a 0.5 ms period and its serialization leave almost nothing, so links grew to shorten the rest. Shorter periods also cut the
+trips that no repair restores from 687 to 196. They double the slots a second. Held-out grids gained 15 to 31%, against 32% here.
+
+| Tried and dropped | Result |
+|---|---|
+| Resize each link to its peak utilization after a replay | 21.1, 22.4, 23.4 in successive rounds, against 20.7 |
+| Grow a link as soon as it passes a utilization, before any detour | 25.9 against 20.7 |
+| Fail relays in sequence, so that later failures reuse growth | 16.9 against 17.4, on one thread |
+| The same from 55% of the estimate | 18.8 |
+| Reference repairs that avoid the failed route's links | the estimate falls 8%, the result 0.5% |
+| A second estimate on the first one's schedules | no gain |
+| Repairs search by price too | 2 to 5% less, for 40% more CPU |
+
+Utilization is a poor signal, because the planner hands out short budgets wherever there is room. Without growth or failures, three
+shapes of the estimate under two prices all refused over 2,000 flows at about 8.5 Gbit/s, and 50 to 700 at about 10. So the shape
+matters little. The lower bound of about 2.3 is far below that, and how much of the gap a better planner could close is not known.
+
+**A regression.** The 80% limit was tuned on 400 relays, where failure headroom leaves room for any order. Grids of two planes have
+little. In 480 shuffled replays of 48 grids of 18 and 24 relays:
+
+| Fill limit | Refused trips | Mean cover, Mbit/s |
+|---|---|---|
+| 80% | 28 | 593 |
+| 80%, trips counted twice in the estimate | 23 | 603 |
+| 70% | 4 | 663 |
+| 65% on the links of tight trips | 3 | 708 |
+| 60% on those links (chosen) | 0 | 772 |
+
+A refused trip is a missed trip, so small grids give up their gain in cover.
+
+## Every repair, on the final schedules
+
+Release 0.1.0 sampled long runs of failing repairs, and checked no repair again after the last growth. A replay now stores its
+repairs. The next books them again and searches only for those whose bound growth has broken, in a third of the time, so replays
+can repeat until nothing grows. Replays of small grids use one thread: waking 32 for batches of 41 flows took 6.3 s of CPU, not 0.6.

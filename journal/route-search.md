@@ -38,6 +38,24 @@ steps was more useful: on saturated grids, 0.5% of the searches reached the work
 | No split search for a flow of one record per bound | 131,000 failing searches become 69,000 | none measured |
 | Work limit of 2,500 for other classes than trips, after a full link | 48 million steps at the limit become 21 million | 26,088 refusals of 34,000 instead of 26,041 |
 
+## Cheaper refusals
+
+On full links the planner fell behind 2,000 refusals a second. Timing each kind of search on a capped 400-relay grid showed that
+alarms were cheap (0.07 ms), because their deadline confines A*. Telemetry took 1.6 ms: where full links enclose the target, every run
+visits the whole grid. Both versions were run on the same ledgers, on a busy machine, so only their ratios mean much.
+
+| Change | Effect |
+|---|---|
+| Link weights with the record's real size, stored runs, a work limit of 300 for the search by price, a leaner queue that weighs links when they are relaxed | together 25% less a refusal |
+| A backward search from the targets, in step with A* after 20 steps | a failing search for telemetry takes a tenth; a refusal 24 to 47% less than at first |
+| A test for a resource that every path needs, after 4 nodes | slower; it runs after 16, where its gain is within the noise |
+| Link weights that allow for a whole burst | refused trips about 30% less, others unchanged |
+| No search by price while splitting (dropped) | 14 flows lost instead of 3 |
+
+The work limit makes the search a heuristic near saturation, so the versions differ on a few requests with split or long routes. Of 52,000
+requests, 37,000 of them refused, the new search refused 5 that the old one placed, and placed 9 that it refused. About 40% of the steps
+that remain in failing searches belong to those in which A* accepts a path and no spacing fits it.
+
 ## Splitting
 
 Paths of a split route take messages in strict rotation. Weights were dropped: with equal turns a path's demand is the flow's
