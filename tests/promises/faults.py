@@ -2,6 +2,7 @@
 
 import random
 import signal
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
@@ -9,7 +10,7 @@ from itertools import product
 
 from cluster import Cluster, wait_until_empty
 from grid import EDGE_RELAYS, RECEIVERS, SENDERS, TRANSIT_RELAYS
-from record import get_flow_states
+from record import get_flow_states, is_storm
 
 ALL_ENDPOINTS = [*SENDERS, *RECEIVERS]
 DUAL_HOMED = ["dual-sender", "dual-receiver"]
@@ -228,12 +229,26 @@ def plan_replay_faults(cluster: Cluster) -> Plan:
         resume_relay()
         yield None
     for name in RECEIVERS:
-        cluster.pause_node(name)
-        old_pidfd = cluster.pidfds[name]
-        cluster.start_node(name)
-        yield Fault(f"second receiver of {name}", duration_s=1)
-        signal.pidfd_send_signal(old_pidfd, signal.SIGCONT)
-        yield None
+        yield from replace_paused_receiver(cluster, name, 0)
+
+
+def replace_paused_receiver(cluster: Cluster, name: str, delay_s: float) -> Plan:
+    """Start a successor `delay_s` after the pause, and resume the old receiver 1 s later."""
+    cluster.pause_node(name)
+    time.sleep(delay_s)
+    old_pidfd = cluster.pidfds[name]
+    cluster.start_node(name)
+    yield Fault(f"second receiver of {name}", duration_s=1)
+    signal.pidfd_send_signal(old_pidfd, signal.SIGCONT)
+    yield None
+
+
+def plan_fenced_receivers(cluster: Cluster) -> Plan:
+    """Resume fenced receivers whose sockets hold a storm's messages ahead of the fence."""
+    for name in list(RECEIVERS) * 3:
+        while is_storm(time.monotonic() - 0.2) or not is_storm(time.monotonic()):
+            time.sleep(0.01)
+        yield from replace_paused_receiver(cluster, name, 0.3)
 
 
 def plan_long_fault(method: str, nodes: list[str], cluster: Cluster) -> Plan:

@@ -30,6 +30,7 @@ PLANS: PlanTable = {
     "clients": (faults.plan_client_faults, 3),
     "rolling": (faults.plan_rolling_restart, 3),
     "replay": (faults.plan_replay_faults, 3),
+    "fenced": (faults.plan_fenced_receivers, 3),
     "long-pause": (partial(faults.plan_long_fault, "pause", ["a1", "planner-c1"]), 3),
     "long-partition": (
         partial(faults.plan_long_fault, "partition", ["a1", "t1", "c1"]),
