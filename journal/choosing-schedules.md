@@ -127,3 +127,6 @@ A refused trip is a missed trip, so small grids give up their gain in cover.
 Release 0.1.0 sampled long runs of failing repairs, and checked no repair again after the last growth. A replay now stores its
 repairs. The next books them again and searches only for those whose bound growth has broken, in a third of the time, so replays
 can repeat until nothing grows. Replays of small grids use one thread: waking 32 for batches of 41 flows took 6.3 s of CPU, not 0.6.
+
+Under a cap of 4,000 cells a second, planning takes a quarter of the time but admits 3% fewer flows on 3% less cover. The cause of
+that loss was not traced.
