@@ -40,6 +40,7 @@ impl EndpointCore {
         if self.context.is_unreachable(home_index) {
             return;
         }
+        self.detect_stall(now_ns);
         self.context.close_connection(home_index);
         self.operations.handle_connection_change(&mut self.context, home_index);
         self.sender.handle_disconnected(&mut self.context, now_ns, home_index);
@@ -61,6 +62,7 @@ impl EndpointCore {
 
     /// Processes an event. `now_ns` must be read after the event was received.
     pub fn handle_relay_event(&mut self, now_ns: u64, home_index: usize, event: RelayEvent) {
+        self.detect_stall(now_ns);
         let was_responsive = self.context.is_responsive(home_index);
         self.context.record_activity(home_index);
         if !was_responsive {
@@ -77,6 +79,7 @@ impl EndpointCore {
                 self.handle_disconnected(now_ns, home_index);
             }
             RelayEvent::Pong { client_ns, relay_ns } => {
+                self.stall.handle_pong(client_ns);
                 self.context.handle_round_trip(now_ns, home_index, client_ns, relay_ns);
             }
             event => {
@@ -89,6 +92,7 @@ impl EndpointCore {
 
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now_ns: u64) {
+        self.detect_stall(now_ns);
         for home_index in 0..self.context.homes.len() {
             let was_responsive = self.context.is_responsive(home_index);
             if self.context.handle_timeout(now_ns, home_index) {
@@ -142,6 +146,7 @@ impl EndpointCore {
         self.sender.handle_attached(context, now_ns, home_index, offset);
         if let Some(receiver) = &mut self.receiver {
             receiver.handle_attached(context, home_index, offset);
+            self.stall.send_ping(context, now_ns, home_index);
         }
         self.operations.handle_connection_change(context, home_index);
     }

@@ -42,6 +42,8 @@ pub struct Client {
     pub core: EndpointCore,
     pub resume_ns: u64,
     pub is_taking: bool,
+    /// Most events that the client reads before its application gets a turn.
+    pub max_tick_event_count: usize,
     pub events: Vec<(u64, EndpointEvent)>,
     pub deliveries: Vec<(u64, Delivery)>,
     pub start_ns: u64,
@@ -139,6 +141,7 @@ impl Harness {
             core,
             resume_ns: 0,
             is_taking: true,
+            max_tick_event_count: usize::MAX,
             events,
             deliveries,
             start_ns: self.now_ns,
