@@ -105,13 +105,18 @@ impl Agent {
         }
         if term > known_term {
             self.fence.observe_term(term);
-            self.outstanding
-                .retain(|_, request| request.is_registration() && request.planner == planner);
-            self.operations.requeue_all();
+            self.restart_requests(planner);
         }
         if term >= known_term {
             self.leader.confirm_leader(planner);
         }
+    }
+
+    /// Resubmits every operation to `planner`. Requests to a dead planner must not fill the window.
+    fn restart_requests(&mut self, planner: PlannerId) {
+        self.outstanding
+            .retain(|_, request| request.is_registration() && request.planner == planner);
+        self.operations.requeue_all();
     }
 
     /// Applies `batch` and reports `results`. `handle` is set if the leader expects a reply.
@@ -173,7 +178,7 @@ impl Agent {
         match notification {
             PlannerNotification::Leader { term } => {
                 if term == self.fence.get_minimum().term {
-                    self.operations.requeue_all();
+                    self.restart_requests(planner);
                 }
                 self.observe_leader(planner, term);
                 if let Some(handle) = handle {

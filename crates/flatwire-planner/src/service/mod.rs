@@ -4,6 +4,7 @@
 mod announcement;
 mod monitor;
 mod network_update;
+mod operator;
 mod outages;
 mod tenure;
 
@@ -13,18 +14,13 @@ use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{
     LedgerVersion, PlannerReply, PlannerRequest, PlannerStatus, decode, encode,
 };
-use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{NS_PER_MS, Network, PlannerId, RelayId};
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use monitor::answer_monitor_request;
 pub(crate) use network_update::NodeFiles;
-use network_update::{
-    PendingUpdate, build_stage_commands, describe_network, list_closed_flows, list_flows_to_drain,
-};
 use outages::LinkState;
 use tenure::{Tenure, TenureEvent};
 
@@ -32,7 +28,7 @@ use crate::boot::BootGate;
 use crate::clock::Clock;
 use crate::executor::Executor;
 use crate::leader::{Context, PageRequest, RecentResults, Requester, Submission};
-use crate::ledger::{Command, LedgerState};
+use crate::ledger::LedgerState;
 use crate::raft::{Replica, SharedReplica};
 use crate::rpc::RpcClient;
 
@@ -40,6 +36,8 @@ use crate::rpc::RpcClient;
 /// delay after a failed proposal.
 const ROLE_CHECK_INTERVAL_NS: u64 = 50 * NS_PER_MS;
 const MAX_REQUEST_BATCH_COUNT: usize = 256;
+/// Further requests to a leader that awaits its first commit are answered as unavailable.
+const MAX_EARLY_REQUEST_COUNT: usize = 4_096;
 
 /// An encoded [`PlannerRequest`].
 pub(crate) struct IncomingRequest {
@@ -47,6 +45,8 @@ pub(crate) struct IncomingRequest {
     pub handle: ReplyHandle,
     pub body: Vec<u8>,
 }
+
+type DecodedRequest = (RelayId, ReplyHandle, PlannerRequest);
 
 /// What the service shares with the planner's other tasks.
 pub(crate) struct Resources {
@@ -124,7 +124,7 @@ impl Service {
         let applied_batches = std::mem::take(&mut replica.applied_batches);
         self.update_network(now_ns, &replica.state);
         self.update_role(now_ns, replica);
-        let requests: Vec<_> =
+        let mut requests: Vec<_> =
             requests.filter_map(|request| self.serve_locally(now_ns, request)).collect();
         let outages = self.link_state.outages.clone();
         let context = Context {
@@ -143,6 +143,9 @@ impl Service {
                 && let Some(event) = first_event.take().or_else(|| tenure.events.try_recv().ok())
             {
                 is_valid = tenure.handle_event(&context, event);
+            }
+            if tenure.leader.is_some() || !is_valid {
+                requests.splice(..0, tenure.early_requests.drain(..));
             }
             if !is_valid {
                 self.end_tenure();
@@ -187,7 +190,8 @@ impl Service {
                 metrics.current_leader.filter(|leader| *leader != self.resources.id);
         }
         if is_leader && self.tenure.is_none() && now_ns >= self.next_tenure_ns {
-            self.tenure = Some(Tenure::new(raft, leader_id, self.next_sequence, &self.resources));
+            let tenure = Tenure::new(raft, leader_id, self.next_sequence, &self.resources);
+            self.tenure.insert(tenure).announce_leadership(&self.network);
             self.status.leader = None;
         }
     }
@@ -201,11 +205,7 @@ impl Service {
     }
 
     /// Answers `request` if it does not need the leader, and returns it decoded otherwise.
-    fn serve_locally(
-        &mut self,
-        now_ns: u64,
-        request: IncomingRequest,
-    ) -> Option<(RelayId, ReplyHandle, PlannerRequest)> {
+    fn serve_locally(&mut self, now_ns: u64, request: IncomingRequest) -> Option<DecodedRequest> {
         let IncomingRequest { relay, handle, body } = request;
         let reply = match decode(&body)? {
             PlannerRequest::Status => PlannerReply::Status(self.status.clone()),
@@ -267,54 +267,8 @@ impl Service {
                 }
                 Some(PlannerReply::Accepted)
             }
-            _ => Some(PlannerReply::Unavailable),
-        }
-    }
-
-    /// Returns the reply to `request`, unless it follows a commit.
-    fn serve_operator(
-        &mut self,
-        state: &LedgerState,
-        handle: ReplyHandle,
-        request: OperatorRequest,
-    ) -> Option<PlannerReply> {
-        let commands = match request {
-            OperatorRequest::GetNetwork { known_version } => {
-                Err(describe_network(state, known_version))
-            }
-            _ if self.tenure.is_none() => {
-                return Some(PlannerReply::NotLeader { leader: self.status.leader });
-            }
-            OperatorRequest::ListClosedFlows => Err(list_closed_flows(state)),
-            OperatorRequest::ListFlowsToDrain => Err(list_flows_to_drain(state)),
-            OperatorRequest::Monitor(request) => {
-                let reply = answer_monitor_request(
-                    state,
-                    self.resources.id,
-                    &self.link_state.outages,
-                    &request,
-                );
-                Err(OperatorReply::Monitor(reply))
-            }
-            OperatorRequest::CompleteNetwork { version } => {
-                Ok(vec![Command::CompleteNetwork { version }])
-            }
-            OperatorRequest::StageNetwork { signed_network, operator, is_forced } => {
-                build_stage_commands(state, &signed_network, operator, is_forced)
-            }
-        };
-        match (commands, &mut self.tenure) {
-            (Err(reply), _) => Some(reply.into()),
-            (
-                Ok(commands),
-                Some(Tenure { leader: Some(leader), network_update: update @ None, .. }),
-            ) => {
-                *update = Some(PendingUpdate::start(
-                    handle,
-                    commands,
-                    leader,
-                    self.resources.rpc.clone(),
-                ));
+            (request, None) if tenure.early_requests.len() < MAX_EARLY_REQUEST_COUNT => {
+                tenure.early_requests.push((relay, handle, request));
                 None
             }
             _ => Some(PlannerReply::Unavailable),

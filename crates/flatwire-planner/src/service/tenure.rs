@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_control::messages::{RelayPosition, RelayReply, decode, encode};
-use flatwire_model::{AdminState, NodeId, RelayId};
+use flatwire_model::{AdminState, Network, NodeId, RelayId};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use openraft::raft::WriteOption;
@@ -12,9 +12,9 @@ use openraft::type_config::TypeConfigExt;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use super::Resources;
 use super::announcement::{announce_term, campaign_after_term};
 use super::network_update::PendingUpdate;
+use super::{DecodedRequest, Resources};
 use crate::executor::Executor;
 use crate::leader::{
     Context, Delivery, Leader, OutgoingRequest, Output, RecentResults, SearchJob, SearchOutput,
@@ -42,6 +42,10 @@ pub(super) struct Tenure {
     pub leader_id: LeaderId,
     /// `None` until the tenure's first batch, and so every earlier entry, is applied.
     pub leader: Option<Leader>,
+    /// The requests and the answers to the announcement that arrived before `leader` was set.
+    pub early_requests: Vec<DecodedRequest>,
+    early_positions: Vec<(RelayId, RelayPosition)>,
+    announced_count: usize,
     pub network_update: Option<PendingUpdate>,
     /// The sequence number of the next batch to propose.
     pub next_sequence: u64,
@@ -72,6 +76,9 @@ impl Tenure {
         Self {
             leader_id,
             leader: None,
+            early_requests: Vec::new(),
+            early_positions: Vec::new(),
+            announced_count: 0,
             network_update: None,
             next_sequence,
             expected_sequence,
@@ -111,9 +118,13 @@ impl Tenure {
                 leader.handle_applied(context, applied)
             }
             None => {
-                self.leader =
-                    Some(Leader::new(context, self.next_sequence, self.recent_results.clone()));
-                self.announce_leadership(context);
+                let leader = Leader::new(context, self.next_sequence, self.recent_results.clone());
+                let leader = self.leader.insert(leader);
+                for (relay, position) in self.early_positions.drain(..) {
+                    leader.handle_position(context, relay, position);
+                }
+                // The entries of earlier leaders may have added relays.
+                self.announce_leadership(context.state.get_network());
             }
         }
         true
@@ -130,6 +141,9 @@ impl Tenure {
             }
             (TenureEvent::Announced(relay, position), Some(leader)) => {
                 leader.handle_position(context, relay, position);
+            }
+            (TenureEvent::Announced(relay, position), None) => {
+                self.early_positions.push((relay, position))
             }
             _ => return false,
         }
@@ -155,8 +169,10 @@ impl Tenure {
         }
     }
 
-    fn announce_leadership(&mut self, context: &Context) {
-        let relays = context.state.get_network().relays.iter().enumerate();
+    /// Announces the term during the first commit, so that relays resubmit by the time it ends.
+    pub fn announce_leadership(&mut self, network: &Network) {
+        let relays = network.relays.iter().enumerate().skip(self.announced_count);
+        self.announced_count = network.relays.len();
         for (index, _) in relays.filter(|(_, relay)| relay.state != AdminState::Removed) {
             let (relay, events) = (RelayId::from_index(index), self.event_sender.clone());
             let announcement = announce_term(self.rpc.clone(), relay, self.leader_id.term);
