@@ -3,10 +3,13 @@
 //! A request and the recording of its reply are one step. Acting on recorded replies is a separate
 //! step, so a reply can still count after its sender has rebooted and forgotten it.
 
+mod reduction;
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_model::PlannerId;
-use stateright::{Checker, Model, Property};
+use stateright::{Model, Property};
 
 use super::rule::{Clearance, Report, derive_clearance};
 
@@ -71,6 +74,8 @@ enum Step {
 struct BootModel {
     variant: Variant,
     node_count: usize,
+    /// Only the nodes with a lower identifier campaign.
+    candidate_count: usize,
     max_term: u8,
     max_boot_count: u8,
 }
@@ -224,6 +229,7 @@ impl Model for BootModel {
                     .flat_map(|peer| [Step::Poll(peer), Step::RequestFence(peer)])
                     .chain([Step::AcceptFence])
                     .collect(),
+                Role::Follower if id >= self.candidate_count => Vec::new(),
                 Role::Follower => vec![Step::Campaign],
                 Role::Candidate { .. } => peers
                     .map(Step::RequestVote)
@@ -243,7 +249,7 @@ impl Model for BootModel {
         let mut node = state.nodes[id].clone();
         self.apply_boot_step(&mut state, id, &mut node, step)?;
         state.nodes[id] = node;
-        Some(state)
+        Some(reduction::reduce_state(state, self.candidate_count))
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -251,36 +257,5 @@ impl Model for BootModel {
             Property::always(SAFETY, |_, state: &State| !state.is_violated),
             Property::sometimes(RECOVERY, |_, state: &State| state.is_recovered),
         ]
-    }
-}
-
-fn assert_safe(node_count: usize, max_term: u8, max_boot_count: u8) {
-    let model = BootModel { variant: Variant::Complete, node_count, max_term, max_boot_count };
-    let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
-    let checker = model.checker().threads(thread_count).spawn_dfs().join();
-    let state_count = checker.unique_state_count();
-    println!("{node_count} nodes, {max_term} terms, {max_boot_count} boots: {state_count} states");
-    checker.assert_properties();
-}
-
-#[test]
-fn boot_rule_preserves_committed_entries() {
-    assert_safe(3, 1, 2);
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn boot_rule_preserves_committed_entries_with_larger_bounds() {
-    assert_safe(3, 1, 3);
-    assert_safe(3, 2, 1);
-    assert_safe(3, 2, 2);
-}
-
-#[test]
-fn model_checker_finds_each_planted_defect() {
-    for variant in [Variant::IgnoresFloor, Variant::IgnoresVote, Variant::PollsMajority] {
-        let model = BootModel { variant, node_count: 3, max_term: 1, max_boot_count: 1 };
-        let checker = model.checker().spawn_bfs().join();
-        assert!(checker.discovery(SAFETY).is_some(), "{variant:?} has no counterexample");
     }
 }
