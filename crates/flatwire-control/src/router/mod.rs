@@ -26,7 +26,7 @@ pub const ROUTE_INDICES: [usize; 4] = [0, 1, 2, 1];
 const MIN_REPORT_INTERVAL_NS: u64 = 5 * NS_PER_MS;
 /// Limits the searches for alternative routes, which share a thread with the ingress and egress. A
 /// search visits up to every link, so the mean interval grows with their number.
-const SEARCH_INTERVAL_PER_LINK_NS: u64 = 8_000;
+const SEARCH_INTERVAL_PER_LINK_NS: u64 = 50_000;
 const SEARCH_BURST_COUNT: u64 = 64;
 
 pub struct Router {

@@ -10,6 +10,7 @@ mod progress;
 mod proposals;
 mod recent_results;
 mod registration;
+mod release;
 mod repair;
 mod retries;
 mod scan;

@@ -133,7 +133,8 @@ impl RepairQueue {
                 }
                 Some(record) => {
                     self.in_progress.insert(flow, None);
-                    tasks.push(SearchTask::Repair { grant: record.grant.clone(), is_retry });
+                    let wait_ns = self.retries.get_wait_ns(context.now_ns, key);
+                    tasks.push(SearchTask::Repair { grant: record.grant.clone(), wait_ns });
                 }
                 None => self.retries.remove_flow(key),
             }

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_model::{FlowClass, FlowId, NS_PER_MS, NS_PER_S};
 
+use super::release::LINK_OUTAGE_TIMEOUT_NS;
+
 const FIRST_BACKOFF_NS: u64 = 60 * NS_PER_MS;
 const MAX_TRIP_BACKOFF_NS: u64 = 250 * NS_PER_MS;
 const MAX_BACKOFF_NS: u64 = NS_PER_S;
@@ -12,8 +14,8 @@ const MAX_BACKOFF_NS: u64 = NS_PER_S;
 /// Sorts trips first.
 pub(super) type RepairKey = (FlowClass, FlowId);
 
-#[derive(Default)]
 struct Retry {
+    first_failure_ns: u64,
     backoff_ns: u64,
     due_ns: u64,
     /// The flow's routes in service at its last search.
@@ -47,12 +49,14 @@ impl RetryQueue {
         release_count: u64,
     ) {
         let previous = self.flows.get(&key).map(|retry| retry.backoff_ns);
+        let first_failure_ns = now_ns - self.get_wait_ns(now_ns, key).unwrap_or(0);
         self.remove_flow(key);
         let max_ns = if key.0 == FlowClass::Trip { MAX_TRIP_BACKOFF_NS } else { MAX_BACKOFF_NS };
         let backoff_ns =
             previous.map_or(0, |backoff_ns| (2 * backoff_ns).clamp(FIRST_BACKOFF_NS, max_ns));
         let due_ns = now_ns + backoff_ns;
-        self.flows.insert(key, Retry { backoff_ns, due_ns, live_route_count, release_count });
+        let retry = Retry { first_failure_ns, backoff_ns, due_ns, live_route_count, release_count };
+        self.flows.insert(key, retry);
         match previous {
             Some(_) => self.timers.insert((due_ns, key)),
             None => self.due.insert(key),
@@ -72,6 +76,11 @@ impl RetryQueue {
         self.flows.get(&key).map(|retry| retry.live_route_count)
     }
 
+    /// Returns the time since the first failed search for `key`.
+    pub fn get_wait_ns(&self, now_ns: u64, key: RepairKey) -> Option<u64> {
+        self.flows.get(&key).map(|retry| now_ns - retry.first_failure_ns)
+    }
+
     pub fn note_release(&mut self) {
         self.release_count += 1;
         self.due.extend(std::mem::take(&mut self.blocked));
@@ -87,7 +96,10 @@ impl RetryQueue {
         while self.poll_timeout().is_some_and(|due_ns| due_ns <= now_ns)
             && let Some((_, key)) = self.timers.pop_first()
         {
-            let is_useful = self.flows[&key].release_count < self.release_count;
+            let Retry { first_failure_ns, due_ns, release_count, .. } = self.flows[&key];
+            // A search may also succeed because a failed route has timed out.
+            let is_useful = release_count < self.release_count
+                || due_ns <= first_failure_ns + LINK_OUTAGE_TIMEOUT_NS + 2 * MAX_BACKOFF_NS;
             if is_useful { &mut self.due } else { &mut self.blocked }.insert(key);
         }
     }

@@ -6,9 +6,9 @@ use flatwire_admission::{
     Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, find_moves, find_placement,
     find_repair,
 };
-use flatwire_model::{FlowClass, FlowSpec, Grant, Refusal, Route};
+use flatwire_model::{FlowClass, FlowSpec, Grant, Refusal};
 
-use super::is_in_service;
+use super::release::find_release;
 use crate::ledger::subtract_routes;
 
 /// An open that awaits its route search.
@@ -23,7 +23,11 @@ pub(super) struct QueuedOpen {
 
 pub(super) enum SearchTask {
     Open(QueuedOpen),
-    Repair { grant: Arc<Grant>, is_retry: bool },
+    Repair {
+        grant: Arc<Grant>,
+        /// The time since the first search failed, if this is a retry.
+        wait_ns: Option<u64>,
+    },
 }
 
 /// A search for reroutes that make room for an open that would otherwise get `refusal`.
@@ -69,11 +73,13 @@ impl SearchTask {
                 Ok(placement) => SearchResult::Placed(open.clone(), placement),
                 Err(refusal) => self.create_failure(refusal),
             },
-            Self::Repair { grant, is_retry } => {
+            Self::Repair { grant, wait_ns } => {
                 // The second search must not delay the first of other flows.
-                let may_release = *is_retry || grant.spec.class == FlowClass::Trip;
-                let repair = find_repair(ledger, outages, grant)
-                    .or_else(|| may_release.then(|| find_release(ledger, outages, grant))?);
+                let may_release = wait_ns.is_some() || grant.spec.class == FlowClass::Trip;
+                let repair = find_repair(ledger, outages, grant).or_else(|| {
+                    may_release
+                        .then(|| find_release(ledger, outages, grant, wait_ns.unwrap_or(0)))?
+                });
                 match repair {
                     Some(repair) => SearchResult::from_repair(grant.clone(), repair),
                     None => SearchResult::Unrepaired(grant.clone()),
@@ -102,24 +108,6 @@ impl SearchTask {
             Self::Repair { grant, .. } => SearchResult::Unrepaired(grant.clone()),
         }
     }
-}
-
-/// Returns a repair that only drops the failed routes of `grant`, if a replacement needs their
-/// capacity. Otherwise they stay booked, so that they deliver again as soon as their links return.
-fn find_release(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<Repair> {
-    // An ingress that is out of service cannot confirm that it has stopped.
-    let is_releasable = |route: &mut Route| {
-        !is_in_service(outages, route) && !outages.relays.contains(&route.ingress)
-    };
-    let mut legs = grant.legs.clone();
-    let removed: Vec<_> =
-        legs.iter_mut().flat_map(|leg| leg.routes.extract_if(.., is_releasable)).collect();
-    if removed.is_empty() {
-        return None;
-    }
-    let mut after_hold = ledger.clone();
-    after_hold.release_routes(&grant.spec, &removed);
-    find_repair(&after_hold, outages, grant).map(|_| Repair { legs, removed, ..Repair::default() })
 }
 
 impl SearchResult {

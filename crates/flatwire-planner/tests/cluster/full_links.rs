@@ -13,8 +13,13 @@ fn avoids_relay(cluster: &Cluster, grant: &Grant, relay: RelayId) -> bool {
     grant.has_all_routes() && hops.all(|hop| cluster.network.get_receiver(hop.direction) != relay)
 }
 
+fn count_flows(cluster: &Cluster, relay: RelayId) -> usize {
+    let flows = cluster.relays[&INGRESS].flows.values();
+    flows.filter(|(grant, _)| !avoids_relay(cluster, grant, relay)).count()
+}
+
 #[tokio::test(start_paused = true)]
-async fn replacement_gets_the_capacity_of_the_failed_route() {
+async fn last_route_survives_a_stall_but_yields_its_capacity_after_a_crash() {
     let mut network = create_network(1, 64);
     network.planners[0].relay = INGRESS;
     let bottleneck = network.find_direction(INGRESS, RelayId(2)).unwrap().to_link();
@@ -36,14 +41,15 @@ async fn replacement_gets_the_capacity_of_the_failed_route() {
     assert!(matches!(results[399], OperationResult::Refused(_)));
     cluster.advance_time(3_000).await;
 
-    let count_flows = |cluster: &Cluster, relay| {
-        let flows = cluster.relays[&INGRESS].flows.values();
-        flows.filter(|(grant, _)| !avoids_relay(cluster, grant, relay)).count()
-    };
     let relays = [RelayId(3), RelayId(4)].into_iter();
     let crashed = relays.max_by_key(|relay| count_flows(&cluster, *relay)).unwrap();
     assert!(count_flows(&cluster, crashed) > 50);
     cluster.crash_relay(crashed);
+    for _ in 0..100 {
+        cluster.advance_time(10).await;
+        assert!(cluster.relays[&INGRESS].flows.values().all(|(grant, _)| grant.has_all_routes()));
+    }
+    assert!(count_flows(&cluster, crashed) > 50);
     cluster.wait_until(1_000, |cluster| count_flows(cluster, crashed) == 0).await;
     let granted =
         results.into_iter().filter(|result| matches!(result, OperationResult::Granted(_)));
