@@ -15,6 +15,11 @@ MAX_ROUND_TRIP_NS = 1_000 * MS
 Interval = tuple[int, int]
 
 
+def format_endpoint(name: str) -> str:
+    """Returns the node name of an endpoint, which differs from that of any relay."""
+    return f">{name}"
+
+
 def merge_intervals(intervals: list[Interval]) -> list[Interval]:
     """Returns the union of `intervals` as ordered, disjoint intervals."""
     merged: list[Interval] = []
@@ -31,15 +36,20 @@ class HostDelays:
 
     def __init__(self, scenario: Path, output_directory: Path) -> None:
         names = [row["name"] for row in read_rows(scenario / "relays.csv")]
-        self.relay_hosts = dict.fromkeys(names, "localhost")
+        names += [
+            format_endpoint(row["name"])
+            for row in read_rows(scenario / "endpoints.csv")
+        ]
+        self.hosts = dict.fromkeys(names, "localhost")
         self.declared_round_trip_ns = 0
         self.exchanges: dict[frozenset[str], list[Interval]] = defaultdict(list)
         if (output_directory / "slow_exchanges.csv").exists():
             layout = json.loads((scenario.parent / "bundle.json").read_text())
             addresses = [
-                layout["hosts"][host]["address"] for host in layout["relay_hosts"]
+                layout["hosts"][host]["address"]
+                for host in layout["relay_hosts"] + layout["endpoint_hosts"]
             ]
-            self.relay_hosts = dict(zip(names, addresses, strict=True))
+            self.hosts = dict(zip(names, addresses, strict=True))
             self.declared_round_trip_ns = 2 * layout["network_latency_ns"]
             for row in read_rows(output_directory / "slow_exchanges.csv"):
                 hosts = frozenset([row["host"], row["peer"]])
@@ -51,12 +61,10 @@ class HostDelays:
             stalls[row["host"]].append((int(row["start_ns"]), int(row["end_ns"])))
         self.stalls = {host: merge_intervals(rows) for host, rows in stalls.items()}
 
-    def compute_stall_delay_ns(
-        self, relay: str, start_ns: int, duration_ns: int
-    ) -> int:
-        """Returns by how much stalls of any core of the host of `relay` delay a step that is due
+    def compute_stall_delay_ns(self, node: str, start_ns: int, duration_ns: int) -> int:
+        """Returns by how much stalls of any core of the host of `node` delay a step that is due
         `duration_ns` after `start_ns`."""
-        stalls = self.stalls.get(self.relay_hosts[relay], [])
+        stalls = self.stalls.get(self.hosts[node], [])
         first_index = bisect_right(stalls, start_ns, key=lambda stall: stall[1])
         end_index = bisect_right(stalls, (start_ns + duration_ns, 0))
         return sum(
@@ -65,9 +73,9 @@ class HostDelays:
         )
 
     def compute_network_delay_ns(self, sender: str, receiver: str, time_ns: int) -> int:
-        """Returns the largest excess round trip between the hosts of two relays around `time_ns`."""
+        """Returns the largest excess round trip between the hosts of two nodes around `time_ns`."""
         exchanges = self.exchanges[
-            frozenset(self.relay_hosts[relay] for relay in (sender, receiver))
+            frozenset(self.hosts[node] for node in (sender, receiver))
         ]
         first_index = bisect_left(exchanges, (time_ns - MAX_ROUND_TRIP_NS, 0))
         end_index = bisect_left(exchanges, (time_ns + ECHO_MARGIN_NS, 0))

@@ -11,14 +11,16 @@ from tables import read_rows
 
 LINKS = ["a,b", "b,d", "a,c", "c,d"]
 LAYOUT = {
-    "hosts": [{"address": name} for name in "abcd"],
+    "hosts": [{"address": name} for name in "abcde"],
     "relay_hosts": [0, 1, 2, 3],
+    "endpoint_hosts": [0, 4],
     "network_latency_ns": MS,
 }
 TABLES = {
     "scenario/relays.csv": ["name", *"abcd"],
     "scenario/links.csv": ["a,b,latency_ms", *(f"{link},1" for link in LINKS)],
-    "scenario/flows.csv": ["name,class", "f,trip"],
+    "scenario/flows.csv": ["name,class,source,destinations", "f,trip,sender,receiver"],
+    "scenario/endpoints.csv": ["name", "sender", "receiver"],
     "schedule.csv": ["a,b,period_us", *(f"{link},1000" for link in LINKS)],
     "admissions.csv": ["flow,outcome,bound_us,paths", "f,admitted,40000,a>b>d|a>c>d"],
     "history.csv": [
@@ -63,4 +65,8 @@ class TraceTest(unittest.TestCase):
         causes = trace_causes(
             stalls=[f"b,{format_interval(50)}"], history=["0,fault,,,crash_relay c"]
         )
+        self.assertEqual(causes, {"host"})
+
+    def test_delay_to_the_host_of_an_endpoint_counts_on_both_routes(self) -> None:
+        causes = trace_causes(slow_exchanges=[f"e,d,{format_interval(50)}"])
         self.assertEqual(causes, {"host"})

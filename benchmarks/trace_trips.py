@@ -25,7 +25,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
-from host_delays import MS, HostDelays
+from host_delays import MS, HostDelays, format_endpoint
 from tables import Row, read_rows, write_rows
 
 SLOW_NS = 20 * MS
@@ -38,6 +38,7 @@ class Trip:
     """One offered message. `routes` are the admitted routes that were intact."""
 
     admission: Row
+    endpoints: list[str]
     offered_ns: int
     routes: list[list[str]]
     answer: str = ""
@@ -69,11 +70,13 @@ class Tracer:
             for row in read_rows(output_directory / "schedule.csv")
         }
 
-    def trace_route(self, offered_ns: int, route: list[str]) -> RouteTrace:
-        """Returns the delays that a trip met on `route` from `offered_ns` on."""
+    def trace_route(self, trip: Trip, route: list[str]) -> RouteTrace:
+        """Returns the delays that `trip` met from its source over `route` to its destination."""
         trace = RouteTrace()
-        for sender, receiver in pairwise([route[0], *route, route[-1]]):
-            time_ns = offered_ns + trace.nominal_ns + trace.host_delay_ns
+        for sender, receiver in pairwise(
+            [trip.endpoints[0], *route, trip.endpoints[1]]
+        ):
+            time_ns = trip.offered_ns + trace.nominal_ns + trace.host_delay_ns
             hop_ns = self.hops_ns.get((sender, receiver), API_HOP_NS)
             # A stall also slows the echo exchanges, so the two are not added.
             delay_ns = max(
@@ -88,8 +91,11 @@ class Tracer:
 
 def read_trips(scenario: Path, output_directory: Path) -> dict[str, Trip]:
     """Returns the offered trips by message index."""
-    names = {
-        row["name"]
+    endpoints = {
+        row["name"]: [
+            format_endpoint(name)
+            for name in [row["source"], *row["destinations"].split(";")]
+        ]
         for row in read_rows(scenario / "flows.csv")
         if row["class"] == "trip"
     }
@@ -102,8 +108,10 @@ def read_trips(scenario: Path, output_directory: Path) -> dict[str, Trip]:
         event, index, time_ns = row["event"], row["message_index"], int(row["time_ns"])
         if event == "fault" and row["detail"].startswith("crash_relay "):
             crash_times_ns.setdefault(row["detail"].split()[1], time_ns)
-        elif event == "offered" and row["flow"] in names:
-            trips[index] = Trip(admissions[row["flow"]], time_ns, [])
+        elif event == "offered" and row["flow"] in endpoints:
+            trips[index] = Trip(
+                admissions[row["flow"]], endpoints[row["flow"]], time_ns, []
+            )
     # The clock error between hosts can put a delivery before its offer.
     for row in read_rows(output_directory / "history.csv"):
         if trip := trips.get(row["message_index"]):
@@ -167,7 +175,7 @@ def main(scenario: Path, output_directory: Path) -> None:
     rows = []
     storm_ns = read_storm_interval(output_directory)
     for index, trip in read_trips(scenario, output_directory).items():
-        traces = [tracer.trace_route(trip.offered_ns, route) for route in trip.routes]
+        traces = [tracer.trace_route(trip, route) for route in trip.routes]
         group = "missed" if trip.latency_ns is None else "delivered"
         cause = find_cause(trip, traces, int(trip.admission["bound_us"] or 0) * 1_000)
         counts[group][cause] += 1
