@@ -51,3 +51,8 @@ Earlier commits failed the same runs:
 | 1 or 2 of 45 trips refused for capacity | Schedules fitted the forecast in exact file order, and opens are pipelined | Links are planned at most 70% full |
 | Trips refused in the run although the plan admitted them | The lab lowered `min_latency_ns` after planning, which added 1.6 ms to an 8-hop bound | It is declared before planning, and the emulator is never early |
 | Up to 4,221 of 5,170 trips missed | The lab's core layout; see [lab-core-layout.md](lab-core-layout.md) | |
+
+## A comparison that showed only noise
+
+Three alternating 24-relay runs of `baseline` and 355bf91 missed 22, 7 and 15 against 0, 0 and 35 of 2,596 trips.
+The virtual cores waited 76, 39 and 62 against 4, 30 and 93 s for the hypervisor, and every figure followed that wait.

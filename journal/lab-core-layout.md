@@ -41,11 +41,4 @@ So the emulator gets its own awake cores, pacers are pinned where there is a cor
 pacer has its core to itself only if as many cores remain for everything else. Only the pacer is
 pinned, not the whole relay, so that a control center's API thread can move to a free core.
 
-## Open: 400 relays on one host
-
-The one attempt never finished its launch. The lab process had grown to 9.4 GiB, and each relay took
-about a second to start. Children are started with `fork`, because the parent-death signal and the
-namespace are set between `fork` and `exec`, so the cost grows with the lab's memory. What held that
-memory was not established; planning 26,000 flows on 32 threads in the same process is the first
-suspect. The launch is also synchronous, so it did not react to SIGINT. SIGKILL removed every child.
-The next steps are to plan in a child process, or to start relays from a small helper process.
+[400 relays on one host](400-relays-on-one-host.md) needed another layout.

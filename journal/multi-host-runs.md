@@ -41,7 +41,7 @@ loss. In that second the echo round trip to one control center's host rose to 87
 neighbors, against a declared 5 ms, and both routes of those flows cross that host. The promise does
 not cover such a link, but the audit excuses only outages of a second or more. It was not repeated.
 
-## The storm, and what missed its trips
+## The storm before 0.1.0, and what missed its trips
 
 | Hosts | Change | Missed trips | Traced to |
 |---|---|---|---|
@@ -65,7 +65,7 @@ after 10 CPU-minutes. The schedules are therefore planned for the trips and one 
 
 The audit reported `DroppedFlow` after the leader crash, which suggested lost or wedged grants. We listed all
 150 flows, by repeating the audit without its limit on examples, and compared their histories with the
-relays' link logs, the timer probes and the echo exchanges. The audit is unchanged.
+relays' link logs, the timer probes and the echo exchanges.
 
 **37 flows ended `down` on 63 hosts, all for one reason.** Each was granted one route through cc04-r1, which
 crashed at 12 s, and one over the link between sub03-r2 and sub37-r2. That link was out of service for high
@@ -96,3 +96,62 @@ The probe of sub50's host was stalled for 88% of the storm. Those of the two con
 for 11%, against a median of 8%, which does not account for answers after up to 1 s. Sources homed on all 26 relays
 on those hosts were affected, which suggests the shared processors or load driver, but a share of the
 product is not excluded. On 400 hosts, the five source hosts were stalled for 9 to 32%, against a median of 1.6%.
+
+## Correcting the check for dropped flows
+
+An ingress tests a message's age only for an open flow, so such a rejection is no sign of a lost grant. The
+audit now leaves it out of `DroppedFlow`, but only if the sender did wait for the bound. It still breaks P3.
+
+For the flows that ended `down`, the audit lacked an input. **First attempt, withdrawn:** `lab merge` wrote
+`set_latency_ms` when every echo exchange for 1 s exceeded the declared round trip. On 12 hosts that cut the
+owed trips to 7,169 of 15,276, and the owed misses to 1. The rows are now `high_latency_ms`, which only explains a
+flow that went `down`. The rule for rejected messages does not use them, and still counted one such flow on 63 hosts.
+
+## A shared open order
+
+Hosts could share the window of outstanding requests through the echo service, at 64 rounds of up to half a
+second. Instead each spreads the whole file order over one agreed interval, which needs no messages. On 63
+hosts all 1,000 trip flows were then admitted without editing the scenario.
+
+## Rehearsals on small hosts
+
+18 hosts with 2 cores and a relay each, 2 ms slots, one run per row, before the event loop had real-time priority.
+
+| Flows | Wait strategy | Missed trips | Echo round trips over 10 ms |
+|---|---|---|---|
+| 6 times the reference | `keep_awake` | 3,008 of 11,622 | 9.8% |
+| | `sleep` | 2,554 | 9.3% |
+| | `insecure_coalesce` | 518 | 0.6% |
+| Reference | `sleep` | 11 of 1,950 | 0.4% |
+| | `insecure_coalesce` | 0 | 0.3% |
+
+`sleep` spins for 60% of a core, and the tunnel takes another half. Both cores then stalled for 3 to 13 ms
+every 100 ms, the pattern of a CPU quota. So hosts with 2 cores do not spin, and captured relays get larger hosts. On 6 hosts with 8
+cores, running the lab at nice 10 changed little (95 against 122 of 23,223); the tunnel already had priority.
+
+**Late cells without a stall.** We listed 29 from the rehearsals. Seven came from one stall that began before
+the probe's threads ran, so the probe now starts 100 ms before the captures. One followed a stall whose start the probe's
+487 µs tick had missed. The others were 1.1 to 3.3 ms late, mostly among stalls near the probe's threshold of 250 µs. They
+may be the pacer's, so they still violate P1.
+
+## The storm after 0.1.0
+
+| Hosts | Before: missed, deadline | After: missed, flows with 40 ms | In the main storm |
+|---|---|---|---|
+| 12 | 7 of 7,743, 40 ms | 107 of 15,276, 80 of 90 | 90 of 3,585 |
+| 63 | 3,378 of 86,005, 60 ms | 3,204 of 169,061, 576 of 1,000 | 1,560 of 39,837 |
+| 400 | 1,281 of 86,005, 100 ms | 5,805 of 169,061, 301 of 1,000 | 1,305 of 39,824 |
+
+The columns are not comparable: deadlines are shorter, cell rates higher, the main storm half as long, and the
+hosts are others. They show no gain. Three of the 12 hosts stalled 3 to 36 times as long as the rest, which is why the
+larger runs ranked their hosts first.
+
+The trace first began a route at its ingress. That left 105 misses on 400 hosts to the product, of which 94 had
+a long delay at one end of one route. An endpoint's host is on both routes, so we added that hop, after seeing the
+data. It left 12, and doubled the delivered trips that the rule would blame on the hosts, to 2,328. The other runs
+keep a site on one host and did not change.
+
+**Open: a relay that hung.** On a 4-core host with `keep_awake`, one relay of 400 logged its start and nothing more. A minute
+later its event loop was in uninterruptible sleep, and its pacer took 88% of a core, more than any of the other 77 that
+spun. A thread that starved on the pacer's core while it held a kernel lock would fit, as would a stuck disk of the virtual
+machine. There is no stack trace. Next time, read `/proc/PID/task/*/stack` on a host that is not ready.
