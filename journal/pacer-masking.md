@@ -35,11 +35,27 @@ Decoys are fractions of the slack before the end of the window, so they cannot m
 The gain of the decoys by themselves is **not demonstrated**: a one-core control center without them also passed 700 blocks
 (p = 0.67), although its trace differed between calm and storm. They stay because the trace shows the signal that they cover.
 
-Decoys that span several periods would also cover 250 µs links. In 200 blocks they gave p = 0.46, against 0.046 without, which
-proves nothing, and they delayed 15% of the slots by over 250 µs. They are not used.
+## Short periods
+
+The benchmark's links have 2 ms periods, so I forced 250 µs on the five links of the watched relay. The window then ends at
+the next cut-off and has no slack for decoys. A first run of 200 blocks gave p = 0.046, and I wrongly set the matter aside.
+Runs of 600 blocks:
+
+| Decoys | Ingress | Control center | Transit, 2 cells a slot |
+|---|---|---|---|
+| Within the window | **p = 0.001** | **p = 0.001** | not run |
+| Up to 500 µs after the slot time, at a quarter of the rate | p = 0.63 | p = 0.41 | p = 0.023 |
+
+The leak was in delays of 50 to 200 µs, probably fills that overran. Decoys up to 880 µs at the full rate delayed 15% of the slots
+by over 250 µs, which is why they are shorter and rarer. The second row is weak evidence: that build could stay 50 ms behind its
+schedule once it was late, and the decoys set that off, so 13% and 1% of the first two runs' cells were late.
+
+The gate also caused a bug of its own at short periods. Its two waits for a late slot added up to about one period, so a link with 2 cells
+every 250 µs never caught up. My tests of the gate had covered catching up only at 2 ms. Each wait is now at most a tenth of the period.
 
 ## What stays unmasked
 
 The gaps within a GSO call. With 12 cells a slot on veth their 10th, 50th and 90th percentiles were 0.19, 0.20 and 0.26 µs in both calm
-and storm on a dedicated core. A call for each cell takes 8 to 10 µs, which 200,000 cells a second cannot afford, and this kernel has no
+and storm on a dedicated core (p = 0.88 in 200 blocks). On one core, 500 blocks gave AUCs of 0.56 and 0.57 with that
+spacing as the strongest feature (p = 0.041), so a longer run would probably find a leak. A call for each cell takes 8 to 10 µs, which 200,000 cells a second cannot afford, and this kernel has no
 queueing discipline that honors a transmit time.
