@@ -46,6 +46,7 @@ idle, or the hypervisor throttles the machine every 100 ms. Part of the improvem
 
 At 2,000 setups a second, three of ten machines delivered under half of the alarms with all state on one disk, and none did with all
 state in memory. Only the ledgers of unwatched planners moved to memory, since a watched host's own disk is a real channel.
+Four of the 15 final runs were still void, with 24% to 38% of the flows granted, and there was no machine time left to repeat them.
 
 The features for stalls, gaps between links and contrasts were added with the masking that they attack. With them, 3 of 500 clean
 synthetic links had p ≤ 0.01 and 23 had p ≤ 0.05. Twice the test claimed to detect a shift of 63 ns, its smallest step. The likely cause

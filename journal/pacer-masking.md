@@ -48,7 +48,8 @@ Runs of 600 blocks:
 
 The leak was in delays of 50 to 200 µs, probably fills that overran. Decoys up to 880 µs at the full rate delayed 15% of the slots
 by over 250 µs, which is why they are shorter and rarer. The second row is weak evidence: that build could stay 50 ms behind its
-schedule once it was late, and the decoys set that off, so 13% and 1% of the first two runs' cells were late.
+schedule once it was late, and the decoys set that off, so 13% and 1% of the first two runs' cells were late. With that bug fixed, the
+same two gave p = 0.84 and 0.53, with 0.02% and 0.05% late.
 
 The gate also caused a bug of its own at short periods. Its two waits for a late slot added up to about one period, so a link with 2 cells
 every 250 µs never caught up. My tests of the gate had covered catching up only at 2 ms. Each wait is now at most a tenth of the period.
