@@ -83,6 +83,17 @@ time measurably. A profile of the overloaded relay also showed 7% in retransmiss
 scanned the send history to its end. The scan is now bounded by the longest record in the history; that change
 was not timed by itself.
 
+## Result
+
+Run alternately on the idle host, 0.1.0 sustained 304,000 to 393,000 full cells a second, and the new pacer 378,000
+to 400,000. An hour later the new pacer gave 304,000 to 356,000. The host's speed varies by more than the changes
+gain, so no higher rate is claimed. In between, a first version of the send gate had given 267,000 to 289,000: it
+spread the send calls up to the next cut-off, and left no slack. A busy relay's calls now end earlier.
+
+**Open:** at 200,000 a second, full cells were late far more often than empty ones, while a probe on another core
+saw nothing. Untested suspects are page faults when a backlog grows the record pool, and takeovers by the standby
+thread, since one read of full cells lasts longer than its takeover delay.
+
 ## Memory under churn
 
 A relay with 3,000 flows reached 82 MiB while other flows opened and closed 5,500 times a second. It was no
@@ -92,5 +103,5 @@ with a faster planner).
 
 A heap profile then showed 13 of the 23 MB that churn allocates in the event log's writer. On each rotation it
 read the full segment back to learn that it was full, and it converted a second's entries to rows before it
-wrote the first. It now checks the file's length and converts one entry at a time, which gave 63 MiB. What
-remains follows the churn rate: closed flows (5 MB) and a second of log entries with their grants (7 MB).
+wrote the first. It now checks the file's length and converts one entry at a time, which gave 63 MiB. Three later
+runs peaked at 56 to 60 MiB, against 76 to 81 MiB for 0.1.0. What remains follows the churn rate: closed flows (5 MB) and a second of log entries with their grants (7 MB).

@@ -68,7 +68,11 @@ planner that booked less would be wrong during an upgrade, and a busy relay stil
 In all 24 runs the slowest trip, 8.5 to 14 ms above propagation, was sent 110 ms after the crash. The trace
 put its delay between the application and the ingress relay. That is when the ingress learns of the failure and
 reports 3,040 flows as degraded, which it did in one step. The relay now serves trips first and does such work
-in slices.
+in slices. With that and the lab's real-time trip devices, not measured apart, p99.99 is 4.5 to 7.3 ms on a
+host that keeps time.
+
+On a host short of physical cores the median still reached 4.8 ms. The trace put the excess in the three wake-ups
+of idle virtual cores at the edges, 0.3 to 0.8 ms each; the hops were unchanged.
 
 ## A pacer that never caught up
 
