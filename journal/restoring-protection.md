@@ -55,5 +55,53 @@ it failed on the first test that restarted each home relay of a dual-homed flow.
 
 With 400 relays on 63 hosts and full links, the leader managed about 1,400 refusals a second, and trip
 restoration had a median of 217 ms but a p99 of 4.4 s. A job of 512 opens then lasts about 370 ms, and
-each step of a repair and each group of 8 retries waits for one. Jobs are now sized to 25 ms from the
-measured cost. That cause is inferred from the code, and the gain is not measured.
+each step of a repair and each group of 8 retries waits for one. Release 0.1.0 sized jobs to 25 ms from the
+measured cost. That cause was inferred from the code, and the gain was not measured.
+
+`d07a066` changed four more things. None was measured by itself.
+
+| Problem | Change |
+|---|---|
+| Every link-state change made all unrepairable flows urgent again | Only a flow that has lost another route becomes urgent |
+| Retries ran in one round for all flows, 8 to a job | Each flow has its own backoff, at most 250 ms for trips and 1 s for the rest |
+| A new repair waited for a job whose size came from an estimate | A job reads the clock, and ends its repairs and its opens after 4 ms each |
+| One scan of the whole ledger blocked the leader | Trips are checked at once, other flows 2,048 at a time |
+
+Searches took no virtual time, so no simulation could show these delays. `--search-time-us` now gives them
+a cost. With 1 ms a search, 1,000 unrepairable flows and 2,000 infeasible opens, a cluster test requires a
+repair within 100 ms of the link-state change.
+
+## A failed route that blocks its replacement
+
+A new route was booked beside the failed one. Where both need the same full link, nothing fitted and the
+flow stayed down. Since `d07a066`, a failed search is repeated on a copy of the ledger without the failed
+routes. If that succeeds, they are dropped, and the replacement follows their hold time. Otherwise they stay
+booked, and deliver again when their links return.
+
+**That version lost messages.** It treated a route that is out of service as useless, but a link that
+leaves service for loss still passes cells. The [independent check](independent-check.md) found it on real
+processes, on a busy machine: two links were out of service for 0.6 and 1.1 s, and a flow was left with no
+route to either remote destination for about 0.5 s. Its plan `lossy-links` reproduces this with 40% loss on
+three links.
+
+| Version | Owed deliveries lost | Flow lists with a destination that has no route |
+|---|---|---|
+| 0.1.0 | 0 | 0 of 497 |
+| `f22aab9` | 98 | 83 of 546 |
+| `6f43107` | 131 | |
+
+The change's own test only crashed a relay, so it could not show this.
+
+The check suggested never dropping a destination's last route, or only after an outage longer than a stall.
+The first would bring back the original defect for unprotected flows. `09df1b0` keeps such a route for 1 s
+if it passes through an unreachable relay, and for 10 s otherwise; a flow whose route is really dead waits
+that much longer. The cluster test now requires every route to survive the first second. It does not cover
+the 10 s.
+
+## Full links remain slow
+
+One simulated run from between those two commits had 400 relays, 300 µs a search, and links so full that
+6,868 of 24,400 flows were admitted. It missed none of 34,404 trips. Its 101 trip restorations had a median of
+203 ms, a p99 of 17.5 s and a maximum of 21.8 s, and 94 trip flows were not restored. In its last 3 s the
+slowest trip was searched every 0.25 to 0.7 s and nothing fitted, so it waited for capacity and not for a
+search. There is no result for 0.1.0 on that scenario.

@@ -42,9 +42,37 @@ flight at an election. A submission names its term instead, which needs no ledge
 hole: a relay accepted a refusal from the planner that it had last submitted to, although that planner could have lost
 and regained the leadership in between. Results and the leader's cache of them are now compared by term.
 
+## Two gaps that release 0.1.0 left
+
+Both were known and documented, and both could open a flow after a final answer. `574471a` closes them, with a test in
+virtual time for each.
+
+**Another process's close.** A request that ended as `pending` was cancelled only by the same client's later request, so
+a flow could appear after another process had been told `not open`.
+
+| Option | Assessment |
+|---|---|
+| A close that finds nothing advances the endpoint's epoch. | Rejected for 0.1.0: a stream of such closes could keep every open of the endpoint stale. |
+| The same, and the leader exempts the other names in memory. | Chosen. The ledger needs no new command or field. Losing the exemptions, at an election or after 65,536 names, only makes more requests stale. |
+
+The increment is 2³², because the other process may have incremented its epoch without reaching a planner. The test
+`delayed_open_does_not_reopen_a_closed_flow` changed with this: after a second close, its delayed open gets `StaleEpoch`.
+It now checks `StaleGeneration` after the first.
+
+**A relay's own refusal.** During a network update, one home could refuse a destination as unknown while an abandoned copy
+at the other home was valid. Only a planner can cancel that copy. At any epoch above 0, the relay therefore submits the
+open with an endpoint identifier that no network defines, and puts its own message into the planner's refusal. A conflict
+means that the abandoned copy may have opened the flow, so it is reported as `pending`.
+
+## Leaving a silent home
+
+A home relay that loses power leaves its connection open, and a request waited there for 4 s. The simulated grids of
+`6f1a581` had slowest setups of 4.2 and 4.4 s around a relay crash, with no known cause. A client already took a home's
+routes out of service after 400 ms of silence. It now moves its requests at the same time, if the other home answers; the
+epoch makes that safe. The test requires a grant within 500 ms.
+
 ## What remains
 
-- A request that ends as `pending` is cancelled only by the same client's later request. A close that finds nothing could
-  advance the epoch for all processes, but a stream of such closes could then keep every open of the endpoint stale.
-- A relay refuses a malformed open without the ledger. During a network update, one home can refuse a destination as
-  unknown while an abandoned copy at the other home is valid.
+- A client whose epoch is above 0 needs a planner to learn that a destination is unknown. Without one it gets `pending`.
+- Both gaps stay open during an upgrade while the leader, or the refusing relay, runs 0.1.0.
+- The cost of the epoch increment to a close that finds nothing was not timed.

@@ -1,0 +1,61 @@
+# Replacing a failed leader
+
+## Problem
+
+Release 0.1.0 detected a failed leader only by Raft's election timeout, 450 to 600 ms after the last heartbeat.
+On an idle 32-core machine, `bench admission` had a gap of 691 ms between grants at a leader crash, and its p99 setup
+latency rose from 68 to 782 ms against a target of 100 ms (medians of three runs). Yet the leader's relay sees the
+socket close at once, and the link state shows a dead relay after about 100 ms.
+
+## Elections on a hint
+
+`c39787e` passes both observations to the followers as hints. Neither proves a failure: a planner can reconnect, and
+link state is one relay's view.
+
+| Decision | Reason |
+|---|---|
+| A hint only starts probes, and a majority must get no answer | A leader that a majority reaches stays |
+| The probe timeout is the measured round trip plus four deviations | The transport already estimates it from the heartbeats |
+| The follower with the most advanced log campaigns; the identifier breaks ties | The others can vote for it, and need not compete |
+| The campaign is an openraft leadership transfer to the follower itself | It needs no election timeout, and Raft's voting rules still decide |
+| A follower first checks that the boot rule has enabled its elections | A leadership transfer ignores that setting |
+| One check in 10 s for one leader and term | Each check could coincide with a brief stall |
+
+## Two further delays
+
+`fac244c` removed both.
+
+- The new leader announced itself after its first commit, and only then did relays resubmit. It now announces during
+  that commit and queues up to 4,096 early requests, which saves a round trip.
+- A relay that already knew the new term requeued its operations on the announcement, but requests to the dead planner
+  still filled its window, for 2 s. The announcement now discards them.
+
+## Timers that follow the links
+
+With 400 relay processes and 12 ms slots, planners were about 70 to 100 ms apart by round trip. A leader was elected,
+but the grid was [not ready after 45 s](400-relays-on-one-host.md). openraft discards a heartbeat reply that takes longer
+than the interval, which was fixed at 75 ms. The manual had put the limit at "well under 150 ms".
+
+The interval is now 1.5 times the longest round trip that the network file implies between two planners, and at least
+75 ms. The election timeouts scale with it. A simulator test admits a flow over 30 ms links with 24 ms slots.
+
+## Results
+
+These are limits that tests assert in virtual time. The changes were not measured apart.
+
+| Case | Limit |
+|---|---|
+| Simulated ring, leader crash to the next grant | 150 ms; the limit was 1 s |
+| 30 opens around a leader exit; 12 seeds, three and five planners | All granted within 100 ms |
+| The leader's relay crashes | A new leader within 100 ms of the link-state change |
+| 1,200 wrong hints in 24 s, with a 200 ms stall between two checks | The leader and term do not change |
+
+[Admission performance](../docs/performance/admission.md) has the figures for real processes.
+
+## What remains
+
+- A paused leader gives no hint, so it costs the whole election timeout. So does a crash within 10 s of a wrong hint.
+- A wrong hint during a stall longer than the probe timeout replaces a live leader.
+- The interval is computed at start, and does not follow a network update or load. On 63 hosts (`176df63`), a leader that
+  shared its host with 14 relays stepped down and resumed four times in one term after missed heartbeats.
+- The simulator reports the closed socket at each crash of a connected planner, so its figures are those of a process exit.
