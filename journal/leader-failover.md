@@ -28,7 +28,10 @@ link state is one relay's view.
 - The new leader announced itself after its first commit, and only then did relays resubmit. It now announces during
   that commit and queues up to 4,096 early requests, which saves a round trip.
 - A relay that already knew the new term requeued its operations on the announcement, but requests to the dead planner
-  still filled its window, for 2 s. The announcement now discards them.
+  still filled its window, for 2 s. The announcement now discards them. This has no test of its own.
+
+An attempt to start the leader's tenure directly on Raft's role change failed five tests, because openraft rejects writes
+until the leader's lease is valid. Analyzing that failure revealed the second delay.
 
 ## Timers that follow the links
 

@@ -58,7 +58,11 @@ restoration had a median of 217 ms but a p99 of 4.4 s. A job of 512 opens then l
 each step of a repair and each group of 8 retries waits for one. Release 0.1.0 sized jobs to 25 ms from the
 measured cost. That cause was inferred from the code, and the gain was not measured.
 
-`d07a066` changed four more things. None was measured by itself.
+A short simulation of 0.1.0 with 1,000 relays, no messages and no leader crash restored trips in 159 ms at the
+median, but 1,040 ms at p99 and 1,291 ms at most; the slowest alarm took 1,551 ms. Seven slow alarms were
+traced. All had failed their first search and fitted in a round of retries, and rounds were 250 to 470 ms apart.
+
+`d07a066` changed four things. None was measured by itself.
 
 | Problem | Change |
 |---|---|
@@ -100,8 +104,11 @@ the 10 s.
 
 ## Full links remain slow
 
-One simulated run from between those two commits had 400 relays, 300 µs a search, and links so full that
-6,868 of 24,400 flows were admitted. It missed none of 34,404 trips. Its 101 trip restorations had a median of
-203 ms, a p99 of 17.5 s and a maximum of 21.8 s, and 94 trip flows were not restored. In its last 3 s the
-slowest trip was searched every 0.25 to 0.7 s and nothing fitted, so it waited for capacity and not for a
-search. There is no result for 0.1.0 on that scenario.
+One simulated run of `dd415a8`, before that fix, had 400 relays, trip deadlines raised to 60 ms (150 ms over
+8 hops) and `--max-relay-cell-rate 4000 --search-time-us 300`. It admitted 6,868 of 24,400 flows and missed none
+of 34,404 trips. Of 195 affected trip flows, 72 were restored within 250 ms, 1 within 500 ms and 28 after 1.5 to
+21.8 s; 94 stayed degraded. 19 other flows ended down. That misses the target, and there is no run of 0.1.0 to compare.
+
+In its last 3 s the slowest trip was searched every 0.25 to 0.7 s and nothing fitted, so it waited for capacity
+and not for a search. Two causes are suspected and untested: the failed routes of other flows stay booked, and
+lower classes take the capacity that a waiting trip needs.

@@ -69,10 +69,13 @@ means that the abandoned copy may have opened the flow, so it is reported as `pe
 A home relay that loses power leaves its connection open, and a request waited there for 4 s. The simulated grids of
 `6f1a581` had slowest setups of 4.2 and 4.4 s around a relay crash, with no known cause. A client already took a home's
 routes out of service after 400 ms of silence. It now moves its requests at the same time, if the other home answers; the
-epoch makes that safe. The test requires a grant within 500 ms.
+epoch makes that safe. That alone gave a grant after 674 ms in the cluster test. Starting the reply timeout at
+submission brought it under the 500 ms that the test requires.
 
 ## What remains
 
+- Only a close by name that finds nothing cancels another process's request. After a refusal, a grant, or 60 s after a
+  close that found the flow, that request can still take effect.
 - A client whose epoch is above 0 needs a planner to learn that a destination is unknown. Without one it gets `pending`.
 - Both gaps stay open during an upgrade while the leader, or the refusing relay, runs 0.1.0.
 - The cost of the epoch increment to a close that finds nothing was not timed.

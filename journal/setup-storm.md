@@ -35,6 +35,10 @@ samples in the scheduler and in work stealing: with 16 links a search costs less
 Networks under 64 links are now searched serially. That threshold is a guess between the sizes of the
 benchmark and of a real grid; the gain of parallel search at 400 relays has not been measured.
 
+Fewer runtime threads saved no CPU (*busy*). Offered 2,000 setups a second, the three planners together took
+0.58, 0.59 and 0.59 cores with 4, 2 and 1 threads, and 0.67 with 2 threads and four times the batch spacing.
+Neither change was kept.
+
 ## Decisions
 
 - **`Activate` is committed before the answer.** Answering after the egress install would save a round
