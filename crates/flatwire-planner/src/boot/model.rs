@@ -28,14 +28,23 @@ enum Variant {
     IgnoresFloor,
     IgnoresVote,
     PollsMajority,
+    PollsOnce,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Role {
-    Suspect { reports: BTreeMap<PlannerId, Report<Vote, LogId>>, fence: Option<LogId> },
+    Suspect {
+        reports: BTreeMap<PlannerId, Report<Vote, LogId>>,
+        first_round: Option<Clearance<Vote, LogId>>,
+        fence: Option<LogId>,
+    },
     Follower,
-    Candidate { supporters: BTreeSet<usize> },
-    Leader { matched_lengths: Vec<u8> },
+    Candidate {
+        supporters: BTreeSet<usize>,
+    },
+    Leader {
+        matched_lengths: Vec<u8>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -78,6 +87,8 @@ struct BootModel {
     candidate_count: usize,
     max_term: u8,
     max_boot_count: u8,
+    /// The steps that lead to the state from which the search starts.
+    initial_steps: &'static [(usize, Step)],
 }
 
 fn get_last_log_id(log: &[Vote]) -> Option<LogId> {
@@ -105,6 +116,14 @@ impl BootModel {
         if self.variant != Variant::IgnoresVote {
             node.vote = node.vote.max(clearance.vote);
         }
+    }
+
+    fn apply_action(&self, previous: &State, (id, step): (usize, Step)) -> Option<State> {
+        let mut state = previous.clone();
+        let mut node = state.nodes[id].clone();
+        self.apply_boot_step(&mut state, id, &mut node, step)?;
+        state.nodes[id] = node;
+        Some(state)
     }
 
     fn apply_raft_step(
@@ -168,7 +187,8 @@ impl BootModel {
                 state.boot_count += 1;
                 let reports =
                     BTreeMap::from([(PlannerId::from_index(id), self.create_report(node))]);
-                (node.floor, node.role) = (None, Role::Suspect { reports, fence: None });
+                (node.floor, node.role) =
+                    (None, Role::Suspect { reports, first_round: None, fence: None });
             }
             (Step::RollBack(length), _)
                 if usize::from(state.rollback_count) < self.node_count / 2 =>
@@ -178,15 +198,25 @@ impl BootModel {
                 node.vote = node.log.last().copied().unwrap_or_default();
                 self.apply_boot_step(state, id, node, Step::Reboot)?;
             }
-            (Step::Poll(peer_id), Role::Suspect { reports, .. }) => {
+            (Step::Poll(peer_id), Role::Suspect { reports, first_round, .. }) => {
                 let report = self.create_report(&state.nodes[peer_id]);
                 let mut excused = report.voters.clone();
                 reports.entry(PlannerId::from_index(peer_id)).or_insert(report);
                 excused.retain(|_| {
                     self.variant == Variant::PollsMajority && 2 * reports.len() > self.node_count
                 });
-                if let Some(clearance) = derive_clearance(reports, &excused) {
-                    self.apply_clearance(node, clearance);
+                match (derive_clearance(reports, &excused), *first_round) {
+                    (None, _) => {}
+                    (Some(second), Some(first)) => {
+                        self.apply_clearance(node, first.merge_round(second))
+                    }
+                    (Some(first), None) if self.variant == Variant::PollsOnce => {
+                        self.apply_clearance(node, first)
+                    }
+                    (first, None) => {
+                        *first_round = first;
+                        reports.retain(|reporter, _| reporter.to_index() == id);
+                    }
                 }
             }
             (Step::RequestFence(peer_id), Role::Suspect { fence: fence @ None, .. }) => {
@@ -211,14 +241,16 @@ impl Model for BootModel {
 
     fn init_states(&self) -> Vec<State> {
         let node = Node { vote: (0, 0), log: vec![(0, 0)], floor: None, role: Role::Follower };
-        vec![State {
+        let state = State {
             committed: node.log.clone(),
             nodes: vec![node; self.node_count],
             is_violated: false,
             is_recovered: false,
             boot_count: 0,
             rollback_count: 0,
-        }]
+        };
+        let mut steps = self.initial_steps.iter();
+        Vec::from_iter(steps.try_fold(state, |state, &action| self.apply_action(&state, action)))
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
@@ -244,12 +276,8 @@ impl Model for BootModel {
         }
     }
 
-    fn next_state(&self, previous: &State, (id, step): Self::Action) -> Option<State> {
-        let mut state = previous.clone();
-        let mut node = state.nodes[id].clone();
-        self.apply_boot_step(&mut state, id, &mut node, step)?;
-        state.nodes[id] = node;
-        Some(reduction::reduce_state(state, self.candidate_count))
+    fn next_state(&self, previous: &State, action: Self::Action) -> Option<State> {
+        Some(reduction::reduce_state(self.apply_action(previous, action)?, self.candidate_count))
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
 use super::MemberReport;
-use super::rule::{Clearance, derive_clearance, is_quorum_lost};
+use super::rule::{Clearance, Report, derive_clearance, is_quorum_lost};
 use crate::clock::Clock;
 use crate::raft::{LeaderId, LogId, PeerClient, PeerRequest, list_members};
 use crate::rpc::RpcClient;
@@ -28,12 +28,33 @@ pub(crate) struct Poller {
     pub lost_planners: BTreeSet<PlannerId>,
 }
 
+/// The result of asking every member once.
+struct Round {
+    ledger_id: LedgerId,
+    clearance: Clearance<LeaderId, LogId>,
+    /// `None` if a fence ended the round.
+    reports: Option<BTreeMap<PlannerId, Report<LeaderId, LogId>>>,
+}
+
 impl Poller {
-    /// Waits for a fence from a leader or for reports from all voters, whichever comes first.
+    /// Waits for a fence from a leader or for two rounds of reports from all voters.
     pub(super) async fn obtain_clearance(
         &self,
         local: MemberReport,
     ) -> Result<(LedgerId, Clearance<LeaderId, LogId>), PlannerError> {
+        let Round { ledger_id, mut clearance, reports } = self.run_round(local.clone()).await?;
+        let Some(reports) = reports else { return Ok((ledger_id, clearance)) };
+        if is_quorum_lost(&reports) || !self.lost_planners.iter().all(|id| reports.contains_key(id))
+        {
+            tracing::warn!("committed entries may be lost; relays will read their flows again");
+            advance_epoch(&mut clearance, self.clock);
+        }
+        let second = self.run_round(MemberReport { ledger_id: Some(ledger_id), ..local }).await?;
+        Ok((ledger_id, clearance.merge_round(second.clearance)))
+    }
+
+    /// Waits for a fence or for one report from each voter, whichever comes first.
+    async fn run_round(&self, local: MemberReport) -> Result<Round, PlannerError> {
         let members = list_members(&self.network);
         let all_planners = (0..self.network.planners.len()).map(PlannerId::from_index);
         let mut excused: BTreeSet<_> = all_planners.filter(|id| !members.contains(id)).collect();
@@ -45,18 +66,10 @@ impl Poller {
         let mut ledger_id = local.ledger_id;
         let mut reports = BTreeMap::from([(self.id, local.report)]);
         loop {
-            if let (Some(ledger_id), Some(mut clearance)) =
+            if let (Some(ledger_id), Some(clearance)) =
                 (ledger_id, derive_clearance(&reports, &excused))
             {
-                if is_quorum_lost(&reports)
-                    || !self.lost_planners.iter().all(|id| reports.contains_key(id))
-                {
-                    tracing::warn!(
-                        "committed entries may be lost; relays will read their flows again"
-                    );
-                    advance_epoch(&mut clearance, self.clock);
-                }
-                return Ok((ledger_id, clearance));
+                return Ok(Round { ledger_id, clearance, reports: Some(reports) });
             }
             let (peer, is_fence, reply) = tokio::select! {
                 biased;
@@ -72,7 +85,8 @@ impl Poller {
             }
             match (is_fence, ledger_id, reply.report.last_log_id) {
                 (true, Some(ledger_id), Some(floor)) => {
-                    return Ok((ledger_id, Clearance { vote: floor.leader_id, floor }));
+                    let clearance = Clearance { vote: floor.leader_id, floor };
+                    return Ok(Round { ledger_id, clearance, reports: None });
                 }
                 _ => reports.insert(peer, reply.report),
             };

@@ -24,7 +24,17 @@ pub(crate) struct Clearance<V, L> {
     pub floor: L,
 }
 
-/// Derives a clearance from `reports`, all made after the local boot and the local one among them.
+impl<V: Ord, L: Ord> Clearance<V, L> {
+    /// Combines the results of two polls, of which the second began after the first had ended.
+    ///
+    /// A leader may count a forgotten promise after its supporters have reported, and lose its own
+    /// disk before it reports. The first poll then misses the promise; a supporter reports it in the second.
+    pub fn merge_round(self, second: Self) -> Self {
+        Self { vote: self.vote.max(second.vote), floor: self.floor.max(second.floor) }
+    }
+}
+
+/// Derives one poll's result from `reports`, all made after the local boot and the local one among them.
 /// Returns `None` while no member has a log, or a voter that is not `excused` has not reported.
 pub(crate) fn derive_clearance<V: Copy + Ord, L: Copy + Ord>(
     reports: &BTreeMap<PlannerId, Report<V, L>>,

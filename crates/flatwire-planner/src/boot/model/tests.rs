@@ -2,13 +2,49 @@
 
 use stateright::{Checker, HasDiscoveries, Model};
 
-use super::{BootModel, SAFETY, Variant};
+use super::{BootModel, SAFETY, Step, Variant};
 
-fn assert_safe(node_count: usize, candidate_count: usize, max_term: u8, max_boot_count: u8) {
+/// Node 2 forgets its vote for node 1 and polls the others. Node 1 then counts that vote, commits,
+/// and loses its own disk before it reports.
+const STALE_POLL_STEPS: &[(usize, Step)] = &[
+    (1, Step::Campaign),
+    (1, Step::RequestVote(2)),
+    (2, Step::RollBack(1)),
+    (2, Step::Poll(0)),
+    (2, Step::Poll(3)),
+    (2, Step::Poll(4)),
+    (0, Step::Campaign),
+    (0, Step::RequestVote(3)),
+    (0, Step::RequestVote(4)),
+    (0, Step::TakeLeadership),
+    (1, Step::RequestVote(3)),
+    (1, Step::TakeLeadership),
+    (0, Step::Replicate(4)),
+    (1, Step::Replicate(3)),
+    (1, Step::Replicate(4)),
+    (1, Step::Commit),
+    (1, Step::RollBack(1)),
+];
+
+fn create_model(node_count: usize, max_term: u8, max_boot_count: u8) -> BootModel {
+    let candidate_count = if node_count > 3 { 2 } else { node_count };
     let variant = Variant::Complete;
-    let model = BootModel { variant, node_count, candidate_count, max_term, max_boot_count };
+    BootModel { variant, node_count, candidate_count, max_term, max_boot_count, initial_steps: &[] }
+}
+
+fn check_model(model: BootModel) -> impl Checker<BootModel> {
     let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
-    let checker = model.checker().threads(thread_count).spawn_dfs().join();
+    model
+        .checker()
+        .threads(thread_count)
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_dfs()
+        .join()
+}
+
+fn assert_safe(model: BootModel) {
+    let BootModel { node_count, candidate_count, max_term, max_boot_count, .. } = model;
+    let checker = check_model(model);
     println!(
         "{node_count} nodes, {candidate_count} candidates, {max_term} terms, {max_boot_count} boots: {} states",
         checker.unique_state_count()
@@ -18,34 +54,45 @@ fn assert_safe(node_count: usize, candidate_count: usize, max_term: u8, max_boot
 
 #[test]
 fn boot_rule_preserves_committed_entries() {
-    assert_safe(3, 3, 1, 2);
+    assert_safe(create_model(3, 1, 2));
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn boot_rule_preserves_committed_entries_with_larger_bounds() {
-    assert_safe(3, 3, 1, 3);
-    assert_safe(3, 3, 2, 1);
-    assert_safe(3, 3, 2, 2);
+    assert_safe(create_model(3, 1, 3));
+    assert_safe(create_model(3, 2, 1));
+    assert_safe(create_model(3, 2, 2));
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes hours"]
 fn boot_rule_preserves_committed_entries_with_five_nodes() {
-    assert_safe(5, 2, 1, 1);
-    assert_safe(5, 2, 1, 2);
+    assert_safe(create_model(5, 1, 1));
+    for step_count in [14, 12, 6] {
+        let initial_steps = &STALE_POLL_STEPS[..step_count];
+        assert_safe(BootModel { initial_steps, ..create_model(5, 1, 2) });
+    }
+    assert_safe(create_model(5, 1, 2));
+}
+
+fn has_counterexample(model: BootModel) -> bool {
+    check_model(model).discovery(SAFETY).is_some()
+}
+
+#[test]
+fn second_poll_finds_a_vote_that_both_parties_forgot() {
+    let model = BootModel { initial_steps: STALE_POLL_STEPS, ..create_model(5, 1, 2) };
+    assert!(has_counterexample(BootModel { variant: Variant::PollsOnce, ..model }));
+    assert!(!has_counterexample(model));
 }
 
 #[test]
 fn model_checker_finds_each_planted_defect() {
     for variant in [Variant::IgnoresFloor, Variant::IgnoresVote, Variant::PollsMajority] {
-        for (node_count, candidate_count) in [(3, 3), (5, 2)] {
-            let model =
-                BootModel { variant, node_count, candidate_count, max_term: 1, max_boot_count: 1 };
-            let checker =
-                model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-            let counterexample = checker.discovery(SAFETY);
-            assert!(counterexample.is_some(), "{variant:?} is safe with {node_count} nodes");
+        for node_count in [3, 5] {
+            let model = BootModel { variant, ..create_model(node_count, 1, 1) };
+            assert!(has_counterexample(model), "{variant:?} is safe with {node_count} nodes");
         }
     }
 }
