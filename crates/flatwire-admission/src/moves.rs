@@ -1,8 +1,9 @@
 //! Makes room for a refused flow by moving admitted flows off its limiting link, make before break.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use flatwire_model::{DirectedLinkId, FlowSpec, Grant, Network, Refusal};
+use flatwire_model::{DirectedLinkId, FlowSpec, Grant, Leg, Network, Refusal};
 
 use crate::search::search_placement;
 use crate::{Ledger, Outages, Purpose, Repair, check_bound, find_repair, needs_repair};
@@ -80,6 +81,9 @@ fn preserves_guarantees(
     let mut moved = Grant { legs: repair.legs.clone(), ..grant.clone() };
     if needs_repair(network, avoided, &moved)
         || repair.added.iter().any(|route| route.paths.len() > 1)
+        || repair.legs.iter().zip(&grant.legs).any(|(leg, old_leg)| {
+            !list_common_risks(network, leg).is_subset(&list_common_risks(network, old_leg))
+        })
     {
         return false;
     }
@@ -88,4 +92,14 @@ fn preserves_guarantees(
             .extend(old_leg.routes.iter().filter(|route| repair.removed.contains(route)).cloned());
     }
     check_bound(network, &moved).is_ok()
+}
+
+/// Returns the shared-risk groups that every route of `leg` crosses. A move must add none: the flow
+/// would lose messages to a cut that it survives now, and that cut may be undetected yet.
+fn list_common_risks<'a>(network: &'a Network, leg: &Leg) -> BTreeSet<&'a String> {
+    let route_risks = leg.routes.iter().map(|route| {
+        let links = route.iter_hops().map(|hop| network.get_link(hop.direction));
+        BTreeSet::from_iter(links.flat_map(|link| &link.shared_risk_groups))
+    });
+    route_risks.reduce(|common, risks| &common & &risks).unwrap_or_default()
 }

@@ -1,0 +1,32 @@
+//! Moving admitted flows off a limiting link.
+
+use std::sync::Arc;
+
+use flatwire_admission::{MoveCandidates, Outages, find_moves};
+use flatwire_model::*;
+
+use crate::support::*;
+
+/// Returns whether a flow through `r2` and `r3` can move from `r2` to `r4`, given the risk group
+/// of the first link toward each of them.
+fn can_move_flow(groups: [&str; 3]) -> bool {
+    let links = [(0, 2, 0), (0, 3, 0), (0, 4, 2_000), (2, 1, 0), (3, 1, 0), (4, 1, 2_000)];
+    let mut network = create_network(&links);
+    for (link, group) in network.links.iter_mut().zip(groups) {
+        link.shared_risk_groups = vec![group.into()];
+    }
+    let mut ledger = create_ledger(&network);
+    let spec = create_spec(0, 1, Protection::Relay);
+    let grant = Arc::new(admit_flow(&mut ledger, &spec).unwrap());
+    assert_eq!(list_paths(&network, grant.iter_routes()), [[0, 2, 1], [0, 3, 1]]);
+    let refusal = Refusal::Capacity { link: "r0>r2".into() };
+    let candidates = MoveCandidates::select(&network, &refusal, [&grant].into_iter()).unwrap();
+    find_moves(&ledger, &Outages::default(), &spec, &candidates).is_some()
+}
+
+#[test]
+fn move_adds_no_risk_group_that_all_routes_cross() {
+    assert!(can_move_flow(["a", "b", "c"]));
+    assert!(can_move_flow(["a", "a", "a"]));
+    assert!(!can_move_flow(["a", "b", "b"]));
+}
