@@ -56,6 +56,20 @@ every 250 µs never caught up. My tests of the gate had covered catching up only
 
 ## What stays unmasked
 
+A cell that is delayed inside its call. The gate counts from the start of a call, so that cell ends up closer to the next than noise
+ever puts it, and decoys only lengthen gaps. In two one-core runs, gaps under 26 µs between two links numbered 124 and 301 in calm, and
+174 and 401 in storm. The shortest gap is also what failed a one-core control center over an hour (p = 0.009). I tried counting from the end of any
+call that took over 20 µs, in single runs of 24 s with 157,000 cells on a busy host:
+
+| Variant | Gaps under 22 µs | Under 26 µs | Late cells |
+|---|---|---|---|
+| Unchanged | 115 | 164 | 70 |
+| From the end, if the remaining calls fit the window at normal speed | 10 | 70 | 129 |
+| From the end, if they fit even when all are this slow | 52 | 161 | 80 |
+
+The first can make cells late on a host whose calls are all slow, and the second gains too little to adopt without another hour
+of captures. Neither is used. The next thing to try is a decoy that shortens a gap.
+
 The gaps within a GSO call. With 12 cells a slot on veth their 10th, 50th and 90th percentiles were 0.19, 0.20 and 0.26 µs in both calm
 and storm on a dedicated core (p = 0.88 in 200 blocks). On one core, 500 blocks gave AUCs of 0.56 and 0.57 with that
 spacing as the strongest feature (p = 0.041), so a longer run would probably find a leak. A call for each cell takes 8 to 10 µs, which 200,000 cells a second cannot afford, and this kernel has no
