@@ -54,7 +54,8 @@ packing, and costs no memory. The changes:
 | The same with huge pages and a 32 MiB heap increment | 31 ms [20–61] | 14 of 15; 98 MiB instead of 61 |
 
 Removing allocations and one lookup gained nothing by itself: a boxed entry is one more dependent miss. Huge pages
-were again not worth their memory.
+were again not worth their memory. The rows come from differently loaded machines. The final comparison in
+[one series](../docs/performance/api.md) shows a smaller gain, from 42 to 34 ms, with overlapping ranges.
 
 ## The limit at admission
 

@@ -44,7 +44,10 @@ In the lab: devices with trip flows have their own driver threads, threads are p
 and captures prefer directions that share no relay. Latency still counts from the instant at which the driver
 begins a batch of offers.
 
-Changes 1 to 3 were measured only together. The performance page separates the product's share from the lab's.
+Changes 1 to 3 were measured only together. To separate the product's share from the lab's, a
+temporary patch made the new lab start the relays and planners of 0.1.0. On an idle machine the lab's changes alone
+removed every miss, and the product's lowered the p99.99 from 21–27 ms to 11–15 ms. On a shared machine the old
+relays still missed 1,103 to 2,051 trips, and the new ones none.
 
 ## Thread placement
 
