@@ -75,6 +75,10 @@ Searches took no virtual time, so no simulation could show these delays. `--sear
 a cost. With 1 ms a search, 1,000 unrepairable flows and 2,000 infeasible opens, a cluster test requires a
 repair within 100 ms of the link-state change.
 
+The simulated reference grid, where searches take no time, did not improve. From `6f1a581` to `09df1b0`, with
+other schedules too, the median trip stayed at 165 ms, the slowest rose from 235 to 307 ms, and the slowest
+other flow from 329 to 525 ms. The cause was not traced.
+
 ## A failed route that blocks its replacement
 
 A new route was booked beside the failed one. Where both need the same full link, nothing fitted and the
@@ -100,7 +104,7 @@ The check suggested never dropping a destination's last route, or only after an 
 The first would bring back the original defect for unprotected flows. `09df1b0` keeps such a route for 1 s
 if it passes through an unreachable relay, and for 10 s otherwise; a flow whose route is really dead waits
 that much longer. The cluster test now requires every route to survive the first second. It does not cover
-the 10 s.
+the 10 s. On `09df1b0`, all 25 plans of the independent check passed at their first run, `lossy-links` included.
 
 ## Full links remain slow
 
