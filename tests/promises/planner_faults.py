@@ -145,3 +145,23 @@ def plan_lossy_links(cluster: Cluster) -> Plan:
             cluster.reconnect_node(receiver)
         yield Fault(f"end of the loss on {links}", ALL_ENDPOINTS, duration_s=0.5)
         yield None
+
+
+def plan_two_disk_faults(cluster: Cluster) -> Plan:
+    """Roll back or wipe the leader and a follower of five planners, alone and in a full restart."""
+    yield from inject_fault(
+        cluster, "save", cluster.planners, Fault("all", ALL_ENDPOINTS, False)
+    )
+    for method, restarts_all in product(["revert", "wipe"], [False, True]):
+        planners = sort_planners(cluster)
+        start_others = apply_fault(
+            cluster, "kill", planners[2:] if restarts_all else []
+        )
+        apply_fault(cluster, method, planners[:2])()
+        yield Fault(
+            f"{method} {planners[:2]} with {restarts_all=}",
+            ALL_ENDPOINTS,
+            not restarts_all,
+        )
+        start_others()
+        yield None

@@ -40,6 +40,7 @@ PLANS: PlanTable = {
     "short": (faults.plan_short_faults, 3),
     "failover": (planner_faults.plan_failovers, 3),
     "five-failover": (planner_faults.plan_failovers, 5),
+    "five-disks": (planner_faults.plan_two_disk_faults, 5),
     "retries": (planner_faults.plan_retries, 3),
     "restoration": (planner_faults.plan_restorations, 3),
     "lossy-links": (planner_faults.plan_lossy_links, 3),
