@@ -7,6 +7,7 @@ console's metrics.
 
 ```sh
 cargo build --release && tests/promises/run.sh    # as root; --plans, --seed and --jobs are optional
+tests/promises/run.sh --old-binary PATH           # adds the upgrade plans, which start on that release
 ```
 
 ## Promises and checks
@@ -58,8 +59,19 @@ every relay in turn.
 | `replay` | Sessions are replaced while a paused relay holds fresh copies |
 | `long-pause`, `long-partition` | 72 s, which outlasts the ledger's memory of closed names |
 | `random` | 64 faults, up to four at once |
+| `five-disks` | Old or empty disks on two of five planners, alone and in a full restart |
+| `fenced` | A paused receiver is replaced in a storm, and then resumes |
+| `failover`, `five-failover` | True and false failure hints: the leader, its relay or both fail; a lagging follower; the successor fails too |
+| `retries` | Homes pause for about the 400 ms after which a client leaves them, with and without a leader crash; a second client closes a pending open |
+| `restoration` | A transit relay and the leader crash together; a second transit relay crashes once protection is back |
+| `lossy-links` | 40% loss takes every direct path out of service; delivery is owed once it ends |
+| `backlog` | Bursts of 800 trips, alarms and telemetry messages on one connection; sessions end while their requests wait at a paused relay |
+| `realtime` | The same bursts, pauses and crashes with the default pacer and a real-time event loop on three relays |
+| `upgrade-relays-first`, `upgrade-planners-first` | One node at a time, with five leader crashes, a drain and two wiped planners on the way. Configurations must pass `check`, and event logs must keep every old row |
+| `upgrade-cold` | All nodes at once, so no peer can supply a ledger; then back, and forward again |
+| `upgrade-restore` | New planners restore an old backup under old relays |
 
-## Findings
+## Findings before 0.1.0
 
 In 33 runs on successive versions, with 457 faults, 632,394 offered messages, 10,854 grants and 14,492
 flow lists, no safety check failed. The timing checks and the records showed the following.
@@ -83,7 +95,7 @@ Wrong guesses and changes to the check itself:
   is three. The report prints the recorder's longest stall, and excuses nothing by it.
 - The clients' operation timeout rose from 2 s to 2.5 s, above the documented 2 s of repeated searches.
 
-## All plans on one commit
+### All plans on one commit
 
 All 13 plans ran once on `cffd4d9`, with seed 1 and `--jobs 5`, on 32 cores shared with a CI run. They
 recorded 186 faults, 257,930 offered messages, 3,960 grants and 4,851 flow lists. **Twelve passed, and
@@ -110,7 +122,7 @@ longest stall was 0.30 s. In `disks`, recovery took 0.7 s after both followers r
 The leader at that fault was planner 1, so this run did not repeat the failing case. The evidence for
 planner 0 is the regression test alone.
 
-## Review of corrected tests
+### Review of corrected tests
 
 A script listed each hunk in the history that changes or removes lines of a test, or adds lines
 inside one, and those were read. Corrections made before a test's first commit are not in the history.
@@ -131,6 +143,78 @@ The revocation test on real processes removes the relay and no longer replaces i
 virtual time still assert that a replaced key loses its sessions, and the manual gives the 60 s that
 this takes. The other changes in `flatwire-control` are as strict or stricter. The review ends at `b90affe`.
 
+## Findings since 0.1.0
+
+| | Finding | Reproduction | Cause | State |
+|---|---|---|---|---|
+| 6 | A protected flow lost every route while its links still passed cells. New since 0.1.0 | `lossy-links`, side by side: `f22aab9` lost 98 owed deliveries, and 83 of 546 flow lists had a destination without a route. 0.1.0 lost none, with 0 of 497 | Since `d07a066`, a repair on full links first released every route that was out of service, the last one too | `09df1b0` keeps a leg's last routes for 10 s, or 1 s through an unreachable relay |
+| 7 | **Safety:** a replaced receiver took messages older than its successor's. Also in 0.1.0 | `fenced`: 3 of 3 replacements of the dual-homed receiver, on `6f43107` and on 0.1.0 with its own client | After a pause, the application got a turn between the waiting messages and the fence behind them | `6d0f723` delivers nothing after a stall until a ping is answered. Stalls under 350 ms remain, as an assumption in the manual |
+
+Both first appeared by chance, in `planners` and `replay`; the two plans were then written to repeat them.
+
+### Runs
+
+Seed 1, on 32 cores that also ran builds, simulations or CI, at load averages of up to 66. Each row is one
+run of each of its plans.
+
+| Commit | Plans passed | Faults | Offered messages | Failures |
+|---|---|---|---|---|
+| `dd415a8` | 11 of the 13 older plans | 187 | 267,563 | `planners`: finding 6. `long-pause`: `cell_rate`, 481 of 500 cells a second in storms |
+| `dd415a8` | 4 of 11 new plans, as first written | 187 | 427,601 | `upgrade-cold`, `lossy-links`: errors of the check, below. `upgrade-planners-first`: finding 6. `upgrade-relays-first`, `backlog`, `realtime`: both an error of the check and starved relays. `five-failover`: `cell_rate` and `recovery`, with starved relays for all 40 s |
+| `f22aab9` | 5 of the 6 corrected plans | 116 | 264,027 | `backlog`: `capacity_leak`, with a link out of service during the probe |
+| `6f43107` | 15 of 24 | 386 | 633,695 | `replay`: finding 7. `lossy-links`: finding 6. With starved relays: `owed_delivery` in `clients`, `rolling`, `long-pause`, `failover` and `five-failover`, which also show finding 6, and in `long-partition`; `capacity_leak` in `disks` and `failover` |
+| `09df1b0` | **25 of 25** | 395 | 629,740 | None. Both findings are fixed here |
+| `09df1b0`, seed 2 | 8 of 8 | 210 | 253,859 | None |
+
+*Starved* means that relays' logs show links leaving service for loss that no plan injected. The test links run
+at over 90% of their capacity, so a late pacer skips slots, and the lab starts these relays without real-time
+priority. That the host is the cause is an inference: two idle grids side by side skipped 41 slots on 0.1.0 and 31
+on `dd415a8`, of 500,000 each.
+
+`upgrade-relays-first` also passed on `6f43107` with the Python client of 0.1.0.
+
+Wrong guesses and changes to the check itself:
+
+- Four new plans did not wait for a recovery after their fault-free phase, so messages counted as owed while
+  the next fault stopped their only home relay.
+- A sender once kept opening flows for 30 s after SIGTERM. Its main thread, the only one that runs Python's signal
+  handlers, waited without a timeout. It now wakes every 100 ms.
+- `lossy-links` first dropped 10% of the cells and found nothing: a link leaves service at 25%.
+- `nice` does not rank processes of different login sessions where the kernel's autogroup scheduling is on, so all clusters
+  together had the CPU share of one build. From the third row on, their group has a nice value of -10. That did
+  not end the starvation. No limit, seed or older workload changed.
+
+### Review of changed tests and benchmarks
+
+Every hunk from `ca933f7` to `8bed245` that alters a test, checker, workload or baseline was read.
+
+| Commit | Change | As strict? |
+|---|---|---|
+| `9980de2` | An expired message is no evidence of a dropped flow | P4 is narrower, and rightly: the audit verifies the age, and the ingress tests the grant first. The message still breaks P3 and counts as missed |
+| `973d371` | Slow echo exchanges became `set_latency_ms` faults | **No.** Relays can cause that delay themselves, and it excused P3. Replaced in `4ea0fda` |
+| `4ea0fda` | They become `high_latency_ms` | P3 is as in 0.1.0. P4 excuses a flow that ended `down` only if each intact route had such a link |
+| `927f5ef` | One clean control link became 20 | Yes: the same corrected 1%, with the old seed included. The control now runs beside one kind of leak, not each |
+| `c39787e` | The simulator reports a crashed planner's closed socket; the limit fell from 1 s to 150 ms | Stricter. The figure holds for a process crash, not for a host's power loss |
+| `574471a` | A delayed open is tested after each of two closes | Yes |
+| `6edb5f9` | The latency compensator's test step fell from 20 to 11 µs | **No.** The product's range halved, to 20 µs; the manual says so |
+| | The tests of `CellGaps` and `JobSize` went with their code; those of the send window, relay load and core layout follow new constants | Yes |
+| `2b1dade` | The FIFO and WFQ baselines return their flows | Yes; they admit by the same rules |
+| `5ddcf19` | The boot model merges equivalent states | Yes: the same bounds, and each planted defect is still found |
+| `09df1b0` | A flow on full links gets its new route within 2 s, not 1 s | **No**, by design: it is the cost of fixing finding 6. The test now also asserts that no route is dropped in the first second |
+| `d07a066` | A new test of a repair within 100 ms first waits 1.5 s | It shows nothing of a repair just after an election |
+| `ec1a2f9` | The boot model polls twice, and one poll is a planted defect | Stricter. Five nodes with two boots are checked by default only from one prefix of steps |
+
+These improve a figure without improving the product, so such figures do not compare with those of 0.1.0:
+
+| Benchmark | Change |
+|---|---|
+| Full rate | The load driver has real-time priority and its own cores, trip endpoints have their own threads and connections, and event loops have their own cores |
+| Full rate | Captures avoid two directions of one relay, so they are no longer the busiest ones |
+| `bench api` | Devices, receivers and event loops are pinned |
+| 400 relays, several hosts | 12 more storm seconds have no crash and no alarm flood, which dilutes the share of missed trips. On several hosts the real storm fell from 8 s to 4 s |
+| 400 relays, several hosts | Deadlines are fitted for each trip, and schedules are planned for one in 100 other flows. On one host, links are loopback and periods at least 12 ms |
+| `bench leak` | The lab's cores stay awake by default, which removes wake-ups that a real host has; `--halt-idle-cores` restores them |
+
 ## Not covered
 
 - Delivery of 40 ms trips is not asserted, because Python on a shared host stalls for longer. They
@@ -138,10 +222,12 @@ this takes. The other changes in `flatwire-control` are as strict or stricter. T
 - Send times within 1 ms, and statistical leaks. Six link directions are captured.
 - The admission test itself: `booked_rate` is only a necessary condition.
 - Recovery times are printed, not asserted. Routes are short, mostly two hops.
-- Loss of unsynced writes, clock drift, added latency, `planner restore`, `--lost-planner` and
-  network updates.
+- Loss of unsynced writes, clock drift, added latency, `--lost-planner`, and network updates other than a drain.
+- An upgrade of a ledger that is large enough to have a periodic snapshot, or of a rotated event log.
+- A repair on full links still releases a route that is out of service while the other is in service. No plan fails
+  the other route before the replacement is booked.
 - Site loss, conduit cuts, flapping links, wall-clock steps and the replacement of a planner. Only the
   product's own tests, listed in `docs/faults.md`, inject these.
 - `grants` compares the protection level and not the route count, so it accepts a grant that arrives `degraded`.
-- The two [remaining limits of retries](retried-requests.md#what-remains). The clients repeat each request
-  until it has a result. The 33 earlier runs also missed the five wrong results described there.
+- The [remaining limits of retries](retried-requests.md#what-remains). The first 33 runs also missed the five wrong
+  results described there.
