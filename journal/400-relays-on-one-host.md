@@ -61,4 +61,6 @@ Unpinned, messages waited up to a second for an event loop while over a tenth of
 pings of 12,000 idle endpoints take about 8 cores. In the storm the event loops take 10 cores, a third of
 that in searches for alternative routes, and the pacers 9, which fills the relays' cores.
 
-Slots of 24 ms did not start: emulated links left service for high latency about every 2 s.
+Slots of 24 ms did not start: emulated links left service for high latency about every 2 s. The
+suspect, not tested: 8, 16 and 24 ms are within 3 µs of a multiple of the emulator's 127 µs tick, so its
+rounding error stays high for many slots. A tick of 137 µs would avoid that.

@@ -129,7 +129,7 @@ hosts all 1,000 trip flows were then admitted without editing the scenario.
 every 100 ms, the pattern of a CPU quota. So hosts with 2 cores do not spin, and captured relays get larger hosts. On 6 hosts with 8
 cores, running the lab at nice 10 changed little (95 against 122 of 23,223); the tunnel already had priority.
 
-**Late cells without a stall.** We listed 29 from the rehearsals. Seven came from one stall that began before
+**Late cells without a stall.** We listed 30 from the rehearsals. Seven came from one stall that began before
 the probe's threads ran, so the probe now starts 100 ms before the captures. One followed a stall whose start the probe's
 487 µs tick had missed. The others were 1.1 to 3.3 ms late, mostly among stalls near the probe's threshold of 250 µs. They
 may be the pacer's, so they still violate P1.
