@@ -122,3 +122,11 @@ senders all start at once, which need not be the worst case. Those FIFO sets hel
   hop is a bottleneck, and the yardstick spends the same slack at each: 81%.
 - On the earlier grids, a cover of 20 Mbit/s gave 86% of the yardstick, but only because the yardstick had run out of flows to admit. The default was
   halved after that was seen, which also raised the ratio to WFQ from 2.66.
+
+## A move that cost a trip
+
+Sweep seed 536 missed an owed trip. To make room, the planner moved a flow with `relay` protection so that both routes
+crossed one conduit, which had been cut 10 ms earlier and was not yet known to be. The move kept the granted level, so one
+reading was that the audit should excuse the miss. But the old routes would have delivered, and a flow should not become
+more fragile for another's benefit. A move may now add no shared-risk group that all routes of a leg cross, which also
+keeps an unprotected flow within its conduits. Moves were worth only about 1% of capacity; the loss was not measured.
