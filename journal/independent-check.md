@@ -165,6 +165,7 @@ run of each of its plans.
 | `6f43107` | 15 of 24 | 386 | 633,695 | `replay`: finding 7. `lossy-links`: finding 6. With starved relays: `owed_delivery` in `clients`, `rolling`, `long-pause`, `failover` and `five-failover`, which also show finding 6, and in `long-partition`; `capacity_leak` in `disks` and `failover` |
 | `09df1b0` | **25 of 25** | 395 | 629,740 | None. Both findings are fixed here |
 | `09df1b0`, seed 2 | 8 of 8 | 210 | 253,859 | None |
+| `8bed245` | **26 of 26** | 400 | 638,774 | None. It adds the second boot poll and `five-disks`; the longest recovery took 6.9 s |
 
 *Starved* means that relays' logs show links leaving service for loss that no plan injected. The test links run
 at over 90% of their capacity, so a late pacer skips slots, and the lab starts these relays without real-time
@@ -204,7 +205,8 @@ Every hunk from `ca933f7` to `8bed245` that alters a test, checker, workload or 
 | `d07a066` | A new test of a repair within 100 ms first waits 1.5 s | It shows nothing of a repair just after an election |
 | `ec1a2f9` | The boot model polls twice, and one poll is a planted defect | Stricter. Five nodes with two boots are checked by default only from one prefix of steps |
 
-These improve a figure without improving the product, so such figures do not compare with those of 0.1.0:
+These improve a figure without improving the product, so such figures do not compare with those of 0.1.0. On an idle
+machine, the relays of 0.1.0 [also miss no trip](../docs/performance/full-rate.md) under the new lab.
 
 | Benchmark | Change |
 |---|---|
