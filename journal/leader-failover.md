@@ -65,3 +65,9 @@ to 295 ms on `09df1b0`, and the maximum from 4,360 to 383 ms (one run each). The
 - The interval is computed at start, and does not follow a network update or load. On 63 hosts (`176df63`), a leader that
   shared its host with 14 relays stepped down and resumed four times in one term after missed heartbeats.
 - The simulator reports the closed socket at each crash of a connected planner, so its figures are those of a process exit.
+
+## On real processes
+
+The virtual-time result did not carry over reliably. In six runs of `bench admission`, the longest gap between grants in
+the storm with a leader crash was 120, 283, 265, 719, 692 and 113 ms; 0.1.0 never had less than 620 ms. The two long gaps
+equal the election timeout, so the hint probably had no effect in those runs. Not traced.
