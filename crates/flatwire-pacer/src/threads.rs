@@ -14,6 +14,9 @@ use crate::worker::Worker;
 /// How late the primary thread must be for the standby thread to take over. A covered stall is then
 /// no longer than a decoy stall.
 const TAKEOVER_DELAY_NS: u64 = 150 * NS_PER_US;
+/// Exceeds a step's CPU time. A standby thread that holds the lock for longer is stalled or blocked.
+const MAX_LOCK_SPIN_NS: u64 = 500 * NS_PER_US;
+const LOCK_RETRY_INTERVAL_NS: u64 = 50 * NS_PER_US;
 
 /// No thread ever blocks on the lock, and waits happen outside it. So a stall of the primary's CPU
 /// stops the cells only if it hits in the middle of a step.
@@ -43,12 +46,19 @@ impl<'a> SharedWorker<'a> {
     }
 
     pub fn run_primary(&self) {
+        let mut contention_start_ns = None;
         while self.is_running() {
+            let now_ns = self.clock.now_ns();
             // This also tells a standby thread that holds the lock to stop after its step.
-            self.primary_due_ns.store(self.clock.now_ns(), Relaxed);
+            self.primary_due_ns.store(now_ns, Relaxed);
             if let Some(wait) = self.try_step() {
+                contention_start_ns = None;
                 self.primary_due_ns.store(wait.end_ns().max(self.clock.now_ns()), Relaxed);
                 wait.block_thread(&self.clock);
+            } else if now_ns >= *contention_start_ns.get_or_insert(now_ns) + MAX_LOCK_SPIN_NS {
+                // In a page fault, the standby thread can wait for a thread that needs this CPU.
+                // Spinning at real-time priority would then deadlock the process.
+                self.clock.sleep_until(now_ns + LOCK_RETRY_INTERVAL_NS);
             }
         }
     }
@@ -74,5 +84,68 @@ impl<'a> SharedWorker<'a> {
 
     fn try_step(&self) -> Option<Wait> {
         self.worker.try_lock().ok().map(|mut worker| worker.run_step())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+    use std::sync::{Arc, mpsc};
+    use std::thread;
+    use std::time::{Duration, Instant};
+
+    use flatwire_model::{Network, SiteId};
+    use flatwire_proto::Forwarder;
+    use flatwire_sys::notifier::Notifier;
+    use rtrb::RingBuffer;
+
+    use super::*;
+    use crate::PacerStatus;
+    use crate::worker::Channels;
+
+    fn create_worker(clock: &RelayClock, wakeup: &Arc<OwnerWakeup>) -> Worker {
+        let mut network = Network::default();
+        let relay = network.add_relay("a", SiteId(0)).unwrap();
+        let channels = Channels {
+            commands: RingBuffer::new(1).1,
+            events: RingBuffer::new(1).0,
+            port_updates: RingBuffer::new(1).1,
+            wakeup: Arc::clone(wakeup),
+            load: Arc::default(),
+        };
+        let forwarder = Forwarder::new(clock.now_ns(), &network, relay, [0; 32]);
+        Worker::new(forwarder, clock.clone(), Vec::new(), channels, PacerStatus::default())
+    }
+
+    fn read_sleep_count(task_directory: &Path) -> u64 {
+        let status = std::fs::read_to_string(task_directory.join("status")).unwrap();
+        let count = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"));
+        count.unwrap().trim().parse().unwrap()
+    }
+
+    #[test]
+    fn the_primary_thread_sleeps_while_a_blocked_thread_holds_the_lock() {
+        const MIN_SLEEP_COUNT: u64 = 100;
+        let (clock, is_stopped) = (RelayClock::new(), AtomicBool::new(false));
+        let wakeup = Arc::new(OwnerWakeup::new(Arc::new(Notifier::new().unwrap())));
+        let shared = SharedWorker::new(create_worker(&clock, &wakeup), clock, &wakeup, &is_stopped);
+        let _guard = shared.worker.lock().unwrap();
+        let (sender, receiver) = mpsc::channel();
+        let sleep_count = thread::scope(|scope| {
+            scope.spawn(|| {
+                sender.send(std::fs::canonicalize("/proc/thread-self").unwrap()).unwrap();
+                shared.run_primary();
+            });
+            let task_directory = receiver.recv().unwrap();
+            let deadline = Instant::now() + Duration::from_secs(30);
+            let mut sleep_count = 0;
+            while sleep_count < MIN_SLEEP_COUNT && Instant::now() < deadline {
+                thread::sleep(Duration::from_millis(1));
+                sleep_count = read_sleep_count(&task_directory);
+            }
+            is_stopped.store(true, Relaxed);
+            sleep_count
+        });
+        assert!(sleep_count >= MIN_SLEEP_COUNT, "sleep_count = {sleep_count}");
     }
 }
