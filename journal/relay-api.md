@@ -43,6 +43,4 @@ first run with the load average near 100 on 32 cores.
   A test with a certificate for 1990 failed with `certificate expired`. The client now compares bytes.
 - Both ends read certificates once, so a rotation needed a restart of the relay and of every client.
 - A paused receiver that had been replaced took earlier messages from its socket before it read the fence, after
-  its successor had taken later ones. The independent check found it, also in 0.1.0. A receiver whose ping timer is over
-  100 ms late now takes nothing until a home answers a new ping, which the fence precedes. One home suffices, since
-  waiting for a paused one would miss owed messages. A stall under 350 ms can go unnoticed.
+  its successor had taken later ones. The independent check found it, also in 0.1.0. [A lease](receiver-replacement.md) now prevents it.

@@ -59,7 +59,8 @@ impl ClockOffset {
     }
 }
 
-fn compute_drift_ns(duration_ns: u64) -> i64 {
+/// Returns the most by which two clocks disagree about `duration_ns`.
+pub(crate) fn compute_drift_ns(duration_ns: u64) -> i64 {
     duration_ns.div_ceil(1_000_000 / (2 * CLOCK_DRIFT_PPM)) as i64
 }
 

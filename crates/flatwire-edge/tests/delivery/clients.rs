@@ -217,36 +217,3 @@ fn attach_needs_no_planner_and_finds_only_open_flows() {
     let expected = EndpointEvent::Opened { request, result: Err(OperationError::NotFound) };
     assert!(harness.iter_events(client).any(|event| *event == expected));
 }
-
-/// Pauses the receiver for 1 s, with a message in its socket that stays within its bound.
-fn start_with_paused_receiver() -> Harness {
-    let mut grant = build_dual_homed_grant();
-    grant.bound_ns = 3 * flatwire_model::NS_PER_S;
-    let mut harness = Harness::start(grant);
-    // A relay that has just started accepts nothing for one bound.
-    harness.run_ms(3_000);
-    harness.pause_client(RECEIVER, 1_000);
-    harness.send(SENDER, "first").unwrap();
-    harness.run_ms(100);
-    harness
-}
-
-#[test]
-fn receiver_that_was_replaced_during_a_pause_takes_no_earlier_message() {
-    let mut harness = start_with_paused_receiver();
-    let successor = harness.start_receiver();
-    harness.run_ms(100);
-    harness.send(SENDER, "second").unwrap();
-    harness.clients[RECEIVER].max_tick_event_count = 1;
-    harness.run_ms(1_000);
-    assert_eq!(harness.get_payloads(successor), ["second"]);
-    assert!(harness.get_payloads(RECEIVER).is_empty());
-}
-
-#[test]
-fn paused_receiver_takes_its_messages_one_round_trip_after_it_resumes() {
-    let mut harness = start_with_paused_receiver();
-    harness.pause_relay(2, 2_000);
-    harness.run_ms(901);
-    assert_eq!(harness.get_payloads(RECEIVER), ["first"]);
-}

@@ -6,4 +6,5 @@ mod harness;
 mod priority;
 mod protocol;
 mod random_faults;
+mod replacement;
 mod routes;

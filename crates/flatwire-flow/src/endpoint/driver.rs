@@ -40,7 +40,6 @@ impl EndpointCore {
         if self.context.is_unreachable(home_index) {
             return;
         }
-        self.detect_stall(now_ns);
         self.context.close_connection(home_index);
         self.operations.handle_connection_change(&mut self.context, home_index);
         self.sender.handle_disconnected(&mut self.context, now_ns, home_index);
@@ -62,7 +61,6 @@ impl EndpointCore {
 
     /// Processes an event. `now_ns` must be read after the event was received.
     pub fn handle_relay_event(&mut self, now_ns: u64, home_index: usize, event: RelayEvent) {
-        self.detect_stall(now_ns);
         let was_responsive = self.context.is_responsive(home_index);
         self.context.record_activity(home_index);
         if !was_responsive {
@@ -79,7 +77,10 @@ impl EndpointCore {
                 self.handle_disconnected(now_ns, home_index);
             }
             RelayEvent::Pong { client_ns, relay_ns } => {
-                self.stall.handle_pong(client_ns);
+                if let Some(receiver) = &mut self.receiver {
+                    receiver.inbox.lease.handle_pong(home_index, client_ns);
+                    receiver.inbox.handle_timeout(now_ns);
+                }
                 self.context.handle_round_trip(now_ns, home_index, client_ns, relay_ns);
             }
             event => {
@@ -92,10 +93,13 @@ impl EndpointCore {
 
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now_ns: u64) {
-        self.detect_stall(now_ns);
         for home_index in 0..self.context.homes.len() {
             let was_responsive = self.context.is_responsive(home_index);
-            if self.context.handle_timeout(now_ns, home_index) {
+            let Some(has_failed) = self.context.send_due_ping(now_ns, home_index) else { continue };
+            if let Some(receiver) = &mut self.receiver {
+                receiver.inbox.lease.record_probe(now_ns, home_index);
+            }
+            if has_failed {
                 self.handle_disconnected(now_ns, home_index);
                 self.context.outputs.push_back(EndpointOutput::Reconnect { home_index });
             } else if was_responsive && !self.context.is_responsive(home_index) {
@@ -145,8 +149,7 @@ impl EndpointCore {
         context.homes.resize_with(home_count, || Home::Unreachable);
         self.sender.handle_attached(context, now_ns, home_index, offset);
         if let Some(receiver) = &mut self.receiver {
-            receiver.handle_attached(context, home_index, offset);
-            self.stall.send_ping(context, now_ns, home_index);
+            receiver.handle_attached(context, now_ns, home_index, offset);
         }
         self.operations.handle_connection_change(context, home_index);
     }

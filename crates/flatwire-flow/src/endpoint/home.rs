@@ -29,6 +29,7 @@ const MAX_TIMEOUT_COUNT: u8 = 20;
 pub(super) struct Connection {
     /// `None` until the relay has answered `Attach`.
     offset: Option<ClockOffset>,
+    last_ping_ns: u64,
     next_ping_ns: u64,
     ping_interval_ns: u64,
     /// Derived from the name of the relay. The endpoints of one process thus ping a relay at the same
@@ -98,6 +99,7 @@ impl Context {
     pub fn open_connection(&mut self, now_ns: u64, home_index: usize) {
         self.homes[home_index] = Home::Connected(Connection {
             offset: None,
+            last_ping_ns: now_ns,
             next_ping_ns: u64::MAX,
             reply_timeout_ns: Some(now_ns + REPLY_TIMEOUT_NS),
             ping_interval_ns: MIN_PING_INTERVAL_NS,
@@ -142,6 +144,9 @@ impl Context {
             connection.ping_interval_ns =
                 (2 * connection.ping_interval_ns).min(self.max_ping_interval_ns);
         }
+        // An answer that was read late must not postpone the renewal of a receiver's lease.
+        connection.next_ping_ns =
+            connection.next_ping_ns.min(connection.last_ping_ns + self.max_ping_interval_ns);
     }
 
     /// Returns whether a home is connected and answers in time.
@@ -166,19 +171,20 @@ impl Context {
         }
     }
 
-    /// Sends a ping if one is due. Returns whether the connection must be replaced.
-    pub fn handle_timeout(&mut self, now_ns: u64, home_index: usize) -> bool {
-        let Home::Connected(connection) = &mut self.homes[home_index] else { return false };
+    /// Sends a ping if one is due, and then returns whether the connection must be replaced.
+    pub fn send_due_ping(&mut self, now_ns: u64, home_index: usize) -> Option<bool> {
+        let Home::Connected(connection) = &mut self.homes[home_index] else { return None };
         if connection.get_timeout_ns() > now_ns {
-            return false;
+            return None;
         }
+        connection.last_ping_ns = now_ns;
         connection.timeout_count +=
             u8::from(connection.reply_timeout_ns.is_some_and(|time_ns| time_ns <= now_ns));
         connection.reply_timeout_ns = Some(now_ns + REPLY_TIMEOUT_NS);
         connection.next_ping_ns = now_ns + self.max_ping_interval_ns;
         let has_failed = connection.timeout_count >= MAX_TIMEOUT_COUNT;
         self.send_request(home_index, ClientRequest::Ping { client_ns: now_ns });
-        has_failed
+        Some(has_failed)
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {

@@ -1,6 +1,6 @@
 //! Ordered messages that wait for the application, and the acknowledgements that they cause.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,7 +8,9 @@ use flatwire_model::{FlowClass, FlowId, NS_PER_MS, NS_PER_S};
 
 use super::Delivery;
 use super::home::Context;
+use super::lease::{LEASE_NS, Lease};
 use crate::api::{Acknowledgement, ClientRequest, IncomingFlow, MAX_ACKNOWLEDGEMENT_COUNT};
+use crate::clock::compute_drift_ns;
 use crate::resequencer::{Arrival, Release};
 
 /// How long an acknowledgement is repeated to a home that reconnects.
@@ -18,13 +20,24 @@ const ACKNOWLEDGEMENT_RETENTION_NS: u64 = NS_PER_S;
 const FLUSH_INTERVAL_NS: u64 = 10 * NS_PER_MS;
 /// The number of acknowledgements that are sent regardless of that interval.
 const MAX_UNSENT_COUNT: usize = 256;
+/// Further failures without a valid lease are never reported, so their outcome is `Unconfirmed`.
+const MAX_WITHHELD_COUNT: usize = 65_536;
+
+type Entry = (Arc<IncomingFlow>, Arrival);
 
 /// Messages leave when they expire, so a stalled application holds at most one bound's worth of
 /// admitted traffic.
 #[derive(Debug, Default)]
 pub(super) struct Inbox {
     /// The trips, which the application takes first, and the messages of the other classes.
-    queues: [VecDeque<(Arc<IncomingFlow>, Arrival)>; 2],
+    queues: [VecDeque<Entry>; 2],
+    pub lease: Lease,
+    /// No home that has answered served an earlier receiver session after this time.
+    pub predecessor_fenced_ns: i64,
+    /// Messages by the time from which no earlier session can take a message of their flow.
+    held_messages: BTreeMap<u64, Vec<Entry>>,
+    /// Messages that failed without a valid lease, and that a successor may therefore have taken.
+    withheld_failures: Vec<(FlowId, Range<u64>)>,
     /// Recent acknowledgements with their times. The last `unsent_count` have not been sent.
     acknowledgements: VecDeque<(u64, Acknowledgement)>,
     unsent_count: usize,
@@ -37,10 +50,38 @@ impl Inbox {
     pub fn push(&mut self, now_ns: u64, flow: &Arc<IncomingFlow>, release: Release) {
         match release {
             Release::Message(arrival) => {
-                let queue = &mut self.queues[usize::from(flow.class != FlowClass::Trip)];
-                queue.push_back((flow.clone(), arrival));
+                self.release_held_messages(now_ns);
+                // By then the earlier sessions' messages have expired, or their leases have.
+                let hold_ns = flow.bound_ns.min(LEASE_NS);
+                let release_ns = hold_ns.saturating_add_signed(
+                    self.predecessor_fenced_ns.saturating_add(compute_drift_ns(hold_ns)),
+                );
+                if now_ns < release_ns {
+                    self.held_messages.entry(release_ns).or_default().push((flow.clone(), arrival));
+                } else {
+                    self.queue_message((flow.clone(), arrival));
+                }
             }
-            Release::Gap(sequences) => self.acknowledge(now_ns, flow.flow, sequences, false),
+            Release::Gap(sequences) => self.fail_messages(now_ns, flow.flow, sequences),
+        }
+    }
+
+    fn queue_message(&mut self, entry: Entry) {
+        self.queues[usize::from(entry.0.class != FlowClass::Trip)].push_back(entry);
+    }
+
+    fn release_held_messages(&mut self, now_ns: u64) {
+        while let Some(held) = self.held_messages.first_entry().filter(|held| *held.key() <= now_ns)
+        {
+            held.remove().into_iter().for_each(|entry| self.queue_message(entry));
+        }
+    }
+
+    fn fail_messages(&mut self, now_ns: u64, flow: FlowId, sequences: Range<u64>) {
+        if self.lease.is_valid(now_ns) {
+            self.acknowledge(now_ns, flow, sequences, false);
+        } else if self.withheld_failures.len() < MAX_WITHHELD_COUNT {
+            self.withheld_failures.push((flow, sequences));
         }
     }
 
@@ -49,6 +90,10 @@ impl Inbox {
     }
 
     pub fn take_message(&mut self, now_ns: u64) -> Option<Delivery> {
+        if !self.lease.is_valid(now_ns) {
+            return None;
+        }
+        self.release_held_messages(now_ns);
         self.expire_messages(now_ns);
         let (flow, Arrival { sequence, expiry_ns, payload, .. }) =
             self.queues.iter_mut().find_map(VecDeque::pop_front)?;
@@ -60,6 +105,12 @@ impl Inbox {
     }
 
     pub fn handle_timeout(&mut self, now_ns: u64) {
+        if self.lease.is_valid(now_ns) {
+            for (flow, sequences) in std::mem::take(&mut self.withheld_failures) {
+                self.acknowledge(now_ns, flow, sequences, false);
+            }
+        }
+        self.release_held_messages(now_ns);
         self.expire_messages(now_ns);
         self.check_flush(now_ns);
     }
@@ -70,18 +121,21 @@ impl Inbox {
             .iter_mut()
             .find_map(|queue| queue.pop_front_if(|(_, arrival)| arrival.expiry_ns <= now_ns))
         {
-            self.acknowledge(now_ns, flow.flow, sequence..sequence.saturating_add(1), false);
+            self.fail_messages(now_ns, flow.flow, sequence..sequence.saturating_add(1));
         }
     }
 
     /// Drops the messages without a statement, since a later session may deliver them.
     pub fn discard_messages(&mut self) {
         self.queues = Default::default();
+        self.held_messages.clear();
+        self.withheld_failures.clear();
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
         let expiries = self.queues.iter().filter_map(|queue| Some(queue.front()?.1.expiry_ns));
         expiries
+            .chain(self.held_messages.keys().next().copied())
             .chain((self.unsent_count > 0 && !self.is_flush_due).then_some(self.next_flush_ns))
             .min()
     }

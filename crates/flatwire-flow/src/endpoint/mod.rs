@@ -4,12 +4,12 @@ mod driver;
 mod event;
 mod home;
 mod inbox;
+mod lease;
 mod operation;
 mod outcome;
 mod receiver;
 mod sender;
 mod session;
-mod stall;
 
 use bytes::Bytes;
 pub use event::*;
@@ -22,7 +22,6 @@ use self::home::Context;
 use self::operation::Operations;
 use self::receiver::Receiver;
 use self::sender::Sender;
-use self::stall::StallDetector;
 use crate::api::{FlowOperation, Rejection, RequestId};
 
 /// Ages are overestimated, so a message sent just after a change of session looks older than the
@@ -38,7 +37,6 @@ pub struct EndpointCore {
     operations: Operations,
     sender: Sender,
     receiver: Option<Receiver>,
-    stall: StallDetector,
     rng: ChaCha8Rng,
 }
 
@@ -52,7 +50,6 @@ impl EndpointCore {
             operations: Operations::default(),
             sender: Sender::default(),
             receiver: config.is_receiver.then(|| Receiver::new(now_ns, rng.next_u64())),
-            stall: StallDetector::default(),
             config,
             rng,
         }
@@ -117,15 +114,13 @@ impl EndpointCore {
 
     /// Returns whether `take_delivery` may return a message.
     pub fn has_delivery(&self) -> bool {
-        !self.stall.is_suspended
-            && self.receiver.as_ref().is_some_and(|receiver| receiver.inbox.has_message())
+        self.receiver.as_ref().is_some_and(|receiver| receiver.inbox.has_message())
     }
 
     /// Checks the next message's age and acknowledges it. Call it only when the application takes
     /// the message.
     pub fn take_delivery(&mut self, now_ns: u64) -> Option<Delivery> {
-        self.detect_stall(now_ns);
-        self.receiver.as_mut().filter(|_| !self.stall.is_suspended)?.inbox.take_message(now_ns)
+        self.receiver.as_mut()?.inbox.take_message(now_ns)
     }
 
     /// Makes `poll_output` return the acknowledgements that wait for a timeout. Call it before closing.
@@ -138,12 +133,6 @@ impl EndpointCore {
     /// Returns the next notification for the application.
     pub fn poll_event(&mut self) -> Option<EndpointEvent> {
         self.context.events.pop_front()
-    }
-
-    fn detect_stall(&mut self, now_ns: u64) {
-        if self.receiver.is_some() {
-            self.stall.detect_stall(&mut self.context, now_ns);
-        }
     }
 
     fn submit_operation(

@@ -10,9 +10,10 @@ use rustc_hash::FxHashMap;
 
 use super::home::Context;
 use super::inbox::Inbox;
+use super::lease::LEASE_NS;
 use super::{EndpointEvent, MAX_HOME_COUNT};
 use crate::api::{ClientRequest, IncomingFlow, Message};
-use crate::clock::ClockOffset;
+use crate::clock::{ClockOffset, compute_drift_ns};
 use crate::prefetch_entries;
 use crate::resequencer::{Arrival, Resequencer};
 
@@ -75,11 +76,13 @@ impl Receiver {
     pub fn handle_attached(
         &mut self,
         context: &mut Context,
+        now_ns: u64,
         home_index: usize,
         offset: ClockOffset,
     ) {
         self.inbox.repeat_acknowledgements(context, home_index);
         if !self.is_fenced {
+            self.inbox.lease.record_subscribe(now_ns, home_index);
             let started_ns = offset.to_latest_relay_ns(self.started_ns);
             context.send_request(
                 home_index,
@@ -90,6 +93,7 @@ impl Receiver {
 
     pub fn handle_subscribed(&mut self, home_index: usize, exclusive_ns: i64) {
         self.home_exclusive_ns[home_index].get_or_insert(exclusive_ns);
+        self.inbox.lease.handle_subscribed(home_index);
     }
 
     pub fn has_answer(&self, home_index: usize) -> bool {
@@ -97,12 +101,16 @@ impl Receiver {
     }
 
     /// Starts delivery and returns the earliest origin that is delivered. A home that has not
-    /// answered may have served another session until now.
+    /// answered may serve another session until now, or until its lease at the other home expires.
     pub fn start_delivery(&mut self, now_ns: u64, home_count: usize) -> i64 {
-        let homes = self.home_exclusive_ns[..home_count].iter();
-        *self
-            .exclusive_ns
-            .insert(homes.map(|time_ns| time_ns.unwrap_or(now_ns as i64)).fold(i64::MIN, i64::max))
+        let homes = &self.home_exclusive_ns[..home_count];
+        let fenced_ns = homes.iter().flatten().copied().max().unwrap_or(now_ns as i64);
+        self.inbox.predecessor_fenced_ns = fenced_ns;
+        let lease_expiry_ns =
+            fenced_ns.saturating_add(LEASE_NS as i64 + compute_drift_ns(LEASE_NS));
+        let exclusive_ns =
+            if homes.contains(&None) { lease_expiry_ns.max(now_ns as i64) } else { fenced_ns };
+        *self.exclusive_ns.insert(exclusive_ns)
     }
 
     pub fn handle_fenced(&mut self, context: &mut Context) {
@@ -132,6 +140,7 @@ impl Receiver {
     }
 
     pub fn handle_disconnected(&mut self, home_index: usize) {
+        self.inbox.lease.handle_disconnected(home_index);
         self.timers.extend(self.flows.values_mut().filter_map(|flow| flow.remove_home(home_index)));
     }
 

@@ -44,6 +44,8 @@ pub struct Client {
     pub is_taking: bool,
     /// Most events that the client reads before its application gets a turn.
     pub max_tick_event_count: usize,
+    /// The home whose events stay in the socket.
+    pub unread_home_index: Option<usize>,
     pub events: Vec<(u64, EndpointEvent)>,
     pub deliveries: Vec<(u64, Delivery)>,
     pub start_ns: u64,
@@ -142,6 +144,7 @@ impl Harness {
             resume_ns: 0,
             is_taking: true,
             max_tick_event_count: usize::MAX,
+            unread_home_index: None,
             events,
             deliveries,
             start_ns: self.now_ns,

@@ -24,9 +24,9 @@ impl Harness {
             return;
         }
         let now_ns = self.now_ns - client.start_ns;
-        for (home_index, event) in
-            client.inbox.drain(..client.inbox.len().min(client.max_tick_event_count))
-        {
+        let events =
+            client.inbox.extract_if(.., |(index, _)| Some(*index) != client.unread_home_index);
+        for (home_index, event) in events.take(client.max_tick_event_count) {
             client.core.handle_relay_event(now_ns, home_index, event);
         }
         if client.core.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns) {

@@ -1,0 +1,134 @@
+//! A receiver that is replaced while it is stalled.
+
+use flatwire_flow::EndpointEvent;
+use flatwire_flow::Outcome::Confirmed;
+use flatwire_model::NS_PER_MS;
+
+use crate::harness::*;
+
+fn wait_until_ready(harness: &mut Harness, client: usize) {
+    while !harness.iter_events(client).any(|event| *event == EndpointEvent::Ready) {
+        harness.run_ms(1);
+    }
+}
+
+/// Pauses the receiver for 1 s, with a message in its socket that stays within its bound.
+fn start_with_paused_receiver() -> Harness {
+    let mut grant = build_dual_homed_grant();
+    grant.bound_ns = 3 * flatwire_model::NS_PER_S;
+    let mut harness = Harness::start(grant);
+    // A relay that has just started accepts nothing for one bound.
+    harness.run_ms(3_000);
+    harness.pause_client(RECEIVER, 1_000);
+    harness.send(SENDER, "first").unwrap();
+    harness.run_ms(100);
+    harness
+}
+
+#[test]
+fn receiver_that_was_replaced_during_a_pause_takes_no_earlier_message() {
+    let mut harness = start_with_paused_receiver();
+    let successor = harness.start_receiver();
+    harness.run_ms(100);
+    harness.send(SENDER, "second").unwrap();
+    harness.clients[RECEIVER].max_tick_event_count = 1;
+    harness.run_ms(1_000);
+    assert_eq!(harness.get_payloads(successor), ["second"]);
+    assert!(harness.get_payloads(RECEIVER).is_empty());
+}
+
+#[test]
+fn paused_receiver_takes_its_messages_one_round_trip_after_it_resumes() {
+    let mut harness = start_with_paused_receiver();
+    harness.run_ms(901);
+    assert_eq!(harness.get_payloads(RECEIVER), ["first"]);
+}
+
+#[test]
+fn paused_receiver_waits_400_ms_for_a_home_that_may_have_fenced_it() {
+    let mut harness = start_with_paused_receiver();
+    harness.pause_relay(2, 2_000);
+    harness.run_ms(1_299);
+    assert!(harness.get_payloads(RECEIVER).is_empty());
+    harness.run_ms(2);
+    assert_eq!(harness.get_payloads(RECEIVER), ["first"]);
+}
+
+#[test]
+fn replacement_keeps_flow_order_for_every_pause_duration() {
+    for (bound_ms, pauses_ms) in [(40, (1..60).step_by(1)), (3_000, (10..1_200).step_by(50))] {
+        for pause_ms in pauses_ms {
+            let mut grant = build_dual_homed_grant();
+            grant.bound_ns = bound_ms * NS_PER_MS;
+            let mut harness = Harness::start(grant);
+            harness.run_ms(bound_ms);
+            harness.pause_client(RECEIVER, 4 + pause_ms);
+            harness.clients[RECEIVER].max_tick_event_count = 1;
+            harness.send(SENDER, "first").unwrap();
+            harness.run_ms(4);
+            let successor = harness.start_receiver();
+            wait_until_ready(&mut harness, successor);
+            harness.send(SENDER, "second").unwrap();
+            harness.run_ms(1_300);
+            assert_eq!(harness.get_payloads(successor), ["second"]);
+            let second_ns = harness.clients[successor].deliveries[0].0;
+            assert!(
+                harness.clients[RECEIVER]
+                    .deliveries
+                    .iter()
+                    .all(|(time_ns, _)| *time_ns < second_ns),
+                "reordering with bound_ms = {bound_ms}, pause_ms = {pause_ms}"
+            );
+        }
+    }
+}
+
+/// Replaces a paused receiver by one that reaches only home 0, and sends a message. The predecessor
+/// resumes `resume_delay_ms` later, and reads the stream of home 1 for 10 ms before that of home 0.
+fn replace_at_one_home(resume_delay_ms: u64) -> (Harness, usize) {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.pause_client(RECEIVER, 10_000);
+    let successor = harness.start_receiver();
+    harness.disconnect(successor, 1);
+    wait_until_ready(&mut harness, successor);
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_ms(4);
+    // The successor's receipt then reaches the sender after any receipt of the predecessor.
+    harness.pause_relay(2, 150);
+    harness.run_ms(resume_delay_ms);
+    harness.pause_client(RECEIVER, 0);
+    harness.clients[RECEIVER].unread_home_index = Some(0);
+    harness.run_ms(10);
+    harness.clients[RECEIVER].unread_home_index = None;
+    harness.run_until_outcomes();
+    (harness, successor)
+}
+
+#[test]
+fn replacement_at_one_home_causes_no_duplicate() {
+    let (harness, successor) = replace_at_one_home(1);
+    assert_eq!(harness.get_payloads(successor), ["trip"]);
+    assert!(harness.get_payloads(RECEIVER).is_empty());
+}
+
+#[test]
+fn replaced_receiver_does_not_fail_a_message_that_its_successor_took() {
+    let (harness, successor) = replace_at_one_home(BOUND_MS);
+    assert_eq!(harness.get_payloads(successor), ["trip"]);
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
+}
+
+#[test]
+fn pause_of_one_home_never_delays_the_other_homes_messages() {
+    for start_ms in (0..250).step_by(25) {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        harness.run_ms(start_ms);
+        harness.pause_relay(2, 1_500);
+        for message_count in 1..=200 {
+            harness.send(SENDER, "trip").unwrap();
+            harness.run_ms(4);
+            assert_eq!(harness.clients[RECEIVER].deliveries.len(), message_count);
+            harness.run_ms(6);
+        }
+    }
+}

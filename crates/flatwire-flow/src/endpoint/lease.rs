@@ -1,0 +1,71 @@
+//! The receiver's right to take and to fail messages, which a successor waits out.
+//!
+//! A replaced receiver may be stalled with `ReceiverFenced` unread. On each stream that event
+//! precedes the answer to any later probe, which is a `Subscribe` or a `Ping`. An answer therefore
+//! proves that the home had no successor when the probe was sent, and the lease counts from then.
+
+use flatwire_model::NS_PER_MS;
+
+use super::MAX_HOME_COUNT;
+
+/// Exceeds [`UNREACHABLE_PROBE_COUNT`] ping intervals, so a home that fails suspends no delivery.
+pub(super) const LEASE_NS: u64 = 850 * NS_PER_MS;
+/// Consecutive probes without an answer after which the other home's lease suffices. A stall of the
+/// receiver, however long, adds one.
+const UNREACHABLE_PROBE_COUNT: u8 = 3;
+
+#[derive(Debug, Default)]
+struct HomeLease {
+    /// Whether the current connection has answered `Subscribe`.
+    is_subscribed: bool,
+    subscribe_ns: u64,
+    last_probe_ns: u64,
+    unanswered_count: u8,
+    expiry_ns: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Lease([HomeLease; MAX_HOME_COUNT]);
+
+impl Lease {
+    /// Returns whether the lease is unexpired at some home, and at every reachable one.
+    pub fn is_valid(&self, now_ns: u64) -> bool {
+        let is_unexpired = |home: &HomeLease| now_ns < home.expiry_ns;
+        let is_reachable = |home: &&HomeLease| {
+            home.is_subscribed && home.unanswered_count < UNREACHABLE_PROBE_COUNT
+        };
+        self.0.iter().any(is_unexpired) && self.0.iter().filter(is_reachable).all(is_unexpired)
+    }
+
+    pub fn record_subscribe(&mut self, now_ns: u64, home_index: usize) {
+        self.0[home_index].subscribe_ns = now_ns;
+        self.record_probe(now_ns, home_index);
+    }
+
+    pub fn record_probe(&mut self, now_ns: u64, home_index: usize) {
+        let home = &mut self.0[home_index];
+        home.last_probe_ns = now_ns;
+        home.unanswered_count = home.unanswered_count.saturating_add(1);
+    }
+
+    pub fn handle_subscribed(&mut self, home_index: usize) {
+        let home = &mut self.0[home_index];
+        (home.is_subscribed, home.unanswered_count) = (true, 0);
+        home.expiry_ns = home.subscribe_ns + LEASE_NS;
+    }
+
+    /// Processes the answer to the ping that was sent at `probe_ns`.
+    pub fn handle_pong(&mut self, home_index: usize, probe_ns: u64) {
+        let home = &mut self.0[home_index];
+        if home.is_subscribed && probe_ns <= home.last_probe_ns {
+            home.expiry_ns = home.expiry_ns.max(probe_ns + LEASE_NS);
+            if probe_ns == home.last_probe_ns {
+                home.unanswered_count = 0;
+            }
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, home_index: usize) {
+        self.0[home_index].is_subscribed = false;
+    }
+}
