@@ -13,17 +13,29 @@ pub enum Activity {
     Send,
 }
 
-/// Time per [`Activity`] since the thread started.
+/// Time per [`Activity`] since the thread started, and the largest recent lateness.
 #[derive(Debug, Default)]
-pub struct PacerLoad([AtomicU64; 3]);
+pub struct PacerLoad {
+    times_ns: [AtomicU64; 3],
+    max_lateness_ns: AtomicU64,
+}
 
 impl PacerLoad {
     /// Returns the total time spent on `activity`.
     pub fn get_time_ns(&self, activity: Activity) -> u64 {
-        self.0[activity as usize].load(Ordering::Relaxed)
+        self.times_ns[activity as usize].load(Ordering::Relaxed)
+    }
+
+    /// Returns the longest time from a slot time to one of its send calls since the previous call.
+    pub fn take_max_lateness_ns(&self) -> u64 {
+        self.max_lateness_ns.swap(0, Ordering::Relaxed)
     }
 
     pub(crate) fn add_time(&self, activity: Activity, duration_ns: u64) {
-        self.0[activity as usize].fetch_add(duration_ns, Ordering::Relaxed);
+        self.times_ns[activity as usize].fetch_add(duration_ns, Ordering::Relaxed);
+    }
+
+    pub(crate) fn record_lateness(&self, lateness_ns: u64) {
+        self.max_lateness_ns.fetch_max(lateness_ns, Ordering::Relaxed);
     }
 }

@@ -107,6 +107,8 @@ impl Worker {
         let next_read_ns = self.input_read_ns + self.policy.get_read_interval_ns();
         if release.0 <= now_ns + SEND_LEAD_NS {
             let port = &mut self.ports[release.1];
+            let slot_time_ns = port.filled_slot.map_or(now_ns, |slot| slot.slot_time_ns);
+            self.channels.load.record_lateness(release.0.max(now_ns).saturating_sub(slot_time_ns));
             port.send_cells((release.0, request), &self.clock, &mut self.gate, &mut self.forwarder);
             self.warmed_ns = now_ns;
             self.record_activity(Activity::Send, release.0.max(now_ns));

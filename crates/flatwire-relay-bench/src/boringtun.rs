@@ -16,7 +16,7 @@ use flatwire_sys::udp::{CellSocket, ReceiveBatch};
 
 use crate::host::CpuPlan;
 use crate::wiring::{create_namespaces, get_address};
-use crate::{CELL_BYTES, Options, SEARCH_TRIAL_DURATION, search_maximum};
+use crate::{BLOCK_DURATION, CELL_BYTES, Options, search_maximum};
 
 /// WireGuard adds 32 bytes, and the inner IP and UDP headers 28.
 const INNER_PAYLOAD_BYTES: usize = CELL_BYTES as usize - 60;
@@ -70,7 +70,7 @@ pub fn measure_rate(options: &Options, cpus: &CpuPlan) -> anyhow::Result<Option<
                 .map(|thread| thread.join().expect("the generator does not panic"))
                 .sum()
         });
-        let rate = received_count as f64 / 2.0 / SEARCH_TRIAL_DURATION.as_secs_f64();
+        let rate = received_count as f64 / 2.0 / BLOCK_DURATION.as_secs_f64();
         eprintln!("boringtun at {offered_rate:.0} packets/s: {rate:.0} delivered");
         best_rate = best_rate.max(rate.round());
         Ok((rate >= 0.9 * offered_rate).then_some(()))
@@ -127,7 +127,7 @@ fn start_tunnel_end(
 fn exchange_packets(socket: &mut CellSocket, rate: f64) -> usize {
     let (mut batch, mut sent_count, mut received_count) = (ReceiveBatch::default(), 0, 0);
     let start = Instant::now();
-    while start.elapsed() < SEARCH_TRIAL_DURATION {
+    while start.elapsed() < BLOCK_DURATION {
         let is_due = (sent_count as f64) < start.elapsed().as_secs_f64() * rate;
         if is_due {
             // An error is a packet lost to overload.

@@ -54,6 +54,15 @@ pub struct ProbeResult {
     pub max_lateness_us: u64,
 }
 
+impl ProbeResult {
+    /// Combines the `results` of equally long intervals, or returns `None` if there are none.
+    pub fn merge_results(results: impl Iterator<Item = Self> + Clone) -> Option<Self> {
+        let max_lateness_us = results.clone().map(|result| result.max_lateness_us).max()?;
+        let late_sum = results.clone().map(|result| result.late_per_million).sum::<f64>();
+        Some(Self { late_per_million: late_sum / results.count() as f64, max_lateness_us })
+    }
+}
+
 /// Moves the calling thread to `cpu` and spins for `duration`.
 pub fn run_probe(cpu: usize, duration: Duration) -> anyhow::Result<ProbeResult> {
     set_affinity(&[cpu])?;

@@ -1,5 +1,6 @@
 //! `flatwire bench relay`: one relay on one core, with eight neighbors behind veth links.
 
+mod block;
 mod boringtun;
 mod host;
 mod node;
@@ -19,7 +20,8 @@ const LINK_COUNT: usize = 8;
 const CELL_BYTES: u16 = 512;
 /// The search for the maximum stops when its bounds are within this ratio.
 const SEARCH_PRECISION: f64 = 1.06;
-const SEARCH_TRIAL_DURATION: Duration = Duration::from_secs(1);
+/// Length of one measured interval.
+const BLOCK_DURATION: Duration = Duration::from_secs(1);
 
 /// Settings of the benchmark.
 #[derive(Clone, Debug, clap::Args)]
@@ -27,7 +29,7 @@ pub struct Options {
     /// Cells per second in each direction at which schedule accuracy is measured.
     #[arg(long, default_value_t = 200_000, value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
     pub cells_per_second: u32,
-    /// Length of each of the two accuracy runs, with empty and with full cells.
+    /// Seconds with empty cells, and with full cells, in the accuracy run. The two alternate each second.
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
     pub duration_s: u32,
     /// Slot period. The default is out of step with the kernel's tick, which samples CPU usage.
@@ -54,21 +56,19 @@ pub struct Options {
 pub fn run_benchmark(options: &Options) -> anyhow::Result<Report> {
     let cpus = CpuPlan::new()?;
     let testbed = Testbed::create(options, &cpus)?;
-    let duration = Duration::from_secs(options.duration_s.into());
     let rate = f64::from(options.cells_per_second);
-    let empty = testbed.run_trial(rate, Load::Empty, duration)?;
-    let full = testbed.run_trial(rate, Load::Full, duration)?;
+    let accuracy_runs = testbed.run_interleaved_trials(rate, options.duration_s)?;
     if options.accuracy_only {
-        return Ok(Report::new([empty, full], [None, None], None));
+        return Ok(Report::new(accuracy_runs, [None, None], None));
     }
     let search = |load| {
         search_maximum(rate, |rate| {
-            let trial = testbed.run_trial(rate, load, SEARCH_TRIAL_DURATION)?;
+            let trial = testbed.run_trial(rate, load)?;
             Ok(trial.is_sustained().then_some(trial))
         })
     };
     let maxima = [search(Load::Empty)?, search(Load::Full)?];
-    Ok(Report::new([empty, full], maxima, boringtun::measure_rate(options, &cpus)?))
+    Ok(Report::new(accuracy_runs, maxima, boringtun::measure_rate(options, &cpus)?))
 }
 
 /// Returns the result of the highest rate for which `run_trial` gives one. A rate gets two attempts,

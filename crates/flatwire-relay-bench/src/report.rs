@@ -1,27 +1,15 @@
 //! The results of the benchmark.
 
 use std::fmt;
-use std::time::Instant;
 
-use flatwire_proto::LinkStatistics;
 use serde::Serialize;
 
+use crate::block::Block;
 use crate::host::{CpuTicks, ProbeResult};
 use crate::trial::Load;
 
 /// A rate is sustained if at most this fraction of the cells or records is late or missing.
 const SUSTAINED_TOLERANCE: f64 = 0.01;
-
-/// The cumulative counters at one instant.
-pub struct Snapshot {
-    pub time: Instant,
-    pub links: Vec<LinkStatistics>,
-    pub cells_per_slot: u64,
-    pub delivered_record_count: u64,
-    /// Receive, fill and send time.
-    pub activity_ns: [u64; 3],
-    pub cpu_ticks: CpuTicks,
-}
 
 /// Percentages of the measured core. `total` is divided in two ways: by the kernel's samples into
 /// `user`, `system` and `softirq`, and by the pacer's own timers into the rest.
@@ -37,7 +25,7 @@ struct CpuPercent {
     spin: f64,
 }
 
-/// The result of one run. Cell rates are per direction, summed over the links.
+/// The result of all blocks with one load. Cell rates are per direction, summed over the links.
 #[derive(Clone, Debug, Serialize)]
 pub struct Trial {
     load: Load,
@@ -49,7 +37,8 @@ pub struct Trial {
     /// Cells sent more than 1 ms after their slot time, or not at all.
     late_cell_count: u64,
     late_cells_per_million: f64,
-    /// Includes the warm-up.
+    /// One stall makes many cells late, so this is closer to a count of independent events.
+    late_block_count: usize,
     max_lateness_us: u64,
     cpu_percent: CpuPercent,
     /// Absent if the host has no CPU to spare for it.
@@ -58,41 +47,27 @@ pub struct Trial {
 
 impl Trial {
     /// `rates` are the scheduled cells and the offered records per second.
-    pub fn new(
-        load: Load,
-        rates: [f64; 2],
-        start: &Snapshot,
-        end: &Snapshot,
-        timer_probe: Option<ProbeResult>,
-    ) -> Self {
-        let duration_s = (end.time - start.time).as_secs_f64();
-        let count = |get: fn(&LinkStatistics) -> u64| {
-            end.links.iter().map(get).sum::<u64>() - start.links.iter().map(get).sum::<u64>()
-        };
+    pub fn new(load: Load, rates: [f64; 2], blocks: &[Block]) -> Self {
+        let sum = |get: fn(&Block) -> u64| blocks.iter().map(get).sum::<u64>();
+        let duration_s = sum(|block| block.duration_ns) as f64 / 1e9;
         let to_rate = |count: u64| (count as f64 / duration_s).round();
-        let late_slot_count = count(|link| link.late_slots + link.skipped_slots + link.send_errors);
-        let late_cell_count = late_slot_count * end.cells_per_slot;
+        let late_cell_count = sum(|block| block.late_cell_count);
+        let max_lateness_ns = blocks.iter().map(|block| block.max_lateness_ns).max();
         Self {
             load,
             scheduled_cells_per_second: rates[0].round(),
-            sent_cells_per_second: to_rate(count(|link| link.sent_cells)),
-            received_cells_per_second: to_rate(count(|link| link.received_cells)),
+            sent_cells_per_second: to_rate(sum(|block| block.sent_cell_count)),
+            received_cells_per_second: to_rate(sum(|block| block.received_cell_count)),
             offered_records_per_second: rates[1].round(),
-            forwarded_records_per_second: to_rate(
-                end.delivered_record_count - start.delivered_record_count,
-            ),
+            forwarded_records_per_second: to_rate(sum(|block| block.delivered_record_count)),
             late_cell_count,
             late_cells_per_million: (late_cell_count as f64 * 1e7 / (rates[0] * duration_s))
                 .round()
                 / 10.0,
-            max_lateness_us: end
-                .links
-                .iter()
-                .map(|link| link.max_lateness_ns / 1_000)
-                .max()
-                .unwrap_or(0),
-            cpu_percent: compute_cpu_percent(start, end),
-            timer_probe,
+            late_block_count: blocks.iter().filter(|block| block.late_cell_count > 0).count(),
+            max_lateness_us: max_lateness_ns.unwrap_or(0) / 1_000,
+            cpu_percent: compute_cpu_percent(blocks),
+            timer_probe: ProbeResult::merge_results(blocks.iter().filter_map(|block| block.probe)),
         }
     }
 
@@ -105,16 +80,14 @@ impl Trial {
     }
 }
 
-fn compute_cpu_percent(start: &Snapshot, end: &Snapshot) -> CpuPercent {
+fn compute_cpu_percent(blocks: &[Block]) -> CpuPercent {
     let to_percent = |part: u64, whole: u64| (part as f64 * 100.0 / whole.max(1) as f64).round();
     let ticks: CpuTicks =
-        std::array::from_fn(|index| end.cpu_ticks[index].saturating_sub(start.cpu_ticks[index]));
+        std::array::from_fn(|index| blocks.iter().map(|block| block.cpu_ticks[index]).sum());
     let [user, system, softirq, idle] = ticks.map(|count| to_percent(count, ticks.iter().sum()));
+    let duration_ns = blocks.iter().map(|block| block.duration_ns).sum();
     let [receive, fill, send] = std::array::from_fn(|index| {
-        to_percent(
-            end.activity_ns[index] - start.activity_ns[index],
-            (end.time - start.time).as_nanos() as u64,
-        )
+        to_percent(blocks.iter().map(|block| block.activity_ns[index]).sum(), duration_ns)
     });
     let total = 100.0 - idle;
     CpuPercent {
@@ -134,13 +107,14 @@ impl fmt::Display for Trial {
         let CpuPercent { total, softirq, receive, fill, send, spin, .. } = self.cpu_percent;
         write!(
             formatter,
-            "{:?} at {} cells/s: {} received, {} records/s; {} per million late, at most {} us; \
-             CPU {total}% (receive {receive}, fill {fill}, send {send}, spin {spin}; softirq {softirq})",
+            "{:?} at {} cells/s: {} received, {} records/s; {} per million late in {} blocks, \
+             at most {} us; CPU {total}% (receive {receive}, fill {fill}, send {send}, spin {spin}; softirq {softirq})",
             self.load,
             self.scheduled_cells_per_second,
             self.received_cells_per_second,
             self.forwarded_records_per_second,
             self.late_cells_per_million,
+            self.late_block_count,
             self.max_lateness_us,
         )?;
         self.timer_probe.map_or(Ok(()), |ProbeResult { late_per_million, max_lateness_us }| {

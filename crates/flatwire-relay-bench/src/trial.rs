@@ -12,11 +12,12 @@ use flatwire_model::{
 use flatwire_pacer::{Activity, PacerOptions, RelayClock, WaitStrategy};
 use serde::Serialize;
 
+use crate::block::{Block, Snapshot};
 use crate::host::{CpuPlan, read_cpu_ticks, run_probe};
 use crate::node::{BODY_BYTES, Node};
-use crate::report::{Snapshot, Trial};
+use crate::report::Trial;
 use crate::wiring::create_namespaces;
-use crate::{CELL_BYTES, LINK_COUNT, Options};
+use crate::{BLOCK_DURATION, CELL_BYTES, LINK_COUNT, Options};
 
 /// Length of each of the two phases before the measurement: connecting, and filling the queues.
 const WARM_UP_DURATION: Duration = Duration::from_millis(150);
@@ -42,12 +43,53 @@ impl<'a> Testbed<'a> {
         Ok(Self { options, cpus, namespaces: create_namespaces(LINK_COUNT, !options.no_gro)? })
     }
 
-    pub fn run_trial(
+    /// Measures one block with `load`.
+    pub fn run_trial(&self, cells_per_second: f64, load: Load) -> anyhow::Result<Trial> {
+        let mut star = self.start_star(cells_per_second)?;
+        star.set_load(load);
+        star.run_for(WARM_UP_DURATION);
+        let mut snapshot = star.take_snapshot(self.cpus.measured)?;
+        let block = self.run_block(&mut star, &mut snapshot)?;
+        Ok(star.report_trial(load, &[block]))
+    }
+
+    /// Measures `block_count` empty and as many full blocks on one relay, in alternation and without
+    /// gaps, so that a change in the host affects both loads alike.
+    pub fn run_interleaved_trials(
         &self,
         cells_per_second: f64,
-        load: Load,
-        duration: Duration,
-    ) -> anyhow::Result<Trial> {
+        block_count: u32,
+    ) -> anyhow::Result<[Trial; 2]> {
+        let mut star = self.start_star(cells_per_second)?;
+        star.run_for(WARM_UP_DURATION);
+        let mut snapshot = star.take_snapshot(self.cpus.measured)?;
+        let mut results = [Load::Empty, Load::Full].map(|load| (load, Vec::new()));
+        for _ in 0..block_count {
+            for (load, blocks) in &mut results {
+                star.set_load(*load);
+                blocks.push(self.run_block(&mut star, &mut snapshot)?);
+            }
+        }
+        Ok(results.map(|(load, blocks)| star.report_trial(load, &blocks)))
+    }
+
+    /// Returns the block that starts at `snapshot`, and replaces `snapshot` with its end.
+    fn run_block(&self, star: &mut Star, snapshot: &mut Snapshot) -> anyhow::Result<Block> {
+        let probe =
+            self.cpus.probe.map(|cpu| thread::spawn(move || run_probe(cpu, BLOCK_DURATION)));
+        star.run_for(BLOCK_DURATION);
+        // A blocking join would pause the load and then offer it in a burst.
+        while probe.as_ref().is_some_and(|thread| !thread.is_finished()) {
+            star.run_step();
+        }
+        let probe =
+            probe.map(|thread| thread.join().expect("the probe does not panic")).transpose()?;
+        let start = std::mem::replace(snapshot, star.take_snapshot(self.cpus.measured)?);
+        Ok(Block::new(&start, snapshot, probe))
+    }
+
+    /// Starts the relays and gives them time to connect.
+    fn start_star(&self, cells_per_second: f64) -> anyhow::Result<Star> {
         let period_us = self.options.period_us;
         let cells_per_slot = cells_per_second * f64::from(period_us) / 1e6 / LINK_COUNT as f64;
         let schedule = Schedule {
@@ -55,30 +97,6 @@ impl<'a> Testbed<'a> {
             period_us,
             cells_per_slot: cells_per_slot.ceil() as u16,
         };
-        let mut star = self.start_star(schedule)?;
-        star.run_for(WARM_UP_DURATION);
-        if load == Load::Full {
-            let record_count = schedule.slot_guaranteed_bytes() as f64
-                / compute_record_bytes(BODY_BYTES, 2) as f64;
-            star.records_per_second = record_count * 1e6 / f64::from(period_us);
-            star.load_start = Instant::now();
-        }
-        star.run_for(WARM_UP_DURATION);
-
-        let probe = self.cpus.probe.map(|cpu| thread::spawn(move || run_probe(cpu, duration)));
-        let start = star.take_snapshot(self.cpus.measured)?;
-        star.run_for(duration);
-        let end = star.take_snapshot(self.cpus.measured)?;
-        let probe =
-            probe.map(|thread| thread.join().expect("the probe does not panic")).transpose()?;
-        let rates = [schedule.cells_per_second(), star.records_per_second]
-            .map(|rate| rate * LINK_COUNT as f64);
-        let trial = Trial::new(load, rates, &start, &end, probe);
-        eprintln!("{trial}");
-        Ok(trial)
-    }
-
-    fn start_star(&self, schedule: Schedule) -> anyhow::Result<Star> {
         let private_keys: Vec<_> = (0..=LINK_COUNT).map(|_| PrivateKey::generate()).collect();
         let mut network = Network::default();
         for (index, private_key) in private_keys.iter().enumerate() {
@@ -102,13 +120,15 @@ impl<'a> Testbed<'a> {
             self.namespaces[index.min(1)].run_inside(start)
         });
         let nodes = nodes.collect::<anyhow::Result<_>>()?;
-        Ok(Star {
+        let mut star = Star {
             nodes,
             schedule,
             clock: RelayClock::new(),
             load_start: Instant::now(),
             records_per_second: 0.0,
-        })
+        };
+        star.run_for(WARM_UP_DURATION);
+        Ok(star)
     }
 
     fn get_pacer_options(&self, relay_index: usize) -> PacerOptions {
@@ -133,6 +153,27 @@ struct Star {
 }
 
 impl Star {
+    /// Returns the records per second that each neighbor offers with `load`.
+    fn compute_record_rate(&self, load: Load) -> f64 {
+        let byte_count = if load == Load::Full { self.schedule.slot_guaranteed_bytes() } else { 0 };
+        let record_count = byte_count as f64 / compute_record_bytes(BODY_BYTES, 2) as f64;
+        record_count * 1e6 / f64::from(self.schedule.period_us)
+    }
+
+    fn set_load(&mut self, load: Load) {
+        self.records_per_second = self.compute_record_rate(load);
+        self.load_start = Instant::now();
+        self.nodes.iter_mut().for_each(|node| node.offered_record_count = 0);
+    }
+
+    /// Summarizes the `blocks` of `load`, and prints the result to standard error.
+    fn report_trial(&self, load: Load, blocks: &[Block]) -> Trial {
+        let rates = [self.schedule.cells_per_second(), self.compute_record_rate(load)];
+        let trial = Trial::new(load, rates.map(|rate| rate * LINK_COUNT as f64), blocks);
+        eprintln!("{trial}");
+        trial
+    }
+
     fn run_step(&mut self) {
         let total_count =
             (self.load_start.elapsed().as_secs_f64() * self.records_per_second) as u64;
@@ -170,6 +211,7 @@ impl Star {
             activity_ns: activities
                 .map(|activity| self.nodes[0].pacer.load().get_time_ns(activity)),
             cpu_ticks: read_cpu_ticks(cpu)?,
+            max_lateness_ns: self.nodes[0].pacer.load().take_max_lateness_ns(),
         })
     }
 }
