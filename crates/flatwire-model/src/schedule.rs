@@ -34,6 +34,11 @@ impl Schedule {
         u64::from(self.period_us) * NS_PER_US
     }
 
+    /// Returns the size of all cells of one slot, without packet headers.
+    pub fn slot_bytes(&self) -> u64 {
+        u64::from(self.cell_bytes) * u64::from(self.cells_per_slot)
+    }
+
     /// Returns the bits that one slot puts on the wire, all headers included.
     pub fn slot_wire_bits(&self) -> u64 {
         (u64::from(self.cell_bytes) + PACKET_OVERHEAD_BYTES) * 8 * u64::from(self.cells_per_slot)

@@ -57,9 +57,7 @@ impl CutoffPolicy {
 
 /// Returns the time to read and fill one slot of a link with these two `schedules`, if all cells are full.
 pub fn estimate_work_ns(schedules: [Schedule; 2]) -> u64 {
-    let byte_counts = schedules
-        .map(|schedule| u64::from(schedule.cell_bytes) * u64::from(schedule.cells_per_slot));
-    LINK_COST_NS + byte_counts.iter().sum::<u64>() * KIB_COST_NS / 1_024
+    LINK_COST_NS + schedules.iter().map(Schedule::slot_bytes).sum::<u64>() * KIB_COST_NS / 1_024
 }
 
 #[cfg(test)]

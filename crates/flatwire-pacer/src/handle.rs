@@ -8,6 +8,7 @@ use std::{io, thread};
 
 use flatwire_model::PortIndex;
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
+use flatwire_sys::memory::prefault_slice;
 use flatwire_sys::notifier::Notifier;
 use flatwire_sys::thread::get_affinity;
 use flatwire_sys::udp::CellSocket;
@@ -56,7 +57,10 @@ pub fn start_pacer(
 ) -> io::Result<PacerHandle> {
     let (ports, sockets) = bind_ports(addresses, &BTreeMap::new())?;
     let (commands, command_consumer) = RingBuffer::new(RING_CAPACITY);
-    let (event_producer, events) = RingBuffer::new(RING_CAPACITY);
+    let (mut event_producer, events) = RingBuffer::new(RING_CAPACITY);
+    if let Ok(mut chunk) = event_producer.write_chunk_uninit(RING_CAPACITY) {
+        prefault_slice(chunk.as_mut_slices().0);
+    }
     let (port_updates, port_update_consumer) = RingBuffer::new(PORT_UPDATE_CAPACITY);
     let notifier = Arc::new(Notifier::new()?);
     let is_stopped = Arc::new(AtomicBool::new(false));

@@ -270,6 +270,8 @@ impl Worker {
 
     fn handle_link_change(&mut self) {
         self.forwarder.reserve_memory();
+        let slot_sizes = self.forwarder.iter_schedules().map(|[_, inbound]| inbound.slot_bytes());
+        self.batch.prefault_buffers(slot_sizes.max().unwrap_or(0) as usize);
         if self.policy.strategy == WaitStrategy::InsecureCoalesce {
             self.forwarder.disable_noise();
         } else {

@@ -1,7 +1,5 @@
 //! All links of one relay, and the stateless forwarding of records between them.
 
-use std::collections::VecDeque;
-
 use arrayvec::ArrayVec;
 use flatwire_model::timing::{CLOCK_DRIFT_PPM, GUARD_NS};
 use flatwire_model::{
@@ -10,37 +8,21 @@ use flatwire_model::{
 };
 
 use crate::clock_filter::scale_by_ppm;
+use crate::event_queue::EventQueue;
 use crate::link::{Link, LinkConfig, RoutedRecord};
 use crate::noise::compute_noise_range_ns;
 use crate::queue::{HopTimes, RecordClass};
 use crate::session::PlaintextBuffer;
 use crate::wire::record::{Record, Timing};
-use crate::{ForwarderCommand, ForwarderEvent, LinkState, LinkStatistics, Slot};
+use crate::{ForwarderCommand, ForwarderEvent, LinkStatistics, Slot};
 
-/// Records are dropped when this many events wait.
-const RECORD_EVENT_LIMIT: usize = 32_768;
-const EVENT_LIMIT: usize = RECORD_EVENT_LIMIT + 1_024;
 const MIN_RESIDENT_RECORDS: usize = 256;
 /// Gives room for 40 ms of cells with three records each.
 const CELL_RATE_PER_RESIDENT_RECORD: usize = 8;
+/// The driver takes the events after each read, which covers at most about 5 ms of cells.
+const RESIDENT_RECORDS_PER_EVENT: usize = 8;
 /// Time after which a queued control record is dropped. Its sender has retried by then.
 const CONTROL_EXPIRY_NS: u64 = 2 * NS_PER_S;
-
-/// The bounded output queue of the forwarder.
-#[derive(Debug, Default)]
-pub struct EventQueue(VecDeque<ForwarderEvent>);
-
-impl EventQueue {
-    /// Returns `false` if the queue is full.
-    pub fn push_event(&mut self, event: ForwarderEvent) -> bool {
-        let is_record = matches!(event, ForwarderEvent::Record(_));
-        let has_space = self.0.len() < if is_record { RECORD_EVENT_LIMIT } else { EVENT_LIMIT };
-        if has_space {
-            self.0.push_back(event);
-        }
-        has_space
-    }
-}
 
 /// The links of a relay, indexed by port. Removed links leave `None`.
 #[derive(Debug, Default)]
@@ -106,16 +88,19 @@ impl Forwarder {
         forwarder
     }
 
-    /// Reserves address space for full queues on all present links. Afterwards only
-    /// [`ForwarderCommand::SetNetwork`] allocates.
+    /// Reserves address space for full queues on all present links, and makes the part resident that
+    /// 40 ms of full cells need. Afterwards only [`ForwarderCommand::SetNetwork`] allocates.
     pub fn reserve_memory(&mut self) {
-        self.events.0.reserve_exact(EVENT_LIMIT.saturating_sub(self.events.0.len()));
+        let mut inbound_count = 0;
         for link in self.links.0.iter_mut().flatten() {
-            let cell_count = link.clock.next_slot().schedule.cells_per_second() as usize;
-            link.queue.reserve_memory(
-                MIN_RESIDENT_RECORDS.max(cell_count / CELL_RATE_PER_RESIDENT_RECORD),
-            );
+            let record_counts = link.get_schedules().map(|schedule| {
+                let cell_rate = schedule.cells_per_second() as usize;
+                MIN_RESIDENT_RECORDS.max(cell_rate / CELL_RATE_PER_RESIDENT_RECORD)
+            });
+            link.queue.reserve_memory(record_counts[0]);
+            inbound_count += record_counts[1];
         }
+        self.events.reserve_memory(inbound_count / RESIDENT_RECORDS_PER_EVENT);
     }
 
     /// Releases later slots of all present links at their slot times. Then one wake-up can serve
@@ -227,12 +212,7 @@ impl Forwarder {
 
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<ForwarderEvent> {
-        let event = self.events.0.pop_front();
-        if self.events.0.is_empty() {
-            // Restarts the ring at its first entry, so that the rest never becomes resident.
-            self.events.0.clear();
-        }
-        event
+        self.events.pop_event()
     }
 
     /// Returns the counters of `port`, or `None` if the port has no link.
@@ -268,8 +248,7 @@ impl Forwarder {
                 }
                 (Some(_), None) => {
                     *entry = None;
-                    let state = LinkState::Removed;
-                    self.events.0.push_back(ForwarderEvent::LinkState { port, state });
+                    self.events.push_removal(port);
                 }
                 (None, None) => {}
             }

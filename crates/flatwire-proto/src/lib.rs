@@ -7,12 +7,14 @@
 
 mod api;
 mod clock_filter;
+mod event_queue;
 mod forwarder;
 pub mod fuzz;
 mod health;
 mod key_exchange;
 mod link;
 mod noise;
+mod prefault;
 mod queue;
 mod reassembly;
 mod session;

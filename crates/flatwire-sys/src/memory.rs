@@ -1,6 +1,7 @@
 //! Reusing memory. On a virtual machine, the first access to a page stalls the CPU in the hypervisor.
 
 use std::fs::File;
+use std::mem::MaybeUninit;
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 
@@ -17,11 +18,16 @@ pub fn retain_freed_memory() {
 /// Touches each page of the capacity of `block`, and frees it. After [`retain_freed_memory`], the
 /// thread that allocated `block` gets that memory again without a page fault.
 pub fn prefault_block(mut block: Vec<u8>) {
+    prefault_slice(block.spare_capacity_mut());
+}
+
+/// Makes each page of `entries` resident.
+pub fn prefault_slice<T>(entries: &mut [MaybeUninit<T>]) {
     const PAGE_BYTES: usize = 4_096;
-    for byte in block.spare_capacity_mut().iter_mut().step_by(PAGE_BYTES) {
-        byte.write(0);
+    for entry in entries.iter_mut().step_by((PAGE_BYTES / size_of::<T>()).max(1)) {
+        *entry = MaybeUninit::zeroed();
     }
-    std::hint::black_box(block);
+    std::hint::black_box(entries);
 }
 
 /// Advises the kernel to free the clean cached pages of `file`, so that later writes reuse them.

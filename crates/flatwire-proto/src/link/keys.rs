@@ -3,7 +3,7 @@
 use flatwire_model::{NS_PER_MS, NS_PER_S};
 
 use super::Link;
-use crate::forwarder::EventQueue;
+use crate::event_queue::EventQueue;
 use crate::key_exchange::{HandshakeMessage, KeyAction, KeyRequest};
 use crate::session::{KeyRole, Session};
 use crate::wire::link_message::LinkMessage;

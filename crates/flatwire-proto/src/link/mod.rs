@@ -12,7 +12,7 @@ use keys::HandshakeState;
 use peer::Peer;
 pub use receive::RoutedRecord;
 
-use crate::forwarder::EventQueue;
+use crate::event_queue::EventQueue;
 use crate::health::LinkHealth;
 use crate::queue::SendQueue;
 use crate::reassembly::Reassembler;

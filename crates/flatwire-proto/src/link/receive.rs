@@ -5,7 +5,7 @@ use flatwire_model::{ControlPriority, Schedule};
 use super::Link;
 use super::peer::Peer;
 use crate::clock_filter::ClockFilter;
-use crate::forwarder::EventQueue;
+use crate::event_queue::EventQueue;
 use crate::reassembly::Reassembler;
 use crate::session::{OpenedCell, PlaintextBuffer};
 use crate::wire::Malformed;

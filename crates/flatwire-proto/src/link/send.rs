@@ -5,7 +5,7 @@ use flatwire_model::timing::SEND_JITTER_NS;
 
 use super::Link;
 use crate::Slot;
-use crate::forwarder::EventQueue;
+use crate::event_queue::EventQueue;
 use crate::session::{KeyRole, SessionTable};
 use crate::wire::cell::{CellWriter, Stream};
 

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use flatwire_model::ControlPriority;
 
 use super::pool::{RecordHandle, RecordPool};
+use crate::prefault::reserve_deque;
 
 /// Most queued records of one priority.
 const PRIORITY_LIMIT: usize = 4_096;
@@ -29,9 +30,9 @@ impl ControlQueue {
     pub const LIMIT: usize = LINK_LIMIT + PRIORITY_LIMIT * ControlPriority::ALL.len();
 
     pub fn reserve_memory(&mut self) {
-        self.link.reserve_exact(LINK_LIMIT - self.link.len());
+        reserve_deque(&mut self.link, LINK_LIMIT, LINK_LIMIT, RecordHandle::default);
         for queue in &mut self.priorities {
-            queue.reserve_exact(PRIORITY_LIMIT - queue.len());
+            reserve_deque(queue, PRIORITY_LIMIT, PRIORITY_LIMIT, RecordHandle::default);
         }
     }
 

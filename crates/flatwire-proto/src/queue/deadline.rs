@@ -4,8 +4,9 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use super::pool::{RecordHandle, RecordPool};
+use crate::prefault::reserve_vector;
 
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Entry {
     key: u64,
     sequence: u32,
@@ -22,8 +23,10 @@ pub struct DeadlineQueue<const LIMIT: usize> {
 }
 
 impl<const LIMIT: usize> DeadlineQueue<LIMIT> {
-    pub fn reserve_memory(&mut self) {
-        self.heap.reserve_exact(LIMIT - self.heap.len());
+    pub fn reserve_memory(&mut self, resident_count: usize) {
+        let mut entries = std::mem::take(&mut self.heap).into_vec();
+        reserve_vector(&mut entries, LIMIT, resident_count, Default::default);
+        self.heap = entries.into();
     }
 
     pub fn record_count(&self) -> usize {

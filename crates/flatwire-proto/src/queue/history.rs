@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::pool::{RecordHandle, RecordPool};
+use crate::prefault::reserve_deque;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct SentRecord {
     /// The cells from the record's first byte to its last. Losing any of them loses the record.
     cells: Range<u64>,
@@ -26,7 +27,7 @@ impl SendHistory {
     pub const LIMIT: usize = 4_096;
 
     pub fn reserve_memory(&mut self) {
-        self.records.reserve_exact(Self::LIMIT - self.records.len());
+        reserve_deque(&mut self.records, Self::LIMIT, Self::LIMIT, SentRecord::default);
     }
 
     /// Appends a record, and frees the oldest one if the history is full.

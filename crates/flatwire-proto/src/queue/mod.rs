@@ -47,7 +47,7 @@ impl SendQueue {
         // One more record is stored before a full queue refuses it.
         self.pool.reserve_memory(Scheduler::LIMIT + SendHistory::LIMIT + Stream::ALL.len() + 1);
         self.pool.prefault_records(resident_count.min(Scheduler::LIMIT));
-        self.scheduler.reserve_memory();
+        self.scheduler.reserve_memory(resident_count);
         self.history.reserve_memory();
     }
 

@@ -39,7 +39,7 @@ pub struct StoredRecord {
     pub bytes: RecordBytes,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RecordHandle(u32);
 
 /// A slab that reuses the most recently freed entry, so that its resident size follows the peak

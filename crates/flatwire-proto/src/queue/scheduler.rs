@@ -28,9 +28,9 @@ pub struct Scheduler {
 impl Scheduler {
     pub const LIMIT: usize = GUARANTEED_LIMIT + SPARE_LIMIT + ControlQueue::LIMIT;
 
-    pub fn reserve_memory(&mut self) {
-        self.guaranteed.reserve_memory();
-        self.spare.reserve_memory();
+    pub fn reserve_memory(&mut self, resident_count: usize) {
+        self.guaranteed.reserve_memory(resident_count);
+        self.spare.reserve_memory(resident_count);
         self.control.reserve_memory();
     }
 

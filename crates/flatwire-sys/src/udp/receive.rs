@@ -22,6 +22,13 @@ pub struct ReceiveBatch {
 impl ReceiveBatch {
     /// Most datagrams that one call returns.
     pub const CAPACITY: usize = 32;
+
+    /// Makes the memory resident that datagrams of up to `datagram_bytes` occupy.
+    pub fn prefault_buffers(&mut self, datagram_bytes: usize) {
+        for buffer in self.buffers.chunks_exact_mut(BUFFER_BYTES) {
+            buffer[..datagram_bytes.min(BUFFER_BYTES)].fill(u8::MAX);
+        }
+    }
 }
 
 impl Default for ReceiveBatch {
