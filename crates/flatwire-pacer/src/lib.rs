@@ -10,6 +10,7 @@ mod handle;
 mod load;
 mod options;
 mod port;
+mod port_reader;
 mod scheduling;
 mod send_gate;
 mod send_latency;

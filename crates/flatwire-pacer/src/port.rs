@@ -1,22 +1,14 @@
 //! The socket and the send buffer of one link.
 
+use flatwire_model::PortIndex;
 use flatwire_model::timing::SEND_JITTER_NS;
-use flatwire_model::{NS_PER_US, PortIndex};
 use flatwire_proto::{Forwarder, Slot};
 use flatwire_sys::udp::{CellSocket, ReceiveBatch};
 
 use crate::RelayClock;
+use crate::port_reader::{PortReader, ReadContext};
 use crate::send_gate::{SendGate, SendRequest};
 use crate::send_latency::LatencyCompensator;
-
-/// A link may read this multiple of its scheduled cells per slot, to clear a backlog.
-const RECEIVE_LIMIT_FACTOR: u64 = 2;
-/// Further cells per slot, which matter on slow links.
-const RECEIVE_LIMIT_MARGIN: u64 = 32;
-/// A larger change of the wall clock against the relay clock is a step.
-const WALL_STEP_THRESHOLD_NS: u64 = 20 * NS_PER_US;
-/// A timestamp that precedes the previous read of an empty socket by more than this is ignored.
-const MAX_ENQUEUE_DELAY_NS: u64 = 100 * NS_PER_US;
 
 #[derive(Debug)]
 pub struct Port {
@@ -35,14 +27,7 @@ pub struct Port {
     first_send_ns: u64,
     /// The part of `cells` that has been sent.
     sent_bytes: usize,
-    /// Cells that may still be read before the next slot is filled.
-    receive_budget: u64,
-    /// How many cells GRO merged into the latest datagram.
-    cells_per_datagram: u64,
-    /// Relay time less wall time when the socket was last empty.
-    wall_offset_ns: i64,
-    /// No waiting cell arrived much before this time.
-    drained_ns: u64,
+    reader: PortReader,
 }
 
 impl Port {
@@ -58,10 +43,7 @@ impl Port {
             earliest_ns: 0,
             first_send_ns: 0,
             sent_bytes: 0,
-            receive_budget: 0,
-            cells_per_datagram: 1,
-            wall_offset_ns: 0,
-            drained_ns: 0,
+            reader: PortReader::default(),
         }
     }
 
@@ -108,18 +90,11 @@ impl Port {
                 slot.release_ns
             };
         }
-        let expected_count = forwarder.count_inbound_cells_per_slot(self.index);
-        // A pacer that lacks CPU time reads about as much as it sends. Reading ahead would move the
-        // backlog into the record pool, whose cache misses and page faults slow it down further.
         let is_behind = self.filled_slot.is_some_and(|slot| {
             slot.release_ns == now_ns
                 && now_ns > slot.prepare_ns + slot.schedule.period_ns() + SEND_JITTER_NS
         });
-        self.receive_budget = if is_behind {
-            expected_count.max(1)
-        } else {
-            RECEIVE_LIMIT_FACTOR * expected_count + RECEIVE_LIMIT_MARGIN
-        };
+        self.reader.start_slot(forwarder.count_inbound_cells_per_slot(self.index), is_behind);
     }
 
     /// Waits for `send_ns`, then sends the next cell of the filled slot, or all of its cells.
@@ -150,48 +125,8 @@ impl Port {
         }
     }
 
-    /// Passes waiting cells to `forwarder`, and returns whether there were any.
-    /// `wall_offset_ns` is relay time less wall time.
-    pub fn receive_cells(
-        &mut self,
-        clock: &RelayClock,
-        wall_offset_ns: i64,
-        batch: &mut ReceiveBatch,
-        forwarder: &mut Forwarder,
-    ) -> bool {
-        let initial_budget = self.receive_budget;
-        // A timestamp from before a step of the wall clock could claim an arrival that is too early.
-        let is_wall_clock_steady =
-            wall_offset_ns.abs_diff(self.wall_offset_ns) < WALL_STEP_THRESHOLD_NS;
-        while self.receive_budget > 0 {
-            let max_count = ReceiveBatch::CAPACITY
-                .min(self.receive_budget.div_ceil(self.cells_per_datagram) as usize);
-            let datagrams = self.socket.receive_at_most(batch, max_count);
-            let is_drained = datagrams.len() < max_count;
-            let now_ns = clock.now_ns();
-            for datagram in datagrams {
-                let wall_time_ns = datagram.wall_time_ns.filter(|_| is_wall_clock_steady);
-                let arrival_ns = wall_time_ns
-                    .map(|time_ns| time_ns.saturating_add_signed(wall_offset_ns))
-                    .filter(|time_ns| {
-                        *time_ns >= self.drained_ns.saturating_sub(MAX_ENQUEUE_DELAY_NS)
-                    })
-                    .map_or(now_ns, |time_ns| time_ns.min(now_ns));
-                self.cells_per_datagram = 0;
-                for cell in datagram.iter_cells() {
-                    self.cells_per_datagram += 1;
-                    self.receive_budget = self.receive_budget.saturating_sub(1);
-                    forwarder.handle_cell(arrival_ns, self.index, cell);
-                }
-            }
-            if is_drained {
-                (self.wall_offset_ns, self.drained_ns) = (wall_offset_ns, now_ns);
-                break;
-            }
-            if self.receive_budget == 0 {
-                forwarder.record_receive_limit(self.index);
-            }
-        }
-        self.receive_budget < initial_budget
+    /// Passes waiting cells to the forwarder, and returns their total size.
+    pub fn receive_cells(&mut self, context: &mut ReadContext) -> u64 {
+        self.reader.read_cells(self.index, &self.socket, context)
     }
 }

@@ -13,6 +13,7 @@ use flatwire_sys::udp::ReceiveBatch;
 use rtrb::{Consumer, Producer};
 
 use crate::port::Port;
+use crate::port_reader::ReadContext;
 use crate::send_gate::{SendGate, SendRequest};
 use crate::send_latency::CacheWarmer;
 use crate::waiting::{Wait, WaitPolicy};
@@ -209,13 +210,14 @@ impl Worker {
         let wall_offset_ns = self.clock.now_ns() as i64 - wall_time_ns;
         self.wall_offset_ns = wall_offset_ns;
         self.timer_ticks.synchronize_clock(self.clock.now_ns());
+        let mut context = ReadContext {
+            clock: &self.clock,
+            wall_offset_ns,
+            batch: &mut self.batch,
+            forwarder: &mut self.forwarder,
+        };
         for port in &mut self.ports {
-            has_input |= port.receive_cells(
-                &self.clock,
-                wall_offset_ns,
-                &mut self.batch,
-                &mut self.forwarder,
-            );
+            has_input |= port.receive_cells(&mut context) > 0;
         }
         while !self.channels.events.is_full()
             && let Some(event) = self.forwarder.poll_event()

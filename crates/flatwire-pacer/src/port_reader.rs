@@ -1,0 +1,96 @@
+//! Reading the cells of one link, within a budget for each slot.
+
+use flatwire_model::{NS_PER_US, PortIndex};
+use flatwire_proto::Forwarder;
+use flatwire_sys::udp::{CellSocket, ReceiveBatch};
+
+use crate::RelayClock;
+
+/// A link may read this multiple of its scheduled cells per slot, to clear a backlog.
+const RECEIVE_LIMIT_FACTOR: u64 = 2;
+/// Further cells per slot, which matter on slow links.
+const RECEIVE_LIMIT_MARGIN: u64 = 32;
+/// A larger change of the wall clock against the relay clock is a step.
+const WALL_STEP_THRESHOLD_NS: u64 = 20 * NS_PER_US;
+/// A timestamp that precedes the previous read of an empty socket by more than this is ignored.
+const MAX_ENQUEUE_DELAY_NS: u64 = 100 * NS_PER_US;
+
+/// What one read of all ports shares.
+pub struct ReadContext<'a> {
+    pub clock: &'a RelayClock,
+    /// Relay time less wall time.
+    pub wall_offset_ns: i64,
+    pub batch: &'a mut ReceiveBatch,
+    pub forwarder: &'a mut Forwarder,
+}
+
+#[derive(Debug, Default)]
+pub struct PortReader {
+    /// Cells that may still be read before the next slot is filled.
+    cell_budget: u64,
+    /// How many cells GRO merged into the latest datagram.
+    cells_per_datagram: u64,
+    /// Relay time less wall time when the socket was last empty.
+    wall_offset_ns: i64,
+    /// No waiting cell arrived much before this time.
+    drained_ns: u64,
+}
+
+impl PortReader {
+    /// Sets the budget of a slot during which the neighbor sends `expected_count` cells.
+    pub fn start_slot(&mut self, expected_count: u64, is_behind: bool) {
+        // A pacer that lacks CPU time reads about as much as it sends. Reading ahead would move the
+        // backlog into the record pool, whose cache misses and page faults slow it down further.
+        self.cell_budget = if is_behind {
+            expected_count.max(1)
+        } else {
+            RECEIVE_LIMIT_FACTOR * expected_count + RECEIVE_LIMIT_MARGIN
+        };
+    }
+
+    /// Passes the cells that wait in `socket` to the forwarder, and returns their total size.
+    pub fn read_cells(
+        &mut self,
+        port: PortIndex,
+        socket: &CellSocket,
+        context: &mut ReadContext,
+    ) -> u64 {
+        let mut byte_count = 0;
+        while self.cell_budget > 0 {
+            let max_count = ReceiveBatch::CAPACITY
+                .min(self.cell_budget.div_ceil(self.cells_per_datagram.max(1)) as usize);
+            let datagrams = socket.receive_at_most(context.batch, max_count);
+            let is_drained = datagrams.len() < max_count;
+            let now_ns = context.clock.now_ns();
+            for datagram in datagrams {
+                let arrival_ns = (datagram.wall_time_ns)
+                    .and_then(|time_ns| self.convert_timestamp(time_ns, context.wall_offset_ns))
+                    .map_or(now_ns, |time_ns| time_ns.min(now_ns));
+                self.cells_per_datagram = 0;
+                for cell in datagram.iter_cells() {
+                    self.cells_per_datagram += 1;
+                    byte_count += cell.len() as u64;
+                    context.forwarder.handle_cell(arrival_ns, port, cell);
+                }
+                self.cell_budget = self.cell_budget.saturating_sub(self.cells_per_datagram);
+            }
+            if is_drained {
+                (self.wall_offset_ns, self.drained_ns) = (context.wall_offset_ns, now_ns);
+                break;
+            }
+            if self.cell_budget == 0 {
+                context.forwarder.record_receive_limit(port);
+            }
+        }
+        byte_count
+    }
+
+    /// Returns `wall_time_ns` on the relay clock, unless a step of the wall clock could make it claim
+    /// an arrival that is too early.
+    fn convert_timestamp(&self, wall_time_ns: u64, wall_offset_ns: i64) -> Option<u64> {
+        let time_ns = wall_time_ns.saturating_add_signed(wall_offset_ns);
+        let is_plausible = wall_offset_ns.abs_diff(self.wall_offset_ns) < WALL_STEP_THRESHOLD_NS
+            && time_ns >= self.drained_ns.saturating_sub(MAX_ENQUEUE_DELAY_NS);
+        is_plausible.then_some(time_ns)
+    }
+}
