@@ -3,12 +3,13 @@
 use flatwire_model::PortIndex;
 use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_proto::{Forwarder, Slot};
+use flatwire_sys::clock::read_wall_time_ns;
 use flatwire_sys::udp::{CellSocket, ReceiveBatch};
 
 use crate::RelayClock;
 use crate::port_reader::{PortReader, ReadContext};
 use crate::send_gate::{SendGate, SendRequest};
-use crate::send_latency::LatencyCompensator;
+use crate::send_latency::{CallKind, LatencyCompensator};
 
 #[derive(Debug)]
 pub struct Port {
@@ -23,8 +24,6 @@ pub struct Port {
     has_transmit_timestamps: bool,
     /// The earliest release time of the next cell.
     pub earliest_ns: u64,
-    /// When the first send call of the latest slot started.
-    first_send_ns: u64,
     /// The part of `cells` that has been sent.
     sent_bytes: usize,
     reader: PortReader,
@@ -41,7 +40,6 @@ impl Port {
             compensator: LatencyCompensator::default(),
             has_transmit_timestamps: false,
             earliest_ns: 0,
-            first_send_ns: 0,
             sent_bytes: 0,
             reader: PortReader::default(),
         }
@@ -57,19 +55,30 @@ impl Port {
         self.has_transmit_timestamps = self.socket.enable_transmit_timestamps().is_ok();
     }
 
-    /// Measures when the last slot reached the device. `wall_offset_ns` is relay less wall time.
-    pub fn update_send_latency(&mut self, wall_offset_ns: i64, batch: &mut ReceiveBatch) {
-        if self.has_transmit_timestamps
-            && let Some(wall_time_ns) = self.socket.read_transmit_time_ns(batch)
-        {
-            self.compensator
-                .add_sample(wall_time_ns as i64 + wall_offset_ns - self.first_send_ns as i64);
+    /// Returns when the first cell of the latest send call reached the device.
+    fn read_transmit_time_ns(&self, clock: &RelayClock, batch: &mut ReceiveBatch) -> Option<u64> {
+        if !self.has_transmit_timestamps {
+            return None;
+        }
+        let wall_time_ns = self.socket.read_transmit_time_ns(batch)?;
+        // The wall clock is read first, so that a stall between the reads shortens no gap.
+        let age_ns = read_wall_time_ns().checked_sub(wall_time_ns)?;
+        clock.now_ns().checked_sub(age_ns)
+    }
+
+    fn get_call_kind(&self, gate: &SendGate) -> CallKind {
+        if self.sent_bytes > 0 {
+            CallKind::Subsequent
+        } else if self.filled_slot.is_some_and(|slot| gate.has_sent_for(slot.slot_time_ns)) {
+            CallKind::FirstOfLink
+        } else {
+            CallKind::FirstOfRelay
         }
     }
 
-    /// Returns the delay from a release time to its send call.
-    pub fn get_send_delay_ns(&self) -> u64 {
-        self.compensator.delay_ns()
+    /// Returns the delay from the next release time to its send call.
+    pub fn get_send_delay_ns(&self, gate: &SendGate) -> u64 {
+        self.compensator.get_delay_ns(self.get_call_kind(gate))
     }
 
     /// Returns the cost of sending the rest of the filled slot.
@@ -85,7 +94,7 @@ impl Port {
         self.filled_slot = forwarder.fill_slot(now_ns, self.index, &mut self.cells);
         if let Some(slot) = self.filled_slot {
             self.earliest_ns = if slot.release_ns == now_ns {
-                gate.plan_late_release_ns(slot.schedule, now_ns, self.get_send_delay_ns())
+                gate.plan_late_release_ns(slot.schedule, now_ns, self.get_send_delay_ns(gate))
             } else {
                 slot.release_ns
             };
@@ -103,6 +112,7 @@ impl Port {
         (send_ns, request): (u64, SendRequest),
         clock: &RelayClock,
         gate: &mut SendGate,
+        batch: &mut ReceiveBatch,
         forwarder: &mut Forwarder,
     ) {
         let Some(slot) = self.filled_slot else { return };
@@ -112,11 +122,13 @@ impl Port {
             if gate.splits_slots(slot.schedule) { &remaining[..cell_bytes] } else { remaining };
         let sent_ns = clock.spin_until(send_ns);
         let has_error = self.socket.send_cells(cells, cell_bytes).is_err();
-        let release_ns = sent_ns - self.get_send_delay_ns();
+        let transmit_ns = self.read_transmit_time_ns(clock, batch);
+        let release_ns =
+            self.compensator.record_call(self.get_call_kind(gate), sent_ns, transmit_ns);
         gate.record_send(request, release_ns, (cells.len() / cell_bytes) as u64);
         if self.sent_bytes == 0 {
             // The first cells of other links, which carry the most urgent records, go in between.
-            (self.first_send_ns, self.earliest_ns) = (sent_ns, release_ns + gate.get_hold_ns());
+            self.earliest_ns = release_ns + gate.get_hold_ns();
         }
         self.sent_bytes += cells.len();
         if self.sent_bytes == self.cells.len() || has_error {

@@ -58,6 +58,7 @@ pub struct SendGate {
     noise: ReleaseNoise,
     decoys: DecoyStalls,
     previous_release_ns: u64,
+    previous_slot_time_ns: u64,
     /// No call is released before this time.
     open_ns: u64,
     /// The secret samples for the next call: between 0.5 and 1, and between 0 and 1.
@@ -79,6 +80,7 @@ impl SendGate {
             noise: ReleaseNoise::new(seed, 1),
             decoys: DecoyStalls::new(seed),
             previous_release_ns: 0,
+            previous_slot_time_ns: 0,
             open_ns: 0,
             margin_factor: 1.0,
             stall_fraction: 0.0,
@@ -118,6 +120,11 @@ impl SendGate {
     /// noise, so on a link that does not serialize cells they show the speed of the CPU.
     pub fn splits_slots(&self, schedule: Schedule) -> bool {
         schedule.cells_per_slot <= self.max_split_count
+    }
+
+    /// Returns whether any link has sent a cell of its slot at `slot_time_ns`.
+    pub fn has_sent_for(&self, slot_time_ns: u64) -> bool {
+        self.previous_slot_time_ns >= slot_time_ns
     }
 
     /// Returns the cost of sending `cell_count` cells of a slot of `schedule`.
@@ -173,7 +180,7 @@ impl SendGate {
     /// at the actual time `release_ns`.
     pub fn record_send(&mut self, request: SendRequest, release_ns: u64, cell_count: u64) {
         let elapsed_ns = release_ns.saturating_sub(self.previous_release_ns);
-        self.previous_release_ns = release_ns;
+        (self.previous_release_ns, self.previous_slot_time_ns) = (release_ns, request.slot_time_ns);
         let remaining_ns = (request.slot_time_ns + self.window_ns).saturating_sub(release_ns);
         let unit_ns =
             (remaining_ns / request.pending_cost).clamp(self.min_unit_ns, self.max_unit_ns);

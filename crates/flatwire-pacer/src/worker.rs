@@ -55,8 +55,6 @@ pub struct Worker {
     cache_warmer: Option<CacheWarmer>,
     /// When the send path last ran.
     warmed_ns: u64,
-    /// Relay time less wall time.
-    wall_offset_ns: i64,
     /// Everything that arrived before this time has been passed to the forwarder.
     input_read_ns: u64,
     /// Since when events wait in the ring without a notification.
@@ -91,7 +89,6 @@ impl Worker {
             policy: WaitPolicy::new(status),
             cache_warmer: CacheWarmer::bind().ok(),
             warmed_ns: 0,
-            wall_offset_ns: 0,
             input_read_ns: 0,
             unnotified_since_ns: None,
         };
@@ -110,7 +107,13 @@ impl Worker {
             let port = &mut self.ports[release.1];
             let slot_time_ns = port.filled_slot.map_or(now_ns, |slot| slot.slot_time_ns);
             self.channels.load.record_lateness(release.0.max(now_ns).saturating_sub(slot_time_ns));
-            port.send_cells((release.0, request), &self.clock, &mut self.gate, &mut self.forwarder);
+            port.send_cells(
+                (release.0, request),
+                &self.clock,
+                &mut self.gate,
+                &mut self.batch,
+                &mut self.forwarder,
+            );
             self.warmed_ns = now_ns;
             self.record_activity(Activity::Send, release.0.max(now_ns));
         } else if release.0 <= now_ns + RELEASE_MARGIN_NS {
@@ -149,7 +152,6 @@ impl Worker {
 
     fn fill_slot(&mut self, now_ns: u64, port_index: usize) {
         let port = &mut self.ports[port_index];
-        port.update_send_latency(self.wall_offset_ns, &mut self.batch);
         port.fill_slot(now_ns, &self.gate, &mut self.forwarder);
         if let Some(slot) = &port.filled_slot {
             self.policy.cutoff.record_fill(slot);
@@ -195,7 +197,7 @@ impl Worker {
             send_ns = self
                 .gate
                 .plan_release_ns(request, |time_ns| self.timer_ticks.find_next_ns(time_ns))
-                + self.ports[port_index].get_send_delay_ns();
+                + self.ports[port_index].get_send_delay_ns(&self.gate);
         }
         Deadlines { release: (send_ns, port_index), request, fill, wake_ns }
     }
@@ -208,7 +210,6 @@ impl Worker {
         // The wall clock is read first, so that a stall between the reads makes arrivals later.
         let wall_time_ns = read_wall_time_ns() as i64;
         let wall_offset_ns = self.clock.now_ns() as i64 - wall_time_ns;
-        self.wall_offset_ns = wall_offset_ns;
         self.timer_ticks.synchronize_clock(self.clock.now_ns());
         let mut context = ReadContext {
             clock: &self.clock,
