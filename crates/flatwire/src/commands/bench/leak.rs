@@ -1,6 +1,7 @@
 //! `flatwire bench leak`.
 
 mod experiment;
+mod schedules;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -44,6 +45,12 @@ pub struct Arguments {
     /// Flow requests a second in a storm block
     #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(10..=5_000))]
     setups_per_second: u32,
+    /// Cells of 512 bytes that each watched relay sends and receives a second [default: as planned]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
+    cells_per_second: Option<u64>,
+    /// Period of the links that --cells-per-second sets
+    #[arg(long, default_value_t = 1_000, requires = "cells_per_second", value_parser = clap::value_parser!(u32).range(125..=2_000))]
+    period_us: u32,
     /// Confine all threads of each relay to the core of its pacer
     #[arg(long)]
     one_core: bool,

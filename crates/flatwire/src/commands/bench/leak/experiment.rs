@@ -13,6 +13,7 @@ use flatwire_scenario::{Fault, FaultAction, Scenario};
 use flatwire_sys::thread::{get_affinity, set_affinity};
 
 use super::Arguments;
+use super::schedules::set_cell_rate;
 
 /// Five sites in a row, with relays `2 * site` and `2 * site + 1`. The even sites are control centers.
 const RELAY_COUNT: usize = 10;
@@ -74,6 +75,11 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
 
     if arguments.watch.contains(&Role::Idle) {
         add_idle_relay(&mut scenario.network)?;
+    }
+    if let Some(cells_per_second) = arguments.cells_per_second {
+        for relay in arguments.watch.iter().map(|role| role.to_relay()) {
+            set_cell_rate(&mut scenario.network, relay, cells_per_second, arguments.period_us);
+        }
     }
     scenario.loss_rates.resize(scenario.network.links.len(), 0.0);
     let blocks = generate_block_load(
