@@ -5,24 +5,26 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flatwire_flow::Bytes;
 use flatwire_flow::api::{ClientRequest, RelayEvent};
 use futures_util::StreamExt;
+use futures_util::future::ready;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
-use tokio_stream::wrappers::ReceiverStream;
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status, Streaming};
 
 use crate::error::{ConnectError, describe_root_cause};
 use crate::tls::{PinnedVerifier, read_identity};
-use crate::wire::proto::relay_client::RelayClient;
-use crate::wire::proto::{EventBatch, JsonDocument, RequestBatch};
-use crate::wire::{decode_all, encode_batches};
+use crate::wire::proto::JsonDocument;
+use crate::wire::service::relay_client::RelayClient;
+use crate::wire::{BatchSender, MAX_FRAME_BYTES, QueueSize, create_queue, decode_batch};
 
 /// The DNS name in every relay certificate. Clients identify a relay by its pinned certificate.
 pub const TLS_SERVER_NAME: &str = "flatwire";
 /// Capacity of the request queue of one stream.
 pub const REQUEST_QUEUE_CAPACITY: usize = 65_536;
+/// The HTTP/2 window of a stream's events. A trip cannot overtake the events that are within it.
+const EVENT_WINDOW_BYTES: u32 = 256 << 10;
 const MAX_REPLY_BYTES: usize = 256 << 20;
 const TCP_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -99,6 +101,8 @@ impl RelayChannel {
         let endpoint = endpoint.map_err(|error| {
             ConnectError::InvalidOptions(format!("{address}: {}", describe_root_cause(&error)))
         })?;
+        let endpoint =
+            endpoint.initial_stream_window_size(EVENT_WINDOW_BYTES).max_frame_size(MAX_FRAME_BYTES);
         let client =
             RelayClient::new(endpoint.connect_lazy()).max_decoding_message_size(MAX_REPLY_BYTES);
         Ok(Self { address: address.to_string().into(), client })
@@ -108,10 +112,10 @@ impl RelayChannel {
     /// ends the stream once the queued requests are sent. Waits as long as the relay is paused.
     pub async fn open_stream(
         &self,
-    ) -> Result<(mpsc::Sender<ClientRequest>, EventStream), ConnectError> {
-        let (sender, receiver) = mpsc::channel(REQUEST_QUEUE_CAPACITY);
-        let batches =
-            encode_batches(ReceiverStream::new(receiver)).map(|requests| RequestBatch { requests });
+    ) -> Result<(BatchSender<ClientRequest>, EventStream), ConnectError> {
+        let limit = QueueSize { item_count: REQUEST_QUEUE_CAPACITY, byte_count: usize::MAX };
+        let (sender, batches) = create_queue(limit);
+        let batches = batches.filter_map(|batch| ready(batch.ok()));
         let response = self.client.clone().attach(batches).await;
         let batches =
             response.map_err(|status| convert_status(&self.address, status))?.into_inner();
@@ -134,7 +138,7 @@ impl RelayChannel {
 #[derive(Debug)]
 pub struct EventStream {
     address: Arc<str>,
-    batches: Streaming<EventBatch>,
+    batches: Streaming<Bytes>,
 }
 
 impl EventStream {
@@ -142,7 +146,7 @@ impl EventStream {
     pub async fn receive_batch(&mut self) -> Result<Vec<RelayEvent>, ConnectError> {
         let events = self.batches.message().await.and_then(|batch| {
             let batch = batch.ok_or_else(|| Status::unavailable("the relay ended the stream"))?;
-            Ok(decode_all(batch.events)?)
+            Ok(decode_batch(batch)?)
         });
         events.map_err(|status| convert_status(&self.address, status))
     }

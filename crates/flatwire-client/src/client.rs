@@ -1,6 +1,7 @@
 //! The application's handle on one endpoint.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use flatwire_flow::api::{FlowInfo, RequestId};
@@ -121,12 +122,17 @@ impl Client {
     /// confirmation, at the moment when this returns. Returns `None` if the client is closed or is
     /// not, or no longer, the endpoint's receiver. Cancel-safe.
     pub async fn receive(&self) -> Option<Delivery> {
-        if let Some(delivery) = self.get_shared().take_queued_delivery() {
-            return Some(delivery);
+        match self.get_shared().poll_queued_delivery() {
+            Poll::Ready(Some(delivery)) => return Some(delivery),
+            Poll::Ready(None) => {}
+            Poll::Pending => tokio::task::yield_now().await,
         }
-        let take_delivery = |state: &mut State, now_ns| match state.is_receiving {
-            true => state.core.take_delivery(now_ns).map(Some),
-            false => Some(None),
+        let take_delivery = |state: &mut State, now_ns| {
+            state.turn_end_ns = None;
+            match state.is_receiving {
+                true => state.core.take_delivery(now_ns).map(Some),
+                false => Some(None),
+            }
         };
         self.get_shared().wait_until(take_delivery).await.flatten()
     }
@@ -191,7 +197,7 @@ impl Client {
         let shared = self.get_shared();
         let (sender, receiver) = oneshot::channel();
         shared.update_state(|state, now_ns| {
-            if !shared.closed.is_cancelled() {
+            if !state.is_closed {
                 let request = start(state, now_ns);
                 state.operations.insert(request, sender);
             }

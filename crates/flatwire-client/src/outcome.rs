@@ -5,6 +5,7 @@ use std::task::{Context, Poll};
 
 use flatwire_flow::Outcome;
 use flatwire_flow::api::Rejection;
+use flatwire_model::MAX_DESTINATION_COUNT;
 use tokio::sync::oneshot;
 
 /// One outcome for each destination, in the order of the flow's specification, or the reason why
@@ -34,21 +35,25 @@ impl Future for PendingMessage {
 
 /// Collects the events of one message for its [`PendingMessage`].
 pub(crate) struct OutcomeCollector {
-    outcomes: Vec<Option<Outcome>>,
+    outcomes: [Option<Outcome>; MAX_DESTINATION_COUNT],
+    destination_count: usize,
     sender: oneshot::Sender<MessageResult>,
 }
 
 impl OutcomeCollector {
     pub(crate) fn new(sequence: u64, destination_count: usize) -> (Self, PendingMessage) {
         let (sender, receiver) = oneshot::channel();
-        let collector = Self { outcomes: vec![None; destination_count], sender };
+        let collector = Self { outcomes: Default::default(), destination_count, sender };
         (collector, PendingMessage { sequence, destination_count, receiver })
     }
 
     /// Returns the collector while a destination still has no outcome.
     pub(crate) fn record_outcome(mut self, leg_index: usize, outcome: Outcome) -> Option<Self> {
         self.outcomes[leg_index] = Some(outcome);
-        let Some(outcomes) = self.outcomes.iter().copied().collect() else { return Some(self) };
+        let Some(outcomes) = self.outcomes[..self.destination_count].iter().copied().collect()
+        else {
+            return Some(self);
+        };
         let _ = self.sender.send(Ok(outcomes));
         None
     }

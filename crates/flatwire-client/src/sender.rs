@@ -94,7 +94,7 @@ impl FlowSender {
         now_ns: u64,
         payload: Bytes,
     ) -> Result<u64, Rejection> {
-        if self.client.get_shared().closed.is_cancelled() {
+        if state.is_closed {
             return Err(Rejection::Disconnected);
         }
         state.core.send(now_ns, self.info.flow, payload)

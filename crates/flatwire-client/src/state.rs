@@ -3,22 +3,28 @@
 //! Each caller drives the [`EndpointCore`] itself under one mutex. A message therefore gets its
 //! timestamp in `send`, and its age check in `receive`, with no queue between those and the caller.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
+use std::task::Poll;
 
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, RequestId};
 use flatwire_flow::{Delivery, EndpointConfig, EndpointCore, EndpointEvent, EndpointOutput};
-use flatwire_model::FlowId;
+use flatwire_model::{FlowId, NS_PER_US};
 use nix::time::{ClockId, clock_gettime};
-use tokio::sync::{Notify, mpsc, oneshot};
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, oneshot};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::error::ConnectError;
 use crate::outcome::OutcomeCollector;
 use crate::references::SessionReferences;
+use crate::wire::BatchSender;
 
 /// Unread events at which `send` fails with `EventQueueFull`.
 pub const EVENT_QUEUE_CAPACITY: usize = 65_536;
+
+/// How long an application takes waiting messages before the streams get a turn to read trips.
+const MAX_TURN_NS: u64 = 200 * NS_PER_US;
 
 /// Reads a monotonic clock that keeps running while the host is suspended.
 pub(crate) fn read_clock_ns() -> u64 {
@@ -28,7 +34,7 @@ pub(crate) fn read_clock_ns() -> u64 {
 
 /// An open stream to a home relay. Dropping it makes the home's task reconnect.
 pub(crate) struct Connection {
-    pub requests: mpsc::Sender<ClientRequest>,
+    pub requests: BatchSender<ClientRequest>,
     pub reconnect_guard: DropGuard,
 }
 
@@ -42,12 +48,16 @@ pub(crate) struct Home {
 pub(crate) struct State {
     pub core: EndpointCore,
     pub homes: Vec<Home>,
-    pub operations: HashMap<RequestId, oneshot::Sender<EndpointEvent>>,
-    pub collectors: HashMap<(FlowId, u64), OutcomeCollector>,
+    pub operations: FxHashMap<RequestId, oneshot::Sender<EndpointEvent>>,
+    pub collectors: FxHashMap<(FlowId, u64), OutcomeCollector>,
     pub references: SessionReferences,
     pub events: VecDeque<EndpointEvent>,
     pub is_ready: bool,
     pub is_receiving: bool,
+    /// Mirrors [`Shared::closed`], which takes a second mutex to read.
+    pub is_closed: bool,
+    /// When the application has taken messages for [`MAX_TURN_NS`] without waiting.
+    pub turn_end_ns: Option<u64>,
     /// The deliveries whose acknowledgement is still in the core.
     unflushed_delivery_count: usize,
     /// The instant at which the timer task wakes next.
@@ -70,11 +80,13 @@ impl Shared {
             homes: addresses
                 .map(|address| Home { address, connection: None, error: None })
                 .collect(),
-            operations: HashMap::new(),
-            collectors: HashMap::new(),
+            operations: FxHashMap::default(),
+            collectors: FxHashMap::default(),
             references: SessionReferences::default(),
             events: VecDeque::new(),
             is_ready: false,
+            is_closed: false,
+            turn_end_ns: None,
             unflushed_delivery_count: 0,
             timer_ns: u64::MAX,
         };
@@ -113,26 +125,33 @@ impl Shared {
     }
 
     /// Takes a waiting message, and leaves its acknowledgement to the timer task, so that those of a
-    /// burst share a request. After `None`, the caller must drive the core.
-    pub fn take_queued_delivery(&self) -> Option<Delivery> {
+    /// burst share a request. After `Ready(None)` the caller must drive the core, and after
+    /// `Pending` it must first yield to the runtime.
+    pub fn poll_queued_delivery(&self) -> Poll<Option<Delivery>> {
         let mut state = self.lock_state();
-        if self.closed.is_cancelled()
+        if state.is_closed
+            || !state.core.has_delivery()
             || state.unflushed_delivery_count + 1 >= MAX_ACKNOWLEDGEMENT_COUNT
         {
-            return None;
+            return Poll::Ready(None);
         }
-        let delivery = state.core.take_delivery(read_clock_ns())?;
+        let now_ns = read_clock_ns();
+        if *state.turn_end_ns.get_or_insert(now_ns + MAX_TURN_NS) < now_ns {
+            return Poll::Pending;
+        }
+        let Some(delivery) = state.core.take_delivery(now_ns) else { return Poll::Ready(None) };
         state.unflushed_delivery_count += 1;
         if state.unflushed_delivery_count == 1 {
             self.timer_changed.notify_one();
         }
-        Some(delivery)
+        Poll::Ready(Some(delivery))
     }
 
     /// Stops the background tasks. The streams end after their queued requests.
     pub fn close(&self) {
         self.closed.cancel();
         let mut state = self.lock_state();
+        state.is_closed = true;
         state.core.flush_acknowledgements();
         state.flush_outputs(read_clock_ns());
         state.operations.clear();
@@ -180,11 +199,11 @@ impl State {
                 EndpointOutput::Reconnect { home_index } => {
                     self.homes[home_index].connection = None
                 }
-                EndpointOutput::Request { home_index, request } => {
+                EndpointOutput::Request { home_index, request, priority } => {
                     let connection = self.homes[home_index].connection.as_ref();
-                    if connection
-                        .is_some_and(|connection| connection.requests.try_send(request).is_err())
-                    {
+                    if connection.is_some_and(|connection| {
+                        connection.requests.send_item(request, priority).is_err()
+                    }) {
                         self.disconnect_home(now_ns, home_index);
                     }
                 }

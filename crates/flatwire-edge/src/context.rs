@@ -3,8 +3,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use flatwire_flow::api::RelayEvent;
-use flatwire_model::{DirectedLinkId, EndpointId, Grant, NS_PER_S, Network, Path, RelayId, Route};
+use flatwire_flow::api::{Priority, RelayEvent};
+use flatwire_model::{
+    DirectedLinkId, EndpointId, FlowClass, Grant, NS_PER_S, Network, Path, RelayId, Route,
+};
 
 use crate::keys::MessageKeys;
 use crate::{ConnectionId, EdgeCounters, EdgeOutput};
@@ -39,19 +41,47 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// Sends an event that is about no incoming flow.
     pub fn send_event(&mut self, connection: ConnectionId, event: RelayEvent) {
-        self.outputs.push_back(EdgeOutput::Event { connection, event });
+        use RelayEvent::*;
+        let priority = match event {
+            // A receiver's lease requires that no `Pong` overtakes `ReceiverFenced`.
+            Attached { .. } | Pong { .. } | Subscribed { .. } | ReceiverFenced => Priority::Urgent,
+            Accepted { .. } | Receipt { .. } => Priority::Deferrable,
+            _ => Priority::Normal,
+        };
+        self.outputs.push_back(EdgeOutput::Event { connection, event, priority });
+    }
+
+    /// Sends an event about an incoming flow of `class`.
+    pub fn send_flow_event(
+        &mut self,
+        connection: ConnectionId,
+        class: FlowClass,
+        event: RelayEvent,
+    ) {
+        let priority = match (class, &event) {
+            (FlowClass::Trip, _) | (_, RelayEvent::Deliver(_)) => class.into(),
+            _ => Priority::Deferrable,
+        };
+        self.outputs.push_back(EdgeOutput::Event { connection, event, priority });
     }
 
     /// Requests the keys that the local routes of `grant` lack, and returns whether there are any.
     pub fn request_keys(&mut self, grant: &Grant) -> bool {
         let output_count = self.outputs.len();
-        for &Route { ingress, egress: peer, .. } in grant.iter_routes() {
-            if ingress == self.relay && peer != self.relay && self.keys.needs_send_key(peer) {
-                self.outputs.push_back(EdgeOutput::MissingKey { peer });
-            }
+        let relay = self.relay;
+        for route in grant.iter_routes().filter(|route| route.ingress == relay) {
+            self.request_key(route.egress);
         }
         self.outputs.len() > output_count
+    }
+
+    /// Requests the key for a route to `peer` if it is missing or due for replacement.
+    pub fn request_key(&mut self, peer: RelayId) {
+        if peer != self.relay && self.keys.needs_send_key(peer) {
+            self.outputs.push_back(EdgeOutput::MissingKey { peer });
+        }
     }
 
     pub fn is_home(&self, endpoint: EndpointId, relay: RelayId) -> bool {

@@ -69,17 +69,17 @@ impl Header {
     }
 
     pub fn decode(bytes: &[u8; HEADER_BYTES]) -> Self {
-        let read_integer =
-            |bytes: &[u8]| bytes.iter().fold(0, |value, &byte| value << 8 | u64::from(byte));
-        let fields = read_integer(&bytes[..7]);
+        let read_word =
+            |offset: usize| u64::from_be_bytes(std::array::from_fn(|index| bytes[offset + index]));
+        let fields = read_word(0) >> 8;
         Self {
             ingress: RelayId((fields >> 44) as u16),
             key_id: (fields >> 36) as u8,
-            nonce: read_integer(&bytes[7..11]) as u32,
+            nonce: read_word(3) as u32,
             flow_hint: FlowId(fields >> 16).into(),
             fragment: Fragment {
                 leg_index: (fields >> 12) as u8 & 0xf,
-                sequence: read_integer(&bytes[11..]),
+                sequence: read_word(11),
                 predecessor_distance: (fields >> 7) as u8 & MAX_PREDECESSOR_DISTANCE,
                 index: (fields >> 1) as u8 & 0x3f,
                 is_last: fields & 1 == 1,

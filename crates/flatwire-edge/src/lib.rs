@@ -16,4 +16,4 @@ mod replay;
 
 pub use describe::describe_grant;
 pub use edge::Edge;
-pub use output::{ConnectionId, EdgeCounters, EdgeOutput, EdgeStatus};
+pub use output::{ConnectionId, EdgeCounters, EdgeOutput, EdgeStatus, FlowLatency};

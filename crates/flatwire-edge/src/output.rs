@@ -1,7 +1,7 @@
 //! What an [`Edge`](crate::Edge) asks of the rest of its relay.
 
 use flatwire_control::messages::{Operation, OperationToken};
-use flatwire_flow::api::RelayEvent;
+use flatwire_flow::api::{Priority, RelayEvent};
 use flatwire_model::{OutboundRecord, RelayId};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ pub enum EdgeOutput {
     Record(OutboundRecord),
     /// For a client. The driver never drops an event: it closes a connection whose queue is full,
     /// and closes the connection after [`RelayEvent::Detached`].
-    Event { connection: ConnectionId, event: RelayEvent },
+    Event { connection: ConnectionId, event: RelayEvent, priority: Priority },
     /// For `RelayControl::submit_operation`. Tokens count up from 0.
     Operation { token: OperationToken, operation: Operation },
     /// For `RelayControl::send_to_relay`.
@@ -37,6 +37,27 @@ pub struct EdgeStatus {
     /// Ingress flows with a destination that has no route in service.
     pub down_flow_count: usize,
     pub counters: EdgeCounters,
+}
+
+/// The ages of one flow's messages when an egress passed them to a receiver, since the flow was
+/// installed there. An age is an upper limit of the time since the application sent the message.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct FlowLatency {
+    pub message_count: u64,
+    pub total_age_ns: u64,
+    pub max_age_ns: u64,
+    pub last_age_ns: u64,
+    /// Time since the last message.
+    pub idle_ns: u64,
+}
+
+impl FlowLatency {
+    pub(crate) fn record_age(&mut self, age_ns: u64) {
+        self.message_count += 1;
+        self.total_age_ns = self.total_age_ns.saturating_add(age_ns);
+        self.max_age_ns = self.max_age_ns.max(age_ns);
+        self.last_age_ns = age_ns;
+    }
 }
 
 /// Totals since boot.

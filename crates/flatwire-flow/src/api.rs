@@ -1,4 +1,4 @@
-//! The protocol between an endpoint and one home relay, on one ordered bidirectional stream.
+//! The protocol between an endpoint and one home relay, on one bidirectional stream.
 //!
 //! Every instant is on the relay's monotonic clock, except `client_ns`. The client bounds the
 //! offset between the clocks from round trips, and converts in the direction that is safe.
@@ -15,6 +15,22 @@ pub const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1_024;
 /// Matches a reply to its operation. The client chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
+
+/// How soon a driver must write a request or an event to its stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// May overtake the items of the other priorities, because it depends on none of them.
+    Urgent,
+    Normal,
+    /// Keeps its order among the `Normal` items, but may wait a few milliseconds to share a write.
+    Deferrable,
+}
+
+impl From<FlowClass> for Priority {
+    fn from(class: FlowClass) -> Self {
+        if class == FlowClass::Trip { Self::Urgent } else { Self::Normal }
+    }
+}
 
 /// What a client sends to a home relay.
 #[derive(Clone, Debug, PartialEq, Eq)]

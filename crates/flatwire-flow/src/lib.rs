@@ -10,4 +10,4 @@ mod resequencer;
 pub use bytes::Bytes;
 pub use endpoint::*;
 pub use policer::Policer;
-pub use prefetch::{PREFETCH_BATCH_SIZE, prefetch_entries};
+pub use prefetch::{PREFETCH_BATCH_SIZE, prefetch_entries, prefetch_shared, prefetch_value};

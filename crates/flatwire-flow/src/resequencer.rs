@@ -172,11 +172,6 @@ impl Resequencer {
         }
     }
 
-    /// Reads the fields that `insert` needs, for [`crate::prefetch_entries`].
-    pub fn read_hot_fields(&self) -> u64 {
-        self.order.last_sequence ^ self.sessions.last().map_or(0, |session| session.latest_sequence)
-    }
-
     fn find_session(&self, sequence: u64) -> Option<usize> {
         self.sessions
             .iter()

@@ -5,7 +5,7 @@ use flatwire_control::messages::{
 };
 use flatwire_control::{ReplyHandle, RequestError, RequestId};
 use flatwire_edge::ConnectionId;
-use flatwire_flow::api::RelayEvent;
+use flatwire_flow::api::{Priority, RelayEvent};
 use flatwire_model::{ControlDatagram, PlannerId, RelayId};
 use flatwire_proto::ForwarderCommand;
 
@@ -21,6 +21,7 @@ pub enum RelayOutput {
     Client {
         connection: ConnectionId,
         event: RelayEvent,
+        priority: Priority,
     },
     /// For the local planner that is the datagram's destination.
     Planner(ControlDatagram),

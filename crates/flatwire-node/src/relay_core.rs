@@ -72,6 +72,11 @@ impl RelayCore {
         }
     }
 
+    /// Takes the fields of an `InboundRecord::Guaranteed`, for a driver that queues them itself.
+    pub fn handle_message_record(&mut self, now_ns: u64, origin_ns: u64, body: &[u8]) {
+        self.edge.handle_record(now_ns, origin_ns, body);
+    }
+
     /// Processes a client's request. A connection starts with `Attach`, which the driver authorizes first.
     pub fn handle_client_request(
         &mut self,
@@ -134,6 +139,11 @@ impl RelayCore {
     /// Returns the time of the next `handle_timeout`.
     pub fn poll_timeout(&self) -> Option<u64> {
         self.edge.poll_timeout().into_iter().chain(self.control.poll_timeout()).min()
+    }
+
+    /// Returns the time of the next `handle_control_timeout`.
+    pub fn poll_control_timeout(&self) -> Option<u64> {
+        self.control.poll_timeout()
     }
 
     /// Returns the next output. Messages precede control traffic.
@@ -231,8 +241,8 @@ impl RelayCore {
             EdgeOutput::Record(record) => {
                 return Some(RelayOutput::Forwarder(ForwarderCommand::Send(record)));
             }
-            EdgeOutput::Event { connection, event } => {
-                return Some(RelayOutput::Client { connection, event });
+            EdgeOutput::Event { connection, event, priority } => {
+                return Some(RelayOutput::Client { connection, event, priority });
             }
             EdgeOutput::Operation { token, operation } => {
                 self.control.submit_operation(now_ns, token, operation)

@@ -117,6 +117,14 @@ impl PacerHandle {
         self.events.pop().ok()
     }
 
+    /// Shows `consume` some of the waiting events in place, and removes as many as it returns.
+    pub fn consume_events(&mut self, consume: impl FnOnce(&[ForwarderEvent]) -> usize) -> usize {
+        let chunk = self.events.read_chunk(self.events.slots()).expect("the slots are readable");
+        let count = consume(chunk.as_slices().0);
+        chunk.commit(count);
+        count
+    }
+
     /// Returns a file descriptor that becomes readable when events wait. Clear it first, then call
     /// [`Self::poll_event`] until it returns `None`.
     pub fn notifier(&self) -> Arc<Notifier> {

@@ -19,9 +19,10 @@ mod report;
 
 pub use api::access::compute_fingerprint;
 pub use daemon::{check_config, run_relay};
+pub use flatwire_edge::FlowLatency;
 pub use flatwire_node::{LinkStatus, RelayStatus};
 pub use logging::start_logging;
 pub use management::ManagementClient;
 pub use operations::UpdateProgress;
 pub use recent_log::{LogCursor, LogPage};
-pub use report::{FlowLatency, RelayReport, TripCounters};
+pub use report::{RelayReport, TripCounters};

@@ -48,6 +48,12 @@ impl Pacer {
 
     /// Sends `command` after all earlier ones.
     pub fn send_command(&mut self, command: ForwarderCommand) {
+        if self.backlog.is_empty() {
+            if let Err(command) = self.handle.send_command(command) {
+                self.backlog.push_back(command);
+            }
+            return;
+        }
         if self.backlog.len() >= MAX_BACKLOG_COUNT && matches!(command, ForwarderCommand::Send(_)) {
             tracing::error!(
                 "record dropped: {MAX_BACKLOG_COUNT} commands are waiting for the pacer"
@@ -56,6 +62,11 @@ impl Pacer {
             self.backlog.push_back(command);
         }
         self.flush_backlog();
+    }
+
+    /// Returns whether commands wait for room in the ring.
+    pub fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty()
     }
 
     /// Moves waiting commands into the ring. Returns whether none is left.

@@ -83,9 +83,9 @@ impl Endpoint {
         }
         while let Some(output) = self.core.poll_output() {
             match output {
-                EndpointOutput::Request { home_index, request } => {
+                EndpointOutput::Request { home_index, request, priority } => {
                     let connection = self.homes[home_index].connection;
-                    context.outputs.push_back(ReplayOutput::Request(connection, request));
+                    context.outputs.push_back(ReplayOutput::Request(connection, request, priority));
                 }
                 EndpointOutput::Reconnect { home_index } => {
                     self.replace_connection(home_index, now_ns, context);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use flatwire_flow::api::{ClientRequest, RelayEvent, RequestId};
+use flatwire_flow::api::{ClientRequest, Priority, RelayEvent, RequestId};
 use flatwire_flow::{EndpointConfig, EndpointCore};
 use flatwire_model::{EndpointId, FlowId, Network, RelayId};
 
@@ -23,7 +23,7 @@ pub struct ConnectionId {
 pub enum ReplayOutput {
     /// Open a stream, and answer with `handle_connected` or `handle_disconnected`.
     Connect(ConnectionId),
-    Request(ConnectionId, ClientRequest),
+    Request(ConnectionId, ClientRequest, Priority),
     /// Close the stream. No answer is needed.
     Disconnect(ConnectionId),
 }

@@ -141,7 +141,7 @@ impl Shard {
         let arrival_ns = self.environment.get_local_arrival_ns(now_ns);
         while let Some(output) = self.replay.poll_output() {
             let (ReplayOutput::Connect(connection)
-            | ReplayOutput::Request(connection, _)
+            | ReplayOutput::Request(connection, ..)
             | ReplayOutput::Disconnect(connection)) = output;
             self.update_relay(connection.relay, |relay, _| {
                 relay.push_input(arrival_ns, RelayInput::Client(output))

@@ -6,19 +6,19 @@ use std::time::Instant;
 
 use flatwire_client::wire::proto::relay_client::RelayClient;
 use flatwire_client::wire::proto::{Request, RequestBatch};
+use flatwire_client::wire::{BatchSender, QueueError};
 use flatwire_client::{
     Bytes, ConnectError, EventStream, FlowClass, FlowOptions, Protection, Rejection, RelayChannel,
 };
-use flatwire_flow::api::{ClientRequest, Message, PROTOCOL_VERSION, RelayEvent};
+use flatwire_flow::api::{ClientRequest, Message, PROTOCOL_VERSION, Priority, RelayEvent};
 use ring::{
     Ring, collect_deliveries, create_flow_options, open_flow, retry_until_ok, run_with_timeout,
     send_until_confirmed,
 };
-use tokio::sync::mpsc;
 use tonic::Code;
 
 struct RawClient {
-    requests: mpsc::Sender<ClientRequest>,
+    requests: BatchSender<ClientRequest>,
     events: EventStream,
     /// An instant on the relay's clock, and a local instant no earlier than it.
     attached: (u64, Instant),
@@ -28,7 +28,7 @@ impl RawClient {
     async fn attach(ring: &Ring, relay_index: usize, endpoint: &str) -> Self {
         let channel = RelayChannel::new(ring.get_socket(relay_index)).unwrap();
         let (requests, mut events) = channel.open_stream().await.unwrap();
-        requests.try_send(create_attach(PROTOCOL_VERSION, endpoint)).unwrap();
+        requests.send_item(create_attach(PROTOCOL_VERSION, endpoint), Priority::Normal).unwrap();
         let RelayEvent::Attached { relay_ns, .. } = events.receive_batch().await.unwrap()[0] else {
             panic!("expected Attached")
         };
@@ -102,7 +102,10 @@ async fn ingress_polices_a_sender_that_bypasses_the_library() {
     let mut client = RawClient::attach(&ring, 0, "scada").await;
     client
         .requests
-        .try_send(ClientRequest::Claim { flow, session: 1, started_ns: client.get_relay_ns() })
+        .send_item(
+            ClientRequest::Claim { flow, session: 1, started_ns: client.get_relay_ns() },
+            Priority::Normal,
+        )
         .unwrap();
     for sequence in 0..MESSAGE_COUNT as u64 {
         let message = Message {
@@ -112,7 +115,7 @@ async fn ingress_polices_a_sender_that_bypasses_the_library() {
             origin_ns: client.get_relay_ns(),
             payload: Bytes::new(),
         };
-        client.requests.try_send(ClientRequest::Send(message)).unwrap();
+        client.requests.send_item(ClientRequest::Send(message), Priority::Normal).unwrap();
     }
     check_conforming_flow(&ring).await;
     let mut answers: Vec<Result<(), Rejection>> = Vec::new();
@@ -134,7 +137,10 @@ async fn client_that_stops_reading_is_detached() {
     let mut client = RawClient::attach(&ring, 2, "meter").await;
     client
         .requests
-        .try_send(ClientRequest::Subscribe { session: 1, started_ns: client.get_relay_ns() })
+        .send_item(
+            ClientRequest::Subscribe { session: 1, started_ns: client.get_relay_ns() },
+            Priority::Normal,
+        )
         .unwrap();
     let options = FlowOptions {
         class: FlowClass::Telemetry,
@@ -144,7 +150,14 @@ async fn client_that_stops_reading_is_detached() {
     let unread_flow = open_flow(&ring.connect_sender("scada").await, "unread", options).await;
     // Unread answers to pings fill the transport's window and then the relay's queue.
     let flood = tokio::spawn(async move {
-        while client.requests.send(ClientRequest::Ping { client_ns: u64::MAX }).await.is_ok() {}
+        loop {
+            let ping = ClientRequest::Ping { client_ns: u64::MAX };
+            match client.requests.send_item(ping, Priority::Normal) {
+                Ok(()) => tokio::task::coop::consume_budget().await,
+                Err(QueueError::Full) => tokio::task::yield_now().await,
+                Err(QueueError::Closed) => break,
+            }
+        }
     });
     check_conforming_flow(&ring).await;
     assert_ne!(
@@ -170,7 +183,7 @@ async fn thousands_of_attachments_share_one_connection() {
     let channel = RelayChannel::new(ring.get_socket(0)).unwrap();
     let attachments = (0..3_000).map(async |_| {
         let (requests, mut events) = channel.open_stream().await.unwrap();
-        requests.try_send(create_attach(PROTOCOL_VERSION, "scada")).unwrap();
+        requests.send_item(create_attach(PROTOCOL_VERSION, "scada"), Priority::Normal).unwrap();
         assert!(matches!(events.receive_batch().await.unwrap()[..], [RelayEvent::Attached { .. }]));
         (requests, events)
     });

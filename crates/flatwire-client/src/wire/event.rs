@@ -175,7 +175,8 @@ impl TryFrom<ingress_status::Kind> for IngressStatus {
 
     fn try_from(kind: ingress_status::Kind) -> Result<Self, DecodeError> {
         use ingress_status::Kind;
-        let decode_counts = |counts| decode_all(counts).map_err(|_| DecodeError("route_counts"));
+        let decode_counts =
+            |counts| decode_all(counts).map_err(|_| DecodeError::Field("route_counts"));
         Ok(match kind {
             Kind::Starting(_) => Self::Starting,
             Kind::Absent(_) => Self::Absent,

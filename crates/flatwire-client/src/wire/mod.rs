@@ -1,10 +1,14 @@
 //! The generated protobuf types, and their conversion to and from [`flatwire_flow::api`].
 
+mod batch;
+mod codec;
 mod event;
 mod flow;
+mod queue;
 mod request;
 
-use futures_util::{Stream, StreamExt};
+pub use batch::{BatchItem, decode_batch};
+pub use queue::{BatchSender, BatchStream, QueueError, QueueSize, create_queue};
 
 /// Code generated from `relay.proto`.
 #[allow(clippy::all, reason = "generated code")]
@@ -12,15 +16,30 @@ pub mod proto {
     tonic::include_proto!("flatwire.v1");
 }
 
+/// The client and server of `relay.proto` with encoded batches, for [`create_queue`] and
+/// [`decode_batch`].
+#[allow(clippy::all, reason = "generated code")]
+pub mod service {
+    tonic::include_proto!("service/flatwire.v1");
+}
+
+/// Largest HTTP/2 frame that either side accepts. Each frame takes a system call to write.
+pub const MAX_FRAME_BYTES: u32 = 64 << 10;
 /// Most requests or events in one batch.
 pub const MAX_BATCH_ITEM_COUNT: usize = 64;
 /// Largest gRPC message that a relay accepts. A full batch of full messages fits.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 
-/// A protobuf field that is absent or out of range.
+/// The reason why a gRPC message is invalid.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("field {0} is missing or out of range")]
-pub struct DecodeError(&'static str);
+pub enum DecodeError {
+    #[error("field {0} is missing or out of range")]
+    Field(&'static str),
+    #[error("a batch holds at most {MAX_BATCH_ITEM_COUNT} items")]
+    TooManyItems,
+    #[error(transparent)]
+    Protobuf(#[from] prost::DecodeError),
+}
 
 impl From<DecodeError> for tonic::Status {
     fn from(error: DecodeError) -> Self {
@@ -28,13 +47,8 @@ impl From<DecodeError> for tonic::Status {
     }
 }
 
-/// Groups the items that are ready into batches of protobuf messages, without waiting for more.
-pub fn encode_batches<T, P: From<T>>(items: impl Stream<Item = T>) -> impl Stream<Item = Vec<P>> {
-    items.ready_chunks(MAX_BATCH_ITEM_COUNT).map(encode_all)
-}
-
 /// Converts each element of a repeated field.
-pub fn decode_all<P, T: TryFrom<P>>(messages: Vec<P>) -> Result<Vec<T>, T::Error> {
+fn decode_all<P, T: TryFrom<P>>(messages: Vec<P>) -> Result<Vec<T>, T::Error> {
     messages.into_iter().map(T::try_from).collect()
 }
 
@@ -43,11 +57,11 @@ fn encode_all<T, P: From<T>>(values: Vec<T>) -> Vec<P> {
 }
 
 fn require_field<T>(value: Option<T>, field: &'static str) -> Result<T, DecodeError> {
-    value.ok_or(DecodeError(field))
+    value.ok_or(DecodeError::Field(field))
 }
 
 fn convert_field<P, T: TryFrom<P>>(value: P, field: &'static str) -> Result<T, DecodeError> {
-    T::try_from(value).map_err(|_| DecodeError(field))
+    T::try_from(value).map_err(|_| DecodeError::Field(field))
 }
 
 /// An enumeration that protobuf carries as an integer.

@@ -3,7 +3,6 @@
 use flatwire_flow::api::{ClientRequest, Message};
 
 use super::Edge;
-use crate::ConnectionId;
 use crate::envelope::FlowHint;
 
 impl Edge {
@@ -17,8 +16,8 @@ impl Edge {
     pub fn is_urgent_request(&self, request: &ClientRequest) -> bool {
         use ClientRequest::*;
         match *request {
-            Attach { .. } | Ping { .. } => true,
-            Operation { .. } | Subscribe { .. } | Acknowledge(_) => false,
+            Attach { .. } | Ping { .. } | Subscribe { .. } => true,
+            Operation { .. } | Acknowledge(_) => false,
             // A flow that is not installed yet may turn out to be a trip flow.
             Claim { flow, .. } | Release { flow } | Send(Message { flow, .. }) => {
                 self.ingress.is_trip_or_unknown(flow)
@@ -32,12 +31,11 @@ impl Edge {
     }
 
     /// Makes the following calls of `handle_request` for `requests` faster. It changes no state.
-    pub fn prefetch_requests(&self, connection: ConnectionId, requests: &[ClientRequest]) {
-        let Some(&source) = self.connections.get(&connection) else { return };
+    pub fn prefetch_requests(&self, requests: &[ClientRequest]) {
         let flows = requests.iter().filter_map(|request| match request {
             ClientRequest::Send(message) => Some(message.flow),
             _ => None,
         });
-        self.ingress.prefetch_flows(source, flows);
+        self.ingress.prefetch_flows(flows);
     }
 }

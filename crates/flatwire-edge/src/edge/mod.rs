@@ -8,14 +8,14 @@ use std::sync::Arc;
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::Instruction;
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, PROTOCOL_VERSION, RelayEvent};
-use flatwire_model::{AdminState, EndpointId, NS_PER_US, Network, RelayId};
+use flatwire_model::{AdminState, EndpointId, FlowId, NS_PER_US, Network, RelayId};
 
 use crate::context::{Client, Context};
 use crate::egress::Egress;
 use crate::ingress::{Ingress, LocalFragment};
 use crate::operations::Operations;
 use crate::receipt::decode_batch;
-use crate::{ConnectionId, EdgeOutput, EdgeStatus};
+use crate::{ConnectionId, EdgeOutput, EdgeStatus, FlowLatency};
 
 /// The capacity to which the output queue shrinks after a burst.
 const IDLE_OUTPUT_CAPACITY: usize = 512;
@@ -122,11 +122,12 @@ impl Edge {
                 context.is_planner_reachable = None;
                 ingress.report_all_statuses(context, now_ns);
             }
-            EdgeInput::PeerMessage { peer, body } => {
-                for receipt in decode_batch(&body).unwrap_or_default() {
-                    ingress.handle_receipt(context, now_ns, peer, receipt);
-                }
-            }
+            EdgeInput::PeerMessage { peer, body } => ingress.handle_receipts(
+                context,
+                now_ns,
+                peer,
+                &decode_batch(&body).unwrap_or_default(),
+            ),
             EdgeInput::Key(event) => {
                 if context.keys.handle_event(event) {
                     ingress.report_all_statuses(context, now_ns);
@@ -166,6 +167,11 @@ impl Edge {
         };
         self.ingress.count_flows(&mut status);
         status
+    }
+
+    /// Returns the ages of the messages of `flow` that this egress has passed to a receiver.
+    pub fn get_latency(&self, now_ns: u64, flow: FlowId) -> FlowLatency {
+        self.egress.get_latency(now_ns, flow)
     }
 
     /// Runs a bounded number of the timers that are due. `poll_timeout` then reports the others.

@@ -28,10 +28,9 @@ pub(crate) enum Content {
         missing_mask: u64,
     },
     Complete(Bytes),
-    /// Acknowledged or expired.
-    Finished,
 }
 
+/// A message that is neither acknowledged nor expired.
 pub(super) struct EgressMessage {
     /// The latest of the copies' estimates, each of which is no later than the true origin.
     pub origin_ns: u64,

@@ -1,39 +1,25 @@
 //! The flows that end at this relay: opening, reassembly, duplicate elimination and receipts.
 
+mod finished;
 mod inline_map;
 mod message;
 mod subscription;
 mod table;
-
-use std::collections::{BTreeMap, VecDeque};
+mod timers;
 
 use flatwire_flow::api::{RelayEvent, Verdict};
-use flatwire_model::{EndpointId, FlowId, Grant, NS_PER_MS, RecordBody};
+use flatwire_model::{EndpointId, FlowId, Grant, RecordBody};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::message::Content;
 use self::message::{EgressMessage, PayloadArena};
 use self::subscription::Subscription;
 use self::table::{FlowTable, MessageKey, Source};
-use crate::EdgeOutput;
+use self::timers::{Timer, Timers};
 use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
 use crate::envelope::{FlowHint, Fragment, Header};
 use crate::receipt::ReceiptBatcher;
-
-/// Timers are rounded up to a multiple of this, so that a burst of messages shares one wakeup.
-const TIMER_RESOLUTION_NS: u64 = 20 * NS_PER_MS;
-
-enum Timer {
-    /// Describes the flows from `first_id` on to a subscription, one for each timer.
-    AnnounceFlows {
-        destination: EndpointId,
-        generation: u64,
-        first_id: FlowId,
-    },
-    ExpireMessage(MessageKey),
-    DeleteMessage(MessageKey),
-    DeleteFlow(FlowId),
-}
+use crate::{EdgeOutput, FlowLatency};
 
 #[derive(Default)]
 pub(crate) struct Egress {
@@ -44,7 +30,7 @@ pub(crate) struct Egress {
     /// One for each destination, so that a stalled receiver keeps only its own payloads allocated.
     arenas: FxHashMap<EndpointId, PayloadArena>,
     receipts: ReceiptBatcher,
-    timers: BTreeMap<u64, VecDeque<Timer>>,
+    timers: Timers,
 }
 
 impl Egress {
@@ -67,12 +53,21 @@ impl Egress {
         if let Some(flow) = self.flows.get_flow_mut(id) {
             let deletion_ns =
                 *flow.deletion_ns.get_or_insert(now_ns + flow.bound_ns + RETENTION_NS);
-            self.set_timer(deletion_ns, Timer::DeleteFlow(id));
+            self.timers.set_timer(deletion_ns, Timer::DeleteFlow(id));
         }
     }
 
     pub fn count_flows(&self) -> usize {
         self.flows.count_flows()
+    }
+
+    pub fn get_latency(&self, now_ns: u64, id: FlowId) -> FlowLatency {
+        let mut flows = self.flows.iter_hinted_flows(id.into());
+        let flow = flows.find(|flow| flow.id == id && flow.latency.message_count > 0);
+        flow.map_or_else(FlowLatency::default, |flow| FlowLatency {
+            idle_ns: now_ns.saturating_sub(flow.last_delivery_ns),
+            ..flow.latency
+        })
     }
 
     pub fn is_trip_record(&self, body: &[u8]) -> bool {
@@ -115,6 +110,11 @@ impl Egress {
         };
         let (key, bound_ns, origin_ns) =
             ((destination, id, fragment.sequence), flow.bound_ns, origin_ns.min(now_ns));
+        context.counters.expired_fragment_count += u64::from(origin_ns + bound_ns <= now_ns);
+        if flow.finished.get_arrival_ns((destination, fragment.sequence)).is_some() {
+            context.counters.duplicate_fragment_count += 1;
+            return;
+        }
         let mut is_new = false;
         let message = flow.messages.get_or_insert_with((destination, fragment.sequence), || {
             is_new = true;
@@ -138,32 +138,39 @@ impl Egress {
         let is_duplicate =
             !message.content.add_fragment(flow.max_message_bytes, fragment, payload, arena);
         context.counters.duplicate_fragment_count += u64::from(is_duplicate);
-        context.counters.expired_fragment_count += u64::from(origin_ns + bound_ns <= now_ns);
         if !message.was_forwarded {
             self.forward_message(context, now_ns, key, false);
         }
         if is_new {
-            self.set_timer(now_ns + bound_ns, Timer::ExpireMessage(key));
+            self.timers.set_timer(now_ns + bound_ns, Timer::ExpireMessage(key));
         }
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
-        for _ in 0..MAX_STEP_ITEM_COUNT {
-            match self.pop_due_timer(now_ns) {
-                Some(Timer::AnnounceFlows { destination, generation, first_id }) => {
-                    self.announce_next_flow(context, destination, generation, first_id)
-                }
-                Some(Timer::ExpireMessage(key)) => self.expire_message(context, now_ns, key),
-                Some(Timer::DeleteMessage(key)) => self.flows.delete_message(key),
-                Some(Timer::DeleteFlow(id)) => self.delete_flow(context, now_ns, id),
-                None => break,
-            }
+        let mut timer_count = 0;
+        while timer_count < MAX_STEP_ITEM_COUNT
+            && let Some(batch) = self.timers.pop_due_batch(now_ns)
+        {
+            timer_count += batch.len();
+            self.prefetch_flows(batch.iter().map(|timer| timer.get_flow().into()));
+            batch.into_iter().for_each(|timer| self.run_timer(context, now_ns, timer));
         }
         self.receipts.handle_timeout(context, now_ns);
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.timers.keys().next().copied().into_iter().chain(self.receipts.poll_timeout()).min()
+        self.timers.poll_timeout().into_iter().chain(self.receipts.poll_timeout()).min()
+    }
+
+    fn run_timer(&mut self, context: &mut Context, now_ns: u64, timer: Timer) {
+        match timer {
+            Timer::AnnounceFlows { destination, generation, first_id } => {
+                self.announce_next_flow(context, destination, generation, first_id)
+            }
+            Timer::ExpireMessage(key) => self.expire_message(context, now_ns, key),
+            Timer::DeleteRange(key) => self.delete_range(now_ns, key),
+            Timer::DeleteFlow(id) => self.delete_flow(context, now_ns, id),
+        }
     }
 
     fn open_record(
@@ -191,41 +198,49 @@ impl Egress {
     }
 
     fn expire_message(&mut self, context: &mut Context, now_ns: u64, key: MessageKey) {
-        self.set_timer(now_ns + RETENTION_NS, Timer::DeleteMessage(key));
-        let (destination, id, sequence) = key;
-        let Some(flow) = self.flows.get_flow_mut(id) else { return };
-        let Some(message) = flow.messages.get_mut(&(destination, sequence)) else { return };
-        let content = std::mem::replace(&mut message.content, Content::Finished);
-        if message.is_undelivered && !matches!(content, Content::Finished) {
+        if self.finish_message(key).is_some_and(|message| message.is_undelivered) {
             context.counters.discarded_message_count += 1;
             self.send_receipt(context, now_ns, key, 1, Verdict::Discarded);
         }
     }
 
+    /// Moves a message to its flow's duplicate filter, unless it is there.
+    fn finish_message(&mut self, key: MessageKey) -> Option<EgressMessage> {
+        let (destination, id, sequence) = key;
+        let flow = self.flows.get_entry_mut(id)?;
+        let message = flow.messages.remove(&(destination, sequence))?;
+        if flow.finished.insert_message((destination, sequence), message.arrival_ns) {
+            let deletion_ns = message.arrival_ns + flow.bound_ns + RETENTION_NS;
+            self.timers.set_timer(deletion_ns, Timer::DeleteRange(key));
+        }
+        Some(message)
+    }
+
+    /// Deletes a range of the duplicate filter, or restarts its timer if it has grown.
+    fn delete_range(&mut self, now_ns: u64, key: MessageKey) {
+        let (destination, id, sequence) = key;
+        let Some(flow) = self.flows.get_entry_mut(id) else { return };
+        let Some(arrival_ns) = flow.finished.get_arrival_ns((destination, sequence)) else {
+            return;
+        };
+        let deletion_ns = arrival_ns + flow.bound_ns + RETENTION_NS;
+        if deletion_ns > now_ns {
+            return self.timers.set_timer(deletion_ns, Timer::DeleteRange(key));
+        }
+        flow.finished.remove_range((destination, sequence));
+        self.flows.free_unused_entry(id);
+    }
+
     fn delete_flow(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
+        let Some(class) = self.flows.get_flow_mut(id).map(|flow| flow.class) else { return };
         for (destination, generation) in self.flows.delete_flow(now_ns, id).unwrap_or_default() {
             if let Some(subscription) = self.subscriptions.get(&destination)
                 && subscription.generation == generation
                 && let Some(connection) = subscription.connection
             {
-                context.send_event(connection, RelayEvent::IncomingFlowRemoved { flow: id });
+                let event = RelayEvent::IncomingFlowRemoved { flow: id };
+                context.send_flow_event(connection, class, event);
             }
         }
-    }
-
-    fn pop_due_timer(&mut self, now_ns: u64) -> Option<Timer> {
-        let mut entry = self.timers.first_entry().filter(|entry| *entry.key() <= now_ns)?;
-        let timer = entry.get_mut().pop_front();
-        if entry.get().is_empty() {
-            entry.remove();
-        }
-        timer
-    }
-
-    fn set_timer(&mut self, time_ns: u64, timer: Timer) {
-        self.timers
-            .entry(time_ns.next_multiple_of(TIMER_RESOLUTION_NS))
-            .or_default()
-            .push_back(timer);
     }
 }

@@ -38,7 +38,7 @@ impl Subscription {
                 class: flow.class,
                 bound_ns: flow.bound_ns,
             };
-            context.send_event(connection, RelayEvent::IncomingFlow(info));
+            context.send_flow_event(connection, flow.class, RelayEvent::IncomingFlow(info));
         }
     }
 }
@@ -84,14 +84,27 @@ impl Egress {
         };
         self.subscriptions.insert(client.endpoint, subscription);
         context.send_event(client.connection, RelayEvent::Subscribed { exclusive_ns });
-        for key in self.flows.list_messages(client.endpoint, session) {
+        for key in self.list_messages(client.endpoint, session) {
             self.forward_message(context, now_ns, key, true);
         }
         let (destination, generation) = (client.endpoint, self.last_generation);
-        self.set_timer(
+        self.timers.set_timer(
             now_ns,
             Timer::AnnounceFlows { destination, generation, first_id: FlowId(0) },
         );
+    }
+
+    /// Lists the unfinished messages for `destination` that arrived during `session`, in key order.
+    fn list_messages(&mut self, destination: EndpointId, session: u64) -> Vec<MessageKey> {
+        let mut keys =
+            Vec::from_iter(self.timers.iter_message_keys().filter(|key| key.0 == destination));
+        keys.retain(|&(_, id, sequence)| {
+            let flow = self.flows.get_flow_mut(id);
+            let message = flow.and_then(|flow| flow.messages.get_mut(&(destination, sequence)));
+            message.is_some_and(|message| message.receiver_session == Some(session))
+        });
+        keys.sort_unstable();
+        keys
     }
 
     pub fn handle_disconnect(&mut self, now_ns: u64, client: Client) {
@@ -116,10 +129,13 @@ impl Egress {
         let Acknowledgement { flow, first_sequence, count, is_delivered } = acknowledgement;
         let first_key = (client.endpoint, flow, first_sequence);
         let end_sequence = first_sequence.saturating_add(count.into());
-        if let Some(flow) = self.flows.get_flow_mut(flow) {
-            flow.messages
-                .iter_range_mut((client.endpoint, first_sequence)..(client.endpoint, end_sequence))
-                .for_each(|message| message.content = Content::Finished);
+        while end_sequence > first_sequence
+            && let Some(entry) = self.flows.get_flow_mut(flow)
+            && let Some((&key, _)) =
+                entry.messages.find_last_mut(&(client.endpoint, end_sequence - 1))
+            && key >= (client.endpoint, first_sequence)
+        {
+            self.finish_message((client.endpoint, flow, key.1));
         }
         let verdict = if is_delivered { Verdict::Delivered } else { Verdict::NotDelivered };
         self.send_receipt(context, now_ns, first_key, count, verdict);
@@ -167,7 +183,7 @@ impl Egress {
         let Some(id) = next_id.filter(|_| is_current) else { return };
         self.announce_flow(context, destination, id);
         if let Some(first_id) = id.0.checked_add(1).map(FlowId) {
-            self.set_timer(0, Timer::AnnounceFlows { destination, generation, first_id });
+            self.timers.set_timer(0, Timer::AnnounceFlows { destination, generation, first_id });
         }
     }
 
@@ -204,12 +220,15 @@ impl Egress {
         (message.is_undelivered, message.was_forwarded) = (false, true);
         // A new session need not wait for a message that arrived before it started.
         let predecessor_key = (destination, sequence.wrapping_sub(predecessor_distance.into()));
-        let predecessor = flow.messages.get_mut(&predecessor_key);
-        if predecessor.is_some_and(|message| message.arrival_ns < subscription.started_ns) {
+        let arrival_ns = flow.messages.get_mut(&predecessor_key).map(|message| message.arrival_ns);
+        let arrival_ns = arrival_ns.or_else(|| flow.finished.get_arrival_ns(predecessor_key));
+        if arrival_ns.is_some_and(|arrival_ns| arrival_ns < subscription.started_ns) {
             delivery.predecessor_distance = 0;
         }
         subscription.announce_flow(context, destination, flow);
-        context.send_event(connection, RelayEvent::Deliver(delivery));
+        flow.latency.record_age(now_ns.saturating_sub(origin_ns));
+        flow.last_delivery_ns = now_ns;
+        context.send_flow_event(connection, flow.class, RelayEvent::Deliver(delivery));
         Some(())
     }
 }

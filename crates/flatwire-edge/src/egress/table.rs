@@ -11,8 +11,10 @@ use flatwire_model::{EndpointId, FlowClass, FlowId, Grant, RelayId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use super::finished::FinishedMessages;
 use super::inline_map::InlineMap;
 use super::message::EgressMessage;
+use crate::FlowLatency;
 use crate::envelope::FlowHint;
 
 /// Destination, flow and sequence number.
@@ -38,8 +40,11 @@ pub(super) struct EgressFlow {
     pub sources: SmallVec<[Source; 2]>,
     /// For each destination, the generation of the last subscription that got the flow's description.
     pub announcements: SmallVec<[(EndpointId, u64); 1]>,
-    /// By destination and sequence number. Ingress policing and the retention time limit their count.
+    /// By destination and sequence number. Ingress policing and the bound limit their count.
     pub messages: InlineMap<(EndpointId, u64), EgressMessage>,
+    pub finished: FinishedMessages,
+    pub latency: FlowLatency,
+    pub last_delivery_ns: u64,
     /// Set once the flow is removed: the time until which it is kept for messages in flight.
     pub deletion_ns: Option<u64>,
 }
@@ -55,7 +60,10 @@ impl EgressFlow {
             max_message_bytes: grant.spec.max_message_bytes as usize,
             sources: SmallVec::new(),
             announcements: SmallVec::new(),
-            messages: InlineMap::new(),
+            messages: InlineMap::default(),
+            finished: FinishedMessages::default(),
+            latency: FlowLatency::default(),
+            last_delivery_ns: 0,
             deletion_ns: None,
         }
     }
@@ -88,8 +96,12 @@ impl FlowTable {
 
     /// Returns the flow unless it is deleted.
     pub fn get_flow_mut(&mut self, id: FlowId) -> Option<&mut EgressFlow> {
-        let mut hinted = self.flows.get_mut(&id.into())?.iter_mut().map(Box::as_mut);
-        hinted.find(|flow| flow.id == id && !flow.sources.is_empty())
+        self.get_entry_mut(id).filter(|flow| !flow.sources.is_empty())
+    }
+
+    /// Also returns a deleted flow that still has messages.
+    pub fn get_entry_mut(&mut self, id: FlowId) -> Option<&mut EgressFlow> {
+        self.flows.get_mut(&id.into())?.iter_mut().map(Box::as_mut).find(|flow| flow.id == id)
     }
 
     pub fn count_flows(&self) -> usize {
@@ -101,11 +113,7 @@ impl FlowTable {
     }
 
     pub fn prefetch_flows(&self, hints: impl Iterator<Item = FlowHint>) {
-        prefetch_entries(hints.filter_map(|hint| self.flows.get(&hint)?.first()), |flow| {
-            let lengths =
-                flow.sources.len() + flow.announcements.len() + flow.messages.count_entries();
-            flow.id.0 ^ flow.bound_ns ^ lengths as u64
-        });
+        prefetch_entries(hints.filter_map(|hint| self.flows.get(&hint)?.first().map(Box::as_ref)));
     }
 
     pub fn is_trip_hint(&self, hint: FlowHint) -> bool {
@@ -122,23 +130,6 @@ impl FlowTable {
         self.destinations.range(keys).map(|&(_, id)| id)
     }
 
-    /// Lists the messages for `destination` that arrived during `session`, in increasing order.
-    pub fn list_messages(&self, destination: EndpointId, session: u64) -> Vec<MessageKey> {
-        let find_flow = |id: FlowId| self.iter_hinted_flows(id.into()).find(|flow| flow.id == id);
-        let mut keys = Vec::new();
-        for flow in self.iter_flow_ids(destination, FlowId(0)).filter_map(find_flow) {
-            keys.extend(flow.messages.iter().filter_map(|(&(endpoint, sequence), message)| {
-                (endpoint == destination && message.receiver_session == Some(session)).then_some((
-                    destination,
-                    flow.id,
-                    sequence,
-                ))
-            }));
-        }
-        keys.sort_unstable();
-        keys
-    }
-
     /// Deletes the flow if that is due, and returns its `announcements`.
     pub fn delete_flow(
         &mut self,
@@ -151,22 +142,15 @@ impl FlowTable {
         for source in std::mem::take(&mut flow.sources) {
             self.destinations.remove(&(source.destination, id));
         }
-        self.shrink_entry(id, |_| {});
+        self.free_unused_entry(id);
         Some(announcements)
     }
 
-    pub fn delete_message(&mut self, (destination, id, sequence): MessageKey) {
-        self.shrink_entry(id, |flow| flow.messages.remove(&(destination, sequence)));
-    }
-
-    /// Applies `shrink` to the entry of `id`, and frees the entry if that leaves it empty.
-    fn shrink_entry(&mut self, id: FlowId, mut shrink: impl FnMut(&mut EgressFlow)) {
+    /// Frees the entry of `id` if the flow is deleted and has no messages.
+    pub fn free_unused_entry(&mut self, id: FlowId) {
         let Entry::Occupied(mut hinted) = self.flows.entry(id.into()) else { return };
         hinted.get_mut().retain(|flow| {
-            if flow.id == id {
-                shrink(flow);
-            }
-            !flow.sources.is_empty() || flow.messages.count_entries() > 0
+            !(flow.sources.is_empty() && flow.messages.is_empty() && flow.finished.is_empty())
         });
         if hinted.get().is_empty() {
             hinted.remove();

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use flatwire_flow::api::{IngressStatus, RelayEvent, Verdict};
-use flatwire_model::{Grant, MAX_DESTINATION_COUNT, RelayId};
+use flatwire_flow::prefetch_value;
+use flatwire_model::{MAX_DESTINATION_COUNT, RelayId};
 
-use super::route::iter_local_routes;
+use super::summary::GrantSummary;
 use crate::ConnectionId;
 use crate::context::{Context, RETENTION_NS};
 use crate::receipt::Receipt;
@@ -15,32 +16,16 @@ struct SentMessage {
     sequence: u64,
     /// No earlier than the end of the message's bound.
     expiry_ns: u64,
-    grant: Arc<Grant>,
+    grant: Arc<GrantSummary>,
     /// The local routes of `grant` whose copy no egress has discarded.
     route_mask: u64,
     verdicts: [Option<Verdict>; MAX_DESTINATION_COUNT],
 }
 
 impl SentMessage {
-    /// Returns the local routes of a leg, or those of them that end at `egress`.
-    fn compute_route_mask(&self, relay: RelayId, leg_index: usize, egress: Option<RelayId>) -> u64 {
-        iter_local_routes(relay, &self.grant)
-            .enumerate()
-            .filter(|(_, (index, _, route))| {
-                *index == leg_index && egress.is_none_or(|egress| route.egress == egress)
-            })
-            .fold(0, |mask, (index, _)| mask | 1 << index)
-    }
-
     /// Returns whether the leg's verdict changes.
-    fn apply_verdict(
-        &mut self,
-        relay: RelayId,
-        egress: RelayId,
-        leg_index: usize,
-        verdict: Verdict,
-    ) -> bool {
-        let egress_mask = self.compute_route_mask(relay, leg_index, Some(egress));
+    fn apply_verdict(&mut self, egress: RelayId, leg_index: usize, verdict: Verdict) -> bool {
+        let egress_mask = self.grant.compute_route_mask(leg_index, Some(egress));
         if egress_mask == 0
             || self.verdicts[leg_index].is_some_and(|known| known != Verdict::Discarded)
         {
@@ -48,7 +33,7 @@ impl SentMessage {
         }
         if verdict == Verdict::Discarded {
             self.route_mask &= !egress_mask;
-            if self.route_mask & self.compute_route_mask(relay, leg_index, None) != 0 {
+            if self.route_mask & self.grant.compute_route_mask(leg_index, None) != 0 {
                 return false;
             }
         }
@@ -100,10 +85,8 @@ impl Claim {
         }
     }
 
-    /// Reads the fields that `add_message` needs, for prefetching.
-    pub fn read_hot_fields(&self) -> u64 {
-        self.last_sequence.unwrap_or(0)
-            ^ self.messages.back().map_or(0, |message| message.expiry_ns)
+    pub fn prefetch_messages(&self) {
+        self.messages.front().into_iter().chain(self.messages.back()).for_each(prefetch_value);
     }
 
     pub fn was_accepted(&self, sequence: u64) -> bool {
@@ -113,7 +96,7 @@ impl Claim {
     /// Returns the time after which no message of this or an earlier session can be delivered.
     pub fn compute_drained_ns(&self) -> u64 {
         let is_unresolved =
-            |message: &&SentMessage| message.verdicts[..message.grant.legs.len()].contains(&None);
+            |message: &&SentMessage| message.verdicts[..message.grant.leg_count].contains(&None);
         let last_unresolved = self.messages.iter().rfind(is_unresolved);
         self.drained_ns.max(last_unresolved.map_or(0, |message| message.expiry_ns))
     }
@@ -130,7 +113,7 @@ impl Claim {
         &mut self,
         context: &mut Context,
         now_ns: u64,
-        grant: &Arc<Grant>,
+        grant: &Arc<GrantSummary>,
         sequence: u64,
         route_mask: u64,
     ) {
@@ -146,8 +129,8 @@ impl Claim {
             route_mask,
             verdicts: Default::default(),
         };
-        for leg_index in 0..grant.legs.len() {
-            if route_mask & message.compute_route_mask(context.relay, leg_index, None) == 0 {
+        for leg_index in 0..grant.leg_count {
+            if route_mask & grant.compute_route_mask(leg_index, None) == 0 {
                 message.verdicts[leg_index] = Some(Verdict::Discarded);
                 message.report_verdict(context, self.connection, leg_index);
             }
@@ -175,7 +158,7 @@ impl Claim {
             .range_mut(first_index..)
             .take_while(|message| message.sequence - first_sequence < receipt.count.into())
         {
-            if message.apply_verdict(context.relay, egress, leg_index, receipt.verdict) {
+            if message.apply_verdict(egress, leg_index, receipt.verdict) {
                 self.drained_ns = self.drained_ns.max(now_ns);
                 context.counters.confirmed_message_count +=
                     u64::from(receipt.verdict == Verdict::Delivered);
@@ -189,7 +172,7 @@ impl Claim {
         for message in
             self.messages.iter().filter(|message| message.expiry_ns + RETENTION_NS >= now_ns)
         {
-            (0..message.grant.legs.len())
+            (0..message.grant.leg_count)
                 .for_each(|leg_index| message.report_verdict(context, self.connection, leg_index));
         }
     }

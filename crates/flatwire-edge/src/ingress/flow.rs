@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use flatwire_flow::Policer;
 use flatwire_flow::api::{IngressStatus, Message, Rejection, RouteHealth};
+use flatwire_flow::{Policer, prefetch_shared, prefetch_value};
 use flatwire_model::envelope::compute_policed_interval_ns;
 use flatwire_model::timing::{INGRESS_ALLOWANCE_NS, POLICING_TOLERANCE_NS};
 use flatwire_model::{FlowState, Grant, Leg, NS_PER_MS, NS_PER_US};
 
+use super::ClaimKey;
 use super::route::{LocalFragment, LocalRoute};
+use super::summary::GrantSummary;
 use crate::context::Context;
 
 /// Allowance for a record to reach the pacer.
@@ -27,6 +29,8 @@ pub(super) enum Phase {
 pub(super) struct IngressFlow {
     /// The version that `routes` refers to.
     pub grant: Arc<Grant>,
+    pub summary: Arc<GrantSummary>,
+    pub claim_key: ClaimKey,
     pub phase: Phase,
     /// The latest result of [`Self::compute_state`].
     pub state: FlowState,
@@ -54,6 +58,8 @@ impl IngressFlow {
             policer: build_bucket(POLICING_TOLERANCE_NS + CLOCK_TOLERANCE_NS),
             shaper: build_bucket(POLICING_TOLERANCE_NS),
             routes: Vec::new(),
+            summary: Arc::new(GrantSummary::new(context.relay, &grant)),
+            claim_key: (grant.flow, grant.spec.source),
             grant,
         }
     }
@@ -65,6 +71,7 @@ impl IngressFlow {
                 .iter()
                 .for_each(|previous| route.inherit_state(&grant, previous, &self.grant));
         }
+        self.summary = Arc::new(GrantSummary::new(context.relay, &grant));
         (self.grant, self.routes) = (grant, routes);
     }
 
@@ -72,13 +79,9 @@ impl IngressFlow {
         self.phase == Phase::Enabled && self.deletion_ns.is_none()
     }
 
-    /// Reads the fields that `send_message` needs before those of the routes, for prefetching.
-    pub fn read_hot_fields(&self) -> u64 {
-        let grant = &self.grant;
-        let counts = Arc::strong_count(grant)
-            + grant.legs.first().map_or(0, |leg| leg.routes.len())
-            + self.routes.last().map_or(0, |route| route.leg_index);
-        self.policer.get_full_ns() ^ self.shaper.get_full_ns() ^ grant.bound_ns ^ counts as u64
+    pub fn prefetch_routes(&self) {
+        prefetch_shared(&self.summary);
+        prefetch_value(&self.routes[..]);
     }
 
     /// Polices `message` and sends it on every local route. Returns the routes that carry it, as a
@@ -92,7 +95,9 @@ impl IngressFlow {
     ) -> Result<u64, Rejection> {
         self.check_readiness(context, now_ns)?;
         self.check_contract(now_ns, message)?;
-        context.request_keys(&self.grant);
+        for route in &self.routes {
+            context.request_key(route.egress);
+        }
         self.policer.take_token(message.origin_ns);
         let arrival_ns = self
             .shaper
@@ -103,7 +108,7 @@ impl IngressFlow {
         for (index, route) in self.routes.iter_mut().enumerate() {
             if is_carried
                 && route
-                    .send_message(context, &self.grant, message, arrival_ns, local_fragments)
+                    .send_message(context, &self.summary, message, arrival_ns, local_fragments)
                     .is_some()
             {
                 route_mask |= 1 << index;
@@ -160,10 +165,7 @@ impl IngressFlow {
         };
         let mut health = RouteHealth {
             version: grant.version,
-            has_keys: !self
-                .routes
-                .iter()
-                .any(|route| context.is_starting(route.get_route(grant).egress)),
+            has_keys: !self.routes.iter().any(|route| context.is_starting(route.egress)),
             shares_home: self.shares_home(context),
             local_route_counts: vec![0; grant.legs.len()],
             remote_route_counts: grant.legs.iter().map(count_remote_routes).collect(),
@@ -171,7 +173,7 @@ impl IngressFlow {
         for route in
             self.routes.iter().filter(|route| context.is_route_in_service(route.get_route(grant)))
         {
-            let has_key = route.has_key(context, grant);
+            let has_key = route.has_key(context);
             health.has_keys &= has_key;
             health.local_route_counts[route.leg_index] += u8::from(has_key);
         }
@@ -191,9 +193,9 @@ impl IngressFlow {
     }
 
     fn check_contract(&self, now_ns: u64, message: &Message) -> Result<(), Rejection> {
-        if message.payload.len() > self.grant.spec.max_message_bytes as usize {
+        if message.payload.len() > self.summary.max_message_bytes {
             Err(Rejection::TooLarge)
-        } else if message.origin_ns + self.grant.bound_ns <= now_ns {
+        } else if message.origin_ns + self.summary.bound_ns <= now_ns {
             Err(Rejection::Expired)
         } else if message.origin_ns < self.policer.get_conforming_ns() {
             Err(Rejection::RateExceeded)

@@ -5,6 +5,7 @@ mod flow;
 mod route;
 mod session;
 mod status;
+mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -92,15 +93,11 @@ impl Ingress {
         self.trip_flows.contains(&id) || !self.flows.contains_key(&id)
     }
 
-    pub fn prefetch_flows(&self, source: EndpointId, ids: impl Iterator<Item = FlowId> + Clone) {
-        let flows = ids.clone().filter_map(|id| self.flows.get(&id));
-        prefetch_entries(flows.clone(), |flow| flow.read_hot_fields());
-        prefetch_entries(flows, |flow| {
-            flow.routes.iter().fold(0, |digest, route| digest ^ route.read_hot_fields(&flow.grant))
-        });
-        prefetch_entries(ids.filter_map(|id| self.claims.get(&(id, source))), |claim| {
-            claim.read_hot_fields()
-        });
+    pub fn prefetch_flows(&self, ids: impl Iterator<Item = FlowId>) {
+        let flows = prefetch_entries(ids.filter_map(|id| self.flows.get(&id).map(Box::as_ref)));
+        flows.iter().for_each(|flow| flow.prefetch_routes());
+        let claims = flows.iter().filter_map(|flow| self.claims.get(&flow.claim_key));
+        prefetch_entries(claims.map(Box::as_ref)).into_iter().for_each(Claim::prefetch_messages);
     }
 
     pub fn get_grant(&self, id: FlowId) -> Option<&Grant> {

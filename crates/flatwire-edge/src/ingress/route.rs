@@ -5,9 +5,11 @@ use flatwire_flow::Bytes;
 use flatwire_flow::api::Message;
 use flatwire_model::envelope::compute_fragment_payload_bytes;
 use flatwire_model::{
-    FlowId, Grant, HopEntry, MAX_HOP_COUNT, Network, OutboundRecord, Path, Route,
+    FlowId, Grant, HopEntry, MAX_HOP_COUNT, Network, OutboundRecord, Path, RelayId, Route,
 };
+use smallvec::SmallVec;
 
+use super::summary::GrantSummary;
 use crate::EdgeOutput;
 use crate::context::Context;
 use crate::envelope::Fragment;
@@ -25,32 +27,38 @@ struct PathState {
     hop_entries: Option<ArrayVec<HopEntry, MAX_HOP_COUNT>>,
     /// The earliest nominal start of the next record.
     next_start_ns: u64,
+    spacing_ns: u64,
 }
 
 /// The sending state of `grant.legs[leg_index].routes[route_index]`.
 pub(super) struct LocalRoute {
     pub leg_index: usize,
     route_index: usize,
+    pub egress: RelayId,
     /// The path that carries the next message.
     path_index: usize,
-    paths: Vec<PathState>,
+    paths: SmallVec<[PathState; 1]>,
 }
 
 impl LocalRoute {
     /// Creates the state of each route of `grant` that starts at this relay.
     pub fn build_all(context: &Context, grant: &Grant) -> Vec<Self> {
-        let build_path = |path| PathState {
+        let build_path = |path: &Path| PathState {
             hop_entries: build_hop_entries(&context.network, path),
             next_start_ns: 0,
+            spacing_ns: path.spacing_ns,
         };
-        iter_local_routes(context.relay, grant)
+        let mut routes: Vec<_> = iter_local_routes(context.relay, grant)
             .map(|(leg_index, route_index, route)| Self {
                 leg_index,
                 route_index,
+                egress: route.egress,
                 path_index: 0,
                 paths: route.paths.iter().map(build_path).collect(),
             })
-            .collect()
+            .collect();
+        routes.shrink_to_fit();
+        routes
     }
 
     pub fn get_route<'a>(&self, grant: &'a Grant) -> &'a Route {
@@ -77,28 +85,20 @@ impl LocalRoute {
         }
     }
 
-    pub fn has_key(&self, context: &Context, grant: &Grant) -> bool {
-        let egress = self.get_route(grant).egress;
-        egress == context.relay || context.keys.has_send_key(egress)
+    pub fn has_key(&self, context: &Context) -> bool {
+        self.egress == context.relay || context.keys.has_send_key(self.egress)
     }
 
     /// Returns whether this route justifies accepting the next message. A split route does not when
     /// it is a failed path's turn. A route that is wholly out of service does, because link state
     /// has hysteresis and the record may still arrive.
     pub fn can_carry_message(&self, context: &Context, grant: &Grant) -> bool {
-        let paths = &self.get_route(grant).paths;
+        let is_usable = |paths: &[Path]| {
+            context.is_path_in_service(&paths[self.path_index])
+                || !paths.iter().any(|path| context.is_path_in_service(path))
+        };
         self.paths[self.path_index].hop_entries.is_some()
-            && (paths.len() == 1
-                || context.is_path_in_service(&paths[self.path_index])
-                || !paths.iter().any(|path| context.is_path_in_service(path)))
-    }
-
-    /// Reads the fields that `send_message` needs, for prefetching.
-    pub fn read_hot_fields(&self, grant: &Grant) -> u64 {
-        let state = &self.paths[self.path_index];
-        state.next_start_ns
-            ^ u64::from(state.hop_entries.is_some())
-            ^ self.get_route(grant).paths[self.path_index].spacing_ns
+            && (self.paths.len() == 1 || is_usable(&self.get_route(grant).paths))
     }
 
     pub fn advance_path(&mut self) {
@@ -110,16 +110,15 @@ impl LocalRoute {
     pub fn send_message(
         &mut self,
         context: &mut Context,
-        grant: &Grant,
+        grant: &GrantSummary,
         message: &Message,
         arrival_ns: u64,
         local_fragments: &mut Vec<LocalFragment>,
     ) -> Option<()> {
-        let route = self.get_route(grant);
         let state = &mut self.paths[self.path_index];
         let path = state.hop_entries.as_ref()?;
         let &Message { flow, sequence, predecessor_distance, origin_ns, ref payload } = message;
-        let fragment_bytes = compute_fragment_payload_bytes(grant.spec.max_message_bytes as usize);
+        let fragment_bytes = compute_fragment_payload_bytes(grant.max_message_bytes);
         for index in 0..payload.len().div_ceil(fragment_bytes).max(1) {
             let range = index * fragment_bytes..payload.len().min((index + 1) * fragment_bytes);
             let fragment = Fragment {
@@ -138,14 +137,10 @@ impl LocalRoute {
                 });
                 continue;
             }
-            let body = context.keys.seal(
-                [route.ingress, route.egress],
-                flow,
-                fragment,
-                &payload[range],
-            )?;
+            let body =
+                context.keys.seal([context.relay, self.egress], flow, fragment, &payload[range])?;
             let nominal_start_ns = arrival_ns.max(state.next_start_ns);
-            state.next_start_ns = nominal_start_ns + route.paths[self.path_index].spacing_ns;
+            state.next_start_ns = nominal_start_ns + state.spacing_ns;
             let record = OutboundRecord::Guaranteed {
                 path: path.clone(),
                 origin_ns,

@@ -1,5 +1,6 @@
 //! The methods of [`Ingress`] that serve senders.
 
+use flatwire_flow::PREFETCH_BATCH_SIZE;
 use flatwire_flow::api::{Message, Rejection, RelayEvent};
 use flatwire_model::{FlowId, RelayId};
 
@@ -100,17 +101,22 @@ impl Ingress {
         }
     }
 
-    pub fn handle_receipt(
+    pub fn handle_receipts(
         &mut self,
         context: &mut Context,
         now_ns: u64,
         egress: RelayId,
-        receipt: Receipt,
+        receipts: &[Receipt],
     ) {
-        if let Some(flow) = self.flows.get(&receipt.flow)
-            && let Some(claim) = self.claims.get_mut(&(receipt.flow, flow.grant.spec.source))
-        {
-            claim.handle_receipt(context, now_ns, egress, receipt);
+        for batch in receipts.chunks(PREFETCH_BATCH_SIZE) {
+            self.prefetch_flows(batch.iter().map(|receipt| receipt.flow));
+            for &receipt in batch {
+                if let Some(flow) = self.flows.get(&receipt.flow)
+                    && let Some(claim) = self.claims.get_mut(&flow.claim_key)
+                {
+                    claim.handle_receipt(context, now_ns, egress, receipt);
+                }
+            }
         }
     }
 
@@ -135,7 +141,7 @@ impl Ingress {
                 .ok_or(Rejection::OutOfSequence);
         }
         claim.last_sequence = Some(sequence);
-        let flow = self.flows.get_mut(&id).filter(|flow| flow.grant.spec.source == client.endpoint);
+        let flow = self.flows.get_mut(&id).filter(|flow| flow.claim_key.1 == client.endpoint);
         let flow = flow.ok_or(if context.is_registered {
             Rejection::NotOpen
         } else {
@@ -150,7 +156,7 @@ impl Ingress {
         let route_mask = flow.send_message(context, now_ns, &message, &mut self.local_fragments)?;
         context.counters.accepted_message_count += 1;
         context.send_event(client.connection, accepted);
-        claim.add_message(context, now_ns, &flow.grant, sequence, route_mask);
+        claim.add_message(context, now_ns, &flow.summary, sequence, route_mask);
         Ok(())
     }
 }

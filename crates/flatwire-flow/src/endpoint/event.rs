@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flatwire_model::{FlowId, FlowState, NS_PER_S, Refusal};
 
-use crate::api::{ClientRequest, FlowInfo, IncomingFlow, Rejection, RequestId};
+use crate::api::{ClientRequest, FlowInfo, IncomingFlow, Priority, Rejection, RequestId};
 
 /// Most home relays of an endpoint.
 pub const MAX_HOME_COUNT: usize = 2;
@@ -36,6 +36,7 @@ pub enum EndpointOutput {
     Request {
         home_index: usize,
         request: ClientRequest,
+        priority: Priority,
     },
     /// The relay stopped answering. The core already regards the connection as closed; the driver
     /// closes it and connects again.

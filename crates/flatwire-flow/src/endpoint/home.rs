@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 
-use flatwire_model::{NS_PER_MS, NS_PER_US};
+use flatwire_model::{FlowClass, NS_PER_MS, NS_PER_US};
 use rustc_hash::FxBuildHasher;
 
 use super::{EndpointEvent, EndpointOutput, MAX_HOME_COUNT};
-use crate::api::ClientRequest;
+use crate::api::{ClientRequest, Priority};
 use crate::clock::ClockOffset;
 
 /// The ping interval once the clock offset is precise. An idle sender sees a power loss within 1 s.
@@ -92,8 +92,24 @@ impl Context {
         matches!(self.homes[home_index], Home::Unreachable)
     }
 
+    /// Sends a request that belongs to no sender session.
     pub fn send_request(&mut self, home_index: usize, request: ClientRequest) {
-        self.outputs.push_back(EndpointOutput::Request { home_index, request });
+        let priority = match request {
+            ClientRequest::Operation { .. } | ClientRequest::Acknowledge(_) => Priority::Normal,
+            _ => Priority::Urgent,
+        };
+        self.outputs.push_back(EndpointOutput::Request { home_index, request, priority });
+    }
+
+    /// Sends a request of a sender session on a flow of `class`.
+    pub fn send_flow_request(
+        &mut self,
+        home_index: usize,
+        class: FlowClass,
+        request: ClientRequest,
+    ) {
+        let priority = class.into();
+        self.outputs.push_back(EndpointOutput::Request { home_index, request, priority });
     }
 
     pub fn open_connection(&mut self, now_ns: u64, home_index: usize) {

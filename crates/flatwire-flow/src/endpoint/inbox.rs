@@ -16,10 +16,9 @@ use crate::resequencer::{Arrival, Release};
 /// How long an acknowledgement is repeated to a home that reconnects.
 const ACKNOWLEDGEMENT_RETENTION_NS: u64 = NS_PER_S;
 
-/// Least time between two requests that acknowledge no trip. Each request wakes both home relays.
+/// Least time between two requests that acknowledge no trip and are not full.
+/// Each request wakes both home relays.
 const FLUSH_INTERVAL_NS: u64 = 10 * NS_PER_MS;
-/// The number of acknowledgements that are sent regardless of that interval.
-const MAX_UNSENT_COUNT: usize = 256;
 /// Further failures without a valid lease are never reported, so their outcome is `Unconfirmed`.
 const MAX_WITHHELD_COUNT: usize = 65_536;
 
@@ -184,7 +183,8 @@ impl Inbox {
     }
 
     fn check_flush(&mut self, now_ns: u64) {
-        if self.unsent_count >= if now_ns < self.next_flush_ns { MAX_UNSENT_COUNT } else { 1 } {
+        let min_count = if now_ns < self.next_flush_ns { MAX_ACKNOWLEDGEMENT_COUNT } else { 1 };
+        if self.unsent_count >= min_count {
             (self.is_flush_due, self.next_flush_ns) = (true, now_ns + FLUSH_INTERVAL_NS);
         }
     }

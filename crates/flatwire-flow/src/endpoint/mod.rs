@@ -11,6 +11,8 @@ mod receiver;
 mod sender;
 mod session;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 pub use event::*;
 use flatwire_model::{FlowId, FlowSpec, FlowState, NS_PER_MS};
@@ -22,7 +24,7 @@ use self::home::Context;
 use self::operation::Operations;
 use self::receiver::Receiver;
 use self::sender::Sender;
-use crate::api::{FlowOperation, Rejection, RequestId};
+use crate::api::{FlowInfo, FlowOperation, Rejection, RequestId};
 
 /// Ages are overestimated, so a message sent just after a change of session looks older than the
 /// change and is dropped. A session that replaces another is reported ready this much later.
@@ -95,6 +97,11 @@ impl EndpointCore {
     /// follows an error.
     pub fn send(&mut self, now_ns: u64, flow: FlowId, payload: Bytes) -> Result<u64, Rejection> {
         self.sender.send(&mut self.context, now_ns, flow, payload)
+    }
+
+    /// Makes the following `send` on `flow` faster, and returns what a later pass should prefetch.
+    pub fn prefetch_session(&self, flow: FlowId) -> Option<&Arc<FlowInfo>> {
+        self.sender.prefetch_session(flow)
     }
 
     /// Returns the earliest time at which the flow's traffic contract allows another message.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use flatwire_model::{FlowId, NS_PER_MS};
+use flatwire_model::{FlowClass, FlowId, NS_PER_MS};
 
 use super::home::Context;
 use super::{EndpointEvent, MAX_HOME_COUNT, Outcome};
@@ -50,6 +50,7 @@ impl Attempt {
 struct Outstanding {
     /// Its origin is on the client's clock.
     message: Message,
+    class: FlowClass,
     expiry_ns: u64,
     unresolved_leg_mask: u32,
     attempts: [Attempt; MAX_HOME_COUNT],
@@ -59,8 +60,9 @@ impl Outstanding {
     fn transmit(&mut self, context: &mut Context, home_index: usize, offset: ClockOffset) {
         self.attempts[home_index].answer = Answer::Awaited;
         let origin_ns = offset.to_earliest_relay_ns(self.message.origin_ns);
-        context.send_request(
+        context.send_flow_request(
             home_index,
+            self.class,
             ClientRequest::Send(Message { origin_ns, ..self.message.clone() }),
         );
     }
@@ -109,6 +111,7 @@ impl Outcomes {
             .map_or(0, |((_, earlier), _)| u8::try_from(sequence - earlier).unwrap_or(u8::MAX));
         let mut outstanding = Outstanding {
             message: Message { flow, sequence, predecessor_distance, origin_ns: now_ns, payload },
+            class: info.spec.class,
             expiry_ns: now_ns + info.bound_ns,
             unresolved_leg_mask: (1 << info.spec.destinations.len()) - 1,
             attempts: Default::default(),

@@ -14,8 +14,8 @@ use super::lease::LEASE_NS;
 use super::{EndpointEvent, MAX_HOME_COUNT};
 use crate::api::{ClientRequest, IncomingFlow, Message};
 use crate::clock::{ClockOffset, compute_drift_ns};
-use crate::prefetch_entries;
 use crate::resequencer::{Arrival, Resequencer};
+use crate::{prefetch_entries, prefetch_shared};
 
 /// How long past a flow's bound its duplicate filter is kept once it is no longer in use.
 const RETENTION_MARGIN_NS: u64 = NS_PER_S;
@@ -145,12 +145,9 @@ impl Receiver {
     }
 
     pub fn prefetch_flows(&self, ids: impl Iterator<Item = FlowId>) {
-        prefetch_entries(ids.filter_map(|id| self.flows.get(&id)), |flow| {
-            flow.retention_ns
-                ^ flow.resequencer.read_hot_fields()
-                ^ flow.info.bound_ns
-                ^ Arc::strong_count(&flow.info) as u64
-        });
+        for flow in prefetch_entries(ids.filter_map(|id| self.flows.get(&id).map(Box::as_ref))) {
+            prefetch_shared(&flow.info);
+        }
     }
 
     pub fn handle_message(

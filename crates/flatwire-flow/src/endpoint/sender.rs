@@ -12,6 +12,7 @@ use super::session::{Phase, Session};
 use super::{EndpointEvent, OperationError, SESSION_MARGIN_NS};
 use crate::api::{ClientRequest, FlowInfo, IngressStatus, Rejection, RequestId};
 use crate::clock::ClockOffset;
+use crate::prefetch_value;
 
 /// Most sessions that one call updates after a change of a home, so that a trip never waits for more.
 const MAX_STEP_SESSION_COUNT: usize = 128;
@@ -64,7 +65,11 @@ impl Sender {
         if let Some(session) = self.sessions.remove(&flow) {
             self.names.remove(&(session.info.name.clone(), flow));
             for (home_index, _) in context.iter_attached() {
-                context.send_request(home_index, ClientRequest::Release { flow });
+                context.send_flow_request(
+                    home_index,
+                    session.info.spec.class,
+                    ClientRequest::Release { flow },
+                );
             }
         }
     }
@@ -74,6 +79,12 @@ impl Sender {
             .get(&flow)
             .map(Box::as_ref)
             .filter(|session| matches!(session.phase, Phase::Active))
+    }
+
+    pub fn prefetch_session(&self, flow: FlowId) -> Option<&Arc<FlowInfo>> {
+        let session = self.sessions.get(&flow)?;
+        prefetch_value::<Session>(session);
+        Some(&session.info)
     }
 
     pub fn find_flow(&self, name: &str) -> Option<FlowId> {

@@ -75,7 +75,8 @@ impl Session {
     pub fn send_claim(&self, context: &mut Context, home_index: usize, offset: ClockOffset) {
         let (flow, session) = (self.info.flow, self.first_sequence);
         let started_ns = offset.to_latest_relay_ns(self.started_ns);
-        context.send_request(home_index, ClientRequest::Claim { flow, session, started_ns });
+        let request = ClientRequest::Claim { flow, session, started_ns };
+        context.send_flow_request(home_index, self.info.spec.class, request);
     }
 
     /// Returns the time at which the session becomes active unless a home reports something new.

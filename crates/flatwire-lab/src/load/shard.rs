@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_client::RelayChannel;
+use flatwire_client::wire::BatchSender;
 use flatwire_flow::api::{ClientRequest, RelayEvent};
 use flatwire_model::RelayId;
 use flatwire_replay::{ConnectionId, FaultStep, Observation, Replay, ReplayOutput, ReplayProgress};
@@ -24,7 +25,7 @@ const INPUT_BATCH_SIZE: usize = 256;
 const ACTION_BATCH_SIZE: usize = 256;
 
 pub(super) enum ShardInput {
-    Connected(ConnectionId, mpsc::Sender<ClientRequest>),
+    Connected(ConnectionId, BatchSender<ClientRequest>),
     Events(ConnectionId, Vec<RelayEvent>),
     Disconnected(ConnectionId),
     Start(u64),
@@ -35,7 +36,7 @@ pub(super) enum ShardInput {
 struct Stream {
     reader: JoinHandle<()>,
     /// Absent while the stream is being opened.
-    requests: Option<mpsc::Sender<ClientRequest>>,
+    requests: Option<BatchSender<ClientRequest>>,
 }
 
 pub(super) struct Shard {
@@ -139,10 +140,10 @@ impl Shard {
                 ));
                 self.streams.insert(connection, Stream { reader, requests: None });
             }
-            ReplayOutput::Request(connection, request) => {
+            ReplayOutput::Request(connection, request, priority) => {
                 let requests =
                     self.streams.get(&connection).and_then(|stream| stream.requests.as_ref());
-                if requests.is_none_or(|requests| requests.try_send(request).is_err()) {
+                if requests.is_none_or(|requests| requests.send_item(request, priority).is_err()) {
                     self.replay.handle_disconnected(read_clock_ns(), connection);
                 }
             }

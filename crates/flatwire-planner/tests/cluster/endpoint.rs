@@ -110,7 +110,7 @@ impl TestEndpoint {
             self.cluster.advance_time(1).await;
             self.core.handle_timeout(self.cluster.get_now_ns());
             while let Some(output) = self.core.poll_output() {
-                if let EndpointOutput::Request { home_index, request } = output {
+                if let EndpointOutput::Request { home_index, request, .. } = output {
                     self.homes[home_index].requests.push(request);
                 }
             }

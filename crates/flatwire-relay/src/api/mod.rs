@@ -1,21 +1,19 @@
 //! The gRPC server.
 
 pub mod access;
-pub mod event_queue;
 mod tls;
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flatwire_client::wire::proto::relay_server::{Relay, RelayServer};
-use flatwire_client::wire::proto::{EventBatch, JsonDocument, RequestBatch};
-use flatwire_client::wire::{MAX_BATCH_ITEM_COUNT, MAX_REQUEST_BYTES, decode_all};
+use flatwire_client::Bytes;
+use flatwire_client::wire::proto::JsonDocument;
+use flatwire_client::wire::service::relay_server::{Relay, RelayServer};
+use flatwire_client::wire::{BatchStream, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, decode_batch};
 use flatwire_config::ApiConfig;
 use flatwire_node::ConnectionId;
-use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryFutureExt};
-use prost::Message;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tonic::service::interceptor::InterceptedService;
@@ -31,12 +29,12 @@ use crate::management::serve_management_request;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Most memory in the queued requests of one stream. Reading this far ahead lets a trip overtake
-/// about 4,000 earlier requests of its own stream.
+/// about 12,000 earlier requests of its own stream.
 const MAX_READ_AHEAD_BYTES: usize = MAX_REQUEST_BYTES;
 /// What a request counts in addition to its encoded size.
-const REQUEST_OVERHEAD_BYTES: usize = 1_024;
+const REQUEST_OVERHEAD_BYTES: usize = 192;
 /// Most that one stream reads in one turn, so that a flooding client cannot delay the others.
-const MAX_TURN_BYTES: usize = 512 * REQUEST_OVERHEAD_BYTES;
+const MAX_TURN_BYTES: usize = 128 << 10;
 
 /// Checks that the accounts in `config` exist and that its TLS files are readable.
 pub fn check_api_config(config: &ApiConfig) -> anyhow::Result<()> {
@@ -58,7 +56,7 @@ pub async fn start_api(
         authenticator.lock().access.get_principal(Identity::from_request(&request)?)?;
         Ok(request)
     });
-    let mut server = Server::builder().max_concurrent_streams(None);
+    let mut server = Server::builder().max_concurrent_streams(None).max_frame_size(MAX_FRAME_BYTES);
     if let Some(tls) = &config.tls {
         let connections = tls::bind_tls_listener(tls, driver.clone(), tasks).await?;
         let mut server = server
@@ -77,11 +75,11 @@ struct Service(SharedDriver);
 
 #[tonic::async_trait]
 impl Relay for Service {
-    type AttachStream = BoxStream<'static, Result<EventBatch, Status>>;
+    type AttachStream = BatchStream;
 
     async fn attach(
         &self,
-        request: Request<Streaming<RequestBatch>>,
+        request: Request<Streaming<Bytes>>,
     ) -> Result<Response<Self::AttachStream>, Status> {
         let driver = self.0.clone();
         let (connection, events) =
@@ -95,7 +93,7 @@ impl Relay for Service {
             let status = result.err().unwrap_or_else(|| Status::ok(""));
             driver.update(|driver| driver.close_attachment(connection, status));
         });
-        Ok(Response::new(events.into_stream().boxed()))
+        Ok(Response::new(events))
     }
 
     async fn manage(
@@ -112,18 +110,13 @@ async fn forward_requests(
     driver: &SharedDriver,
     connection: ConnectionId,
     read_ahead: &Arc<Semaphore>,
-    mut batches: Streaming<RequestBatch>,
+    mut batches: Streaming<Bytes>,
 ) -> Result<(), Status> {
     let mut turn_bytes = 0;
     while let Some(batch) = batches.message().await? {
-        if batch.requests.len() > MAX_BATCH_ITEM_COUNT {
-            return Err(Status::invalid_argument(format!(
-                "a batch holds at most {MAX_BATCH_ITEM_COUNT} requests"
-            )));
-        }
-        let batch_bytes =
-            batch.encoded_len() + batch.requests.len().max(1) * REQUEST_OVERHEAD_BYTES;
-        let requests = decode_all(batch.requests)?;
+        let encoded_bytes = batch.len();
+        let requests = decode_batch(batch)?;
+        let batch_bytes = encoded_bytes + requests.capacity().max(1) * REQUEST_OVERHEAD_BYTES;
         let permit =
             read_ahead.clone().acquire_many_owned(batch_bytes.min(MAX_READ_AHEAD_BYTES) as u32);
         let permit = permit.await.expect("the semaphore is never closed");

@@ -1,91 +1,96 @@
-//! Bookkeeping that yields to waiting messages.
+//! Acknowledgements, which yield to waiting messages.
 
 use std::collections::VecDeque;
 
+use flatwire_flow::PREFETCH_BATCH_SIZE;
 use flatwire_flow::api::Acknowledgement;
-use flatwire_model::{FlowId, NS_PER_MS};
 use flatwire_node::ConnectionId;
+use rustc_hash::FxHashMap;
 
-/// Longer than an alarm burst, and small against the 1 s in which an outcome is due.
-pub const MAX_DELAY_NS: u64 = 50 * NS_PER_MS;
 const MAX_ITEM_COUNT: usize = 65_536;
 
-/// Work that no delivery waits for.
-pub enum DeferredWork {
-    Acknowledge { connection: ConnectionId, acknowledgements: Vec<Acknowledgement> },
-    RecordDelivery { flow: FlowId, origin_ns: u64 },
-}
-
-impl DeferredWork {
-    fn count_items(&self) -> usize {
-        match self {
-            Self::Acknowledge { acknowledgements, .. } => acknowledgements.len().max(1),
-            Self::RecordDelivery { .. } => 1,
-        }
-    }
-}
-
-/// Deferred work with the time at which it arose, oldest first.
+/// The waiting acknowledgements of each connection, served in round robin.
 #[derive(Default)]
 pub struct DeferredQueue {
-    entries: VecDeque<(u64, DeferredWork)>,
+    acknowledgements: FxHashMap<ConnectionId, VecDeque<Acknowledgement>>,
+    /// Includes each key of `acknowledgements` once.
+    connections: VecDeque<ConnectionId>,
     item_count: usize,
 }
 
 impl DeferredQueue {
-    /// Returns whether work must be done before more is added.
+    /// Returns whether acknowledgements must be processed before more are added.
     pub fn is_full(&self) -> bool {
         self.item_count > MAX_ITEM_COUNT
     }
 
-    /// Returns whether the oldest work must be done even though messages are waiting.
-    pub fn is_overdue(&self, now_ns: u64) -> bool {
-        self.is_full()
-            || self.entries.front().is_some_and(|(time_ns, _)| time_ns + MAX_DELAY_NS <= now_ns)
-    }
-
-    /// Removes and returns the acknowledgements of `connection`.
-    pub fn take_acknowledgements(&mut self, connection: ConnectionId) -> Vec<Vec<Acknowledgement>> {
-        let mut batches = Vec::new();
-        self.entries.retain_mut(|(_, work)| {
-            let item_count = work.count_items();
-            match work {
-                DeferredWork::Acknowledge { connection: sender, acknowledgements }
-                    if *sender == connection =>
-                {
-                    self.item_count -= item_count;
-                    batches.push(std::mem::take(acknowledgements));
-                    false
-                }
-                _ => true,
+    pub fn push_batch(&mut self, connection: ConnectionId, batch: Vec<Acknowledgement>) {
+        self.item_count += batch.len();
+        match self.acknowledgements.get_mut(&connection) {
+            Some(queue) => queue.extend(batch),
+            None => {
+                self.acknowledgements.insert(connection, batch.into());
+                self.connections.push_back(connection);
             }
-        });
-        batches
+        }
     }
 
-    pub fn push_work(&mut self, now_ns: u64, work: DeferredWork) {
-        self.item_count += work.count_items();
-        self.entries.push_back((now_ns, work));
+    /// Returns the next connection's batch.
+    pub fn pop_batch(&mut self) -> Option<(ConnectionId, Vec<Acknowledgement>)> {
+        loop {
+            let connection = self.connections.pop_front()?;
+            let Some(batch) = self.pop_connection_batch(connection) else { continue };
+            if self.acknowledgements.contains_key(&connection) {
+                self.connections.push_back(connection);
+            }
+            return Some((connection, batch));
+        }
     }
 
-    pub fn pop_work(&mut self) -> Option<(u64, DeferredWork)> {
-        self.entries.pop_front().inspect(|(_, work)| self.item_count -= work.count_items())
+    /// Returns the oldest acknowledgements of `connection`, at most [`PREFETCH_BATCH_SIZE`].
+    pub fn pop_connection_batch(
+        &mut self,
+        connection: ConnectionId,
+    ) -> Option<Vec<Acknowledgement>> {
+        let queue = self.acknowledgements.get_mut(&connection)?;
+        let batch: Vec<_> = if queue.len() > PREFETCH_BATCH_SIZE {
+            queue.drain(..PREFETCH_BATCH_SIZE).collect()
+        } else {
+            self.acknowledgements.remove(&connection)?.into()
+        };
+        self.item_count -= batch.len();
+        Some(batch)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use flatwire_model::FlowId;
+
     use super::*;
 
+    fn create_batch(sequences: std::ops::Range<u64>) -> Vec<Acknowledgement> {
+        let template =
+            Acknowledgement { flow: FlowId(1), first_sequence: 0, count: 1, is_delivered: true };
+        sequences.map(|first_sequence| Acknowledgement { first_sequence, ..template }).collect()
+    }
+
     #[test]
-    fn work_is_overdue_past_the_delay_limit_or_the_size_limit() {
+    fn connections_alternate_and_one_can_be_drained_alone() {
+        let [first, second, closed] = [0, 1, 2].map(ConnectionId);
         let mut queue = DeferredQueue::default();
-        for _ in 0..=MAX_ITEM_COUNT {
-            assert!(!queue.is_overdue(0));
-            queue.push_work(0, DeferredWork::RecordDelivery { flow: FlowId(1), origin_ns: 0 });
-        }
-        assert!(queue.is_overdue(0));
-        queue.pop_work();
-        assert!(!queue.is_overdue(MAX_DELAY_NS - 1) && queue.is_overdue(MAX_DELAY_NS));
+        queue.push_batch(first, create_batch(0..60));
+        queue.push_batch(closed, create_batch(0..MAX_ITEM_COUNT as u64));
+        queue.push_batch(first, create_batch(60..70));
+        queue.push_batch(second, create_batch(0..1));
+        assert!(queue.is_full());
+        let drained = std::iter::from_fn(|| queue.pop_connection_batch(closed));
+        assert_eq!(drained.flatten().count(), MAX_ITEM_COUNT);
+        assert!(!queue.is_full());
+        let expected = [(first, 0..64), (second, 0..1), (first, 64..70)];
+        assert_eq!(
+            Vec::from_iter(std::iter::from_fn(|| queue.pop_batch())),
+            expected.map(|(connection, sequences)| (connection, create_batch(sequences)))
+        );
     }
 }

@@ -1,34 +1,35 @@
 //! The relay core and the destinations of its outputs.
 
+mod clients;
 mod deferred;
+mod records;
 mod step;
 
 use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use flatwire_control::messages::decode;
 use flatwire_control::{ReplyHandle, RequestError};
-use flatwire_flow::api::{ClientRequest, Message, RelayEvent};
-use flatwire_model::{ControlDatagram, InboundRecord, Network, NodeId, RecordBody};
+use flatwire_model::{ControlDatagram, InboundRecord, Network, NodeId};
 use flatwire_node::{
     ConnectionId, Query, QueryId, QueryReply, RelayCore, RelayOutput, RelayStatus,
 };
 use flatwire_pacer::RelayClock;
-use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, mpsc, oneshot};
 use tonic::Status;
 
-use self::deferred::{DeferredQueue, DeferredWork};
+use self::clients::Attachment;
+use self::deferred::DeferredQueue;
+use self::records::RecordQueue;
 use self::step::QueuedRequests;
-use crate::api::access::{AccessTable, Identity};
-use crate::api::event_queue::EventQueue;
+use crate::api::access::AccessTable;
 use crate::event_log::Recorder;
 use crate::management::peer::PeerRequest;
 use crate::operations::UpdateState;
 use crate::pacer::Pacer;
 
-/// Most attachments of one relay.
-const MAX_ATTACHMENT_COUNT: usize = 65_536;
 /// Most management queries that wait for an answer from the overlay.
 const MAX_QUERY_COUNT: usize = 8_192;
 
@@ -68,13 +69,6 @@ impl SharedDriver {
     }
 }
 
-struct Attachment {
-    identity: Identity,
-    /// The name in the connection's first `Attach`.
-    endpoint: Option<String>,
-    events: EventQueue,
-}
-
 pub struct Driver {
     pub core: RelayCore,
     pub pacer: Pacer,
@@ -88,15 +82,14 @@ pub struct Driver {
     next_connection: ConnectionId,
     /// The requests that are not urgent.
     queued_requests: VecDeque<QueuedRequests>,
-    /// The origin time and body of the guaranteed records that are not trips.
-    message_records: VecDeque<(u64, RecordBody)>,
+    message_records: RecordQueue,
     control_records: VecDeque<InboundRecord>,
     deferred: DeferredQueue,
     /// The connections with events that can wait for a more urgent one or for `next_flush_ns`.
-    unflushed_connections: FxHashSet<ConnectionId>,
+    unflushed_connections: Vec<ConnectionId>,
     next_flush_ns: u64,
-    /// Since when every step has left messages waiting.
-    burst_start_ns: Option<u64>,
+    /// The latest interval in which steps left messages waiting, extended over short gaps.
+    burst_ns: Range<u64>,
     queries: HashMap<QueryId, oneshot::Sender<QueryResult>>,
 }
 
@@ -121,83 +114,14 @@ impl Driver {
             attachments: FxHashMap::default(),
             next_connection: ConnectionId(0),
             queued_requests: VecDeque::new(),
-            message_records: VecDeque::new(),
+            message_records: RecordQueue::default(),
             control_records: VecDeque::new(),
             deferred: DeferredQueue::default(),
-            unflushed_connections: FxHashSet::default(),
+            unflushed_connections: Vec::new(),
             next_flush_ns: 0,
-            burst_start_ns: None,
+            burst_ns: 0..0,
             queries: HashMap::new(),
         }
-    }
-
-    pub fn open_attachment(
-        &mut self,
-        identity: Identity,
-    ) -> Result<(ConnectionId, EventQueue), Status> {
-        if self.attachments.len() >= MAX_ATTACHMENT_COUNT {
-            return Err(Status::resource_exhausted(format!(
-                "the relay has {MAX_ATTACHMENT_COUNT} attachments"
-            )));
-        }
-        let (connection, events) = (self.next_connection, EventQueue::default());
-        self.next_connection.0 += 1;
-        self.attachments
-            .insert(connection, Attachment { identity, endpoint: None, events: events.clone() });
-        Ok((connection, events))
-    }
-
-    /// Ends the stream of `connection` with `status`, unless it has ended.
-    pub fn close_attachment(&mut self, connection: ConnectionId, status: Status) {
-        if let Some(attachment) = self.attachments.remove(&connection) {
-            attachment.events.close(status);
-            for acknowledgements in self.deferred.take_acknowledgements(connection) {
-                let request = ClientRequest::Acknowledge(acknowledgements);
-                self.core.handle_client_request(self.clock.now_ns(), connection, request);
-            }
-            self.recorder.handle_disconnect(connection);
-            self.core.handle_client_disconnect(self.clock.now_ns(), connection);
-        }
-    }
-
-    /// Passes the urgent ones of `requests` to the core, and queues the others with `permit`.
-    /// Returns whether `connection` is still open.
-    pub fn handle_requests(
-        &mut self,
-        connection: ConnectionId,
-        requests: Vec<ClientRequest>,
-        permit: OwnedSemaphorePermit,
-    ) -> bool {
-        let now_ns = self.clock.now_ns();
-        let mut queued_requests = Vec::new();
-        for request in requests {
-            let Some(attachment) = self.attachments.get_mut(&connection) else { return false };
-            if let ClientRequest::Attach { endpoint, .. } = &request {
-                if let Err(reason) = self.access.check_attachment(attachment.identity, endpoint) {
-                    self.send_event(connection, RelayEvent::Detached { reason });
-                    return false;
-                }
-                attachment.endpoint.get_or_insert_with(|| endpoint.clone());
-            }
-            self.recorder.handle_request(now_ns, connection, &request);
-            if attachment.endpoint.is_none() || self.core.get_edge().is_urgent_request(&request) {
-                self.feed_request(now_ns, connection, request);
-            } else if let ClientRequest::Acknowledge(acknowledgements) = request {
-                while self.deferred.is_full() && self.run_deferred_work(now_ns) {}
-                self.deferred
-                    .push_work(now_ns, DeferredWork::Acknowledge { connection, acknowledgements });
-            } else {
-                queued_requests.push(request);
-            }
-        }
-        if !queued_requests.is_empty() {
-            self.queued_requests.push_back(QueuedRequests {
-                connection,
-                requests: queued_requests,
-                _permit: permit,
-            });
-        }
-        true
     }
 
     /// Gives the core a later network version, and detaches the clients whose credentials it revokes.
@@ -205,14 +129,7 @@ impl Driver {
         self.access.load_credentials(&network);
         self.recorder.handle_network(network.clone());
         self.core.handle_network(self.clock.now_ns(), network);
-        let revocations = self.attachments.iter().filter_map(|(&connection, attachment)| {
-            let result =
-                self.access.check_attachment(attachment.identity, attachment.endpoint.as_ref()?);
-            Some((connection, result.err()?))
-        });
-        for (connection, reason) in revocations.collect::<Vec<_>>() {
-            self.send_event(connection, RelayEvent::Detached { reason });
-        }
+        self.detach_revoked_clients();
     }
 
     pub fn get_status(&self) -> RelayStatus {
@@ -230,13 +147,6 @@ impl Driver {
         Ok(receiver)
     }
 
-    fn feed_request(&mut self, now_ns: u64, connection: ConnectionId, request: ClientRequest) {
-        if self.attachments.contains_key(&connection) {
-            self.core.handle_client_request(now_ns, connection, request);
-            self.dispatch_edge_outputs(now_ns);
-        }
-    }
-
     fn dispatch_edge_outputs(&mut self, now_ns: u64) {
         while let Some(output) = self.core.poll_edge_output(now_ns) {
             self.dispatch_output(now_ns, output);
@@ -246,13 +156,9 @@ impl Driver {
     fn dispatch_output(&mut self, now_ns: u64, output: RelayOutput) {
         match output {
             RelayOutput::Forwarder(command) => self.pacer.send_command(command),
-            RelayOutput::Client { connection, event } => {
-                if let RelayEvent::Deliver(Message { flow, origin_ns, .. }) = event {
-                    self.deferred
-                        .push_work(now_ns, DeferredWork::RecordDelivery { flow, origin_ns });
-                }
+            RelayOutput::Client { connection, event, priority } => {
                 self.recorder.handle_event(now_ns, connection, &event);
-                self.send_event(connection, event);
+                self.send_event(connection, event, priority);
             }
             RelayOutput::Instruction(instruction) => self.recorder.handle_instruction(instruction),
             RelayOutput::Planner(datagram) => {
@@ -272,28 +178,6 @@ impl Driver {
                 }
             }
             output => tracing::error!(?output, "unhandled output of the relay core"),
-        }
-    }
-
-    fn send_event(&mut self, connection: ConnectionId, event: RelayEvent) {
-        let Some(attachment) = self.attachments.get(&connection) else { return };
-        let detachment = match &event {
-            RelayEvent::Detached { reason } => Err(Status::permission_denied(reason)),
-            _ => Ok(()),
-        };
-        let may_wait = matches!(
-            event,
-            RelayEvent::Accepted { .. }
-                | RelayEvent::IncomingFlow(_)
-                | RelayEvent::IncomingFlowRemoved { .. }
-        );
-        if let Err(status) = attachment.events.push_event(event).and(detachment) {
-            tracing::warn!(reason = status.message(), "client detached");
-            self.close_attachment(connection, status);
-        } else if may_wait {
-            self.unflushed_connections.insert(connection);
-        } else {
-            attachment.events.flush_events();
         }
     }
 }

@@ -4,17 +4,25 @@
 
 use std::time::Duration;
 
-use flatwire_flow::PREFETCH_BATCH_SIZE;
 use flatwire_flow::api::ClientRequest;
+use flatwire_flow::prefetch_value;
 use flatwire_model::{InboundRecord, NS_PER_MS, NS_PER_US, PortIndex};
 use flatwire_node::ConnectionId;
 use flatwire_proto::{ForwarderEvent, LinkState};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Driver;
-use super::deferred::{DeferredWork, MAX_DELAY_NS};
 
 const SLICE_NS: u64 = 200 * NS_PER_US;
+/// The slice of each kind of work other than messages during a burst.
+const BURST_SLICE_NS: u64 = 40 * NS_PER_US;
+/// A burst ends when no step has left messages waiting for this long.
+const BURST_GAP_NS: u64 = 3 * NS_PER_MS;
+/// How long acknowledgements and the edge's timers wait for the end of a burst. It is small against
+/// the 1 s in which an outcome is due.
+const MAX_BURST_NS: u64 = 40 * NS_PER_MS;
+/// How many events ahead of the current one the pacer's ring is prefetched.
+const RING_PREFETCH_COUNT: usize = 8;
 /// Most pacer events that one step reads.
 const MAX_STEP_EVENT_COUNT: usize = 4_096;
 /// The queue length at which further events stay in the pacer's ring.
@@ -41,44 +49,56 @@ impl Driver {
     /// the next step is due.
     pub fn step_core(&mut self) -> Duration {
         let is_ring_empty = self.read_pacer_events();
-        let has_messages =
-            self.run_slice(Self::feed_queued_requests) | self.run_slice(Self::feed_message_records);
-        let has_deferred = self.run_slice(|driver, now_ns| {
-            (!has_messages || driver.deferred.is_overdue(now_ns))
-                && driver.run_deferred_work(now_ns)
-        });
-        let has_input = self.run_slice(Self::feed_control_record) || !is_ring_empty;
+        let has_messages = self.run_slice(SLICE_NS, Self::feed_queued_requests)
+            | self.run_slice(SLICE_NS, Self::feed_message_records);
+        let resume_ns = self.track_burst(has_messages);
+        let slice_ns = if resume_ns.is_some() { BURST_SLICE_NS } else { SLICE_NS };
+        let has_acknowledgements =
+            resume_ns.is_none() && self.run_slice(slice_ns, Self::feed_acknowledgements);
+        let has_input = self.run_slice(slice_ns, Self::feed_control_record) || !is_ring_empty;
         // After a stall, waiting replies must precede the timeouts that they cancel.
-        self.run_timers(if has_input { MAX_TIMER_DELAY_NS } else { 0 }, has_messages);
-        let has_outputs = self.run_slice(Self::dispatch_next_output);
-        let retry_ns = if self.pacer.flush_backlog() { u64::MAX } else { RING_RETRY_INTERVAL_NS };
+        self.run_control_timers(if has_input { MAX_TIMER_DELAY_NS } else { 0 });
+        if resume_ns.is_none() {
+            self.core.handle_edge_timeout(self.clock.now_ns());
+        }
+        let has_outputs = self.run_slice(slice_ns, Self::dispatch_next_output);
+        let awaits_pacer = !self.pacer.flush_backlog() || !self.queued_requests.is_empty();
+        let retry_ns = if awaits_pacer { RING_RETRY_INTERVAL_NS } else { u64::MAX };
         let flush_ns = self.flush_connections();
-        if has_messages || has_deferred || has_input || has_outputs {
+        if has_messages || has_acknowledgements || has_input || has_outputs {
             return Duration::ZERO;
         }
-        let timeout_ns = self.core.poll_timeout().unwrap_or(u64::MAX).min(flush_ns);
+        let edge_ns = resume_ns.or_else(|| self.core.get_edge().poll_timeout());
+        let timeout_ns =
+            edge_ns.into_iter().chain(self.core.poll_control_timeout()).fold(flush_ns, u64::min);
         Duration::from_nanos(timeout_ns.saturating_sub(self.clock.now_ns()).min(retry_ns))
     }
 
-    /// Does the oldest deferred work. Returns whether there was any.
-    pub(super) fn run_deferred_work(&mut self, now_ns: u64) -> bool {
-        match self.deferred.pop_work() {
-            Some((_, DeferredWork::Acknowledge { connection, acknowledgements })) => {
-                self.feed_request(now_ns, connection, ClientRequest::Acknowledge(acknowledgements))
-            }
-            Some((time_ns, DeferredWork::RecordDelivery { flow, origin_ns })) => {
-                self.recorder.record_delivery(time_ns, flow, origin_ns)
-            }
-            None => return false,
-        }
+    /// Passes one batch of acknowledgements to the core. Returns whether there was any.
+    pub(super) fn feed_acknowledgements(&mut self, now_ns: u64) -> bool {
+        let Some((connection, batch)) = self.deferred.pop_batch() else { return false };
+        self.feed_request(now_ns, connection, ClientRequest::Acknowledge(batch));
         true
     }
 
-    /// Repeats `run_item` until it finds no work or [`SLICE_NS`] has passed. Returns whether work
+    /// During a burst, returns the time at which the work that yields to it resumes.
+    fn track_burst(&mut self, has_messages: bool) -> Option<u64> {
+        let now_ns = self.clock.now_ns();
+        if has_messages {
+            let start_ns = if now_ns < self.burst_ns.end { self.burst_ns.start } else { now_ns };
+            self.burst_ns = start_ns..u64::MAX;
+        } else {
+            self.burst_ns.end = self.burst_ns.end.min(now_ns + BURST_GAP_NS);
+        }
+        Some(self.burst_ns.end.min(self.burst_ns.start + MAX_BURST_NS))
+            .filter(|&end_ns| now_ns < end_ns)
+    }
+
+    /// Repeats `run_item` until it finds no work or `slice_ns` has passed. Returns whether work
     /// may remain.
-    fn run_slice(&mut self, run_item: impl Fn(&mut Self, u64) -> bool) -> bool {
+    fn run_slice(&mut self, slice_ns: u64, run_item: impl Fn(&mut Self, u64) -> bool) -> bool {
         let mut now_ns = self.clock.now_ns();
-        let end_ns = now_ns + SLICE_NS;
+        let end_ns = now_ns + slice_ns;
         while now_ns < end_ns && run_item(self, now_ns) {
             now_ns = self.clock.now_ns();
         }
@@ -88,51 +108,77 @@ impl Driver {
     /// Passes trips and link events to the core, and queues the other records. Returns whether the
     /// event ring is empty.
     fn read_pacer_events(&mut self) -> bool {
-        let queued_count = self.message_records.len() + self.control_records.len();
-        for _ in 0..MAX_QUEUED_ITEM_COUNT.saturating_sub(queued_count).min(MAX_STEP_EVENT_COUNT) {
-            match self.pacer.handle.poll_event() {
-                Some(ForwarderEvent::Record(record @ InboundRecord::Control { .. })) => {
-                    self.control_records.push_back(record)
-                }
-                Some(ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, body }))
-                    if !self.core.get_edge().is_trip_record(&body) =>
-                {
-                    self.message_records.push_back((origin_ns, body))
-                }
-                Some(event) => {
-                    if let ForwarderEvent::LinkState { port, state } = event {
-                        self.log_link_state(port, state);
-                    }
-                    self.feed_event(self.clock.now_ns(), event);
-                }
-                None => return true,
+        let queued_count =
+            self.message_records.estimate_record_count() + self.control_records.len();
+        let mut free_count =
+            MAX_QUEUED_ITEM_COUNT.saturating_sub(queued_count).min(MAX_STEP_EVENT_COUNT);
+        while free_count > 0 {
+            let (record_count, has_other_event) = self.queue_message_records(free_count);
+            free_count -= record_count;
+            if has_other_event && let Some(event) = self.pacer.handle.poll_event() {
+                free_count -= 1;
+                self.handle_pacer_event(event);
+            } else if record_count == 0 {
+                return true;
             }
         }
         false
     }
 
+    /// Moves up to `max_count` guaranteed records other than trips from the front of the ring to
+    /// their queue. Returns their number, and whether an event of another kind stopped that.
+    fn queue_message_records(&mut self, max_count: usize) -> (usize, bool) {
+        let mut has_other_event = false;
+        let record_count = self.pacer.handle.consume_events(|events| {
+            let events = &events[..events.len().min(max_count)];
+            for (index, event) in events.iter().enumerate() {
+                events.get(index + RING_PREFETCH_COUNT).into_iter().for_each(prefetch_value);
+                match event {
+                    ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, body })
+                        if !self.core.get_edge().is_trip_record(body) =>
+                    {
+                        self.message_records.push_record(*origin_ns, body)
+                    }
+                    _ => {
+                        has_other_event = true;
+                        return index;
+                    }
+                }
+            }
+            events.len()
+        });
+        (record_count, has_other_event)
+    }
+
+    fn handle_pacer_event(&mut self, event: ForwarderEvent) {
+        match event {
+            ForwarderEvent::Record(record @ InboundRecord::Control { .. }) => {
+                return self.control_records.push_back(record);
+            }
+            ForwarderEvent::LinkState { port, state } => self.log_link_state(port, state),
+            _ => {}
+        }
+        self.feed_event(self.clock.now_ns(), event);
+    }
+
     fn feed_queued_requests(&mut self, now_ns: u64) -> bool {
-        let Some(QueuedRequests { connection, requests, .. }) = self.queued_requests.pop_front()
-        else {
-            return false;
-        };
-        self.core.get_edge().prefetch_requests(connection, &requests);
+        // A trip can overtake a request, but not a record that waits for the pacer.
+        let next = self.queued_requests.pop_front_if(|_| !self.pacer.has_backlog());
+        let Some(QueuedRequests { connection, requests, .. }) = next else { return false };
+        self.core.get_edge().prefetch_requests(&requests);
         requests.into_iter().for_each(|request| self.feed_request(now_ns, connection, request));
         true
     }
 
     fn feed_message_records(&mut self, now_ns: u64) -> bool {
-        let mut records = std::mem::take(&mut self.message_records);
-        let count = records.len().min(PREFETCH_BATCH_SIZE);
-        self.core.get_edge().prefetch_records(records.range(..count).map(|(_, body)| &body[..]));
-        for (origin_ns, body) in records.drain(..count) {
-            self.feed_event(
-                now_ns,
-                ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, body }),
-            );
+        let Some(batch) = self.message_records.pop_batch() else { return false };
+        self.core.get_edge().prefetch_records(batch.iter_records().map(|(_, body)| body));
+        for (origin_ns, body) in batch.iter_records() {
+            self.core.handle_message_record(now_ns, origin_ns, body);
+            self.dispatch_edge_outputs(now_ns);
         }
-        self.message_records = records;
-        count > 0
+        self.message_records.recycle_batch(batch);
+        true
     }
 
     fn feed_control_record(&mut self, now_ns: u64) -> bool {
@@ -145,17 +191,12 @@ impl Driver {
         self.dispatch_edge_outputs(now_ns);
     }
 
-    /// Runs the control layer's timers once they have been due for `min_delay_ns`, and the edge's
-    /// except at the start of a burst.
-    fn run_timers(&mut self, min_delay_ns: u64, has_messages: bool) {
+    /// Runs the control layer's timers once they have been due for `min_delay_ns`.
+    fn run_control_timers(&mut self, min_delay_ns: u64) {
         let now_ns = self.clock.now_ns();
-        self.burst_start_ns = has_messages.then(|| self.burst_start_ns.unwrap_or(now_ns));
-        let timeout_ns = self.core.poll_timeout().unwrap_or(u64::MAX);
+        let timeout_ns = self.core.poll_control_timeout().unwrap_or(u64::MAX);
         if timeout_ns.saturating_add(min_delay_ns) <= now_ns {
             self.core.handle_control_timeout(now_ns);
-        }
-        if self.burst_start_ns.is_none_or(|start_ns| start_ns + MAX_DELAY_NS <= now_ns) {
-            self.core.handle_edge_timeout(now_ns);
         }
     }
 
@@ -169,10 +210,11 @@ impl Driver {
             return self.next_flush_ns;
         }
         self.next_flush_ns = now_ns + FLUSH_INTERVAL_NS;
-        let connections = self.unflushed_connections.drain();
-        connections
-            .filter_map(|id| self.attachments.get(&id))
-            .for_each(|attachment| attachment.events.flush_events());
+        for connection in self.unflushed_connections.drain(..) {
+            if let Some(attachment) = self.attachments.get_mut(&connection) {
+                attachment.flush_events();
+            }
+        }
         u64::MAX
     }
 

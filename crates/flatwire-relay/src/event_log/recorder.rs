@@ -14,7 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::entry::{Entry, EventKind, EventStream, Fields};
 use super::writer::EntryQueue;
-use crate::report::DeliveryStatistics;
+use crate::report::TripCounters;
 
 /// How long after its bound a trip waits for its outcome.
 const OUTCOME_TIMEOUT_NS: u64 = NS_PER_S;
@@ -37,7 +37,7 @@ struct Client {
 }
 
 pub struct Recorder {
-    pub(crate) statistics: DeliveryStatistics,
+    pub(crate) trip_counters: TripCounters,
     queue: EntryQueue,
     network: Arc<Network>,
     grants: FxHashMap<FlowId, Arc<Grant>>,
@@ -46,13 +46,15 @@ pub struct Recorder {
     clients: FxHashMap<ConnectionId, Client>,
     sent_trips: BTreeMap<TripKey, PendingTrip>,
     received_trips: BTreeMap<TripKey, PendingTrip>,
+    /// Includes the flows in `received_trips`.
+    received_trip_flows: FxHashSet<FlowId>,
     rejection_counts: FxHashMap<FlowId, u32>,
 }
 
 impl Recorder {
     pub fn new(queue: EntryQueue, network: Arc<Network>) -> Self {
         let recorder = Self {
-            statistics: DeliveryStatistics::default(),
+            trip_counters: TripCounters::default(),
             queue,
             network,
             grants: FxHashMap::default(),
@@ -60,6 +62,7 @@ impl Recorder {
             clients: FxHashMap::default(),
             sent_trips: BTreeMap::new(),
             received_trips: BTreeMap::new(),
+            received_trip_flows: FxHashSet::default(),
             rejection_counts: FxHashMap::default(),
         };
         recorder.record_change(EventKind::NetworkApplied, "relay started");
@@ -87,7 +90,6 @@ impl Recorder {
             }
             Instruction::Remove(flow) => {
                 self.trip_flows.remove(&flow);
-                self.statistics.remove_flow(flow);
                 (EventKind::Removed, self.grants.remove(&flow))
             }
             Instruction::Stop(_) => return,
@@ -119,18 +121,13 @@ impl Recorder {
                 client.opens.insert(*request, truncate_text(name, MAX_NAME_BYTES));
             }
             (ClientRequest::Acknowledge(ranges), Some(&mut Client { endpoint, .. })) => {
-                ranges
-                    .iter()
-                    .for_each(|range| self.handle_acknowledgement(now_ns, endpoint, range));
+                for range in ranges {
+                    if self.received_trip_flows.contains(&range.flow) {
+                        self.handle_acknowledgement(now_ns, endpoint, range);
+                    }
+                }
             }
             _ => {}
-        }
-    }
-
-    /// Adds a message that was passed to a receiver at `delivery_ns` to the flow's statistics.
-    pub fn record_delivery(&mut self, delivery_ns: u64, flow: FlowId, origin_ns: u64) {
-        if let Some(grant) = self.grants.get(&flow) {
-            self.statistics.record_delivery(delivery_ns, grant, origin_ns);
         }
     }
 
@@ -145,7 +142,7 @@ impl Recorder {
             }
             RelayEvent::Rejected { flow, sequence, rejection } => {
                 let Some(grant) = self.find_trip_grant(flow) else { return };
-                self.statistics.count_trip_event(EventKind::Rejected);
+                self.trip_counters.count_event(EventKind::Rejected);
                 let count = self.rejection_counts.entry(flow).or_default();
                 *count += 1;
                 if *count <= MAX_REJECTION_COUNT {
@@ -160,9 +157,12 @@ impl Recorder {
                 self.handle_receipt(flow, sequence, leg_index.into(), verdict)
             }
             RelayEvent::Deliver(ref message) => {
-                if let Some((grant, client)) =
-                    self.find_trip_grant(message.flow).zip(self.clients.get(&connection))
+                if let Some(grant) = self.find_trip_grant(message.flow)
+                    && let Some(client) = self.clients.get(&connection)
                 {
+                    self.trip_counters
+                        .count_arrival(&grant, now_ns.saturating_sub(message.origin_ns));
+                    self.received_trip_flows.insert(message.flow);
                     let trip = PendingTrip { grant, origin_ns: message.origin_ns };
                     self.received_trips
                         .insert((message.flow, client.endpoint, message.sequence), trip);
@@ -187,6 +187,7 @@ impl Recorder {
         for (key, trip) in trips.collect::<Vec<_>>() {
             self.record_outcome(EventKind::Unconfirmed, key, trip.grant, None);
         }
+        self.received_trip_flows = self.received_trips.keys().map(|&(flow, ..)| flow).collect();
         for (flow, count) in std::mem::take(&mut self.rejection_counts) {
             if count > MAX_REJECTION_COUNT {
                 let detail = format!("{} more messages", count - MAX_REJECTION_COUNT);
@@ -275,7 +276,7 @@ impl Recorder {
         grant: Arc<Grant>,
         age_ns: Option<u64>,
     ) {
-        self.statistics.count_trip_event(event);
+        self.trip_counters.count_event(event);
         let fields =
             Fields { destination: Some(destination), age_ns, ..describe_message(grant, sequence) };
         self.push_entry(EventStream::Trips, event, fields);

@@ -20,7 +20,7 @@ use crate::driver::SharedDriver;
 use crate::event_log::{EventKind, EventPage, EventQuery, read_event_page};
 use crate::operations::{call_leader, get_update_progress, publish_network};
 use crate::recent_log::{LogCursor, LogPage};
-use crate::report::{FlowLatency, RelayReport};
+use crate::{FlowLatency, RelayReport};
 
 const STATUS_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 const LOG_TIMEOUT_NS: u64 = 10 * NS_PER_S;

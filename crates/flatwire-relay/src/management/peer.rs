@@ -105,12 +105,12 @@ async fn answer_peer_request(driver: &SharedDriver, request: Option<PeerRequest>
             let driver = driver.lock();
             encode(&RelayReport {
                 status: driver.get_status(),
-                trips: driver.recorder.statistics.trips,
+                trips: driver.recorder.trip_counters,
             })
         }
         Some(PeerRequest::FlowLatency(flow)) => {
             let driver = driver.lock();
-            encode(&driver.recorder.statistics.get_latency(driver.clock.now_ns(), flow))
+            encode(&driver.core.get_edge().get_latency(driver.clock.now_ns(), flow))
         }
         None => Vec::new(),
     }

@@ -71,7 +71,7 @@ impl RelayHost {
             RelayInput::Client(ReplayOutput::Disconnect(connection)) => {
                 process.close_connection(local_ns, connection)
             }
-            RelayInput::Client(ReplayOutput::Request(connection, request)) => {
+            RelayInput::Client(ReplayOutput::Request(connection, request, _)) => {
                 trace!(now_ns, relay = self.id.0, endpoint = connection.endpoint.0, ?request);
                 if !process.connections.contains_key(&to_core_id(connection).0) {
                     environment.send_to_client(now_ns, connection, ClientInput::Disconnected);
@@ -124,7 +124,7 @@ impl RelayHost {
                 RelayOutput::Forwarder(command) => {
                     self.send_command(process, local_ns, command, environment)
                 }
-                RelayOutput::Client { connection, mut event } => {
+                RelayOutput::Client { connection, mut event, .. } => {
                     let Some(&connection) = process.connections.get(&connection.0) else {
                         continue;
                     };

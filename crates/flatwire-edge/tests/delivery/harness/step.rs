@@ -42,7 +42,7 @@ impl Harness {
         }
         while let Some(output) = self.clients[index].core.poll_output() {
             match output {
-                EndpointOutput::Request { home_index, request } => {
+                EndpointOutput::Request { home_index, request, .. } => {
                     let (relay, connection) = self.clients[index].homes[home_index];
                     self.queue_input(relay, 0, RelayInput::Request(connection.unwrap(), request));
                 }
@@ -80,7 +80,7 @@ impl Harness {
     fn handle_edge_output(&mut self, index: usize, output: EdgeOutput) {
         match output {
             EdgeOutput::Record(record) => self.transmit_record(index, record),
-            EdgeOutput::Event { connection, event } => {
+            EdgeOutput::Event { connection, event, .. } => {
                 for client in &mut self.clients {
                     if let Some(home_index) =
                         client.homes.iter().position(|home| home.1 == Some(connection))

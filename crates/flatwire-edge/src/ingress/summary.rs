@@ -1,0 +1,37 @@
+//! The part of a grant that the message path reads.
+
+use flatwire_model::{FlowId, Grant, RelayId};
+use smallvec::SmallVec;
+
+use super::route::iter_local_routes;
+
+/// One allocation, where the [`Grant`] takes a cache miss for each of four levels.
+pub(super) struct GrantSummary {
+    pub flow: FlowId,
+    pub bound_ns: u64,
+    pub max_message_bytes: usize,
+    pub leg_count: usize,
+    /// The leg index and egress of each route that starts at this relay.
+    routes: SmallVec<[(u8, RelayId); 4]>,
+}
+
+impl GrantSummary {
+    pub fn new(relay: RelayId, grant: &Grant) -> Self {
+        let routes = iter_local_routes(relay, grant);
+        Self {
+            flow: grant.flow,
+            bound_ns: grant.bound_ns,
+            max_message_bytes: grant.spec.max_message_bytes as usize,
+            leg_count: grant.legs.len(),
+            routes: routes.map(|(leg_index, _, route)| (leg_index as u8, route.egress)).collect(),
+        }
+    }
+
+    /// Returns the local routes of a leg, or those of them that end at `egress`.
+    pub fn compute_route_mask(&self, leg_index: usize, egress: Option<RelayId>) -> u64 {
+        let routes = self.routes.iter().enumerate().filter(|&(_, &(index, relay))| {
+            usize::from(index) == leg_index && egress.is_none_or(|egress| relay == egress)
+        });
+        routes.fold(0, |mask, (index, _)| mask | 1 << index)
+    }
+}

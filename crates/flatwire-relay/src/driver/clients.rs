@@ -1,0 +1,175 @@
+//! The methods of [`Driver`] that serve the clients' streams.
+
+use flatwire_client::wire::{BatchSender, BatchStream, QueueError, QueueSize, create_queue};
+use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, Priority, RelayEvent};
+use flatwire_node::ConnectionId;
+use tokio::sync::OwnedSemaphorePermit;
+use tonic::Status;
+
+use super::Driver;
+use super::step::QueuedRequests;
+use crate::api::access::Identity;
+
+/// Most attachments of one relay.
+const MAX_ATTACHMENT_COUNT: usize = 65_536;
+/// Most memory in one client's unread events. It holds 30,000 simultaneous alarms.
+const MAX_EVENT_QUEUE_BYTES: usize = 16 << 20;
+
+pub(super) struct Attachment {
+    identity: Identity,
+    /// The name in the connection's first `Attach`.
+    endpoint: Option<String>,
+    events: BatchSender<RelayEvent>,
+    /// Whether the connection is in `Driver::unflushed_connections`.
+    is_unflushed: bool,
+}
+
+impl Attachment {
+    pub fn flush_events(&mut self) {
+        self.is_unflushed = false;
+        self.events.flush_items();
+    }
+}
+
+impl Driver {
+    pub fn open_attachment(
+        &mut self,
+        identity: Identity,
+    ) -> Result<(ConnectionId, BatchStream), Status> {
+        if self.attachments.len() >= MAX_ATTACHMENT_COUNT {
+            return Err(Status::resource_exhausted(format!(
+                "the relay has {MAX_ATTACHMENT_COUNT} attachments"
+            )));
+        }
+        let connection = self.next_connection;
+        self.next_connection.0 += 1;
+        let (events, stream) =
+            create_queue(QueueSize { item_count: usize::MAX, byte_count: MAX_EVENT_QUEUE_BYTES });
+        let attachment = Attachment { identity, endpoint: None, events, is_unflushed: false };
+        self.attachments.insert(connection, attachment);
+        Ok((connection, stream))
+    }
+
+    /// Ends the stream of `connection` with `status`, unless it has ended.
+    pub fn close_attachment(&mut self, connection: ConnectionId, status: Status) {
+        let Some(attachment) = self.attachments.remove(&connection) else { return };
+        attachment.events.close_stream(status);
+        let now_ns = self.clock.now_ns();
+        while let Some(batch) = self.deferred.pop_connection_batch(connection) {
+            self.core.handle_client_request(now_ns, connection, ClientRequest::Acknowledge(batch));
+        }
+        self.recorder.handle_disconnect(connection);
+        self.core.handle_client_disconnect(now_ns, connection);
+    }
+
+    /// Passes the urgent ones of `requests` to the core, and queues the others with `permit`.
+    /// Returns whether `connection` is still open.
+    pub fn handle_requests(
+        &mut self,
+        connection: ConnectionId,
+        mut requests: Vec<ClientRequest>,
+        permit: OwnedSemaphorePermit,
+    ) -> bool {
+        let now_ns = self.clock.now_ns();
+        let Some(attachment) = self.attachments.get(&connection) else { return false };
+        let (edge, is_first_batch) = (self.core.get_edge(), attachment.endpoint.is_none());
+        let unqueued_requests = Vec::from_iter(requests.extract_if(.., |request| {
+            is_first_batch
+                || matches!(request, ClientRequest::Acknowledge(_))
+                || edge.is_urgent_request(request)
+        }));
+        for request in unqueued_requests {
+            self.handle_unqueued_request(now_ns, connection, request);
+        }
+        if !requests.is_empty() {
+            requests
+                .iter()
+                .for_each(|request| self.recorder.handle_request(now_ns, connection, request));
+            self.queued_requests.push_back(QueuedRequests {
+                connection,
+                requests,
+                _permit: permit,
+            });
+        }
+        self.attachments.contains_key(&connection)
+    }
+
+    /// Detaches the clients whose credentials the access table no longer accepts.
+    pub(super) fn detach_revoked_clients(&mut self) {
+        let revocations = self.attachments.iter().filter_map(|(&connection, attachment)| {
+            let result =
+                self.access.check_attachment(attachment.identity, attachment.endpoint.as_ref()?);
+            Some((connection, result.err()?))
+        });
+        for (connection, reason) in revocations.collect::<Vec<_>>() {
+            self.send_event(connection, RelayEvent::Detached { reason }, Priority::Normal);
+        }
+    }
+
+    pub(super) fn feed_request(
+        &mut self,
+        now_ns: u64,
+        connection: ConnectionId,
+        request: ClientRequest,
+    ) {
+        if self.attachments.contains_key(&connection) {
+            self.core.handle_client_request(now_ns, connection, request);
+            self.dispatch_edge_outputs(now_ns);
+        }
+    }
+
+    pub(super) fn send_event(
+        &mut self,
+        connection: ConnectionId,
+        event: RelayEvent,
+        priority: Priority,
+    ) {
+        let Some(attachment) = self.attachments.get_mut(&connection) else { return };
+        let mut final_status = match &event {
+            RelayEvent::Detached { reason } => Some(Status::permission_denied(reason)),
+            _ => None,
+        };
+        // After `Closed`, the stream's task closes the attachment once it has read the last request.
+        if attachment.events.send_item(event, priority) == Err(QueueError::Full) {
+            attachment.events.discard_items();
+            let message = format!("unread events exceed {MAX_EVENT_QUEUE_BYTES} bytes");
+            final_status = Some(Status::resource_exhausted(message));
+        }
+        if let Some(status) = final_status {
+            tracing::warn!(reason = status.message(), "client detached");
+            self.close_attachment(connection, status);
+        } else if priority == Priority::Deferrable
+            && !std::mem::replace(&mut attachment.is_unflushed, true)
+        {
+            self.unflushed_connections.push(connection);
+        }
+    }
+
+    fn handle_unqueued_request(
+        &mut self,
+        now_ns: u64,
+        connection: ConnectionId,
+        request: ClientRequest,
+    ) {
+        let Some(attachment) = self.attachments.get_mut(&connection) else { return };
+        if let ClientRequest::Attach { endpoint, .. } = &request {
+            if let Err(reason) = self.access.check_attachment(attachment.identity, endpoint) {
+                return self.send_event(
+                    connection,
+                    RelayEvent::Detached { reason },
+                    Priority::Normal,
+                );
+            }
+            attachment.endpoint.get_or_insert_with(|| endpoint.clone());
+        }
+        self.recorder.handle_request(now_ns, connection, &request);
+        match request {
+            // The core refuses a longer batch.
+            ClientRequest::Acknowledge(batch) if batch.len() <= MAX_ACKNOWLEDGEMENT_COUNT => {
+                while self.deferred.is_full() && self.feed_acknowledgements(now_ns) {}
+                self.deferred.push_batch(connection, batch);
+            }
+            request => self.feed_request(now_ns, connection, request),
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! The guaranteed records that wait behind the trips.
+
+use std::collections::VecDeque;
+
+use flatwire_flow::PREFETCH_BATCH_SIZE;
+
+/// The initial capacity of a batch for each of its records.
+const TYPICAL_BODY_BYTES: usize = 192;
+
+/// Up to [`PREFETCH_BATCH_SIZE`] records, without the padding that they have in the pacer's ring.
+pub struct RecordBatch {
+    bodies: Vec<u8>,
+    /// The origin time and body length of each record.
+    headers: Vec<(u64, usize)>,
+}
+
+impl RecordBatch {
+    fn new() -> Self {
+        Self {
+            bodies: Vec::with_capacity(PREFETCH_BATCH_SIZE * TYPICAL_BODY_BYTES),
+            headers: Vec::with_capacity(PREFETCH_BATCH_SIZE),
+        }
+    }
+
+    /// Iterates over the origin time and body of each record.
+    pub fn iter_records(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        let mut bodies = &self.bodies[..];
+        self.headers
+            .iter()
+            .map_while(move |&(origin_ns, length)| Some((origin_ns, bodies.split_off(..length)?)))
+    }
+}
+
+/// Records in arrival order.
+#[derive(Default)]
+pub struct RecordQueue {
+    batches: VecDeque<RecordBatch>,
+    spare_batch: Option<RecordBatch>,
+}
+
+impl RecordQueue {
+    /// Returns the number of records, rounded up to whole batches.
+    pub fn estimate_record_count(&self) -> usize {
+        self.batches.len() * PREFETCH_BATCH_SIZE
+    }
+
+    pub fn push_record(&mut self, origin_ns: u64, body: &[u8]) {
+        let batch = match self.batches.back_mut() {
+            Some(batch) if batch.headers.len() < PREFETCH_BATCH_SIZE => batch,
+            _ => {
+                self.batches.push_back_mut(self.spare_batch.take().unwrap_or_else(RecordBatch::new))
+            }
+        };
+        batch.bodies.extend_from_slice(body);
+        batch.headers.push((origin_ns, body.len()));
+    }
+
+    pub fn pop_batch(&mut self) -> Option<RecordBatch> {
+        self.batches.pop_front()
+    }
+
+    /// Keeps the memory of `batch` for the next records.
+    pub fn recycle_batch(&mut self, mut batch: RecordBatch) {
+        batch.bodies.clear();
+        batch.headers.clear();
+        self.spare_batch = Some(batch);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn records_keep_their_order_and_content_across_recycled_batches() {
+        let expected =
+            Vec::from_iter((0..150_u8).map(|index| (u64::from(index), vec![index; index.into()])));
+        let mut queue = RecordQueue::default();
+        for _ in 0..2 {
+            expected.iter().for_each(|(origin_ns, body)| queue.push_record(*origin_ns, body));
+            let mut records = Vec::new();
+            while let Some(batch) = queue.pop_batch() {
+                records.extend(
+                    batch.iter_records().map(|(origin_ns, body)| (origin_ns, body.to_vec())),
+                );
+                queue.recycle_batch(batch);
+            }
+            assert_eq!(records, expected);
+        }
+    }
+}
