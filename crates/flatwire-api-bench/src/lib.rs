@@ -25,7 +25,9 @@ use serde::Serialize;
 use tokio::time::{sleep, sleep_until};
 
 use crate::cores::Cores;
-use crate::network::{ALARM_RECEIVER, DEVICE_COUNT, LOCAL_RECEIVER, format_device};
+use crate::network::{
+    ALARM_RECEIVER, DEVICE_COUNT, LOCAL_RECEIVER, SUBSTATION_COUNT, format_device,
+};
 use crate::receiver::Receiver;
 use crate::trips::TripProbe;
 
@@ -43,6 +45,9 @@ pub struct Arguments {
     /// Flows that each send one alarm at the same instant
     #[arg(long, value_name = "N", default_value_t = 12_000, value_parser = clap::value_parser!(u32).range(MEMORY_FLOW_COUNT as i64..))]
     pub alarms: u32,
+    /// Ingress relays among which the 400 sending endpoints are divided
+    #[arg(long, value_name = "N", default_value_t = SUBSTATION_COUNT as u8, value_parser = clap::value_parser!(u8).range(1..=SUBSTATION_COUNT as i64))]
+    pub substations: u8,
     /// Flows that are opened, used once and closed, in each of ten rounds
     #[arg(long, value_name = "N", default_value_t = 20_000)]
     pub flows_per_round: usize,
@@ -91,7 +96,9 @@ pub fn run_benchmark(executable: PathBuf, arguments: Arguments) -> anyhow::Resul
     let mut device_runtime = None;
     flatwire_lab::run_until_interrupted(async {
         let options = ClusterOptions { allows_realtime: true, ..ClusterOptions::new(executable) };
-        let cluster = Cluster::start(network::create_scenario()?, options).await?;
+        let cluster =
+            Cluster::start(network::create_scenario(arguments.substations.into())?, options)
+                .await?;
         let cores = Cores::new(cluster.get_core_plan());
         set_affinity(&cores.devices)?;
         let runtime = device_runtime.insert(cores.build_device_runtime()?);

@@ -11,18 +11,20 @@ pub const TRIP_RECEIVER: &str = "breaker";
 pub const LOCAL_RECEIVER: &str = "local-receiver";
 pub const DEVICE_COUNT: usize = 400;
 pub const SUBSTATION_COUNT: usize = 8;
-const SCHEDULE: Schedule = Schedule { cell_bytes: 1_472, period_us: 500, cells_per_slot: 16 };
 
 /// Returns the name of a sending endpoint.
 pub fn format_device(index: usize) -> String {
     format!("device-{index}")
 }
 
-/// Creates the scenario. Its links are short enough to need no emulator.
-pub fn create_scenario() -> Result<Scenario, NetworkError> {
+/// Creates the scenario. Its links are short enough to need no emulator. With fewer than
+/// [`SUBSTATION_COUNT`] substations they have the largest slots that one send call takes.
+pub fn create_scenario(substation_count: usize) -> Result<Scenario, NetworkError> {
+    let cells_per_slot = if substation_count == SUBSTATION_COUNT { 16 } else { 44 };
+    let schedule = Schedule { cell_bytes: 1_472, period_us: 500, cells_per_slot };
     let create_link = |relays| Link {
-        schedules: [SCHEDULE; 2],
-        ..Link::new(relays, 100 * NS_PER_US, 1_000_000_000)
+        schedules: [schedule; 2],
+        ..Link::new(relays, 100 * NS_PER_US, 10_000_000_000)
     };
     let mut network = Network::default();
     network.policy = Policy::allow_all();
@@ -34,7 +36,7 @@ pub fn create_scenario() -> Result<Scenario, NetworkError> {
     network.add_endpoint(ALARM_RECEIVER, &centers)?;
     network.add_endpoint(TRIP_RECEIVER, &centers)?;
     let mut substations = Vec::new();
-    for index in 0..SUBSTATION_COUNT {
+    for index in 0..substation_count {
         let relay = network.add_relay(&format!("substation-{index}"), site)?;
         for center in centers {
             network.add_link(create_link([relay, center]))?;
@@ -43,7 +45,7 @@ pub fn create_scenario() -> Result<Scenario, NetworkError> {
     }
     network.add_endpoint(LOCAL_RECEIVER, &substations[..1])?;
     for index in 0..DEVICE_COUNT {
-        network.add_endpoint(&format_device(index), &[substations[index % SUBSTATION_COUNT]])?;
+        network.add_endpoint(&format_device(index), &[substations[index % substation_count]])?;
     }
     Ok(Scenario { loss_rates: vec![0.0; network.links.len()], network, ..Scenario::default() })
 }
