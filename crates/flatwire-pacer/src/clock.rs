@@ -5,7 +5,16 @@ use std::sync::atomic::{AtomicI64, AtomicUsize};
 use std::sync::{Arc, Mutex};
 
 use flatwire_model::NS_PER_S;
-use flatwire_sys::clock::{read_boot_time_ns, sleep_until};
+use flatwire_sys::clock::sleep_until;
+#[cfg(not(test))]
+pub(crate) use flatwire_sys::clock::{
+    read_boot_time_ns, read_monotonic_time_ns, read_wall_time_ns,
+};
+
+#[cfg(test)]
+pub(crate) use crate::virtual_time::{
+    read_boot_time_ns, read_monotonic_time_ns, read_wall_time_ns,
+};
 
 /// The clock's value at boot. It exceeds every age, so that origin times are positive.
 const EPOCH_OFFSET_NS: i64 = 1_000 * NS_PER_S as i64;
@@ -53,6 +62,18 @@ impl RelayClock {
         segment.error_ns.store(self.compute_error_ns(boot_time_ns), SeqCst);
         segment.drift_ppb.store((drift_ppm * 1e3) as i64, SeqCst);
         self.0.generation.store(generation, SeqCst);
+    }
+
+    /// Returns this clock's time less that of `CLOCK_MONOTONIC`.
+    pub(crate) fn read_monotonic_offset_ns(&self) -> i64 {
+        self.now_ns() as i64 - read_monotonic_time_ns() as i64
+    }
+
+    /// Returns this clock's time less the wall time.
+    pub(crate) fn read_wall_offset_ns(&self) -> i64 {
+        // The wall clock is read first, so that a stall between the reads makes arrivals later.
+        let wall_time_ns = read_wall_time_ns() as i64;
+        self.now_ns() as i64 - wall_time_ns
     }
 
     /// Sleeps until about `time_ns`. It can return early.

@@ -6,9 +6,8 @@
 use flatwire_model::{NS_PER_US, Schedule};
 use flatwire_proto::Slot;
 
-/// Upper estimates of the time to read and fill: for each link, and for each KiB of full cells.
-const LINK_COST_NS: u64 = 10 * NS_PER_US;
-const KIB_COST_NS: u64 = 1_500;
+use crate::work_time::estimate_work_ns;
+
 /// Limit of the idle time between the last fill and the first release. It fits the send path's
 /// warm-up after a slow read.
 const MAX_MARGIN_NS: u64 = 250 * NS_PER_US;
@@ -53,11 +52,6 @@ impl CutoffPolicy {
     pub fn record_fill(&mut self, slot: &Slot) {
         self.filled_slot_time_ns = slot.slot_time_ns;
     }
-}
-
-/// Returns the time to read and fill one slot of a link with these two `schedules`, if all cells are full.
-pub fn estimate_work_ns(schedules: [Schedule; 2]) -> u64 {
-    LINK_COST_NS + schedules.iter().map(Schedule::slot_bytes).sum::<u64>() * KIB_COST_NS / 1_024
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
+use flatwire_crypto::generate_seed;
 use flatwire_model::PortIndex;
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
 use flatwire_sys::memory::prefault_slice;
@@ -79,7 +80,8 @@ pub fn start_pacer(
         match configure_thread(options, &stop_flag) {
             Ok((status, _cpu_lock)) => {
                 let _ = status_sender.send(Ok(status));
-                let worker = Worker::new(forwarder, clock.clone(), ports, channels, status);
+                let worker =
+                    Worker::new(forwarder, clock.clone(), ports, channels, status, generate_seed());
                 run_threads(
                     &SharedWorker::new(worker, clock, &wakeup, &stop_flag),
                     status,

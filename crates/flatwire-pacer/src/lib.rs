@@ -15,8 +15,11 @@ mod scheduling;
 mod send_gate;
 mod send_latency;
 mod threads;
+#[cfg(test)]
+mod virtual_time;
 mod waiting;
 mod wakeup;
+mod work_time;
 mod worker;
 
 pub use clock::RelayClock;

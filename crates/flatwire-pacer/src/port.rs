@@ -3,10 +3,10 @@
 use flatwire_model::PortIndex;
 use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_proto::{Forwarder, Slot};
-use flatwire_sys::clock::read_wall_time_ns;
 use flatwire_sys::udp::{CellSocket, ReceiveBatch};
 
 use crate::RelayClock;
+use crate::clock::read_wall_time_ns;
 use crate::port_reader::{PortReader, ReadContext};
 use crate::send_gate::{SendGate, SendRequest};
 use crate::send_latency::{CallKind, LatencyCompensator};

@@ -8,8 +8,8 @@ use flatwire_model::timing::GUARD_NS;
 use flatwire_model::{NS_PER_S, NS_PER_US, Schedule};
 use flatwire_proto::ReleaseNoise;
 
-use crate::cutoff::estimate_work_ns;
 use crate::decoys::DecoyStalls;
+use crate::work_time::estimate_work_ns;
 
 /// The gate plans no call later than this after its slot time.
 const MAX_WINDOW_NS: u64 = 880 * NS_PER_US;

@@ -94,28 +94,10 @@ mod tests {
     use std::thread;
     use std::time::{Duration, Instant};
 
-    use flatwire_model::{Network, SiteId};
-    use flatwire_proto::Forwarder;
     use flatwire_sys::notifier::Notifier;
-    use rtrb::RingBuffer;
 
     use super::*;
-    use crate::PacerStatus;
-    use crate::worker::Channels;
-
-    fn create_worker(clock: &RelayClock, wakeup: &Arc<OwnerWakeup>) -> Worker {
-        let mut network = Network::default();
-        let relay = network.add_relay("a", SiteId(0)).unwrap();
-        let channels = Channels {
-            commands: RingBuffer::new(1).1,
-            events: RingBuffer::new(1).0,
-            port_updates: RingBuffer::new(1).1,
-            wakeup: Arc::clone(wakeup),
-            load: Arc::default(),
-        };
-        let forwarder = Forwarder::new(clock.now_ns(), &network, relay, [0; 32]);
-        Worker::new(forwarder, clock.clone(), Vec::new(), channels, PacerStatus::default())
-    }
+    use crate::worker::tests::create_worker;
 
     fn read_sleep_count(task_directory: &Path) -> u64 {
         let status = std::fs::read_to_string(task_directory.join("status")).unwrap();
@@ -128,7 +110,7 @@ mod tests {
         const MIN_SLEEP_COUNT: u64 = 100;
         let (clock, is_stopped) = (RelayClock::new(), AtomicBool::new(false));
         let wakeup = Arc::new(OwnerWakeup::new(Arc::new(Notifier::new().unwrap())));
-        let shared = SharedWorker::new(create_worker(&clock, &wakeup), clock, &wakeup, &is_stopped);
+        let shared = SharedWorker::new(create_worker(&[]), clock, &wakeup, &is_stopped);
         let _guard = shared.worker.lock().unwrap();
         let (sender, receiver) = mpsc::channel();
         let sleep_count = thread::scope(|scope| {

@@ -3,12 +3,14 @@
 //! Work whose duration depends on the payload (receiving, filling, waking other threads) is kept
 //! away from release times, so that the thread is always spinning when one arrives.
 
+#[cfg(test)]
+pub mod tests;
+
 use std::sync::Arc;
 
-use flatwire_crypto::generate_seed;
 use flatwire_model::NS_PER_US;
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
-use flatwire_sys::clock::{TimerTicks, read_wall_time_ns};
+use flatwire_sys::clock::TimerTicks;
 use flatwire_sys::udp::ReceiveBatch;
 use rtrb::{Consumer, Producer};
 
@@ -18,6 +20,7 @@ use crate::send_gate::{SendGate, SendRequest};
 use crate::send_latency::CacheWarmer;
 use crate::waiting::{Wait, WaitPolicy};
 use crate::wakeup::OwnerWakeup;
+use crate::work_time::WorkPadding;
 use crate::{Activity, PacerLoad, PacerStatus, RelayClock, WaitStrategy};
 
 /// No other work starts this close to a release time.
@@ -50,6 +53,7 @@ pub struct Worker {
     batch: ReceiveBatch,
     policy: WaitPolicy,
     gate: SendGate,
+    padding: WorkPadding,
     timer_ticks: TimerTicks,
     /// Absent if the host has no loopback interface.
     cache_warmer: Option<CacheWarmer>,
@@ -71,17 +75,20 @@ struct Deadlines {
 }
 
 impl Worker {
+    /// `seed` determines the spacing of send calls and must be secret.
     pub fn new(
         forwarder: Forwarder,
         clock: RelayClock,
         ports: Vec<Port>,
         channels: Channels,
         status: PacerStatus,
+        seed: [u8; 32],
     ) -> Self {
         let mut worker = Self {
             forwarder,
-            timer_ticks: TimerTicks::new(clock.now_ns()),
-            gate: SendGate::new(generate_seed()),
+            timer_ticks: TimerTicks::new(clock.read_monotonic_offset_ns()),
+            gate: SendGate::new(seed),
+            padding: WorkPadding::default(),
             clock,
             ports,
             channels,
@@ -119,15 +126,14 @@ impl Worker {
         } else if release.0 <= now_ns + RELEASE_MARGIN_NS {
             return Wait::SpinUntil(release.0 - SEND_LEAD_NS);
         } else if self.has_input_for_fill(fill) {
-            self.fill_slot(now_ns, fill.1);
-            self.record_activity(Activity::Fill, now_ns);
+            return Wait::SpinUntil(now_ns + self.fill_slot(now_ns, fill.1));
         } else if (!is_release_pending || self.policy.is_sleep_urgent(now_ns))
             && let Some(wait) = self.policy.plan_forced_sleep(now_ns, fill.0)
         {
             return wait;
         } else if fill.0 <= now_ns || (next_read_ns <= now_ns && !is_release_pending) {
             self.notify_owner(now_ns - MAX_NOTIFICATION_DELAY_NS);
-            self.read_input(now_ns);
+            return Wait::SpinUntil(now_ns + self.read_input(now_ns));
         } else if wake_ns <= now_ns && request.pending_cost == 0 && self.policy.has_own_cpu {
             if now_ns + NOTIFICATION_COST_NS < fill.0 {
                 self.notify_owner(now_ns);
@@ -150,12 +156,14 @@ impl Worker {
         fill_ns <= self.input_read_ns && self.ports[port_index].filled_ns <= self.input_read_ns
     }
 
-    fn fill_slot(&mut self, now_ns: u64, port_index: usize) {
+    /// Returns the padded duration of the fill.
+    fn fill_slot(&mut self, now_ns: u64, port_index: usize) -> u64 {
         let port = &mut self.ports[port_index];
         port.fill_slot(now_ns, &self.gate, &mut self.forwarder);
-        if let Some(slot) = &port.filled_slot {
-            self.policy.cutoff.record_fill(slot);
-        }
+        let Some(slot) = port.filled_slot else { return 0 };
+        self.policy.cutoff.record_fill(&slot);
+        self.record_activity(Activity::Fill, now_ns);
+        self.padding.compute_duration_ns(slot.schedule.slot_bytes())
     }
 
     /// Warms the send path if that is due, and returns the time of the next step for `release_ns`.
@@ -202,23 +210,24 @@ impl Worker {
         Deadlines { release: (send_ns, port_index), request, fill, wake_ns }
     }
 
-    /// Passes commands and received cells to the forwarder, and its events to the ring.
-    fn read_input(&mut self, now_ns: u64) {
+    /// Passes commands and received cells to the forwarder, and its events to the ring. Returns the
+    /// padded duration of the read.
+    fn read_input(&mut self, now_ns: u64) -> u64 {
         self.input_read_ns = now_ns;
         let mut has_input = !self.channels.commands.is_empty();
         self.read_commands(now_ns);
-        // The wall clock is read first, so that a stall between the reads makes arrivals later.
-        let wall_time_ns = read_wall_time_ns() as i64;
-        let wall_offset_ns = self.clock.now_ns() as i64 - wall_time_ns;
-        self.timer_ticks.synchronize_clock(self.clock.now_ns());
+        self.timer_ticks.set_clock_offset(self.clock.read_monotonic_offset_ns());
         let mut context = ReadContext {
             clock: &self.clock,
-            wall_offset_ns,
+            wall_offset_ns: self.clock.read_wall_offset_ns(),
             batch: &mut self.batch,
             forwarder: &mut self.forwarder,
         };
+        let mut padded_ns = 0;
         for port in &mut self.ports {
-            has_input |= port.receive_cells(&mut context) > 0;
+            let byte_count = port.receive_cells(&mut context);
+            has_input |= byte_count > 0;
+            padded_ns += self.padding.compute_duration_ns(byte_count);
         }
         while !self.channels.events.is_full()
             && let Some(event) = self.forwarder.poll_event()
@@ -232,6 +241,7 @@ impl Worker {
         if has_input {
             self.record_activity(Activity::Receive, now_ns);
         }
+        padded_ns
     }
 
     fn record_activity(&self, activity: Activity, start_ns: u64) {
@@ -280,6 +290,7 @@ impl Worker {
         } else {
             let schedules = self.forwarder.iter_slots().map(|slot| slot.schedule);
             self.gate.set_schedules(&Vec::from_iter(schedules));
+            self.padding = WorkPadding::new(self.forwarder.iter_schedules());
         }
         self.policy.update_schedules(&self.forwarder);
     }

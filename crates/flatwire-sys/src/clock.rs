@@ -18,6 +18,11 @@ pub fn read_wall_time_ns() -> u64 {
     read_clock_ns(ClockId::CLOCK_REALTIME)
 }
 
+/// Reads `CLOCK_MONOTONIC`, which determines the [`TimerTicks`].
+pub fn read_monotonic_time_ns() -> u64 {
+    read_clock_ns(ClockId::CLOCK_MONOTONIC)
+}
+
 /// Sleeps until [`read_boot_time_ns`] reaches `boot_time_ns`, or a signal arrives.
 pub fn sleep_until(boot_time_ns: u64) {
     let time = Duration::from_nanos(boot_time_ns).into();
@@ -33,18 +38,17 @@ pub struct TimerTicks {
 }
 
 impl TimerTicks {
-    /// Reads the period. `now_ns` is the current time on the caller's clock.
-    pub fn new(now_ns: u64) -> Self {
+    /// Reads the period. `offset_ns` is the caller's clock less `CLOCK_MONOTONIC`.
+    pub fn new(offset_ns: i64) -> Self {
         let period =
             clock_getres(ClockId::CLOCK_MONOTONIC_COARSE).expect("Linux supports this clock");
         let mut ticks = Self { period_ns: Duration::from(period).as_nanos() as u64, phase_ns: 0 };
-        ticks.synchronize_clock(now_ns);
+        ticks.set_clock_offset(offset_ns);
         ticks
     }
 
-    /// Follows the drift of the caller's clock, which reads `now_ns`.
-    pub fn synchronize_clock(&mut self, now_ns: u64) {
-        let offset_ns = now_ns as i64 - read_clock_ns(ClockId::CLOCK_MONOTONIC) as i64;
+    /// Follows the drift of the caller's clock, which is now `offset_ns` ahead of `CLOCK_MONOTONIC`.
+    pub fn set_clock_offset(&mut self, offset_ns: i64) {
         self.phase_ns = offset_ns.rem_euclid(self.period_ns as i64) as u64;
     }
 

@@ -1,0 +1,130 @@
+//! The worker in virtual time, on a host whose speed and stalls the test sets.
+
+use std::net::{SocketAddr, UdpSocket};
+
+use flatwire_model::timing::SEND_JITTER_NS;
+use flatwire_model::{Link, NS_PER_MS, NS_PER_S, Network, PortIndex, Schedule, SiteId};
+use flatwire_sys::notifier::Notifier;
+use flatwire_sys::udp::CellSocket;
+use rtrb::RingBuffer;
+
+use super::*;
+use crate::virtual_time::advance_time;
+
+const LINK_COUNT: usize = 8;
+/// Two ways to send at least 200,000 cells a second.
+const LONG_SLOTS: Schedule = Schedule { cell_bytes: 512, period_us: 1_080, cells_per_slot: 27 };
+const SHORT_SLOTS: Schedule = Schedule { cell_bytes: 512, period_us: 250, cells_per_slot: 7 };
+/// The time to fill one cell.
+const EMPTY_CELL_NS: u64 = 300;
+const FULL_CELL_NS: u64 = 600;
+/// The time of a send call, and of each cell in it.
+const SEND_CALL_NS: u64 = 6_000;
+const SEND_CELL_NS: u64 = 900;
+const STALL_INTERVAL_NS: u64 = 50 * NS_PER_MS;
+
+/// A send call's start and its slot's time.
+#[derive(Debug, PartialEq, Eq)]
+struct SendCall {
+    start_ns: u64,
+    slot_time_ns: u64,
+}
+
+/// Creates a worker whose `links` each have a schedule and a peer address.
+pub fn create_worker(links: &[(Schedule, SocketAddr)]) -> Worker {
+    let mut network = Network::default();
+    let hub = network.add_relay("hub", SiteId(0)).unwrap();
+    let ports = Vec::from_iter(links.iter().enumerate().map(|(index, &(schedule, peer))| {
+        let neighbor = network.add_relay(&format!("r{index}"), SiteId(0)).unwrap();
+        let link = Link::new([hub, neighbor], NS_PER_MS, 10_000_000_000);
+        network.add_link(Link { schedules: [schedule; 2], ..link }).unwrap();
+        let socket = CellSocket::bind(([127, 0, 0, 1], 0).into(), peer);
+        Port::new(PortIndex::from_index(index), socket.unwrap())
+    }));
+    let channels = Channels {
+        commands: RingBuffer::new(1).1,
+        events: RingBuffer::new(1).0,
+        port_updates: RingBuffer::new(1).1,
+        wakeup: Arc::new(OwnerWakeup::new(Arc::new(Notifier::new().unwrap()))),
+        load: Arc::default(),
+    };
+    let wait_strategy = WaitStrategy::KeepAwake;
+    let status = PacerStatus { wait_strategy, has_own_cpu: true, ..PacerStatus::default() };
+    let clock = RelayClock::new();
+    let forwarder = Forwarder::new(clock.now_ns(), &network, hub, [1; 32]);
+    Worker::new(forwarder, clock, ports, channels, status, [2; 32])
+}
+
+/// Runs one step and its wait, and returns the step's send call if it made one.
+fn simulate_step(worker: &mut Worker, fill_cell_ns: u64) -> Option<SendCall> {
+    let previous_slots = Vec::from_iter(worker.ports.iter().map(|port| port.filled_slot));
+    let (wait, mut call) = (worker.run_step(), None);
+    for (previous_slot, port) in previous_slots.into_iter().zip(&worker.ports) {
+        match (previous_slot, port.filled_slot) {
+            (None, Some(slot)) => {
+                advance_time(fill_cell_ns * u64::from(slot.schedule.cells_per_slot));
+            }
+            (Some(slot), None) => {
+                let start_ns = worker.clock.now_ns();
+                call = Some(SendCall { start_ns, slot_time_ns: slot.slot_time_ns });
+                advance_time(SEND_CALL_NS + SEND_CELL_NS * u64::from(slot.schedule.cells_per_slot));
+            }
+            _ => {}
+        }
+    }
+    advance_time(wait.end_ns().saturating_sub(worker.clock.now_ns()));
+    call
+}
+
+/// Returns the send calls of a relay that has one of `stalls_us` in each [`STALL_INTERVAL_NS`].
+fn simulate_relay(schedule: Schedule, fill_cell_ns: u64, stalls_us: &[u64]) -> Vec<SendCall> {
+    let simulate = || {
+        advance_time(NS_PER_S);
+        let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let links = [(schedule, sink.local_addr().unwrap()); LINK_COUNT];
+        let (mut worker, mut calls) = (create_worker(&links), Vec::new());
+        for stall_us in [0].iter().chain(stalls_us) {
+            let end_ns = worker.clock.now_ns() + STALL_INTERVAL_NS;
+            advance_time(stall_us * NS_PER_US);
+            while worker.clock.now_ns() < end_ns {
+                calls.extend(simulate_step(&mut worker, fill_cell_ns));
+            }
+        }
+        calls
+    };
+    // A new thread has a new virtual clock.
+    std::thread::scope(|scope| scope.spawn(simulate).join().unwrap())
+}
+
+fn count_late_calls(calls: &[SendCall]) -> u64 {
+    calls.iter().filter(|call| call.start_ns > call.slot_time_ns + SEND_JITTER_NS).count() as u64
+}
+
+#[test]
+fn send_times_after_stalls_are_the_same_for_empty_and_full_cells() {
+    for schedule in [LONG_SLOTS, SHORT_SLOTS] {
+        let [empty, full] = [EMPTY_CELL_NS, FULL_CELL_NS]
+            .map(|cell_ns| simulate_relay(schedule, cell_ns, &[200, 700, 1_500, 5_000]));
+        assert_eq!(count_late_calls(&empty), count_late_calls(&full), "{schedule:?}");
+        assert!(empty == full, "the send times differ for {schedule:?}");
+    }
+}
+
+#[test]
+fn no_cell_is_late_without_a_stall() {
+    for schedule in [Schedule::default(), LONG_SLOTS, SHORT_SLOTS] {
+        let calls = simulate_relay(schedule, FULL_CELL_NS, &[0; 3]);
+        let expected_count = 4 * STALL_INTERVAL_NS / schedule.period_ns() * LINK_COUNT as u64;
+        assert!((calls.len() as u64).abs_diff(expected_count) <= 2 * LINK_COUNT as u64);
+        assert_eq!(count_late_calls(&calls), 0, "{schedule:?}");
+    }
+}
+
+#[test]
+fn cells_are_late_for_less_than_four_times_the_length_of_a_stall() {
+    for schedule in [Schedule::default(), LONG_SLOTS, SHORT_SLOTS] {
+        let calls = simulate_relay(schedule, FULL_CELL_NS, &[5_000]);
+        let late_ns = count_late_calls(&calls) / LINK_COUNT as u64 * schedule.period_ns();
+        assert!((3..20).contains(&(late_ns / NS_PER_MS)), "late_ns = {late_ns} for {schedule:?}");
+    }
+}
