@@ -4,6 +4,7 @@ use std::io;
 
 use flatwire_config::{PacerConfig, WaitStrategy};
 use flatwire_model::{NS_PER_S, Network, RelayId};
+use flatwire_scenario::Scenario;
 use flatwire_sys::thread;
 
 use crate::emulator::choose_thread_count;
@@ -13,6 +14,9 @@ use crate::wiring::Wiring;
 
 /// A host with fewer cores reserves none of them if its relays outnumber them.
 const MIN_PARTITIONED_CORE_COUNT: usize = 16;
+/// A spinning pacer needs a core to itself. It would delay every slot of another pacer whose
+/// phase falls into its spin, and the links of that relay would never enter service.
+const SPINNING_LOAD: u64 = u32::MAX as u64;
 
 /// What one of the lab's threads does.
 #[derive(Clone, Copy)]
@@ -96,11 +100,12 @@ fn estimate_load(network: &Network, relay: RelayId) -> u64 {
 impl CorePlan {
     /// Divides the cores of the calling thread among the local part of `wiring`.
     pub(crate) fn new(
-        network: &Network,
+        scenario: &Scenario,
         wiring: &Wiring,
         options: &ClusterOptions,
     ) -> io::Result<Self> {
         const MAX_UNPINNED_RELAYS_PER_CORE: usize = 3;
+        let network = &scenario.network;
         let (cores, relay_count) = (thread::get_affinity()?, wiring.local_relays.len());
         let is_overloaded = is_overloaded(network, &wiring.local_relays, cores.len());
         let is_crowded = relay_count > MAX_UNPINNED_RELAYS_PER_CORE * cores.len();
@@ -110,7 +115,13 @@ impl CorePlan {
         {
             Self::share_cores(cores)
         } else if is_crowded {
-            let loads = wiring.local_relays.iter().map(|&relay| estimate_load(network, relay));
+            let loads = wiring.local_relays.iter().map(|&relay| {
+                if options.is_spinning_required(scenario, relay) {
+                    SPINNING_LOAD
+                } else {
+                    estimate_load(network, relay)
+                }
+            });
             Self::partition_relays(cores, &Vec::from_iter(loads), thread_count)
         } else {
             Self::divide_cores(cores, relay_count, thread_count)
@@ -249,5 +260,14 @@ mod tests {
         let plan = CorePlan::partition_relays((0..6).collect(), &[1, 3, 1, 1], 3);
         assert_eq!((plan.shared_cores, plan.emulator_cores), (vec![0], vec![3, 4, 5]));
         assert_eq!(plan.process_cores, [2, 1, 2, 2]);
+    }
+
+    #[test]
+    fn partition_gives_a_spinning_relay_its_own_core() {
+        let loads = [900_000, SPINNING_LOAD, 900_000, 900_000];
+        assert_eq!(
+            CorePlan::partition_relays((0..6).collect(), &loads, 3).process_cores,
+            [2, 1, 2, 2]
+        );
     }
 }

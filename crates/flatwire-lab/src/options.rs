@@ -1,10 +1,11 @@
 //! The parameters of a cluster.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use flatwire_config::{PlannerConfig, RelayConfig, WaitStrategy};
 use flatwire_model::{DirectedLinkId, PlannerId, RelayId};
+use flatwire_scenario::Scenario;
 
 /// How the relays of one host are connected.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
@@ -22,8 +23,10 @@ pub type ConfigEditor<I, C> = Arc<dyn Fn(I, &mut C) + Send + Sync>;
 /// The parameters of [`Cluster::start`](crate::Cluster::start).
 #[derive(Clone)]
 pub struct ClusterOptions {
-    /// The `flatwire` binary that runs the relays and planners.
+    /// The `flatwire` binary that runs the lab's helpers, and by default the relays and planners.
     pub executable: PathBuf,
+    /// Another `flatwire` binary for the relays and planners.
+    pub node_executable: Option<PathBuf>,
     pub network_mode: NetworkMode,
     /// Holds configuration, keys, sockets and state. The default is a temporary directory.
     pub work_directory: Option<PathBuf>,
@@ -62,6 +65,7 @@ impl ClusterOptions {
     pub fn new(executable: impl Into<PathBuf>) -> Self {
         Self {
             executable: executable.into(),
+            node_executable: None,
             network_mode: NetworkMode::Loopback,
             work_directory: None,
             log_directory: None,
@@ -75,5 +79,17 @@ impl ClusterOptions {
             edit_relay: Arc::new(|_, _| {}),
             edit_planner: Arc::new(|_, _| {}),
         }
+    }
+
+    pub(crate) fn get_node_executable(&self) -> &Path {
+        self.node_executable.as_ref().unwrap_or(&self.executable)
+    }
+
+    /// Returns whether the leak test of `scenario` makes the pacer of `relay` spin on any host.
+    pub(crate) fn is_spinning_required(&self, scenario: &Scenario, relay: RelayId) -> bool {
+        let is_sender = |&direction| scenario.network.get_sender(direction) == relay;
+        self.wait_strategy != Some(WaitStrategy::InsecureCoalesce)
+            && !scenario.manifest.leak_blocks.is_empty()
+            && self.captured_directions.iter().any(is_sender)
     }
 }

@@ -51,6 +51,8 @@ pub struct NodeEnvironment {
     pub(super) cores: Vec<usize>,
     #[arg(long)]
     pub(super) deny_realtime: bool,
+    #[arg(long)]
+    pub(super) node_executable: PathBuf,
     /// The arguments of the node's `flatwire` command
     #[arg(last = true)]
     pub(super) arguments: Vec<OsString>,
@@ -65,6 +67,8 @@ impl NodeEnvironment {
             .args(self.network_namespace.iter().map(|path| format!("--network-namespace={path}")))
             .args(self.cores.iter().map(|core| format!("--core={core}")))
             .args(self.deny_realtime.then_some("--deny-realtime"))
+            .arg("--node-executable")
+            .arg(&self.node_executable)
             .arg("--")
             .args(&self.arguments);
         command
@@ -78,7 +82,7 @@ impl NodeEnvironment {
         if let Some(path) = self.network_namespace {
             setns(File::open(&path).context(path)?, CloneFlags::CLONE_NEWNET)?;
         }
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::new(self.node_executable);
         if self.deny_realtime {
             flatwire_sys::supervision::deny_realtime_priority(&mut command);
         }

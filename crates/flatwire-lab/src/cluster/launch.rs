@@ -52,7 +52,7 @@ impl Cluster {
         for directory in [&work_directory, &log_directory] {
             std::fs::create_dir_all(directory).with_context(|| directory.display().to_string())?;
         }
-        let core_plan = CorePlan::new(&scenario.network, &wiring, &options)?;
+        let core_plan = CorePlan::new(&scenario, &wiring, &options)?;
         let mut cluster = Self {
             deployment: deploy_network(&scenario, &work_directory, &options, &wiring, &core_plan)?,
             processes: BTreeMap::new(),
@@ -107,7 +107,7 @@ impl Cluster {
         let files = &self.deployment.planners[planner.to_index()];
         let marker = files.config_file.with_file_name(INITIALIZED_MARKER);
         if !marker.exists() {
-            let executable = &self.options.executable;
+            let executable = self.options.get_node_executable();
             let output = Command::new(executable)
                 .args(["planner", "init", "--config"])
                 .arg(&files.config_file)
@@ -163,6 +163,7 @@ impl Cluster {
         ProcessSpec {
             label: format!("{} {name}", arguments[0]),
             executable: self.options.executable.clone(),
+            node_executable: self.options.get_node_executable().into(),
             arguments,
             config_file: config_file.clone(),
             log_file: log_directory.join(format!(
@@ -189,19 +190,16 @@ fn deploy_network(
     core_plan: &CorePlan,
 ) -> anyhow::Result<Deployment> {
     let network = &scenario.network;
-    let is_leak_tested = |relay| {
-        !scenario.manifest.leak_blocks.is_empty()
-            && options.captured_directions.iter().any(|&link| network.get_sender(link) == relay)
-    };
     let deployment = write_deployment(
         &wiring.apply_to_network(network),
         directory,
         |relay, config| {
             config.pacer = core_plan
                 .create_pacer_config(wiring.get_local_position(relay), options.wait_strategy);
-            if is_leak_tested(relay) && config.pacer.wait_strategy == WaitStrategy::InsecureCoalesce
+            if options.is_spinning_required(scenario, relay)
+                && config.pacer.wait_strategy == WaitStrategy::InsecureCoalesce
             {
-                config.pacer.wait_strategy = options.wait_strategy.unwrap_or(WaitStrategy::Sleep);
+                config.pacer.wait_strategy = WaitStrategy::Sleep;
             }
             config.link_overrides = wiring.create_link_overrides(network, relay);
             (options.edit_relay)(relay, config);

@@ -48,6 +48,7 @@ pub(crate) struct ProcessSpec {
     /// For messages, such as `relay north-1`.
     pub label: String,
     pub executable: PathBuf,
+    pub node_executable: PathBuf,
     pub arguments: &'static [&'static str],
     pub config_file: PathBuf,
     pub log_file: PathBuf,
@@ -63,6 +64,7 @@ impl ProcessSpec {
             parent_pid: std::process::id(),
             network_namespace: self.namespace.as_ref().map(Namespace::format_path),
             cores: self.cores.clone(),
+            node_executable: self.node_executable.clone(),
             deny_realtime: !self.allows_realtime,
             arguments: arguments.chain([self.config_file.clone().into()]).collect(),
         }

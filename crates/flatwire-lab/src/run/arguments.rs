@@ -34,7 +34,7 @@ pub struct ClusterArguments {
     pub scheduling: SchedulingArguments,
 }
 
-/// How the lab uses this host's cores.
+/// How the lab runs processes on this host's cores.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct SchedulingArguments {
     /// The wait_strategy of every pacer [default: insecure_coalesce where relays outnumber cores, else auto]
@@ -43,6 +43,13 @@ pub struct SchedulingArguments {
     /// Pin no thread and use no real-time priority, because other labs use the same cores
     #[arg(long)]
     pub share_cores: bool,
+    /// Run the relays and planners from this flatwire binary, such as that of another release
+    #[arg(long, value_name = "FILE", value_parser = parse_existing_path)]
+    pub node_executable: Option<PathBuf>,
+}
+
+fn parse_existing_path(text: &str) -> std::io::Result<PathBuf> {
+    std::fs::canonicalize(text)
 }
 
 fn parse_wait_strategy(text: &str) -> Result<WaitStrategy, serde::de::value::Error> {
@@ -56,6 +63,7 @@ impl SchedulingArguments {
             wait_strategy: self.wait_strategy,
             has_exclusive_cores: !self.share_cores,
             allows_realtime: !self.share_cores,
+            node_executable: self.node_executable.clone(),
             ..ClusterOptions::new(std::env::current_exe()?)
         })
     }
@@ -83,7 +91,7 @@ impl ClusterArguments {
 }
 
 /// Chooses the schedules of `scenario`, and replaces those that `schedule_file` lists.
-pub(crate) fn plan_with_overrides(
+pub fn plan_with_overrides(
     scenario: &mut Scenario,
     arguments: &PlanArguments,
     schedule_file: Option<&Path>,

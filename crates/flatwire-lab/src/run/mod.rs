@@ -9,8 +9,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-pub(crate) use arguments::plan_with_overrides;
-pub use arguments::{ClusterArguments, SchedulingArguments, find_busiest_directions};
+pub use arguments::{
+    ClusterArguments, SchedulingArguments, find_busiest_directions, plan_with_overrides,
+};
 use flatwire_report::Report;
 use flatwire_scenario::Scenario;
 use indicatif::ProgressBar;

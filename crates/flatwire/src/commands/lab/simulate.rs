@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::{Arc, Mutex};
 
+use flatwire_lab::plan_with_overrides;
 use flatwire_model::NS_PER_MS;
-use flatwire_scenario::{PlanArguments, Scenario, plan_schedules};
+use flatwire_scenario::{PlanArguments, Scenario};
 use flatwire_sim::sweep::{SweepSummary, simulate_seed};
 use flatwire_sim::{PlantedBug, Simulation, SimulationOptions};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -35,6 +36,9 @@ pub struct SimulateArguments {
     /// Where to write the history, the admissions and the report
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
+    /// A schedule.csv whose rows replace the chosen schedules of their directions
+    #[arg(long, value_name = "FILE")]
+    schedule: Option<PathBuf>,
     #[command(flatten)]
     options: SimulationOptions,
     #[command(flatten)]
@@ -80,7 +84,7 @@ fn create_progress_bar(length: u64, unit: &'static str) -> anyhow::Result<Progre
 
 fn simulate_scenario(arguments: &SimulateArguments) -> anyhow::Result<ExitCode> {
     let mut scenario = Scenario::read(&arguments.scenario)?;
-    plan_schedules(&mut scenario, &arguments.plan.to_options())?;
+    plan_with_overrides(&mut scenario, &arguments.plan, arguments.schedule.as_deref())?;
     let flow_count = scenario.flows.iter().filter(|flow| flow.open_time_ns == 0).count();
     let duration_ms = scenario.manifest.duration_ns() / NS_PER_MS;
     let mut simulation = Simulation::new(Arc::new(scenario), arguments.options)?;
