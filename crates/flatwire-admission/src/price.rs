@@ -11,7 +11,7 @@ const SCARCE_CAPACITY_PERCENT: u64 = 75;
 const DISCOUNTED_WINDOW_NS: u64 = 40 * NS_PER_MS;
 
 /// How all links of a network price their windows. `journal/capacity.md` has the measurements.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Pricing {
     /// Favors equal budgets. That leaves short windows to replacement routes and long trips, which
     /// would otherwise need a larger schedule.

@@ -6,6 +6,8 @@ use flatwire_model::{BudgetIndex, DirectedLinkId, Hop, Path};
 use super::view::View;
 use crate::bound::{compute_bound_ns, compute_delay_limit_ns};
 use crate::demand::{HopDemand, Traffic, find_interval};
+use crate::link::Share;
+use crate::price::Pricing;
 
 /// This fraction of the bound stays unallocated where the links allow it, so that the path can
 /// later be paired with a replacement route that has more hops, and thus more age uncertainty.
@@ -117,8 +119,7 @@ impl BudgetProblem<'_> {
     fn fit_budgets(&self, spacing_ns: u64, budgets_ns: u64) -> Option<FittedPath> {
         let mut budgets = self.find_least_budgets(spacing_ns)?;
         let slack_ns = budgets_ns.checked_sub(sum_budgets_ns(&budgets))?;
-        let margin_ns = self.traffic.bound_ns / REPLACEMENT_MARGIN_DIVISOR;
-        self.distribute_slack(&mut budgets, slack_ns.saturating_sub(margin_ns));
+        self.distribute_slack(&mut budgets, slack_ns.saturating_sub(self.compute_margin_ns()));
         let mut fitted = FittedPath { path: Path { hops: Vec::new(), spacing_ns }, price: 0.0 };
         fitted.path.hops.reserve_exact(budgets.len());
         for ((direction, demand), index) in self.iter_demands(spacing_ns).zip(budgets) {
@@ -126,6 +127,16 @@ impl BudgetProblem<'_> {
             fitted.path.hops.push(Hop { direction, budget: BudgetIndex(index as u8) });
         }
         Some(fitted)
+    }
+
+    /// Returns the time to leave unallocated. Where cover is scarce, a new flow other than a trip
+    /// leaves none: its budgets are worth more than a repair for which there is rarely room.
+    fn compute_margin_ns(&self) -> u64 {
+        let is_scarce = |&direction| self.view.get_link(direction).pricing == Pricing::Scarce;
+        if self.view.share == Share::Unreserved && self.directions.first().is_some_and(is_scarce) {
+            return 0;
+        }
+        self.traffic.bound_ns / REPLACEMENT_MARGIN_DIVISOR
     }
 
     /// Repeatedly raises the budget whose price falls the most per nanosecond.
