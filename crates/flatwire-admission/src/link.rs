@@ -158,18 +158,6 @@ impl LinkLedger {
         self.profile.take();
     }
 
-    /// Returns the least part of the slot size that would still supply the booked demand.
-    pub fn compute_fill_ratio(&self) -> f64 {
-        let windows = self.demand_bytes.iter().zip(&self.supply_bytes).filter(|(due, _)| **due > 0);
-        let blocking_bytes = MAX_BLOCKING_BYTES as f64;
-        let rate_limit = self.compute_rate_limit(Share::Whole);
-        windows
-            .map(|(&due, &supply)| {
-                (f64::from(due) + blocking_bytes) / (f64::from(supply) + blocking_bytes)
-            })
-            .fold(self.demand_bytes_per_second as f64 / rate_limit as f64, f64::max)
-    }
-
     /// Returns the longest time for which guaranteed records can keep the link busy.
     pub fn compute_busy_period_ns(&self) -> u64 {
         let backlog_bytes = self.arrival_burst_bytes

@@ -9,11 +9,15 @@ use crate::topology::is_leased;
 const SCARCE_CAPACITY_PERCENT: u64 = 75;
 /// Windows below the bound of trips and alarms are discounted where cover is scarce.
 const DISCOUNTED_WINDOW_NS: u64 = 40 * NS_PER_MS;
+/// Elsewhere, windows below this length are priced as if they were fuller.
+const SURCHARGED_WINDOW_NS: u64 = 4 * NS_PER_MS;
+/// The utilization that is added to a window of length 0.
+const MAX_SURCHARGE: f32 = 0.3;
 
 /// How all links of a network price their windows. `journal/capacity.md` has the measurements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Pricing {
-    /// Favors equal budgets. That leaves short windows to replacement routes and long trips, which
+    /// Favors equal budgets, and leaves short windows to replacement routes and long trips, which
     /// would otherwise need a larger schedule.
     Growable,
     /// Favors budgets that are spread over all windows, with which a fixed schedule holds the most.
@@ -39,16 +43,21 @@ impl Pricing {
     /// `utilization`, so the fullest link of a path gets most of the slack long before it is full.
     #[inline]
     pub fn compute_window_price(self, index: usize, utilization: f32) -> f32 {
+        let compute_ratio = |limit_ns| (BUDGET_GRID_NS[index] as f32 / limit_ns as f32).min(1.0);
         // The cap keeps the price of an overbooked link finite.
-        let scarcity = compute_scarcity(utilization.min(2.0));
-        let factor = match self {
-            Self::Growable => scarcity,
+        let utilization = utilization.min(2.0);
+        let price = match self {
+            Self::Growable => {
+                let surcharge = MAX_SURCHARGE * (1.0 - compute_ratio(SURCHARGED_WINDOW_NS));
+                let scarcity = compute_scarcity(utilization + surcharge);
+                scarcity * scarcity
+            }
             Self::Scarce => {
-                let ratio = (BUDGET_GRID_NS[index] as f32 / DISCOUNTED_WINDOW_NS as f32).min(1.0);
-                ratio * ratio
+                let ratio = compute_ratio(DISCOUNTED_WINDOW_NS);
+                compute_scarcity(utilization) * ratio * ratio
             }
         };
-        INTERVAL_WEIGHTS[index] * scarcity * factor
+        INTERVAL_WEIGHTS[index] * price
     }
 }
 

@@ -4,6 +4,8 @@ mod control;
 mod estimate;
 mod failures;
 mod lower_bound;
+mod orders;
+mod period_costs;
 mod periods;
 mod reference;
 mod replay;

@@ -1,15 +1,17 @@
 //! Chooses each direction's period and the largest slot that it may grow to.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use flatwire_model::{AdminState, DirectedLinkId, NS_PER_US, Network, Relay};
 
 use super::estimate::estimate_flow_rates;
+use super::period_costs::lengthen_periods;
 use super::reference::ReferencePath;
 use super::slots::{MAX_CELL_PAYLOAD_BYTES, MAX_SLOT_BYTES, PERIODS_US, compute_slot_limit_bytes};
 use super::{PlanError, PlanOptions};
 
-/// Every slot costs a wake-up, but a longer period than this slows control traffic noticeably.
+/// A longer period than this slows control traffic noticeably.
 const PREFERRED_PERIOD_US: u64 = 2_000;
 
 /// Under a cell rate cap, a trip's path counts as this many other paths.
@@ -59,36 +61,34 @@ pub(super) fn find_shortest_period_us(
 /// The needs of all directions, from which formats for several scales are chosen.
 pub(super) struct PeriodChooser<'a> {
     network: &'a Network,
+    paths: Arc<[ReferencePath]>,
     options: &'a PlanOptions,
     needs: Vec<Need>,
 }
 
 impl<'a> PeriodChooser<'a> {
-    pub fn new(network: &'a Network, paths: &[ReferencePath], options: &'a PlanOptions) -> Self {
-        Self { network, options, needs: collect_needs(network, paths) }
+    pub fn new(
+        network: &'a Network,
+        paths: Arc<[ReferencePath]>,
+        options: &'a PlanOptions,
+    ) -> Self {
+        Self { network, options, needs: collect_needs(network, &paths), paths }
     }
 
-    /// Chooses the longest periods of which each path's slack holds `2 * scale` at every hop, then
+    /// Chooses the cheapest periods of which each path's slack holds `2 * scale` a hop, then
     /// lengthens some where a relay would exceed its cell rate.
     pub fn choose_formats(&self, scale: u64) -> Result<Vec<SlotFormat>, PlanError> {
-        let Self { network, options, needs } = self;
-        let mut formats = Vec::new();
-        for (direction, need) in network.iter_directions().zip(needs) {
-            let max_period_us =
-                need.compute_max_period_us(network.get_link(direction).capacity_bps, 2 * scale);
-            let period_us = (PERIODS_US.into_iter())
-                .filter(|&period_us| PREFERRED_PERIOD_US.is_multiple_of(period_us.into()))
-                .filter(|&period_us| u64::from(period_us) <= max_period_us)
-                .fold(
-                    find_shortest_period_us(network, direction, options.min_period_us)?,
-                    u32::max,
-                );
-            formats.push(SlotFormat {
-                period_us,
-                limit_bytes: 0,
-                upgraded_limit_bytes: MAX_SLOT_BYTES,
-            });
-        }
+        let Self { network, paths, options, needs } = self;
+        let find_period_us = |id| find_shortest_period_us(network, id, options.min_period_us);
+        let mut periods_us =
+            network.iter_directions().map(find_period_us).collect::<Result<Vec<_>, _>>()?;
+        let rates = Vec::from_iter(needs.iter().map(|need| need.bytes_per_second));
+        lengthen_periods(network, paths, &rates, scale, &mut periods_us);
+        let mut formats = Vec::from_iter(periods_us.into_iter().map(|period_us| SlotFormat {
+            period_us,
+            limit_bytes: 0,
+            upgraded_limit_bytes: MAX_SLOT_BYTES,
+        }));
         if let Some(max_cell_rate) = options.max_relay_cells_per_second {
             for relay in &network.relays {
                 limit_cell_rate(network, relay, needs, max_cell_rate, &mut formats)?;
@@ -176,20 +176,6 @@ fn limit_cell_rate(
 }
 
 impl Need {
-    /// Returns the longest period of which every path's slack holds `slots_per_hop` at each hop.
-    fn compute_max_period_us(&self, capacity_bps: u64, slots_per_hop: u64) -> u64 {
-        let hop_slack_us = *self.slack_weights.keys().next().unwrap_or(&u64::MAX);
-        let compute_fill_time_us = |bytes: u64| (bytes as f64 * 1e6 / self.bytes_per_second) as u64;
-        // Serializing a slot takes most of a period on a link that its schedule nearly fills.
-        let is_busy = 8.0 * self.bytes_per_second > capacity_bps as f64 / 2.0;
-        // While slots hold a full cell, a shorter period adds no headers and leaves more slack.
-        let efficient_us = compute_fill_time_us(2 * MAX_CELL_PAYLOAD_BYTES).max(hop_slack_us / 8);
-        (hop_slack_us / (slots_per_hop + u64::from(is_busy)))
-            .min(compute_fill_time_us(MAX_SLOT_BYTES / 2))
-            .min(efficient_us)
-            .min(PREFERRED_PERIOD_US)
-    }
-
     /// Returns the harm of `period_us` to control traffic and to the paths. A path's part rises
     /// steeply as the period nears its slack per hop.
     fn compute_cost(&self, period_us: f64) -> f64 {

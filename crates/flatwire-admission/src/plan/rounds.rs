@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use flatwire_model::{FlowClass, Network, RelayId};
+use flatwire_model::{Network, RelayId};
 use rayon::prelude::*;
 
 use super::failures::{RepairLog, replay_failures};
@@ -11,7 +11,6 @@ use super::replay::{Outcome, replay_setups};
 use super::sizer::{Growth, Sizer, create_network};
 use super::{ForecastFlow, Plan, PlanOptions, Progress};
 use crate::ledger::Ledger;
-use crate::search::Placement;
 
 /// Fresh replays end once the links grow by less than this part of their summed size.
 const SETTLED_GROWTH_PERCENT: u64 = 2;
@@ -49,6 +48,12 @@ impl Solution {
 }
 
 impl Rounds<'_> {
+    /// Grows `slot_bytes` for the forecast alone.
+    pub fn admit_forecast(&self, slot_bytes: Vec<u64>) -> Solution {
+        let fresh = Solution { slot_bytes, ..Solution::default() };
+        self.confirm_solution(fresh, &[])
+    }
+
     /// Grows `slot_bytes` for the forecast and for the failure of each of `relays`. Larger links
     /// attract other routes, so this searches all of them again until the sizes have settled.
     pub fn grow_slots(&self, mut slot_bytes: Vec<u64>, relays: &[RelayId]) -> Solution {
@@ -108,16 +113,6 @@ impl Rounds<'_> {
             replay_setups(&mut sizer, self.forecast, &self.order, &old_outcomes, progress)
         };
         let ledger = Some(sizer.ledger.clone());
-        if old_outcomes.is_empty() {
-            let trips = self
-                .forecast
-                .iter()
-                .zip(&outcomes)
-                .filter(|(flow, _)| flow.spec.class == FlowClass::Trip);
-            sizer.add_spare_capacity(
-                trips.flat_map(|(_, outcome)| outcome).flat_map(Placement::iter_routes),
-            );
-        }
         if !relays.is_empty() {
             repairs.retain_unchanged(&old_outcomes, &outcomes);
             let progress = self.start_stage("failing relays", relays.len());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use flatwire_model::budget::BUDGET_GRID_NS;
-use flatwire_model::{FlowSpec, NS_PER_MS, Network, Route, Schedule};
+use flatwire_model::{FlowSpec, Network, Route, Schedule};
 
 use super::periods::SlotFormat;
 use super::slots::{MAX_CAPACITY_PERCENT, create_schedule};
@@ -15,12 +15,6 @@ use crate::search::view::View;
 use crate::topology::Outages;
 use crate::topology::is_leased;
 
-/// The forecast fills a link to at most this, so that it also fits when it arrives in another order.
-const MAX_FILL_RATIO: f64 = 0.8;
-/// The limit on the links of a trip with little slack, which other flows displace most easily.
-const TIGHT_FILL_RATIO: f64 = 0.6;
-/// A route has little slack if its mean budget is below this.
-const TIGHT_BUDGET_NS: u64 = 2 * NS_PER_MS;
 /// A link that is too small grows by this fraction at a time.
 const GROWTH_DIVISOR: u64 = 6;
 /// The cost of cover inside a site, relative to leased cover.
@@ -164,27 +158,6 @@ impl<'a> Sizer<'a> {
 
     pub fn get_ceiling(&self, growth: Growth) -> &Ledger {
         &self.ceilings[growth as usize].ledger
-    }
-
-    /// Grows the links that the booked demand fills to more than [`MAX_FILL_RATIO`], or to more than
-    /// [`TIGHT_FILL_RATIO`] on those `trip_routes` that have little slack.
-    pub fn add_spare_capacity<'r>(&mut self, trip_routes: impl Iterator<Item = &'r Route>) {
-        let mut max_ratios = vec![MAX_FILL_RATIO; self.formats.len()];
-        for route in trip_routes {
-            let budgets_ns: u64 = route.iter_hops().map(|hop| hop.budget.to_ns()).sum();
-            if budgets_ns < TIGHT_BUDGET_NS * route.iter_hops().count() as u64 {
-                route
-                    .iter_hops()
-                    .for_each(|hop| max_ratios[hop.direction.to_index()] = TIGHT_FILL_RATIO);
-            }
-        }
-        let compute_size = |(index, link): (usize, &Arc<LinkLedger>)| {
-            let factor = link.compute_fill_ratio() / max_ratios[index];
-            let bytes = (link.schedule.slot_payload_bytes() as f64 * factor) as u64;
-            bytes.min(self.formats[index].limit_bytes)
-        };
-        let slot_bytes = self.ledger.links.iter().enumerate().map(compute_size).collect();
-        self.raise_sizes([slot_bytes]);
     }
 
     /// Grows each link to its largest entry in `sizes`.

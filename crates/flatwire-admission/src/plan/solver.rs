@@ -6,6 +6,7 @@ use flatwire_model::{FlowClass, Network, Refusal, RelayId};
 use rayon::prelude::*;
 
 use super::estimate::estimate_slot_bytes;
+use super::orders::grow_for_other_orders;
 use super::periods::{PeriodChooser, SlotFormat};
 use super::reference::{ReferencePath, find_reference_paths};
 use super::replay::Outcome;
@@ -24,7 +25,7 @@ pub(super) struct Solver<'a> {
     network: &'a Network,
     forecast: &'a [ForecastFlow],
     options: &'a PlanOptions,
-    paths: Vec<ReferencePath>,
+    paths: Arc<[ReferencePath]>,
     periods: PeriodChooser<'a>,
     /// The relays whose failure needs headroom.
     relays: Vec<RelayId>,
@@ -43,8 +44,8 @@ impl<'a> Solver<'a> {
         forecast: &'a [ForecastFlow],
         options: &'a PlanOptions,
     ) -> Result<Self, PlanError> {
-        let paths = find_reference_paths(network, forecast, options)?;
-        let periods = PeriodChooser::new(network, &paths, options);
+        let paths = Arc::from(find_reference_paths(network, forecast, options)?);
+        let periods = PeriodChooser::new(network, Arc::clone(&paths), options);
         let relays = (0..network.relays.len()).map(RelayId::from_index);
         let relays = relays.filter(|_| options.has_failure_headroom).collect();
         Ok(Self { network, forecast, options, paths, periods, relays })
@@ -73,14 +74,14 @@ impl<'a> Solver<'a> {
                 }
             }
         }
-        Ok(self.add_failure_headroom(best))
+        Ok(self.add_headroom(best))
     }
 
     fn try_scale(&self, scale: u64, has_trips_first: bool) -> Result<Attempt<'a>, PlanError> {
         let formats = self.periods.choose_formats(scale)?;
         let slot_bytes = estimate_slot_bytes(self.network, &self.paths, &formats, scale as f64);
         let rounds = self.create_rounds(formats, Growth::WithinCapacity, has_trips_first);
-        let solution = rounds.grow_slots(slot_bytes, &[]);
+        let solution = rounds.admit_forecast(slot_bytes);
         let refusal_counts =
             count_avoidable_refusals(self.network, self.forecast, &solution.outcomes);
         Ok(Attempt { rounds, solution, refusal_counts })
@@ -114,19 +115,13 @@ impl<'a> Solver<'a> {
         }))
     }
 
-    fn add_failure_headroom(&self, attempt: Attempt) -> Plan {
+    /// Grows the links for other orders of the requests and for relay failures.
+    fn add_headroom(&self, attempt: Attempt) -> Plan {
         let Attempt { rounds, solution, refusal_counts } = attempt;
-        if self.relays.is_empty() {
-            return rounds.create_plan(solution);
-        }
-        let grown = if solution.is_saturated() || self.options.max_round_count <= 1 {
+        let grown = if solution.is_saturated() {
             rounds.confirm_solution(solution.clone(), &self.relays)
         } else {
-            let first = rounds.replay_forecast(solution.clone(), Some(rounds.growth), &self.relays);
-            if first.slot_bytes == solution.slot_bytes {
-                return rounds.create_plan(first);
-            }
-            rounds.grow_slots(first.slot_bytes, &self.relays)
+            rounds.grow_slots(grow_for_other_orders(&rounds, &solution), &self.relays)
         };
         // Larger slots take longer to serialize. Headroom must not cost an admission that way.
         if count_avoidable_refusals(self.network, self.forecast, &grown.outcomes) <= refusal_counts
@@ -162,12 +157,12 @@ impl<'a> Solver<'a> {
         let formats = self.periods.choose_formats(SCALES[1])?;
         let slot_bytes = estimate_slot_bytes(self.network, &self.paths, &formats, SCALES[1] as f64);
         let rounds = self.create_rounds(formats, Growth::WithUpgrades, false);
-        let mut solution = rounds.grow_slots(slot_bytes, &[]);
+        let mut solution = rounds.admit_forecast(slot_bytes);
         // Where even upgraded links are saturated, no upgrade provides headroom.
         if !solution.is_saturated()
             || count_avoidable_refusals(self.network, self.forecast, &solution.outcomes) == (0, 0)
         {
-            solution = rounds.grow_slots(solution.slot_bytes, &self.relays);
+            solution = rounds.grow_slots(grow_for_other_orders(&rounds, &solution), &self.relays);
         }
         Ok(rounds.create_plan(solution))
     }
