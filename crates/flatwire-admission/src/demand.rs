@@ -196,10 +196,42 @@ impl HopDemand {
         (message_bytes * (NS_PER_S * PPM).div_ceil(self.scale_ppm)).div_ceil(interval_ns)
     }
 
-    /// Returns the burst of actual arrivals, which may precede their nominal starts by the bound.
-    pub fn compute_arrival_burst_bytes(&self) -> u64 {
-        let ingress_ns = self.to_ingress_window_ns(self.traffic.bound_ns);
-        (self.traffic.count_records(ingress_ns) + self.traffic.records_per_message)
-            * self.record_bytes
+    /// Returns the most by which the nominal starts in any window exceed the long-term rate.
+    pub fn compute_burst_bytes(&self) -> u64 {
+        let Traffic { burst_messages, message_interval_ns, path_count, .. } = self.traffic;
+        let message_bytes = self.record_bytes * self.traffic.records_per_message;
+        let lead_ns = self.to_ingress_window_ns(0) + 1 + POLICING_TOLERANCE_NS;
+        let early_bytes = (message_bytes * lead_ns).div_ceil(message_interval_ns);
+        (message_bytes * (burst_messages + path_count - 1) + early_bytes).div_ceil(path_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::NS_PER_MS;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn burst_and_rate_bound_every_step_of_the_staircase() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..2_000 {
+            let traffic = Traffic {
+                body_bytes: random.random_range(36..=291),
+                records_per_message: random.random_range(1..=4),
+                burst_messages: random.random_range(1..=5),
+                message_interval_ns: random.random_range(1..=200) * NS_PER_MS / 3,
+                path_count: random.random_range(1..=4),
+                bound_ns: random.random_range(10..=4_000) * NS_PER_MS,
+            };
+            let demand = HopDemand::new(traffic, 0, random.random_range(0..16), 16);
+            for record_count in 0..100 {
+                let span_ns = demand.compute_span_ns(record_count);
+                let rate_bytes = demand.compute_bytes_per_second() * span_ns / NS_PER_S;
+                let started_bytes = (record_count + 1) * demand.record_bytes;
+                assert!(started_bytes <= demand.compute_burst_bytes() + rate_bytes, "{demand:?}");
+            }
+        }
     }
 }

@@ -50,7 +50,7 @@ pub(crate) struct LinkLedger {
     pub pricing: Pricing,
     supply_bytes_per_second: u64,
     demand_bytes_per_second: u64,
-    arrival_burst_bytes: u64,
+    burst_bytes: u64,
     supply_bytes: [u32; BUDGET_COUNT],
     demand_bytes: [u32; BUDGET_COUNT],
     profile: OnceLock<Profile>,
@@ -72,7 +72,7 @@ impl LinkLedger {
             pricing,
             supply_bytes_per_second: slot_bytes * NS_PER_S / schedule.period_ns(),
             demand_bytes_per_second: 0,
-            arrival_burst_bytes: 0,
+            burst_bytes: 0,
             supply_bytes,
             demand_bytes: [0; BUDGET_COUNT],
             profile: OnceLock::new(),
@@ -89,7 +89,7 @@ impl LinkLedger {
         let is_covered = self.schedule == other.schedule || self.covers_demand_of(other);
         is_covered.then(|| Self {
             demand_bytes_per_second: other.demand_bytes_per_second,
-            arrival_burst_bytes: other.arrival_burst_bytes,
+            burst_bytes: other.burst_bytes,
             demand_bytes: other.demand_bytes,
             profile: OnceLock::new(),
             ..*self
@@ -153,14 +153,15 @@ impl LinkLedger {
         }
         self.demand_bytes_per_second =
             update(self.demand_bytes_per_second, demand.compute_bytes_per_second());
-        self.arrival_burst_bytes =
-            update(self.arrival_burst_bytes, demand.compute_arrival_burst_bytes());
+        self.burst_bytes =
+            update(self.burst_bytes, demand.compute_burst_bytes());
         self.profile.take();
     }
 
-    /// Returns the longest time for which guaranteed records can keep the link busy.
+    /// Returns the longest time for which records can keep the link busy if they arrive at their
+    /// nominal starts. Earlier arrivals add no demand to any window.
     pub fn compute_busy_period_ns(&self) -> u64 {
-        let backlog_bytes = self.arrival_burst_bytes
+        let backlog_bytes = self.burst_bytes
             + MAX_BLOCKING_BYTES as u64
             + self.schedule.slot_guaranteed_bytes();
         // Only an overbooked link exceeds the limit. Its capacity must still be released in finite time.
