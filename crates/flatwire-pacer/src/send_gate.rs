@@ -48,6 +48,8 @@ pub struct SendGate {
     window_ns: u64,
     /// How far a decoy stall may move calls beyond the window.
     decoy_extension_ns: u64,
+    /// How far the timer tick may move calls beyond the window.
+    tick_extension_ns: u64,
     min_unit_ns: u64,
     max_unit_ns: u64,
     max_hold_ns: u64,
@@ -72,6 +74,7 @@ impl SendGate {
         Self {
             window_ns: 0,
             decoy_extension_ns: 0,
+            tick_extension_ns: 0,
             min_unit_ns: 0,
             max_unit_ns: 0,
             max_hold_ns: 0,
@@ -102,12 +105,14 @@ impl SendGate {
         }
         // A relay whose calls take the whole budget needs the rest of the period to read and sleep.
         let is_busy = self.min_unit_ns < COMPRESSED_UNIT_NS;
-        let reserved_ns = if is_busy { period_ns / 2 } else { GUARD_NS.min(period_ns / 2) };
         let work_ns = schedules.iter().map(|&schedule| estimate_work_ns([schedule; 2])).sum();
-        self.window_ns = MAX_WINDOW_NS.min(period_ns.saturating_sub(reserved_ns.max(work_ns)));
+        let reserved_ns = GUARD_NS.min(period_ns / 2).max(work_ns);
+        let max_window_ns = MAX_WINDOW_NS.min(period_ns.saturating_sub(reserved_ns));
+        self.window_ns = if is_busy { max_window_ns.min(period_ns / 2) } else { max_window_ns };
         let can_catch_up = work_ns <= period_ns / 2;
         self.decoy_extension_ns =
             if can_catch_up { MIN_DECOY_WINDOW_NS.saturating_sub(self.window_ns) } else { 0 };
+        self.tick_extension_ns = self.decoy_extension_ns.max(max_window_ns - self.window_ns);
         self.decoys.rate_scale = (period_ns as f64 / FULL_DECOY_RATE_PERIOD_NS as f64).min(1.0);
         self.max_unit_ns = if is_busy { self.min_unit_ns } else { RELAXED_UNIT_NS };
         self.slots_per_second =
@@ -169,7 +174,7 @@ impl SendGate {
         let margin_ns = self.get_margin_ns();
         let tick_ns = find_tick_ns(release_ns - TICK_DURATION_NS - margin_ns);
         let clear_ns = tick_ns + TICK_DURATION_NS + margin_ns;
-        if tick_ns < release_ns + margin_ns && clear_ns <= latest_ns {
+        if tick_ns < release_ns + margin_ns && clear_ns <= latest_ns + self.tick_extension_ns {
             clear_ns
         } else {
             release_ns
@@ -297,6 +302,29 @@ mod tests {
         for release_ns in simulate_slots(0).flat_map(|(_, releases_ns)| releases_ns) {
             let phase_ns = release_ns % TICK_PERIOD_NS;
             assert!((70 * NS_PER_US..TICK_PERIOD_NS - 30 * NS_PER_US).contains(&phase_ns));
+        }
+    }
+
+    #[test]
+    fn a_relay_whose_calls_fill_the_window_also_avoids_the_tick() {
+        const LINK_COUNT: u64 = 5;
+        let (mut gate, schedule) = create_gate(LINK_COUNT as usize, 1_000, 40);
+        for tick_offset_us in 0..500 {
+            let tick_ns = NS_PER_S + tick_offset_us * TICK_PERIOD_NS;
+            let slot_time_ns = tick_ns - tick_offset_us * NS_PER_US;
+            for call_count in (1..=LINK_COUNT).rev() {
+                let request = SendRequest {
+                    slot_time_ns,
+                    earliest_ns: slot_time_ns + 125 * NS_PER_US,
+                    pending_cost: call_count * gate.compute_cost(schedule, 40),
+                };
+                let release_ns = gate
+                    .plan_release_ns(request, |time_ns| time_ns.next_multiple_of(TICK_PERIOD_NS));
+                gate.record_send(request, release_ns, 40);
+                let tick_range_ns = tick_ns - 25 * NS_PER_US..tick_ns + 65 * NS_PER_US;
+                assert!(!tick_range_ns.contains(&release_ns), "tick_offset_us = {tick_offset_us}");
+                assert!(release_ns < slot_time_ns + schedule.period_ns() - GUARD_NS);
+            }
         }
     }
 
