@@ -55,6 +55,8 @@ pub struct ClusterOptions {
     /// wake-up of a core can stall another. The leak benchmark turns it on, so that those stalls do
     /// not follow the lab's load (journal/leak-test.md). It is off here because it uses every core.
     pub keeps_all_cores_awake: bool,
+    /// The most cores that get a timer probe, which takes 4% to 8% of a virtual core.
+    pub max_probe_count: usize,
     /// Runs after the lab's own settings, so it can pin a relay or set its wait mode.
     pub edit_relay: ConfigEditor<RelayId, RelayConfig>,
     pub edit_planner: ConfigEditor<PlannerId, PlannerConfig>,
@@ -76,6 +78,7 @@ impl ClusterOptions {
             has_exclusive_cores: false,
             allows_realtime: false,
             keeps_all_cores_awake: false,
+            max_probe_count: usize::MAX,
             edit_relay: Arc::new(|_, _| {}),
             edit_planner: Arc::new(|_, _| {}),
         }

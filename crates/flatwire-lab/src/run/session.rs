@@ -87,7 +87,8 @@ impl<'a> Session<'a> {
         // Concurrent clusters would each put a real-time probe thread on every core.
         let cores = &cluster.get_core_plan().all_cores;
         let probe_count = if cluster.get_options().allows_realtime { cores.len() } else { 1 };
-        let probe = TimerProbe::start(&cores[..probe_count])?;
+        let probe =
+            TimerProbe::start(&cores[..probe_count.min(cluster.get_options().max_probe_count)])?;
         self.wait_until(start_ns, start_ns - CAPTURE_LEAD_NS).await;
         let captures = cluster.start_captures(capture_directory)?;
         cluster.take_emulator_statistics();

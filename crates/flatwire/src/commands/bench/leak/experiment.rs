@@ -13,7 +13,7 @@ use flatwire_scenario::{Fault, FaultAction, Scenario};
 use flatwire_sys::thread::{get_affinity, set_affinity};
 
 use super::Arguments;
-use super::schedules::set_cell_rate;
+use super::schedules::{add_setup_headroom, set_cell_rate};
 
 /// Five sites in a row, with relays `2 * site` and `2 * site + 1`. The even sites are control centers.
 const RELAY_COUNT: usize = 10;
@@ -76,8 +76,10 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
     if arguments.watch.contains(&Role::Idle) {
         add_idle_relay(&mut scenario.network)?;
     }
+    let watched_relays = Vec::from_iter(arguments.watch.iter().map(|role| role.to_relay()));
+    add_setup_headroom(&mut scenario.network, &watched_relays);
     if let Some(cells_per_second) = arguments.cells_per_second {
-        for relay in arguments.watch.iter().map(|role| role.to_relay()) {
+        for &relay in &watched_relays {
             set_cell_rate(&mut scenario.network, relay, cells_per_second, arguments.period_us);
         }
     }
@@ -98,6 +100,7 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
     options.captured_directions.sort_unstable();
     options.captured_directions.dedup();
     options.capture_snapshot_bytes = arguments.snapshot_bytes;
+    options.max_probe_count = 1;
     isolate_watched_relays(&mut options, arguments)?;
     move_unwatched_ledgers(&mut options, network, &arguments.watch)?;
     Ok(Experiment { scenario, blocks, options })

@@ -1,9 +1,38 @@
 //! Changes that the leak benchmark makes to the planned schedules.
 
-use flatwire_model::{NS_PER_S, Network, RelayId, Schedule};
+use flatwire_model::{DirectedLinkId, MAX_CELL_BYTES, NS_PER_S, Network, RelayId, Schedule};
 
+/// The cost of an unwatched relay and of the emulator follows the slot rate. With a longer period
+/// than this, trips would be refused.
+const UNWATCHED_PERIOD_US: u32 = 4_000;
+/// Multiplies the planned rate of an unwatched relay's links.
+const UNWATCHED_RATE_FACTOR: f64 = 3.0;
+const MIN_WATCHED_BYTES_PER_SECOND: f64 = 1.4e6;
+const MIN_CAPACITY_BPS: u64 = 1_000_000_000;
 /// A link's capacity is at least this multiple of its schedule's rate, so that it can catch up.
 const MIN_CAPACITY_FACTOR: u64 = 2;
+
+/// Lets a slow host carry a sustained setup storm (`journal/leak-test.md`).
+///
+/// The plan has capacity for 0.4 s of setups, and a flow that is opened and released slowly holds its
+/// reservation for longer. So all links get more capacity, and those that `watched_relays` do not
+/// send on get fewer slots, which leaves more CPU time to the planners.
+pub fn add_setup_headroom(network: &mut Network, watched_relays: &[RelayId]) {
+    for direction in Vec::from_iter(network.iter_directions()) {
+        let planned = network.get_schedule(direction);
+        let planned_rate = planned.cells_per_second() * f64::from(planned.cell_bytes);
+        let (period_us, bytes_per_second) =
+            if watched_relays.contains(&network.get_sender(direction)) {
+                (planned.period_us, planned_rate.max(MIN_WATCHED_BYTES_PER_SECOND))
+            } else {
+                (UNWATCHED_PERIOD_US, planned_rate * UNWATCHED_RATE_FACTOR)
+            };
+        let slot_bytes = bytes_per_second * f64::from(period_us) / 1e6;
+        let cells_per_slot = (slot_bytes / f64::from(MAX_CELL_BYTES)).ceil() as u16;
+        let schedule = Schedule { cell_bytes: MAX_CELL_BYTES, period_us, cells_per_slot };
+        set_schedule_and_capacity(network, direction, schedule);
+    }
+}
 
 /// Makes `relay` send and receive at least `cells_per_second`, divided equally among its links.
 pub fn set_cell_rate(network: &mut Network, relay: RelayId, cells_per_second: u64, period_us: u32) {
@@ -11,10 +40,55 @@ pub fn set_cell_rate(network: &mut Network, relay: RelayId, cells_per_second: u6
     let mut schedule = Schedule { period_us, ..Schedule::default() };
     schedule.cells_per_slot =
         (cells_per_second * schedule.period_ns()).div_ceil(NS_PER_S * ports.len() as u64) as u16;
-    for port in ports {
-        network.set_schedule(port, schedule);
-        network.set_schedule(port.to_reverse(), schedule);
-        let link = &mut network.links[port.to_link().to_index()];
-        link.capacity_bps = link.capacity_bps.max(MIN_CAPACITY_FACTOR * schedule.wire_bps());
+    for direction in ports.into_iter().flat_map(|port| [port, port.to_reverse()]) {
+        set_schedule_and_capacity(network, direction, schedule);
+    }
+}
+
+fn set_schedule_and_capacity(network: &mut Network, direction: DirectedLinkId, schedule: Schedule) {
+    network.set_schedule(direction, schedule);
+    let link = &mut network.links[direction.to_link().to_index()];
+    link.capacity_bps = MIN_CAPACITY_BPS.max(MIN_CAPACITY_FACTOR * schedule.wire_bps());
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::{Link, NS_PER_MS, SiteId};
+
+    use super::*;
+
+    const PLANNED: Schedule = Schedule { cell_bytes: 1_000, period_us: 2_000, cells_per_slot: 1 };
+
+    /// Returns the outbound and the inbound schedule of each link of a hub after `edit_network`.
+    fn edit_star(edit_network: impl FnOnce(&mut Network, RelayId)) -> Vec<[Schedule; 2]> {
+        let mut network = Network::default();
+        let hub = network.add_relay("hub", SiteId(0)).unwrap();
+        for name in ["a", "b", "c"] {
+            let neighbor = network.add_relay(name, SiteId(0)).unwrap();
+            let link = Link::new([hub, neighbor], NS_PER_MS, 10_000_000);
+            network.add_link(Link { schedules: [PLANNED; 2], ..link }).unwrap();
+        }
+        edit_network(&mut network, hub);
+        for link in &network.links {
+            assert!(link.schedules.iter().all(|schedule| schedule.wire_bps() < link.capacity_bps));
+        }
+        network.links.iter().map(|link| link.schedules).collect()
+    }
+
+    #[test]
+    fn headroom_adds_capacity_and_keeps_the_periods_of_a_watched_relay() {
+        let expected = [(2_000, 2), (4_000, 5)].map(|(period_us, cells_per_slot)| Schedule {
+            cell_bytes: MAX_CELL_BYTES,
+            period_us,
+            cells_per_slot,
+        });
+        assert_eq!(edit_star(|network, hub| add_setup_headroom(network, &[hub])), [expected; 3]);
+    }
+
+    #[test]
+    fn the_cell_rate_is_rounded_up_and_applies_to_both_directions() {
+        let expected = Schedule { cell_bytes: 512, period_us: 1_000, cells_per_slot: 334 };
+        let schedules = edit_star(|network, hub| set_cell_rate(network, hub, 1_000_000, 1_000));
+        assert_eq!(schedules, [[expected; 2]; 3]);
     }
 }
