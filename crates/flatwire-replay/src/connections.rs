@@ -1,6 +1,7 @@
 //! An application's inputs, timers and reconnects.
 
 use flatwire_flow::EndpointOutput;
+use flatwire_flow::api::RelayEvent;
 use flatwire_model::NS_PER_MS;
 use rand::RngExt;
 
@@ -34,6 +35,11 @@ impl Endpoint {
             }
             EndpointInput::Event(connection, event) => {
                 let Some(home_index) = self.find_home(connection) else { return };
+                if let RelayEvent::IncomingFlow(info) = &event
+                    && let Some(&flow_index) = context.flow_indices.get(&info.name)
+                {
+                    self.flow_indices.insert(info.flow, flow_index);
+                }
                 self.core.handle_relay_event(now_ns, home_index, event);
             }
             EndpointInput::Action(scheduled_ns, action) => {

@@ -1,10 +1,11 @@
 //! One emulated application and its connections.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use flatwire_flow::api::{ClientRequest, Priority, RelayEvent, RequestId};
 use flatwire_flow::{EndpointConfig, EndpointCore};
 use flatwire_model::{EndpointId, FlowId, Network, RelayId};
+use rustc_hash::FxHashMap;
 
 use crate::offers::HeldOffers;
 use crate::timeline::Action;
@@ -64,9 +65,10 @@ pub(crate) struct Endpoint {
     pub timer_ns: Option<u64>,
     /// Keyed by flow index.
     pub held_offers: BTreeMap<u32, HeldOffers>,
-    pub open_requests: HashMap<RequestId, u32>,
-    pub flow_indices: HashMap<FlowId, u32>,
-    pub outstanding_messages: HashMap<(FlowId, u64), OutstandingMessage>,
+    pub open_requests: FxHashMap<RequestId, u32>,
+    /// The scenario index of each outgoing and incoming flow.
+    pub flow_indices: FxHashMap<FlowId, u32>,
+    pub outstanding_messages: FxHashMap<(FlowId, u64), OutstandingMessage>,
 }
 
 impl Endpoint {
@@ -93,9 +95,9 @@ impl Endpoint {
             deferred_inputs: VecDeque::new(),
             timer_ns: None,
             held_offers: BTreeMap::new(),
-            open_requests: HashMap::new(),
-            flow_indices: HashMap::new(),
-            outstanding_messages: HashMap::new(),
+            open_requests: FxHashMap::default(),
+            flow_indices: FxHashMap::default(),
+            outstanding_messages: FxHashMap::default(),
         }
     }
 

@@ -85,7 +85,7 @@ impl Endpoint {
 
     pub fn record_delivery(&self, now_ns: u64, delivery: &Delivery, context: &mut Context) {
         // A flow that an outside client opened is no part of the scenario's history.
-        let Some(&flow_index) = context.flow_indices.get(&delivery.flow.name) else { return };
+        let Some(&flow_index) = self.flow_indices.get(&delivery.flow.flow) else { return };
         let (sequence, crc32) = (delivery.sequence, crc32fast::hash(&delivery.payload));
         context.record(now_ns, Kind::Delivered { flow_index, sequence, endpoint: self.id, crc32 });
         context.progress.delivered_count += 1;

@@ -7,6 +7,7 @@ mod fault;
 mod flows;
 mod observation;
 mod offers;
+mod prefetch;
 mod replay;
 mod results;
 mod timeline;

@@ -1,15 +1,17 @@
 //! The applications of a scenario, each on the client library's [`EndpointCore`](flatwire_flow::EndpointCore).
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use flatwire_flow::PREFETCH_BATCH_SIZE;
 use flatwire_flow::api::RelayEvent;
 use flatwire_model::timing::MAX_BOUND_NS;
 use flatwire_model::{EndpointId, NS_PER_MS};
 use flatwire_scenario::{Flow, Scenario};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashMap;
 
 use crate::endpoint::{ConnectionId, Endpoint, EndpointInput, ReplayOutput};
 use crate::fault::FaultStep;
@@ -61,7 +63,7 @@ impl ReplayProgress {
 /// The state that the endpoints of a shard share.
 pub(crate) struct Context {
     pub scenario: Arc<Scenario>,
-    pub flow_indices: Arc<HashMap<String, u32>>,
+    pub flow_indices: Arc<FxHashMap<String, u32>>,
     pub flow_phases: Vec<FlowPhase>,
     /// When each flow's token bucket would be full if every offer were on time.
     pub bucket_full_ns: Vec<u64>,
@@ -88,8 +90,8 @@ impl Context {
 /// [`start_replay`](Self::start_replay) it performs each action at its time, whatever became of
 /// the earlier ones.
 pub struct Replay {
-    context: Context,
-    endpoints: HashMap<EndpointId, Endpoint>,
+    pub(crate) context: Context,
+    pub(crate) endpoints: FxHashMap<EndpointId, Endpoint>,
     timers: BTreeSet<(u64, EndpointId)>,
     open_poll_ns: u64,
     start_ns: Option<u64>,
@@ -112,7 +114,7 @@ impl Replay {
     ) -> Vec<Self> {
         let mut rng = ChaCha8Rng::from_seed(seed);
         let names = scenario.flows.iter().map(|flow| flow.name.clone());
-        let flow_indices = Arc::new(names.zip(0..).collect::<HashMap<_, _>>());
+        let flow_indices = Arc::new(names.zip(0..).collect::<FxHashMap<_, _>>());
         let create_shard = |timeline| Self {
             context: Context {
                 scenario: scenario.clone(),
@@ -126,7 +128,7 @@ impl Replay {
                 rng: ChaCha8Rng::from_seed(rng.random()),
                 observations: VecDeque::new(),
             },
-            endpoints: HashMap::new(),
+            endpoints: FxHashMap::default(),
             timers: BTreeSet::new(),
             open_poll_ns: now_ns,
             start_ns: None,
@@ -178,13 +180,6 @@ impl Replay {
         self.deliver_input(now_ns, connection.endpoint, EndpointInput::Disconnected(connection));
     }
 
-    /// Makes the following calls of `handle_event` for `events` faster. It changes no state.
-    pub fn prefetch_events(&self, connection: ConnectionId, events: &[RelayEvent]) {
-        if let Some(endpoint) = self.endpoints.get(&connection.endpoint) {
-            endpoint.core.prefetch_events(events);
-        }
-    }
-
     /// Processes an event. `now_ns` must be read after the event was received.
     pub fn handle_event(&mut self, now_ns: u64, connection: ConnectionId, event: RelayEvent) {
         self.deliver_input(now_ns, connection.endpoint, EndpointInput::Event(connection, event));
@@ -220,9 +215,14 @@ impl Replay {
 
     /// Performs up to `max_count` of the actions that are due. Returns whether it reached that limit.
     pub fn perform_actions(&mut self, now_ns: u64, max_count: usize) -> bool {
-        for _ in 0..max_count {
+        for index in 0..max_count {
             let next = self.get_next_action().filter(|&(scheduled_ns, _)| scheduled_ns <= now_ns);
             let Some((scheduled_ns, action)) = next else { return false };
+            if index % PREFETCH_BATCH_SIZE == 0
+                && let Some(start_ns) = self.start_ns
+            {
+                self.prefetch_offers(now_ns - start_ns);
+            }
             self.context.timeline.actions.pop_front();
             self.start_action(now_ns, scheduled_ns, action);
         }

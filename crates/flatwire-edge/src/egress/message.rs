@@ -1,6 +1,7 @@
 //! Reassembly of one message from the fragments of all routes.
 
 use bytes::{Bytes, BytesMut};
+use flatwire_flow::prefetch_value;
 use flatwire_model::envelope::compute_fragment_payload_bytes;
 
 use crate::envelope::Fragment;
@@ -15,6 +16,7 @@ impl PayloadArena {
     fn store_payload(&mut self, payload: &[u8]) -> Bytes {
         if !self.0.try_reclaim(payload.len()) {
             self.0 = BytesMut::with_capacity(Self::CHUNK_BYTES);
+            prefetch_value(self.0.spare_capacity_mut());
         }
         self.0.extend_from_slice(payload);
         self.0.split().freeze()

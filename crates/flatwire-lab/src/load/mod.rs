@@ -83,11 +83,12 @@ impl LoadDriver {
                 // Growing a heap takes a lock of the whole process, for which all shards would wait
                 // in an alarm burst.
                 prefault_block(Vec::with_capacity(thread.estimate_heap_bytes()));
+                let capacity = thread.estimate_heap_bytes() / 4 / size_of::<Observation>();
                 configure_thread(thread.role, &thread.cores);
                 tokio::runtime::Builder::new_current_thread()
                     .enable_all()
                     .build()?
-                    .block_on(shard.run_until_stopped())
+                    .block_on(shard.run_until_stopped(Vec::with_capacity(capacity)))
             })?;
         }
         Ok(driver)

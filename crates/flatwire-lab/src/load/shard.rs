@@ -70,8 +70,12 @@ impl Shard {
         (self.input_sender.clone(), self.progress.subscribe())
     }
 
-    pub async fn run_until_stopped(mut self) -> anyhow::Result<Vec<Observation>> {
-        let (mut observations, mut batch) = (Vec::new(), Vec::new());
+    /// Appends to `observations`, whose capacity should suffice for the run.
+    pub async fn run_until_stopped(
+        mut self,
+        mut observations: Vec<Observation>,
+    ) -> anyhow::Result<Vec<Observation>> {
+        let mut batch = Vec::new();
         let mut is_stopped = false;
         while !is_stopped {
             let duration = self.replay.poll_timeout().map_or(IDLE_TIMEOUT, get_time_until);
