@@ -20,11 +20,15 @@ pub fn format_device(index: usize) -> String {
 /// Creates the scenario. Its links are short enough to need no emulator. With fewer than
 /// [`SUBSTATION_COUNT`] substations they have the largest slots that one send call takes.
 pub fn create_scenario(substation_count: usize) -> Result<Scenario, NetworkError> {
-    let cells_per_slot = if substation_count == SUBSTATION_COUNT { 16 } else { 44 };
+    let (cells_per_slot, capacity_bps) = if substation_count == SUBSTATION_COUNT {
+        (16, 1_000_000_000)
+    } else {
+        (44, 10_000_000_000)
+    };
     let schedule = Schedule { cell_bytes: 1_472, period_us: 500, cells_per_slot };
     let create_link = |relays| Link {
         schedules: [schedule; 2],
-        ..Link::new(relays, 100 * NS_PER_US, 10_000_000_000)
+        ..Link::new(relays, 100 * NS_PER_US, capacity_bps)
     };
     let mut network = Network::default();
     network.policy = Policy::allow_all();

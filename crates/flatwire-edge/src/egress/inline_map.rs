@@ -78,7 +78,9 @@ mod tests {
                     _ => prop_assert_eq!(map.find_last_mut(&key), expected.range_mut(..=key).next_back()),
                 }
                 prop_assert_eq!(map.is_empty(), expected.is_empty());
-                prop_assert_eq!(map.get_mut(&key), expected.get_mut(&key));
+                for key in 0..4 {
+                    prop_assert_eq!(map.get_mut(&key), expected.get_mut(&key));
+                }
             }
         }
     }

@@ -100,6 +100,8 @@ fn check_history(harness: &Harness, messages: &[SentMessage], seed: u64) -> usiz
             );
         }
     }
+    let delivery_times = messages.iter().filter_map(|message| deliveries.get(&message.sequence));
+    assert!(delivery_times.is_sorted(), "seed {seed}: reordering across receivers");
     let check_message = |message: &&SentMessage| {
         let client = &harness.clients[message.client];
         let outcomes: Vec<_> = client

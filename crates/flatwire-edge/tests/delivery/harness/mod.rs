@@ -8,7 +8,7 @@ use std::sync::Arc;
 use flatwire_control::messages::{Instruction, Operation, OperationResult};
 use flatwire_control::{EdgeInput, KeyEvent};
 use flatwire_edge::{ConnectionId, Edge, describe_grant};
-use flatwire_flow::api::{ClientRequest, Rejection, RelayEvent};
+use flatwire_flow::api::{ClientRequest, Priority, Rejection, RelayEvent};
 use flatwire_flow::{Bytes, Delivery, EndpointConfig, EndpointCore, EndpointEvent, Outcome};
 use flatwire_model::{EndpointId, FlowState, Grant, NS_PER_MS, NS_PER_S, Network, RelayId};
 use rand::{RngExt, SeedableRng};
@@ -22,6 +22,8 @@ pub const RECEIVER: usize = 1;
 
 pub enum RelayInput {
     Request(ConnectionId, ClientRequest),
+    /// Overtakes the waiting `Request`s of its connection.
+    UrgentRequest(ConnectionId, ClientRequest),
     Disconnect(ConnectionId),
     /// `origin_ns` is on the harness's clock.
     Record {
@@ -50,7 +52,7 @@ pub struct Client {
     pub deliveries: Vec<(u64, Delivery)>,
     pub start_ns: u64,
     pub homes: Vec<(usize, Option<ConnectionId>)>,
-    inbox: Vec<(usize, RelayEvent)>,
+    inbox: Vec<(usize, RelayEvent, Priority)>,
 }
 
 /// The behavior of the paths that share a first hop.
@@ -174,7 +176,7 @@ impl Harness {
     /// Ends a connection. The relay still reads what the client wrote; the client reads nothing more.
     pub fn disconnect(&mut self, client: usize, home_index: usize) {
         let client = &mut self.clients[client];
-        client.inbox.retain(|(index, _)| *index != home_index);
+        client.inbox.retain(|(index, ..)| *index != home_index);
         client.core.handle_disconnected(self.now_ns - client.start_ns, home_index);
         let (relay, connection) = (client.homes[home_index].0, client.homes[home_index].1.take());
         if let Some(connection) = connection {

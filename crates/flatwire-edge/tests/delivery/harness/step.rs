@@ -2,8 +2,9 @@
 
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::{Operation, OperationResult};
-use flatwire_edge::EdgeOutput;
+use flatwire_edge::{ConnectionId, EdgeOutput};
 use flatwire_flow::EndpointOutput;
+use flatwire_flow::api::{ClientRequest, Priority};
 use flatwire_model::{NS_PER_MS, NS_PER_US, OutboundRecord, RelayId};
 use rand::RngExt;
 
@@ -24,9 +25,10 @@ impl Harness {
             return;
         }
         let now_ns = self.now_ns - client.start_ns;
+        client.inbox.sort_by_key(|(.., priority)| *priority != Priority::Urgent);
         let events =
-            client.inbox.extract_if(.., |(index, _)| Some(*index) != client.unread_home_index);
-        for (home_index, event) in events.take(client.max_tick_event_count) {
+            client.inbox.extract_if(.., |(index, ..)| Some(*index) != client.unread_home_index);
+        for (home_index, event, _) in events.take(client.max_tick_event_count) {
             client.core.handle_relay_event(now_ns, home_index, event);
         }
         if client.core.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns) {
@@ -42,13 +44,31 @@ impl Harness {
         }
         while let Some(output) = self.clients[index].core.poll_output() {
             match output {
-                EndpointOutput::Request { home_index, request, .. } => {
+                EndpointOutput::Request { home_index, request, priority } => {
                     let (relay, connection) = self.clients[index].homes[home_index];
-                    self.queue_input(relay, 0, RelayInput::Request(connection.unwrap(), request));
+                    self.queue_request(relay, connection.unwrap(), request, priority);
                 }
                 EndpointOutput::Reconnect { home_index } => self.reconnect(index, home_index),
             }
         }
+    }
+
+    fn queue_request(
+        &mut self,
+        relay: usize,
+        connection: ConnectionId,
+        request: ClientRequest,
+        priority: Priority,
+    ) {
+        if priority != Priority::Urgent {
+            return self.queue_input(relay, 0, RelayInput::Request(connection, request));
+        }
+        let inbox = &mut self.relays[relay].inbox;
+        let index = inbox.iter().position(
+            |(_, input)| matches!(input, RelayInput::Request(id, _) if *id == connection),
+        );
+        let input = RelayInput::UrgentRequest(connection, request);
+        inbox.insert(index.unwrap_or(inbox.len()), (self.now_ns, input));
     }
 
     fn step_relay(&mut self, index: usize) {
@@ -59,7 +79,8 @@ impl Harness {
         let (edge, now_ns) = (&mut relay.edge, self.now_ns + relay.offset_ns);
         for (_, input) in relay.inbox.extract_if(.., |(due_ns, _)| *due_ns <= self.now_ns) {
             match input {
-                RelayInput::Request(connection, request) => {
+                RelayInput::Request(connection, request)
+                | RelayInput::UrgentRequest(connection, request) => {
                     edge.handle_request(now_ns, connection, request)
                 }
                 RelayInput::Disconnect(connection) => edge.handle_disconnect(now_ns, connection),
@@ -80,12 +101,12 @@ impl Harness {
     fn handle_edge_output(&mut self, index: usize, output: EdgeOutput) {
         match output {
             EdgeOutput::Record(record) => self.transmit_record(index, record),
-            EdgeOutput::Event { connection, event, .. } => {
+            EdgeOutput::Event { connection, event, priority } => {
                 for client in &mut self.clients {
                     if let Some(home_index) =
                         client.homes.iter().position(|home| home.1 == Some(connection))
                     {
-                        return client.inbox.push((home_index, event));
+                        return client.inbox.push((home_index, event, priority));
                     }
                 }
                 self.unrouted_events.push(event);
