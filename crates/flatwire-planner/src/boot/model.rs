@@ -5,6 +5,7 @@
 
 mod reduction;
 mod tests;
+mod walk;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -87,6 +88,9 @@ struct BootModel {
     candidate_count: usize,
     max_term: u8,
     max_boot_count: u8,
+    /// A poll obtains all but this many of its reports at its start, before any other step. A node's
+    /// vote and log only advance until it loses its disk, so an early report reveals the least.
+    max_late_report_count: usize,
     /// The steps that lead to the state from which the search starts.
     initial_steps: &'static [(usize, Step)],
 }
@@ -116,6 +120,17 @@ impl BootModel {
         if self.variant != Variant::IgnoresVote {
             node.vote = node.vote.max(clearance.vote);
         }
+    }
+
+    /// Lists the polls of the first node that awaits more than `max_late_report_count` reports.
+    fn list_early_polls(&self, state: &State) -> Vec<(usize, Step)> {
+        let polls = state.nodes.iter().enumerate().find_map(|(id, node)| {
+            let Role::Suspect { reports, .. } = &node.role else { return None };
+            let is_awaited = |peer: &usize| !reports.contains_key(&PlannerId::from_index(*peer));
+            let polls = (0..self.node_count).filter(is_awaited).map(|peer| (id, Step::Poll(peer)));
+            (self.node_count - reports.len() > self.max_late_report_count).then(|| polls.collect())
+        });
+        polls.unwrap_or_default()
     }
 
     fn apply_action(&self, previous: &State, (id, step): (usize, Step)) -> Option<State> {
@@ -254,6 +269,10 @@ impl Model for BootModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
+        actions.extend(self.list_early_polls(state));
+        if !actions.is_empty() {
+            return;
+        }
         for (id, node) in state.nodes.iter().enumerate() {
             let peers = (0..self.node_count).filter(|peer_id| *peer_id != id);
             let mut steps: Vec<_> = match node.role {

@@ -2,6 +2,7 @@
 
 use stateright::{Checker, HasDiscoveries, Model};
 
+use super::walk::find_unsafe_walk;
 use super::{BootModel, SAFETY, Step, Variant};
 
 /// Node 2 forgets its vote for node 1 and polls the others. Node 1 then counts that vote, commits,
@@ -29,7 +30,15 @@ const STALE_POLL_STEPS: &[(usize, Step)] = &[
 fn create_model(node_count: usize, max_term: u8, max_boot_count: u8) -> BootModel {
     let candidate_count = if node_count > 3 { 2 } else { node_count };
     let variant = Variant::Complete;
-    BootModel { variant, node_count, candidate_count, max_term, max_boot_count, initial_steps: &[] }
+    BootModel {
+        variant,
+        node_count,
+        candidate_count,
+        max_term,
+        max_boot_count,
+        max_late_report_count: node_count,
+        initial_steps: &[],
+    }
 }
 
 fn check_model(model: BootModel) -> impl Checker<BootModel> {
@@ -69,11 +78,29 @@ fn boot_rule_preserves_committed_entries_with_larger_bounds() {
 #[ignore = "takes hours"]
 fn boot_rule_preserves_committed_entries_with_five_nodes() {
     assert_safe(create_model(5, 1, 1));
-    for step_count in [14, 12, 6] {
-        let initial_steps = &STALE_POLL_STEPS[..step_count];
-        assert_safe(BootModel { initial_steps, ..create_model(5, 1, 2) });
+    let model = BootModel { max_late_report_count: 1, ..create_model(5, 1, 2) };
+    assert!(has_counterexample(BootModel { variant: Variant::PollsOnce, ..model }));
+    println!("a single poll has a counterexample");
+    assert_safe(model);
+}
+
+#[test]
+#[ignore = "takes an hour"]
+fn random_walks_with_five_nodes_preserve_committed_entries() {
+    const WALK_COUNT: u64 = 10_000_000;
+    for (candidate_count, max_term, max_boot_count) in [(2, 1, 2), (5, 3, 4)] {
+        let model = BootModel { candidate_count, ..create_model(5, max_term, max_boot_count) };
+        for variant in [
+            Variant::IgnoresFloor,
+            Variant::IgnoresVote,
+            Variant::PollsMajority,
+            Variant::PollsOnce,
+        ] {
+            let seed = find_unsafe_walk(&BootModel { variant, ..model }, WALK_COUNT);
+            println!("{variant:?}: the first unsafe walk has seed {seed:?}");
+        }
+        assert_eq!(find_unsafe_walk(&model, WALK_COUNT), None);
     }
-    assert_safe(create_model(5, 1, 2));
 }
 
 fn has_counterexample(model: BootModel) -> bool {
