@@ -85,7 +85,13 @@ impl Peer {
                 }
                 received_packets.insert(packet_number);
                 self.route.follow_peer(now_ns, datagram.route_variant);
-                self.handle_frames(now_ns, datagram.priority, frames, context)
+                self.handle_frames(
+                    now_ns,
+                    datagram.priority,
+                    datagram.route_variant,
+                    frames,
+                    context,
+                )
             }
         }
     }
@@ -110,11 +116,13 @@ impl Peer {
         &mut self,
         now_ns: u64,
         priority: ControlPriority,
+        route_variant: u8,
         frames: &[u8],
         context: &mut Context,
     ) -> Option<()> {
         let (peer, peer_boot_id) = (self.id, self.boot_id?);
         let channel = self.get_channel(priority);
+        let acknowledged_end = channel.recovery.get_acknowledged_end();
         for frame in iter_frames(frames) {
             let Some((message_id, kind, body)) = channel.handle_frame(now_ns, &frame) else {
                 continue;
@@ -134,6 +142,9 @@ impl Peer {
         }
         context.counters.lost_packet_count +=
             channel.recovery.detect_losses(now_ns, &mut channel.outbox);
+        if channel.recovery.get_acknowledged_end() > acknowledged_end {
+            self.route.handle_acknowledgement(route_variant);
+        }
         Some(())
     }
 

@@ -41,6 +41,10 @@ impl Recovery {
         is_open || self.is_probe_due
     }
 
+    pub fn get_acknowledged_end(&self) -> u64 {
+        self.acknowledged_end
+    }
+
     pub fn record_packet(&mut self, now_ns: u64, packet_number: u64, segments: Vec<Segment>) {
         self.is_probe_due = false;
         self.in_flight.insert(packet_number, SentPacket { sent_ns: now_ns, segments });

@@ -31,6 +31,14 @@ impl RouteSelector {
         *self = Self { variant, expiry_ns: now_ns + UNANSWERED_LIFETIME_NS };
     }
 
+    /// Takes the `variant` of a packet that acknowledges new data. If that is the cheapest route, the
+    /// peer has not seen an alternative, so the cheapest route works both ways and was only slow.
+    pub fn handle_acknowledgement(&mut self, variant: u8) {
+        if usize::from(variant).is_multiple_of(ROUTE_INDICES.len()) {
+            self.expiry_ns = 0;
+        }
+    }
+
     /// Takes the `variant` of a received packet, and adopts it if it is ahead of the current one.
     pub fn follow_peer(&mut self, now_ns: u64, variant: u8) {
         let expiry_ns = now_ns + ANSWERED_LIFETIME_NS;
@@ -45,6 +53,18 @@ impl RouteSelector {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_late_acknowledgement_on_the_cheapest_route_ends_the_alternative_for_both_peers() {
+        let [mut sender, mut receiver] = <[RouteSelector; 2]>::default();
+        sender.select_next(0);
+        sender.handle_acknowledgement(1);
+        receiver.follow_peer(1, sender.get_variant(1));
+        assert_eq!(receiver.get_variant(1), 1);
+        sender.handle_acknowledgement(0);
+        receiver.follow_peer(3, sender.get_variant(3));
+        assert_eq!([sender.get_variant(3), receiver.get_variant(3)], [4, 4]);
+    }
 
     #[test]
     fn an_alternative_ends_soon_after_the_peer_answers_on_it() {
