@@ -1,29 +1,43 @@
-//! A close that finds no flow cancels every earlier request for its name, from any process.
+//! The first request of a process for a name, and a close that finds no flow, cancel every earlier
+//! request for that name, from any process.
 //!
 //! The ledger does so by advancing the endpoint's request epoch, which makes all of the endpoint's
-//! requests stale. The leader exempts the other names, so a stream of such closes starves no open.
+//! requests stale. The leader exempts the other names, so a stream of cancellations starves no open.
 
 use std::collections::HashMap;
 
+use flatwire_control::messages::OperationResult;
 use flatwire_model::EndpointId;
 
-use crate::ledger::FlowKey;
+use super::proposals::Continuation;
+use super::{Context, Leader, Requester, Submission};
+use crate::ledger::{Command, FlowKey};
 
 /// Exceeds the increments that a client can make without reaching a planner.
 const EPOCH_INCREMENT: u64 = 1 << 32;
 const MAX_NAME_COUNT: usize = 65_536;
 
-/// The maps are never iterated. Clearing both only makes more requests stale.
+/// Returns whether a client with `epoch` has yet to learn an epoch from a planner.
+pub(super) fn is_initial_epoch(epoch: u64) -> bool {
+    epoch < EPOCH_INCREMENT
+}
+
+pub(super) fn is_known_source(context: &Context, key: &FlowKey) -> bool {
+    key.0.to_index() < context.state.get_network().endpoints.len()
+}
+
+/// The maps are never iterated. Clearing them only makes more requests stale.
 #[derive(Default)]
 pub(super) struct Cancellations {
     /// The epoch that each endpoint would have without this leader's cancellations.
     endpoint_epochs: HashMap<EndpointId, u64>,
     name_epochs: HashMap<FlowKey, u64>,
+    proposed_epochs: HashMap<EndpointId, u64>,
 }
 
 impl Cancellations {
     /// Returns the request epoch whose commit cancels the requests for `key`.
-    pub fn cancel_name(&mut self, key: &FlowKey, ledger_epoch: u64) -> u64 {
+    fn cancel_name(&mut self, key: &FlowKey, ledger_epoch: u64) -> u64 {
         if self.name_epochs.len() >= MAX_NAME_COUNT {
             *self = Self::default();
         }
@@ -34,7 +48,7 @@ impl Cancellations {
     }
 
     /// Records that a client of `source` uses `epoch`. Returns whether none has used a higher one.
-    pub fn observe_epoch(&mut self, source: EndpointId, epoch: u64, ledger_epoch: u64) -> bool {
+    fn observe_epoch(&mut self, source: EndpointId, epoch: u64, ledger_epoch: u64) -> bool {
         let Some(highest) = self.endpoint_epochs.get_mut(&source) else {
             return epoch >= ledger_epoch;
         };
@@ -42,7 +56,67 @@ impl Cancellations {
         epoch == *highest
     }
 
-    pub fn is_cancelled(&self, key: &FlowKey, epoch: u64) -> bool {
+    fn is_cancelled(&self, key: &FlowKey, epoch: u64) -> bool {
         self.name_epochs.get(key).is_some_and(|minimum| epoch < *minimum)
+    }
+}
+
+impl Leader {
+    /// Returns `submission` if it may start now. Otherwise answers or defers it.
+    pub(super) fn check_epoch(
+        &mut self,
+        context: &Context,
+        submission: Submission,
+        key: &FlowKey,
+        epoch: u64,
+    ) -> Option<Submission> {
+        let (requester, source) = (submission.requester, key.0);
+        let ledger_epoch = context.state.get_request_epoch(source);
+        if self.cancellations.observe_epoch(source, epoch, ledger_epoch) {
+            if epoch > ledger_epoch && is_known_source(context, key) {
+                // Once this commits, an abandoned attempt is either in progress or can never start.
+                self.proposals.push_command(Command::AdvanceRequestEpoch { source, epoch });
+                self.proposals.push_continuation(Continuation::Dispatch(submission));
+                return None;
+            }
+            // A deferred open can share a refusal, which would cancel nothing.
+            if !(is_initial_epoch(epoch) && self.pending_changes.contains_key(key)) {
+                let submission = self.defer_submission(key, submission)?;
+                if !self.cancellations.is_cancelled(key, epoch) {
+                    return Some(submission);
+                }
+            }
+        }
+        if is_initial_epoch(epoch) && is_known_source(context, key) {
+            self.assign_epoch(context, requester, key);
+        } else {
+            self.send_stale_epoch(context, requester, source);
+        }
+        None
+    }
+
+    /// Cancels the requests for `key` that are not in progress, from the next commit on.
+    pub(super) fn cancel_requests(&mut self, context: &Context, key: &FlowKey) {
+        let source = key.0;
+        let epoch = self.cancellations.cancel_name(key, context.state.get_request_epoch(source));
+        if self.cancellations.proposed_epochs.insert(source, epoch) != Some(epoch) {
+            self.proposals.push_command(Command::AdvanceRequestEpoch { source, epoch });
+        }
+    }
+
+    /// Makes a new client repeat its request with an epoch that no earlier process has used.
+    pub(super) fn assign_epoch(&mut self, context: &Context, requester: Requester, key: &FlowKey) {
+        self.cancel_requests(context, key);
+        self.proposals.push_continuation(Continuation::AssignEpoch { requester, source: key.0 });
+    }
+
+    pub(super) fn send_stale_epoch(
+        &mut self,
+        context: &Context,
+        requester: Requester,
+        source: EndpointId,
+    ) {
+        let epoch = context.state.get_request_epoch(source);
+        self.outbox.queue_result(requester, OperationResult::StaleEpoch { epoch }, None);
     }
 }

@@ -161,6 +161,9 @@ impl Leader {
                 Continuation::Dispatch(submission) => {
                     self.dispatch_submission(context, submission, true)
                 }
+                Continuation::AssignEpoch { requester, source } => {
+                    self.send_stale_epoch(context, requester, source)
+                }
                 Continuation::Refuse { key, spec, refusal } => {
                     self.finish_refusal(context, &key, &spec, refusal);
                 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use flatwire_control::messages::{MAX_PAGE_FLOW_COUNT, Operation, OperationResult};
 use flatwire_model::{EndpointId, FlowId, FlowSpec, Grant, Refusal, RelayId, validate_name};
 
+use super::cancellations::{is_initial_epoch, is_known_source};
 use super::proposals::Continuation;
 use super::search::QueuedOpen;
 use super::{Context, Leader, Requester};
@@ -58,38 +59,34 @@ impl Leader {
                 return self.proposals.push_continuation(Continuation::Dispatch(submission));
             }
         };
-        let (source, ledger_epoch) = (key.0, context.state.get_request_epoch(key.0));
-        let stale_result = OperationResult::StaleEpoch { epoch: ledger_epoch };
-        if !self.cancellations.observe_epoch(source, epoch, ledger_epoch) {
-            return self.outbox.queue_result(requester, stale_result, None);
-        }
-        let is_known_source = source.to_index() < context.state.get_network().endpoints.len();
-        if epoch > ledger_epoch && is_known_source {
-            // Once this commits, an abandoned attempt is either in progress or can never start.
-            self.proposals.push_command(Command::AdvanceRequestEpoch { source, epoch });
-            return self.proposals.push_continuation(Continuation::Dispatch(submission));
-        }
-        if let Some(PendingChange { deferred, .. }) = self.pending_changes.get_mut(&key) {
-            return deferred.extend((deferred.len() < MAX_DEFERRED_COUNT).then_some(submission));
-        }
-        if self.cancellations.is_cancelled(&key, epoch) {
-            return self.outbox.queue_result(requester, stale_result, None);
-        }
+        let Some(submission) = self.check_epoch(context, submission, &key, epoch) else { return };
+        let is_new_client = is_initial_epoch(epoch) && is_known_source(context, &key);
         match (submission.operation, context.state.find_open_flow(&key)) {
-            (Operation::Open { spec, closed_flow, .. }, None) => {
-                self.start_open(context, requester, key, spec, closed_flow);
+            (Operation::Open { spec, closed_flow: known_flow, .. }, None) => {
+                let closed_flow = context.state.find_closed_flow(&key);
+                if let Some(closed_flow) = closed_flow.filter(|_| closed_flow > known_flow) {
+                    let result = OperationResult::StaleGeneration { closed_flow };
+                    return self.outbox.queue_result(requester, result, None);
+                }
+                if is_new_client {
+                    self.cancel_requests(context, &key);
+                }
+                self.start_open(context, requester, key, spec);
             }
             (Operation::Close { flow, .. }, Some(record))
                 if flow.is_none_or(|flow| flow == record.grant.flow) =>
             {
-                let flow = record.grant.flow;
-                self.start_close(requester, key, Command::Close(flow), Some(flow));
+                if is_new_client {
+                    self.cancel_requests(context, &key);
+                }
+                self.proposals.push_command(Command::Close(record.grant.flow));
+                self.start_close(requester, key, Some(record.grant.flow));
             }
-            (Operation::Close { flow: None, .. }, None) if is_known_source => {
-                let epoch = self.cancellations.cancel_name(&key, ledger_epoch);
-                let command = Command::AdvanceRequestEpoch { source, epoch };
-                self.start_close(requester, key, command, None);
+            (Operation::Close { flow: None, .. }, None) if is_known_source(context, &key) => {
+                self.cancel_requests(context, &key);
+                self.start_close(requester, key, None);
             }
+            _ if is_new_client => self.assign_epoch(context, requester, &key),
             (Operation::Open { spec, .. }, Some(record))
                 if spec == record.grant.spec
                     && (is_confirmed || record.phase == FlowPhase::Booked) =>
@@ -112,23 +109,31 @@ impl Leader {
         }
     }
 
+    /// Queues `submission` behind the change of `key` that is in progress, or else returns it.
+    pub(super) fn defer_submission(
+        &mut self,
+        key: &FlowKey,
+        submission: Submission,
+    ) -> Option<Submission> {
+        let Some(PendingChange { deferred, .. }) = self.pending_changes.get_mut(key) else {
+            return Some(submission);
+        };
+        deferred.extend((deferred.len() < MAX_DEFERRED_COUNT).then_some(submission));
+        None
+    }
+
     fn start_open(
         &mut self,
         context: &Context,
         requester: Requester,
         key: FlowKey,
         spec: FlowSpec,
-        known_closed_flow: Option<FlowId>,
     ) {
-        let closed_flow = context.state.find_closed_flow(&key);
-        if let Some(closed_flow) = closed_flow.filter(|_| closed_flow > known_closed_flow) {
-            let result = OperationResult::StaleGeneration { closed_flow };
-            return self.outbox.queue_result(requester, result, None);
-        }
         let name = key.1.clone();
         self.pending_changes.insert(key, PendingChange { requester, deferred: Vec::new() });
-        let verdict = check_request(context.state, requester.relay, &name, &spec);
-        match verdict.and_then(|()| self.sequencer.check_queue_length(spec.class)) {
+        let verdict = check_request(context.state, requester.relay, &name, &spec)
+            .and_then(|()| self.sequencer.check_queue_length(spec.class));
+        match verdict {
             Ok(()) => self.sequencer.push_open(QueuedOpen {
                 name,
                 spec,
@@ -139,15 +144,8 @@ impl Leader {
         }
     }
 
-    fn start_close(
-        &mut self,
-        requester: Requester,
-        key: FlowKey,
-        command: Command,
-        flow: Option<FlowId>,
-    ) {
+    fn start_close(&mut self, requester: Requester, key: FlowKey, flow: Option<FlowId>) {
         self.pending_changes.insert(key.clone(), PendingChange { requester, deferred: Vec::new() });
-        self.proposals.push_command(command);
         self.proposals.push_continuation(Continuation::Close { key, flow });
     }
 

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use flatwire_control::messages::RelayPosition;
-use flatwire_model::{FlowId, FlowSpec, NS_PER_MS, NS_PER_US, Refusal, RelayId};
+use flatwire_model::{EndpointId, FlowId, FlowSpec, NS_PER_MS, NS_PER_US, Refusal, RelayId};
 
-use super::{Context, PageRequest, Submission};
+use super::{Context, PageRequest, Requester, Submission};
 use crate::ledger::{Batch, Command, FlowKey};
 
 const MAX_BATCH_COMMAND_COUNT: usize = 1_024;
@@ -19,6 +19,7 @@ const SPACING_PER_BATCH_NS: u64 = 100 * NS_PER_US;
 /// work was queued, which makes the reads and refusals that follow linearizable.
 pub(super) enum Continuation {
     Dispatch(Submission),
+    AssignEpoch { requester: Requester, source: EndpointId },
     Refuse { key: FlowKey, spec: FlowSpec, refusal: Refusal },
     Close { key: FlowKey, flow: Option<FlowId> },
     Page(PageRequest),

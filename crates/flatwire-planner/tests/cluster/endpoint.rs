@@ -49,6 +49,13 @@ impl TestEndpoint {
         Self::connect(self.cluster, now_ns).await
     }
 
+    /// Like [`Self::restart`], and returns the first home with the requests in its socket buffer.
+    pub async fn restart_with_paused_home(self) -> (Self, Home) {
+        let [home, _] = self.homes;
+        let now_ns = self.cluster.get_now_ns();
+        (Self::connect(self.cluster, now_ns).await, home)
+    }
+
     async fn connect(cluster: Cluster, now_ns: u64) -> Self {
         let config = EndpointConfig::new(format!("e{}", INGRESS.0), HOME_RELAYS.len(), false);
         let mut core = EndpointCore::new(now_ns, config, [0; 32]);
@@ -143,7 +150,7 @@ impl TestEndpoint {
                     self.core.handle_relay_event(now_ns, home_index, event)
                 }
                 EdgeOutput::Operation { token, operation } => {
-                    home.tokens.insert(self.cluster.submit_operation(home.relay, operation), token);
+                    home.tokens.insert(self.cluster.submit_attempt(home.relay, operation), token);
                 }
                 _ => {}
             }

@@ -32,19 +32,20 @@ async fn open_is_idempotent_and_installed_before_its_grant() {
 async fn delayed_open_does_not_reopen_a_closed_flow() {
     let mut cluster = start_cluster(2).await;
     let closed_flow = cluster.open_flow("a").await;
-    let epoch = 1 << 32;
-    for (was_open, expected) in [
-        (true, OperationResult::StaleGeneration { closed_flow }),
-        (false, OperationResult::StaleEpoch { epoch }),
-    ] {
-        assert_eq!(
-            cluster.run_operation(INGRESS, create_close("a")).await,
-            OperationResult::Closed { was_open }
-        );
-        assert_eq!(cluster.run_operation(INGRESS, create_open("a")).await, expected);
-    }
+    let result = cluster.run_operation(INGRESS, create_close("a")).await;
+    assert_eq!(result, OperationResult::Closed { was_open: true });
+    let delayed_copy = cluster.submit_attempt(INGRESS, create_open("a"));
+    assert!(matches!(
+        cluster.wait_for_result(delayed_copy).await,
+        OperationResult::StaleEpoch { .. }
+    ));
+    let result = cluster.run_operation(INGRESS, create_open("a")).await;
+    assert_eq!(result, OperationResult::StaleGeneration { closed_flow });
+    let result = cluster.run_operation(INGRESS, create_close("a")).await;
+    assert_eq!(result, OperationResult::Closed { was_open: false });
     let spec = create_spec(FlowClass::Trip);
-    let reopen = Operation::Open { name: "a".into(), spec, closed_flow: Some(closed_flow), epoch };
+    let reopen =
+        Operation::Open { name: "a".into(), spec, closed_flow: Some(closed_flow), epoch: 0 };
     let flow = expect_grant(cluster.run_operation(INGRESS, reopen).await);
     assert!(flow > closed_flow);
     cluster.assert_converged([flow]).await;

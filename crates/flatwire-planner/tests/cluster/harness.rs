@@ -48,6 +48,7 @@ pub struct Cluster {
     /// The time, destination and size of every datagram that a planner sent.
     pub trace: Vec<(u64, NodeId, usize)>,
     records: Vec<(RelayId, OutboundRecord)>,
+    operations: BTreeMap<OperationToken, Operation>,
     token_count: u64,
     rng: ChaCha8Rng,
 }
@@ -74,6 +75,7 @@ impl Cluster {
             results: BTreeMap::new(),
             trace: Vec::new(),
             records: Vec::new(),
+            operations: BTreeMap::new(),
             token_count: 0,
             rng: ChaCha8Rng::seed_from_u64(seed),
         };
@@ -151,7 +153,15 @@ impl Cluster {
         leaders.max_by_key(|(_, planner)| planner.handle.get_status().version).map(|(id, _)| *id)
     }
 
+    /// Submits `operation`, and repeats it after `StaleEpoch` as a client does.
     pub fn submit_operation(&mut self, relay: RelayId, operation: Operation) -> OperationToken {
+        let token = self.submit_attempt(relay, operation.clone());
+        self.operations.insert(token, operation);
+        token
+    }
+
+    /// Submits `operation` once.
+    pub fn submit_attempt(&mut self, relay: RelayId, operation: Operation) -> OperationToken {
         self.token_count += 1;
         let (token, now_ns) = (OperationToken(self.token_count), self.get_now_ns());
         self.relays.get_mut(&relay).unwrap().control.submit_operation(now_ns, token, operation);
@@ -250,7 +260,16 @@ impl Cluster {
                 }
                 ControlOutput::PlannerReply { result, .. } => relay.planner_reply = result.ok(),
                 ControlOutput::Edge(EdgeInput::OperationResult { token, result }) => {
-                    assert_eq!(self.results.insert(token, result), None);
+                    if let OperationResult::StaleEpoch { epoch: current_epoch } = result
+                        && let Some(operation) = self.operations.get_mut(&token)
+                        && let Operation::Open { epoch, .. } | Operation::Close { epoch, .. } =
+                            operation
+                    {
+                        *epoch = current_epoch;
+                        relay.control.submit_operation(now_ns, token, operation.clone());
+                    } else {
+                        assert_eq!(self.results.insert(token, result), None);
+                    }
                 }
                 ControlOutput::Edge(input) => relay.handle_input(input),
                 _ => {}

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use flatwire_control::messages::{OperationResult, PlannerRequest};
+use flatwire_control::messages::{Operation, OperationResult, PlannerRequest};
 use flatwire_flow::OperationError;
 use flatwire_model::{NS_PER_S, Network, Refusal};
 
-use crate::endpoint::TestEndpoint;
+use crate::endpoint::{Home, TestEndpoint};
 use crate::harness::Cluster;
 use crate::workload::*;
 
@@ -141,4 +141,71 @@ async fn open_leaves_a_silent_home_within_half_a_second() {
     endpoint.open_flow("a").await.unwrap();
     let latency_ms = endpoint.cluster.now_ms - start_ms;
     assert!(latency_ms < 500, "latency_ms is {latency_ms}");
+}
+
+/// Whether the first process has learned an epoch, and whether the leader changes at the end.
+const SUCCESSOR_CASES: [(bool, bool); 4] =
+    [(false, false), (false, true), (true, false), (true, true)];
+
+async fn start_predecessor(has_epoch: bool) -> TestEndpoint {
+    let mut endpoint = TestEndpoint::start(10).await;
+    for _ in 0..2 * u8::from(has_epoch) {
+        assert_eq!(endpoint.close_flow("unused").await, Ok(false));
+    }
+    endpoint
+}
+
+/// Returns a new process, and the paused home that holds its predecessor's open of `a`.
+async fn abandon_open(mut endpoint: TestEndpoint) -> (TestEndpoint, Home) {
+    endpoint.homes.iter_mut().for_each(|home| home.is_paused = true);
+    assert_eq!(endpoint.open_flow("a").await, Err(OperationError::Pending));
+    endpoint.restart_with_paused_home().await
+}
+
+async fn resume_home(endpoint: &mut TestEndpoint, home: Home, is_leader_replaced: bool) {
+    if is_leader_replaced {
+        replace_leader(&mut endpoint.cluster).await;
+    }
+    endpoint.homes[0] = home;
+    endpoint.resume_homes().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn pending_close_does_not_close_a_flow_granted_to_the_next_process() {
+    for (has_epoch, is_leader_replaced) in SUCCESSOR_CASES {
+        let mut endpoint = start_predecessor(has_epoch).await;
+        endpoint.open_flow("a").await.unwrap();
+        endpoint.homes.iter_mut().for_each(|home| home.is_paused = true);
+        assert_eq!(endpoint.close_flow("a").await, Err(OperationError::Pending));
+        let (mut endpoint, home) = endpoint.restart_with_paused_home().await;
+        let flow = endpoint.open_flow("a").await.unwrap();
+        resume_home(&mut endpoint, home, is_leader_replaced).await;
+        endpoint.cluster.assert_converged([flow]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pending_open_is_not_granted_after_a_refusal_to_the_next_process() {
+    for (has_epoch, is_leader_replaced) in SUCCESSOR_CASES {
+        let mut endpoint = start_predecessor(has_epoch).await;
+        endpoint.open_flow("first").await.unwrap();
+        let (mut endpoint, home) = abandon_open(endpoint).await;
+        assert!(matches!(endpoint.open_flow("a").await, Err(OperationError::Refused(_))));
+        let mut endpoint = endpoint.restart().await;
+        assert_eq!(endpoint.close_flow("first").await, Ok(true));
+        resume_home(&mut endpoint, home, is_leader_replaced).await;
+        endpoint.cluster.assert_converged([]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pending_open_does_not_reopen_a_flow_that_the_next_process_closed() {
+    let (mut endpoint, home) = abandon_open(start_predecessor(true).await).await;
+    endpoint.open_flow("a").await.unwrap();
+    assert_eq!(endpoint.close_flow("a").await, Ok(true));
+    endpoint.advance_time(61_000).await;
+    // The commit of this request removes the tombstone.
+    endpoint.cluster.run_operation(INGRESS, Operation::List { source: None, after: None }).await;
+    resume_home(&mut endpoint, home, false).await;
+    endpoint.cluster.assert_converged([]).await;
 }
