@@ -1,6 +1,7 @@
 //! The leader's logic, without I/O. All of it is volatile: a new leader derives what remains to be
 //! done from the ledger.
 
+mod backlog;
 mod cancellations;
 mod installer;
 mod job;

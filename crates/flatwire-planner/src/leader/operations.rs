@@ -132,7 +132,9 @@ impl Leader {
         let name = key.1.clone();
         self.pending_changes.insert(key, PendingChange { requester, deferred: Vec::new() });
         let verdict = check_request(context.state, requester.relay, &name, &spec)
-            .and_then(|()| self.sequencer.check_queue_length(spec.class));
+            .and_then(|()| self.sequencer.check_queue_length(spec.class))
+            .and_then(|()| self.check_congestion(context, &spec))
+            .and_then(|()| self.outbox.backlog.add_open(context.now_ns, requester, spec.class));
         match verdict {
             Ok(()) => self.sequencer.push_open(QueuedOpen {
                 name,

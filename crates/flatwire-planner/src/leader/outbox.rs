@@ -10,6 +10,7 @@ use flatwire_control::messages::{
 use flatwire_model::{ControlPriority, FlowClass, FlowId, NS_PER_MS, RelayId};
 
 use super::Context;
+use super::backlog::Backlog;
 use crate::ledger::{FlowPhase, FlowRecord, LedgerState};
 
 /// Most unanswered requests to one relay at one priority.
@@ -19,6 +20,9 @@ const MAX_REQUEST_ITEM_COUNT: usize = 64;
 /// Further results for a relay are dropped, and it reports their operations as pending.
 const MAX_QUEUED_RESULT_COUNT: usize = 65_536;
 const RETRY_DELAY_NS: u64 = 20 * NS_PER_MS;
+/// A relay is congested if it takes this long to answer, and has this many instructions to answer.
+const CONGESTION_DELAY_NS: u64 = 500 * NS_PER_MS;
+const CONGESTION_INSTRUCTION_COUNT: usize = 128;
 
 /// Identifies one submitted operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -63,12 +67,14 @@ type QueueKey = (RelayId, ControlPriority);
 struct Queue {
     flows: BTreeSet<(FlowClass, FlowId)>,
     results: VecDeque<QueuedResult>,
-    in_flight_count: usize,
+    /// The send time and instruction count of each unanswered request, as if answers came in order.
+    in_flight: VecDeque<(u64, usize)>,
     retry_ns: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Outbox {
+    pub backlog: Backlog,
     queues: BTreeMap<QueueKey, Queue>,
     /// The queues to examine at the next flush.
     ready: BTreeSet<QueueKey>,
@@ -123,6 +129,7 @@ impl Outbox {
         result: OperationResult,
         flow: Option<FlowId>,
     ) {
+        self.backlog.remove_open(requester);
         let results = &mut self.select_queue((requester.relay, ControlPriority::Setup)).results;
         if results.len() < MAX_QUEUED_RESULT_COUNT {
             results.push_back(QueuedResult { requester, result, flow });
@@ -137,7 +144,7 @@ impl Outbox {
     pub fn finish_delivery(&mut self, now_ns: u64, delivery: &Delivery, is_applied: bool) {
         let key = (delivery.relay, delivery.priority);
         let queue = self.select_queue(key);
-        queue.in_flight_count -= 1;
+        queue.in_flight.pop_front();
         if is_applied {
             self.last_acknowledgement_ns.insert(delivery.relay, now_ns);
         } else {
@@ -149,6 +156,16 @@ impl Outbox {
     /// Returns the time at which `relay` last applied a request, or 0.
     pub fn get_last_acknowledgement_ns(&self, relay: RelayId) -> u64 {
         self.last_acknowledgement_ns.get(&relay).copied().unwrap_or(0)
+    }
+
+    /// Returns whether `relay` answers, but more slowly than setups add instructions for it.
+    pub fn is_congested(&self, now_ns: u64, relay: RelayId) -> bool {
+        let Some(queue) = self.queues.get(&(relay, ControlPriority::Setup)) else { return false };
+        let is_old = |time_ns| now_ns >= time_ns + CONGESTION_DELAY_NS;
+        let sent_count: usize = queue.in_flight.iter().map(|(_, count)| count).sum();
+        queue.in_flight.front().is_some_and(|(sent_ns, _)| is_old(*sent_ns))
+            && !is_old(self.get_last_acknowledgement_ns(relay))
+            && sent_count + queue.flows.len() >= CONGESTION_INSTRUCTION_COUNT
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
@@ -166,12 +183,13 @@ impl Outbox {
                 continue;
             }
             let queue = self.queues.entry(key).or_default();
-            while queue.in_flight_count < MAX_IN_FLIGHT_COUNT
+            while queue.in_flight.len() < MAX_IN_FLIGHT_COUNT
                 && queue.retry_ns <= context.now_ns
                 && !(queue.flows.is_empty() && queue.results.is_empty())
             {
-                queue.in_flight_count += 1;
-                send(queue.take_request(context, key, &self.preparing_flows));
+                let request = queue.take_request(context, key, &self.preparing_flows);
+                queue.in_flight.push_back((context.now_ns, request.delivery.revisions.len()));
+                send(request);
             }
         }
     }
