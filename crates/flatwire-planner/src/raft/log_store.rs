@@ -16,11 +16,15 @@ use crate::storage::{Storage, Writer, tables};
 
 /// A replication request takes no further entry once it has this many commands.
 const MAX_REQUEST_COMMAND_COUNT: usize = 2_048;
+/// Most purged entries that one append deletes. Deleting them all at once would block the log.
+const MAX_DELETED_ENTRY_COUNT: usize = 16;
 
 struct Log {
     vote: Option<Vote>,
     last_purged_log_id: Option<LogId>,
     entries: BTreeMap<u64, Entry>,
+    /// Purged entries that are still on the disk.
+    purged_entries: BTreeMap<u64, Entry>,
 }
 
 #[derive(Clone)]
@@ -36,6 +40,7 @@ impl LogStore {
             vote: storage.read_value(tables::VOTE_KEY)?,
             last_purged_log_id: storage.read_value(tables::PURGED_KEY)?,
             entries: entries.map(|entry| (entry.log_id.index, entry)).collect(),
+            purged_entries: BTreeMap::new(),
         };
         Ok(Self { log: Arc::new(Mutex::new(log)), writer })
     }
@@ -99,9 +104,18 @@ impl RaftLogStorage<Types> for LogStore {
     {
         let entries: Vec<_> = entries.into_iter().collect();
         let indexed_entries = entries.iter().map(|entry| (entry.log_id.index, entry.clone()));
-        self.log.lock().entries.extend(indexed_entries);
+        let mut log = self.log.lock();
+        log.entries.extend(indexed_entries);
+        let purged_entries = std::iter::from_fn(|| log.purged_entries.pop_first());
+        let deleted_entries: Vec<_> = purged_entries.take(MAX_DELETED_ENTRY_COUNT).collect();
+        drop(log);
         self.writer.submit_write(
-            move |transaction| tables::append_entries(transaction, &entries),
+            move |transaction| {
+                if let Some((_, entry)) = deleted_entries.last() {
+                    tables::purge_entries(transaction, entry.log_id)?;
+                }
+                tables::append_entries(transaction, &entries)
+            },
             |result| callback.io_completed(result),
         );
         Ok(())
@@ -118,11 +132,58 @@ impl RaftLogStorage<Types> for LogStore {
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
         {
             let mut log = self.log.lock();
-            log.entries = log.entries.split_off(&(log_id.index + 1));
+            let kept_entries = log.entries.split_off(&(log_id.index + 1));
+            let mut purged_entries = std::mem::replace(&mut log.entries, kept_entries);
             log.last_purged_log_id = Some(log_id);
+            if purged_entries.get(&log_id.index).is_some_and(|entry| entry.log_id == log_id)
+                && !log.entries.is_empty()
+            {
+                log.purged_entries.append(&mut purged_entries);
+                return Ok(());
+            }
+            // After a received snapshot, the next entry does not follow those on the disk.
+            log.purged_entries.clear();
         }
         self.writer
             .commit_write(move |transaction| tables::purge_entries(transaction, log_id))
             .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::storage::RaftLogStorageExt;
+
+    use super::*;
+    use crate::raft::LeaderId;
+
+    fn create_entry(index: u64) -> Entry {
+        let leader_id = LeaderId { term: 1, node_id: Default::default() };
+        Entry { log_id: LogId::new(leader_id, index), payload: EntryPayload::Blank }
+    }
+
+    /// Checks that the stored log is purged up to `purged_index`, and complete from there.
+    fn assert_stored(storage: &Storage, purged_index: u64, last_index: u64) {
+        let store = LogStore::load(storage, Writer::Inline(storage.clone())).unwrap();
+        let log = store.log.lock();
+        assert_eq!(log.last_purged_log_id.index(), Some(purged_index));
+        assert!(log.entries.keys().copied().eq(purged_index + 1..=last_index));
+    }
+
+    #[tokio::test]
+    async fn appends_delete_purged_entries_and_leave_no_gap() {
+        let storage = Storage::open_backend(redb::backends::InMemoryBackend::new()).unwrap();
+        let mut store = LogStore::load(&storage, Writer::Inline(storage.clone())).unwrap();
+        store.blocking_append((1..=100).map(create_entry)).await.unwrap();
+        store.purge(create_entry(40).log_id).await.unwrap();
+        for (purged_index, last_index) in [(16, 101), (32, 102), (40, 103)] {
+            store.blocking_append([create_entry(last_index)]).await.unwrap();
+            assert_stored(&storage, purged_index, last_index);
+        }
+        for index in [90, 200] {
+            store.purge(create_entry(index).log_id).await.unwrap();
+        }
+        store.blocking_append([create_entry(201)]).await.unwrap();
+        assert_stored(&storage, 200, 201);
     }
 }
