@@ -115,7 +115,7 @@ impl LedgerState {
     }
 
     fn activate_flow(&mut self, flow: FlowId) -> Result<(), Rejection> {
-        let record = self.flows.get_mut(&flow).filter(|record| record.phase == FlowPhase::Booked);
+        let record = self.flows.get_mut(flow.0).filter(|record| record.phase == FlowPhase::Booked);
         let record = record.ok_or(Rejection::Obsolete)?;
         let grant = record.grant.clone();
         record.phase = FlowPhase::Active;
@@ -129,7 +129,7 @@ impl LedgerState {
         flow: FlowId,
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
-        match self.flows.get(&flow).map(|record| record.phase) {
+        match self.flows.get(flow.0).map(|record| record.phase) {
             Some(FlowPhase::Booked) => self.stop_flow(flow, released),
             _ => Err(Rejection::Obsolete),
         }
@@ -141,7 +141,8 @@ impl LedgerState {
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
         self.stop_flow(flow, released)?;
-        let key = create_flow_key(&self.flows[&flow].grant);
+        let key =
+            create_flow_key(&self.get_flow(flow).expect("a stopping flow has a record").grant);
         self.tombstones.insert(Tombstone { key, flow, clock_ms: self.clock_ms });
         Ok(())
     }
@@ -151,7 +152,8 @@ impl LedgerState {
         flow: FlowId,
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
-        let record = self.flows.get_mut(&flow).filter(|record| record.phase != FlowPhase::Stopping);
+        let record =
+            self.flows.get_mut(flow.0).filter(|record| record.phase != FlowPhase::Stopping);
         let record = record.ok_or(Rejection::Obsolete)?;
         let grant = record.grant.clone();
         let routes: Vec<_> = grant.iter_routes().cloned().collect();
@@ -178,12 +180,12 @@ impl LedgerState {
             record.phase == FlowPhase::Active && record.grant.version == version
         };
         let old =
-            self.flows.get(&flow).filter(is_current).ok_or(Rejection::Obsolete)?.grant.clone();
+            self.flows.get(flow.0).filter(is_current).ok_or(Rejection::Obsolete)?.grant.clone();
         let grant = Arc::new(Grant { version: version + 1, legs: legs.to_vec(), ..(*old).clone() });
         self.book_committed_routes(&grant, subtract_routes(&grant.legs, &old.legs))?;
 
         let relays = self.list_holders(&grant);
-        let record = self.flows.get_mut(&flow).ok_or(Rejection::Obsolete)?;
+        let record = self.flows.get_mut(flow.0).ok_or(Rejection::Obsolete)?;
         let old_relays = mem::replace(&mut record.relays, relays.clone());
         for &relay in &old_relays {
             self.relay_flows.remove(&(relay, flow));
@@ -202,7 +204,7 @@ impl LedgerState {
         relays: &[RelayId],
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
-        let record = self.flows.get_mut(&flow).filter(|record| record.revision == revision);
+        let record = self.flows.get_mut(flow.0).filter(|record| record.revision == revision);
         let record = record.ok_or(Rejection::Obsolete)?;
         record.unconfirmed_relays.retain(|relay| !relays.contains(relay));
         record.unconfirmed_relays.shrink_to_fit();
@@ -214,7 +216,7 @@ impl LedgerState {
             released.push(Reservation { grant: record.grant.clone(), routes });
         }
         if record.phase == FlowPhase::Stopping && record.unconfirmed_relays.is_empty() {
-            self.flows.remove(&flow);
+            self.flows.remove(flow.0);
         }
         Ok(())
     }

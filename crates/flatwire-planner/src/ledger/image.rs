@@ -30,19 +30,31 @@ impl LedgerImage {
 
 impl LedgerState {
     pub(crate) fn to_image(&self) -> LedgerImage {
+        self.capture_image()()
+    }
+
+    /// Returns a function that builds the image of the current state. Only that function copies the
+    /// flows, so the caller can release its lock first.
+    pub(crate) fn capture_image(&self) -> impl FnOnce() -> LedgerImage + use<> {
         let request_epochs = self.request_epochs.iter().map(|(&source, &epoch)| Tombstone {
             key: (source, String::new()),
             flow: FlowId(epoch),
             clock_ms: 0,
         });
-        LedgerImage {
+        let mut image = LedgerImage {
             network: self.get_network().clone(),
             next_flow: self.next_flow,
             clock_ms: self.clock_ms,
             registrations: self.registrations.clone(),
-            tombstones: request_epochs.chain(self.tombstones.iter().cloned()).collect(),
-            flows: self.flows.values().cloned().collect(),
+            tombstones: request_epochs.collect(),
+            flows: Vec::new(),
             network_update: self.network_update.clone(),
+        };
+        let (tombstones, flows) = (self.tombstones.queue.clone(), self.flows.clone());
+        move || {
+            image.tombstones.extend(tombstones.iter_from(0).cloned());
+            image.flows.extend(flows.iter_from(0).cloned());
+            image
         }
     }
 

@@ -5,6 +5,7 @@ mod command;
 mod divergence;
 mod image;
 pub(crate) mod network_update;
+mod paged_map;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ pub(crate) use command::{Batch, Command};
 
 pub(crate) use image::LedgerImage;
 use network_update::NetworkUpdate;
+use paged_map::PagedMap;
 pub(crate) use record::{
     FlowKey, Reservation, create_flow_key, has_same_links, iter_egresses, iter_source_relays,
     subtract_routes,
@@ -43,7 +45,7 @@ struct Registration {
 #[derive(Debug)]
 pub struct LedgerState {
     links: Ledger,
-    flows: BTreeMap<FlowId, FlowRecord>,
+    flows: PagedMap<FlowRecord>,
     next_flow: FlowId,
     clock_ms: u64,
     registrations: BTreeMap<RelayId, Registration>,
@@ -59,7 +61,7 @@ impl LedgerState {
     pub(crate) fn new(network: Arc<Network>) -> Self {
         Self {
             links: Ledger::new(network),
-            flows: BTreeMap::new(),
+            flows: PagedMap::default(),
             next_flow: FIRST_FLOW,
             clock_ms: 0,
             registrations: BTreeMap::new(),
@@ -84,12 +86,12 @@ impl LedgerState {
 
     /// Returns the record of `flow`, unless the flow is released.
     pub fn get_flow(&self, flow: FlowId) -> Option<&FlowRecord> {
-        self.flows.get(&flow)
+        self.flows.get(flow.0)
     }
 
     /// Iterates over all records in increasing order of flow identifier.
     pub fn iter_flows(&self) -> impl Iterator<Item = &FlowRecord> {
-        self.flows.values()
+        self.flows.iter_from(0)
     }
 
     /// Counts the flows that are booked or active.
@@ -101,8 +103,7 @@ impl LedgerState {
         &self,
         after: Option<FlowId>,
     ) -> impl Iterator<Item = &FlowRecord> {
-        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        self.flows.range((start, Bound::Unbounded)).map(|(_, record)| record)
+        self.flows.iter_from(after.map_or(0, |flow| flow.0.saturating_add(1)))
     }
 
     /// Iterates over the flows that `relay` must hold, starting past `after`.
@@ -113,11 +114,11 @@ impl LedgerState {
     ) -> impl Iterator<Item = &FlowRecord> {
         let start = Bound::Excluded((relay, after.unwrap_or(FlowId(0))));
         let range = self.relay_flows.range((start, Bound::Included((relay, FlowId(u64::MAX)))));
-        range.map(|(_, flow)| &self.flows[flow])
+        range.filter_map(|(_, flow)| self.get_flow(*flow))
     }
 
     pub(crate) fn find_open_flow(&self, key: &FlowKey) -> Option<&FlowRecord> {
-        self.open_flows.get(key).map(|flow| &self.flows[flow])
+        self.get_flow(*self.open_flows.get(key)?)
     }
 
     /// Returns the latest generation of `key` that was closed recently.
@@ -168,6 +169,6 @@ impl LedgerState {
             *self.open_flow_counts.entry((grant.spec.source, grant.spec.class)).or_default() += 1;
         }
         self.relay_flows.extend(record.relays.iter().map(|&relay| (relay, grant.flow)));
-        self.flows.insert(grant.flow, record);
+        self.flows.insert(grant.flow.0, record);
     }
 }
