@@ -3,6 +3,7 @@
 //! A planner owns a [`Transport`]. A relay owns a [`RelayControl`], which composes a transport with
 //! link-state flooding, source routing and the planner agent.
 
+pub mod activity;
 mod agent;
 pub mod fuzz;
 pub mod messages;

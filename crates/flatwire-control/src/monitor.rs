@@ -8,9 +8,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use flatwire_model::{
-    AdminState, EndpointId, FlowClass, FlowId, FlowState, Grant, LinkId, Network, RelayId, Route,
+    AdminState, EndpointId, FlowClass, FlowId, FlowState, Grant, LinkId, Network, PlannerId,
+    RelayId, Route,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::activity::ActivityReport;
 
 /// Most flows that one [`FlowScan`] examines.
 pub const MAX_SCANNED_FLOW_COUNT: usize = 8_192;
@@ -28,6 +31,8 @@ pub enum MonitorRequest {
     ListReservations {
         first_index: usize,
     },
+    /// Releases up to 0.2.0 do not answer this.
+    GetActivities,
 }
 
 /// The answer to the [`MonitorRequest`] variant at the same position.
@@ -37,6 +42,7 @@ pub enum MonitorReply {
     /// `None` unless the flow is active.
     Flow(Option<FlowDetail>),
     Reservations(Vec<LinkReservation>),
+    Activities(PlannerId, ActivityReport),
 }
 
 /// The capacity that is booked on one link direction.

@@ -3,6 +3,7 @@
 //! [`start_planner`] runs one replica on the caller's tokio runtime, with a [`Storage`] and a pair
 //! of datagram channels. `docs/planner.md` describes the protocol.
 
+mod activity;
 mod backup;
 mod boot;
 mod clock;

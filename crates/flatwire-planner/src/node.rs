@@ -17,6 +17,7 @@ use rand_chacha::ChaCha20Rng;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use crate::activity::ActivityRecorder;
 use crate::boot::{self, BootGate, Poller};
 use crate::clock::Clock;
 use crate::executor::Executor;
@@ -106,7 +107,9 @@ impl PlannerHandle {
         let term = replica.last_applied?.leader_id.term;
         let is_current =
             status.is_trusted && status.leader.is_some() && term == status.version.term;
-        is_current.then(|| Backup { term, image: replica.state.to_image() })
+        let build_image = replica.state.capture_image();
+        drop(replica);
+        is_current.then(|| Backup { term, image: build_image() })
     }
 
     /// Waits until the planner stops by itself, and returns the cause.
@@ -141,7 +144,9 @@ pub fn start_planner(
         .map_or(Executor::without_threads(simulated_search_time), Executor::with_threads);
     let transport = connect_transport(id, &network, private_key, rng.random());
     let (driver, rpc) = RpcDriver::new(transport, network.version, clock);
-    let (gate, replica, status) = (BootGate::default(), SharedReplica::new(), Arc::default());
+    let (gate, recorder, status) =
+        (BootGate::default(), ActivityRecorder::default(), Arc::default());
+    let replica = SharedReplica::new(recorder.clone());
 
     let mut tasks = JoinSet::new();
     let (relay_sender, relay_requests) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
@@ -165,6 +170,7 @@ pub fn start_planner(
         gate: gate.clone(),
         files: node_config.map(|config| NodeFiles { config, stored_version: network.version }),
         recent_results: Default::default(),
+        recorder: recorder.clone(),
         replica: replica.clone(),
         rpc: rpc.clone(),
         status: Arc::clone(&status),
@@ -172,7 +178,7 @@ pub fn start_planner(
     tasks.spawn(Runtime::scope(rng.random(), Service::new(resources).run(relay_requests)));
 
     let poller = Poller { id, clock, network, rpc, lost_planners };
-    let consensus = run_consensus(poller, gate, storage, replica.clone(), executor);
+    let consensus = run_consensus(poller, gate, storage, replica.clone(), executor, recorder);
     let mut consensus_task = JoinSet::new();
     consensus_task.spawn(Runtime::scope(rng.random(), async {
         let Err(error) = consensus.await;
@@ -214,9 +220,10 @@ async fn run_consensus(
     storage: Storage,
     replica: SharedReplica,
     executor: Executor,
+    recorder: ActivityRecorder,
 ) -> Result<std::convert::Infallible, PlannerError> {
     let writer = match executor.has_threads() {
-        true => Writer::spawn_thread(storage.clone())?,
+        true => Writer::spawn_thread(storage.clone(), recorder)?,
         false => Writer::Inline(storage.clone()),
     };
     let log_store = LogStore::load(&storage, writer.clone())?;

@@ -3,6 +3,7 @@
 //! A hint only triggers probes. A follower campaigns if a majority of the voters each get no answer
 //! from the leader, and Raft's rules decide that election like any other.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flatwire_model::{ControlPriority, NodeId, PlannerId};
@@ -17,8 +18,20 @@ use super::{LogId, PeerClient, PeerRequest, Raft, Vote};
 use crate::boot::{BootGate, MemberReport};
 use crate::rpc::RpcClient;
 
-/// Least time between two checks of one leader. Each check could coincide with a brief stall.
+/// Least time between two checks of one leader for one kind of hint. Each check could coincide with
+/// a brief stall.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// While the leader's last entries are arriving, each follower can find another's log more advanced.
+const MAX_ROUND_COUNT: usize = 3;
+
+/// The observation that suggests a planner's failure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum HintKind {
+    /// The link state has no route to its relay.
+    Unreachable,
+    /// Its socket to its relay has closed.
+    Disconnected,
+}
 
 /// The probes of one planner.
 #[derive(Clone)]
@@ -34,30 +47,41 @@ fn read_vote(raft: &Raft) -> Vote {
 
 impl Failover {
     /// Checks the leader when `hints` names it.
-    pub async fn run(self, mut hints: mpsc::Receiver<PlannerId>) {
-        let mut last_check: Option<(Vote, Instant)> = None;
-        while let Some(suspect) = hints.recv().await {
+    pub async fn run(self, mut hints: mpsc::Receiver<(PlannerId, HintKind)>) {
+        let mut last_checks = BTreeMap::<HintKind, (Vote, Instant)>::new();
+        while let Some((suspect, kind)) = hints.recv().await {
             let Some(raft) = self.gate.get_raft() else { continue };
             let vote = read_vote(&raft);
-            let is_repeated = last_check
-                .is_some_and(|(checked, time)| checked == vote && time.elapsed() < CHECK_INTERVAL);
+            let is_repeated = last_checks
+                .get(&kind)
+                .is_some_and(|(checked, time)| *checked == vote && time.elapsed() < CHECK_INTERVAL);
             // The boot rule enables elections, and a leadership transfer ignores that setting.
             let may_campaign = suspect != self.id && raft.runtime_config().is_elect_enabled();
             if vote.committed && vote.leader_id.node_id == suspect && may_campaign && !is_repeated {
-                last_check = Some((vote, Instant::now()));
-                if self.check_candidacy(&raft, vote).await {
-                    tracing::info!(%suspect, "a majority cannot reach the leader; campaigning");
-                    let request = TransferLeaderRequest::new(vote, self.id, None);
-                    // After a failure the election timeout applies.
-                    let _ = raft.handle_transfer_leader(request).await;
-                }
+                tracing::info!(%suspect, ?kind, "probing the leader after a failure hint");
+                last_checks.insert(kind, (vote, Instant::now()));
+                self.check_leader(&raft, vote).await;
+            }
+        }
+    }
+
+    /// Campaigns if the leader of `vote` has failed and this planner is the best successor.
+    async fn check_leader(&self, raft: &Raft, vote: Vote) {
+        for _ in 0..MAX_ROUND_COUNT {
+            let Some(is_candidate) = self.check_candidacy(raft, vote).await else { return };
+            if is_candidate {
+                tracing::info!("a majority cannot reach the leader; campaigning");
+                let request = TransferLeaderRequest::new(vote, self.id, None);
+                // After a failure the election timeout applies.
+                return drop(raft.handle_transfer_leader(request).await);
             }
         }
     }
 
     /// Returns whether a majority finds the leader of `vote` silent, and this planner has the most
-    /// advanced log among them. The identifier breaks ties, as it does between votes.
-    async fn check_candidacy(&self, raft: &Raft, vote: Vote) -> bool {
+    /// advanced log among them. The identifier breaks ties, as it does between votes. Returns `None`
+    /// if the leader has answered this planner or was replaced.
+    async fn check_candidacy(&self, raft: &Raft, vote: Vote) -> Option<bool> {
         let request_probe = |peer| async move {
             let client = self.create_client(peer);
             Some((client.call_peer::<LogId>(PeerRequest::ProbeLeader(vote)).await.ok()?, peer))
@@ -67,7 +91,7 @@ impl Failover {
         let replies = FuturesUnordered::from_iter(peers.map(request_probe)).filter_map(ready);
         let (own_log_id, positions) =
             tokio::join!(self.probe_leader(vote), replies.take(required_count).collect::<Vec<_>>());
-        own_log_id.is_some_and(|log_id| {
+        own_log_id.map(|log_id| {
             positions.len() == required_count
                 && positions.iter().all(|position| *position < (log_id, self.id))
         })

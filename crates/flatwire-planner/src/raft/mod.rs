@@ -20,7 +20,7 @@ use openraft::{Config, SnapshotPolicy};
 use openraft_rt::deterministic_rng::DeterministicRng;
 
 pub(crate) use client::{PeerClient, PeerRequest};
-pub(crate) use failover::Failover;
+pub(crate) use failover::{Failover, HintKind};
 pub(crate) use log_store::LogStore;
 pub(crate) use server::PeerServer;
 pub(crate) use state_machine::{Replica, SharedReplica, StateMachine};

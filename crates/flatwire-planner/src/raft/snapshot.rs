@@ -60,13 +60,12 @@ impl RaftSnapshotBuilder<Types> for SnapshotStore {
     type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (meta, image) = {
-            let replica = self.replica.lock();
+        let (meta, build_image) = self.replica.run_locked(|replica| {
             let last_membership = replica.membership.clone();
             let meta = SnapshotMeta { last_log_id: replica.last_applied, last_membership };
-            (meta, replica.state.to_image())
-        };
-        let data = self.executor.run_blocking(move || Arc::new(encode(&image))).await;
+            (meta, replica.state.capture_image())
+        });
+        let data = self.executor.run_blocking(move || Arc::new(encode(&build_image()))).await;
         let snapshot = Snapshot { meta, snapshot: data };
         self.save_snapshot(snapshot.clone()).await?;
         Ok(snapshot)

@@ -3,16 +3,19 @@
 use std::io;
 use std::sync::Arc;
 
+use flatwire_control::activity::Activity;
 use futures_util::{Stream, TryStreamExt};
 use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::snapshot::{SnapshotStore, decode_state};
 use super::{
     Entry, LeaderId, LogId, Snapshot, SnapshotData, SnapshotMeta, StoredMembership, Types,
 };
+use crate::activity::ActivityRecorder;
 use crate::executor::Executor;
 use crate::ledger::{AppliedBatch, LedgerState};
 use crate::storage::{Storage, Writer};
@@ -79,10 +82,11 @@ impl Replica {
 pub(crate) struct SharedReplica {
     replica: Arc<Mutex<Replica>>,
     changed: Arc<Notify>,
+    recorder: ActivityRecorder,
 }
 
 impl SharedReplica {
-    pub fn new() -> Self {
+    pub fn new(recorder: ActivityRecorder) -> Self {
         let replica = Replica {
             state: LedgerState::new(Arc::default()),
             last_applied: None,
@@ -90,11 +94,21 @@ impl SharedReplica {
             applied_batches: Vec::new(),
             log_weight: 0,
         };
-        Self { replica: Arc::new(Mutex::new(replica)), changed: Arc::default() }
+        Self { replica: Arc::new(Mutex::new(replica)), changed: Arc::default(), recorder }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Replica> {
         self.replica.lock()
+    }
+
+    /// Runs `work` under the lock, and records for how long it held the lock.
+    pub fn run_locked<T>(&self, work: impl FnOnce(&mut Replica) -> T) -> T {
+        let mut replica = self.replica.lock();
+        let start = Instant::now();
+        let output = work(&mut replica);
+        drop(replica);
+        self.recorder.record_activity(Activity::LedgerLock, start);
+        output
     }
 
     /// Waits until an entry or snapshot is applied. Only one task may wait.
@@ -146,7 +160,7 @@ impl RaftStateMachine<Types> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            self.replica.lock().apply_entry(entry)?;
+            self.replica.run_locked(|replica| replica.apply_entry(entry))?;
             self.replica.changed.notify_one();
             if let Some(responder) = responder {
                 responder.send(());

@@ -6,6 +6,7 @@ mod monitor;
 mod network_update;
 mod operator;
 mod outages;
+mod proposer;
 mod tenure;
 
 use std::sync::Arc;
@@ -24,16 +25,17 @@ pub(crate) use network_update::NodeFiles;
 use outages::LinkState;
 use tenure::{Tenure, TenureEvent};
 
+use crate::activity::ActivityRecorder;
 use crate::boot::BootGate;
 use crate::clock::Clock;
 use crate::executor::Executor;
 use crate::leader::{Context, PageRequest, RecentResults, Requester, Submission};
 use crate::ledger::LedgerState;
-use crate::raft::{Replica, SharedReplica};
+use crate::raft::{HintKind, Replica, SharedReplica};
 use crate::rpc::RpcClient;
 
-/// The longest time for which a change of Raft role that applies no entry goes unnoticed, and the
-/// delay after a failed proposal.
+/// The longest time for which a step of the boot rule goes unnoticed, and the delay after a failed
+/// proposal.
 const ROLE_CHECK_INTERVAL_NS: u64 = 50 * NS_PER_MS;
 const MAX_REQUEST_BATCH_COUNT: usize = 256;
 /// Further requests to a leader that awaits its first commit are answered as unavailable.
@@ -54,10 +56,11 @@ pub(crate) struct Resources {
     pub clock: Clock,
     pub executor: Executor,
     /// Takes the planners that may have failed.
-    pub failure_hints: mpsc::Sender<PlannerId>,
+    pub failure_hints: mpsc::Sender<(PlannerId, HintKind)>,
     pub gate: BootGate,
     pub files: Option<NodeFiles>,
     pub recent_results: RecentResults,
+    pub recorder: ActivityRecorder,
     pub replica: SharedReplica,
     pub rpc: RpcClient,
     pub status: Arc<Mutex<PlannerStatus>>,
@@ -90,7 +93,9 @@ impl Service {
     pub async fn run(mut self, mut incoming: mpsc::Receiver<IncomingRequest>) {
         let (clock, replica) = (self.resources.clock, self.resources.replica.clone());
         let mut requests = Vec::new();
+        let mut role = None;
         loop {
+            role = role.or_else(|| Some(self.resources.gate.get_raft()?.server_metrics()));
             let leader = self.tenure.as_ref().and_then(|tenure| tenure.leader.as_ref());
             let leader_timeout_ns =
                 leader.and_then(|leader| leader.poll_timeout()).unwrap_or(u64::MAX);
@@ -99,14 +104,14 @@ impl Service {
                 biased;
                 1.. = incoming.recv_many(&mut requests, MAX_REQUEST_BATCH_COUNT) => None,
                 Some(event) = async { self.tenure.as_mut()?.events.recv().await } => Some(event),
+                Some(()) = async { role.as_mut()?.changed().await.ok() } => None,
                 () = replica.wait_for_change() => None,
                 () = clock.sleep_until(Some(deadline_ns)) => None,
             };
-            let is_snapshot_due = {
-                let mut replica = replica.lock();
-                self.process_inputs(&mut replica, event, requests.drain(..));
+            let is_snapshot_due = replica.run_locked(|replica| {
+                self.process_inputs(replica, event, requests.drain(..));
                 replica.take_snapshot_request()
-            };
+            });
             if is_snapshot_due && let Some(raft) = self.resources.gate.get_raft() {
                 // A stopped Raft node ends the planner through its own task.
                 let _ = raft.trigger().snapshot().await;
@@ -211,11 +216,15 @@ impl Service {
             PlannerRequest::Status => PlannerReply::Status(self.status.clone()),
             PlannerRequest::LinkState { down_links } => {
                 self.link_state.handle_report(now_ns, &self.network, relay, down_links);
-                self.report_failures(|_, host| self.link_state.outages.relays.contains(&host));
+                self.report_failures(HintKind::Unreachable, |_, host| {
+                    self.link_state.outages.relays.contains(&host)
+                });
                 PlannerReply::Accepted
             }
             PlannerRequest::Disconnected(suspect) => {
-                self.report_failures(|planner, host| (planner, host) == (suspect, relay));
+                self.report_failures(HintKind::Disconnected, |planner, host| {
+                    (planner, host) == (suspect, relay)
+                });
                 PlannerReply::Accepted
             }
             request => return Some((relay, handle, request)),
@@ -225,10 +234,10 @@ impl Service {
     }
 
     /// Sends a failure hint for each planner and host relay for which `is_suspect` holds.
-    fn report_failures(&self, is_suspect: impl Fn(PlannerId, RelayId) -> bool) {
+    fn report_failures(&self, kind: HintKind, is_suspect: impl Fn(PlannerId, RelayId) -> bool) {
         for (id, planner) in (0..).map(PlannerId::from_index).zip(&self.network.planners) {
             if is_suspect(id, planner.relay) {
-                let _ = self.resources.failure_hints.try_send(id);
+                let _ = self.resources.failure_hints.try_send((id, kind));
             }
         }
     }

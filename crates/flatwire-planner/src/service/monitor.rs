@@ -4,20 +4,21 @@ use flatwire_admission::Outages;
 use flatwire_control::monitor::{
     Connectivity, FlowDetail, LinkReservation, MAX_RESERVATION_COUNT, MonitorReply, MonitorRequest,
 };
-use flatwire_model::{NodeId, PlannerId};
+use flatwire_model::NodeId;
 
+use super::Resources;
 use crate::ledger::{FlowPhase, FlowRecord, LedgerState};
 
 pub(super) fn answer_monitor_request(
     state: &LedgerState,
-    planner: PlannerId,
+    resources: &Resources,
     outages: &Outages,
     request: &MonitorRequest,
 ) -> MonitorReply {
     let is_active = |record: &&FlowRecord| record.phase == FlowPhase::Active;
     let network = state.get_network();
     let down_links = outages.directions.iter().map(|direction| direction.to_link());
-    let observer = network.get_host_relay(NodeId::Planner(planner));
+    let observer = network.get_host_relay(NodeId::Planner(resources.id));
     let connectivity = Connectivity::new(network, observer, down_links.collect());
     match request {
         MonitorRequest::ScanFlows(scan) => {
@@ -28,6 +29,9 @@ pub(super) fn answer_monitor_request(
         MonitorRequest::GetFlow(flow) => {
             let record = state.get_flow(*flow).filter(is_active);
             MonitorReply::Flow(record.map(|record| FlowDetail::new(&record.grant, &connectivity)))
+        }
+        MonitorRequest::GetActivities => {
+            MonitorReply::Activities(resources.id, resources.recorder.get_report())
         }
         MonitorRequest::ListReservations { first_index } => {
             let links = state.get_links();

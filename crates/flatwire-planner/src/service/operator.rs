@@ -32,7 +32,7 @@ impl Service {
             OperatorRequest::Monitor(request) => {
                 let reply = answer_monitor_request(
                     state,
-                    self.resources.id,
+                    &self.resources,
                     &self.link_state.outages,
                     &request,
                 );

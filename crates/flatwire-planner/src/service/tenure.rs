@@ -1,20 +1,20 @@
 //! One uninterrupted period in which this planner leads, and the I/O of its [`Leader`].
 
-use std::sync::Arc;
 use std::time::Duration;
 
+use flatwire_control::activity::Activity;
 use flatwire_control::messages::{RelayPosition, RelayReply, decode, encode};
 use flatwire_model::{AdminState, Network, NodeId, RelayId};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesOrdered;
-use openraft::raft::WriteOption;
 use openraft::type_config::TypeConfigExt;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use super::announcement::{announce_term, campaign_after_term};
 use super::network_update::PendingUpdate;
+use super::proposer::propose_batches;
 use super::{DecodedRequest, Resources};
+use crate::activity::ActivityRecorder;
 use crate::executor::Executor;
 use crate::leader::{
     Context, Delivery, Leader, OutgoingRequest, Output, RecentResults, SearchJob, SearchOutput,
@@ -58,6 +58,7 @@ pub(super) struct Tenure {
     raft: Raft,
     rpc: RpcClient,
     executor: Executor,
+    recorder: ActivityRecorder,
     recent_results: RecentResults,
 }
 
@@ -68,8 +69,9 @@ impl Tenure {
         let _ = batches.send(Batch { sequence, ..Batch::default() });
         let mut tasks = JoinSet::new();
         let (proposer, failure_sender) = (raft.clone(), event_sender.clone());
+        let recorder = resources.recorder.clone();
         tasks.spawn(async move {
-            propose_batches(proposer, leader_id, batch_receiver).await;
+            propose_batches(proposer, leader_id, batch_receiver, recorder).await;
             let _ = failure_sender.send(TenureEvent::ProposalFailed);
         });
         let (next_sequence, expected_sequence) = (sequence + 1, sequence);
@@ -89,6 +91,7 @@ impl Tenure {
             raft,
             rpc: resources.rpc.clone(),
             executor: resources.executor.clone(),
+            recorder: resources.recorder.clone(),
             recent_results: resources.recent_results.clone(),
         }
     }
@@ -187,8 +190,10 @@ impl Tenure {
             result.expect("a task of the leader panicked");
         }
         let (executor, events) = (self.executor.clone(), self.event_sender.clone());
+        let (recorder, start) = (self.recorder.clone(), Instant::now());
         self.tasks.spawn(async move {
             let _ = events.send(TenureEvent::Searched(job.run(executor).await));
+            recorder.record_activity(Activity::Search, start);
         });
     }
 
@@ -205,28 +210,5 @@ impl Tenure {
                 let _ = events.send(TenureEvent::Delivered { delivery, is_applied });
             },
         );
-    }
-}
-
-/// Appends `batches` to the log in order, without waiting for commits. Returns at the first failure.
-async fn propose_batches(
-    raft: Raft,
-    leader_id: LeaderId,
-    mut batches: mpsc::UnboundedReceiver<Batch>,
-) {
-    let mut results = FuturesOrdered::new();
-    loop {
-        tokio::select! {
-            biased;
-            Some((result, _)) = results.next() => {
-                let Some(Ok(Ok(_))) = result else { return };
-            }
-            batch = batches.recv() => {
-                let Some(batch) = batch else { return };
-                let write = raft.client_write_many([Arc::new(batch)], WriteOption::expect_leader(leader_id));
-                let Ok(result_stream) = write.await else { return };
-                results.push_back(StreamExt::into_future(result_stream));
-            }
-        }
     }
 }

@@ -3,10 +3,13 @@
 use std::sync::mpsc;
 use std::{io, iter, thread};
 
+use flatwire_control::activity::Activity;
 use redb::WriteTransaction;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::Storage;
+use crate::activity::ActivityRecorder;
 
 type Write = Box<dyn FnOnce(&WriteTransaction) -> Result<(), redb::Error> + Send>;
 type Completion = Box<dyn FnOnce(io::Result<()>) + Send>;
@@ -21,11 +24,13 @@ pub(crate) enum Writer {
 
 impl Writer {
     /// Starts a thread that commits all queued writes in one transaction.
-    pub fn spawn_thread(storage: Storage) -> io::Result<Self> {
+    pub fn spawn_thread(storage: Storage, recorder: ActivityRecorder) -> io::Result<Self> {
         let (sender, receiver) = mpsc::channel();
         thread::Builder::new().name("planner-storage".into()).spawn(move || {
             while let Ok(first) = receiver.recv() {
+                let start = Instant::now();
                 commit_writes(&storage, iter::once(first).chain(receiver.try_iter()));
+                recorder.record_activity(Activity::DiskWrite, start);
             }
         })?;
         Ok(Self::Threaded(sender))

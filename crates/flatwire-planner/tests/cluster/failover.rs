@@ -60,3 +60,23 @@ async fn wrong_hints_do_not_replace_a_leader_that_a_majority_reaches() {
         assert_eq!((cluster.find_leader(), get_term(&cluster)), (Some(leader), expected_term));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn leader_exit_soon_after_a_wrong_link_state_needs_no_election_timeout() {
+    let (mut cluster, leader) = start_stable_cluster(3, 3).await;
+    let (network, host) =
+        (cluster.network.clone(), cluster.network.planners[leader.to_index()].relay);
+    for is_in_service in [false, true] {
+        for port in &network.get_relay(host).ports {
+            let now_ns = cluster.get_now_ns();
+            let neighbor =
+                &mut cluster.relays.get_mut(&network.get_receiver(*port)).unwrap().control;
+            neighbor.handle_link_state(now_ns, network.get_port(port.to_reverse()), is_in_service);
+        }
+        cluster.advance_time(1_000).await;
+    }
+    assert_eq!(cluster.find_leader(), Some(leader));
+    cluster.crash_planner(leader);
+    report_disconnect(&mut cluster, leader);
+    cluster.wait_until(100, |cluster| cluster.find_leader().is_some()).await;
+}

@@ -9,6 +9,7 @@ mod flows;
 mod full_links;
 mod harness;
 mod network;
+mod overload;
 mod reroutes;
 mod retries;
 mod stored_format;
