@@ -1,11 +1,12 @@
 //! Queries of the leader's ledger, assembled from bounded requests.
 
 use anyhow::{Result, bail};
+use flatwire_control::activity::ActivityReport;
 use flatwire_control::monitor::{
     FlowDetail, FlowScan, FlowScanResult, LinkReservation, MAX_FLOW_ROW_COUNT,
     MAX_RESERVATION_COUNT, MonitorReply, MonitorRequest,
 };
-use flatwire_model::FlowId;
+use flatwire_model::{FlowId, PlannerId};
 
 use crate::Overlay;
 use crate::rate_limit::RateLimiter;
@@ -54,6 +55,14 @@ impl<O: Overlay> LedgerClient<'_, O> {
             if reservations.len() - first_index < MAX_RESERVATION_COUNT {
                 return Ok(reservations);
             }
+        }
+    }
+
+    /// Returns the leader and the totals of its activities.
+    pub async fn fetch_activities(&self) -> Result<(PlannerId, ActivityReport)> {
+        match self.send_request(MonitorRequest::GetActivities).await? {
+            MonitorReply::Activities(leader, report) => Ok((leader, report)),
+            _ => bail!(UNEXPECTED_REPLY),
         }
     }
 

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flatwire_control::activity::ActivityReport;
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{Connectivity, LinkReservation};
-use flatwire_model::{LinkId, Network, RelayId};
+use flatwire_model::{LinkId, Network, PlannerId, RelayId};
 use flatwire_relay::RelayReport;
 use parking_lot::RwLock;
 use tokio::time::Instant;
@@ -73,6 +74,7 @@ pub struct Store {
     pub planners: Vec<Sample<PlannerStatus>>,
     pub flow_counts: Sample<FlowCounts>,
     /// Indexed by link direction. The leader's network may have more or fewer of them.
+    pub leader_activities: Sample<(PlannerId, ActivityReport)>,
     pub reservations: Sample<Vec<LinkReservation>>,
 }
 

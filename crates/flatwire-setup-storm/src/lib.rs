@@ -44,6 +44,9 @@ pub struct Arguments {
     /// Route search threads of each planner [default: the planner's]
     #[arg(long, value_name = "N")]
     pub search_threads: Option<usize>,
+    /// Keep the logs of the relays and planners, which name slow disk writes and elections
+    #[arg(long, value_name = "DIRECTORY")]
+    pub log_directory: Option<PathBuf>,
     /// Also measure three members of this etcd executable
     #[arg(long, value_name = "FILE")]
     pub etcd: Option<PathBuf>,
@@ -73,6 +76,7 @@ pub async fn run_benchmark(executable: PathBuf, arguments: &Arguments) -> anyhow
     let mut options = ClusterOptions::new(executable);
     options.has_exclusive_cores = true;
     options.allows_realtime = true;
+    options.log_directory = arguments.log_directory.clone();
     let search_thread_count = arguments.search_threads;
     options.edit_planner =
         Arc::new(move |_, config| config.search_thread_count = search_thread_count);

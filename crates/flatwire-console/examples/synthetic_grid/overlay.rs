@@ -151,6 +151,9 @@ impl Overlay for SyntheticOverlay {
                 let grant = self.grants.get(flow.to_index());
                 MonitorReply::Flow(grant.map(|grant| FlowDetail::new(grant, &connectivity)))
             }
+            MonitorRequest::GetActivities => {
+                MonitorReply::Activities(Default::default(), Default::default())
+            }
             MonitorRequest::ListReservations { first_index } => {
                 let directions =
                     self.network.iter_directions().skip(first_index).take(MAX_RESERVATION_COUNT);

@@ -45,6 +45,7 @@ pub async fn run_collector(context: &Context<impl Overlay>) {
     };
     let ledger = LedgerClient { overlay, limiter: &limits.reservations };
     let fetch_reservations = || ledger.fetch_reservations();
+    let fetch_activities = || ledger.fetch_activities();
     let poll_remote_nodes = async {
         while !store.read().is_connected() {
             sleep(relays::IDLE_INTERVAL).await;
@@ -53,6 +54,8 @@ pub async fn run_collector(context: &Context<impl Overlay>) {
             relays::poll_relays(context),
             poll_planners(context),
             poll_ledger(store, PLANNER_INTERVAL, count_flows, |store| &mut store.flow_counts),
+            poll_ledger(store, RESERVATION_INTERVAL, fetch_activities, |store| &mut store
+                .leader_activities),
             poll_ledger(store, RESERVATION_INTERVAL, fetch_reservations, |store| &mut store
                 .reservations),
         )

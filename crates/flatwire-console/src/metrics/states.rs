@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use flatwire_control::activity::ActivityTotals;
 use flatwire_model::{DirectedLinkId, FlowState, PlannerId, RelayId};
 
 use super::FamilyWriter;
@@ -9,6 +10,17 @@ use crate::health::{FLOW_CLASSES, Health};
 use crate::store::Store;
 
 type LinkMetric = (&'static str, &'static str, fn(&Store, DirectedLinkId) -> Option<f64>);
+type ActivityMetric = (&'static str, &'static str, fn(&ActivityTotals) -> f64);
+
+const ACTIVITY_METRICS: [ActivityMetric; 3] = [
+    ("planner_activities_total", "Activities of the leader.", |totals| totals.count as f64),
+    ("planner_slow_activities_total", "Activities that took 50 ms or more.", |totals| {
+        totals.slow_count as f64
+    }),
+    ("planner_activity_seconds_total", "Summed duration of the activities.", |totals| {
+        totals.duration.as_secs_f64()
+    }),
+];
 
 const LINK_METRICS: [LinkMetric; 5] = [
     ("link_up", "Whether the link is in service; absent if unknown.", |store, direction| {
@@ -45,6 +57,7 @@ pub fn write_states(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
         write_relays(writer, store)?;
         write_links(writer, store)?;
         write_planners(writer, store)?;
+        write_activities(writer, store)?;
         write_flows(writer, store)?;
     }
     Ok(())
@@ -95,6 +108,20 @@ fn write_planners(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
         "Whether a majority follows one leader.",
         has_leader.into(),
     )
+}
+
+fn write_activities(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
+    let Some((leader, report)) = store.leader_activities.get_fresh() else { return Ok(()) };
+    let Some(planner) = store.network.planners.get(leader.to_index()) else { return Ok(()) };
+    ACTIVITY_METRICS.into_iter().try_for_each(|(name, help, get_value)| {
+        let series = report.iter().map(|(activity, totals)| {
+            (
+                vec![("planner", &*planner.name), ("activity", activity.get_name())],
+                get_value(totals),
+            )
+        });
+        writer.write_family(name, help, series)
+    })
 }
 
 fn write_flows(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
