@@ -3,11 +3,12 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from grid import PERMANENT_FLOWS
+from grid import ALARM_FLOWS, PERMANENT_FLOWS
 from record import Event, select_events
 
 # Allowance of the timing checks for the scheduling delay of the recording process.
 TOLERANCE_S = 0.25
+LONG_LIVED_FLOWS = PERMANENT_FLOWS | ALARM_FLOWS
 
 
 def index_messages(events: list[Event], kind: str) -> dict[str, Event]:
@@ -144,7 +145,8 @@ def check_owed_delivery(events: list[Event]) -> Iterator[str]:
             if (
                 fault["start"] <= offer["time"] <= end
                 and {source, destination} <= set(fault["unaffected"])
-                and PERMANENT_FLOWS.get(name, {}).get("protection") in ["full", "relay"]
+                and LONG_LIVED_FLOWS.get(name, {}).get("protection")
+                in ["full", "relay"]
                 and offer["bound_s"] > TOLERANCE_S
                 and "peak_messages_per_second" not in outcome
             ):

@@ -1,6 +1,6 @@
 """Controls the processes of one `flatwire lab up` cluster and of its endpoints.
 
-A node is a relay name, an endpoint name, `BURST_SENDER`, or `planner-` and a site name.
+A node is a relay name, an endpoint name, a key of `EXTRA_SENDERS`, or `planner-` and a site name.
 """
 
 import itertools
@@ -16,7 +16,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from grid import write_scenario
+from grid import EXTRA_SENDERS, write_scenario
 from record import Record
 
 BINARY = os.environ.get("FLATWIRE", "target/release/flatwire")
@@ -101,7 +101,7 @@ class Cluster:
             "action", action=action, node=node, session=self.sessions.get(node)
         )
 
-    def start_node(self, node: str) -> None:
+    def start_node(self, node: str, *standby_sockets: str) -> None:
         if node in self.nodes:
             role = "relay" if node in self.relays else "planner"
             command = [
@@ -113,7 +113,9 @@ class Cluster:
             ]
         else:
             self.sessions[node] = next(self.session_indices)
-            script = Path(__file__).with_name("endpoint.py")
+            script = Path(__file__).with_name(
+                "extra_load.py" if node in EXTRA_SENDERS else "endpoint.py"
+            )
             command = [
                 sys.executable,
                 script,
@@ -121,6 +123,7 @@ class Cluster:
                 node,
                 str(self.sessions[node]),
                 str(self.seed),
+                *standby_sockets,
             ]
         self.record_action("start", node)
         with (self.directory / "logs" / f"started-{node}.log").open("a") as log:

@@ -1,4 +1,8 @@
-"""One sender or receiver process. Usage: endpoint.py DIRECTORY NAME SESSION SEED"""
+"""One sender or receiver process. Usage: endpoint.py DIRECTORY NAME SESSION SEED [SOCKET...]
+
+With SOCKET arguments it is a standby: it stops itself, and attaches to those homes on SIGCONT.
+SIGUSR1 stops a receiver between two calls of `receive`, when it has recorded every message taken.
+"""
 
 import hashlib
 import itertools
@@ -15,10 +19,9 @@ from pathlib import Path
 from typing import Any
 
 import flatwire
-from grid import BURST_FLOWS, BURST_SENDER, PERMANENT_FLOWS, RECEIVERS, create_spec
+from grid import PERMANENT_FLOWS, RECEIVERS, create_spec
 from record import Record, is_storm
 
-BURST_INTERVAL_S = 0.6
 CHURN_THREAD_COUNT = 5
 # Above the 2 s for which a planner may repeat a search, and short enough to cause retries.
 OPERATION_TIMEOUT_S = 2.5
@@ -29,15 +32,20 @@ def compute_digest(payload: bytes) -> str:
 
 
 class Endpoint:
-    def __init__(self, directory: Path, name: str, session: int, seed: str) -> None:
+    def __init__(
+        self, directory: Path, name: str, session: int, seed: str, sockets: list[str]
+    ) -> None:
         self.name, self.session, self.seed = name, session, seed
         self.record = Record(directory)
         self.stop = threading.Event()
         self.message_indices = itertools.count()
         signal.signal(signal.SIGTERM, lambda *_: self.stop.set())
-        sockets = json.loads((directory / "cluster.json").read_text())["endpoints"][
-            name
-        ]
+        self.pause = threading.Event()
+        signal.signal(signal.SIGUSR1, lambda *_: self.pause.set())
+        sockets = (
+            sockets
+            or json.loads((directory / "cluster.json").read_text())["endpoints"][name]
+        )
         while True:
             try:
                 self.client = flatwire.Client(
@@ -52,6 +60,11 @@ class Endpoint:
 
     def receive_messages(self) -> None:
         while not self.stop.is_set():
+            if self.pause.is_set():
+                self.pause.clear()
+                # Messages accumulate in the library, and then in the socket.
+                time.sleep(0.01)
+                signal.raise_signal(signal.SIGSTOP)
             # The short timeout makes `start` a tight lower limit of the delivery time.
             start = time.monotonic()
             try:
@@ -218,27 +231,6 @@ class Endpoint:
                 )
                 self.close_flow(name)
 
-    def run_bursts(self, name: str) -> None:
-        """Send the whole burst allowance of flow `name` at each multiple of BURST_INTERVAL_S."""
-        spec, rng = (
-            BURST_FLOWS[name],
-            random.Random(f"{self.seed}/{self.session}/{name}"),
-        )
-        flow = self.open_flow(name, spec)
-        assert flow, f"flow {name} was refused"
-        with ThreadPoolExecutor(1) as result_executor:
-            while not self.stop.wait(-time.monotonic() % BURST_INTERVAL_S):
-                for _ in range(spec["burst_messages"]):
-                    self.send_message(flow, spec, rng, result_executor)
-
-    def run_burst_sender(self) -> None:
-        run_threads(
-            [
-                threading.Thread(target=self.run_bursts, args=(name,))
-                for name in BURST_FLOWS
-            ]
-        )
-
     def run_sender(self) -> None:
         with self.record.path.open() as lines:
             granted = {
@@ -260,6 +252,7 @@ class Endpoint:
 
 
 def run_threads(threads: list[threading.Thread]) -> None:
+    threading.excepthook = exit_on_exception
     for thread in threads:
         thread.start()
     for thread in threads:
@@ -273,15 +266,18 @@ def exit_on_exception(arguments: threading.ExceptHookArgs) -> None:
     os._exit(1)
 
 
+def create_endpoint(name: str) -> Endpoint:
+    """Attach as `name`, with the other parameters from the command line."""
+    directory, _, session, seed, *sockets = sys.argv[1:]
+    if sockets:
+        signal.raise_signal(signal.SIGSTOP)
+    return Endpoint(Path(directory), name, int(session), seed, sockets)
+
+
 if __name__ == "__main__":
-    threading.excepthook = exit_on_exception
-    is_burst_sender = sys.argv[2] == BURST_SENDER
-    endpoint_name = "single-sender" if is_burst_sender else sys.argv[2]
-    endpoint = Endpoint(Path(sys.argv[1]), endpoint_name, int(sys.argv[3]), sys.argv[4])
+    endpoint = create_endpoint(sys.argv[2])
     with endpoint.client:
         if endpoint.name in RECEIVERS:
             endpoint.receive_messages()
-        elif is_burst_sender:
-            endpoint.run_burst_sender()
         else:
             endpoint.run_sender()

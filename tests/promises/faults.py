@@ -243,11 +243,16 @@ def replace_paused_receiver(cluster: Cluster, name: str, delay_s: float) -> Plan
     yield None
 
 
+def wait_for_storm() -> None:
+    """Return within the first 0.2 s of a storm."""
+    while is_storm(time.monotonic() - 0.2) or not is_storm(time.monotonic()):
+        time.sleep(0.01)
+
+
 def plan_fenced_receivers(cluster: Cluster) -> Plan:
     """Resume fenced receivers whose sockets hold a storm's messages ahead of the fence."""
     for name in list(RECEIVERS) * 3:
-        while is_storm(time.monotonic() - 0.2) or not is_storm(time.monotonic()):
-            time.sleep(0.01)
+        wait_for_storm()
         yield from replace_paused_receiver(cluster, name, 0.3)
 
 

@@ -8,15 +8,20 @@ TRANSIT_RELAYS = ["t1", "t2", "t3"]
 EDGE_RELAYS = ["a1", "a2", "b1", "b2"]
 SENDERS = {"dual-sender": "a1;a2", "single-sender": "a1"}
 RECEIVERS = {"dual-receiver": "b1;b2", "single-receiver": "b1", "local-receiver": "a1"}
-# A second process of `single-sender`, which sends on BURST_FLOWS.
-BURST_SENDER = "burst-sender"
+# The processes of extra_load.py, each with the endpoint as which it attaches.
+EXTRA_SENDERS = {
+    "burst-sender": "single-sender",
+    "alarm-sender": "dual-sender",
+    "setup-sender": "dual-sender",
+    "filling-sender": "dual-sender",
+}
 SHARED_RISK_LINKS = [{"a1", "t1"}, {"a2", "t2"}]
 
 
 def create_spec(
     destinations: list[str],
     flow_class: str,
-    deadline_ms: int,
+    deadline_ms: float,
     max_message_bytes: int,
     protection: str = "full",
     peak_messages_per_second: int = 50,
@@ -42,11 +47,20 @@ PERMANENT_FLOWS = {
     "unprotected": create_spec(["single-receiver"], "other", 400, 100, "none"),
 }
 
+BURST_INTERVAL_S = 0.6
+
 # These cross no link, so their bursts can exceed what one step of the relay's event loop serves.
 BURST_FLOWS = {
     f"burst-{index}": create_spec(["local-receiver"], flow_class, 900, 40, "none", 200)
     | {"burst_messages": 100}
     for index, flow_class in enumerate(["alarm", "alarm", "telemetry", "trip"] * 2)
+}
+
+# These burst at the same instant, over both homes of both endpoints.
+ALARM_FLOWS = {
+    f"alarm-{index}": create_spec(["dual-receiver"], flow_class, 900, 40, "full", 100)
+    | {"burst_messages": 40}
+    for index, flow_class in enumerate(["alarm", "alarm", "alarm", "trip"] * 2)
 }
 
 

@@ -2,6 +2,8 @@
 
 import random
 import time
+from contextlib import suppress
+from functools import partial
 from itertools import permutations, product
 
 import flatwire
@@ -108,6 +110,44 @@ def cancel_pending_open(cluster: Cluster, name: str, kills_leader: bool) -> Plan
         yield Fault(f"deliver the cancelled open of {name}", DUAL_HOMED)
         start_leader()
         yield None
+
+
+def plan_abandoned_closes(cluster: Cluster) -> Plan:
+    """Grant a flow to a new client while a paused home holds its predecessor's close."""
+    sockets = cluster.summary["endpoints"]["dual-sender"]
+    spec = create_spec(["dual-receiver"], "trip", 400, 40, "full", 1)
+    for has_epoch, kills_leader in product([False, True], repeat=2):
+        name = f"abandoned-{has_epoch:d}{kills_leader:d}"
+        key = f"dual-sender/{name}"
+        connect = partial(flatwire.Client, "dual-sender", timeout_s=RECOVERY_TIMEOUT_S)
+        with (
+            connect(sockets) as opener,
+            connect(sockets[:1], timeout_s=1) as predecessor,
+            connect(sockets[1:]) as successor,
+        ):
+            cluster.record.append_event("request", flow=key)
+            opener.open_flow(name, **spec)
+            if has_epoch:
+                predecessor.open_flow(name, **spec)
+            resume_relay = apply_fault(cluster, "pause", ["a1"])
+            with suppress(flatwire.PendingError):
+                predecessor.close_flow(name)
+                raise AssertionError(f"{key} was closed through a paused relay")
+            info = successor.open_flow(name, **spec).info
+            cluster.record.append_event(
+                "grant",
+                flow=key,
+                spec=spec,
+                bound_ms=info.bound_ms,
+                protection=info.protection,
+            )
+            start_leader = apply_fault(
+                cluster, "kill", sort_planners(cluster)[:kills_leader]
+            )
+            resume_relay()
+            yield Fault(f"deliver the abandoned close of {name}", DUAL_HOMED)
+            start_leader()
+            yield None
 
 
 def plan_restorations(cluster: Cluster) -> Plan:

@@ -4,7 +4,9 @@ from collections.abc import Callable
 from functools import partial
 
 import faults
+import ledger_faults
 import planner_faults
+import receiver_faults
 import relay_faults
 import upgrades
 from cluster import Cluster
@@ -17,6 +19,7 @@ UPGRADE_PLANS: PlanTable = {
     "upgrade-relays-first": (partial(upgrades.plan_rolling_upgrade, False), 3),
     "upgrade-planners-first": (partial(upgrades.plan_rolling_upgrade, True), 3),
     "upgrade-cold": (upgrades.plan_cold_upgrade, 3),
+    "upgrade-storm": (upgrades.plan_storm_upgrade, 3),
     "upgrade-restore": (upgrades.plan_backup_restore, 3),
 }
 
@@ -42,9 +45,17 @@ PLANS: PlanTable = {
     "five-failover": (planner_faults.plan_failovers, 5),
     "five-disks": (planner_faults.plan_two_disk_faults, 5),
     "retries": (planner_faults.plan_retries, 3),
+    "abandoned-close": (planner_faults.plan_abandoned_closes, 3),
     "restoration": (planner_faults.plan_restorations, 3),
     "lossy-links": (planner_faults.plan_lossy_links, 3),
     "backlog": (relay_faults.plan_backlogs, 3),
     "realtime": (relay_faults.plan_realtime_faults, 3),
+    "alarms": (relay_faults.plan_alarm_bursts, 3),
+    "short-stalls": (receiver_faults.plan_short_stalls, 3),
+    "one-home": (receiver_faults.plan_one_home_replacements, 3),
+    "lost-fence": (receiver_faults.plan_lost_fences, 3),
+    "setup-storm": (ledger_faults.plan_setup_storm, 3),
+    "power-loss": (ledger_faults.plan_power_losses, 3),
+    "full-links": (ledger_faults.plan_full_link_repairs, 3),
     **UPGRADE_PLANS,
 }

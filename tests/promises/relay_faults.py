@@ -3,12 +3,24 @@
 import os
 import random
 import signal
+import time
 from itertools import product
 from pathlib import Path
 
 from cluster import Cluster, wait_until_empty
-from faults import DUAL_HOMED, Fault, Plan, apply_fault, inject_fault, run_without_fault
-from grid import BURST_SENDER
+from faults import (
+    DUAL_HOMED,
+    Fault,
+    Plan,
+    apply_fault,
+    inject_fault,
+    run_without_fault,
+    sort_planners,
+)
+from grid import ALARM_FLOWS, BURST_INTERVAL_S, SENDERS
+from record import select_events
+
+BURST_SENDER = "burst-sender"
 
 
 def plan_backlogs(cluster: Cluster) -> Plan:
@@ -49,6 +61,42 @@ def stop_bursts(cluster: Cluster) -> None:
         event["kind"] == "delivery" and "/burst-" in event["flow"]
         for event in cluster.record.read_events()
     ), "no message of a burst was delivered"
+
+
+def plan_alarm_bursts(cluster: Cluster) -> Plan:
+    """Fail each kind of node while a burst of alarms and trips is in its queues."""
+    rng = random.Random(cluster.seed)
+    start_alarms(cluster)
+    yield from run_without_fault("alarm bursts")
+    for method, relay in product(["kill", "pause", "drop-input"], ["a1", "t3", "b1"]):
+        leaders = sort_planners(cluster)[: method == "kill"]
+        time.sleep(-time.monotonic() % BURST_INTERVAL_S + rng.uniform(0, 0.04))
+        yield from inject_fault(
+            cluster, method, [relay, *leaders], Fault("in a burst", DUAL_HOMED)
+        )
+    for method, duration_s in [("pause", 0.5), ("pause", 1.2), ("kill", 0)]:
+        time.sleep(-time.monotonic() % BURST_INTERVAL_S + rng.uniform(0, 0.04))
+        yield from inject_fault(
+            cluster,
+            method,
+            ["dual-receiver"],
+            Fault("in a burst", duration_s=duration_s),
+        )
+    cluster.kill_node("alarm-sender", signal.SIGTERM)
+
+
+def start_alarms(cluster: Cluster) -> None:
+    """Open ALARM_FLOWS while no short-lived flow holds capacity."""
+    start_senders = apply_fault(cluster, "terminate", list(SENDERS))
+    cluster.start_node("alarm-sender")
+    expected = {f"dual-sender/{name}" for name in ALARM_FLOWS}
+
+    def list_silent_flows() -> list[str]:
+        deliveries = select_events(cluster.record.read_events(), "delivery")
+        return sorted(expected - {event["flow"] for event in deliveries})
+
+    wait_until_empty(list_silent_flows)
+    start_senders()
 
 
 def plan_realtime_faults(cluster: Cluster) -> Plan:

@@ -1,6 +1,7 @@
 """Plans that start on the previous release and replace its nodes under load."""
 
 import json
+import signal
 import subprocess
 from itertools import product
 from pathlib import Path
@@ -17,6 +18,7 @@ from faults import (
     sort_planners,
 )
 from grid import EDGE_RELAYS, SENDERS
+from ledger_faults import start_setup_storm, wait_for_snapshot
 from record import Event
 
 # The rows of each relay and stream.
@@ -137,6 +139,24 @@ def plan_cold_upgrade(cluster: Cluster) -> Plan:
         yield None
         yield from run_without_fault(f"run {binary}")
         assert_files_are_intact(cluster, old_logs)
+
+
+def plan_storm_upgrade(cluster: Cluster) -> Plan:
+    """Pass snapshots between the releases, over links and on disk, during a setup storm."""
+    yield from start_setup_storm(cluster)
+    first, second, third = cluster.planners
+    for nodes, wiped in [([first, "c1", "a1"], first), ([second, "b2"], third)]:
+        for node in nodes:
+            yield from upgrade_node(cluster, node)
+        # Both other planners run the release that `wiped` does not.
+        yield from inject_fault(cluster, "wipe", [wiped], Fault("mixed", ALL_ENDPOINTS))
+        yield from kill_leader(cluster)
+    for binary in [BINARY, cluster.initial_binary, BINARY]:
+        yield from wait_for_snapshot(cluster)
+        cluster.binaries = dict.fromkeys(cluster.nodes, binary)
+        fault = Fault(f"grid for {binary}", has_quorum=False, duration_s=0)
+        yield from inject_fault(cluster, "kill", list(cluster.nodes), fault)
+    cluster.kill_node("setup-sender", signal.SIGTERM)
 
 
 def plan_backup_restore(cluster: Cluster) -> Plan:
