@@ -76,7 +76,7 @@ impl Direction {
         self.queue
             .get_next_release_ns()
             .unwrap_or(next_poll_ns)
-            .min(self.received_ns + MAX_POLL_INTERVAL_NS)
+            .min((self.received_ns + MAX_POLL_INTERVAL_NS).next_multiple_of(TICK_NS))
     }
 
     fn send_due_batches(&mut self) {

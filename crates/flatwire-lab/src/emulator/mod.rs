@@ -203,8 +203,13 @@ fn serve_directions(
                 due_ns = state.forward_packets(&mut buffer);
                 direction.due_ns.store(due_ns, Ordering::Relaxed);
             }
-            wake_ns = wake_ns.min(due_ns + delay_ns);
+            // Takeovers, and retries of a direction that another thread holds, wait for a tick.
+            wake_ns = wake_ns.min(if *delay_ns == 0 && due_ns > now_ns {
+                due_ns
+            } else {
+                (due_ns + delay_ns).max(now_ns + 1).next_multiple_of(TICK_NS)
+            });
         }
-        std::thread::sleep(get_time_until(wake_ns.max(now_ns + 1).next_multiple_of(TICK_NS)));
+        std::thread::sleep(get_time_until(wake_ns));
     }
 }

@@ -9,6 +9,9 @@ use rand::{RngExt, SeedableRng};
 /// Release times are rounded up to this grid, so that one wake-up serves many directions. It does
 /// not divide a slot period, so the rounding varies and the least delay equals the latency.
 pub(super) const TICK_NS: u64 = 127 * NS_PER_US;
+/// The release time of a packet that follows this much idle time is not rounded. A link with so
+/// long a period has too few slots for the rounding to vary, and would appear slower than declared.
+const MIN_UNROUNDED_GAP_NS: u64 = 3 * NS_PER_MS;
 /// A packet may skip this much of its serialization delay to share a send call with earlier ones.
 /// It never skips any of the latency.
 const COALESCING_NS: u64 = 125 * NS_PER_US;
@@ -71,6 +74,7 @@ impl DelayQueue {
             self.overrun_count += 1;
             return;
         }
+        let is_rounded = arrival_ns < self.busy_until_ns + MIN_UNROUNDED_GAP_NS;
         let wire_bits = (packet.len() as u64 + PACKET_OVERHEAD_BYTES) * 8;
         self.busy_until_ns =
             self.busy_until_ns.max(arrival_ns) + wire_bits * NS_PER_S / capacity_bps;
@@ -86,8 +90,10 @@ impl DelayQueue {
             _ => {
                 let mut data = self.spare_buffers.pop().unwrap_or_default();
                 packet.clone_into(&mut data);
-                let release_ns =
-                    due_ns.saturating_sub(TICK_NS / 2).max(earliest_ns).next_multiple_of(TICK_NS);
+                let release_ns = due_ns
+                    .saturating_sub(TICK_NS / 2)
+                    .max(earliest_ns)
+                    .next_multiple_of(if is_rounded { TICK_NS } else { 1 });
                 self.batches.push_back(Batch { release_ns, segment_bytes: packet.len(), data });
             }
         }
@@ -142,6 +148,17 @@ mod tests {
         (0..25).for_each(|_| queue.push_packet(0, &PACKET));
         queue.push_packet(TICK_NS + 1, &PACKET);
         assert_eq!(drain_queue(&mut queue), [(1_016_000, 25), (1_143_000, 1)]);
+    }
+
+    #[test]
+    fn long_periods_get_the_declared_latency_in_every_slot() {
+        for period_ns in [4, 8, 12, 24].map(|period_ms| period_ms * NS_PER_MS) {
+            let mut queue = create_queue(NS_PER_S, 0.0);
+            for arrival_ns in (1..100).map(|slot_index| slot_index * period_ns) {
+                queue.push_packet(arrival_ns, &PACKET);
+                assert_eq!(drain_queue(&mut queue), [(arrival_ns + NS_PER_MS, 1)]);
+            }
+        }
     }
 
     #[test]
