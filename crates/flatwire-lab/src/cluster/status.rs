@@ -1,8 +1,8 @@
 //! What the running nodes say of themselves.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use flatwire_client::RelayChannel;
 use flatwire_model::{NodeId, PlannerId, RelayId};
 use flatwire_planner::{RoleStatus, STATUS_FILE_NAME};
@@ -21,18 +21,25 @@ impl Cluster {
     /// Waits until a planner leads, every running planner is trusted, and every running relay
     /// accepts messages and has its links to running relays in service. Times out after 60 s.
     pub async fn wait_until_ready(&self) -> anyhow::Result<()> {
-        let deadline = Instant::now() + READY_TIMEOUT;
+        self.wait_until_ready_within(READY_TIMEOUT).await
+    }
+
+    /// Like [`Self::wait_until_ready`]. After `timeout`, the error names a node that is not ready.
+    pub(crate) async fn wait_until_ready_within(&self, timeout: Duration) -> anyhow::Result<()> {
         let mut pending: Vec<_> =
             self.processes.keys().copied().filter(|&node| self.get_pid(node).is_some()).collect();
-        while let Err(error) = self.check_pending_nodes(&mut pending).await {
-            self.check_processes()?;
-            if Instant::now() > deadline {
-                return Err(
-                    error.context(format!("the cluster is not ready after {READY_TIMEOUT:?}"))
-                );
+        let mut last_error = anyhow!("no status request was completed");
+        let polling = async {
+            while let Err(error) = self.check_pending_nodes(&mut pending).await {
+                last_error = error;
+                self.check_processes()?;
+                tokio::time::sleep(POLL_INTERVAL).await;
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+            anyhow::Ok(())
+        };
+        tokio::time::timeout(timeout, polling).await.map_err(|_| {
+            last_error.context(format!("the cluster is not ready after {timeout:.0?}"))
+        })??;
         self.cold_start_ns.get_or_init(|| read_clock_ns() - self.launch_ns);
         Ok(())
     }
@@ -88,7 +95,11 @@ impl Cluster {
 
     async fn check_relay_ready(&self, relay: RelayId) -> anyhow::Result<()> {
         let status =
-            self.connect_management(relay)?.with_timeout(STATUS_TIMEOUT).get_status().await?;
+            self.connect_management(relay)?.with_timeout(STATUS_TIMEOUT).get_status().await;
+        let status = status.with_context(|| {
+            let threads = self.get_pid(NodeId::Relay(relay)).map(describe_threads);
+            format!("it gives no status (threads: {})", threads.unwrap_or_default())
+        })?;
         ensure!(status.is_ready(), "it has not read its flows from a planner leader");
         for link in status.links.iter().filter(|link| !link.state.is_in_service()) {
             ensure!(
@@ -113,5 +124,30 @@ impl Cluster {
             let loss_rate = self.scenario.loss_rates.get(direction.to_link().to_index());
             !is_crashed && loss_rate.is_none_or(|&loss_rate| loss_rate <= MAX_USABLE_LOSS_RATE)
         })
+    }
+}
+
+/// Lists the name of each thread of process `pid`, with the kernel function in which it waits.
+fn describe_threads(pid: u32) -> String {
+    let tasks = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let descriptions = tasks.map(|task| {
+        let [name, function] = ["comm", "wchan"]
+            .map(|file| std::fs::read_to_string(task.path().join(file)).unwrap_or_default());
+        match function.as_str() {
+            "" | "0" => name.trim().to_owned(),
+            function => format!("{} in {function}", name.trim()),
+        }
+    });
+    Vec::from_iter(descriptions).join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn thread_description_names_each_thread() {
+        let builder = std::thread::Builder::new().name("described".to_owned());
+        let thread = builder.spawn(|| super::describe_threads(std::process::id())).unwrap();
+        let description = thread.join().unwrap();
+        assert!(description.split(", ").any(|entry| entry == "described"), "{description}");
     }
 }

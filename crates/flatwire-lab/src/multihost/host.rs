@@ -268,8 +268,7 @@ impl<'a> HostRun<'a> {
     ) -> anyhow::Result<Recording> {
         let deadline_ns = self.agreed_start_ns.saturating_sub(PREPARATION_MARGIN_NS);
         progress.set_message("waiting for the other hosts");
-        let readiness =
-            tokio::time::timeout(get_time_until(deadline_ns), cluster.wait_until_ready()).await;
+        let readiness = cluster.wait_until_ready_within(get_time_until(deadline_ns)).await;
         let load_options = LoadOptions {
             open_interval_ns: self.get_open_interval_ns(echo),
             ..self.create_load_options(cluster)
@@ -279,10 +278,7 @@ impl<'a> HostRun<'a> {
             tokio::time::timeout(get_time_until(deadline_ns), session.wait_for_initial_flows())
                 .await;
         let error = match (readiness, opening) {
-            (Ok(Err(error)), _) | (_, Ok(Err(error))) => Some(format!("{error:#}")),
-            (Err(_), _) => {
-                Some("the relays were not ready; choose a later --start-time".to_owned())
-            }
+            (Err(error), _) | (_, Ok(Err(error))) => Some(format!("{error:#}")),
             (_, Err(_)) => {
                 Some("the initial flows were not open; raise --open-lead-time".to_owned())
             }
