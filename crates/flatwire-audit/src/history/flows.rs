@@ -53,11 +53,19 @@ impl FlowAudit<'_> {
             && let Some(&(down_ns, _)) = self.record.state_changes.last()
             && self.analyze_legs().iter().all(|leg| leg.has_usable_route(down_ns))
         {
-            violations.add(ViolationKind::DroppedFlow, || format!("flow {name} ended down"));
+            violations.add(ViolationKind::DroppedFlow, || {
+                let down_s = down_ns.saturating_sub(self.replay_start_ns) as f64 / 1e9;
+                format!("flow {name} ended down, from {down_s:.3} s on")
+            });
         }
         if self.lacks_protection(grant) && !self.was_rerouted_before_answer() {
             violations.add(ViolationKind::RoutesNotDisjoint, || {
-                format!("the paths of flow {name} lack protection {:?}", grant.protection)
+                format!(
+                    "the paths {} of flow {name} lack protection {:?}; its state was {:?}",
+                    self.format_paths(grant),
+                    grant.protection,
+                    self.get_state(decided_ns.saturating_add(1))
+                )
             });
         }
         let mut outages = self.timeline.get_impairments(Element::Quorum).iter();
@@ -68,6 +76,13 @@ impl FlowAudit<'_> {
                 format!("flow {name} was granted at {decided_ns} ns")
             });
         }
+    }
+
+    fn format_paths(&self, grant: &Grant) -> String {
+        let get_name = |&relay: &usize| &*self.auditor.scenario.relays[relay].name;
+        let paths = grant.legs.iter().flat_map(|leg| &leg.paths);
+        Vec::from_iter(paths.map(|path| Vec::from_iter(path.relays.iter().map(get_name)).join(">")))
+            .join("|")
     }
 
     fn lacks_protection(&self, grant: &Grant) -> bool {
