@@ -11,6 +11,7 @@ use crate::wire::CellBatch;
 const CATCH_UP_NS: u64 = 500 * NS_PER_MS;
 /// A paused relay's socket holds this many bytes, and drops later cells.
 const SOCKET_BUFFER_BYTES: usize = 1 << 20;
+const CACHE_LINE_BYTES: usize = 64;
 const MAX_FREE_BUFFER_COUNT: usize = 1_024;
 
 impl RelayHost {
@@ -39,6 +40,7 @@ impl RelayHost {
             if slot.prepare_ns > local_ns {
                 return slot.prepare_ns;
             }
+            self.prefetch_cells(now_ns);
             for port_index in 0..self.next_arrivals_ns.len() {
                 while self.next_arrivals_ns[port_index] <= now_ns {
                     self.receive_cell(process, port_index, environment);
@@ -47,6 +49,18 @@ impl RelayHost {
             self.send_slot(process, now_ns, slot.port, environment);
         }
         u64::MAX
+    }
+
+    /// Reads each cache line of the slots that have begun to arrive. Another core wrote them, and
+    /// these misses overlap, while those of the cipher occur one after another.
+    fn prefetch_cells(&self, now_ns: u64) {
+        let queues = self.inbound_cells.iter().zip(&self.next_arrivals_ns);
+        let batches =
+            queues.filter(|(_, arrival_ns)| **arrival_ns <= now_ns).map(|(queue, _)| &queue[0]);
+        for batch in batches.filter(|batch| batch.offset == 0) {
+            let bytes = batch.buffer.iter().step_by(CACHE_LINE_BYTES);
+            std::hint::black_box(bytes.fold(0, |checksum, byte| checksum ^ byte));
+        }
     }
 
     fn receive_cell(

@@ -197,7 +197,11 @@ impl Simulation {
                 }
                 let mut batches = std::mem::take(&mut shard.outbound_cells);
                 for batch in batches.drain(..) {
-                    self.shards[batch.destination.shard_index].inbound_cells.push(batch);
+                    let destination = &mut self.shards[batch.destination.shard_index];
+                    destination.inbound_cells.push(batch);
+                    // Otherwise a shard that sends more slots than it receives allocates for each.
+                    let buffer = destination.environment.free_buffers.pop();
+                    self.shards[index].environment.free_buffers.extend(buffer);
                 }
                 self.shards[index].outbound_cells = batches;
             }
