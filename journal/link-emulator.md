@@ -28,3 +28,16 @@ the emulator's resolution.
 A tick that divides the slot period is in phase with it, so every packet of a link gets the same
 rounding error, which may be the whole tick. With 127 µs the error cycles, and the relays' minimum
 filter sees its least value.
+
+**Long periods are not rounded.** At 12 ms the rounding error alternates between two values that move by
+3 µs every two slots, while the relays' filter rises by 6 µs a slot. On 250 idle relays the round trip of 127
+emulated links read -15 to +266 µs against the model, whatever the size of their slots. A pacer that masks its
+timing added 40 to 185 µs more, as links that bypass the emulator showed, and its links left service
+every few seconds. A packet that follows 3 ms of silence is now released at its exact time. In the next
+run no link left service in two minutes; the run before had logged 174 such changes in one.
+
+| Other option | Why not |
+|---|---|
+| A tick of 137 µs | By calculation it saves only about 20 µs in each direction |
+| Emulate 200 µs less than the declared latency | It lowers the declared least latency, and flatters every trip |
+| Let the pacer state the duration of its fill | Our first guess for the cause. Links with over 40 cells a slot read no worse than those with 10 |
