@@ -153,17 +153,15 @@ impl LinkLedger {
         }
         self.demand_bytes_per_second =
             update(self.demand_bytes_per_second, demand.compute_bytes_per_second());
-        self.burst_bytes =
-            update(self.burst_bytes, demand.compute_burst_bytes());
+        self.burst_bytes = update(self.burst_bytes, demand.compute_burst_bytes());
         self.profile.take();
     }
 
     /// Returns the longest time for which records can keep the link busy if they arrive at their
     /// nominal starts. Earlier arrivals add no demand to any window.
     pub fn compute_busy_period_ns(&self) -> u64 {
-        let backlog_bytes = self.burst_bytes
-            + MAX_BLOCKING_BYTES as u64
-            + self.schedule.slot_guaranteed_bytes();
+        let backlog_bytes =
+            self.burst_bytes + MAX_BLOCKING_BYTES as u64 + self.schedule.slot_guaranteed_bytes();
         // Only an overbooked link exceeds the limit. Its capacity must still be released in finite time.
         let demand_rate = self.demand_bytes_per_second.min(self.compute_rate_limit(Share::Whole));
         let drain_rate = (self.supply_bytes_per_second - demand_rate).max(1);

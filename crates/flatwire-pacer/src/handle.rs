@@ -41,6 +41,7 @@ pub struct PacerHandle {
     events: Consumer<ForwarderEvent>,
     port_updates: Producer<Vec<Port>>,
     notifier: Arc<Notifier>,
+    wakeup: Arc<OwnerWakeup>,
     /// The bound sockets by local address. The thread holds duplicates.
     sockets: BTreeMap<SocketAddr, CellSocket>,
     status: PacerStatus,
@@ -75,6 +76,7 @@ pub fn start_pacer(
         wakeup: Arc::clone(&wakeup),
     };
     let (stop_flag, allowed_cpus) = (Arc::clone(&is_stopped), get_affinity()?);
+    let thread_wakeup = Arc::clone(&wakeup);
     let (status_sender, status_receiver) = mpsc::channel();
     let thread = thread::Builder::new().name("pacer".to_owned()).spawn(move || {
         match configure_thread(options, &stop_flag) {
@@ -83,7 +85,7 @@ pub fn start_pacer(
                 let worker =
                     Worker::new(forwarder, clock.clone(), ports, channels, status, generate_seed());
                 run_threads(
-                    &SharedWorker::new(worker, clock, &wakeup, &stop_flag),
+                    &SharedWorker::new(worker, clock, &thread_wakeup, &stop_flag),
                     status,
                     &allowed_cpus,
                 );
@@ -98,6 +100,7 @@ pub fn start_pacer(
         events,
         port_updates,
         notifier,
+        wakeup,
         sockets,
         status,
         load,
@@ -131,6 +134,12 @@ impl PacerHandle {
     /// [`Self::poll_event`] until it returns `None`.
     pub fn notifier(&self) -> Arc<Notifier> {
         Arc::clone(&self.notifier)
+    }
+
+    /// Makes [`Self::notifier`] readable when the pacer is next idle at or after `expiry_ns`. It
+    /// replaces the previous timer.
+    pub fn set_timer(&self, expiry_ns: u64) {
+        self.wakeup.set_timer(expiry_ns);
     }
 
     /// Returns the wait strategy and priority in effect.

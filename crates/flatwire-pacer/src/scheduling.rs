@@ -33,6 +33,14 @@ pub struct PacerStatus {
     pub has_priority: bool,
 }
 
+impl PacerStatus {
+    /// Returns whether the owner should use [`set_timer`](crate::PacerHandle::set_timer), because
+    /// the interrupts of its kernel timers would delay cells.
+    pub fn replaces_kernel_timers(&self) -> bool {
+        self.wait_strategy == WaitStrategy::KeepAwake && !self.has_own_cpu
+    }
+}
+
 /// Applies `options` to the calling thread. Missing privileges are not an error. The returned file
 /// holds the claim on an automatically chosen CPU.
 pub fn configure_thread(

@@ -3,9 +3,12 @@
 //! When a virtual CPU wakes a halted one, the hypervisor can run the latter in its place for
 //! milliseconds. Wake-ups follow the load, so such stalls of the pacer reveal a storm. If there is a
 //! standby thread, it therefore does the waking, from the owner's CPUs.
+//!
+//! On a shared CPU the pacer also serves as the owner's timer. A kernel timer's interrupt would delay
+//! send calls, and does so more often in a storm.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use flatwire_sys::notifier::Notifier;
 
@@ -14,11 +17,28 @@ pub struct OwnerWakeup {
     notifier: Arc<Notifier>,
     is_delegated: AtomicBool,
     is_pending: AtomicBool,
+    /// When the owner's timer expires, or `u64::MAX`.
+    timer_ns: AtomicU64,
 }
 
 impl OwnerWakeup {
     pub fn new(notifier: Arc<Notifier>) -> Self {
-        Self { notifier, is_delegated: false.into(), is_pending: false.into() }
+        Self {
+            notifier,
+            is_delegated: false.into(),
+            is_pending: false.into(),
+            timer_ns: u64::MAX.into(),
+        }
+    }
+
+    pub fn set_timer(&self, expiry_ns: u64) {
+        self.timer_ns.store(expiry_ns, Ordering::Relaxed);
+    }
+
+    /// Returns whether the timer expired by `time_ns`, and if so clears it.
+    pub fn take_expired_timer(&self, time_ns: u64) -> bool {
+        let clear_timer = |expiry_ns| (expiry_ns <= time_ns).then_some(u64::MAX);
+        self.timer_ns.fetch_update(Ordering::Relaxed, Ordering::Relaxed, clear_timer).is_ok()
     }
 
     /// Returns whether [`Self::request_wakeup`] makes no system call.

@@ -270,7 +270,9 @@ impl Worker {
 
     /// Wakes the owner if events have been waiting since `time_ns` or earlier.
     fn notify_owner(&mut self, time_ns: u64) {
-        if self.unnotified_since_ns.take_if(|since_ns| *since_ns <= time_ns).is_some() {
+        let has_events =
+            self.unnotified_since_ns.take_if(|since_ns| *since_ns <= time_ns).is_some();
+        if has_events | self.channels.wakeup.take_expired_timer(time_ns) {
             self.channels.wakeup.request_wakeup();
         }
     }

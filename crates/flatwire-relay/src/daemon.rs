@@ -145,6 +145,7 @@ async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
     #[expect(deprecated, reason = "the notifier owns its descriptor, so registering it is sound")]
     let notifier =
         AsyncFd::with_interest(driver.lock().pacer.handle.notifier(), Interest::READABLE)?;
+    let uses_pacer_timer = driver.lock().pacer.handle.status().replaces_kernel_timers();
     let mut timer = pin!(sleep(Duration::ZERO));
     loop {
         let delay = driver.lock().step_core();
@@ -152,9 +153,13 @@ async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
             tokio::task::yield_now().await;
             continue;
         }
-        // Moving a timer costs more than a step that finds no work.
-        let deadline = Instant::now() + delay.min(STATISTICS_INTERVAL);
-        if timer.is_elapsed() || deadline + TIMER_TOLERANCE < timer.deadline() {
+        let delay = delay.min(STATISTICS_INTERVAL);
+        let deadline = Instant::now() + delay;
+        if uses_pacer_timer {
+            let driver = driver.lock();
+            driver.pacer.handle.set_timer(driver.clock.now_ns() + delay.as_nanos() as u64);
+        } else if timer.is_elapsed() || deadline + TIMER_TOLERANCE < timer.deadline() {
+            // Moving a timer costs more than a step that finds no work.
             timer.as_mut().reset(deadline);
         }
         tokio::select! {
@@ -164,7 +169,7 @@ async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
                 notifier.get_ref().clear();
             }
             () = driver.wait_for_update() => {}
-            () = &mut timer => {}
+            () = &mut timer, if !uses_pacer_timer => {}
         }
     }
 }

@@ -1,6 +1,9 @@
 //! The worker in virtual time, on a host whose speed and stalls the test sets.
 
+use std::fs::File;
+use std::io::Read;
 use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::AsFd;
 
 use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_model::{Link, NS_PER_MS, NS_PER_S, Network, PortIndex, Schedule, SiteId};
@@ -126,5 +129,34 @@ fn cells_are_late_for_less_than_four_times_the_length_of_a_stall() {
         let calls = simulate_relay(schedule, FULL_CELL_NS, &[5_000]);
         let late_ns = count_late_calls(&calls) / LINK_COUNT as u64 * schedule.period_ns();
         assert!((3..20).contains(&(late_ns / NS_PER_MS)), "late_ns = {late_ns} for {schedule:?}");
+    }
+}
+
+#[test]
+fn the_owners_timer_expires_once_within_a_period_and_outside_the_send_calls() {
+    advance_time(NS_PER_S);
+    let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let schedule = Schedule { period_us: 2_000, cells_per_slot: 3, ..Schedule::default() };
+    let mut worker = create_worker(&[(schedule, sink.local_addr().unwrap())]);
+    worker.policy.has_own_cpu = false;
+    // Link events would cause notifications too.
+    worker.channels.events = RingBuffer::new(0).0;
+    let notifier = Arc::new(Notifier::new().unwrap());
+    let mut notifications = File::from(notifier.as_fd().try_clone_to_owned().unwrap());
+    worker.channels.wakeup = Arc::new(OwnerWakeup::new(notifier));
+    for delay_us in (0..5_000).step_by(50) {
+        let expiry_ns = worker.clock.now_ns() + delay_us * NS_PER_US;
+        worker.channels.wakeup.set_timer(expiry_ns);
+        let mut notification_count = 0;
+        while worker.clock.now_ns() < expiry_ns + schedule.period_ns() {
+            let step_ns = worker.clock.now_ns();
+            simulate_step(&mut worker, FULL_CELL_NS);
+            if notifications.read(&mut [0; 8]).is_ok() {
+                notification_count += 1;
+                assert!(step_ns + NS_PER_US >= expiry_ns, "delay_us = {delay_us}");
+                assert!(worker.ports[0].filled_slot.is_none(), "delay_us = {delay_us}");
+            }
+        }
+        assert_eq!(notification_count, 1, "delay_us = {delay_us}");
     }
 }
