@@ -1,12 +1,16 @@
 //! A bounded priority queue of records.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::cmp::{Ordering, Reverse};
+use std::collections::{BinaryHeap, VecDeque};
 
-use super::pool::{RecordHandle, RecordPool};
-use crate::prefault::reserve_vector;
+use super::pool::{PREFETCH_DISTANCE, RecordHandle, RecordPool};
+use crate::prefault::{reserve_deque, reserve_vector};
 
-#[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+const MAX_SORTED_COUNT: usize = 2_048;
+/// An insertion into the sorted ring moves at most this many entries.
+const MAX_MOVED_COUNT: usize = 32;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Entry {
     key: u64,
     sequence: u32,
@@ -15,51 +19,135 @@ struct Entry {
     eligible_ns: u64,
 }
 
+impl Ord for Entry {
+    /// Compares one integer, since a branch on equal keys is often mispredicted.
+    fn cmp(&self, other: &Self) -> Ordering {
+        let to_rank = |entry: &Self| u128::from(entry.key) << 64 | u128::from(entry.sequence);
+        to_rank(self).cmp(&to_rank(other))
+    }
+}
+
+impl PartialOrd for Entry {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
 /// Returns records in increasing order of their keys, and in insertion order among equal keys.
+///
+/// Keys that arrive nearly in order go to a sorted ring, where a record costs the same with any
+/// backlog. The others go to a heap.
 #[derive(Debug, Default)]
 pub struct DeadlineQueue<const LIMIT: usize> {
+    sorted: VecDeque<Entry>,
     heap: BinaryHeap<Reverse<Entry>>,
     sequence: u32,
 }
 
 impl<const LIMIT: usize> DeadlineQueue<LIMIT> {
     pub fn reserve_memory(&mut self, resident_count: usize) {
+        reserve_deque(&mut self.sorted, MAX_SORTED_COUNT, MAX_SORTED_COUNT, Entry::default);
         let mut entries = std::mem::take(&mut self.heap).into_vec();
         reserve_vector(&mut entries, LIMIT, resident_count, Default::default);
         self.heap = entries.into();
     }
 
     pub fn record_count(&self) -> usize {
-        self.heap.len()
+        self.sorted.len() + self.heap.len()
     }
 
     /// Returns `false` if the queue is full.
     pub fn push_record(&mut self, key: u64, eligible_ns: u64, handle: RecordHandle) -> bool {
-        if self.heap.len() >= LIMIT {
+        if self.record_count() >= LIMIT {
             return false;
         }
         self.sequence = self.sequence.wrapping_add(1);
-        self.heap.push(Reverse(Entry { key, sequence: self.sequence, handle, eligible_ns }));
+        let entry = Entry { key, sequence: self.sequence, handle, eligible_ns };
+        let is_near_end =
+            self.sorted.iter().nth_back(MAX_MOVED_COUNT).is_none_or(|other| other.key <= key);
+        if is_near_end && self.sorted.len() < MAX_SORTED_COUNT {
+            self.insert_sorted(entry);
+        } else {
+            self.heap.push(Reverse(entry));
+        }
         true
     }
 
-    /// Removes the first record, and prefetches the next one from `pool`.
+    /// Removes the first record, and prefetches a later one from `pool`.
     pub fn pop_record(&mut self, pool: &RecordPool) -> Option<RecordHandle> {
-        let Reverse(entry) = self.heap.pop()?;
-        if let Some(Reverse(next)) = self.heap.peek() {
-            pool.prefetch_record(next.handle);
+        let is_heap_first = (self.heap.peek())
+            .is_some_and(|Reverse(entry)| self.sorted.front().is_none_or(|other| entry < other));
+        let (entry, later_entry) = if is_heap_first {
+            (self.heap.pop()?.0, self.heap.peek().map(|Reverse(entry)| entry))
+        } else {
+            (self.sorted.pop_front()?, self.sorted.get(PREFETCH_DISTANCE))
+        };
+        if let Some(later_entry) = later_entry {
+            pool.prefetch_record(later_entry.handle);
         }
         Some(entry.handle)
     }
 
     /// Removes the records that are eligible at `time_ns`, and passes each with its key to `consume`.
     pub fn remove_eligible(&mut self, time_ns: u64, mut consume: impl FnMut(u64, RecordHandle)) {
-        self.heap.retain(|Reverse(entry)| {
+        let mut retain_entry = |entry: &Entry| {
             let is_eligible = entry.eligible_ns <= time_ns;
             if is_eligible {
                 consume(entry.key, entry.handle);
             }
             !is_eligible
-        });
+        };
+        self.sorted.retain(&mut retain_entry);
+        self.heap.retain(|Reverse(entry)| retain_entry(entry));
+    }
+
+    fn insert_sorted(&mut self, entry: Entry) {
+        let mut index = self.sorted.len();
+        self.sorted.push_back(entry);
+        while index > 0 && self.sorted[index - 1].key > entry.key {
+            self.sorted[index] = self.sorted[index - 1];
+            index -= 1;
+        }
+        self.sorted[index] = entry;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::queue::RecordClass;
+    use crate::wire::record::Record;
+
+    #[test]
+    fn the_queue_agrees_with_an_ordered_set_for_any_disorder_of_the_keys() {
+        const LIMIT: usize = 3_000;
+        for key_spread in [1, 5, 50, 10_000] {
+            let mut rng = ChaCha8Rng::seed_from_u64(key_spread);
+            let (mut queue, mut pool) = (DeadlineQueue::<LIMIT>::default(), RecordPool::default());
+            // No record is freed, so handles increase in insertion order.
+            let mut expected = BTreeSet::new();
+            for step in 0..20_000 {
+                if rng.random_bool(if step < 10_000 { 0.8 } else { 0.2 }) {
+                    let key = step / 10 + rng.random_range(0..key_spread);
+                    let handle = pool.store_record(&Record::Link { body: &[] }, RecordClass::Link);
+                    let has_space = expected.len() < LIMIT && expected.insert((key, handle));
+                    assert_eq!(queue.push_record(key, key % 7, handle), has_space);
+                } else {
+                    assert_eq!(queue.pop_record(&pool), expected.pop_first().map(|entry| entry.1));
+                }
+                if step % 4_000 == 0 {
+                    queue.remove_eligible(0, |key, handle| {
+                        assert!(key % 7 == 0 && expected.remove(&(key, handle)));
+                    });
+                    assert!(expected.iter().all(|(key, _)| key % 7 != 0));
+                }
+            }
+            assert_eq!(queue.record_count(), expected.len());
+        }
     }
 }

@@ -6,8 +6,8 @@ use flatwire_model::ControlPriority;
 
 use crate::wire::record::{Record, RecordBytes};
 
-/// How many records ahead of its use a free entry is prefetched.
-const PREFETCH_DISTANCE: usize = 4;
+/// How many records ahead of its use an entry is prefetched.
+pub const PREFETCH_DISTANCE: usize = 4;
 
 /// The local times of a guaranteed record on one hop.
 #[derive(Clone, Copy, Debug)]
