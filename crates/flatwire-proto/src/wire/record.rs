@@ -35,13 +35,19 @@ pub struct Timing {
 impl Timing {
     /// Overwrites the times of an encoded guaranteed record. Both are rounded up.
     pub fn write_into(self, record: &mut [u8]) {
+        record[PREFIX_BYTES..RECORD_HEADER_BYTES].copy_from_slice(&self.encode());
+    }
+
+    #[inline]
+    fn encode(self) -> [u8; TIMING_BYTES] {
         let quantize = |time_ns: i64| {
             let quanta = (time_ns + QUANTUM_NS - 1).div_euclid(QUANTUM_NS);
             quanta.clamp(-MAX_TIME_QUANTA - 1, MAX_TIME_QUANTA) & ((1 << TIME_FIELD_BITS) - 1)
         };
         let age = self.age_ns.map_or(MAX_TIME_QUANTA, quantize);
-        let bytes = (quantize(self.slack_ns) << TIME_FIELD_BITS | age).to_be_bytes();
-        record[PREFIX_BYTES..RECORD_HEADER_BYTES].copy_from_slice(&bytes[8 - TIMING_BYTES..]);
+        let [_, _, _, bytes @ ..] =
+            (quantize(self.slack_ns) << TIME_FIELD_BITS | age).to_be_bytes();
+        bytes
     }
 
     fn decode([a, b, c, d, e]: [u8; TIMING_BYTES]) -> Self {
@@ -69,6 +75,7 @@ pub enum Record<'a> {
 impl<'a> Record<'a> {
     /// Removes one record from `input`. Returns `None`, and leaves `input` unchanged, if the record
     /// is incomplete.
+    #[inline(always)]
     pub fn read_from(input: &mut &'a [u8]) -> Result<Option<Self>, Malformed> {
         let mut remaining = *input;
         let Ok(prefix) = read_array(&mut remaining) else { return Ok(None) };
@@ -102,23 +109,34 @@ impl<'a> Record<'a> {
     }
 
     /// Replaces the content of `output` with this record.
+    #[inline(always)]
     pub fn encode_into(&self, output: &mut RecordBytes) {
-        let (kind, hop_count, header, path, body): (_, _, &[u8], &[u8], _) = match *self {
-            Self::Guaranteed { path, body, .. } => {
-                (KIND_GUARANTEED, path.len() / HOP_ENTRY_BYTES, &[0; TIMING_BYTES], path, body)
+        output.clear();
+        match *self {
+            Self::Guaranteed { timing, path, body } => {
+                let hop_count = path.len() / HOP_ENTRY_BYTES;
+                append_parts(output, (KIND_GUARANTEED, hop_count), timing.encode(), path, body);
             }
             Self::Control { priority, path, body } => {
-                (KIND_CONTROL, path.len(), &[priority as u8], path, body)
+                append_parts(output, (KIND_CONTROL, path.len()), [priority as u8], path, body);
             }
-            Self::Link { body } => (KIND_LINK, 0, &[], &[], body),
-        };
-        let prefix = ((kind << 14 | hop_count << 9 | body.len()) as u16).to_be_bytes();
-        output.clear();
-        for part in [&prefix, header, path, body] {
-            output.try_extend_from_slice(part).expect("path and body are within their limits");
-        }
-        if let Self::Guaranteed { timing, .. } = self {
-            timing.write_into(output);
+            Self::Link { body } => append_parts(output, (KIND_LINK, 0), [], &[], body),
         }
     }
+}
+
+/// Appends a record. The constant length of `header` saves a `memcpy` call.
+fn append_parts<const HEADER_BYTES: usize>(
+    output: &mut RecordBytes,
+    (kind, hop_count): (usize, usize),
+    header: [u8; HEADER_BYTES],
+    path: &[u8],
+    body: &[u8],
+) {
+    let prefix = ((kind << 14 | hop_count << 9 | body.len()) as u16).to_be_bytes();
+    (output.try_extend_from_slice(&prefix))
+        .and_then(|()| output.try_extend_from_slice(&header))
+        .and_then(|()| output.try_extend_from_slice(path))
+        .and_then(|()| output.try_extend_from_slice(body))
+        .expect("path and body are within their limits");
 }
