@@ -163,7 +163,7 @@ impl Worker {
         let Some(slot) = port.filled_slot else { return 0 };
         self.policy.cutoff.record_fill(&slot);
         self.record_activity(Activity::Fill, now_ns);
-        self.padding.compute_duration_ns(slot.schedule.slot_bytes())
+        self.padding.compute_fill_ns(slot.schedule)
     }
 
     /// Warms the send path if that is due, and returns the time of the next step for `release_ns`.
@@ -227,7 +227,7 @@ impl Worker {
         for port in &mut self.ports {
             let byte_count = port.receive_cells(&mut context);
             has_input |= byte_count > 0;
-            padded_ns += self.padding.compute_duration_ns(byte_count);
+            padded_ns += self.padding.compute_read_ns(byte_count);
         }
         while !self.channels.events.is_full()
             && let Some(event) = self.forwarder.poll_event()

@@ -19,8 +19,8 @@ const LINK_COUNT: usize = 8;
 const LONG_SLOTS: Schedule = Schedule { cell_bytes: 512, period_us: 1_080, cells_per_slot: 27 };
 const SHORT_SLOTS: Schedule = Schedule { cell_bytes: 512, period_us: 250, cells_per_slot: 7 };
 /// The time to fill one cell.
-const EMPTY_CELL_NS: u64 = 300;
-const FULL_CELL_NS: u64 = 600;
+const EMPTY_CELL_NS: u64 = 250;
+const FULL_CELL_NS: u64 = 400;
 /// The time of a send call, and of each cell in it.
 const SEND_CALL_NS: u64 = 6_000;
 const SEND_CELL_NS: u64 = 900;
