@@ -120,14 +120,17 @@ impl WaitPolicy {
     }
 
     /// Returns a short sleep if the thread has been too busy to find one. A sleep that would delay
-    /// the fill at `fill_ns` is postponed for up to two periods.
+    /// the fill at `fill_ns` is postponed for up to two periods. Each sleep also costs a wake-up, so a
+    /// thread that is more than a period behind sleeps rarely and for longer.
     pub fn plan_forced_sleep(&mut self, now_ns: u64, fill_ns: u64) -> Option<Wait> {
         let is_exempt =
             matches!(self.strategy, WaitStrategy::Spin | WaitStrategy::InsecureCoalesce);
         let busy_ns = now_ns.saturating_sub(self.sleep_credit_end_ns).min(SLEEP_WINDOW_NS);
         let sleep_ns = busy_ns * MIN_SLEEP_PERCENT / 100;
         let ends_before_fill = now_ns + sleep_ns + WAKE_LATENCY_NS / 2 <= fill_ns;
-        let is_overdue = busy_ns / 2 >= self.shortest_period_ns.min(SLEEP_WINDOW_NS / 4);
+        let is_behind = now_ns.saturating_sub(fill_ns) > self.shortest_period_ns;
+        let is_overdue = busy_ns >= SLEEP_WINDOW_NS / 2
+            || (!is_behind && busy_ns / 2 >= self.shortest_period_ns);
         let is_due = sleep_ns >= MIN_SLEEP_NS && (ends_before_fill || is_overdue);
         (!is_exempt && is_due).then(|| self.plan_wait(now_ns, now_ns + sleep_ns))
     }
@@ -150,6 +153,20 @@ mod tests {
             now_ns = end_ns + 250 * NS_PER_US;
         }
         assert!((60..80).contains(&(slept_ns / NS_PER_MS)), "slept_ns = {slept_ns}");
+    }
+
+    #[test]
+    fn a_thread_that_is_behind_takes_fewer_and_longer_sleeps() {
+        let sleeps_us = [0, NS_PER_MS].map(|lateness_ns| {
+            let mut policy = WaitPolicy::new(PacerStatus::default());
+            let start_ns = 1_000 * NS_PER_MS;
+            (policy.shortest_period_ns, policy.sleep_credit_end_ns) = (250 * NS_PER_US, start_ns);
+            (start_ns..).step_by(10_000).find_map(|now_ns| {
+                let wait = policy.plan_forced_sleep(now_ns, now_ns - lateness_ns)?;
+                Some((wait.end_ns() - now_ns) / NS_PER_US)
+            })
+        });
+        assert_eq!(sleeps_us, [Some(35), Some(140)]);
     }
 
     #[test]
