@@ -1,7 +1,9 @@
 //! Receiving batches of cells.
 
 use std::os::fd::AsRawFd;
-use std::{array, io, ptr};
+use std::{io, ptr};
+
+use arrayvec::ArrayVec;
 
 use super::{CellSocket, create_header};
 
@@ -11,6 +13,8 @@ const BUFFER_BYTES: usize = 65_536 + 576;
 
 /// Aligned space for a timestamp and a segment size.
 type ControlBuffer = [u64; 8];
+/// Only the entries that a call can use are initialized.
+type BatchVec<T> = ArrayVec<T, { ReceiveBatch::CAPACITY }>;
 
 /// Buffers for [`CellSocket::receive_datagrams`], which several sockets can share.
 #[derive(Debug)]
@@ -94,23 +98,31 @@ impl CellSocket {
 
     /// Removes the waiting transmit timestamps and returns the first, on the wall clock.
     pub fn read_transmit_time_ns(&self, batch: &mut ReceiveBatch) -> Option<u64> {
-        let message_count = self.fill_batch(batch, ReceiveBatch::CAPACITY, libc::MSG_ERRQUEUE);
-        batch.metadata[..message_count].first()?.wall_time_ns
+        // Usually only one waits, so a whole batch of headers is not worth preparing.
+        const MAX_COUNT: usize = 2;
+        let mut message_count = self.fill_batch(batch, MAX_COUNT, libc::MSG_ERRQUEUE);
+        let wall_time_ns = batch.metadata[..message_count].first()?.wall_time_ns;
+        while message_count == MAX_COUNT {
+            message_count = self.fill_batch(batch, MAX_COUNT, libc::MSG_ERRQUEUE);
+        }
+        wall_time_ns
     }
 
     fn fill_batch(&self, batch: &mut ReceiveBatch, max_count: usize, flags: libc::c_int) -> usize {
         let base = batch.buffers.as_mut_ptr();
-        let mut vectors: [_; ReceiveBatch::CAPACITY] = array::from_fn(|index| libc::iovec {
-            iov_base: base.wrapping_add(index * BUFFER_BYTES).cast(),
-            iov_len: BUFFER_BYTES,
-        });
-        let mut controls = [ControlBuffer::default(); ReceiveBatch::CAPACITY];
-        let mut headers = vectors.each_mut().map(create_header);
+        let (mut vectors, mut controls) = (BatchVec::new(), BatchVec::new());
+        for index in 0..max_count.min(ReceiveBatch::CAPACITY) {
+            let iov_base = base.wrapping_add(index * BUFFER_BYTES).cast();
+            vectors.push(libc::iovec { iov_base, iov_len: BUFFER_BYTES });
+            controls.push(ControlBuffer::default());
+        }
+        let mut headers = BatchVec::new();
+        headers.extend(vectors.iter_mut().map(create_header));
         for (header, control) in headers.iter_mut().zip(&mut controls) {
             header.msg_hdr.msg_control = control.as_mut_ptr().cast();
             header.msg_hdr.msg_controllen = size_of::<ControlBuffer>();
         }
-        let (descriptor, capacity) = (self.socket.as_raw_fd(), headers.len().min(max_count) as u32);
+        let (descriptor, capacity) = (self.socket.as_raw_fd(), headers.len() as u32);
         // SAFETY: each header points to its own part of `batch.buffers` and `controls`, with the
         // right lengths, and all of them outlive the call.
         let result = unsafe {
