@@ -1,5 +1,6 @@
 //! Static keys, the Noise KK handshake and AES-256-GCM, for links and end-to-end sessions.
 
+mod avx2_cipher;
 mod cipher;
 mod handshake;
 mod keys;
