@@ -174,7 +174,7 @@ impl Ledger {
         }
     }
 
-    /// Returns how long `routes` stay booked after their ingress has stopped: the bound plus the
+    /// Returns how long `routes` stay booked after their ingress has stopped: twice the bound plus the
     /// longest busy period of their links. Later admissions lengthen it, so compare the elapsed
     /// time with a fresh result just before the release.
     pub fn compute_hold_ns<'a>(
@@ -186,7 +186,9 @@ impl Ledger {
             .into_iter()
             .flat_map(Route::iter_hops)
             .map(|hop| self.links[hop.direction.to_index()].compute_busy_period_ns());
-        let hold_ns = Traffic::new(spec, 1).bound_ns + busy_periods_ns.max().unwrap_or_default();
+        // The ingress postpones the messages of a stalled sender by up to one further bound.
+        let hold_ns =
+            2 * Traffic::new(spec, 1).bound_ns + busy_periods_ns.max().unwrap_or_default();
         // The planner's clock may run faster than the relay's.
         hold_ns + hold_ns.div_ceil(1_000)
     }

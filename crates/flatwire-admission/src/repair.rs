@@ -94,12 +94,25 @@ pub fn needs_repair(network: &Network, outages: &Outages, grant: &Grant) -> bool
 /// if nothing can be improved. The result may be partial, or only prepare
 /// the live routes for a much longer partner, so [`needs_repair`] can remain true.
 pub fn find_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<Repair> {
+    search_repair(View::new(ledger, outages, Share::Whole), grant)
+}
+
+/// Like [`find_repair`], but leaves the reserved share of each link free.
+pub fn find_unreserved_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<Repair> {
+    search_repair(View::new(ledger, outages, Share::Unreserved), grant)
+}
+
+/// Returns whether `grant` has a repair on idle links. If not, no release of capacity can help it.
+pub fn has_idle_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> bool {
+    search_repair(View::new(ledger, outages, Share::Whole).to_idle(), grant).is_some()
+}
+
+fn search_repair(mut view: View, grant: &Grant) -> Option<Repair> {
     let spec = &grant.spec;
-    let mut view = View::new(ledger, outages, Share::Whole);
     let mut repair = Repair { legs: grant.legs.clone(), ..Repair::default() };
     let mut viewed_count = 0;
     for (old_leg, leg) in grant.legs.iter().zip(&mut repair.legs) {
-        let health = LegHealth::new(ledger.network(), outages, spec, old_leg);
+        let health = LegHealth::new(&view.topology.network, view.outages, spec, old_leg);
         if health.is_complete() {
             continue;
         }

@@ -18,6 +18,7 @@ mod scan;
 mod search;
 mod sequencer;
 mod settling;
+mod trip_priority;
 mod verification;
 
 use std::collections::HashMap;
@@ -226,7 +227,7 @@ impl Leader {
         for task in output.skipped_tasks.into_iter().rev() {
             match task {
                 SearchTask::Open(open) => self.sequencer.requeue_open(open),
-                SearchTask::Repair { grant, .. } => self.repairs.requeue_flow(context, &grant),
+                SearchTask::Repair(task) => self.repairs.requeue_flow(context, &task.grant),
             }
         }
         for result in output.results {
@@ -262,7 +263,9 @@ impl Leader {
                         legs: repair.legs,
                     });
                 }
-                SearchResult::Unrepaired(grant) => self.repairs.defer_flow(context, &grant),
+                SearchResult::Unrepaired(grant, failure) => {
+                    self.repairs.defer_flow(context, &grant, failure)
+                }
             }
         }
     }

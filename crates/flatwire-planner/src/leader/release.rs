@@ -9,8 +9,8 @@ use super::is_in_service;
 /// How long a leg with no route in service keeps one through an unreachable relay, which may only
 /// have stalled.
 const RELAY_OUTAGE_TIMEOUT_NS: u64 = NS_PER_S;
-/// How long it keeps any other. A link that is out of service may still pass most of its cells.
-pub(super) const LINK_OUTAGE_TIMEOUT_NS: u64 = 10 * NS_PER_S;
+/// How long a leg with another route in service keeps one whose links may only be flapping.
+pub(super) const LINK_OUTAGE_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 
 /// Returns a repair that only drops routes of `grant`, if a replacement fits after their hold time.
 /// `wait_ns` is the time for which no replacement has fitted.
@@ -22,9 +22,13 @@ pub(super) fn find_release(
 ) -> Option<Repair> {
     let is_unreachable =
         |hop: &Hop| outages.relays.contains(&ledger.network().get_receiver(hop.direction));
-    let has_timed_out = |route: &Route| {
-        wait_ns >= LINK_OUTAGE_TIMEOUT_NS
-            || wait_ns >= RELAY_OUTAGE_TIMEOUT_NS && route.iter_hops().any(is_unreachable)
+    let has_timed_out = |route: &Route, has_live_route: bool| {
+        if route.iter_hops().any(is_unreachable) {
+            has_live_route || wait_ns >= RELAY_OUTAGE_TIMEOUT_NS
+        } else {
+            // A link that is out of service for its latency or loss still passes most cells.
+            has_live_route && wait_ns >= LINK_OUTAGE_TIMEOUT_NS
+        }
     };
     let mut release = Repair { legs: grant.legs.clone(), ..Repair::default() };
     for leg in &mut release.legs {
@@ -33,7 +37,7 @@ pub(super) fn find_release(
             // An ingress that is out of service cannot confirm that it has stopped.
             !is_in_service(outages, route)
                 && !outages.relays.contains(&route.ingress)
-                && (has_live_route || has_timed_out(route))
+                && has_timed_out(route, has_live_route)
         }));
     }
     if release.removed.is_empty() {

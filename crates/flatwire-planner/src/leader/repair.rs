@@ -9,8 +9,9 @@ use flatwire_model::{FlowId, Grant};
 use super::Context;
 use super::retries::{RepairKey, RetryQueue};
 use super::scan::Scanner;
-use super::search::SearchTask;
+use super::search::{RepairFailure, RepairTask, SearchTask};
 use super::settling::SettlingFlows;
+use super::trip_priority::TripPriority;
 use crate::ledger::{FlowPhase, FlowRecord, Reservation};
 
 const MAX_JOB_REPAIR_COUNT: usize = 128;
@@ -23,6 +24,7 @@ pub(super) struct RepairQueue {
     /// Flows in a search, or with a proposed reroute that adds the given routes.
     in_progress: BTreeMap<FlowId, Option<Reservation>>,
     settling: SettlingFlows,
+    trip_priority: TripPriority,
     scanner: Scanner,
     /// The outages and the release count of the running job.
     searched_outages: Arc<Outages>,
@@ -85,13 +87,19 @@ impl RepairQueue {
         let key = create_repair_key(&record.grant);
         let has_lost_route = |count| count_live_routes(context.outages, &record.grant) < count;
         if !is_degraded(context, record) {
-            self.retries.remove_flow(key);
+            self.remove_flow(key);
         } else if !self.is_in_progress(key.1)
             && self.retries.get_live_route_count(key).is_none_or(has_lost_route)
         {
             self.retries.remove_flow(key);
             self.urgent.insert(key);
         }
+    }
+
+    /// Removes the state of a flow that needs no repair.
+    fn remove_flow(&mut self, key: RepairKey) {
+        self.retries.remove_flow(key);
+        self.trip_priority.remove_flow(key.1);
     }
 
     /// Processes the timers, and continues the scan that follows a change of the outages.
@@ -104,8 +112,14 @@ impl RepairQueue {
             self.check_record(context, record);
         }
         let current = &self.scanner.outages;
-        if !Arc::ptr_eq(&previous, current) && !previous.directions.is_subset(&current.directions) {
-            self.retries.retry_all();
+        if !Arc::ptr_eq(&previous, current) {
+            self.retries.retry_infeasible();
+            if !previous.directions.is_subset(&current.directions) {
+                self.retries.end_backoffs();
+            }
+        }
+        if self.trip_priority.poll_end(context.now_ns) {
+            self.retries.end_backoffs();
         }
         self.retries.handle_timeout(context.now_ns);
     }
@@ -115,6 +129,7 @@ impl RepairQueue {
             self.scanner.poll_timeout(),
             self.retries.poll_timeout(),
             self.settling.poll_timeout(),
+            self.trip_priority.poll_timeout(),
         ];
         timeouts_ns.into_iter().flatten().min()
     }
@@ -129,14 +144,17 @@ impl RepairQueue {
         {
             match context.state.get_flow(flow).filter(|record| is_degraded(context, record)) {
                 Some(record) if self.settling.is_settling(context, record) => {
-                    self.defer_flow(context, &record.grant)
+                    self.defer_flow(context, &record.grant, RepairFailure::Capacity)
                 }
                 Some(record) => {
                     self.in_progress.insert(flow, None);
-                    let wait_ns = self.retries.get_wait_ns(context.now_ns, key);
-                    tasks.push(SearchTask::Repair { grant: record.grant.clone(), wait_ns });
+                    tasks.push(SearchTask::Repair(RepairTask {
+                        grant: record.grant.clone(),
+                        wait_ns: self.retries.get_wait_ns(context.now_ns, key),
+                        may_use_reserve: self.trip_priority.request_reserve(context.now_ns, key),
+                    }));
                 }
-                None => self.retries.remove_flow(key),
+                None => self.remove_flow(key),
             }
         }
         tasks
@@ -155,12 +173,18 @@ impl RepairQueue {
     }
 
     /// Records that the search for `grant` found nothing.
-    pub fn defer_flow(&mut self, context: &Context, grant: &Grant) {
-        tracing::debug!(context.now_ns, grant.name, "no new route fits");
+    pub fn defer_flow(&mut self, context: &Context, grant: &Grant, failure: RepairFailure) {
+        tracing::debug!(context.now_ns, grant.name, ?failure, "no new route fits");
         self.in_progress.remove(&grant.flow);
         let live_route_count = count_live_routes(&self.searched_outages, grant);
         let (key, release_count) = (create_repair_key(grant), self.searched_release_count);
         self.retries.insert_failure(context.now_ns, key, live_route_count, release_count);
+        if failure == RepairFailure::Topology
+            && Arc::ptr_eq(&self.searched_outages, context.outages)
+        {
+            self.retries.mark_infeasible(key);
+            self.trip_priority.remove_flow(grant.flow);
+        }
         self.check_missed_scan(context, grant.flow);
     }
 

@@ -30,6 +30,8 @@ pub(super) struct RetryQueue {
     timers: BTreeSet<(u64, RepairKey)>,
     /// Flows whose backoff has elapsed, with no capacity released since their last search.
     blocked: BTreeSet<RepairKey>,
+    /// Flows that have no repair on idle links, and wait for a change of the outages.
+    infeasible: BTreeSet<RepairKey>,
     pub due: BTreeSet<RepairKey>,
     pub release_count: u64,
 }
@@ -37,7 +39,7 @@ pub(super) struct RetryQueue {
 impl RetryQueue {
     /// Counts the flows that wait for a retry.
     pub fn count_flows(&self) -> usize {
-        self.timers.len() + self.blocked.len() + self.due.len()
+        self.timers.len() + self.blocked.len() + self.infeasible.len() + self.due.len()
     }
 
     /// Schedules the search that follows a failed one. The first is due at once.
@@ -48,8 +50,9 @@ impl RetryQueue {
         live_route_count: usize,
         release_count: u64,
     ) {
-        let previous = self.flows.get(&key).map(|retry| retry.backoff_ns);
-        let first_failure_ns = now_ns - self.get_wait_ns(now_ns, key).unwrap_or(0);
+        let previous = self.flows.get(&key);
+        let first_failure_ns = previous.map_or(now_ns, |retry| retry.first_failure_ns);
+        let previous = previous.map(|retry| retry.backoff_ns);
         self.remove_flow(key);
         let max_ns = if key.0 == FlowClass::Trip { MAX_TRIP_BACKOFF_NS } else { MAX_BACKOFF_NS };
         let backoff_ns =
@@ -63,10 +66,26 @@ impl RetryQueue {
         };
     }
 
+    /// Cancels the scheduled search for `key` until [`Self::retry_infeasible`].
+    pub fn mark_infeasible(&mut self, key: RepairKey) {
+        self.cancel_search(key);
+        self.infeasible.insert(key);
+    }
+
+    pub fn retry_infeasible(&mut self) {
+        self.due.append(&mut self.infeasible);
+    }
+
     pub fn remove_flow(&mut self, key: RepairKey) {
-        if let Some(retry) = self.flows.remove(&key) {
+        self.cancel_search(key);
+        self.flows.remove(&key);
+    }
+
+    fn cancel_search(&mut self, key: RepairKey) {
+        if let Some(retry) = self.flows.get(&key) {
             self.timers.remove(&(retry.due_ns, key));
             self.blocked.remove(&key);
+            self.infeasible.remove(&key);
             self.due.remove(&key);
         }
     }
@@ -86,8 +105,8 @@ impl RetryQueue {
         self.due.extend(std::mem::take(&mut self.blocked));
     }
 
-    /// Ends every backoff, because a link has returned to service.
-    pub fn retry_all(&mut self) {
+    /// Ends every backoff, because a link or the reserved share has become usable.
+    pub fn end_backoffs(&mut self) {
         self.note_release();
         self.due.extend(std::mem::take(&mut self.timers).into_iter().map(|(_, key)| key));
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use flatwire_admission::{
     Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, find_moves, find_placement,
-    find_repair,
+    find_repair, find_unreserved_repair, has_idle_repair,
 };
 use flatwire_model::{FlowClass, FlowSpec, Grant, Refusal};
 
@@ -23,11 +23,25 @@ pub(super) struct QueuedOpen {
 
 pub(super) enum SearchTask {
     Open(QueuedOpen),
-    Repair {
-        grant: Arc<Grant>,
-        /// The time since the first search failed, if this is a retry.
-        wait_ns: Option<u64>,
-    },
+    Repair(RepairTask),
+}
+
+/// A flow that needs new routes.
+pub(super) struct RepairTask {
+    pub grant: Arc<Grant>,
+    /// The time since the first search failed, if this is a retry.
+    pub wait_ns: Option<u64>,
+    /// False while the reserved share of each link is kept for trips that wait for a route.
+    pub may_use_reserve: bool,
+}
+
+/// Why a flow has no repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RepairFailure {
+    /// A later search may succeed.
+    Capacity,
+    /// Even idle links offer no route within the bound, until the outages change.
+    Topology,
 }
 
 /// A search for reroutes that make room for an open that would otherwise get `refusal`.
@@ -43,7 +57,7 @@ pub(super) enum SearchResult {
     /// No reroutes make room for the open.
     Unmovable(QueuedOpen, Refusal),
     Repaired(Arc<Grant>, Repair),
-    Unrepaired(Arc<Grant>),
+    Unrepaired(Arc<Grant>, RepairFailure),
 }
 
 impl MoveTask {
@@ -66,6 +80,28 @@ impl MoveTask {
     }
 }
 
+impl RepairTask {
+    fn search_routes(&self, ledger: &Ledger, outages: &Outages) -> SearchResult {
+        let Self { grant, wait_ns, may_use_reserve } = self;
+        // Further searches must not delay the first of other flows.
+        let has_time = wait_ns.is_some() || grant.spec.class == FlowClass::Trip;
+        let search = if *may_use_reserve { find_repair } else { find_unreserved_repair };
+        let mut repair = search(ledger, outages, grant);
+        if repair.is_none() && has_time {
+            if !has_idle_repair(ledger, outages, grant) {
+                return SearchResult::Unrepaired(grant.clone(), RepairFailure::Topology);
+            }
+            if *may_use_reserve {
+                repair = find_release(ledger, outages, grant, wait_ns.unwrap_or(0));
+            }
+        }
+        match repair {
+            Some(repair) => SearchResult::from_repair(grant.clone(), repair),
+            None => SearchResult::Unrepaired(grant.clone(), RepairFailure::Capacity),
+        }
+    }
+}
+
 impl SearchTask {
     pub fn search_routes(&self, ledger: &Ledger, outages: &Outages) -> SearchResult {
         match self {
@@ -73,18 +109,7 @@ impl SearchTask {
                 Ok(placement) => SearchResult::Placed(open.clone(), placement),
                 Err(refusal) => self.create_failure(refusal),
             },
-            Self::Repair { grant, wait_ns } => {
-                // The second search must not delay the first of other flows.
-                let may_release = wait_ns.is_some() || grant.spec.class == FlowClass::Trip;
-                let repair = find_repair(ledger, outages, grant).or_else(|| {
-                    may_release
-                        .then(|| find_release(ledger, outages, grant, wait_ns.unwrap_or(0)))?
-                });
-                match repair {
-                    Some(repair) => SearchResult::from_repair(grant.clone(), repair),
-                    None => SearchResult::Unrepaired(grant.clone()),
-                }
-            }
+            Self::Repair(task) => task.search_routes(ledger, outages),
         }
     }
 
@@ -105,7 +130,9 @@ impl SearchTask {
     fn create_failure(&self, refusal: Refusal) -> SearchResult {
         match self {
             Self::Open(open) => SearchResult::Refused(open.clone(), refusal),
-            Self::Repair { grant, .. } => SearchResult::Unrepaired(grant.clone()),
+            Self::Repair(task) => {
+                SearchResult::Unrepaired(task.grant.clone(), RepairFailure::Capacity)
+            }
         }
     }
 }
@@ -115,7 +142,7 @@ impl SearchResult {
     /// that route, so the speculative ledger must not book it either.
     fn from_repair(grant: Arc<Grant>, mut repair: Repair) -> Self {
         if repair.legs == grant.legs {
-            return Self::Unrepaired(grant);
+            return Self::Unrepaired(grant, RepairFailure::Capacity);
         }
         repair.added = subtract_routes(&repair.legs, &grant.legs).into_iter().cloned().collect();
         Self::Repaired(grant, repair)
@@ -130,7 +157,7 @@ impl SearchResult {
             Self::Repaired(grant, repair) => {
                 ledger.book_routes(&grant.spec, &repair.added, Purpose::Restoration)
             }
-            Self::Refused(..) | Self::Unmovable(..) | Self::Unrepaired(_) => Ok(()),
+            Self::Refused(..) | Self::Unmovable(..) | Self::Unrepaired(..) => Ok(()),
         }
     }
 }

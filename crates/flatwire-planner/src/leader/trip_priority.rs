@@ -1,0 +1,84 @@
+//! Keeps the reserved share of the links for trips whose repair takes more than one search. Such a
+//! trip waits for its second step or for a hold time, while other classes are already repaired.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flatwire_model::{FlowClass, FlowId, NS_PER_S};
+
+use super::retries::RepairKey;
+
+/// How long after its first search a trip keeps other classes from the reserved share.
+const PRIORITY_TIMEOUT_NS: u64 = NS_PER_S;
+
+#[derive(Default)]
+pub(super) struct TripPriority {
+    /// For each trip that has been searched and still needs a repair, the end of its priority.
+    end_times_ns: BTreeMap<FlowId, u64>,
+    sorted_end_times_ns: BTreeSet<(u64, FlowId)>,
+    /// Whether a search has been kept from the reserved share since the last priority ended.
+    has_denied_request: bool,
+}
+
+impl TripPriority {
+    /// Returns whether the search for `key` that starts at `now_ns` may use the reserved share.
+    pub fn request_reserve(&mut self, now_ns: u64, (class, flow): RepairKey) -> bool {
+        if class == FlowClass::Trip {
+            let end_ns = *self.end_times_ns.entry(flow).or_insert(now_ns + PRIORITY_TIMEOUT_NS);
+            self.sorted_end_times_ns.insert((end_ns, flow));
+            return true;
+        }
+        let is_free = self.get_end_ns() <= now_ns;
+        self.has_denied_request |= !is_free;
+        is_free
+    }
+
+    pub fn remove_flow(&mut self, flow: FlowId) {
+        if let Some(end_ns) = self.end_times_ns.remove(&flow) {
+            self.sorted_end_times_ns.remove(&(end_ns, flow));
+        }
+    }
+
+    /// Returns true once when the denied searches may be repeated.
+    pub fn poll_end(&mut self, now_ns: u64) -> bool {
+        let has_ended = self.poll_timeout().is_some_and(|end_ns| end_ns <= now_ns);
+        self.has_denied_request &= !has_ended;
+        has_ended
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.has_denied_request.then(|| self.get_end_ns())
+    }
+
+    fn get_end_ns(&self) -> u64 {
+        self.sorted_end_times_ns.last().map_or(0, |&(end_ns, _)| end_ns)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TRIP: RepairKey = (FlowClass::Trip, FlowId(1));
+    const ALARM: RepairKey = (FlowClass::Alarm, FlowId(2));
+
+    #[test]
+    fn alarm_is_retried_once_the_trip_is_repaired() {
+        let mut priority = TripPriority::default();
+        assert!(priority.request_reserve(0, ALARM) && priority.request_reserve(0, TRIP));
+        assert!(!priority.request_reserve(1, ALARM) && !priority.poll_end(1));
+        priority.remove_flow(TRIP.1);
+        assert!(priority.poll_end(2) && !priority.poll_end(2));
+        assert!(priority.request_reserve(2, ALARM));
+    }
+
+    #[test]
+    fn retries_of_a_trip_do_not_extend_its_priority() {
+        let mut priority = TripPriority::default();
+        for now_ns in [0, PRIORITY_TIMEOUT_NS - 1] {
+            assert!(priority.request_reserve(now_ns, TRIP));
+            assert!(!priority.request_reserve(now_ns, ALARM));
+        }
+        assert_eq!(priority.poll_timeout(), Some(PRIORITY_TIMEOUT_NS));
+        assert!(priority.request_reserve(PRIORITY_TIMEOUT_NS, ALARM));
+    }
+}
