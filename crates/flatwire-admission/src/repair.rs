@@ -188,6 +188,8 @@ fn find_new_routes<'a>(
         if let Some(partner) = single.find_routes(view) {
             return Some((vec![kept], partner));
         }
+        // A split pair would almost never fit here, and doubles the cost of a failure.
+        return Some((Vec::new(), request.find_unsplit_routes(view)?.routes));
     }
     let accepts_single = health.live.is_empty() && request.route_count > 1;
     let routes = request

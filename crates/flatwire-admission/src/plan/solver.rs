@@ -20,6 +20,8 @@ use crate::topology::Outages;
 
 /// The factors by which periods are shortened and estimates raised while flows are refused.
 const SCALES: [u64; 3] = [1, 2, 4];
+/// Another saturated replay is worth its time only with periods that are this much shorter.
+const MIN_SHORTENING_PERCENT: u64 = 25;
 
 pub(super) struct Solver<'a> {
     network: &'a Network,
@@ -58,6 +60,10 @@ impl<'a> Solver<'a> {
         let has_trips_first = best.refusal_counts.0 > 0;
         // Much of a saturated replay is sequential, so the other scales run side by side.
         let chunk_size = if best.solution.is_saturated() { SCALES.len() } else { 1 };
+        let is_reordered = has_trips_first && best.rounds.order != self.sort_forecast(true);
+        if best.solution.is_saturated() && !is_reordered && !self.can_shorten_periods(&best)? {
+            return Ok(self.add_headroom(best));
+        }
         let mut has_improved = true;
         for scales in SCALES[1..].chunks(chunk_size) {
             if best.refusal_counts == (0, 0)
@@ -77,6 +83,17 @@ impl<'a> Solver<'a> {
         Ok(self.add_headroom(best))
     }
 
+    /// Returns false if the cell rate cap or the least period leaves the periods as they are.
+    fn can_shorten_periods(&self, attempt: &Attempt) -> Result<bool, PlanError> {
+        let shortest = self.periods.choose_formats(SCALES[SCALES.len() - 1])?;
+        let [old_sum_us, new_sum_us] = [&attempt.rounds.formats, &shortest].map(|formats| {
+            let working = self.paths.iter().filter(|path| path.failed_relay.is_none());
+            let directions = working.flat_map(|path| &path.directions);
+            directions.map(|id| u64::from(formats[id.to_index()].period_us)).sum::<u64>()
+        });
+        Ok(new_sum_us * 100 <= old_sum_us * (100 - MIN_SHORTENING_PERCENT))
+    }
+
     fn try_scale(&self, scale: u64, has_trips_first: bool) -> Result<Attempt<'a>, PlanError> {
         let formats = self.periods.choose_formats(scale)?;
         let slot_bytes = estimate_slot_bytes(self.network, &self.paths, &formats, scale as f64);
@@ -94,12 +111,18 @@ impl<'a> Solver<'a> {
         has_trips_first: bool,
     ) -> Rounds<'a> {
         let Self { network, forecast, options, .. } = *self;
-        let mut order: Vec<usize> = (0..forecast.len()).collect();
+        let order = self.sort_forecast(has_trips_first);
+        Rounds { network, forecast, options, order, formats, growth }
+    }
+
+    /// Returns the indices of the forecast in the order of admission.
+    fn sort_forecast(&self, has_trips_first: bool) -> Vec<usize> {
+        let mut order: Vec<usize> = (0..self.forecast.len()).collect();
         order.sort_by_key(|&index| {
-            let flow = &forecast[index];
+            let flow = &self.forecast[index];
             (flow.open_ns, has_trips_first && flow.spec.class != FlowClass::Trip)
         });
-        Rounds { network, forecast, options, order, formats, growth }
+        order
     }
 
     /// Returns whether the periods of `scale` meet the deadline of a trip that `outcomes` refuse for

@@ -11,8 +11,9 @@ use crate::validation::MAX_PATH_COUNT;
 impl RouteRequest {
     /// Finds disjoint paths for a fraction of the traffic, then extends each to a whole route.
     pub(super) fn find_split_routes(&self, view: &View) -> Option<Vec<Route>> {
-        // A flow of one record per bound has no burst to divide, and hardly any rate.
-        if self.terminals.is_trip || self.traffic.count_records(self.traffic.bound_ns) == 1 {
+        // A flow of one message per bound has no burst to divide, and hardly any rate.
+        let Traffic { bound_ns, records_per_message, .. } = self.traffic;
+        if self.terminals.is_trip || self.traffic.count_records(bound_ns) == records_per_message {
             return None;
         }
         // Most refusals end here: not even the smallest fraction fits.

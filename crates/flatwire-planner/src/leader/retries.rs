@@ -10,6 +10,8 @@ use super::release::LINK_OUTAGE_TIMEOUT_NS;
 const FIRST_BACKOFF_NS: u64 = 60 * NS_PER_MS;
 const MAX_TRIP_BACKOFF_NS: u64 = 250 * NS_PER_MS;
 const MAX_BACKOFF_NS: u64 = NS_PER_S;
+/// For this long after a first failure, hold times end and failed routes time out.
+const RECENT_NS: u64 = LINK_OUTAGE_TIMEOUT_NS + 2 * MAX_BACKOFF_NS;
 
 /// Sorts trips first.
 pub(super) type RepairKey = (FlowClass, FlowId);
@@ -54,7 +56,8 @@ impl RetryQueue {
         let first_failure_ns = previous.map_or(now_ns, |retry| retry.first_failure_ns);
         let previous = previous.map(|retry| retry.backoff_ns);
         self.remove_flow(key);
-        let max_ns = if key.0 == FlowClass::Trip { MAX_TRIP_BACKOFF_NS } else { MAX_BACKOFF_NS };
+        let is_recent_trip = key.0 == FlowClass::Trip && now_ns < first_failure_ns + RECENT_NS;
+        let max_ns = if is_recent_trip { MAX_TRIP_BACKOFF_NS } else { MAX_BACKOFF_NS };
         let backoff_ns =
             previous.map_or(0, |backoff_ns| (2 * backoff_ns).clamp(FIRST_BACKOFF_NS, max_ns));
         let due_ns = now_ns + backoff_ns;
@@ -117,8 +120,8 @@ impl RetryQueue {
         {
             let Retry { first_failure_ns, due_ns, release_count, .. } = self.flows[&key];
             // A search may also succeed because a failed route has timed out.
-            let is_useful = release_count < self.release_count
-                || due_ns <= first_failure_ns + LINK_OUTAGE_TIMEOUT_NS + 2 * MAX_BACKOFF_NS;
+            let is_useful =
+                release_count < self.release_count || due_ns <= first_failure_ns + RECENT_NS;
             if is_useful { &mut self.due } else { &mut self.blocked }.insert(key);
         }
     }

@@ -37,7 +37,8 @@ pub(super) struct Sequencer {
     /// Not yet subtracted from the speculative ledger.
     released: Vec<Reservation>,
     queues: BTreeMap<FlowClass, VecDeque<QueuedOpen>>,
-    postponed: VecDeque<(u64, QueuedOpen)>,
+    /// By the time of their next search.
+    postponed: BTreeMap<u64, Vec<QueuedOpen>>,
     move_requests: VecDeque<(QueuedOpen, Refusal)>,
     next_move_ns: u64,
     next_alarm_move_ns: u64,
@@ -51,7 +52,7 @@ impl Sequencer {
             ledger: Some(state.get_links().clone()),
             released: Vec::new(),
             queues: BTreeMap::new(),
-            postponed: VecDeque::new(),
+            postponed: BTreeMap::new(),
             move_requests: VecDeque::new(),
             next_move_ns: 0,
             next_alarm_move_ns: 0,
@@ -100,10 +101,19 @@ impl Sequencer {
             Refusal::Capacity { .. } => is_urgent && is_unsettled || open.has_moved_flows,
             _ => false,
         };
-        if !may_be_temporary || context.now_ns >= open.arrival_ns + MAX_TOTAL_POSTPONEMENT_NS {
+        let end_ns = open.arrival_ns + MAX_TOTAL_POSTPONEMENT_NS;
+        if !may_be_temporary || context.now_ns >= end_ns {
             return Some(open);
         }
-        self.postponed.push_back((context.now_ns + POSTPONEMENT_NS, open));
+        let mut due_ns = context.now_ns + POSTPONEMENT_NS;
+        // Full links refuse alarms by the thousand, so their wait doubles with each search.
+        if open.spec.class == FlowClass::Alarm
+            && matches!(refusal, Refusal::Capacity { .. })
+            && !open.has_moved_flows
+        {
+            due_ns = due_ns.max(end_ns.min(2 * context.now_ns - open.arrival_ns));
+        }
+        self.postponed.entry(due_ns).or_default().push(open);
         None
     }
 
@@ -153,18 +163,13 @@ impl Sequencer {
     pub fn resume_opens(&mut self, now_ns: u64) {
         let is_waiting = !self.move_requests.is_empty() && now_ns < self.next_move_ns;
         self.move_timer_ns = is_waiting.then_some(self.next_move_ns);
-        while let Some((_, open)) = self.postponed.pop_front_if(|(due_ns, _)| *due_ns <= now_ns) {
-            self.push_open(open);
+        while let Some(due) = self.postponed.first_entry().filter(|entry| *entry.key() <= now_ns) {
+            due.remove().into_iter().for_each(|open| self.push_open(open));
         }
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.postponed
-            .front()
-            .map(|(due_ns, _)| *due_ns)
-            .into_iter()
-            .chain(self.move_timer_ns)
-            .min()
+        self.postponed.keys().next().copied().into_iter().chain(self.move_timer_ns).min()
     }
 
     pub fn allocate_flow(&mut self, context: &Context) -> FlowId {
