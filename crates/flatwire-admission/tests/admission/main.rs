@@ -3,6 +3,7 @@
 mod counterexamples;
 mod edge_load;
 mod exhaustive;
+mod hold;
 mod moves;
 mod oracle;
 mod planning;
