@@ -6,6 +6,7 @@ use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
 use flatwire_model::{NS_PER_S, NS_PER_US, Network};
 use rayon::prelude::*;
 
+use super::ForecastFlow;
 use super::control::estimate_control_rates;
 use super::periods::SlotFormat;
 use super::reference::ReferencePath;
@@ -145,6 +146,7 @@ pub(super) fn estimate_flow_rates(
 /// Estimates the slot payload of each direction, with the rate of the flows multiplied by `scale`.
 pub(super) fn estimate_slot_bytes(
     network: &Network,
+    forecast: &[ForecastFlow],
     paths: &[ReferencePath],
     formats: &[SlotFormat],
     scale: f64,
@@ -154,7 +156,7 @@ pub(super) fn estimate_slot_bytes(
     let periods_ns =
         Vec::from_iter(formats.iter().map(|format| u64::from(format.period_us) * NS_PER_US));
     let flow_rates = estimate_flow_rates(network, paths, &rate_limits, &periods_ns);
-    let control_rates = estimate_control_rates(network);
+    let control_rates = estimate_control_rates(network, forecast);
     (network.iter_directions().zip(formats))
         .map(|(direction, format)| {
             let rate = (scale * flow_rates[direction.to_index()])

@@ -8,6 +8,7 @@ mod orders;
 mod period_costs;
 mod periods;
 mod reference;
+mod refusals;
 mod replay;
 mod rounds;
 mod sizer;
@@ -122,8 +123,7 @@ pub fn find_upgrades(
     forecast: &[ForecastFlow],
     options: &PlanOptions,
 ) -> Result<Option<Plan>, PlanError> {
-    let has_refusals =
-        solver::count_avoidable_refusals(&plan.network, forecast, &plan.outcomes) != (0, 0);
+    let has_refusals = refusals::has_avoidable_refusal(&plan.network, forecast, &plan.outcomes);
     let gaps = plan.restoration_gaps.iter().filter(|gap| gap.capacity_limited_count > 0);
     let relays: Vec<RelayId> = gaps.map(|gap| gap.relay).collect();
     if !has_refusals && relays.is_empty() {

@@ -1,6 +1,6 @@
 //! Tries sets of periods with estimated slot sizes, and keeps the one that admits the most.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use flatwire_model::{FlowClass, Network, Refusal, RelayId};
 use rayon::prelude::*;
@@ -9,10 +9,10 @@ use super::estimate::estimate_slot_bytes;
 use super::orders::grow_for_other_orders;
 use super::periods::{PeriodChooser, SlotFormat};
 use super::reference::{ReferencePath, find_reference_paths};
+use super::refusals::{count_avoidable_refusals, has_avoidable_refusal};
 use super::replay::Outcome;
 use super::rounds::{Rounds, Solution};
 use super::sizer::{Growth, create_network};
-use super::slots::{MAX_SLOT_BYTES, PERIODS_US, create_schedule};
 use super::{ForecastFlow, Plan, PlanError, PlanOptions};
 use crate::ledger::Ledger;
 use crate::search::search_placement;
@@ -96,7 +96,8 @@ impl<'a> Solver<'a> {
 
     fn try_scale(&self, scale: u64, has_trips_first: bool) -> Result<Attempt<'a>, PlanError> {
         let formats = self.periods.choose_formats(scale)?;
-        let slot_bytes = estimate_slot_bytes(self.network, &self.paths, &formats, scale as f64);
+        let slot_bytes =
+            estimate_slot_bytes(self.network, self.forecast, &self.paths, &formats, scale as f64);
         let rounds = self.create_rounds(formats, Growth::WithinCapacity, has_trips_first);
         let solution = rounds.admit_forecast(slot_bytes);
         let refusal_counts =
@@ -147,7 +148,9 @@ impl<'a> Solver<'a> {
             rounds.grow_slots(grow_for_other_orders(&rounds, &solution), &self.relays)
         };
         // Larger slots take longer to serialize. Headroom must not cost an admission that way.
-        if count_avoidable_refusals(self.network, self.forecast, &grown.outcomes) <= refusal_counts
+        if grown.outcomes == solution.outcomes
+            || count_avoidable_refusals(self.network, self.forecast, &grown.outcomes)
+                <= refusal_counts
         {
             return rounds.create_plan(grown);
         }
@@ -178,39 +181,21 @@ impl<'a> Solver<'a> {
 
     pub fn find_upgraded_plan(self) -> Result<Plan, PlanError> {
         let formats = self.periods.choose_formats(SCALES[1])?;
-        let slot_bytes = estimate_slot_bytes(self.network, &self.paths, &formats, SCALES[1] as f64);
+        let slot_bytes = estimate_slot_bytes(
+            self.network,
+            self.forecast,
+            &self.paths,
+            &formats,
+            SCALES[1] as f64,
+        );
         let rounds = self.create_rounds(formats, Growth::WithUpgrades, false);
         let mut solution = rounds.admit_forecast(slot_bytes);
         // Where even upgraded links are saturated, no upgrade provides headroom.
         if !solution.is_saturated()
-            || count_avoidable_refusals(self.network, self.forecast, &solution.outcomes) == (0, 0)
+            || !has_avoidable_refusal(self.network, self.forecast, &solution.outcomes)
         {
             solution = rounds.grow_slots(grow_for_other_orders(&rounds, &solution), &self.relays);
         }
         Ok(rounds.create_plan(solution))
     }
-}
-
-/// Counts the refused trips, and all refused flows, that an idle network of fast links would admit.
-pub(super) fn count_avoidable_refusals(
-    network: &Network,
-    forecast: &[ForecastFlow],
-    outcomes: &[Outcome],
-) -> (usize, usize) {
-    let fast_ledger = LazyLock::new(|| {
-        let mut network = network.clone();
-        for link in &mut network.links {
-            link.schedules = [create_schedule(PERIODS_US[0], MAX_SLOT_BYTES); 2];
-            link.capacity_bps = u64::MAX;
-        }
-        Ledger::new(Arc::new(network))
-    });
-    let classes: Vec<FlowClass> = (forecast.par_iter().zip(outcomes))
-        .filter(|(flow, outcome)| {
-            outcome.is_err()
-                && search_placement(&fast_ledger, &Outages::default(), &flow.spec).is_some()
-        })
-        .map(|(flow, _)| flow.spec.class)
-        .collect();
-    (classes.iter().filter(|&&class| class == FlowClass::Trip).count(), classes.len())
 }
