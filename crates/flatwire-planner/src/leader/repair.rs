@@ -140,8 +140,10 @@ impl RepairQueue {
         self.searched_release_count = self.retries.release_count;
         let (is_retry, mut tasks) = (self.urgent.is_empty(), Vec::new());
         while tasks.len() < MAX_JOB_REPAIR_COUNT
-            && let Some(key @ (_, flow)) = self.select_queue(is_retry).pop_first()
+            && let Some(&key @ (class, flow)) = self.select_queue(is_retry).first()
+            && self.trip_priority.request_search(context.now_ns, class)
         {
+            self.select_queue(is_retry).remove(&key);
             match context.state.get_flow(flow).filter(|record| is_degraded(context, record)) {
                 Some(record) if self.settling.is_settling(context, record) => {
                     self.defer_flow(context, &record.grant, RepairFailure::Capacity)

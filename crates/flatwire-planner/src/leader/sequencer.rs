@@ -201,7 +201,9 @@ impl Sequencer {
         let task_lists = [repair_tasks, open_tasks];
         let may_move = last_class != FlowClass::Trip;
         let move_task = may_move.then(|| self.take_move_task(context, repairs)).flatten();
-        let is_idle = may_move && move_task.is_none() && task_lists.iter().all(Vec::is_empty);
+        let is_idle = (may_move || repairs.has_urgent_flows())
+            && move_task.is_none()
+            && task_lists.iter().all(Vec::is_empty);
         if is_idle && self.released.len() < MAX_JOB_OPEN_COUNT {
             return None;
         }

@@ -1,14 +1,17 @@
-//! Keeps the reserved share of the links for trips whose repair takes more than one search. Such a
-//! trip waits for its second step or for a hold time, while other classes are already repaired.
+//! Keeps other classes out of the way of trips that are being repaired: briefly out of the log and
+//! the control links, and for longer out of the reserved share, since a trip may have to wait for
+//! its second step or for a hold time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_model::{FlowClass, FlowId, NS_PER_S};
+use flatwire_model::{FlowClass, FlowId, NS_PER_MS, NS_PER_S};
 
 use super::retries::RepairKey;
 
 /// How long after its first search a trip keeps other classes from the reserved share.
 const PRIORITY_TIMEOUT_NS: u64 = NS_PER_S;
+/// How long it postpones their searches, whose thousands of reroutes would delay its own.
+const EXCLUSIVE_TIMEOUT_NS: u64 = 60 * NS_PER_MS;
 
 #[derive(Default)]
 pub(super) struct TripPriority {
@@ -17,9 +20,19 @@ pub(super) struct TripPriority {
     sorted_end_times_ns: BTreeSet<(u64, FlowId)>,
     /// Whether a search has been kept from the reserved share since the last priority ended.
     has_denied_request: bool,
+    /// The time until which a search has been postponed.
+    resume_ns: Option<u64>,
 }
 
 impl TripPriority {
+    /// Returns whether a search for `class` may start at `now_ns`.
+    pub fn request_search(&mut self, now_ns: u64, class: FlowClass) -> bool {
+        let resume_ns =
+            self.get_end_ns().saturating_sub(PRIORITY_TIMEOUT_NS - EXCLUSIVE_TIMEOUT_NS);
+        self.resume_ns = (class != FlowClass::Trip && now_ns < resume_ns).then_some(resume_ns);
+        self.resume_ns.is_none()
+    }
+
     /// Returns whether the search for `key` that starts at `now_ns` may use the reserved share.
     pub fn request_reserve(&mut self, now_ns: u64, (class, flow): RepairKey) -> bool {
         if class == FlowClass::Trip {
@@ -40,13 +53,14 @@ impl TripPriority {
 
     /// Returns true once when the denied searches may be repeated.
     pub fn poll_end(&mut self, now_ns: u64) -> bool {
-        let has_ended = self.poll_timeout().is_some_and(|end_ns| end_ns <= now_ns);
+        self.resume_ns.take_if(|resume_ns| *resume_ns <= now_ns);
+        let has_ended = self.has_denied_request && self.get_end_ns() <= now_ns;
         self.has_denied_request &= !has_ended;
         has_ended
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.has_denied_request.then(|| self.get_end_ns())
+        self.resume_ns.into_iter().chain(self.has_denied_request.then(|| self.get_end_ns())).min()
     }
 
     fn get_end_ns(&self) -> u64 {
@@ -69,6 +83,15 @@ mod tests {
         priority.remove_flow(TRIP.1);
         assert!(priority.poll_end(2) && !priority.poll_end(2));
         assert!(priority.request_reserve(2, ALARM));
+    }
+
+    #[test]
+    fn other_classes_wait_briefly_for_a_trip() {
+        let mut priority = TripPriority::default();
+        assert!(priority.request_search(0, ALARM.0) && priority.request_reserve(0, TRIP));
+        assert!(priority.request_search(1, TRIP.0) && !priority.request_search(1, ALARM.0));
+        assert_eq!(priority.poll_timeout(), Some(EXCLUSIVE_TIMEOUT_NS));
+        assert!(priority.request_search(EXCLUSIVE_TIMEOUT_NS, ALARM.0));
     }
 
     #[test]
