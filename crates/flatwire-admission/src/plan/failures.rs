@@ -48,6 +48,16 @@ impl RepairLog {
         self.0.values_mut().for_each(|legs| legs.retain(|&(index, _), _| is_unchanged[index]));
     }
 
+    /// Lists, for each failure, the new legs after the indices of their flow and leg.
+    pub fn list_repaired_legs(&self) -> Vec<Vec<((usize, usize), &Leg)>> {
+        let failures = self.0.values().map(|legs| {
+            legs.iter()
+                .filter_map(|(&key, repair)| Some((key, &repair.steps.last()?.0[0])))
+                .collect()
+        });
+        failures.collect()
+    }
+
     pub fn list_gaps(&self) -> Vec<RestorationGap> {
         let gaps = self.0.iter().map(|(&relay, legs)| {
             let mut causes = BTreeMap::new();
@@ -111,6 +121,17 @@ struct OpenLeg<'a> {
     placement: &'a Placement,
 }
 
+/// Iterates over the indices and placements of the flows that are open when relays fail.
+pub(super) fn iter_open_flows<'a>(
+    forecast: &[ForecastFlow],
+    outcomes: &'a [Outcome],
+) -> impl Iterator<Item = (usize, &'a Placement)> {
+    let last_open_ns = forecast.iter().map(|flow| flow.open_ns).fold(0, u64::max);
+    (forecast.iter().zip(outcomes).enumerate())
+        .filter(move |(_, (flow, _))| flow.close_ns.is_none_or(|close_ns| close_ns > last_open_ns))
+        .filter_map(|(index, (_, outcome))| Some((index, outcome.as_ref().ok()?)))
+}
+
 /// Lists the legs that use each relay, in the order of their repair.
 fn list_relay_legs<'a>(
     ledger: &Ledger,
@@ -118,13 +139,11 @@ fn list_relay_legs<'a>(
     outcomes: &'a [Outcome],
 ) -> Vec<Vec<OpenLeg<'a>>> {
     let network = ledger.network();
-    let last_open_ns = forecast.iter().map(|flow| flow.open_ns).fold(0, u64::max);
     let mut relay_legs = vec![Vec::<OpenLeg>::new(); network.relays.len()];
-    for (flow_index, (flow, outcome)) in forecast.iter().zip(outcomes).enumerate() {
-        let is_open = flow.close_ns.is_none_or(|close_ns| close_ns > last_open_ns);
-        let Some(placement) = outcome.as_ref().ok().filter(|_| is_open) else { continue };
+    for (flow_index, placement) in iter_open_flows(forecast, outcomes) {
+        let spec = &forecast[flow_index].spec;
         for (leg_index, leg) in placement.legs.iter().enumerate() {
-            let open_leg = OpenLeg { key: (flow_index, leg_index), spec: &flow.spec, placement };
+            let open_leg = OpenLeg { key: (flow_index, leg_index), spec, placement };
             for route in &leg.routes {
                 let receivers = route.iter_hops().map(|hop| network.get_receiver(hop.direction));
                 for relay in receivers.chain([route.ingress]) {

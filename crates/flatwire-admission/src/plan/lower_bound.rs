@@ -1,6 +1,6 @@
 //! A lower bound on the leased cover of any schedules that admit the same flows.
 
-use flatwire_model::timing::{GUARD_NS, HopTiming, SEND_JITTER_NS};
+use flatwire_model::timing::{FILTER_MARGIN_NS, GUARD_NS, HopTiming, SEND_JITTER_NS};
 use flatwire_model::{
     DirectedLinkId, EndpointId, MAX_CELL_BYTES, NS_PER_S, Network, Protection, RelayId, Schedule,
 };
@@ -52,9 +52,7 @@ impl<'a> CostTable<'a> {
 pub fn compute_least_cover_bps(plan: &Plan, forecast: &[ForecastFlow]) -> u64 {
     let network = &plan.network;
     let hop_counts = CostTable::new(network, |direction| is_leased(network, direction).into());
-    let delays_ns = CostTable::new(network, |direction| {
-        GUARD_NS + SEND_JITTER_NS + HopTiming::new(network, direction).transit_ns
-    });
+    let delays_ns = CostTable::new(network, |direction| compute_least_delay_ns(network, direction));
     let peak_ns = find_peak_time_ns(forecast);
     let mut bursts = Vec::new();
     for (flow, outcome) in forecast.iter().zip(&plan.outcomes) {
@@ -77,6 +75,17 @@ pub fn compute_least_cover_bps(plan: &Plan, forecast: &[ForecastFlow]) -> u64 {
         bytes_per_second =
             bytes_per_second.max(due_bytes as f64 * NS_PER_S as f64 / slack_ns.max(1) as f64);
     }
+    convert_to_wire_bps(bytes_per_second)
+}
+
+/// Returns what `direction` takes from a bound under any schedule: its fixed delay without
+/// serialization, and the filter margin of its age uncertainty.
+pub(super) fn compute_least_delay_ns(network: &Network, direction: DirectedLinkId) -> u64 {
+    GUARD_NS + SEND_JITTER_NS + HopTiming::new(network, direction).transit_ns + FILTER_MARGIN_NS
+}
+
+/// Returns the least cover that supplies `bytes_per_second` to guaranteed records.
+pub(super) fn convert_to_wire_bps(bytes_per_second: f64) -> u64 {
     let largest =
         Schedule { cell_bytes: MAX_CELL_BYTES, cells_per_slot: 16, ..Schedule::default() };
     (bytes_per_second * largest.slot_wire_bits() as f64 / largest.slot_guaranteed_bytes() as f64)

@@ -11,6 +11,7 @@ mod reference;
 mod refusals;
 mod replay;
 mod rounds;
+mod route_bound;
 mod sizer;
 mod slots;
 mod solver;
@@ -91,6 +92,8 @@ pub struct Plan {
     pub outcomes: Vec<Result<Placement, Refusal>>,
     /// Empty if [`PlanOptions::has_failure_headroom`] is false.
     pub restoration_gaps: Vec<RestorationGap>,
+    /// No schedules and budgets carry the same routes and repairs with less leased cover than this.
+    pub least_route_cover_bps: u64,
 }
 
 /// The reason why no schedules exist, whatever the flows.

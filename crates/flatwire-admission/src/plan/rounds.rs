@@ -8,6 +8,7 @@ use rayon::prelude::*;
 use super::failures::{RepairLog, replay_failures};
 use super::periods::SlotFormat;
 use super::replay::{Outcome, replay_setups};
+use super::route_bound::compute_least_route_cover_bps;
 use super::sizer::{Growth, Sizer, create_network};
 use super::{ForecastFlow, Plan, PlanOptions, Progress};
 use crate::ledger::Ledger;
@@ -124,6 +125,11 @@ impl Rounds<'_> {
 
     pub fn create_plan(&self, solution: Solution) -> Plan {
         Plan {
+            least_route_cover_bps: compute_least_route_cover_bps(
+                self.network,
+                self.forecast,
+                &solution,
+            ),
             network: create_network(self.network, &self.formats, &solution.slot_bytes),
             outcomes: solution.outcomes,
             restoration_gaps: solution.repairs.list_gaps(),

@@ -159,3 +159,43 @@ fn cover_of_one_link_is_near_its_lower_bound() {
     let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
     assert!(count_admitted(&plan) < 1_000);
 }
+
+/// Puts each relay into a site of its own, so that every link is leased.
+fn lease_all_links(mut network: Network) -> Network {
+    for index in 0..network.relays.len() {
+        let site = Site { name: format!("site{index}"), ..network.sites[0].clone() };
+        network.relays[index].site = network.add_site(site).unwrap();
+    }
+    network
+}
+
+#[test]
+fn route_bound_includes_the_replacement_routes() {
+    let network = lease_all_links(create_parallel_paths(3));
+    let forecast = create_forecast(FlowClass::Alarm, 150);
+    let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
+    // Two paths suffice without failures. With them, each of the three must carry every flow.
+    let ratio =
+        plan.least_route_cover_bps as f64 / compute_least_cover_bps(&plan, &forecast) as f64;
+    assert!((1.45..=1.5).contains(&ratio), "{ratio}");
+    assert!(plan.least_route_cover_bps < sum_cover_bps(&plan));
+}
+
+#[test]
+fn periods_are_short_only_where_they_save_leased_cover() {
+    let mut network = create_parallel_paths(2);
+    network.links.iter_mut().for_each(|link| link.capacity_bps = 1_000_000_000);
+    let forecast = create_forecast(FlowClass::Alarm, 1_500);
+    let [site_us, leased_us] = [network.clone(), lease_all_links(network)].map(|network| {
+        let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
+        assert_eq!(count_admitted(&plan), forecast.len());
+        plan.network
+            .links
+            .iter()
+            .flat_map(|link| link.schedules)
+            .map(|schedule| schedule.period_us)
+            .min()
+    });
+    assert_eq!(site_us, Some(2_000));
+    assert!(leased_us < site_us, "{leased_us:?}");
+}

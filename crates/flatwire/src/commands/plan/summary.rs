@@ -28,7 +28,8 @@ pub fn print_admissions(plan: &Plan, flows: &[Flow], least_cover_bps: u64) {
         format_rate(site_bps)
     );
     println!(
-        "lower bound between sites, without failure headroom: {}",
+        "lower bound between sites: {} on these routes and their repairs, {} on any routes",
+        format_rate(plan.least_route_cover_bps),
         format_rate(least_cover_bps)
     );
     let mut class_counts: BTreeMap<_, (usize, usize)> = BTreeMap::new();
