@@ -175,6 +175,10 @@ impl Endpoint {
             return self.request_flow(now_ns, flow_index, weaker, context);
         }
         if flow.open_time_ns == 0 {
+            // A planner that is busy before the replay must not lighten the scenario's load.
+            if matches!(result, Err(OperationError::Refused(Refusal::Overloaded))) {
+                return self.request_flow(now_ns, flow_index, flow.spec.protection, context);
+            }
             context.timeline.open_window.advance_end();
         }
         let row = Box::new(create_admission_row(&flow.name, result));
