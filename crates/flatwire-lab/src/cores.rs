@@ -14,6 +14,8 @@ use crate::wiring::Wiring;
 
 /// A host with fewer cores reserves none of them if its relays outnumber them.
 const MIN_PARTITIONED_CORE_COUNT: usize = 16;
+/// The same limit if relays far outnumber cores. An emulator that shares those is late.
+const MIN_CROWDED_CORE_COUNT: usize = 12;
 /// A spinning pacer needs a core to itself. It would delay every slot of another pacer whose
 /// phase falls into its spin, and the links of that relay would never enter service.
 const SPINNING_LOAD: u64 = u32::MAX as u64;
@@ -83,16 +85,21 @@ fn is_overloaded(network: &Network, relays: &[RelayId], core_count: usize) -> bo
 
 /// Estimates the microseconds a second that `relay` runs on a host whose caches it finds cold.
 fn estimate_load(network: &Network, relay: RelayId) -> u64 {
-    const SLOT_US: u64 = 25;
-    const CELL_US: u64 = 8;
+    const PROCESS_US: u64 = 24_000;
+    const ENDPOINT_US: u64 = 140;
+    const SLOT_US: u64 = 30;
+    const CELL_US: u64 = 5;
     const PLANNER_TRAFFIC_US: u64 = 80_000;
     let has_planner = network.planners.iter().any(|planner| planner.relay == relay);
+    let endpoint_count =
+        network.endpoints.iter().filter(|endpoint| endpoint.home_relays.contains(&relay)).count();
     let schedules = network.get_relay(relay).ports.iter().map(|&port| network.get_schedule(port));
     schedules
         .map(|schedule| {
             (SLOT_US + CELL_US * u64::from(schedule.cells_per_slot)) * NS_PER_S
                 / schedule.period_ns()
         })
+        .chain([PROCESS_US, ENDPOINT_US * endpoint_count as u64])
         .chain(has_planner.then_some(PLANNER_TRAFFIC_US))
         .sum()
 }
@@ -110,8 +117,9 @@ impl CorePlan {
         let is_overloaded = is_overloaded(network, &wiring.local_relays, cores.len());
         let is_crowded = relay_count > MAX_UNPINNED_RELAYS_PER_CORE * cores.len();
         let thread_count = choose_thread_count(network, wiring, cores.len());
-        let plan = if !options.has_exclusive_cores
-            || cores.len() < relay_count.min(MIN_PARTITIONED_CORE_COUNT)
+        let min_core_count =
+            if is_crowded { MIN_CROWDED_CORE_COUNT } else { MIN_PARTITIONED_CORE_COUNT };
+        let plan = if !options.has_exclusive_cores || cores.len() < relay_count.min(min_core_count)
         {
             Self::share_cores(cores)
         } else if is_crowded {
