@@ -14,7 +14,7 @@ const WAKE_LATENCY_NS: u64 = 50 * NS_PER_US;
 /// The kernel stops a real-time thread that uses over 95% of a second for the rest of that second.
 /// The pacer prevents that by sleeping for at least this part of the time.
 const MIN_SLEEP_PERCENT: u64 = 7;
-const MAX_READ_INTERVAL_NS: u64 = 8 * NS_PER_MS;
+const MAX_READ_INTERVAL_NS: u64 = 25 * NS_PER_MS;
 const MIN_SLEEP_NS: u64 = 20 * NS_PER_US;
 /// How far back and ahead sleep is counted.
 const SLEEP_WINDOW_NS: u64 = 4 * NS_PER_MS;
