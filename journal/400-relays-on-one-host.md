@@ -61,6 +61,49 @@ Unpinned, messages waited up to a second for an event loop while over a tenth of
 pings of 12,000 idle endpoints take about 8 cores. In the storm the event loops take 10 cores, a third of
 that in searches for alternative routes, and the pacers 9, which fills the relays' cores.
 
-Slots of 24 ms did not start: emulated links left service for high latency about every 2 s. The
-suspect, not tested: 8, 16 and 24 ms are within 3 µs of a multiple of the emulator's 127 µs tick, so its
-rounding error stays high for many slots. A tick of 137 µs would avoid that.
+Release 0.2.0 then missed 125,856 of 169,061 trips, and started only with `--wait-strategy insecure_coalesce`. Slots of
+24 ms did not start at all.
+
+## Why the default settings did not start
+
+250 relays on 20 cores reproduced it, and showed two faults of the lab.
+
+**A spinning pacer shared its core.** The leak test makes the senders of captured links spin for a millisecond before each
+slot. Three relays logged their start and nothing more, which looked like [the hang](hang-at-start.md), but their threads
+were idle, and two were the same relays in the next run. A relay's slot phase is fixed. One that falls into another
+pacer's spin makes every slot late, and a link needs 16 timely slots to enter service. Spinning relays now get a core
+each, and no relay has stayed silent since.
+
+**The emulator was slower than declared**, so links of the spinning relays left service for high latency. See
+[the emulator](link-emulator.md). Slots of 24 ms have started since that fix too.
+
+## Dropped flows, and a grant without protection
+
+The audit of release 0.2.0 counted 235 flows as dropped, and 210 in a repeat, whose examples had all ended `down`. In that
+repeat, emulated links left service up to 45 times in 2 s, from before the first flow to the last second. The audit takes
+no relay's word for link state, so it expected those routes to work. 150 relays on 12 cores, where the emulator had no
+core of its own, showed the same more strongly: 811 flows. With an emulator that keeps its latency, P4 held in all four
+runs below. The audit was not changed.
+
+One grant in the first run lacked disjoint routes. Its row was not kept and it did not recur, so **its cause is inferred**.
+A link outage can remove a route between a grant and its answer, which took 5 s there, or hide a home relay. The audit accepts
+either only after a fault that it knows. Five simulations with links that kept leaving service gave 15,657 grants, none with
+one route or a shared transit relay; the 100 split ones were checked by the audit alone. The violation now lists the paths.
+
+## Balancing the cores
+
+150 relays on 12 cores have the same ratio as 400 on 32. One run for each row, each on top of the one before, beside
+other work on the remaining cores. The first row has release 0.2.0 and twice the setups.
+
+| Change | Missed of 16,130 trips | CPU of all relays, cores |
+|---|---|---|
+| Nothing pinned; a third of the packets leave the emulator over 1 ms late | 14,944 | 7.7 |
+| The layout for crowded hosts from 12 cores on, not 16 | 4,904 | 6.5 |
+| A fitted load estimate | 4,754 | 6.2 |
+| One wake-up of the pacer in a period, not one every 8 ms | 2,925 | 5.4 |
+| Slots of 24 ms, with deadlines of up to 320 ms | 577 | 4.6 |
+
+A least-squares fit gave each relay 24 ms of CPU a second, plus 30 µs a slot, 5 µs a cell and 140 µs a second for each
+endpoint. The old estimate had only slots and cells. The new one narrowed the cores' idle time in the storm from 5 to 34% to 0 to 8%,
+but saved almost no trips: the event loops used what they got. The profile is flat. No function of the product takes
+over 2%, and the pacers alone take half of the cores in calm.

@@ -151,7 +151,32 @@ a long delay at one end of one route. An endpoint's host is on both routes, so w
 data. It left 12, and doubled the delivered trips that the rule would blame on the hosts, to 2,328. The other runs
 keep a site on one host and did not change.
 
-**Open: a relay that hung.** On a 4-core host with `keep_awake`, one relay of 400 logged its start and nothing more. A minute
-later its event loop was in uninterruptible sleep, and its pacer took 88% of a core, more than any of the other 77 that
-spun. A thread that starved on the pacer's core while it held a kernel lock would fit, as would a stuck disk of the virtual
-machine. There is no stack trace. Next time, read `/proc/PID/task/*/stack` on a host that is not ready.
+One relay of the 400 [hung at its start](hang-at-start.md). 31 trip flows were refused while it was missing and another
+relay had not started, which accounts for 5,499 of that run's misses. P2 failed there on a flow that had the hung relay as one home.
+
+| Trips: not delivered / over 20 ms | 12 hosts | 63 hosts | 400 hosts |
+|---|---|---|---|
+| Flow refused | 0 | 0 | 5,499 |
+| Propagation and slot waits alone exceed the limit | 0 / 31 | 0 / 12,409 | 0 / 16,482 |
+| The hosts took all the remaining time, on every route | 106 / 1,840 | 988 / 9,835 | 274 / 10,736 |
+| They took at least half of it | 1 / 19 | 470 / 1,243 | 20 / 1,201 |
+| Left to the product | 0 / 3 | 1,740 / 2,005 | 12 / 1,696 |
+
+## Trips rejected for lack of a route
+
+Of the 1,740 misses on 63 hosts that were left to the product, 406 had been rejected for lack of a route, while links of
+one control center's host kept leaving service for high latency.
+
+**Wrong guess:** the ingress rejects a message whose routes are out of service. It does not; it sends on any route that it has.
+
+The hosts' journals hold 660 such rejections of trips, on 26 flows. In the 25 flows that we listed, the first rejection
+followed a reroute that left the flow `down`. The planner had dropped the failed routes to make room for a replacement,
+although those routes still delivered. The replacement often did not follow: one flow's rejections span 12.6 s. So a
+link that was too slow for a second cost a flow both its routes.
+
+That build predates the rule that kept a last route for 10 s. Two simulations of 100 relays on full links tested
+release 0.2.0, with 1.5 ms added to links of one control center. Outages of 1 to 2 s cost no trip. One of 15 s still cost one of
+21,509. The planner now [never drops a last route for a link outage](restoring-protection.md).
+
+Taking such a link out of service is right: the bound does not hold on it, and `down` tells the sender so. Its
+messages are still sent, and are delivered if they arrive in time.
