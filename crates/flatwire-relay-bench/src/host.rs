@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_sys::clock::read_boot_time_ns;
+use flatwire_sys::interrupts::sort_quietest_last;
 use flatwire_sys::thread::{get_affinity, set_affinity};
 use serde::Serialize;
 
@@ -24,6 +25,8 @@ impl CpuPlan {
     pub fn new() -> anyhow::Result<Self> {
         let mut cpus = get_affinity()?;
         ensure!(cpus.len() >= 2, "the benchmark needs 2 CPUs, but may use only {}", cpus.len());
+        // A relay chooses its pacer's CPU in the same way.
+        sort_quietest_last(&mut cpus);
         let measured = cpus.remove(cpus.len() - 1);
         let probe = (cpus.len() >= 3).then(|| cpus.remove(cpus.len() - 1));
         let neighbor_count = if cpus.len() >= LINK_COUNT + 2 { LINK_COUNT } else { 0 };
