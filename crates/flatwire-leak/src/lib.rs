@@ -18,4 +18,4 @@ mod trace;
 pub use permutation::{MIN_BLOCK_COUNT, SIGNIFICANCE_LEVEL, run_leak_test};
 pub use report::{Auc, LeakReport, LeakVerdict, LinkResult};
 pub use sensitivity::find_smallest_detected_shift_ns;
-pub use trace::Trace;
+pub use trace::{Trace, serialize_cells};

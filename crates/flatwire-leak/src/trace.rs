@@ -14,6 +14,16 @@ pub struct Trace {
     pub(crate) residuals_ns: Vec<f64>,
 }
 
+/// Delays each of `cells` until `serialization_ns` after the previous one, as a physical line does.
+/// A virtual link has no such limit, so its captures show shorter gaps than a tap on a line could.
+pub fn serialize_cells(cells: &mut [Cell], serialization_ns: u64) {
+    let mut idle_ns = 0;
+    for cell in cells {
+        cell.time_ns = cell.time_ns.max(idle_ns);
+        idle_ns = cell.time_ns + serialization_ns;
+    }
+}
+
 impl Trace {
     /// Fits `cells`, which are in time order, to `schedule`. `name` is `SENDER__RECEIVER`.
     pub fn new(name: String, schedule: Schedule, cells: Vec<Cell>) -> Self {

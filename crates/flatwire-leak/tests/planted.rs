@@ -1,7 +1,9 @@
 //! The test finds each planted leak and passes calm against calm.
 
 use flatwire_audit::capture::{Cell, Schedule, Window};
-use flatwire_leak::{LeakVerdict, Trace, find_smallest_detected_shift_ns, run_leak_test};
+use flatwire_leak::{
+    LeakVerdict, Trace, find_smallest_detected_shift_ns, run_leak_test, serialize_cells,
+};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -147,6 +149,20 @@ fn detects_a_spacing_leak_under_a_slow_wander() {
     let report = run_leak_test(&[trace], &blocks);
     assert_eq!(report.verdict, LeakVerdict::Leak, "{report}");
     assert!(report.results[0].best_feature.ends_with("contrast"), "{report}");
+}
+
+#[test]
+fn a_line_hides_only_the_spacing_below_its_serialization_time() {
+    let blocks = create_blocks(60, 1);
+    for (serialization_ns, expected) in
+        [(4_600, LeakVerdict::Leak), (5_100, LeakVerdict::NoLeakFound)]
+    {
+        let trace = create_trace("a__b", &blocks, 2, |cells, is_storm, _| {
+            cells[1].time_ns += u64::from(is_storm) * 50;
+            serialize_cells(cells, serialization_ns);
+        });
+        assert_eq!(run_leak_test(&[trace], &blocks).verdict, expected);
+    }
 }
 
 #[test]

@@ -9,9 +9,9 @@ use flatwire_audit::capture::{
     Capture, CaptureReport, Schedule, Window, audit_capture, read_capture,
 };
 use flatwire_leak::{
-    LeakReport, LeakVerdict, Trace, find_smallest_detected_shift_ns, run_leak_test,
+    LeakReport, LeakVerdict, Trace, find_smallest_detected_shift_ns, run_leak_test, serialize_cells,
 };
-use flatwire_model::NS_PER_US;
+use flatwire_model::{NS_PER_S, NS_PER_US, PACKET_OVERHEAD_BYTES};
 use flatwire_scenario::FileError;
 use flatwire_scenario::table::{parse_table, read_table, read_text};
 use rayon::prelude::*;
@@ -85,19 +85,29 @@ impl fmt::Display for CaptureAudit {
     }
 }
 
-/// Audits each `A__B.pcap` of `paths`. With `measures_sensitivity`, a leak test that finds nothing
-/// also reports the smallest shift that it would have found.
+/// Variants of the leak test. They do not affect the schedule check.
+#[derive(Clone, Copy, Debug)]
+pub struct LeakTestOptions {
+    /// Whether a test that finds nothing also reports the smallest shift that it would have found.
+    pub measures_sensitivity: bool,
+    /// Tests the cells as they would leave a line of this rate, instead of as captured.
+    pub line_rate_bps: Option<u64>,
+}
+
+/// Audits each `A__B.pcap` of `paths`.
 pub fn audit_capture_files(
     paths: &[PathBuf],
     schedules: &BTreeMap<String, Schedule>,
     windows: &[Window],
-    measures_sensitivity: bool,
+    LeakTestOptions { measures_sensitivity, line_rate_bps }: LeakTestOptions,
 ) -> Result<CaptureAudit, FileError> {
-    let links = map_capture_files(paths, schedules, |name, capture, schedule| {
-        (
-            audit_capture(&capture, schedule, windows),
-            Trace::new(name.to_owned(), *schedule, capture.cells),
-        )
+    let links = map_capture_files(paths, schedules, |name, mut capture, schedule| {
+        let report = audit_capture(&capture, schedule, windows);
+        if let Some(line_rate_bps) = line_rate_bps {
+            let bit_count = 8 * (schedule.cell_bytes.min(u16::MAX.into()) + PACKET_OVERHEAD_BYTES);
+            serialize_cells(&mut capture.cells, bit_count * NS_PER_S / line_rate_bps);
+        }
+        (report, Trace::new(name.to_owned(), *schedule, capture.cells))
     })?;
     let (captures, traces): (_, Vec<Trace>) =
         links.into_iter().map(|(name, (report, trace))| ((name, report), trace)).unzip();

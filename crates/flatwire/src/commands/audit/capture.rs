@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use flatwire_report::captures::{audit_capture_files, list_captures, read_schedules, read_windows};
+use flatwire_report::captures::{
+    LeakTestOptions, audit_capture_files, list_captures, read_schedules, read_windows,
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -18,6 +20,9 @@ pub struct Arguments {
     /// Also find the smallest planted shift that the leak test detects; takes six times as long
     #[arg(long)]
     sensitivity: bool,
+    /// For the leak test, space the cells of a virtual link as a physical line of this rate would
+    #[arg(long, value_name = "BPS", value_parser = clap::value_parser!(u64).range(1_000_000..))]
+    line_rate_bps: Option<u64>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -42,7 +47,7 @@ fn find_captures(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
 
 /// Prints a report for each capture and returns whether all passed.
 pub fn audit_captures(arguments: &Arguments) -> anyhow::Result<bool> {
-    let Arguments { path, schedule, windows, sensitivity, json } = arguments;
+    let Arguments { path, schedule, windows, sensitivity, line_rate_bps, json } = arguments;
     let paths = find_captures(path)?;
     let schedule_path = (schedule.clone().or_else(|| find_file(path, "schedule.csv")))
         .with_context(|| {
@@ -50,8 +55,9 @@ pub fn audit_captures(arguments: &Arguments) -> anyhow::Result<bool> {
         })?;
     let windows_path = windows.clone().or_else(|| find_file(path, "windows.csv"));
     let windows = windows_path.as_deref().map(read_windows).transpose()?.unwrap_or_default();
-    let audit =
-        audit_capture_files(&paths, &read_schedules(&schedule_path)?, &windows, *sensitivity)?;
+    let options =
+        LeakTestOptions { measures_sensitivity: *sensitivity, line_rate_bps: *line_rate_bps };
+    let audit = audit_capture_files(&paths, &read_schedules(&schedule_path)?, &windows, options)?;
     if *json {
         println!("{}", serde_json::to_string_pretty(&audit)?);
     } else {

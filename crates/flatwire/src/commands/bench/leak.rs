@@ -14,7 +14,7 @@ use flatwire_lab::{Cluster, ClusterArguments, replay_scenario, run_until_interru
 use flatwire_leak::LeakVerdict;
 use flatwire_report::RunInfo;
 use flatwire_report::captures::{
-    CaptureAudit, audit_capture_files, list_captures, read_schedules, read_windows,
+    CaptureAudit, LeakTestOptions, audit_capture_files, list_captures, read_schedules, read_windows,
 };
 use flatwire_report::history::audit_history_files;
 use flatwire_scenario::output::{WindowRow, write_windows};
@@ -116,7 +116,7 @@ pub fn run_command(Command::Leak(arguments): Command) -> anyhow::Result<ExitCode
         &list_captures(&output_directory.join("captures"))?,
         &read_schedules(&output_directory.join("schedule.csv"))?,
         &read_windows(&output_directory.join("windows.csv"))?,
-        true,
+        LeakTestOptions { measures_sensitivity: true, line_rate_bps: None },
     )?;
     let conditions = describe_conditions(seed, run_info, &history, &audit);
     if arguments.json {
