@@ -52,6 +52,35 @@ The features for stalls, gaps between links and contrasts were added with the ma
 synthetic links had p ≤ 0.01 and 23 had p ≤ 0.05. Twice the test claimed to detect a shift of 63 ns, its smallest step. The likely cause
 is that the shuffled labels were a false positive already, so the search now first checks that they are not.
 
+## Void runs
+
+Four of the 15 final runs of release 0.2.0 granted under half of the setups. I suspected a cost that grows with time. A run of 20
+minutes reproduced it (18% granted), and its first storm minute was as bad as the later ones (14%; then 11% to 27%). The causes:
+
+- The links were planned for 0.4 s of setups, or 800 flows. A flow lives for 0.1 s, but holds its reservation from booking to
+  release. With setups taking a second or more, the links were full. Even fast hosts refused 10% to 40%.
+- In calm the lab already took about 2.6 of its 6 cores, mostly for the slots of nine unwatched relays, the emulator and six timer
+  probes. A storm took nearly all, so a slower machine had slower setups.
+- Overload then fed itself: the leader's lease expired 30 times in 10 storm minutes, and 29% of the requests timed out.
+
+Granted share with `--watch control-center --one-core --seed 12` and one storm of 12 to 14 s, in single runs:
+
+| Links | Slowest machine | A faster one |
+|---|---|---|
+| As planned | 27% | 64% |
+| Largest cells, twice as many on unwatched links | 61%; 35% in a storm of 30 s | |
+| 8 to 12 such cells each 2 ms on unwatched links | 41% to 64% | |
+| One probe; unwatched links at 4 ms with 2; 3; 4 times the planned rate, and at least as many cells on watched ones | 91%; 80%; 100% | 100% in all |
+| The same at 6 ms and 3 times | 98%, but 10 permanent flows refused | 99%, the same |
+
+Capacity alone did not help enough, because it admits more work to saturated cores. The benchmark now uses 4 ms and 3 times. The
+watched relay keeps its periods and gets 1,472-byte cells and at least 1.4 MB/s. The offered load and the validity rule are unchanged and more of the storm is
+carried, but it fills a smaller share of the cover, so results are not strictly comparable with those of 0.2.0.
+
+The planner now keeps its queue through an expired lease. With planned links and busy loops on two of the six cores, commit ad6d73b lost
+no lease, but granted 24% where 0.2.0 granted 46% (62% with the wider links; single runs of 20 s). It refused 28% as overloaded and 21%
+timed out. Its planned schedules may also have differed.
+
 ## Wrong guesses
 
 When 8-core machines delivered only a fifth of the alarms, I first blamed the link emulator and bypassed it,

@@ -54,7 +54,9 @@ same two gave p = 0.84 and 0.53, with 0.02% and 0.05% late.
 The gate also caused a bug of its own at short periods. Its two waits for a late slot added up to about one period, so a link with 2 cells
 every 250 µs never caught up. My tests of the gate had covered catching up only at 2 ms. Each wait is now at most a tenth of the period.
 
-## What stays unmasked
+## What stayed unmasked in release 0.2.0
+
+[pacer-gaps.md](pacer-gaps.md) continues with both.
 
 A cell that is delayed inside its call. The gate counts from the start of a call, so that cell ends up closer to the next than noise
 ever puts it, and decoys only lengthen gaps. In two one-core runs, gaps under 26 µs between two links numbered 124 and 301 in calm, and
