@@ -64,6 +64,30 @@ at the other home was valid. Only a planner can cancel that copy. At any epoch a
 open with an endpoint identifier that no network defines, and puts its own message into the planner's refusal. A conflict
 means that the abandoned copy may have opened the flow, so it is reported as `pending`.
 
+## The next process
+
+Release 0.2.0 documented that another process's pending request could still take effect. A history with that effect is
+linearizable, since `pending` is no result. It is wrong for the user all the same, because the other process is usually the
+application before its restart, or the previous run of `flatwire flow open`:
+
+| Sequence, with the first process's request in a paused home relay | Wrong result |
+|---|---|
+| A close is pending. The next process opens the name and is granted the flow. | The flow is closed under it. |
+| An open is pending. The next process repeats it, as the manual says, and is refused. | The refused flow is reserved. |
+| An open is pending. The next process opens and closes the name, and 60 s pass. | The flow is open again. |
+
+A planner cannot tell a delayed first request from a new one without a round trip to the client.
+
+| Option | Assessment |
+|---|---|
+| Start each client's epoch at the wall clock. | Three lines, but wrong after a clock step or on a replacement host, and no help to existing clients. |
+| Answer every first request with `StaleEpoch`. | Adds a round trip and a commit to the first open of every process, trips included. |
+| Advance the epoch with every result. | Every close would take a second round trip. |
+| A request below epoch 2³² cancels its name, in the same log entry. Only a second use of a name is answered with a new epoch. | Chosen, and the only one built. A first open costs nothing more, and a process pays once. |
+
+The new epoch is committed before the client learns it. Otherwise two processes could be given the same one, and the
+second would cancel nothing. The cluster tests' harness now repeats an operation after `StaleEpoch`, as clients always had to.
+
 ## Leaving a silent home
 
 A home relay that loses power leaves its connection open, and a request waited there for 4 s. The simulated grids of
@@ -74,8 +98,8 @@ submission brought it under the 500 ms that the test requires.
 
 ## What remains
 
-- Only a close by name that finds nothing cancels another process's request. After a refusal, a grant, or 60 s after a
-  close that found the flow, that request can still take effect.
+- Of two processes that run at the same time, one cancels the other's request only by a close that finds nothing.
+- After an election, a process that has never learned an epoch pays its round trip and commit on its next request.
 - A client whose epoch is above 0 needs a planner to learn that a destination is unknown. Without one it gets `pending`.
 - Both gaps stay open during an upgrade while the leader, or the refusing relay, runs 0.1.0.
 - The cost of the epoch increment to a close that finds nothing was not timed.
