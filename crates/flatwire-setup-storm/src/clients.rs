@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use flatwire_client::{Client, FlowClass, FlowId, FlowInfo, FlowOptions};
+use flatwire_client::{Client, FlowClass, FlowId, FlowInfo, FlowOptions, OperationError, Refusal};
 use flatwire_lab::Cluster;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::network::{CONTENDED_ENDPOINT, SUBSTATION_COUNT, format_substation};
 use crate::samples::Sample;
+
+const OVERLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// One client for each endpoint that opens flows.
 #[derive(Clone)]
@@ -45,12 +47,12 @@ impl Clients {
         (self.substations[index % SUBSTATION_COUNT].clone(), options)
     }
 
-    /// Opens a long-lived flow for each of `indices`, with `concurrency` opens outstanding.
+    /// Opens a long-lived flow for each of `indices`, all at once.
     pub async fn open_flows(
         &self,
         indices: Range<usize>,
-        concurrency: usize,
     ) -> anyhow::Result<(Vec<Sample>, Vec<Arc<FlowInfo>>)> {
+        let concurrency = indices.len();
         let opens = stream::iter(indices).map(|index| {
             let (client, options) = self.select_request(index);
             tokio::spawn(async move {
@@ -62,6 +64,28 @@ impl Clients {
         let (samples, grants): (Vec<_>, Vec<_>) =
             opens.buffer_unordered(concurrency).try_collect().await?;
         Ok((samples, grants.into_iter().flatten().collect()))
+    }
+
+    /// Opens `flow_count` long-lived flows, and repeats the opens that are refused as overloaded.
+    pub async fn fill_ledger(
+        &self,
+        flow_count: usize,
+        concurrency: usize,
+    ) -> anyhow::Result<Vec<Arc<FlowInfo>>> {
+        let opens = stream::iter(0..flow_count).map(|index| {
+            let (client, options) = self.select_request(index);
+            tokio::spawn(async move {
+                loop {
+                    match client.reserve_flow(&format!("live-{index}"), options.clone()).await {
+                        Err(OperationError::Refused(Refusal::Overloaded)) => {
+                            tokio::time::sleep(OVERLOAD_RETRY_INTERVAL).await
+                        }
+                        result => return result,
+                    }
+                }
+            })
+        });
+        opens.buffer_unordered(concurrency).map(|result| Ok(result??)).try_collect().await
     }
 
     /// Fails unless the ledger lists each of `grants` once, and no other flow.

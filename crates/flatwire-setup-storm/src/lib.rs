@@ -98,14 +98,8 @@ async fn measure_cluster(
     let flow_count = arguments.flows.get();
     eprintln!("opening {flow_count} flows");
     let start = Instant::now();
-    let (samples, mut grants) =
-        clients.open_flows(0..flow_count, arguments.concurrency.get()).await?;
+    let mut grants = clients.fill_ledger(flow_count, arguments.concurrency.get()).await?;
     let grants_per_second = (grants.len() as f64 / start.elapsed().as_secs_f64()).round();
-    ensure!(
-        grants.len() == flow_count,
-        "some flows were not granted: {:?}",
-        summarize_samples(&samples)
-    );
 
     eprintln!("running 2,000 setups a second, then again through a leader crash");
     let duration = Duration::from_secs(arguments.storm_seconds.into());
@@ -133,7 +127,7 @@ async fn measure_cluster(
 
     let open_count = arguments.overload_opens.get();
     let (samples, overload_grants) =
-        clients.open_flows(flow_count..flow_count + open_count, open_count).await?;
+        clients.open_flows(flow_count..flow_count + open_count).await?;
     grants.extend(overload_grants);
     clients.check_ledger(&grants).await?;
     cluster.check_processes()?;
