@@ -24,6 +24,7 @@ use crate::executor::Executor;
 use crate::raft::membership::reconcile_membership;
 use crate::raft::{
     Failover, LogStore, PeerServer, Raft, Runtime, SharedReplica, StateMachine, list_members,
+    wait_for_slower_network,
 };
 use crate::rpc::RpcDriver;
 use crate::service::{IncomingRequest, NodeFiles, Resources, Service};
@@ -227,16 +228,27 @@ async fn run_consensus(
         false => Writer::Inline(storage.clone()),
     };
     let log_store = LogStore::load(&storage, writer.clone())?;
-    let state_machine = StateMachine::load(&storage, replica.clone(), writer, executor).await?;
-    let raft = boot::start_raft(&poller, &gate, &storage, log_store, state_machine).await?;
-    let participate = async {
-        boot::wait_until_trusted(&poller, &gate, &raft).await?;
-        Ok(reconcile_membership(raft.clone(), replica).await)
-    };
-    tokio::select! {
-        biased;
-        error = wait_for_raft_failure(&raft) => Err(error),
-        result = participate => result,
+    let mut state_machine = StateMachine::load(&storage, replica.clone(), writer, executor).await?;
+    let mut successor = state_machine.create_successor();
+    let mut raft =
+        boot::start_raft(&poller, &gate, &storage, log_store.clone(), state_machine).await?;
+    loop {
+        let participate = async {
+            boot::wait_until_trusted(&poller, &gate, &raft).await?;
+            Ok(reconcile_membership(raft.clone(), replica.clone()).await)
+        };
+        let network = tokio::select! {
+            biased;
+            error = wait_for_raft_failure(&raft) => return Err(error),
+            result = participate => return result,
+            network = wait_for_slower_network(&raft, &replica, poller.network.version) => network,
+        };
+        tracing::info!(network.version, "restarting Raft with longer timers");
+        raft.shutdown().await.map_err(PlannerError::from_consensus)?;
+        state_machine = successor.await;
+        successor = state_machine.create_successor();
+        raft =
+            boot::restart_raft(&poller, &gate, &network, log_store.clone(), state_machine).await?;
     }
 }
 

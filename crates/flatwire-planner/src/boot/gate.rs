@@ -39,6 +39,13 @@ impl BootGate {
         *self.0.lock() = stage;
     }
 
+    /// Replaces a stopped Raft node. The process has forgotten nothing, so its clearance remains valid.
+    pub(super) fn replace_raft(&self, replacement: Raft) {
+        if let Stage::Cleared { raft, .. } = &mut *self.0.lock() {
+            *raft = replacement;
+        }
+    }
+
     /// Returns the Raft node once the planner has a clearance.
     pub fn get_raft(&self) -> Option<Raft> {
         match &*self.0.lock() {

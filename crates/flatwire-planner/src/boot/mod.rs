@@ -9,6 +9,7 @@ mod rule;
 
 use std::time::Duration;
 
+use flatwire_model::Network;
 use openraft::storage::RaftLogStorage;
 use openraft::{RaftLogReader, StorageHelper};
 use tokio::time::sleep;
@@ -53,6 +54,23 @@ pub(crate) async fn start_raft(
     let raft = Raft::new(poller.id, config, poller.rpc.clone(), log_store, state_machine);
     let raft = raft.await.map_err(PlannerError::from_consensus)?;
     gate.set_stage(Stage::Cleared { raft: raft.clone(), ledger_id, floor: clearance.floor });
+    Ok(raft)
+}
+
+/// Replaces a stopped Raft node by one with the timers of `network`; openraft cannot change them.
+pub(crate) async fn restart_raft(
+    poller: &Poller,
+    gate: &BootGate,
+    network: &Network,
+    log_store: LogStore,
+    state_machine: StateMachine,
+) -> Result<Raft, PlannerError> {
+    // A new node takes its whole log for durable.
+    log_store.flush_writes().await?;
+    let raft =
+        Raft::new(poller.id, create_config(network), poller.rpc.clone(), log_store, state_machine);
+    let raft = raft.await.map_err(PlannerError::from_consensus)?;
+    gate.replace_raft(raft.clone());
     Ok(raft)
 }
 

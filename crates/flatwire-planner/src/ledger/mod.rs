@@ -84,6 +84,11 @@ impl LedgerState {
         self.links.network()
     }
 
+    /// Returns the network that applies once any update in progress is complete.
+    pub(crate) fn get_target_network(&self) -> &Arc<Network> {
+        self.network_update.target.as_ref().unwrap_or(self.get_network())
+    }
+
     /// Returns the record of `flow`, unless the flow is released.
     pub fn get_flow(&self, flow: FlowId) -> Option<&FlowRecord> {
         self.flows.get(flow.0)

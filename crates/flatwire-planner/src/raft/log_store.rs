@@ -44,6 +44,11 @@ impl LogStore {
         };
         Ok(Self { log: Arc::new(Mutex::new(log)), writer })
     }
+
+    /// Waits until every appended entry is durable.
+    pub async fn flush_writes(&self) -> io::Result<()> {
+        self.writer.commit_write(|_| Ok(())).await
+    }
 }
 
 impl RaftLogReader<Types> for LogStore {

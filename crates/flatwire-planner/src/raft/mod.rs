@@ -24,6 +24,7 @@ pub(crate) use failover::{Failover, HintKind};
 pub(crate) use log_store::LogStore;
 pub(crate) use server::PeerServer;
 pub(crate) use state_machine::{Replica, SharedReplica, StateMachine};
+pub(crate) use timing::wait_for_slower_network;
 
 use crate::ledger::Batch;
 

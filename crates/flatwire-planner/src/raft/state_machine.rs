@@ -8,7 +8,7 @@ use futures_util::{Stream, TryStreamExt};
 use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use super::snapshot::{SnapshotStore, decode_state};
@@ -120,6 +120,8 @@ impl SharedReplica {
 pub(crate) struct StateMachine {
     replica: SharedReplica,
     snapshots: SnapshotStore,
+    /// Dropping the state machine ends the wait of its successor.
+    successor: Option<oneshot::Sender<()>>,
 }
 
 impl StateMachine {
@@ -138,7 +140,18 @@ impl StateMachine {
         }
         let current = Arc::new(current.into());
         let snapshots = SnapshotStore { current, replica: replica.clone(), writer, executor };
-        Ok(Self { replica, snapshots })
+        Ok(Self { replica, snapshots, successor: None })
+    }
+
+    /// Returns a state machine for the same replica, once a stopped Raft node has dropped this one.
+    pub fn create_successor(&mut self) -> impl Future<Output = Self> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.successor = Some(sender);
+        let (replica, snapshots) = (self.replica.clone(), self.snapshots.clone());
+        async move {
+            let _ = receiver.await;
+            Self { replica, snapshots, successor: None }
+        }
     }
 
     pub fn get_last_applied(&self) -> Option<LogId> {

@@ -1,12 +1,36 @@
 //! The heartbeat interval that a network's schedules permit.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use flatwire_model::timing::HopTiming;
 use flatwire_model::{AdminState, DirectedLinkId, NS_PER_MS, Network, RelayId};
 use pathfinding::prelude::dijkstra_all;
 
-use super::list_members;
+use super::{Raft, SharedReplica, list_members};
 
 const MIN_HEARTBEAT_INTERVAL_MS: u64 = 75;
+const NETWORK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Waits for a network later than `known_version` whose round trips leave the heartbeat interval of
+/// `raft` a margin of less than 25%.
+pub(crate) async fn wait_for_slower_network(
+    raft: &Raft,
+    replica: &SharedReplica,
+    mut known_version: u64,
+) -> Arc<Network> {
+    loop {
+        let network = replica.lock().state.get_target_network().clone();
+        // Lets the leader tell the followers and the operator of the commit.
+        tokio::time::sleep(NETWORK_CHECK_INTERVAL).await;
+        if network.version > known_version {
+            known_version = network.version;
+            if 5 * compute_heartbeat_interval_ms(&network) > 6 * raft.config().heartbeat_interval {
+                return network;
+            }
+        }
+    }
+}
 
 /// openraft discards a heartbeat's reply that takes longer than the interval. The interval therefore
 /// covers the longest round trip between two planners, with 50% added for detours and queueing.

@@ -93,9 +93,10 @@ impl Service {
     pub async fn run(mut self, mut incoming: mpsc::Receiver<IncomingRequest>) {
         let (clock, replica) = (self.resources.clock, self.resources.replica.clone());
         let mut requests = Vec::new();
-        let mut role = None;
+        let gate = self.resources.gate.clone();
+        let subscribe_to_role = || Some(gate.get_raft()?.server_metrics());
+        let mut role = subscribe_to_role();
         loop {
-            role = role.or_else(|| Some(self.resources.gate.get_raft()?.server_metrics()));
             let leader = self.tenure.as_ref().and_then(|tenure| tenure.leader.as_ref());
             let leader_timeout_ns =
                 leader.and_then(|leader| leader.poll_timeout()).unwrap_or(u64::MAX);
@@ -104,10 +105,18 @@ impl Service {
                 biased;
                 1.. = incoming.recv_many(&mut requests, MAX_REQUEST_BATCH_COUNT) => None,
                 Some(event) = async { self.tenure.as_mut()?.events.recv().await } => Some(event),
-                Some(()) = async { role.as_mut()?.changed().await.ok() } => None,
+                Some(result) = async { Some(role.as_mut()?.changed().await) } => {
+                    if result.is_err() {
+                        // The Raft node has stopped. A later turn subscribes to its replacement.
+                        role = None;
+                        continue;
+                    }
+                    None
+                }
                 () = replica.wait_for_change() => None,
                 () = clock.sleep_until(Some(deadline_ns)) => None,
             };
+            role = role.or_else(subscribe_to_role);
             let is_snapshot_due = replica.run_locked(|replica| {
                 self.process_inputs(replica, event, requests.drain(..));
                 replica.take_snapshot_request()

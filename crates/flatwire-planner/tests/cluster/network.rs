@@ -3,7 +3,9 @@
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
 use flatwire_control::messages::{OperationResult, PlannerReply, PlannerRequest, decode, encode};
 use flatwire_control::operator::{OperatorReply, OperatorRequest, compress_network};
-use flatwire_model::{AdminState, Link, NS_PER_MS, NS_PER_S, Network, Policy, RelayId};
+use flatwire_model::{
+    AdminState, FlowClass, FlowSpec, Link, NS_PER_MS, NS_PER_S, Network, Policy, RelayId,
+};
 
 use crate::harness::Cluster;
 use crate::workload::*;
@@ -167,4 +169,31 @@ async fn a_version_replaces_the_leader_with_a_new_member() {
     cluster.crash_planner(remaining[0]);
     let second = cluster.open_flow("b").await;
     cluster.assert_converged([first, second]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn raft_timers_follow_a_network_with_longer_round_trips() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let slower = create_next_version(&cluster, &key, raise_latencies);
+    assert_eq!(call_leader(&mut cluster, create_stage(&slower, false)).await, OperatorReply::Done);
+    update_relays(&mut cluster, &slower);
+    let completion = OperatorRequest::CompleteNetwork { version: 2 };
+    assert_eq!(call_leader(&mut cluster, completion).await, OperatorReply::Done);
+    let spec = FlowSpec { deadline_ns: NS_PER_S, ..create_spec(FlowClass::Trip) };
+    let mut flows = Vec::new();
+    for index in 0..50 {
+        let open = create_open_with_spec(&index.to_string(), spec.clone());
+        flows.push(expect_grant(cluster.run_operation(INGRESS, open).await));
+    }
+    cluster.assert_converged(flows).await;
+
+    let leader = cluster.find_leader().unwrap();
+    cluster.crash_planner(leader);
+    cluster.advance_time(800).await;
+    assert_eq!(
+        cluster.find_leader(),
+        None,
+        "the election timeout is still that of the old network"
+    );
+    cluster.wait_until(2_000, |cluster| cluster.find_leader().is_some()).await;
 }
