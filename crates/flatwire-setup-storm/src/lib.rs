@@ -1,6 +1,7 @@
 //! `flatwire bench admission`: real clients open flows through real relays and three durable
 //! planners, with all control traffic inside cells. `docs/performance/admission.md` has the figures.
 
+mod affinity;
 mod clients;
 mod etcd;
 mod network;
@@ -94,6 +95,7 @@ async fn measure_cluster(
     cluster: Cluster,
     arguments: &Arguments,
 ) -> anyhow::Result<(Report, Vec<Arc<FlowInfo>>)> {
+    let _affinity = affinity::AffinityGuard::new(cluster.get_core_plan())?;
     let clients = Clients::connect(&cluster).await?;
     let flow_count = arguments.flows.get();
     eprintln!("opening {flow_count} flows");
