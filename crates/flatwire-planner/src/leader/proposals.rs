@@ -13,7 +13,7 @@ const MAX_BATCH_COMMAND_COUNT: usize = 1_024;
 const MAX_IN_FLIGHT_BATCH_COUNT: usize = 32;
 /// Each batch in flight delays the next by this much. Without it, a burst of small batches fills the
 /// window, and the commands that follow wait for a whole commit.
-const SPACING_PER_BATCH_NS: u64 = 100 * NS_PER_US;
+const SPACING_PER_BATCH_NS: u64 = 400 * NS_PER_US;
 
 /// Work that waits for a commit. The commit proves that no other leader had taken over when the
 /// work was queued, which makes the reads and refusals that follow linearizable.
