@@ -39,8 +39,7 @@ impl Backlog {
     ) -> Result<(), Refusal> {
         let is_overloaded = now_ns < self.overload_end_ns;
         let (min_observation_ns, max_delay_ns) = match class {
-            FlowClass::Trip => (u64::MAX, u64::MAX),
-            FlowClass::Alarm => (2 * MIN_OBSERVATION_NS, 2 * MAX_BURST_DELAY_NS),
+            FlowClass::Trip | FlowClass::Alarm => (u64::MAX, u64::MAX),
             _ if is_overloaded => (0, MAX_OVERLOAD_DELAY_NS),
             _ => (MIN_OBSERVATION_NS, MAX_BURST_DELAY_NS),
         };
@@ -84,7 +83,10 @@ impl Leader {
         let mut relays =
             endpoints.flat_map(|&endpoint| &network.get_endpoint(endpoint).home_relays);
         let is_refused = spec.class > FlowClass::Alarm
-            && relays.any(|&relay| self.outbox.is_congested(context.now_ns, relay));
+            && relays.any(|&relay| {
+                !context.outages.relays.contains(&relay)
+                    && self.outbox.is_congested(context.now_ns, relay)
+            });
         if is_refused { Err(Refusal::Overloaded) } else { Ok(()) }
     }
 }

@@ -7,7 +7,7 @@ use flatwire_control::messages::{
     Instruction, InstructionBatch, OperationResult, OperationToken, PlannerNotification,
     RelayRequest,
 };
-use flatwire_model::{ControlPriority, FlowClass, FlowId, NS_PER_MS, RelayId};
+use flatwire_model::{ControlPriority, FlowClass, FlowId, NS_PER_MS, Refusal, RelayId};
 
 use super::Context;
 use super::backlog::Backlog;
@@ -130,7 +130,12 @@ impl Outbox {
         flow: Option<FlowId>,
     ) {
         self.backlog.remove_open(requester);
-        let results = &mut self.select_queue((requester.relay, ControlPriority::Setup)).results;
+        // This refusal overtakes the instructions that may have caused it.
+        let priority = match result {
+            OperationResult::Refused(Refusal::Overloaded) => ControlPriority::Restoration,
+            _ => ControlPriority::Setup,
+        };
+        let results = &mut self.select_queue((requester.relay, priority)).results;
         if results.len() < MAX_QUEUED_RESULT_COUNT {
             results.push_back(QueuedResult { requester, result, flow });
         }
@@ -158,13 +163,12 @@ impl Outbox {
         self.last_acknowledgement_ns.get(&relay).copied().unwrap_or(0)
     }
 
-    /// Returns whether `relay` answers, but more slowly than setups add instructions for it.
+    /// Returns whether `relay` answers more slowly than setups add instructions for it.
     pub fn is_congested(&self, now_ns: u64, relay: RelayId) -> bool {
         let Some(queue) = self.queues.get(&(relay, ControlPriority::Setup)) else { return false };
         let is_old = |time_ns| now_ns >= time_ns + CONGESTION_DELAY_NS;
         let sent_count: usize = queue.in_flight.iter().map(|(_, count)| count).sum();
         queue.in_flight.front().is_some_and(|(sent_ns, _)| is_old(*sent_ns))
-            && !is_old(self.get_last_acknowledgement_ns(relay))
             && sent_count + queue.flows.len() >= CONGESTION_INSTRUCTION_COUNT
     }
 
@@ -183,7 +187,7 @@ impl Outbox {
                 continue;
             }
             let queue = self.queues.entry(key).or_default();
-            while queue.in_flight.len() < MAX_IN_FLIGHT_COUNT
+            while queue.in_flight.len() < queue.get_window(key.1)
                 && queue.retry_ns <= context.now_ns
                 && !(queue.flows.is_empty() && queue.results.is_empty())
             {
@@ -196,6 +200,13 @@ impl Outbox {
 }
 
 impl Queue {
+    /// Returns the most unanswered requests. Many small requests with refusals would starve the
+    /// setups on a slow link.
+    fn get_window(&self, priority: ControlPriority) -> usize {
+        let is_small = self.flows.is_empty() && self.results.len() < MAX_REQUEST_ITEM_COUNT;
+        if is_small && priority == ControlPriority::Restoration { 1 } else { MAX_IN_FLIGHT_COUNT }
+    }
+
     fn take_request(
         &mut self,
         context: &Context,
