@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use flatwire_admission::Outages;
-use flatwire_model::{FlowClass, FlowId, NS_PER_MS};
+use flatwire_model::{FlowId, NS_PER_MS};
 
 use super::Context;
 use crate::ledger::FlowRecord;
@@ -47,8 +47,7 @@ impl Scanner {
             self.remaining_pass_count -= u8::from(self.cursor.is_none());
         }
         if is_starting {
-            let is_trip = |record: &&FlowRecord| record.grant.spec.class == FlowClass::Trip;
-            records.extend(context.state.iter_flows().filter(is_trip));
+            records.extend(context.state.iter_trip_flows());
         }
         records
     }

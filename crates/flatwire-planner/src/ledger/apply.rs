@@ -217,6 +217,7 @@ impl LedgerState {
         }
         if record.phase == FlowPhase::Stopping && record.unconfirmed_relays.is_empty() {
             self.flows.remove(flow.0);
+            self.trip_flows.remove(&flow);
         }
         Ok(())
     }

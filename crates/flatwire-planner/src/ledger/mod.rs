@@ -55,6 +55,7 @@ pub struct LedgerState {
     open_flows: HashMap<FlowKey, FlowId>,
     open_flow_counts: HashMap<(EndpointId, FlowClass), usize>,
     relay_flows: BTreeSet<(RelayId, FlowId)>,
+    trip_flows: BTreeSet<FlowId>,
 }
 
 impl LedgerState {
@@ -71,6 +72,7 @@ impl LedgerState {
             open_flows: HashMap::new(),
             open_flow_counts: HashMap::new(),
             relay_flows: BTreeSet::new(),
+            trip_flows: BTreeSet::new(),
         }
     }
 
@@ -97,6 +99,10 @@ impl LedgerState {
     /// Iterates over all records in increasing order of flow identifier.
     pub fn iter_flows(&self) -> impl Iterator<Item = &FlowRecord> {
         self.flows.iter_from(0)
+    }
+
+    pub(crate) fn iter_trip_flows(&self) -> impl Iterator<Item = &FlowRecord> {
+        self.trip_flows.iter().filter_map(|flow| self.get_flow(*flow))
     }
 
     /// Counts the flows that are booked or active.
@@ -174,6 +180,9 @@ impl LedgerState {
             *self.open_flow_counts.entry((grant.spec.source, grant.spec.class)).or_default() += 1;
         }
         self.relay_flows.extend(record.relays.iter().map(|&relay| (relay, grant.flow)));
+        if grant.spec.class == FlowClass::Trip {
+            self.trip_flows.insert(grant.flow);
+        }
         self.flows.insert(grant.flow.0, record);
     }
 }
