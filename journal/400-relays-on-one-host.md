@@ -87,7 +87,7 @@ runs below. The audit was not changed.
 
 One grant in the first run lacked disjoint routes. Its row was not kept and it did not recur, so **its cause is inferred**.
 A link outage can remove a route between a grant and its answer, which took 5 s there, or hide a home relay. The audit accepts
-either only after a fault that it knows. Five simulations with links that kept leaving service gave 15,657 grants, none with
+either only after a fault that it knows. Five simulations with links that kept leaving service gave 15,656 grants, none with
 one route or a shared transit relay; the 100 split ones were checked by the audit alone. The violation now lists the paths.
 
 ## Balancing the cores

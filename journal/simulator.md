@@ -58,3 +58,14 @@ every 10 ms or more.
   route search itself, and fails if any repair would fit.
 - One of the 9 looked like a third false alarm about shared homes. Its link states showed a relay cut
   off for 4 s with no fault, which was the handshake bug above.
+
+## Speed at 1,000 relays
+
+A profile of release 0.2.0 gave 21% to opening cells and 5% to sealing them. The work is equal, so the rest is cache
+misses on cells that another core wrote. 10% went to `malloc`: a slot's buffer stayed in the shard that received it, so a
+shard that sends more slots than it receives allocated one each time.
+
+A relay now reads through all arriving slots before it opens the first cell, and each slot that changes shards is exchanged
+for a free buffer. `malloc` fell below 1%. Side by side, the two changes saved 6% of the user time at 150 relays, with an
+identical history, and 5% at 400, where other commits also changed the run. They were not measured apart, nor timed at 1,000 relays.
+Most of what remains is the cipher, and 8 threads are idle a quarter of the time.
