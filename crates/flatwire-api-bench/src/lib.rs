@@ -45,12 +45,18 @@ pub struct Arguments {
     /// Flows that each send one alarm at the same instant
     #[arg(long, value_name = "N", default_value_t = 12_000, value_parser = clap::value_parser!(u32).range(MEMORY_FLOW_COUNT as i64..))]
     pub alarms: u32,
+    /// Home relays to which the alarms' receiver attaches; with 1, no other egress shares the work
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=2))]
+    pub receiver_homes: u8,
     /// Ingress relays among which the 400 sending endpoints are divided
     #[arg(long, value_name = "N", default_value_t = SUBSTATION_COUNT as u8, value_parser = clap::value_parser!(u8).range(1..=SUBSTATION_COUNT as i64))]
     pub substations: u8,
     /// Flows that are opened, used once and closed, in each of ten rounds
     #[arg(long, value_name = "N", default_value_t = 20_000)]
     pub flows_per_round: usize,
+    /// Run the relays and the planner from this flatwire binary, such as that of another release
+    #[arg(long, value_name = "FILE")]
+    pub node_executable: Option<PathBuf>,
 }
 
 /// The latencies of a set of messages.
@@ -95,7 +101,16 @@ pub fn run_benchmark(executable: PathBuf, arguments: Arguments) -> anyhow::Resul
     // A runtime cannot be dropped inside a future.
     let mut device_runtime = None;
     flatwire_lab::run_until_interrupted(async {
-        let options = ClusterOptions { allows_realtime: true, ..ClusterOptions::new(executable) };
+        let options = ClusterOptions {
+            allows_realtime: true,
+            has_exclusive_cores: true,
+            node_executable: arguments
+                .node_executable
+                .as_ref()
+                .map(std::path::absolute)
+                .transpose()?,
+            ..ClusterOptions::new(executable)
+        };
         let cluster =
             Cluster::start(network::create_scenario(arguments.substations.into())?, options)
                 .await?;
@@ -116,12 +131,18 @@ async fn measure_cluster(
     cores: &Cores,
     arguments: &Arguments,
 ) -> anyhow::Result<Report> {
-    let receiver = Receiver::start(&cluster, ALARM_RECEIVER, &cores.alarm_receiver).await?;
+    let receiver = Receiver::start(
+        &cluster,
+        ALARM_RECEIVER,
+        arguments.receiver_homes.into(),
+        &cores.alarm_receiver,
+    )
+    .await?;
     let mut devices = Vec::new();
     for index in 0..DEVICE_COUNT {
         devices.push(cluster.connect_sender(&format_device(index)).await?);
     }
-    let local_receiver = Receiver::start(&cluster, LOCAL_RECEIVER, &cores.trips).await?;
+    let local_receiver = Receiver::start(&cluster, LOCAL_RECEIVER, 1, &cores.trips).await?;
     let local_latency = measure_local_latency(&devices[0], &local_receiver).await?;
     let mut trips = TripProbe::open(&cluster, &local_receiver.client, &cores.trips).await?;
 

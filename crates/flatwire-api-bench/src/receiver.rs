@@ -22,10 +22,15 @@ impl Receiver {
     pub async fn start(
         cluster: &Cluster,
         endpoint: &'static str,
+        home_count: usize,
         cores: &[usize],
     ) -> anyhow::Result<Self> {
-        let sockets: Vec<_> =
-            cluster.get_home_sockets(endpoint)?.into_iter().map(PathBuf::from).collect();
+        let sockets: Vec<_> = cluster
+            .get_home_sockets(endpoint)?
+            .into_iter()
+            .take(home_count)
+            .map(PathBuf::from)
+            .collect();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (time_sender, delivery_times) = mpsc::channel();
         let (trip_sender, trip_times) = mpsc::channel();
