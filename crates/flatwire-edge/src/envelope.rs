@@ -20,6 +20,10 @@ pub(crate) const MAX_PREDECESSOR_DISTANCE: u8 = 31;
 pub(crate) struct FlowHint(u32);
 
 impl FlowHint {
+    pub fn to_index(self) -> usize {
+        self.0 as usize
+    }
+
     /// Reads the hint from the header of a record's `body`.
     pub fn read(body: &[u8]) -> Option<Self> {
         Some(FlowId(u64::from_be_bytes(*body.first_chunk()?) >> 24).into())

@@ -13,7 +13,9 @@ mod operations;
 mod output;
 mod receipt;
 mod replay;
+mod urgency;
 
 pub use describe::describe_grant;
 pub use edge::Edge;
 pub use output::{ConnectionId, EdgeCounters, EdgeOutput, EdgeStatus, FlowLatency};
+pub use urgency::WaitLimit;

@@ -3,24 +3,25 @@
 use flatwire_flow::api::{ClientRequest, Message};
 
 use super::Edge;
+use crate::WaitLimit;
 use crate::envelope::FlowHint;
 
 impl Edge {
-    /// Returns whether the record with this `body` may belong to a trip flow. It is not authenticated.
-    pub fn is_trip_record(&self, body: &[u8]) -> bool {
-        self.egress.is_trip_record(body)
+    /// Returns how long after its origin the record with this `body` should be passed on. The
+    /// record is not authenticated.
+    pub fn get_record_wait_limit(&self, body: &[u8]) -> WaitLimit {
+        FlowHint::read(body).map_or(WaitLimit::MAX, |hint| self.egress.get_wait_limit(hint))
     }
 
-    /// Returns whether a driver should pass `request` on at once. It may queue the other requests,
-    /// in their order; no urgent request depends on one of them.
-    pub fn is_urgent_request(&self, request: &ClientRequest) -> bool {
+    /// Returns how long a driver may queue `request`. Requests with equal limits must keep their
+    /// order; no request depends on one with a longer limit.
+    pub fn get_request_wait_limit(&self, request: &ClientRequest) -> WaitLimit {
         use ClientRequest::*;
         match *request {
-            Attach { .. } | Ping { .. } | Subscribe { .. } => true,
-            Operation { .. } | Acknowledge(_) => false,
-            // A flow that is not installed yet may turn out to be a trip flow.
+            Attach { .. } | Ping { .. } | Subscribe { .. } => WaitLimit::ZERO,
+            Operation { .. } | Acknowledge(_) => WaitLimit::MAX,
             Claim { flow, .. } | Release { flow } | Send(Message { flow, .. }) => {
-                self.ingress.is_trip_or_unknown(flow)
+                self.ingress.get_wait_limit(flow)
             }
         }
     }

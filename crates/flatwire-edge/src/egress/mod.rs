@@ -19,7 +19,7 @@ use self::timers::{Timer, Timers};
 use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
 use crate::envelope::{FlowHint, Fragment, Header};
 use crate::receipt::ReceiptBatcher;
-use crate::{EdgeOutput, FlowLatency};
+use crate::{EdgeOutput, FlowLatency, WaitLimit};
 
 #[derive(Default)]
 pub(crate) struct Egress {
@@ -43,7 +43,11 @@ impl Egress {
                     ingress: route.ingress,
                     destination: leg.destination,
                 };
-                self.flows.add_source(grant, source);
+                self.flows.add_source(
+                    grant,
+                    source,
+                    WaitLimit::new(grant, |route| route.egress == relay),
+                );
                 self.announce_flow(context, leg.destination, grant.flow);
             }
         }
@@ -70,8 +74,8 @@ impl Egress {
         })
     }
 
-    pub fn is_trip_record(&self, body: &[u8]) -> bool {
-        FlowHint::read(body).is_some_and(|hint| self.flows.is_trip_hint(hint))
+    pub fn get_wait_limit(&self, hint: FlowHint) -> WaitLimit {
+        self.flows.get_wait_limit(hint)
     }
 
     pub fn prefetch_flows(&self, hints: impl Iterator<Item = FlowHint>) {

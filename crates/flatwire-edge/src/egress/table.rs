@@ -8,14 +8,14 @@ use std::collections::hash_map::Entry;
 
 use flatwire_flow::prefetch_entries;
 use flatwire_model::{EndpointId, FlowClass, FlowId, Grant, RelayId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::finished::FinishedMessages;
 use super::inline_map::InlineMap;
 use super::message::EgressMessage;
-use crate::FlowLatency;
 use crate::envelope::FlowHint;
+use crate::{FlowLatency, WaitLimit};
 
 /// Destination, flow and sequence number.
 pub(super) type MessageKey = (EndpointId, FlowId, u64);
@@ -34,6 +34,7 @@ pub(super) struct EgressFlow {
     pub source_endpoint: EndpointId,
     pub class: FlowClass,
     pub bound_ns: u64,
+    wait_limit: WaitLimit,
     pub max_message_bytes: usize,
     /// The routes of this and earlier versions. Empty once the flow is deleted, after which the
     /// entry remains only as the duplicate filter of its last messages.
@@ -58,6 +59,7 @@ impl EgressFlow {
             class: grant.spec.class,
             bound_ns: grant.bound_ns,
             max_message_bytes: grant.spec.max_message_bytes as usize,
+            wait_limit: WaitLimit::MAX,
             sources: SmallVec::new(),
             announcements: SmallVec::new(),
             messages: InlineMap::default(),
@@ -72,26 +74,25 @@ impl EgressFlow {
 #[derive(Default)]
 pub(super) struct FlowTable {
     flows: FxHashMap<FlowHint, SmallVec<[Box<EgressFlow>; 1]>>,
-    /// The keys of `flows` that have had a trip flow. Unlike `flows`, this set stays in the cache.
-    trip_hints: FxHashSet<FlowHint>,
+    /// For each hint, the shortest limit of a flow that has it. Unlike `flows`, this stays in the cache.
+    wait_limits: Vec<WaitLimit>,
     destinations: BTreeSet<(EndpointId, FlowId)>,
 }
 
 impl FlowTable {
-    pub fn add_source(&mut self, grant: &Grant, source: Source) {
-        self.trip_hints
-            .extend((grant.spec.class == FlowClass::Trip).then(|| FlowHint::from(grant.flow)));
+    pub fn add_source(&mut self, grant: &Grant, source: Source, wait_limit: WaitLimit) {
         let hinted = self.flows.entry(grant.flow.into()).or_default();
         let index = hinted.iter().position(|flow| flow.id == grant.flow).unwrap_or_else(|| {
             hinted.push(Box::new(EgressFlow::new(grant)));
             hinted.len() - 1
         });
         let flow = &mut hinted[index];
-        flow.deletion_ns = None;
+        (flow.deletion_ns, flow.wait_limit) = (None, wait_limit);
         if !flow.sources.contains(&source) {
             flow.sources.push(source);
             self.destinations.insert((source.destination, grant.flow));
         }
+        self.update_wait_limit(grant.flow.into());
     }
 
     /// Returns the flow unless it is deleted.
@@ -116,8 +117,14 @@ impl FlowTable {
         prefetch_entries(hints.filter_map(|hint| self.flows.get(&hint)?.first().map(Box::as_ref)));
     }
 
-    pub fn is_trip_hint(&self, hint: FlowHint) -> bool {
-        self.trip_hints.contains(&hint)
+    pub fn get_wait_limit(&self, hint: FlowHint) -> WaitLimit {
+        self.wait_limits.get(hint.to_index()).copied().unwrap_or(WaitLimit::MAX)
+    }
+
+    fn update_wait_limit(&mut self, hint: FlowHint) {
+        let limit = self.iter_hinted_flows(hint).map(|flow| flow.wait_limit).min();
+        self.wait_limits.resize(self.wait_limits.len().max(hint.to_index() + 1), WaitLimit::MAX);
+        self.wait_limits[hint.to_index()] = limit.unwrap_or(WaitLimit::MAX);
     }
 
     /// Iterates over the flows to `destination` from `first_id` on, in increasing order.
@@ -154,7 +161,7 @@ impl FlowTable {
         });
         if hinted.get().is_empty() {
             hinted.remove();
-            self.trip_hints.remove(&id.into());
         }
+        self.update_wait_limit(id.into());
     }
 }

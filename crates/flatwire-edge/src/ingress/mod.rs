@@ -11,15 +11,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_flow::prefetch_entries;
-use flatwire_model::{EndpointId, FlowClass, FlowId, Grant};
-use rustc_hash::{FxHashMap, FxHashSet};
+use flatwire_model::{EndpointId, FlowId, Grant};
+use rustc_hash::FxHashMap;
 
 use self::claim::Claim;
 use self::flow::{IngressFlow, Phase};
 pub(crate) use self::route::LocalFragment;
 use self::status::Scan;
-use crate::ConnectionId;
 use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
+use crate::{ConnectionId, WaitLimit};
 
 /// A claim may precede the flow's installation, and then its source is not known. With the endpoint
 /// in the key, no endpoint can fence another's session.
@@ -28,8 +28,9 @@ type ClaimKey = (FlowId, EndpointId);
 #[derive(Default)]
 pub(crate) struct Ingress {
     flows: FxHashMap<FlowId, Box<IngressFlow>>,
-    /// Classifies a request without a cache miss on its flow.
-    trip_flows: FxHashSet<FlowId>,
+    /// Classifies a request without a cache miss on its flow. A flow's limit never changes, so that
+    /// its requests keep their order.
+    wait_limits: FxHashMap<FlowId, WaitLimit>,
     names: BTreeMap<(EndpointId, String), FlowId>,
     claims: FxHashMap<ClaimKey, Box<Claim>>,
     connection_claims: BTreeMap<ConnectionId, BTreeSet<FlowId>>,
@@ -55,7 +56,8 @@ impl Ingress {
         if !has_route && !context.is_home(source, context.relay) {
             return self.remove_flow(context, now_ns, id);
         }
-        self.trip_flows.extend((grant.spec.class == FlowClass::Trip).then_some(id));
+        let wait_limit = WaitLimit::new(&grant, |route| route.ingress == context.relay);
+        self.wait_limits.entry(id).or_insert(wait_limit);
         let newest = self.names.entry((source, grant.name.clone())).or_insert(id);
         *newest = id.max(*newest);
         let flow = self
@@ -89,8 +91,9 @@ impl Ingress {
         }
     }
 
-    pub fn is_trip_or_unknown(&self, id: FlowId) -> bool {
-        self.trip_flows.contains(&id) || !self.flows.contains_key(&id)
+    /// A flow that is not installed yet may turn out to be a trip flow.
+    pub fn get_wait_limit(&self, id: FlowId) -> WaitLimit {
+        self.wait_limits.get(&id).copied().unwrap_or(WaitLimit::ZERO)
     }
 
     pub fn prefetch_flows(&self, ids: impl Iterator<Item = FlowId>) {
@@ -134,7 +137,7 @@ impl Ingress {
 
     fn delete_flow(&mut self, grant: &Grant) {
         self.flows.remove(&grant.flow);
-        self.trip_flows.remove(&grant.flow);
+        self.wait_limits.remove(&grant.flow);
         let name = (grant.spec.source, grant.name.clone());
         if self.names.get(&name) == Some(&grant.flow) {
             self.names.remove(&name);

@@ -101,6 +101,9 @@ impl Ingress {
     }
 
     fn report_status(&mut self, context: &mut Context, now_ns: u64, key: ClaimKey) {
+        if !self.claims.contains_key(&key) {
+            return;
+        }
         let status = self.compute_status(context, now_ns, key);
         if let Some(Claim { connection: Some(connection), reported_status: Some(reported), .. }) =
             self.claims.get_mut(&key).map(Box::as_mut)

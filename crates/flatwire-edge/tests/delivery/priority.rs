@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::Instruction;
-use flatwire_edge::ConnectionId;
+use flatwire_edge::{ConnectionId, WaitLimit};
 use flatwire_flow::EndpointEvent;
 use flatwire_flow::api::{ClientRequest, PROTOCOL_VERSION, RelayEvent};
 use flatwire_model::{FlowClass, FlowId, FlowState, Grant};
@@ -49,18 +49,43 @@ fn application_takes_a_trip_before_the_alarms_that_arrived_earlier() {
     assert_eq!((&payloads[0][..], payloads.len()), (&b"trip"[..], 1 + ALARM_FLOW_COUNT));
 
     let egress = &harness.relays[2].edge;
+    let is_urgent =
+        |record: &SentRecord| egress.get_record_wait_limit(&record.body) == WaitLimit::ZERO;
     let (alarms, trips) = harness.records.split_at(2 * ALARM_FLOW_COUNT);
-    assert!(!alarms.iter().any(|record| egress.is_trip_record(&record.body)));
-    assert_eq!(trips.iter().filter(|record| egress.is_trip_record(&record.body)).count(), 2);
+    assert!(!alarms.iter().any(is_urgent));
+    assert_eq!(trips.iter().filter(|record| is_urgent(record)).count(), 2);
 }
 
 #[test]
 fn requests_are_urgent_unless_their_flow_is_known_to_be_no_trip_flow() {
     let harness = start_with_alarm_flows();
-    let is_urgent =
-        |flow| harness.relays[0].edge.is_urgent_request(&ClientRequest::Release { flow });
+    let is_urgent = |flow| {
+        harness.relays[0].edge.get_request_wait_limit(&ClientRequest::Release { flow })
+            == WaitLimit::ZERO
+    };
     assert!(is_urgent(FLOW) && is_urgent(FlowId(u64::MAX)));
     assert!(!iter_alarm_flows().any(is_urgent));
+}
+
+#[test]
+fn each_home_prefers_another_half_of_the_alarms() {
+    let mut harness = start_with_alarm_flows();
+    let mut preferred_counts = [0; 2];
+    for flow in iter_alarm_flows() {
+        let sender = &mut harness.clients[SENDER];
+        sender.core.send(harness.now_ns - sender.start_ns, flow, "alarm".into()).unwrap();
+        harness.run_ms(1);
+        let mut limits_ms = [0; 2];
+        for SentRecord { relays, body, .. } in harness.records.drain(..) {
+            let [ingress, egress] = [0, 1].map(|index| &harness.relays[relays[index]].edge);
+            let limit = egress.get_record_wait_limit(&body);
+            assert_eq!(ingress.get_request_wait_limit(&ClientRequest::Release { flow }), limit);
+            limits_ms[relays[0]] = limit.to_ns() / flatwire_model::NS_PER_MS;
+        }
+        assert!(matches!(limits_ms, [30, 40] | [40, 30]), "limits_ms = {limits_ms:?}");
+        preferred_counts[usize::from(limits_ms[1] == 30)] += 1;
+    }
+    assert_eq!(preferred_counts, [ALARM_FLOW_COUNT / 2; 2]);
 }
 
 #[test]

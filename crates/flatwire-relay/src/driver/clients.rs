@@ -1,6 +1,9 @@
 //! The methods of [`Driver`] that serve the clients' streams.
 
+use std::sync::Arc;
+
 use flatwire_client::wire::{BatchSender, BatchStream, QueueError, QueueSize, create_queue};
+use flatwire_edge::WaitLimit;
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, Priority, RelayEvent};
 use flatwire_node::ConnectionId;
 use tokio::sync::OwnedSemaphorePermit;
@@ -67,29 +70,31 @@ impl Driver {
     pub fn handle_requests(
         &mut self,
         connection: ConnectionId,
-        mut requests: Vec<ClientRequest>,
+        requests: Vec<ClientRequest>,
         permit: OwnedSemaphorePermit,
     ) -> bool {
         let now_ns = self.clock.now_ns();
         let Some(attachment) = self.attachments.get(&connection) else { return false };
-        let (edge, is_first_batch) = (self.core.get_edge(), attachment.endpoint.is_none());
-        let unqueued_requests = Vec::from_iter(requests.extract_if(.., |request| {
-            is_first_batch
-                || matches!(request, ClientRequest::Acknowledge(_))
-                || edge.is_urgent_request(request)
-        }));
-        for request in unqueued_requests {
-            self.handle_unqueued_request(now_ns, connection, request);
-        }
-        if !requests.is_empty() {
-            requests
-                .iter()
-                .for_each(|request| self.recorder.handle_request(now_ns, connection, request));
-            self.queued_requests.push_back(QueuedRequests {
-                connection,
-                requests,
-                _permit: permit,
-            });
+        let is_first_batch = attachment.endpoint.is_none();
+        let get_wait_limit = |request: &ClientRequest| match request {
+            _ if is_first_batch => WaitLimit::ZERO,
+            // These have their own queue.
+            ClientRequest::Acknowledge(_) => WaitLimit::ZERO,
+            _ => self.core.get_edge().get_request_wait_limit(request),
+        };
+        let permit = Arc::new(permit);
+        for (limit, requests) in group_requests(requests, get_wait_limit) {
+            if limit == WaitLimit::ZERO {
+                requests
+                    .into_iter()
+                    .for_each(|request| self.handle_unqueued_request(now_ns, connection, request));
+            } else {
+                requests
+                    .iter()
+                    .for_each(|request| self.recorder.handle_request(now_ns, connection, request));
+                let queued = QueuedRequests { connection, requests, _permit: permit.clone() };
+                self.queued_requests.push_item(now_ns, limit.to_ns(), queued);
+            }
         }
         self.attachments.contains_key(&connection)
     }
@@ -172,4 +177,30 @@ impl Driver {
             request => self.feed_request(now_ns, connection, request),
         }
     }
+}
+
+/// Divides `requests` by wait limit, and keeps the order within each group.
+fn group_requests(
+    requests: Vec<ClientRequest>,
+    get_wait_limit: impl Fn(&ClientRequest) -> WaitLimit,
+) -> Vec<(WaitLimit, Vec<ClientRequest>)> {
+    // In a loop of their own, the cache misses of these lookups overlap.
+    let limits = Vec::from_iter(requests.iter().map(get_wait_limit));
+    if let [first, others @ ..] = &limits[..]
+        && others.iter().all(|limit| limit == first)
+    {
+        return vec![(*first, requests)];
+    }
+    let mut groups: Vec<(_, Vec<_>)> = Vec::new();
+    for (&limit, request) in limits.iter().zip(requests) {
+        let (_, group) = match groups.iter().position(|(group_limit, _)| *group_limit == limit) {
+            Some(index) => &mut groups[index],
+            None => {
+                let count = limits.iter().filter(|&&other| other == limit).count();
+                groups.push_mut((limit, Vec::with_capacity(count)))
+            }
+        };
+        group.push(request);
+    }
+    groups
 }

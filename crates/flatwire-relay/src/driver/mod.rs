@@ -1,6 +1,7 @@
 //! The relay core and the destinations of its outputs.
 
 mod clients;
+mod deadline_queue;
 mod deferred;
 mod records;
 mod step;
@@ -21,6 +22,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tonic::Status;
 
 use self::clients::Attachment;
+use self::deadline_queue::DeadlineQueue;
 use self::deferred::DeferredQueue;
 use self::records::RecordQueue;
 use self::step::QueuedRequests;
@@ -81,7 +83,7 @@ pub struct Driver {
     attachments: FxHashMap<ConnectionId, Attachment>,
     next_connection: ConnectionId,
     /// The requests that are not urgent.
-    queued_requests: VecDeque<QueuedRequests>,
+    queued_requests: DeadlineQueue<QueuedRequests>,
     message_records: RecordQueue,
     control_records: VecDeque<InboundRecord>,
     deferred: DeferredQueue,
@@ -113,7 +115,7 @@ impl Driver {
             planners: HashMap::new(),
             attachments: FxHashMap::default(),
             next_connection: ConnectionId(0),
-            queued_requests: VecDeque::new(),
+            queued_requests: DeadlineQueue::default(),
             message_records: RecordQueue::default(),
             control_records: VecDeque::new(),
             deferred: DeferredQueue::default(),

@@ -1,8 +1,9 @@
 //! The guaranteed records that wait behind the trips.
 
-use std::collections::VecDeque;
-
+use flatwire_edge::WaitLimit;
 use flatwire_flow::PREFETCH_BATCH_SIZE;
+
+use super::deadline_queue::DeadlineQueue;
 
 /// The initial capacity of a batch for each of its records.
 const TYPICAL_BODY_BYTES: usize = 192;
@@ -31,32 +32,34 @@ impl RecordBatch {
     }
 }
 
-/// Records in arrival order.
+/// Batches of records with equal wait limits. A batch has the deadline of its first record.
 #[derive(Default)]
 pub struct RecordQueue {
-    batches: VecDeque<RecordBatch>,
+    batches: DeadlineQueue<RecordBatch>,
     spare_batch: Option<RecordBatch>,
 }
 
 impl RecordQueue {
     /// Returns the number of records, rounded up to whole batches.
     pub fn estimate_record_count(&self) -> usize {
-        self.batches.len() * PREFETCH_BATCH_SIZE
+        self.batches.count_items() * PREFETCH_BATCH_SIZE
     }
 
-    pub fn push_record(&mut self, origin_ns: u64, body: &[u8]) {
-        let batch = match self.batches.back_mut() {
+    pub fn push_record(&mut self, origin_ns: u64, limit: WaitLimit, body: &[u8]) {
+        let batch = match self.batches.get_last_mut(limit.to_ns()) {
             Some(batch) if batch.headers.len() < PREFETCH_BATCH_SIZE => batch,
-            _ => {
-                self.batches.push_back_mut(self.spare_batch.take().unwrap_or_else(RecordBatch::new))
-            }
+            _ => self.batches.push_item(
+                origin_ns,
+                limit.to_ns(),
+                self.spare_batch.take().unwrap_or_else(RecordBatch::new),
+            ),
         };
         batch.bodies.extend_from_slice(body);
         batch.headers.push((origin_ns, body.len()));
     }
 
     pub fn pop_batch(&mut self) -> Option<RecordBatch> {
-        self.batches.pop_front()
+        self.batches.pop_item()
     }
 
     /// Keeps the memory of `batch` for the next records.
@@ -77,7 +80,9 @@ mod tests {
             Vec::from_iter((0..150_u8).map(|index| (u64::from(index), vec![index; index.into()])));
         let mut queue = RecordQueue::default();
         for _ in 0..2 {
-            expected.iter().for_each(|(origin_ns, body)| queue.push_record(*origin_ns, body));
+            expected
+                .iter()
+                .for_each(|(origin_ns, body)| queue.push_record(*origin_ns, WaitLimit::MAX, body));
             let mut records = Vec::new();
             while let Some(batch) = queue.pop_batch() {
                 records.extend(

@@ -2,8 +2,10 @@
 //!
 //! The API's tasks run between two steps, so a trip waits for at most one step in each direction.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use flatwire_edge::WaitLimit;
 use flatwire_flow::api::ClientRequest;
 use flatwire_flow::prefetch_value;
 use flatwire_model::{InboundRecord, NS_PER_MS, NS_PER_US, PortIndex};
@@ -41,7 +43,7 @@ pub(super) struct QueuedRequests {
     pub connection: ConnectionId,
     pub requests: Vec<ClientRequest>,
     /// Limits how far the connection's task reads ahead.
-    pub _permit: OwnedSemaphorePermit,
+    pub _permit: Arc<OwnedSemaphorePermit>,
 }
 
 impl Driver {
@@ -62,7 +64,7 @@ impl Driver {
             self.core.handle_edge_timeout(self.clock.now_ns());
         }
         let has_outputs = self.run_slice(slice_ns, Self::dispatch_next_output);
-        let awaits_pacer = !self.pacer.flush_backlog() || !self.queued_requests.is_empty();
+        let awaits_pacer = !self.pacer.flush_backlog() || self.queued_requests.count_items() > 0;
         let retry_ns = if awaits_pacer { RING_RETRY_INTERVAL_NS } else { u64::MAX };
         let flush_ns = self.flush_connections();
         if has_messages || has_acknowledgements || has_input || has_outputs {
@@ -133,16 +135,14 @@ impl Driver {
             let events = &events[..events.len().min(max_count)];
             for (index, event) in events.iter().enumerate() {
                 events.get(index + RING_PREFETCH_COUNT).into_iter().for_each(prefetch_value);
-                match event {
-                    ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, body })
-                        if !self.core.get_edge().is_trip_record(body) =>
-                    {
-                        self.message_records.push_record(*origin_ns, body)
-                    }
-                    _ => {
-                        has_other_event = true;
-                        return index;
-                    }
+                if let ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, body }) = event
+                    && let limit = self.core.get_edge().get_record_wait_limit(body)
+                    && limit != WaitLimit::ZERO
+                {
+                    self.message_records.push_record(*origin_ns, limit, body);
+                } else {
+                    has_other_event = true;
+                    return index;
                 }
             }
             events.len()
@@ -163,7 +163,7 @@ impl Driver {
 
     fn feed_queued_requests(&mut self, now_ns: u64) -> bool {
         // A trip can overtake a request, but not a record that waits for the pacer.
-        let next = self.queued_requests.pop_front_if(|_| !self.pacer.has_backlog());
+        let next = if self.pacer.has_backlog() { None } else { self.queued_requests.pop_item() };
         let Some(QueuedRequests { connection, requests, .. }) = next else { return false };
         self.core.get_edge().prefetch_requests(&requests);
         requests.into_iter().for_each(|request| self.feed_request(now_ns, connection, request));
