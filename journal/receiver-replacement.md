@@ -33,6 +33,14 @@ already assumes, so neither has to notice a stall. No message on the wire change
 A receiver without a valid lease also withholds its `not_delivered` statements. It sends them if the lease is renewed and
 drops them if it is fenced.
 
+## A fence that dies with its relay
+
+The independent check broke the first version in 1 of 10 replacements, by restarting both homes while the predecessor was
+paused. The unread fence was lost with the streams, the restarted relays accepted the predecessor, and its renewed lease
+let it take two old messages. I had treated a lease as a statement about the whole session, but a home can vouch only for
+the time since it started. Each lease now carries that time, and the receiver drops what precedes all of them without a statement.
+A dual-homed receiver loses nothing when one home restarts, because the other still vouches.
+
 ## Cost
 
 - A trip sent within 20 ms of a new receiver's `Ready` waits for up to 20 ms.

@@ -37,7 +37,9 @@ const MEMORY_FLOW_COUNT: usize = 3_000;
 const LOCAL_MESSAGE_COUNT: usize = 1_000;
 const BURST_COUNT: usize = 5;
 const BURST_INTERVAL: Duration = Duration::from_millis(500);
-const CONCURRENT_OPEN_COUNT: usize = 2_048;
+const CONCURRENT_FLOW_COUNT: usize = 2_048;
+/// The planner may refuse further opens as overloaded.
+const CONCURRENT_OPEN_COUNT: usize = 500;
 
 /// The parameters of [`run_benchmark`].
 #[derive(Debug, clap::Args)]
@@ -255,7 +257,7 @@ async fn run_short_lived_flows(devices: &[Client], indices: Range<usize>) -> any
             anyhow::Ok(())
         })
     });
-    tasks.buffer_unordered(CONCURRENT_OPEN_COUNT).map(|result| result?).try_collect().await
+    tasks.buffer_unordered(CONCURRENT_FLOW_COUNT).map(|result| result?).try_collect().await
 }
 
 fn read_relay_memory_mib(cluster: &Cluster) -> f64 {

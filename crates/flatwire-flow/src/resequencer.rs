@@ -29,6 +29,11 @@ pub(crate) struct Arrival {
 }
 
 impl Arrival {
+    pub fn to_gap(&self) -> Gap {
+        let sequences = self.sequence..self.sequence.saturating_add(1);
+        Gap { sequences, earliest_origin_ns: *self.origin_ns.start() }
+    }
+
     /// Returns the time at which this message stops waiting for its predecessors.
     pub fn get_release_ns(&self) -> u64 {
         self.expiry_ns.saturating_sub(EGRESS_ALLOWANCE_NS)
@@ -39,8 +44,15 @@ impl Arrival {
 #[derive(Debug)]
 pub(crate) enum Release {
     Message(Arrival),
-    /// No receiver session has delivered these sequence numbers, and none will.
-    Gap(Range<u64>),
+    Gap(Gap),
+}
+
+/// Consecutive messages that this receiver session does not deliver.
+#[derive(Debug)]
+pub(crate) struct Gap {
+    pub sequences: Range<u64>,
+    /// None of the messages was sent before this time.
+    pub earliest_origin_ns: u64,
 }
 
 #[derive(Debug, Default)]
@@ -50,6 +62,8 @@ struct Session {
     latest_sequence: u64,
     /// The lowest sequence number known to be exclusive, which implies the same for higher ones.
     exclusive_sequence: u64,
+    /// No undecided message was sent before this time.
+    earliest_origin_ns: u64,
     /// No copy of a message seen so far is within its bound after this time.
     retention_ns: u64,
     waiting: BTreeMap<u64, Arrival>,
@@ -68,8 +82,9 @@ impl Session {
     fn release(&mut self, arrival: Arrival, emit: &mut impl FnMut(Release)) {
         let gap = self.next_sequence.unwrap_or(0).max(self.exclusive_sequence)..arrival.sequence;
         if !gap.is_empty() {
-            emit(Release::Gap(gap));
+            emit(Release::Gap(Gap { sequences: gap, earliest_origin_ns: self.earliest_origin_ns }));
         }
+        self.earliest_origin_ns = self.earliest_origin_ns.max(*arrival.origin_ns.start());
         self.next_sequence = Some(arrival.sequence.saturating_add(1));
         if arrival.sequence >= self.exclusive_sequence {
             emit(Release::Message(arrival));
@@ -102,13 +117,13 @@ struct SessionOrder {
 impl SessionOrder {
     /// Turns a message into a gap if it may be older than a released message of another session.
     fn check_release(&mut self, release: Release) -> Release {
-        let Release::Message(Arrival { sequence, origin_ns, .. }) = &release else {
+        let Release::Message(arrival @ Arrival { sequence, origin_ns, .. }) = &release else {
             return release;
         };
         if sequence.abs_diff(self.last_sequence) >= SESSION_RADIUS
             && *origin_ns.start() < self.latest_origin_ns
         {
-            return Release::Gap(*sequence..sequence.saturating_add(1));
+            return Release::Gap(arrival.to_gap());
         }
         self.last_sequence = *sequence;
         self.latest_origin_ns = self.latest_origin_ns.max(*origin_ns.end());

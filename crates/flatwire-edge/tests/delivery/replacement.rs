@@ -1,7 +1,7 @@
 //! A receiver that is replaced while it is stalled.
 
 use flatwire_flow::EndpointEvent;
-use flatwire_flow::Outcome::Confirmed;
+use flatwire_flow::Outcome::{Confirmed, Unconfirmed};
 use flatwire_model::NS_PER_MS;
 
 use crate::harness::*;
@@ -131,4 +131,27 @@ fn pause_of_one_home_never_delays_the_other_homes_messages() {
             harness.run_ms(6);
         }
     }
+}
+
+#[test]
+fn fence_that_is_lost_in_a_restart_of_both_homes_causes_no_reordering_or_wrong_failure() {
+    let mut harness = start_with_paused_receiver();
+    harness.pause_client(RECEIVER, 0);
+    harness.clients[RECEIVER].is_taking = false;
+    harness.run_ms(1);
+    harness.pause_client(RECEIVER, 1_100);
+    let successor = harness.start_receiver();
+    harness.run_ms(1_000);
+    harness.send(SENDER, "second").unwrap();
+    harness.run_ms(4);
+    assert_eq!(harness.get_payloads(successor), ["second"]);
+    harness.crash_client(successor);
+    harness.restart_relay(2);
+    harness.restart_relay(3);
+    harness.clients[RECEIVER].is_taking = true;
+    harness.run_ms(200);
+    harness.send(SENDER, "third").unwrap();
+    harness.run_ms(4_000);
+    assert_eq!(harness.get_payloads(RECEIVER), ["third"]);
+    assert_eq!(harness.get_outcomes(SENDER), [Unconfirmed, Unconfirmed, Confirmed]);
 }

@@ -137,7 +137,7 @@ impl EndpointCore {
     /// Returns the next action for the driver.
     pub fn poll_output(&mut self) -> Option<EndpointOutput> {
         if self.context.outputs.is_empty() {
-            self.receiver.as_mut()?.inbox.flush_acknowledgements(&mut self.context);
+            self.receiver.as_mut()?.inbox.acknowledger.flush_acknowledgements(&mut self.context);
         }
         self.context.outputs.pop_front()
     }
@@ -200,8 +200,11 @@ impl EndpointCore {
     ) {
         let Some(receiver) = &mut self.receiver else { return };
         match event {
-            RelayEvent::Subscribed { exclusive_ns } => receiver
-                .handle_subscribed(home_index, offset.to_latest_client_ns(now_ns, exclusive_ns)),
+            RelayEvent::Subscribed { exclusive_ns } => receiver.handle_subscribed(
+                now_ns,
+                home_index,
+                offset.to_latest_client_ns(now_ns, exclusive_ns),
+            ),
             RelayEvent::ReceiverFenced => receiver.handle_fenced(&mut self.context),
             RelayEvent::IncomingFlow(info) => receiver.handle_flow_added(home_index, info),
             RelayEvent::IncomingFlowRemoved { flow } => {

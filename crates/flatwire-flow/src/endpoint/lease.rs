@@ -22,6 +22,8 @@ struct HomeLease {
     last_probe_ns: u64,
     unanswered_count: u8,
     expiry_ns: u64,
+    /// The home knows of no other session after this time. A restart resets what it knows.
+    exclusive_ns: i64,
 }
 
 #[derive(Debug, Default)]
@@ -37,6 +39,11 @@ impl Lease {
         self.0.iter().any(is_unexpired) && self.0.iter().filter(is_reachable).all(is_unexpired)
     }
 
+    /// Returns the earliest time since which a home with an unexpired lease has had no other session.
+    pub fn get_exclusive_ns(&self, now_ns: u64) -> Option<i64> {
+        self.0.iter().filter(|home| now_ns < home.expiry_ns).map(|home| home.exclusive_ns).min()
+    }
+
     pub fn record_subscribe(&mut self, now_ns: u64, home_index: usize) {
         self.0[home_index].subscribe_ns = now_ns;
         self.record_probe(now_ns, home_index);
@@ -48,10 +55,13 @@ impl Lease {
         home.unanswered_count = home.unanswered_count.saturating_add(1);
     }
 
-    pub fn handle_subscribed(&mut self, home_index: usize) {
+    /// Returns whether the home served another session until this one subscribed.
+    pub fn handle_subscribed(&mut self, home_index: usize, exclusive_ns: i64) -> bool {
         let home = &mut self.0[home_index];
         (home.is_subscribed, home.unanswered_count) = (true, 0);
         home.expiry_ns = home.subscribe_ns + LEASE_NS;
+        home.exclusive_ns = exclusive_ns;
+        exclusive_ns > home.subscribe_ns as i64
     }
 
     /// Processes the answer to the ping that was sent at `probe_ns`.

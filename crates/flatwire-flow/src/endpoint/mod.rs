@@ -1,5 +1,6 @@
 //! The client library's logic for one or two home relays.
 
+mod acknowledger;
 mod driver;
 mod event;
 mod home;
@@ -133,7 +134,7 @@ impl EndpointCore {
     /// Makes `poll_output` return the acknowledgements that wait for a timeout. Call it before closing.
     pub fn flush_acknowledgements(&mut self) {
         if let Some(receiver) = &mut self.receiver {
-            receiver.inbox.is_flush_due = true;
+            receiver.inbox.acknowledger.is_flush_due = true;
         }
     }
 

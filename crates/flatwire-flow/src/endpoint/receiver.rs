@@ -80,7 +80,7 @@ impl Receiver {
         home_index: usize,
         offset: ClockOffset,
     ) {
-        self.inbox.repeat_acknowledgements(context, home_index);
+        self.inbox.acknowledger.repeat_acknowledgements(context, home_index);
         if !self.is_fenced {
             self.inbox.lease.record_subscribe(now_ns, home_index);
             let started_ns = offset.to_latest_relay_ns(self.started_ns);
@@ -91,9 +91,13 @@ impl Receiver {
         }
     }
 
-    pub fn handle_subscribed(&mut self, home_index: usize, exclusive_ns: i64) {
+    pub fn handle_subscribed(&mut self, now_ns: u64, home_index: usize, exclusive_ns: i64) {
+        let has_replaced_session = self.inbox.lease.handle_subscribed(home_index, exclusive_ns);
+        // A predecessor that never read its fence can reach a restarted home first.
+        if has_replaced_session && self.home_exclusive_ns[home_index].is_some() {
+            self.inbox.raise_fence(now_ns, exclusive_ns);
+        }
         self.home_exclusive_ns[home_index].get_or_insert(exclusive_ns);
-        self.inbox.lease.handle_subscribed(home_index);
     }
 
     pub fn has_answer(&self, home_index: usize) -> bool {
@@ -105,7 +109,7 @@ impl Receiver {
     pub fn start_delivery(&mut self, now_ns: u64, home_count: usize) -> i64 {
         let homes = &self.home_exclusive_ns[..home_count];
         let fenced_ns = homes.iter().flatten().copied().max().unwrap_or(now_ns as i64);
-        self.inbox.predecessor_fenced_ns = fenced_ns;
+        self.inbox.raise_fence(now_ns, fenced_ns);
         let lease_expiry_ns =
             fenced_ns.saturating_add(LEASE_NS as i64 + compute_drift_ns(LEASE_NS));
         let exclusive_ns =

@@ -1,0 +1,82 @@
+//! Collects a receiver's acknowledgements into requests to its homes.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use flatwire_model::{FlowId, NS_PER_MS, NS_PER_S};
+
+use super::home::Context;
+use crate::api::{Acknowledgement, ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT};
+
+/// How long an acknowledgement is repeated to a home that reconnects.
+const ACKNOWLEDGEMENT_RETENTION_NS: u64 = NS_PER_S;
+
+/// Least time between two requests that acknowledge no trip and are not full.
+/// Each request wakes both home relays.
+const FLUSH_INTERVAL_NS: u64 = 10 * NS_PER_MS;
+
+#[derive(Debug, Default)]
+pub(super) struct Acknowledger {
+    /// Recent acknowledgements with their times. The last `unsent_count` have not been sent.
+    acknowledgements: VecDeque<(u64, Acknowledgement)>,
+    unsent_count: usize,
+    /// The time until which further acknowledgements are collected.
+    next_flush_ns: u64,
+    pub is_flush_due: bool,
+}
+
+impl Acknowledger {
+    pub fn poll_timeout(&self) -> Option<u64> {
+        (self.unsent_count > 0 && !self.is_flush_due).then_some(self.next_flush_ns)
+    }
+
+    /// Sends the acknowledgements that are due to both homes, which gives receipts two independent paths.
+    pub fn flush_acknowledgements(&mut self, context: &mut Context) {
+        if !std::mem::take(&mut self.is_flush_due) {
+            return;
+        }
+        let first_index = self.acknowledgements.len() - std::mem::take(&mut self.unsent_count);
+        for (home_index, _) in context.iter_attached() {
+            self.send_acknowledgements(context, home_index, first_index);
+        }
+    }
+
+    pub fn repeat_acknowledgements(&self, context: &mut Context, home_index: usize) {
+        self.send_acknowledgements(context, home_index, 0);
+    }
+
+    fn send_acknowledgements(&self, context: &mut Context, home_index: usize, first_index: usize) {
+        for start in (first_index..self.acknowledgements.len()).step_by(MAX_ACKNOWLEDGEMENT_COUNT) {
+            let batch = self.acknowledgements.range(start..).take(MAX_ACKNOWLEDGEMENT_COUNT);
+            let batch = batch.map(|(_, acknowledgement)| *acknowledgement).collect();
+            context.send_request(home_index, ClientRequest::Acknowledge(batch));
+        }
+    }
+
+    pub fn acknowledge_messages(
+        &mut self,
+        now_ns: u64,
+        flow: FlowId,
+        sequences: Range<u64>,
+        is_delivered: bool,
+    ) {
+        while self.acknowledgements.len() > self.unsent_count
+            && self.acknowledgements[0].0 + ACKNOWLEDGEMENT_RETENTION_NS < now_ns
+        {
+            self.acknowledgements.pop_front();
+        }
+        let count = u32::try_from(sequences.end - sequences.start).unwrap_or(u32::MAX);
+        let acknowledgement =
+            Acknowledgement { flow, first_sequence: sequences.start, count, is_delivered };
+        self.acknowledgements.push_back((now_ns, acknowledgement));
+        self.unsent_count += 1;
+        self.check_flush(now_ns);
+    }
+
+    pub fn check_flush(&mut self, now_ns: u64) {
+        let min_count = if now_ns < self.next_flush_ns { MAX_ACKNOWLEDGEMENT_COUNT } else { 1 };
+        if self.unsent_count >= min_count {
+            (self.is_flush_due, self.next_flush_ns) = (true, now_ns + FLUSH_INTERVAL_NS);
+        }
+    }
+}
