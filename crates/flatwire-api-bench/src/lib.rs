@@ -14,7 +14,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use flatwire_audit::Quantiles;
-use flatwire_client::{Client, FlowClass, FlowOptions, FlowSender, Outcome};
+use flatwire_client::{
+    Client, FlowClass, FlowOptions, FlowSender, OperationError, Outcome, Refusal,
+};
 use flatwire_lab::{Cluster, ClusterOptions};
 use flatwire_model::{NS_PER_MS, NodeId};
 use flatwire_sys::thread::set_affinity;
@@ -40,6 +42,8 @@ const BURST_INTERVAL: Duration = Duration::from_millis(500);
 const CONCURRENT_FLOW_COUNT: usize = 2_048;
 /// The planner may refuse further opens as overloaded.
 const CONCURRENT_OPEN_COUNT: usize = 500;
+const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The parameters of [`run_benchmark`].
 #[derive(Debug, clap::Args)]
@@ -218,13 +222,27 @@ async fn measure_local_latency(device: &Client, receiver: &Receiver) -> anyhow::
     Ok(latencies_ns.into_iter().collect())
 }
 
+/// Repeats the request if the planner is busy, or a stall of the host has taken a link out of service.
+async fn open_alarm_flow(device: &Client, name: &str) -> Result<FlowSender, OperationError> {
+    let deadline = Instant::now() + OPEN_TIMEOUT;
+    loop {
+        match device.open_flow(name, create_alarm_options(ALARM_RECEIVER)).await {
+            Err(OperationError::Refused(Refusal::NoRoute { .. } | Refusal::Overloaded))
+                if Instant::now() < deadline =>
+            {
+                sleep(OPEN_RETRY_INTERVAL).await
+            }
+            result => return result,
+        }
+    }
+}
+
 async fn open_alarm_flows(
     devices: &[Client],
     indices: Range<usize>,
 ) -> anyhow::Result<Vec<FlowSender>> {
     let opens = stream::iter(indices).map(async |index| {
-        let options = create_alarm_options(ALARM_RECEIVER);
-        devices[index % DEVICE_COUNT].open_flow(&format!("alarm-{index}"), options).await
+        open_alarm_flow(&devices[index % DEVICE_COUNT], &format!("alarm-{index}")).await
     });
     Ok(opens.buffered(CONCURRENT_OPEN_COUNT).try_collect().await?)
 }
@@ -251,7 +269,7 @@ async fn run_short_lived_flows(devices: &[Client], indices: Range<usize>) -> any
     let tasks = stream::iter(indices).map(|index| {
         let (device, name) = (devices[index % DEVICE_COUNT].clone(), format!("short-{index}"));
         tokio::spawn(async move {
-            let flow = device.open_flow(&name, create_alarm_options(ALARM_RECEIVER)).await?;
+            let flow = open_alarm_flow(&device, &name).await?;
             flow.send_and_wait(PAYLOAD).await?;
             device.close_flow(&name).await?;
             anyhow::Ok(())

@@ -3,9 +3,12 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-/// Most gaps that are remembered. Flows with different budgets share a key, so nonces arrive far
+/// Most old gaps that are remembered. Flows with different budgets share a key, so nonces arrive far
 /// out of order and a window of fixed width would drop the only copy of a slow message.
 const MAX_GAP_COUNT: usize = 8_192;
+/// A gap this close to the highest nonce is never forgotten. The egress itself reorders the
+/// records of a burst, of which it queues up to 32,768.
+const RECENT_NONCE_COUNT: u32 = 131_072;
 
 /// The set of nonces seen so far, stored as the gaps below the highest.
 #[derive(Debug, Default)]
@@ -31,7 +34,8 @@ impl ReplayFilter {
         for gap in remainders.into_iter().filter(|gap| !gap.is_empty()) {
             self.gaps.insert(index, gap);
         }
-        if self.gaps.len() > MAX_GAP_COUNT {
+        let first_recent_nonce = self.highest_nonce.unwrap_or(0).saturating_sub(RECENT_NONCE_COUNT);
+        while self.gaps.len() > MAX_GAP_COUNT && self.gaps[0].end <= first_recent_nonce {
             self.gaps.pop_front();
         }
         true
@@ -60,8 +64,15 @@ mod tests {
     #[test]
     fn forgets_the_oldest_gap_and_never_a_seen_nonce() {
         let mut filter = ReplayFilter::default();
-        assert!((0..20_000).all(|index| filter.insert(2 * index)));
+        assert!((0..20_000).all(|index| filter.insert(20 * index)));
         assert_eq!(filter.gaps.len(), MAX_GAP_COUNT);
-        assert!(!filter.insert(0) && !filter.insert(1) && filter.insert(30_001));
+        assert!(!filter.insert(0) && !filter.insert(1) && filter.insert(300_001));
+    }
+
+    #[test]
+    fn accepts_a_burst_whose_odd_nonces_all_follow_the_even_ones() {
+        let mut filter = ReplayFilter::default();
+        let mut nonces = (0..2).flat_map(|first| (first..RECENT_NONCE_COUNT).step_by(2));
+        assert!(nonces.all(|nonce| filter.insert(nonce)));
     }
 }

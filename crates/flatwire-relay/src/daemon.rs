@@ -146,6 +146,7 @@ async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
     let notifier =
         AsyncFd::with_interest(driver.lock().pacer.handle.notifier(), Interest::READABLE)?;
     let uses_pacer_timer = driver.lock().pacer.handle.status().replaces_kernel_timers();
+    let read_scheduler = driver.lock().read_scheduler.clone();
     let mut timer = pin!(sleep(Duration::ZERO));
     loop {
         let delay = driver.lock().step_core();
@@ -169,6 +170,7 @@ async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
                 notifier.get_ref().clear();
             }
             () = driver.wait_for_update() => {}
+            () = read_scheduler.step_needed.notified() => {}
             () = &mut timer, if !uses_pacer_timer => {}
         }
     }

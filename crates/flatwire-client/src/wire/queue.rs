@@ -106,8 +106,13 @@ pub struct BatchSender<T> {
 }
 
 impl<T: BatchItem> BatchSender<T> {
-    /// Encodes and queues `item`. A deferrable one waits for another item or [`Self::flush_items`].
+    /// Encodes and queues `item`, and has the queued items written.
     pub fn send_item(&self, item: T, priority: Priority) -> Result<(), QueueError> {
+        self.queue_item(item, priority).inspect(|()| self.flush_items())
+    }
+
+    /// Encodes and queues `item`, which may wait until [`Self::flush_items`].
+    pub fn queue_item(&self, item: T, priority: Priority) -> Result<(), QueueError> {
         let mut queue = lock_queue(&self.queue);
         let QueueSize { item_count, byte_count } = queue.size;
         if queue.is_closed {
@@ -116,9 +121,6 @@ impl<T: BatchItem> BatchSender<T> {
             return Err(QueueError::Full);
         }
         queue.push_item(item, priority);
-        if priority != Priority::Deferrable {
-            queue.wake_stream();
-        }
         Ok(())
     }
 

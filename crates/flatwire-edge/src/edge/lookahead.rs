@@ -1,6 +1,7 @@
 //! The methods of [`Edge`] with which a driver classifies and prefetches its queued input.
 
 use flatwire_flow::api::{ClientRequest, Message};
+use flatwire_model::FlowId;
 
 use super::Edge;
 use crate::WaitLimit;
@@ -20,10 +21,16 @@ impl Edge {
         match *request {
             Attach { .. } | Ping { .. } | Subscribe { .. } => WaitLimit::ZERO,
             Operation { .. } | Acknowledge(_) => WaitLimit::MAX,
+            // A flow that is not installed yet may turn out to be a trip flow.
             Claim { flow, .. } | Release { flow } | Send(Message { flow, .. }) => {
-                self.ingress.get_wait_limit(flow)
+                self.ingress.get_wait_limit(flow).unwrap_or(WaitLimit::ZERO)
             }
         }
+    }
+
+    /// Returns whether `flow` is a trip flow whose source has this relay as a home.
+    pub fn is_outgoing_trip_flow(&self, flow: FlowId) -> bool {
+        self.ingress.get_wait_limit(flow) == Some(WaitLimit::ZERO)
     }
 
     /// Makes the following calls of `handle_record` for `bodies` faster. It changes no state.

@@ -91,9 +91,8 @@ impl Ingress {
         }
     }
 
-    /// A flow that is not installed yet may turn out to be a trip flow.
-    pub fn get_wait_limit(&self, id: FlowId) -> WaitLimit {
-        self.wait_limits.get(&id).copied().unwrap_or(WaitLimit::ZERO)
+    pub fn get_wait_limit(&self, id: FlowId) -> Option<WaitLimit> {
+        self.wait_limits.get(&id).copied()
     }
 
     pub fn prefetch_flows(&self, ids: impl Iterator<Item = FlowId>) {

@@ -7,8 +7,10 @@ use anyhow::Context;
 use aws_lc_rs::digest::{SHA256, digest};
 use flatwire_model::{NamePattern, Network, Principal, Role};
 use nix::unistd::{Uid, User};
-use tonic::transport::server::UdsConnectInfo;
+use tonic::transport::server::TlsConnectInfo;
 use tonic::{Request, Status};
+
+use super::read_gate::ConnectionInfo;
 
 /// What the transport has proved about a caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -20,9 +22,9 @@ pub enum Identity {
 impl Identity {
     /// Reads the identity from the connection of `request`.
     pub fn from_request<T>(request: &Request<T>) -> Result<Self, Status> {
-        let identity = match request.extensions().get::<UdsConnectInfo>() {
-            Some(connection) => connection.peer_cred.map(|peer| Self::UnixUser(peer.uid())),
-            None => request
+        let identity = match request.extensions().get::<TlsConnectInfo<ConnectionInfo>>() {
+            None => ConnectionInfo::from_request(request).user_id.map(Self::UnixUser),
+            Some(connection) => connection
                 .peer_certs()
                 .and_then(|chain| Some(Self::Certificate(compute_fingerprint(chain.first()?)))),
         };

@@ -1,6 +1,7 @@
 //! The gRPC server.
 
 pub mod access;
+pub mod read_gate;
 mod tls;
 
 use std::io;
@@ -21,6 +22,7 @@ use tonic::transport::Server;
 use tonic::{Request, Response, Status, Streaming};
 
 use self::access::Identity;
+use self::read_gate::{ConnectionInfo, GatedStream};
 use crate::driver::SharedDriver;
 use crate::listener::bind_unix_listener;
 use crate::management::serve_management_request;
@@ -66,7 +68,11 @@ pub async fn start_api(
         tasks
             .spawn(server.add_service(service.clone()).serve_with_incoming(connections).err_into());
     }
-    let connections = bind_unix_listener(&config.socket)?.map(io::Result::Ok);
+    let scheduler = driver.lock().read_scheduler.clone();
+    let connections = bind_unix_listener(&config.socket)?.map(move |stream| {
+        let user_id = stream.peer_cred().ok().map(|peer| peer.uid());
+        io::Result::Ok(GatedStream::new(stream, user_id, scheduler.clone()))
+    });
     tasks.spawn(server.add_service(service).serve_with_incoming(connections).err_into());
     Ok(())
 }
@@ -82,8 +88,9 @@ impl Relay for Service {
         request: Request<Streaming<Bytes>>,
     ) -> Result<Response<Self::AttachStream>, Status> {
         let driver = self.0.clone();
+        let gate = ConnectionInfo::from_request(&request).gate.clone();
         let (connection, events) =
-            driver.lock().open_attachment(Identity::from_request(&request)?)?;
+            driver.lock().open_attachment(Identity::from_request(&request)?, gate)?;
         tokio::spawn(async move {
             let read_ahead = Arc::new(Semaphore::new(MAX_READ_AHEAD_BYTES));
             let result =

@@ -23,6 +23,7 @@ use tokio_rustls::rustls::{
 use tokio_rustls::server::TlsStream;
 
 use super::access::{Identity, compute_fingerprint};
+use super::read_gate::{GatedStream, ReadScheduler};
 use crate::driver::SharedDriver;
 use crate::listener::retry_accept;
 
@@ -35,18 +36,22 @@ pub async fn bind_tls_listener(
     config: &TlsConfig,
     driver: SharedDriver,
     tasks: &mut JoinSet<anyhow::Result<()>>,
-) -> anyhow::Result<impl Stream<Item = io::Result<TlsStream<TcpStream>>> + use<>> {
+) -> anyhow::Result<impl Stream<Item = io::Result<TlsStream<GatedStream<TcpStream>>>> + use<>> {
     let (acceptor_sender, acceptor) = watch::channel(create_acceptor(config, driver.clone())?);
+    let scheduler = driver.lock().read_scheduler.clone();
     tasks.spawn(reload_certificate(config.clone(), driver, acceptor_sender));
     let listener = TcpListener::bind(config.listen_address).await;
     let listener =
         listener.with_context(|| format!("cannot listen on {}", config.listen_address))?;
     let connections = stream::unfold(listener, async |listener| {
+        // The core gets a step between the starts of two handshakes.
+        tokio::task::yield_now().await;
         let (connection, _) = retry_accept(|| listener.accept()).await;
         Some((connection, listener))
     });
-    let handshakes = connections
-        .map(move |connection| complete_handshake(acceptor.borrow().clone(), connection));
+    let handshakes = connections.map(move |connection| {
+        complete_handshake(acceptor.borrow().clone(), connection, scheduler.clone())
+    });
     Ok(handshakes.buffer_unordered(MAX_CONCURRENT_HANDSHAKE_COUNT).filter(|result| {
         let result =
             result.as_ref().inspect_err(|error| tracing::warn!(%error, "TLS handshake failed"));
@@ -73,8 +78,10 @@ async fn reload_certificate(
 async fn complete_handshake(
     acceptor: TlsAcceptor,
     connection: TcpStream,
-) -> io::Result<TlsStream<TcpStream>> {
+    scheduler: Arc<ReadScheduler>,
+) -> io::Result<TlsStream<GatedStream<TcpStream>>> {
     connection.set_nodelay(true)?;
+    let connection = GatedStream::new(connection, None, scheduler);
     tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(connection)).await?
 }
 

@@ -12,6 +12,7 @@ use tonic::Status;
 use super::Driver;
 use super::step::QueuedRequests;
 use crate::api::access::Identity;
+use crate::api::read_gate::ReadGate;
 
 /// Most attachments of one relay.
 const MAX_ATTACHMENT_COUNT: usize = 65_536;
@@ -22,22 +23,15 @@ pub(super) struct Attachment {
     identity: Identity,
     /// The name in the connection's first `Attach`.
     endpoint: Option<String>,
-    events: BatchSender<RelayEvent>,
-    /// Whether the connection is in `Driver::unflushed_connections`.
-    is_unflushed: bool,
-}
-
-impl Attachment {
-    pub fn flush_events(&mut self) {
-        self.is_unflushed = false;
-        self.events.flush_items();
-    }
+    pub events: BatchSender<RelayEvent>,
+    gate: Arc<ReadGate>,
 }
 
 impl Driver {
     pub fn open_attachment(
         &mut self,
         identity: Identity,
+        gate: Arc<ReadGate>,
     ) -> Result<(ConnectionId, BatchStream), Status> {
         if self.attachments.len() >= MAX_ATTACHMENT_COUNT {
             return Err(Status::resource_exhausted(format!(
@@ -48,7 +42,7 @@ impl Driver {
         self.next_connection.0 += 1;
         let (events, stream) =
             create_queue(QueueSize { item_count: usize::MAX, byte_count: MAX_EVENT_QUEUE_BYTES });
-        let attachment = Attachment { identity, endpoint: None, events, is_unflushed: false };
+        let attachment = Attachment { identity, endpoint: None, events, gate };
         self.attachments.insert(connection, attachment);
         Ok((connection, stream))
     }
@@ -130,12 +124,17 @@ impl Driver {
         priority: Priority,
     ) {
         let Some(attachment) = self.attachments.get_mut(&connection) else { return };
+        if let RelayEvent::Status { flow, .. } = event
+            && self.core.get_edge().is_outgoing_trip_flow(flow)
+        {
+            attachment.gate.mark_trip_sender();
+        }
         let mut final_status = match &event {
             RelayEvent::Detached { reason } => Some(Status::permission_denied(reason)),
             _ => None,
         };
         // After `Closed`, the stream's task closes the attachment once it has read the last request.
-        if attachment.events.send_item(event, priority) == Err(QueueError::Full) {
+        if attachment.events.queue_item(event, priority) == Err(QueueError::Full) {
             attachment.events.discard_items();
             let message = format!("unread events exceed {MAX_EVENT_QUEUE_BYTES} bytes");
             final_status = Some(Status::resource_exhausted(message));
@@ -143,10 +142,10 @@ impl Driver {
         if let Some(status) = final_status {
             tracing::warn!(reason = status.message(), "client detached");
             self.close_attachment(connection, status);
-        } else if priority == Priority::Deferrable
-            && !std::mem::replace(&mut attachment.is_unflushed, true)
-        {
-            self.unflushed_connections.push(connection);
+        } else if priority == Priority::Urgent {
+            attachment.events.flush_items();
+        } else {
+            self.flushes.push_connection(connection, priority);
         }
     }
 

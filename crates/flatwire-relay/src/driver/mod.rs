@@ -3,6 +3,7 @@
 mod clients;
 mod deadline_queue;
 mod deferred;
+mod flushes;
 mod records;
 mod step;
 
@@ -24,9 +25,11 @@ use tonic::Status;
 use self::clients::Attachment;
 use self::deadline_queue::DeadlineQueue;
 use self::deferred::DeferredQueue;
+use self::flushes::FlushQueue;
 use self::records::RecordQueue;
 use self::step::QueuedRequests;
 use crate::api::access::AccessTable;
+use crate::api::read_gate::ReadScheduler;
 use crate::event_log::Recorder;
 use crate::management::peer::PeerRequest;
 use crate::operations::UpdateState;
@@ -80,6 +83,7 @@ pub struct Driver {
     pub updates: Arc<UpdateState>,
     pub peer_requests: Option<mpsc::Sender<(ReplyHandle, Option<PeerRequest>)>>,
     pub planners: HashMap<NodeId, mpsc::Sender<ControlDatagram>>,
+    pub read_scheduler: Arc<ReadScheduler>,
     attachments: FxHashMap<ConnectionId, Attachment>,
     next_connection: ConnectionId,
     /// The requests that are not urgent.
@@ -87,9 +91,7 @@ pub struct Driver {
     message_records: RecordQueue,
     control_records: VecDeque<InboundRecord>,
     deferred: DeferredQueue,
-    /// The connections with events that can wait for a more urgent one or for `next_flush_ns`.
-    unflushed_connections: Vec<ConnectionId>,
-    next_flush_ns: u64,
+    flushes: FlushQueue,
     /// The latest interval in which steps left messages waiting, extended over short gaps.
     burst_ns: Range<u64>,
     queries: HashMap<QueryId, oneshot::Sender<QueryResult>>,
@@ -113,14 +115,14 @@ impl Driver {
             updates: Arc::new(updates),
             peer_requests: None,
             planners: HashMap::new(),
+            read_scheduler: Arc::default(),
             attachments: FxHashMap::default(),
             next_connection: ConnectionId(0),
             queued_requests: DeadlineQueue::default(),
             message_records: RecordQueue::default(),
             control_records: VecDeque::new(),
             deferred: DeferredQueue::default(),
-            unflushed_connections: Vec::new(),
-            next_flush_ns: 0,
+            flushes: FlushQueue::default(),
             burst_ns: 0..0,
             queries: HashMap::new(),
         }

@@ -20,8 +20,8 @@ const SLICE_NS: u64 = 200 * NS_PER_US;
 const BURST_SLICE_NS: u64 = 40 * NS_PER_US;
 /// A burst ends when no step has left messages waiting for this long.
 const BURST_GAP_NS: u64 = 3 * NS_PER_MS;
-/// How long acknowledgements and the edge's timers wait for the end of a burst. It is small against
-/// the 1 s in which an outcome is due.
+/// How long acknowledgements, deferrable events and the edge's timers wait for the end of a burst.
+/// It is small against the 1 s in which an outcome is due.
 const MAX_BURST_NS: u64 = 40 * NS_PER_MS;
 /// How many events ahead of the current one the pacer's ring is prefetched.
 const RING_PREFETCH_COUNT: usize = 8;
@@ -33,10 +33,8 @@ const MAX_QUEUED_ITEM_COUNT: usize = 32_768;
 const MAX_TIMER_DELAY_NS: u64 = 100 * NS_PER_MS;
 /// The interval at which commands are offered to a full ring.
 const RING_RETRY_INTERVAL_NS: u64 = 250 * NS_PER_US;
-
-/// Least time between two writes of events that no message waits for. A write and the wake-up that
-/// it causes cost more than ten messages.
-const FLUSH_INTERVAL_NS: u64 = 4 * NS_PER_MS;
+/// Most streams that one step has written, apart from those with urgent events.
+const MAX_STEP_FLUSH_COUNT: usize = 16;
 
 /// Requests of one connection that wait for a step.
 pub(super) struct QueuedRequests {
@@ -51,7 +49,8 @@ impl Driver {
     /// the next step is due.
     pub fn step_core(&mut self) -> Duration {
         let is_ring_empty = self.read_pacer_events();
-        let has_messages = self.run_slice(SLICE_NS, Self::feed_queued_requests)
+        let has_messages = self.read_scheduler.start_step()
+            | self.run_slice(SLICE_NS, Self::feed_queued_requests)
             | self.run_slice(SLICE_NS, Self::feed_message_records);
         let resume_ns = self.track_burst(has_messages);
         let slice_ns = if resume_ns.is_some() { BURST_SLICE_NS } else { SLICE_NS };
@@ -66,7 +65,7 @@ impl Driver {
         let has_outputs = self.run_slice(slice_ns, Self::dispatch_next_output);
         let awaits_pacer = !self.pacer.flush_backlog() || self.queued_requests.count_items() > 0;
         let retry_ns = if awaits_pacer { RING_RETRY_INTERVAL_NS } else { u64::MAX };
-        let flush_ns = self.flush_connections();
+        let flush_ns = self.flush_connections(resume_ns.is_some());
         if has_messages || has_acknowledgements || has_input || has_outputs {
             return Duration::ZERO;
         }
@@ -200,22 +199,14 @@ impl Driver {
         }
     }
 
-    /// Flushes the waiting events if that is due. Returns the time of the next flush.
-    fn flush_connections(&mut self) -> u64 {
-        if self.unflushed_connections.is_empty() {
-            return u64::MAX;
-        }
+    /// Flushes some of the connections that are due. Returns the time of the next flush.
+    fn flush_connections(&mut self, is_burst: bool) -> u64 {
         let now_ns = self.clock.now_ns();
-        if now_ns < self.next_flush_ns {
-            return self.next_flush_ns;
-        }
-        self.next_flush_ns = now_ns + FLUSH_INTERVAL_NS;
-        for connection in self.unflushed_connections.drain(..) {
-            if let Some(attachment) = self.attachments.get_mut(&connection) {
-                attachment.flush_events();
-            }
-        }
-        u64::MAX
+        std::iter::from_fn(|| self.flushes.pop_connection(now_ns, is_burst))
+            .take(MAX_STEP_FLUSH_COUNT)
+            .filter_map(|connection| self.attachments.get(&connection))
+            .for_each(|attachment| attachment.events.flush_items());
+        self.flushes.poll_timeout(is_burst).unwrap_or(u64::MAX)
     }
 
     fn dispatch_next_output(&mut self, now_ns: u64) -> bool {
