@@ -4,8 +4,9 @@ use flatwire_model::{FlowSpec, Network, Refusal, RelayId, Route};
 
 use crate::demand::Traffic;
 
-/// The time that a relay's event loop takes for a record that starts or ends there.
-const RECORD_COST_NS: u64 = 2_500;
+/// The time that a relay's event loop takes for a record that starts or ends there, in the slowest
+/// bursts of journal/alarm-burst.md.
+const RECORD_COST_NS: u64 = 4_500;
 /// The part of its bound that a record may wait for the event loop.
 const BOUND_PERCENT: u64 = 80;
 /// Loads are in parts per billion of one event loop.

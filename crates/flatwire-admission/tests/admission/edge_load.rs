@@ -5,10 +5,10 @@ use flatwire_model::*;
 
 use crate::support::*;
 
-/// Creates a flow that takes a quarter of an event loop: 3,200 records of 2.5 µs within 32 ms.
+/// Creates a flow that takes a quarter of an event loop: 1,777 records of 4.5 µs within 32 ms.
 fn create_heavy_spec(source: EndpointId, destination: EndpointId) -> FlowSpec {
     let spec = create_spec(source.0, destination.0, Protection::None);
-    FlowSpec { class: FlowClass::Alarm, burst_messages: 3_200, ..spec }
+    FlowSpec { class: FlowClass::Alarm, burst_messages: 1_777, ..spec }
 }
 
 #[test]
