@@ -49,7 +49,7 @@ impl Ledger {
             Arc::new(LinkLedger::new(network.get_schedule(direction), fixed_delay_ns, pricing))
         };
         let links: Vec<_> = network.iter_directions().map(create_link).collect();
-        let edge_loads = EdgeLoads::new(network.relays.len());
+        let edge_loads = EdgeLoads::new(&network);
         Self { topology: Arc::new(Topology::new(network, links.clone())), links, edge_loads }
     }
 
@@ -63,7 +63,7 @@ impl Ledger {
     /// whether a grant's bound survives the change.
     pub fn with_network(&self, network: Arc<Network>) -> Result<Self, Refusal> {
         let mut ledger = Self::new(network);
-        ledger.edge_loads = self.edge_loads.with_relay_count(ledger.network().relays.len());
+        ledger.edge_loads = self.edge_loads.with_network(ledger.network());
         for (direction, old_link) in self.network().iter_directions().zip(&self.links) {
             let refuse = || self.topology.refuse_capacity(direction);
             let link = ledger.links.get_mut(direction.to_index()).ok_or_else(refuse)?;

@@ -5,10 +5,10 @@ use flatwire_model::*;
 
 use crate::support::*;
 
-/// Creates a flow that takes a quarter of an event loop: 1,777 records of 4.5 µs within 32 ms.
+/// Creates a flow that takes almost a quarter of an event loop: 1,750 records of 4.5 µs within 32 ms.
 fn create_heavy_spec(source: EndpointId, destination: EndpointId) -> FlowSpec {
     let spec = create_spec(source.0, destination.0, Protection::None);
-    FlowSpec { class: FlowClass::Alarm, burst_messages: 1_777, ..spec }
+    FlowSpec { class: FlowClass::Alarm, burst_messages: 1_750, ..spec }
 }
 
 #[test]
@@ -28,6 +28,22 @@ fn full_relay_refuses_alarms_until_a_release_but_no_trip_or_stored_grant() {
 
     ledger.release_routes(&spec, grants[0].iter_routes());
     admit_flow(&mut ledger, &spec).unwrap();
+}
+
+#[test]
+fn each_endpoint_of_a_relay_takes_the_time_of_one_connection() {
+    for (endpoint_count, expected_count) in [(2, 70), (400, 65)] {
+        let mut network = create_network(&[(0, 1, 0)]);
+        let endpoints =
+            Vec::from_iter((1..endpoint_count).map(|index| {
+                network.add_endpoint(&format!("device-{index}"), &[RelayId(0)]).unwrap()
+            }));
+        let spec =
+            FlowSpec { burst_messages: 100, ..create_heavy_spec(EndpointId(0), endpoints[0]) };
+        let mut ledger = create_ledger(&network);
+        let grants = std::iter::from_fn(|| admit_flow(&mut ledger, &spec).ok());
+        assert_eq!(grants.take(100).count(), expected_count);
+    }
 }
 
 #[test]
