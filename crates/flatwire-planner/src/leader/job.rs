@@ -90,7 +90,7 @@ impl SearchOutput {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use flatwire_admission::find_placement;
     use flatwire_model::{
         FlowClass, FlowSpec, Link, NS_PER_MS, NS_PER_S, Network, Protection, RelayId, Site,
@@ -100,7 +100,7 @@ mod tests {
     use super::*;
 
     /// Creates a full mesh, and a specification whose source has 11 links to compete for.
-    fn create_mesh() -> (Arc<Network>, FlowSpec) {
+    pub fn create_mesh() -> (Arc<Network>, FlowSpec) {
         let mut network = Network::default();
         let site = Site { name: "site".into(), is_control_center: false, x_km: 0.0, y_km: 0.0 };
         let site = network.add_site(site).unwrap();

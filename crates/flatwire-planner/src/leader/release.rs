@@ -47,3 +47,37 @@ pub(super) fn find_release(
     after_hold.release_routes(&grant.spec, &release.removed);
     find_repair(&after_hold, outages, grant).map(|_| release)
 }
+
+#[cfg(test)]
+mod tests {
+    use flatwire_admission::{Purpose, find_placement};
+    use flatwire_model::{FlowId, FlowSpec, Protection};
+
+    use super::super::job::tests::create_mesh;
+    use super::*;
+
+    /// Returns the first whole second at which a failed route of two hops is dropped.
+    fn find_drop_time_s(protection: Protection, is_relay_unreachable: bool) -> Option<u64> {
+        let (network, spec) = create_mesh();
+        let spec = FlowSpec { protection, ..spec };
+        let mut ledger = Ledger::new(network.clone());
+        // The first link joins the two home relays.
+        let mut outages = Outages::default();
+        outages.directions.extend(network.iter_directions().take(2));
+        let placement = find_placement(&ledger, &outages, &spec).unwrap();
+        ledger.book_routes(&spec, placement.iter_routes(), Purpose::Setup).unwrap();
+        let direction = placement.legs[0].routes[0].paths[0].hops[0].direction;
+        outages.directions.insert(direction);
+        outages.relays.extend(is_relay_unreachable.then(|| network.get_receiver(direction)));
+        let grant = placement.into_grant(FlowId(1), String::new(), spec);
+        (0..60).find(|wait_s| find_release(&ledger, &outages, &grant, wait_s * NS_PER_S).is_some())
+    }
+
+    #[test]
+    fn route_that_may_still_deliver_is_dropped_late_or_never() {
+        assert_eq!(find_drop_time_s(Protection::Full, true), Some(0));
+        assert_eq!(find_drop_time_s(Protection::None, true), Some(1));
+        assert_eq!(find_drop_time_s(Protection::Full, false), Some(2));
+        assert_eq!(find_drop_time_s(Protection::None, false), None);
+    }
+}
