@@ -48,3 +48,9 @@ route. Unallocated time is worth capacity, though: leaving 1/32 of the bound for
 
 The busy period depends on flows admitted during the hold, so a hold time computed once at the close is too short. The planner
 computes it again before it releases.
+
+The first hold time waited for the real queue to empty, so each burst allowed for records that arrive a whole bound early, plus one
+message. For telemetry with a bound of 1 s, that is about 10 messages in place of 1.6. The proof needs only nominal starts, and their
+busy period. On a saturated 400-relay grid, the hold of a trip's route fell from 823 to 294 ms at the median, and from 4,748 to 1,005 ms
+at p99. Writing that proof showed a gap in the old rule: the ingress postpones the messages of a stalled sender by up to one bound, so the
+last nominal start can come two bounds after the stop. The hold now includes both; the figures are with that.

@@ -92,6 +92,62 @@ Each of these was tried by itself on seeds 1 and 2, against 5,005 flows, and non
 The fixed allowances cannot shrink while relays of release 0.1.0 add them to nominal starts themselves, and the budget grid is
 part of the wire format.
 
+## Where the milliseconds and the bytes go
+
+Three times WFQ needed 11% more flows than release 0.2.0 admitted, so the next step was an account. All figures in this section
+are means of seeds 1 to 3 under both cover models, with slots of at least 800 bytes. An admitted route between two sites has 1.9
+leased hops and 1.8 others.
+
+| Part of the 40 ms | ms |
+|---|---|
+| Budgets of leased hops | 21.9 |
+| Guard, send jitter and clock filter, 1.66 a hop | 6.1 |
+| Ingress and egress | 3.0 |
+| Age uncertainty `U`, half of it a second charge for one cell's serialization | 2.8 |
+| Serialization | 1.9 |
+| Propagation | 1.7 |
+| Unallocated: 1/32 of the bound, and 0.1 of grid rounding | 1.4 |
+| Budgets inside sites, and spacing | 1.2 |
+
+A mean record is 108 message bytes, 35 of envelope and about 9 of header and path. Cell and packet headers take about a tenth of a
+link, control 1/16 of the rest, and the reserve for trips a tenth of that. The wait for a slot is not counted twice: the budget
+includes it, and only 0.2 ms a route is lost to budgets that are no multiple of the period.
+
+| Lever, by itself, against 5,230 flows | Flows | WFQ | Decision |
+|---|---|---|---|
+| No unallocated 1/32 | +2.6% | has none | **built** for new flows other than trips on scarce cover: +2.1% |
+| No serialization in `U` | +3.0% | no gain | rejected, see below |
+| No filter margin in `U` | +3.0% | +1.3% | the same |
+| Each path pays its own `U`, not the pair's larger | +0.8% | does so | the same |
+| Those four together | +8.8% | +1.9% | |
+| No blocking term at all | +1.4% | | needs preemption within a record |
+| The best period for each link | +1.2% | | 0.2% above the better of two slot sizes |
+| Line shaping | +1.8% | cannot use it | rejected, see below |
+| Search by price at any load | +0.3% | | a second search for every flow |
+| The same, then alternatives that avoid each hop, compared by their fitted price | −0.5% | | uneven +1.2%, sized −1.6% |
+| The planner's moves after every refusal | +0.8% | | 20 times the search time |
+
+The last four rows and the 2.1% were measured on the best periods, against about 5,290. The margin has a price: after the failure of a
+gateway of a saturated grid, 21.5% of its flows are restored instead of 23.7%, and at a quarter of the load 51% instead of 53%.
+
+**A smaller `U` looked free and is not.** An alarm sends at most one message in a bound, so no later message can make the receiver
+give it up, and on its own path the serialization and the filter margin count either as delay or as overstated age, not as both.
+But the first copy to arrive decides a message. If the other route has stalled, its copy can arrive just before the good one, look
+older by `U`, and expire before the application takes it. Preventing that takes a second delivery from the egress and a client that
+keeps an expired message open; older clients would stay exposed. The link check would have to tighten on policed lines. And every
+replica checks all bounds when a network version is staged, so a changed formula needs a new log command, and a probe for older
+planners, or they diverge. All four terms for all flows would give 6.8% more against WFQ, which is 2.9 times, and trips could not
+have them. The first guess had been that this alone would reach the target.
+
+**Line shaping** seemed the structural gain: what enters from one link cannot arrive faster than that link's rate, so flows on a chain
+should pay for each other's bursts once. A prototype kept each link's demand by input, and limited it by the input's capacity plus
+one slot. Twelve further pricing rules, down to almost free budgets on shaped hops, did no better than the first. With such budgets
+the hub links filled to the same 22 ms of their rate. Other flows would also depend on a link never delivering a backlog quickly,
+and a capacity upgrade could then be refused. The prototype was crude, so this is no upper limit.
+
+On sized links, the windows below about 17 ms end full and the longer ones do not, since only routes with one leased hop can use
+them. The rest of the gap to the LP bound is the choice of which flows to refuse, which an online planner should not make while they fit.
+
 ## Why FIFO is this strong
 
 The model behind the target had FIFO at a third to a half of hop-weighted WFQ. Here it is at 97%. A link with the cap `d` holds

@@ -2,8 +2,8 @@
 
 Schedules must admit a forecast under the *online* planner, whose budgets depend on the order of requests. An optimal offline
 assignment would prove nothing about that. So a closed-form estimate is followed by replays through the planner's own search, in
-which links grow wherever a flow or a repair does not fit. The last two sections revise the estimate, the fill limit and the
-replays that the earlier ones describe for release 0.1.0.
+which links grow wherever a flow or a repair does not fit. The sections are in the order of the work: "Less cover" revises
+release 0.1.0, and "Fewer slots" revises 0.2.0.
 
 ## The estimate
 
@@ -130,3 +130,58 @@ can repeat until nothing grows. Replays of small grids use one thread: waking 32
 
 Under a cap of 4,000 cells a second, planning takes a quarter of the time but admits 3% fewer flows on 3% less cover. The cause of
 that loss was not traced.
+
+## Fewer slots, and headroom that does not ratchet
+
+Release 0.2.0 gave a link the period that its tightest path wanted on every hop, and a shorter one wherever slots were full, also
+inside sites. On one virtual machine a pacer spends about 50 µs on a wake-up and 13 µs on each link's slot. The period is now a
+trade: a path's leased cover is about `bytes × leased hops² / slack`, each period takes from that slack, and links are lengthened
+in the order of their gain while the saved slots are worth more. Figures are means of two 400-relay grids (seeds 11 and 12).
+
+| Periods | Cover, Gbit/s | Slots a second | Wake-ups a second |
+|---|---|---|---|
+| 0.2.0 | 20.6 | 2.67 million | 851,000 |
+| 0.2.0 with `--min-period-us 500` | 21.3 | 2.01 million | 590,000 |
+| A slot is worth 1,000 bits, with the new headroom | 18.5 | 1.89 million | 563,000 |
+| 3,000 bits (2,000 was chosen) | 18.8 | 1.61 million | 508,000 |
+
+The periods by themselves left the estimate where it was (17.0 against 17.1), so the saved cover is due to the headroom. Logging
+the cover after each stage showed that the fill limit was a ratchet. Without failure headroom, seed 11 fitted into 9.4 Gbit/s. Growing
+to 80% gave 12.7; the next replay filled the new room with shorter budgets, which gave 14.7 and then 15.9, where the rounds ran out.
+The limit is replaced by replays in random orders, with some flows requested twice, in which a link grows only if a flow does not fit.
+
+That alone refused trips in other orders, because alarms took the short windows that a long trip needs. The cause is in the planner's
+price, so windows below 4 ms now count as up to 0.3 fuller. In 480 shuffled replays of 24 grids of 18 and 24 relays:
+
+| Headroom | Refused trips | Mean cover, Mbit/s |
+|---|---|---|
+| Fill limits (240 replays) | 1 | 660 |
+| Random orders | 11 | 600 |
+| The same with a surcharge of 0.3 below 4 ms (chosen) | 0 | 610 |
+| 0.6 below 6 ms | 0 | 590, but 3% more at 400 relays |
+| The price's power of 8 in place of 16 | 0 | 610 |
+
+The power of 8 with a surcharge of 0.4 was chosen first. It left so much room on one simulator seed that the planted lack of spacing
+no longer overbooked a link there, and it took about as much cover, so the power stayed. Requesting half of all trips twice gave a
+forecast of only trips over half more cover than its lower bound; only tight trips are now. On 48 further small grids, 480 replays refused none.
+
+Starting from 80% of the estimate ended at the same cover (18.7 against 18.8), in 50% more time.
+
+## The trips that no repair restores
+
+The 353 to 539 unrestored trip flows had looked like a flaw of the sizing. They are not: on seeds 11 and 12, all 196 and 386 of
+them are refused on idle links with the shortest period too. Without the failed relay, the fixed delays of any second route exceed
+40 ms. The `check_plan` example now counts them apart.
+
+## A better lower bound
+
+The bound for any routes was a tenth of the plan. A stronger one took the dual of the whole problem: weights on each link's
+windows, the exact cheapest path and budgets for each flow by dynamic programming, and 40 multiplicative updates. It reached 2.68
+Gbit/s against 2.10, for 4 s and 300 lines, and was dropped. It still had to ignore failures, most of the disjointness and the later
+records of a burst. The summary now adds a simple bound for the plan's own routes and repairs instead.
+
+## Capped plans
+
+Under a cap of 4,000 cells a second, the two further replays with shorter periods ran on almost the same periods (6% shorter along
+the paths). Skipping them, with the cheaper failing repairs of [route search](route-search.md#cheaper-refusals), took the CPU time from
+71 to 42 s, and admitted 5,910 flows instead of 5,913.

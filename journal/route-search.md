@@ -56,6 +56,20 @@ The work limit makes the search a heuristic near saturation, so the versions dif
 requests, 37,000 of them refused, the new search refused 5 that the old one placed, and placed 9 that it refused. About 40% of the steps
 that remain in failing searches belong to those in which A* accepts a path and no spacing fits it.
 
+A second profile counted A* steps on a saturated grid, since the machine was too busy for timings. A refusal is not much dearer than
+a grant: 92 steps against 133 for an alarm, 458 against 175 for a control flow, 885 against 722 for telemetry. Failing repairs are:
+2,592 steps for a trip, 2,486 for a control flow and 663 for telemetry, and they were repeated up to four times a second.
+
+| Change, by itself | Steps saved | Cost | Kept |
+|---|---|---|---|
+| No split pair in a repair with a surviving route | 34% of a failing control repair, 55% for telemetry | 10 of 26,668 repairs | yes |
+| No split search for one message per bound, whatever its size | 5% of a control refusal | none | yes |
+| Work limit of 800 in place of 2,500 | at most 7% | 4 repairs | no |
+| No search by price for deadlines over 500 ms | 64% of a telemetry grant, none of a refusal | 96 of 6,256 flows | no |
+| The test for an unavoidable resource after 2 nodes | none | | no |
+
+So the larger gain was to search less often; see [restoring protection](restoring-protection.md#the-hold-time).
+
 ## Splitting
 
 Paths of a split route take messages in strict rotation. Weights were dropped: with equal turns a path's demand is the flow's
