@@ -22,7 +22,7 @@ pub use crate::report::{CapacityReport, GridResult, Ratios, Scheme};
 use crate::wfq::{WfqFeatures, count_wfq_flows};
 
 /// The least slot payloads among which flatwire takes its best, as the baselines do with cell sizes.
-const MIN_SLOT_SIZES: [u64; 3] = [400, 600, 800];
+const MIN_SLOT_SIZES: [u64; 2] = [400, 800];
 const HEADER_SAVING_BYTES: u32 = 8;
 const ALLOWANCE_SAVING_NS: u64 = 500 * NS_PER_US;
 
