@@ -119,7 +119,7 @@ impl BudgetProblem<'_> {
     fn fit_budgets(&self, spacing_ns: u64, budgets_ns: u64) -> Option<FittedPath> {
         let mut budgets = self.find_least_budgets(spacing_ns)?;
         let slack_ns = budgets_ns.checked_sub(sum_budgets_ns(&budgets))?;
-        self.distribute_slack(&mut budgets, slack_ns.saturating_sub(self.compute_margin_ns()));
+        self.distribute_slack(&mut budgets, slack_ns - self.compute_margin_ns(slack_ns));
         let mut fitted = FittedPath { path: Path { hops: Vec::new(), spacing_ns }, price: 0.0 };
         fitted.path.hops.reserve_exact(budgets.len());
         for ((direction, demand), index) in self.iter_demands(spacing_ns).zip(budgets) {
@@ -129,14 +129,20 @@ impl BudgetProblem<'_> {
         Some(fitted)
     }
 
-    /// Returns the time to leave unallocated. Where cover is scarce, a new flow other than a trip
-    /// leaves none: its budgets are worth more than a repair for which there is rarely room.
-    fn compute_margin_ns(&self) -> u64 {
-        let is_scarce = |&direction| self.view.get_link(direction).pricing == Pricing::Scarce;
-        if self.view.share == Share::Unreserved && self.directions.first().is_some_and(is_scarce) {
-            return 0;
-        }
-        self.traffic.bound_ns / REPLACEMENT_MARGIN_DIVISOR
+    /// Returns the part of `slack_ns` to leave unallocated. Where cover is scarce, a new flow other
+    /// than a trip leaves none: its budgets are worth more than a repair for which there is rarely
+    /// room. Elsewhere a trip with ample slack leaves up to twice as much, to be repaired in one step.
+    fn compute_margin_ns(&self, slack_ns: u64) -> u64 {
+        let margin_ns = self.traffic.bound_ns / REPLACEMENT_MARGIN_DIVISOR;
+        let pricing = self.directions.first().map(|&id| self.view.get_link(id).pricing);
+        let margin_ns = match (pricing, self.view.share) {
+            (Some(Pricing::Scarce), Share::Unreserved) => 0,
+            (Some(Pricing::Growable), Share::Whole) => {
+                (slack_ns / 8).clamp(margin_ns, 2 * margin_ns)
+            }
+            _ => margin_ns,
+        };
+        margin_ns.min(slack_ns)
     }
 
     /// Repeatedly raises the budget whose price falls the most per nanosecond.

@@ -94,7 +94,8 @@ fn draining_relay_is_vacated() {
 #[test]
 fn survivor_is_tightened_before_a_partner_that_overstates_ages() {
     let mut network = create_parallel_paths(3);
-    network.links[5].latency_ns = 5 * NS_PER_MS;
+    // The partner overstates ages by twice this, of which the survivor has left 2.5 ms unallocated.
+    network.links[5].latency_ns = 5_625 * NS_PER_US;
     let mut ledger = create_ledger(&network);
     let mut grant = admit_flow(&mut ledger, &create_spec(0, 1, Protection::Full)).unwrap();
     let first = apply_repair(&mut ledger, &[2], &mut grant).unwrap();
