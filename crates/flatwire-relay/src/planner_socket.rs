@@ -56,10 +56,10 @@ async fn serve_planner(mut stream: UnixStream, driver: SharedDriver) -> anyhow::
         }
     };
     let result = tokio::select! {
-        result = exchange_datagrams(stream, &mut outbound, &inbound_sender) => Ok(result?),
+        result = exchange_datagrams(stream, &mut outbound, &inbound_sender) => result,
         () = forward_datagrams => Ok(()),
     };
     driver
         .update(|driver| driver.core.handle_planner_disconnect(driver.clock.now_ns(), planner_id));
-    result
+    Ok(result?)
 }
