@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_admission::{Outages, needs_repair};
-use flatwire_model::{FlowId, Grant};
+use flatwire_model::{FlowClass, FlowId, Grant};
 
 use super::Context;
 use super::retries::{RepairKey, RetryQueue};
@@ -15,6 +15,8 @@ use super::trip_priority::TripPriority;
 use crate::ledger::{FlowPhase, FlowRecord, Reservation};
 
 const MAX_JOB_REPAIR_COUNT: usize = 128;
+/// Most uncommitted repairs without precedence. More would queue ahead of the commits of new flows.
+const MAX_SHARED_REPAIR_COUNT: usize = 64;
 
 #[derive(Default)]
 pub(super) struct RepairQueue {
@@ -44,13 +46,20 @@ fn is_degraded(context: &Context, record: &FlowRecord) -> bool {
         && needs_repair(context.state.get_committed_network(), context.outages, &record.grant)
 }
 
+/// A link that is out of service for a moment degrades thousands of flows. Unless they are trips or
+/// alarms, their repairs share the leader with new flows (journal/setup-pauses.md).
+fn has_precedence(context: &Context, class: FlowClass) -> bool {
+    class <= FlowClass::Alarm || !context.outages.relays.is_empty()
+}
+
 impl RepairQueue {
     pub fn count_flows(&self) -> usize {
         self.urgent.len() + self.retries.count_flows() + self.in_progress.len()
     }
 
-    pub fn has_urgent_flows(&self) -> bool {
-        !self.urgent.is_empty()
+    /// Returns whether a flow that takes precedence over new flows awaits its first search.
+    pub fn has_urgent_flows(&self, context: &Context) -> bool {
+        self.urgent.first().is_some_and(|&(class, _)| has_precedence(context, class))
     }
 
     pub fn is_in_progress(&self, flow: FlowId) -> bool {
@@ -141,6 +150,7 @@ impl RepairQueue {
         let (is_retry, mut tasks) = (self.urgent.is_empty(), Vec::new());
         while tasks.len() < MAX_JOB_REPAIR_COUNT
             && let Some(&key @ (class, flow)) = self.select_queue(is_retry).first()
+            && (has_precedence(context, class) || self.in_progress.len() < MAX_SHARED_REPAIR_COUNT)
             && self.trip_priority.request_search(context.now_ns, class)
         {
             self.select_queue(is_retry).remove(&key);

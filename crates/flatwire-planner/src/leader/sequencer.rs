@@ -191,7 +191,7 @@ impl Sequencer {
         self.ledger.as_ref()?;
         // While admitted flows wait for their first search, only new trips compete with them.
         let last_class =
-            if repairs.has_urgent_flows() { FlowClass::Trip } else { FlowClass::Other };
+            if repairs.has_urgent_flows(context) { FlowClass::Trip } else { FlowClass::Other };
         let repair_tasks = repairs.take_tasks(context);
         let mut open_tasks = Vec::new();
         for (_, queue) in self.queues.range_mut(..=last_class) {
@@ -201,7 +201,7 @@ impl Sequencer {
         let task_lists = [repair_tasks, open_tasks];
         let may_move = last_class != FlowClass::Trip;
         let move_task = may_move.then(|| self.take_move_task(context, repairs)).flatten();
-        let is_idle = (may_move || repairs.has_urgent_flows())
+        let is_idle = (may_move || repairs.has_urgent_flows(context))
             && move_task.is_none()
             && task_lists.iter().all(Vec::is_empty);
         if is_idle && self.released.len() < MAX_JOB_OPEN_COUNT {
