@@ -5,6 +5,7 @@ from functools import partial
 
 import faults
 import ledger_faults
+import network_updates
 import planner_faults
 import receiver_faults
 import relay_faults
@@ -57,5 +58,6 @@ PLANS: PlanTable = {
     "setup-storm": (ledger_faults.plan_setup_storm, 3),
     "power-loss": (ledger_faults.plan_power_losses, 3),
     "full-links": (ledger_faults.plan_full_link_repairs, 3),
+    "slower-network": (network_updates.plan_slower_networks, 3),
     **UPGRADE_PLANS,
 }
