@@ -57,17 +57,71 @@ Removing allocations and one lookup gained nothing by itself: a boxed entry is o
 were again not worth their memory. The rows come from differently loaded machines. The final comparison in
 [one series](../docs/performance/api.md) shows a smaller gain, from 42 to 34 ms, with overlapping ranges.
 
+## Third round: the roofline
+
+Release 0.2.0 delivered 9 of 15 bursts within 40 ms. The table has the CPU time per 128-byte alarm with two copies, from
+`perf` samples in the 60 ms around each burst, so it includes receipts. The floors are estimates: 0.15 to 0.3 µs for AES-GCM,
+depending on the processor; 0.07 µs for each overlapped cache miss; 0.05 µs for protobuf; and 15 µs for a write that wakes a halted virtual core.
+
+| Stage | Unavoidable work | Floor, µs | 0.2.0, µs | Largest avoidable items |
+|---|---|---|---|---|
+| Sender, 30 alarms each | 3 misses, 1 write and 2 reads for the 30 | 1.5 | 8.4 | Task switches in gRPC; cold state |
+| Ingress | 2 seals, 8 misses, 1 read and 2 writes for 30 | 2.3 | 9.8 | Receipts without prefetching 1.0; four levels of grant |
+| Link of the benchmark | 1,500 records of 180 bytes at 47 MB/s | 6 ms in all | | |
+| Each egress | 1 open, 4 misses, 1 encoding | 0.6 | 2.6 to 3.4 | Copies through cold queues 0.4; statistics in their own table 0.5; B-tree for a second message 0.3 |
+| Of that, gRPC | 3 copies, 1 write for 100 | 0.25 | 0.6 | 16 KiB frames, each a system call |
+| Receiver | 2 decodings, 3 misses, 1 clock read | 0.6 | 2.4 | Acknowledgements in batches of 256; two vectors per batch |
+
+Senders and ingresses work in parallel, so egress and receiver set the time. Neither profile had an item above 15%.
+
+| Change | Last alarm of 12,000: median [range], ms | Compared with |
+|---|---|---|
+| Local fixes, measured only together (below) | 26 [16–45], 10 bursts | 33 [25–42] for 0.2.0 |
+| Also mimalloc | 26 [17–45], 10 bursts; 3 MiB more | The row above |
+| Also mimalloc with huge pages | 26 [20–32], 10 bursts; 14 MiB more | The same |
+| Each home starts with another half, on reserved cores | 21 [20–24], 5 bursts | 34 [23–53] with one home, 15 bursts |
+| Also 6 MiB of prefaulted heap | 21 [17–25], 10 bursts | The row above |
+| Also mimalloc | 22 [18–33], 15 bursts | The same |
+
+The first three rows and the last three are from two machines, and the second had heavy hypervisor stalls. Allocator, huge pages
+and prefaulting were dropped.
+
+**Local fixes.** Requests and events are encoded straight into their stream's queue, and leave in frames of 64 KiB. Records
+leave the pacer's ring without their padding. An acknowledged message becomes part of a range, which frees the flow's inline
+entry. Latency statistics are in the flow's entry. The ingress reads a one-allocation summary of the grant. Prefetch instructions cover
+whole entries, also for receipts and timers. Acknowledgements have a queue for each connection, and wait for the end of a burst.
+The profile stayed flat. They mostly move work behind the burst: an egress's CPU time with receipts fell only from 31 to 28 ms,
+in one pair of runs on a shared machine in which the new build lacked link-time optimization.
+
+**Two homes as two processors.** Both egresses did the same work in the same order, although the receiver needs one copy. Each
+now gives half of the flows a lead of up to 10 ms. That is the gain of a second thread without one, and the receiver also meets
+distinct messages first. It does nothing for a single home, so admission does not count on it. A second egress thread was not built:
+the receiver costs as much per message, and would remain.
+
+**A hole in admission.** The limit sums each flow's burst over its own bound, which is the test for deadline order, but the
+event loop served messages in arrival order. An admitted burst of telemetry with a bound of 1 s could therefore make 40 ms alarms late.
+I found this by reading, not in a run. Both queues are now in deadline order. The egress then reorders nonces itself, so the
+replay filter, which remembered 8,192 gaps, now keeps all recent ones.
+
+**The benchmark was not pinned.** Its manual said so, but it never reserved cores. The profile showed two event loops on one
+core, and sending threads on the cores of real-time threads. On reserved cores the relays of 0.2.0 took 30 [22–57] ms.
+
 ## The limit at admission
 
-Admission tested only links. With fast links, or routes without a hop, it would admit more simultaneous messages
-than an event loop can pass on within their bound. The ledger now also sums, for each relay's ingress and for its
-egress, 2.5 µs for each fragment of a burst over 80% of the bound: 12,800 alarms at 40 ms. The first value, 2 µs,
-allowed 16,000, which the measurements did not support.
+With fast links, or routes without a hop, the links alone would admit more simultaneous messages than an event loop can pass
+on within their bound. The ledger therefore sums a processing time for each relay's ingress and for its egress, over 80% of the bound.
+
+| Cost | Simultaneous 40 ms records | Basis |
+|---|---|---|
+| 2 µs a record | 16,000 | A guess that the measurements did not support |
+| 2.5 µs (0.2.0) | 12,800 | The median burst |
+| 4.5 µs | 7,111 | The slowest burst through one home: 52.6 ms for 12,000 |
+| Also 40 µs for each endpoint (chosen) | 6,844 with 30 endpoints, 3,555 with 400 | At 7,100 records from 400 connections, one ingress took 28 to 73 ms on a shared machine without link-time optimization |
+
+The ingress had never been measured near its limit. The full-rate scenario needs up to about 6,400 records at one relay and the
+400-relay reference grid 1,350, so the cost cannot rise further. [Current figures](../docs/performance/api.md) include bursts at the limit.
 
 ## Not solved
 
-The margin is not wide, and some bursts still exceed 40 ms. The limit is fitted to the median on this hardware;
-it is no worst-case bound. In a profile, the 8 threads that stand for 400 devices need 10 to 15 ms to send, and the
-egress and the receiver's thread are both saturated. The egress's largest item is copying, presumably of records out of the
-pacer's ring. Several egress threads were not tried, because the one receiver, which decodes both homes' copies,
-would remain.
+The egress takes about three times its floor. The limit rests on measurements of one kind of machine, and no
+limit covers a host that stalls for most of a bound.
