@@ -23,8 +23,10 @@ def write_inventory(cluster: Cluster, directory: Path, center_latency_ms: int) -
         "network"
     ]
     links = [
-        "a,b,a_address,b_address,latency_ms,min_latency_ms,capacity_bps,shared_risk_group,"
-        "a_interface,a_mac,b_interface,b_mac"
+        (
+            "a,b,a_address,b_address,latency_ms,min_latency_ms,capacity_bps,shared_risk_group,"
+            "a_interface,a_mac,b_interface,b_mac"
+        )
     ]
     for index, link in enumerate(network["links"]):
         has_center = any(
