@@ -116,7 +116,8 @@ on within their bound. The ledger therefore sums a processing time for each rela
 | 2 µs a record | 16,000 | A guess that the measurements did not support |
 | 2.5 µs (0.2.0) | 12,800 | The median burst |
 | 4.5 µs | 7,111 | The slowest burst through one home: 52.6 ms for 12,000 |
-| Also 40 µs for each endpoint (chosen) | 6,844 with 30 endpoints, 3,555 with 400 | At 7,100 records from 400 connections, one ingress took 28 to 73 ms on a shared machine without link-time optimization |
+| Also 40 µs for each endpoint | 3,555 with 400 endpoints | At 7,100 records from 400 connections, one ingress took 28 to 73 ms on a shared machine without link-time optimization. This refused alarms of the generated 1,000-relay grid, which has a relay with 771 endpoints |
+| Also 25 µs for each endpoint (chosen) | 6,944 with 30 endpoints, 4,888 with 400 | Release builds on a machine of their own: 400 connections delayed a trip by under 10 ms. The model gives 46 and 64 ms for 8,000 and 12,000 records, whose slowest bursts took 41 and 54 ms |
 
 The ingress had never been measured near its limit. The full-rate scenario needs up to about 6,400 records at one relay and the
 400-relay reference grid 1,350, so the cost cannot rise further. [Current figures](../docs/performance/api.md) include bursts at the limit.

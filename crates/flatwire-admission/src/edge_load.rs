@@ -8,7 +8,7 @@ use crate::demand::Traffic;
 /// bursts of journal/alarm-burst.md.
 const RECORD_COST_NS: u64 = 4_500;
 /// The time for one read from, or write to, an endpoint's connection.
-const CONNECTION_COST_NS: u64 = 40_000;
+const CONNECTION_COST_NS: u64 = 25_000;
 /// The bound within which each endpoint of a relay is assumed to need its connection once.
 const CONNECTION_BOUND_NS: u64 = 40_000_000;
 /// The part of its bound that a record may wait for the event loop.

@@ -32,7 +32,7 @@ fn full_relay_refuses_alarms_until_a_release_but_no_trip_or_stored_grant() {
 
 #[test]
 fn each_endpoint_of_a_relay_takes_the_time_of_one_connection() {
-    for (endpoint_count, expected_count) in [(2, 70), (400, 65)] {
+    for (endpoint_count, expected_count) in [(3, 70), (400, 67)] {
         let mut network = create_network(&[(0, 1, 0)]);
         let endpoints =
             Vec::from_iter((1..endpoint_count).map(|index| {
