@@ -19,6 +19,8 @@ const REFERENCE_FLOW_COUNTS: [(FlowClass, usize); 4] = [
     (FlowClass::Telemetry, 3_000),
 ];
 const SITE_ZIPF_EXPONENT: f64 = 0.7;
+/// Their alarms take a third of the time that admission grants one event loop. Trips can take half.
+const MAX_DRAWN_DEVICES_PER_RELAY: usize = 250;
 
 /// The endpoints of one site.
 #[derive(Default)]
@@ -118,14 +120,17 @@ fn add_endpoints(
     }
     let added_count =
         sites.iter().map(|site| 2 * site.field_devices.len() + site.servers.len()).sum();
-    for _ in added_count..endpoint_count {
+    let mut device_counts = vec![0; site_relays.iter().map(Vec::len).sum()];
+    let homes = std::iter::repeat_with(|| {
         let site = random.sample(site_distribution);
-        add_endpoint(
-            site,
-            "rtu",
-            &mut sites[site].field_devices,
-            &[choose_item(&site_relays[site], random)],
-        );
+        (site, choose_item(&site_relays[site], random))
+    });
+    let homes = homes.filter(|(_, relay)| {
+        device_counts[relay.to_index()] += 1;
+        device_counts[relay.to_index()] <= MAX_DRAWN_DEVICES_PER_RELAY
+    });
+    for (site, relay) in homes.take(endpoint_count.saturating_sub(added_count)) {
+        add_endpoint(site, "rtu", &mut sites[site].field_devices, &[relay]);
     }
     sites
 }
@@ -261,6 +266,30 @@ impl FlowGenerator<'_> {
             open_time_ns,
             close_time_ns: Some(open_time_ns + self.random.random_range(600..1_400) * NS_PER_MS),
             ..self.draw_permanent_flow(FlowClass::Control, index)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::generate::topology::generate_grid;
+
+    #[test]
+    fn largest_grid_has_all_its_endpoints_and_no_relay_with_too_many() {
+        for seed in 0..8 {
+            let mut random = Random::seed_from_u64(seed);
+            let mut grid = generate_grid(1_000, &mut random);
+            let distribution = draw_zipf_distribution(grid.site_relays.len(), &mut random);
+            add_endpoints(&mut grid, &distribution, &mut random);
+            let mut counts = [0; 1_000];
+            for relay in grid.network.endpoints.iter().flat_map(|endpoint| &endpoint.home_relays) {
+                counts[relay.to_index()] += 1;
+            }
+            assert_eq!(grid.network.endpoints.len(), 30_000);
+            assert!(counts.iter().all(|&count| count <= 260), "seed = {seed}");
         }
     }
 }
