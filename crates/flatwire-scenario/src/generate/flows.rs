@@ -19,7 +19,8 @@ const REFERENCE_FLOW_COUNTS: [(FlowClass, usize); 4] = [
     (FlowClass::Telemetry, 3_000),
 ];
 const SITE_ZIPF_EXPONENT: f64 = 0.7;
-/// Their alarms take a third of the time that admission grants one event loop. Trips can take half.
+/// Applies above the reference size, where the first-ranked site grows with the grid until its relays
+/// would exceed the time that admission grants one event loop.
 const MAX_DRAWN_DEVICES_PER_RELAY: usize = 250;
 
 /// The endpoints of one site.
@@ -127,7 +128,8 @@ fn add_endpoints(
     });
     let homes = homes.filter(|(_, relay)| {
         device_counts[relay.to_index()] += 1;
-        device_counts[relay.to_index()] <= MAX_DRAWN_DEVICES_PER_RELAY
+        endpoint_count <= REFERENCE_ENDPOINT_COUNT
+            || device_counts[relay.to_index()] <= MAX_DRAWN_DEVICES_PER_RELAY
     });
     for (site, relay) in homes.take(endpoint_count.saturating_sub(added_count)) {
         add_endpoint(site, "rtu", &mut sites[site].field_devices, &[relay]);
