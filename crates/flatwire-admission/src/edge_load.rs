@@ -16,6 +16,9 @@ const BOUND_PERCENT: u64 = 80;
 /// Loads are in parts per billion of one event loop.
 const FULL_LOAD_PPB: u64 = 1_000_000_000;
 
+/// The other end of the link that a refusal names when a home relay has no processing time left.
+pub const ENDPOINTS_NAME: &str = "(endpoints)";
+
 /// The end of a route.
 #[derive(Clone, Copy)]
 pub(crate) enum Side {
@@ -115,7 +118,7 @@ impl EdgeLoads {
                 !self.has_room(spec, relay, side, relays.clone().filter(|&id| id == relay).count())
             };
             if let Some(relay) = relays.clone().find(is_full) {
-                let mut ends = ["(endpoints)", &network.get_relay(relay).name];
+                let mut ends = [ENDPOINTS_NAME, &network.get_relay(relay).name];
                 ends.rotate_left(side as usize);
                 return Err(Refusal::Capacity { link: ends.join(">") });
             }

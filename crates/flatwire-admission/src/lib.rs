@@ -19,6 +19,7 @@ mod validation;
 
 pub use bound::{PathDelay, check_bound, compute_delay_limit_ns, compute_hop_uncertainty_ns};
 pub use demand::Traffic;
+pub use edge_load::ENDPOINTS_NAME;
 pub use explain::BoundExplanation;
 pub use ledger::{Ledger, Purpose};
 pub use link::{MAX_RATE_PERCENT, RESERVED_PERCENT};

@@ -1,7 +1,7 @@
 //! Sizes the links of a generated grid to its load.
 
-use flatwire_admission::{Plan, PlanOptions, choose_schedules};
-use flatwire_model::{FlowClass, Network, RelayId};
+use flatwire_admission::{ENDPOINTS_NAME, Plan, PlanOptions, choose_schedules};
+use flatwire_model::{FlowClass, Network, Refusal, RelayId};
 use rand::RngExt;
 
 use super::topology::PORT_CAPACITY_BPS;
@@ -52,10 +52,16 @@ pub(super) fn size_links(
     Ok(unconstrained_plan)
 }
 
+/// Returns whether `refusal` is for a home relay's processing time, which no link rate changes.
+fn is_relay_limit(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::Capacity { link } if link.contains(ENDPOINTS_NAME))
+}
+
 fn check_critical_flows(plan: &Plan, flows: &[Flow]) -> Result<(), GenerateError> {
     for (flow, outcome) in flows.iter().zip(&plan.outcomes) {
         if let Err(refusal) = outcome
             && flow.spec.class <= FlowClass::Alarm
+            && !is_relay_limit(refusal)
         {
             return Err(GenerateError::Infeasible {
                 flow: flow.name.clone(),
@@ -79,4 +85,24 @@ pub(super) fn find_busiest_relay(plan: &Plan, flows: &[Flow]) -> RelayId {
     }
     let busiest_index = (0..route_counts.len()).max_by_key(|&index| route_counts[index]);
     RelayId::from_index(busiest_index.expect("the grid has relays"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::generate::{GenerateOptions, generate_scenario};
+
+    #[test]
+    fn only_a_refusal_by_a_link_makes_a_grid_infeasible() {
+        let options = GenerateOptions { relay_count: 12, ..Default::default() };
+        let scenario = generate_scenario(&options).unwrap();
+        let (flows, forecast) = (&scenario.flows, create_forecast(&scenario.flows));
+        let mut plan =
+            choose_schedules(&scenario.network, &forecast, &PlanOptions::default()).unwrap();
+        let index = flows.iter().position(|flow| flow.spec.class == FlowClass::Alarm).unwrap();
+        for (link, is_feasible) in [("(endpoints)>a", true), ("a>b", false)] {
+            plan.outcomes[index] = Err(Refusal::Capacity { link: link.into() });
+            assert_eq!(check_critical_flows(&plan, flows).is_ok(), is_feasible);
+        }
+    }
 }

@@ -19,9 +19,6 @@ const REFERENCE_FLOW_COUNTS: [(FlowClass, usize); 4] = [
     (FlowClass::Telemetry, 3_000),
 ];
 const SITE_ZIPF_EXPONENT: f64 = 0.7;
-/// Applies above the reference size, where the first-ranked site grows with the grid until its relays
-/// would exceed the time that admission grants one event loop.
-const MAX_DRAWN_DEVICES_PER_RELAY: usize = 250;
 
 /// The endpoints of one site.
 #[derive(Default)]
@@ -121,18 +118,14 @@ fn add_endpoints(
     }
     let added_count =
         sites.iter().map(|site| 2 * site.field_devices.len() + site.servers.len()).sum();
-    let mut device_counts = vec![0; site_relays.iter().map(Vec::len).sum()];
-    let homes = std::iter::repeat_with(|| {
+    for _ in added_count..endpoint_count {
         let site = random.sample(site_distribution);
-        (site, choose_item(&site_relays[site], random))
-    });
-    let homes = homes.filter(|(_, relay)| {
-        device_counts[relay.to_index()] += 1;
-        endpoint_count <= REFERENCE_ENDPOINT_COUNT
-            || device_counts[relay.to_index()] <= MAX_DRAWN_DEVICES_PER_RELAY
-    });
-    for (site, relay) in homes.take(endpoint_count.saturating_sub(added_count)) {
-        add_endpoint(site, "rtu", &mut sites[site].field_devices, &[relay]);
+        add_endpoint(
+            site,
+            "rtu",
+            &mut sites[site].field_devices,
+            &[choose_item(&site_relays[site], random)],
+        );
     }
     sites
 }
@@ -268,30 +261,6 @@ impl FlowGenerator<'_> {
             open_time_ns,
             close_time_ns: Some(open_time_ns + self.random.random_range(600..1_400) * NS_PER_MS),
             ..self.draw_permanent_flow(FlowClass::Control, index)
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::SeedableRng;
-
-    use super::*;
-    use crate::generate::topology::generate_grid;
-
-    #[test]
-    fn largest_grid_has_all_its_endpoints_and_no_relay_with_too_many() {
-        for seed in 0..8 {
-            let mut random = Random::seed_from_u64(seed);
-            let mut grid = generate_grid(1_000, &mut random);
-            let distribution = draw_zipf_distribution(grid.site_relays.len(), &mut random);
-            add_endpoints(&mut grid, &distribution, &mut random);
-            let mut counts = [0; 1_000];
-            for relay in grid.network.endpoints.iter().flat_map(|endpoint| &endpoint.home_relays) {
-                counts[relay.to_index()] += 1;
-            }
-            assert_eq!(grid.network.endpoints.len(), 30_000);
-            assert!(counts.iter().all(|&count| count <= 260), "seed = {seed}");
         }
     }
 }
