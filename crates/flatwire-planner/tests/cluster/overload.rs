@@ -98,3 +98,29 @@ async fn leader_reports_the_time_of_its_searches() {
     assert_eq!((Some(planner), report[&Activity::Search].duration), (leader, SEARCH_TIME));
     assert!(report[&Activity::Commit].count >= 2, "{report:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn open_does_not_wait_for_the_telemetry_repairs_of_a_link_outage() {
+    let mut cluster = start_slow_cluster().await;
+    let spec = FlowSpec { deadline_ns: NS_PER_S, ..create_spec(FlowClass::Telemetry) };
+    let create_open = |index: usize| create_open_with_spec(&index.to_string(), spec.clone());
+    let results = cluster.run_operations((0..1_000).map(create_open)).await;
+    let mut flows: Vec<_> = results.into_iter().map(expect_grant).collect();
+    let grant = cluster.read_leader_records().remove(0).grant;
+    let direction = grant.legs[0].routes[0].paths[0].hops[0].direction;
+    let count_affected = |cluster: &Cluster| {
+        let records = cluster.read_leader_records();
+        let routes = records.iter().flat_map(|record| record.grant.iter_routes());
+        routes.filter(|route| route.iter_hops().any(|hop| hop.direction == direction)).count()
+    };
+    let (now_ns, port) = (cluster.get_now_ns(), cluster.network.get_port(direction));
+    cluster.relays.get_mut(&INGRESS).unwrap().control.handle_link_state(now_ns, port, false);
+    cluster.advance_time(50).await;
+
+    let token = cluster.submit_operation(INGRESS, create_open(1_000));
+    cluster.wait_until(50, |cluster| cluster.results.contains_key(&token)).await;
+    assert!(count_affected(&cluster) >= 100, "the repairs ended before the open");
+    flows.push(expect_grant(cluster.results[&token].clone()));
+    cluster.assert_converged(flows).await;
+    assert_eq!(count_affected(&cluster), 0);
+}
