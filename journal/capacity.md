@@ -1,7 +1,8 @@
 # Flows per leased megabit
 
 Cover is paid for around the clock, so the question is how many protected 40 ms flows a given cover admits. The targets were 6
-times FIFO, 3 times WFQ and 85% of a yardstick. The results are 2.78, 2.71 and 85.0%; release 0.1.0 had 2.73, 2.65 and 83.5%.
+times FIFO, 3 times WFQ and 85% of a yardstick. The results are 2.84, 2.77 and 86.9%. Release 0.2.0 had 2.78, 2.71 and 85.0%,
+and 0.1.0 had 2.73, 2.65 and 83.5%.
 
 Ratios of 3.09, 2.92 and 82% were published first, with 5,160 flows. The same search code later admitted 5,866, so those figures
 probably came from a build whose generator still had two planes. The baselines' counts rose more than flatwire's.
@@ -85,7 +86,7 @@ Each of these was tried by itself on seeds 1 and 2, against 5,005 flows, and non
 |---|---|---|
 | `a` = 4 once a link is 30, 50 or 70% full | 5,088, 5,068, 5,034 | at 50%, 6% more planned cover |
 | Exact division of the slack by dynamic programming | 5,045 | slower, and only 0.3% on top of `a` = 2 |
-| No unallocated 1/32 of the bound; 1/64 | 5,108; 5,052 | more repairs would take two steps |
+| No unallocated 1/32 of the bound; 1/64 | 5,108; 5,052 | more repairs would take two steps; built later |
 | Search by price from 30% load; prices weighted 4 times; a quarter | 5,008; 4,994; 4,987 | no gain |
 | Periods by the square root of the link rate; any multiple of 0.25 ms | 4,976 to 5,011 | no gain |
 
@@ -174,8 +175,8 @@ senders all start at once, which need not be the worst case. Those FIFO sets hel
 ## Why the targets are missed
 
 - Six times this FIFO would be 12,888 flows, which exceeds the LP bound of 9,634.
-- On uneven links a route mostly has one bottleneck, which gets nearly all the slack: 93% of the yardstick. On sized links every
-  hop is a bottleneck, and the yardstick spends the same slack at each: 81%.
+- On uneven links a route mostly has one bottleneck, which gets nearly all the slack: 94% of the yardstick. On sized links every
+  hop is a bottleneck, and the yardstick spends the same slack at each: 83%.
 - On the earlier grids, a cover of 20 Mbit/s gave 86% of the yardstick, but only because the yardstick had run out of flows to admit. The default was
   halved after that was seen, which also raised the ratio to WFQ from 2.66.
 

@@ -165,13 +165,17 @@ The power of 8 with a surcharge of 0.4 was chosen first. It left so much room on
 no longer overbooked a link there, and it took about as much cover, so the power stayed. Requesting half of all trips twice gave a
 forecast of only trips over half more cover than its lower bound; only tight trips are now. On 48 further small grids, 480 replays refused none.
 
+The held-out grids of seeds 1 and 2 went from 30.7 and 23.2 to 29.0 and 19.7 Gbit/s, with a third fewer slots. That includes 1% for
+the larger margin of trips. Without failure headroom, seed 1 went from 20.2 to 14.5.
+
 Starting from 80% of the estimate ended at the same cover (18.7 against 18.8), in 50% more time.
 
 ## The trips that no repair restores
 
-The 353 to 539 unrestored trip flows had looked like a flaw of the sizing. They are not: on seeds 11 and 12, all 196 and 386 of
+The 353 to 539 unrestored trip flows had looked like a flaw of the sizing. Most are not: on seeds 11 and 12, all 196 and 386 of
 them are refused on idle links with the shortest period too. Without the failed relay, the fixed delays of any second route exceed
-40 ms. The `check_plan` example now counts them apart.
+40 ms. The `check_plan` example now counts them apart. On the held-out seeds 1 and 2, it leaves 192 of 548 and 18 of 370 that idle gigabit
+links would restore. The time to serialize their larger slots is the suspected cause; it was not traced.
 
 ## A better lower bound
 
