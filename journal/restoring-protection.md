@@ -116,3 +116,40 @@ of 34,404 trips. Of 195 affected trip flows, 72 were restored within 250 ms, 1 w
 In its last 3 s the slowest trip was searched every 0.25 to 0.7 s and nothing fitted, so it waited for capacity
 and not for a search. Two causes are suspected and untested: the failed routes of other flows stay booked, and
 lower classes take the capacity that a waiting trip needs.
+
+## The hold time
+
+Neither suspect was the main cause. The leader's log of a saturated run showed that most slow trips had dropped their failed route at
+once, and then waited 3 to 5 s for its [hold time](admission-test.md#hold-times). Releasing every other flow's failed route as well
+would repair only 97 more of 11,555 trips, summed over all relay failures, so that was not built.
+
+The grid is `lab generate --relays 400 --seed 13 --duration-s 5` of release 0.2.0, run for 12 s with the deadlines above,
+`--search-time-us 300` and that release's schedules for 4,000 cells a second. Each row is one run, and the admitted flows differ slightly.
+
+| Version | Trips restored | Median / slowest | Failed searches | Other classes, medians |
+|---|---|---|---|---|
+| 0.2.0 | 135 of 167 | 0.21 / 12.3 s | 28,590 | 0.3 to 0.6 s |
+| Shorter hold, reserve kept for waiting trips for 1 s (chosen) | 132 of 161 | 0.21 / 2.2 s | 15,127 | 1.3 to 2.2 s |
+| The same for 250 ms | 131 of 161 | 0.21 / 3.4 s | 14,184 | 0.4 to 0.6 s |
+
+The other classes pay for the reserve, but only while a trip lacks capacity. Searches fell because a flow without a route on idle links
+now waits for a change of the link state, and because retries without a release end after 4 s and not 12; the two were measured together.
+Two ways to avoid the hold were considered and not built. Booking only a route's long windows during the hold cannot help where the
+summed rate is the limit, which is where holds are long. Reserving the replacement in advance would block other trips on shared links.
+
+A last route is no longer dropped for links that are out of service. A simulation with 15 s of added latency on five links had rejected
+one trip after the 10 s limit, although its route still delivered; it now misses none.
+
+## Trips behind 7,000 other reroutes
+
+On planned schedules, trips were searched first but took as long to install as the alarms behind them, which shared their log entries
+and control links. The runs are of `lab generate --relays 400 --duration-s 2 --crash-leader`, on the same schedules.
+
+| Change, each on top of the last | Trips: median / p99 / slowest, ms | Alarms: median / slowest |
+|---|---|---|
+| With the changes above | 192 / 328 / 331 | 223 / 511 |
+| Other classes wait until the trips' reroutes are committed, for at most 60 ms | 165 / 262 / 290 | |
+| A trip with ample slack leaves 1/16 of its bound unallocated | 165 / 233 / 260 | 226 / 693 |
+
+The second change removed all six two-step repairs of trips, and costs 1% more cover. The goal of 250 ms is still missed by 10 ms;
+the first search starts about 130 ms after the crash. A run with 1,000 relays was stopped before its crash for lack of time.
