@@ -14,11 +14,14 @@ from faults import (
     run_without_fault,
     sort_planners,
 )
+from grid import SENDERS
 from upgrades import run_command
 
 
-def write_inventory(cluster: Cluster, directory: Path, center_latency_ms: int) -> None:
-    """Describe the running network, with `center_latency_ms` on the control centers' links."""
+def write_inventory(
+    cluster: Cluster, directory: Path, center_latency_ms: float
+) -> None:
+    """Describe the running network, with `center_latency_ms` and no transit at the control centers."""
     network = tomllib.loads(Path(cluster.summary["network_file"]).read_text())[
         "network"
     ]
@@ -46,8 +49,12 @@ def write_inventory(cluster: Cluster, directory: Path, center_latency_ms: int) -
             "*,*,trip;alarm;control;telemetry;other,100000,16384,1000,1000",
         ],
     }
+    for relay in network["relays"]:
+        relay["transit"] = (
+            "false" if f"planner-{relay['name']}" in cluster.planners else "true"
+        )
     for table, columns in [
-        ("relays", ["name", "site", "public_key"]),
+        ("relays", ["name", "site", "public_key", "transit"]),
         ("planners", ["name", "relay", "public_key"]),
     ]:
         tables[table] = [",".join(columns)] + [
@@ -60,14 +67,37 @@ def write_inventory(cluster: Cluster, directory: Path, center_latency_ms: int) -
         shutil.copy(cluster.directory / "scenario" / file_name, directory)
 
 
-def plan_slower_networks(cluster: Cluster) -> Plan:
-    """Raise the declared latency between planners in a setup storm, and fail the leader meanwhile."""
+def publish_network(cluster: Cluster, center_latency_ms: float) -> None:
     inventory, deployment = (
         cluster.directory / "inventory",
         cluster.directory / "deployment",
     )
-    deployment.mkdir()
-    shutil.copy(cluster.summary["network_file"], deployment)
+    if not deployment.exists():
+        deployment.mkdir()
+        shutil.copy(cluster.summary["network_file"], deployment)
+    write_inventory(cluster, inventory, center_latency_ms)
+    run_command(
+        BINARY,
+        "configure",
+        inventory,
+        f"--authority-key={cluster.summary['authority_key_file']}",
+        f"--output-directory={deployment}",
+    )
+    run_command(
+        BINARY,
+        "publish",
+        deployment / "network.toml",
+        f"--relay={cluster.nodes['c1']['socket']}",
+    )
+
+
+def plan_slower_networks(cluster: Cluster) -> Plan:
+    """Raise the declared latency between planners in a setup storm, and fail the leader meanwhile."""
+    # A version that slows a flow's route is refused, so no route may cross a control center.
+    start_senders = apply_fault(cluster, "terminate", list(SENDERS))
+    publish_network(cluster, 0.1)
+    start_senders()
+    yield None
     cluster.start_node("setup-sender")
     yield from run_without_fault("setup storm")
     for latency_ms, method, leader_count in [
@@ -76,21 +106,8 @@ def plan_slower_networks(cluster: Cluster) -> Plan:
         (70, "pause", 1),
         (100, "wipe", 1),
     ]:
-        write_inventory(cluster, inventory, latency_ms)
-        run_command(
-            BINARY,
-            "configure",
-            inventory,
-            f"--authority-key={cluster.summary['authority_key_file']}",
-            f"--output-directory={deployment}",
-        )
         leaders = sort_planners(cluster)[:leader_count]
-        run_command(
-            BINARY,
-            "publish",
-            deployment / "network.toml",
-            f"--relay={cluster.nodes['c1']['socket']}",
-        )
+        publish_network(cluster, latency_ms)
         undo_fault = apply_fault(cluster, method, leaders)
         yield Fault(
             f"publish {latency_ms=} and {method} {leaders}", ALL_ENDPOINTS, duration_s=3
