@@ -67,6 +67,16 @@ every relay in turn.
 | `lossy-links` | 40% loss takes every direct path out of service; delivery is owed once it ends |
 | `backlog` | Bursts of 800 trips, alarms and telemetry messages on one connection; sessions end while their requests wait at a paused relay |
 | `realtime` | The same bursts, pauses and crashes with the default pacer and a real-time event loop on three relays |
+| `alarms` | 240 alarms and 80 trips at one instant, over links; a relay, the leader or the receiver fails inside the burst |
+| `short-stalls` | A standby replaces a receiver that stalls for 10 to 900 ms |
+| `one-home` | The same while one home is paused, cut off, dead or unknown to the standby |
+| `lost-fence` | The same, and every home restarts before the predecessor reads its fence |
+| `abandoned-close` | A paused home holds a close while a new client is granted that flow |
+| `setup-storm` | 32 more threads open and close flows until every log is cut; the leader then fails, also while a follower needs a snapshot |
+| `power-loss` | In that storm one, two or all planners, and two homes, lose what they have not synced to their ext4 images |
+| `full-links` | A relay and then the leader fail while idle flows take all capacity that becomes free |
+| `slower-network` | In a setup storm, four versions lengthen the planners' round trips, so each restarts Raft; the leader fails after three of them |
+| `upgrade-storm` | In a setup storm, each release reads the other's snapshots, over links and from its own disk |
 | `upgrade-relays-first`, `upgrade-planners-first` | One node at a time, with five leader crashes, a drain and two wiped planners on the way. Configurations must pass `check`, and event logs must keep every old row |
 | `upgrade-cold` | All nodes at once, so no peer can supply a ledger; then back, and forward again |
 | `upgrade-restore` | New planners restore an old backup under old relays |
@@ -143,7 +153,7 @@ The revocation test on real processes removes the relay and no longer replaces i
 virtual time still assert that a replaced key loses its sessions, and the manual gives the 60 s that
 this takes. The other changes in `flatwire-control` are as strict or stricter. The review ends at `b90affe`.
 
-## Findings since 0.1.0
+## Findings before 0.2.0
 
 | | Finding | Reproduction | Cause | State |
 |---|---|---|---|---|
@@ -217,6 +227,92 @@ machine, the relays of 0.1.0 [also miss no trip](../docs/performance/full-rate.m
 | 400 relays, several hosts | Deadlines are fitted for each trip, and schedules are planned for one in 100 other flows. On one host, links are loopback and periods at least 12 ms |
 | `bench leak` | The lab's cores stay awake by default, which removes wake-ups that a real host has; `--halt-idle-cores` restores them |
 
+## Findings since 0.2.0
+
+| | Finding | Reproduction | Cause | State |
+|---|---|---|---|---|
+| 8 | **Safety:** in spite of the new lease, a replaced receiver took messages older than its successor's | `lost-fence`: 1 of 10 replacements, on both `c0f3f5f` and `834e7f5` | The unread fence ended with the homes' streams, and a restarted home renewed the predecessor's lease | [Fixed](receiver-replacement.md) in `1a606b2` |
+
+Four new plans were also run where they must fail, and did.
+
+| Plan | Control | Violations |
+|---|---|---|
+| `short-stalls` | Release 0.2.0 with its own client | 5 of `order` |
+| `one-home` | The same | 13 of `order`, 2 of `duplicates`, 1 of `outcomes` |
+| `abandoned-close` | The same | `ledger_contents`: a granted flow was missing |
+| `power-loss` | `c0f3f5f` with `fsync` and `fdatasync` replaced by empty functions | `ledger_contents`, `flow_identity` |
+
+### Runs
+
+Seed 1, on 20 cores that also ran builds and simulations, at load averages of up to 230. **The clusters ran at raised
+priority**, as the table gives; `realtime` never runs under `chrt`. A full run has 31 plans (30 on `834e7f5`), and 5 upgrades from each of 0.1.0 and 0.2.0.
+
+| Commit | Clusters, priority | Plans passed | Failures |
+|---|---|---|---|
+| `c0f3f5f` | 7, default | 0 of 7 | No cluster became ready in 60 s |
+| `c0f3f5f` | 3, default | 0 of 3 | Two failed `cell_rate` and `recovery`; one was stopped after 150 s |
+| `c0f3f5f` | 6, autogroup nice -10 | 0 of 6 | Five failed `cell_rate` and `recovery` before their first fault; one was stopped after 146 s |
+| `c0f3f5f` beside 0.2.0 | 2, the same | 0 of 2 | `rolling`: `cell_rate` on both, with 460 to 480 of 500 cells a second on one link. `c0f3f5f` also missed 48 owed deliveries, the first after a 0.2 s stall |
+| `c0f3f5f` | 4, `chrt -r 1` | 5 of 7 | `lost-fence`: finding 8. `full-links`: an error of the check, which reused flow names with one bound |
+| `834e7f5`, first part | 6, the same | 4 of 10 | `lost-fence`: finding 8. It, `full-links`, `setup-storm`, `power-loss` and both `upgrade-relays-first`: `cell_rate`, 477 to 491 in storms |
+| `834e7f5`, the rest | 3, the same | 30 of 30 | None |
+| `06ba0ac` | Up to 3, the same | 3 of 5 | `slower-network`, twice: its inventory lacked columns |
+| `7e183de` | 4, the same | 4 of 4 | None. Finding 8 is fixed here |
+| `cb5adca`, full run | 4, the same; 5 for one minute | **39 of 41** | `slower-network` and `realtime`, below |
+| `cb5adca` | 1, default | 1 of 1 | None: `setup-storm` with the safety checks only |
+
+The last run recorded 619 faults, 1,057,541 offered messages and 116,659 grants.
+
+- `slower-network` failed by an error of the plan. A flow was routed through `c3`, so the version that slowed its links was
+  refused, as the manual says. The plan now first forbids transit at the control centers. With that change it ran once on
+  `cb5adca`, and passed.
+- `realtime` failed `cell_rate`, with 477 to 494 cells a second from three relays without real-time priority, and
+  `result_delay`, with three results after 1.66 to 1.69 s against a limit of 1.65 s. During each of the three, the sender
+  recorded nothing for 0.43 s. This cluster ran at normal priority beside others under `chrt`; that they starved it is an
+  inference. It was not repeated.
+
+On `834e7f5`, six clusters took 17 of the 20 cores, and their storms coincide. Two captures from each of two plans showed repeated gaps of about
+52 ms, which fits the 50 ms a second that Linux reserves for normal threads; that cause is an inference. The run was
+stopped, and the six plans in progress started again in the second part.
+
+Most opens of the first setup storm were refused for capacity. Its deadlines now start at 1 s, not 150 ms, and half of its flows
+cross no link. No limit, seed or workload of an older plan changed.
+
+### Review of changed tests and benchmarks
+
+Every hunk from `9ccfe3c` to `964399d` that alters an existing test or checker was read.
+
+| Commit | Change | As strict? |
+|---|---|---|
+| `69b25a0` | A receiver that resumes beside a silent home takes its messages after 400 ms, not one round trip | **No**, and rightly: the old expectation permitted a duplicate. P3 owes no delivery in that time |
+| `d4514dd` | The test of `InlineMap` compared one key, not all; the delivery harness ignored the new priorities | **No.** Both corrected in `885172e` |
+| `d4514dd` | The test of the deferred queue's delay limit went with that limit | Yes |
+| `3154179` | The latency compensator's test follows a new interface | Yes |
+| `2c9371b` | The planner's harness repeats a request after `StaleEpoch` | Yes: delayed copies are still submitted once, and three new tests cover successors |
+| `93b5ca2` | The boot model with five nodes and two boots starts from the initial state, with at most one late report | Wider in histories, narrower in late reports. It must still find the single-poll defect |
+| `eb814ae` | The simulated fill of a full cell fell from 600 to 400 ns, together with the padding that must cover it | **No.** The test is new since 0.2.0, and now holds only for hosts that fast |
+| `1ef2447` | An initial flow that is refused as overloaded is requested again | Yes: it keeps the load |
+| `c8391bd` | The replay filter's test spaces nonces by 20, since recent gaps are now kept | Yes |
+| `7795e4d`, `cb5adca`, `7b7c125` | The tests of relay load and of a tightened survivor follow new constants | Yes |
+| `19ab060` | The generator put at most 250 devices on a relay, because admission now refused the 770 of the largest grid | **No.** Reverted in `2ac8b4a`; such refusals now count in the run |
+
+The shorter [hold time](../docs/delay-bound.md#releasing-capacity) was derived independently, and its proof then read. It is sound
+only because the planner computes the busy period again at the release. The independent derivation missed that the ingress can
+postpone a message by one more bound; the product's hold time covers that.
+
+These can improve a figure without improving the product, unless 0.2.0 is measured in the same way.
+
+| Benchmark | Change |
+|---|---|
+| `bench capacity` | flatwire took its best of three slot sizes, not two (`8e58c56`). Reverted in `1504503` |
+| `bench leak` | Links have larger cells and more cover, so a storm fills less of it (`3c55002`) |
+| `bench relay` | Empty and full seconds alternate, the greatest lateness omits the warm-up, and the core with the fewest interrupts is measured |
+| `bench api` | Cores are reserved for the applications. Its 12,000 alarms ask for 400 ms; admission now refuses that many at 40 ms |
+| Full rate | The load driver spends less time between a message's timestamp and its hand-over (`1203692`) |
+| Emulated links | Slots of long periods are no longer delayed to the emulator's tick (`1ef0d9e`) |
+| `bench admission` | The clients avoid the relays' cores |
+| `audit capture --line-rate-bps` | Removes gaps below a line's serialization time before the leak test. It is off by default, and its verdict is a model's |
+
 ## Not covered
 
 - Delivery of 40 ms trips is not asserted, because Python on a shared host stalls for longer. They
@@ -224,8 +320,9 @@ machine, the relays of 0.1.0 [also miss no trip](../docs/performance/full-rate.m
 - Send times within 1 ms, and statistical leaks. Six link directions are captured.
 - The admission test itself: `booked_rate` is only a necessary condition.
 - Recovery times are printed, not asserted. Routes are short, mostly two hops.
-- Loss of unsynced writes, clock drift, added latency, `--lost-planner`, and network updates other than a drain.
-- An upgrade of a ledger that is large enough to have a periodic snapshot, or of a rotated event log.
+- Torn or reordered writes within a disk's own cache, clock drift, added latency, `--lost-planner`, and network updates that change keys, schedules or members.
+- Storms of more than about 300 grants a second, ledgers of more than a few hundred open flows, and an upgrade of a rotated event log.
+- Two running receivers that reach different homes only, which the promise excludes.
 - A repair on full links still releases a route that is out of service while the other is in service. No plan fails
   the other route before the replacement is booked.
 - Site loss, conduit cuts, flapping links, wall-clock steps and the replacement of a planner. Only the
