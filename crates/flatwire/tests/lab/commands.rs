@@ -77,6 +77,34 @@ fn unsupported_fault_action_is_bad_input() {
     assert!(message.contains("faults.csv") && message.contains("flood_site"), "{message}");
 }
 
+#[test]
+fn node_executable_replaces_the_binary_of_the_nodes() {
+    let scenario = write_loaded_scenario("");
+    let output = create_lab_command("run", scenario.path(), &scenario.path().join("output"))
+        .args(["--share-cores", "--node-executable", "/bin/false"])
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("planner init failed"), "{output:?}");
+}
+
+#[test]
+fn simulation_uses_the_rows_of_a_schedule_file() {
+    let scenario = write_loaded_scenario("");
+    let [schedule_file, output_directory] =
+        ["rows.csv", "output"].map(|name| scenario.path().join(name));
+    let row = "a1,b1,777,1000,3";
+    std::fs::write(&schedule_file, format!("a,b,cell_bytes,period_us,cells_per_slot\n{row}\n"))
+        .unwrap();
+    let output = create_lab_command("simulate", scenario.path(), &output_directory)
+        .arg("--schedule")
+        .arg(schedule_file)
+        .output();
+    read_safe_report(&output.unwrap(), &output_directory);
+    let schedule = std::fs::read_to_string(output_directory.join("schedule.csv")).unwrap();
+    assert!(schedule.lines().any(|line| line == row), "{schedule}");
+}
+
 /// A running `lab up`, which is killed on drop.
 struct RunningLab {
     child: Child,
