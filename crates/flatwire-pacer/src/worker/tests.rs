@@ -19,8 +19,10 @@ const LINK_COUNT: usize = 8;
 const LONG_SLOTS: Schedule = Schedule { cell_bytes: 512, period_us: 1_080, cells_per_slot: 27 };
 const SHORT_SLOTS: Schedule = Schedule { cell_bytes: 512, period_us: 250, cells_per_slot: 7 };
 /// The time to fill one cell.
-const EMPTY_CELL_NS: u64 = 250;
-const FULL_CELL_NS: u64 = 400;
+const EMPTY_CELL_NS: u64 = 300;
+const FULL_CELL_NS: u64 = 600;
+/// The send calls of [`SHORT_SLOTS`] leave time to pad a fill only to this much for each cell.
+const SHORT_SLOT_PADDED_CELL_NS: u64 = 400;
 /// The time of a send call, and of each cell in it.
 const SEND_CALL_NS: u64 = 6_000;
 const SEND_CELL_NS: u64 = 900;
@@ -105,8 +107,10 @@ fn count_late_calls(calls: &[SendCall]) -> u64 {
 
 #[test]
 fn send_times_after_stalls_are_the_same_for_empty_and_full_cells() {
-    for schedule in [LONG_SLOTS, SHORT_SLOTS] {
-        let [empty, full] = [EMPTY_CELL_NS, FULL_CELL_NS]
+    for (schedule, full_cell_ns) in
+        [(LONG_SLOTS, FULL_CELL_NS), (SHORT_SLOTS, SHORT_SLOT_PADDED_CELL_NS)]
+    {
+        let [empty, full] = [EMPTY_CELL_NS, full_cell_ns]
             .map(|cell_ns| simulate_relay(schedule, cell_ns, &[200, 700, 1_500, 5_000]));
         assert_eq!(count_late_calls(&empty), count_late_calls(&full), "{schedule:?}");
         assert!(empty == full, "the send times differ for {schedule:?}");
