@@ -189,3 +189,7 @@ records of a burst. The summary now adds a simple bound for the plan's own route
 Under a cap of 4,000 cells a second, the two further replays with shorter periods ran on almost the same periods (6% shorter along
 the paths). Skipping them, with the cheaper failing repairs of [route search](route-search.md#cheaper-refusals), took the CPU time from
 71 to 42 s, and admitted 5,910 flows instead of 5,913.
+
+Alternating with 0.2.0 on 12 cores, the capped plan of 34,000 flows took 7.5 to 8.6 s against 8.2 to 9.6. **Uncapped plans were slower**:
+6.5 to 7.1 s against 4.5 for 18,000 flows, and 16 to 17 s against 7.3 to 8.2 for 34,000. Only the old build had link-time optimization.
+How much of the loss is due to that, and how much to the added replays, was not measured.
