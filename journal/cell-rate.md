@@ -83,16 +83,62 @@ time measurably. A profile of the overloaded relay also showed 7% in retransmiss
 scanned the send history to its end. The scan is now bounded by the longest record in the history; that change
 was not timed by itself.
 
-## Result
+## Release 0.2.0
 
 Run alternately on the idle host, 0.1.0 sustained 304,000 to 393,000 full cells a second, and the new pacer 378,000
 to 400,000. An hour later the new pacer gave 304,000 to 356,000. The host's speed varies by more than the changes
 gain, so no higher rate is claimed. In between, a first version of the send gate had given 267,000 to 289,000: it
 spread the send calls up to the next cut-off, and left no slack. A busy relay's calls now end earlier.
 
-**Open:** at 200,000 a second, full cells were late far more often than empty ones, while a probe on another core
-saw nothing. Untested suspects are page faults when a backlog grows the record pool, and takeovers by the standby
-thread, since one read of full cells lasts longer than its takeover delay.
+Lateness at 200,000 a second is in [late-cells.md](late-cells.md).
+
+## Where a saturated core's time goes
+
+I expected to find spinning between calls and unused parts of the period. There are none: at its limit the pacer was 92% busy, and the
+rest is the forced sleep. Only the cost of a cell matters. On the idle host (EPYC family 25) a full one took 2.1 µs: 0.92 to send,
+0.66 to receive and 0.53 to fill. A profile put about 0.5 µs in AES-GCM and 0.45 µs in the handling of records. Nearly all of the rest is
+the kernel, spread over dozens of functions. On another such machine the send call alone took 1.2 to 1.6 µs a cell.
+
+Records, timed without sockets (busy host, family 26, 54 cells a slot, ns per cell for receive + fill, 2nd percentile of the rounds in the best of four runs):
+
+| Change | Deadlines in order | Mixed budgets | 1,000 queued a link | Both |
+|---|---|---|---|---|
+| 0.2.0 (empty cells: 154 + 145) | 300 + 250 | 301 + 256 | 301 + 380 | 320 + 495 |
+| A sorted ring in front of the heap | 307 + 200 | 333 + 198 | 308 + 223 | 351 + 426 |
+| + inlined encoding and decoding | 265 + 203 | 294 + 205 | 271 + 230 | 311 + 440 |
+
+The ring helps most with a backlog in order, which is what a stall leaves in the benchmark. With mixed budgets and no backlog it gains little.
+
+Ciphers, ns to seal and open 488 bytes (busy host, family 26, best of 101 batches):
+
+| Library | With AVX-512 | Note |
+|---|---|---|
+| `aws-lc-rs` 1.20 | 274 | 581 with AVX-512 masked, in a run in which `ring` took 479 |
+| `ring` 0.17.14 | 350 | Uses vector AES with AVX2 |
+| `graviola` 0.4.6 | 591 | |
+| `aes-gcm` 0.11.1, default flags | 2,429 | |
+
+Family 25 has no AVX-512. There, in three alternating pairs of saturated runs, `ring` took the ratio of receive and fill time to send time with
+empty cells from 0.90, 1.12 and 0.78 to 0.72, 0.78 and 0.68, which is at least 5% of a cell. The cipher now picks the library by CPU.
+
+The goal stays out of reach: the send call alone takes about the whole microsecond.
+
+## The cost of a slot and of a wake-up
+
+With eight links of one cell and `insecure_coalesce`, the pacer took 45%, 15% and 8% of a core at periods of 250, 1,000 and 2,000 µs
+(idle host). That is 10 to 15 µs for each slot, and 30 to 35 µs for each wake-up.
+
+| Part | Cost | Outcome |
+|---|---|---|
+| Decoy sampling, noise and their random numbers | 0.7% of a core at 32,000 calls a second (busy host); `powf` was not among the 75 largest symbols, so under 0.2% | Kept |
+| Transmit timestamps | 5% of a core at 32,000 calls a second, or 1.6 µs a call | Kept: the send gate counts from them |
+| Standby thread | 11% to 13% of another core (busy host) | Kept: [pacer-stalls.md](pacer-stalls.md) |
+| Forced sleeps of 35 µs while behind, with 250 µs periods | A wake-up each | Now 140 µs; not timed by itself |
+| Preparing 32 message headers for each receive call | About 2% of a core at 250 µs (busy host) | Only the needed ones now; not timed by itself |
+| Dummy datagrams | Not measured; at most about one call a period | Kept |
+
+Eight links with 250 µs periods need 7 cells a slot, which gives 224,000 a second. Their send calls take 41% to 54% of the core, and all
+work with full cells 81% to 85%. That leaves too little to catch up, so they do not sustain the rate.
 
 ## Memory under churn
 
