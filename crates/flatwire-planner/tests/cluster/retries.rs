@@ -200,7 +200,7 @@ async fn pending_open_is_not_granted_after_a_refusal_to_the_next_process() {
 
 #[tokio::test(start_paused = true)]
 async fn pending_open_does_not_reopen_a_flow_that_the_next_process_closed() {
-    let (mut endpoint, home) = abandon_open(start_predecessor(true).await).await;
+    let (mut endpoint, home) = abandon_open(start_predecessor(false).await).await;
     endpoint.open_flow("a").await.unwrap();
     assert_eq!(endpoint.close_flow("a").await, Ok(true));
     endpoint.advance_time(61_000).await;
