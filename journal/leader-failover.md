@@ -60,14 +60,27 @@ to 295 ms on `09df1b0`, and the maximum from 4,360 to 383 ms (one run each). The
 
 ## What remains
 
-- A paused leader gives no hint, so it costs the whole election timeout. So does a crash within 10 s of a wrong hint.
+- A paused leader gives no hint, so it costs the whole election timeout. So does a crash within 10 s of a wrong hint of the same kind.
 - A wrong hint during a stall longer than the probe timeout replaces a live leader.
-- The interval is computed at start, and does not follow a network update or load. On 63 hosts (`176df63`), a leader that
-  shared its host with 14 relays stepped down and resumed four times in one term after missed heartbeats.
 - The simulator reports the closed socket at each crash of a connected planner, so its figures are those of a process exit.
 
 ## On real processes
 
 The virtual-time result did not carry over reliably. In six runs of `bench admission`, the longest gap between grants in
 the storm with a leader crash was 120, 283, 265, 719, 692 and 113 ms; 0.1.0 never had less than 620 ms. The two long gaps
-equal the election timeout, so the hint probably had no effect in those runs. Not traced.
+equal the election timeout.
+
+I suspected the 10 s limit on checks, and two followers that each find the other's log more advanced. Both are possible, and
+are now handled: each kind of hint has its own limit, and a check has three rounds. Neither was the cause. Once followers logged
+every hint, a slow failover showed none, and the leader's relay had logged `Connection reset by peer`. A process that dies with
+unread data resets its socket, and a `?` in the relay returned before the hint was sent. Only a loaded planner has unread data,
+and the simulator has no socket. This fix has no test of its own.
+
+The service also noticed an election only at the next applied entry or after 50 ms, and a first proposal before the lease cost
+another 50 ms. It now wakes on the role change and [waits for the lease](setup-overload.md).
+
+## Timers after a network update
+
+openraft's configuration is immutable. When a committed network needs an interval over 20% longer, each planner stops its Raft
+node and starts another on the same log and replica. The process has forgotten nothing, so it keeps its clearance. Exiting
+would have been simpler, but a restart of all planners needs every one of them to be up.

@@ -68,7 +68,30 @@ a member of that quorum reports it in the second poll.
 With two polls, three nodes with two boots are safe (4,280,840 states), as are five with one boot (891,645). After
 the history up to A's disk loss, a single poll still gives the counterexample, and two polls give none in 3,361
 states. The second poll enlarges the state space several times: wider five-node searches and the larger
-three-node bounds were stopped after 10 minutes without a result. So the general case rests on the argument above.
+three-node bounds were stopped after 10 minutes without a result.
+
+## Two bad disks from the initial state
+
+A search is evidence only if it finds the single-poll defect unaided. Two do.
+
+**Random walks** take 200 steps. Each combination of node, peer and kind of step has a weight from 1 to 8,192, redrawn after
+each use, so that some replies are delayed for most of a walk. The table has the first seed that replaces a committed entry:
+
+| Rule | 2 candidates, 1 term, 2 boots | 5 candidates, 3 terms, 4 boots |
+|---|---|---|
+| Without the floor | 61,867 | 21,761 |
+| Without the vote | 37,351 | 239,399 |
+| Polls a majority | 5,911 | 5,406 |
+| Polls once | 289,097 | 1,693,597 |
+| **Complete** | none in 10 million | none in 10 million |
+
+That is 35 and 6 times the walks that the known defect needed, so a much rarer one could remain. The test took 67 minutes on
+three busy threads.
+
+**Early reports.** A node's vote and log only advance until it loses its disk, so a report reveals least when it is taken
+early. This search takes all but one report of a poll at the poll's start. It finds the single-poll counterexample in under 10
+minutes, against 43. For the complete rule it was stopped after 100 minutes on three busy threads, with no counterexample and
+no proof. So the general case still rests on the argument above and on the walks.
 
 ## When data really is lost
 

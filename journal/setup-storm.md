@@ -37,7 +37,7 @@ benchmark and of a real grid; the gain of parallel search at 400 relays has not 
 
 Fewer runtime threads saved no CPU (*busy*). Offered 2,000 setups a second, the three planners together took
 0.58, 0.59 and 0.59 cores with 4, 2 and 1 threads, and 0.67 with 2 threads and four times the batch spacing.
-Neither change was kept.
+Neither change was kept then; the wider spacing [was adopted later](setup-pauses.md), for fewer syncs.
 
 ## Decisions
 
@@ -46,8 +46,8 @@ Neither change was kept.
   abort either, and an abort could not free capacity at once.
 - **Refusals wait for a commit.** A partitioned leader sees every link down. Its refusal could reach a
   client whose retry the real leader had already booked, which would leak the flow.
-- **Overload is a queue length, not a waiting time.** A time limit would refuse everything queued
-  during a host stall.
+- **An accepted open has no time limit.** One would refuse everything queued during a host stall.
+  [New opens are refused](setup-overload.md) when the estimated delay is too long.
 - **Instructions are derived from the ledger when they are sent.** Retries, leader changes and relay
   restarts then share one code path.
 - **No `--cfg tokio_unstable`.** The randomness that openraft's seeded runtime leaves is the shard on
