@@ -79,6 +79,9 @@ and the simulator has no socket. This fix has no test of its own.
 The service also noticed an election only at the next applied entry or after 50 ms, and a first proposal before the lease cost
 another 50 ms. It now wakes on the role change and [waits for the lease](setup-overload.md).
 
+Four runs then had gaps of 122 to 161 ms. About 25 ms pass before the hint, 30 in the probes, 60 until the new leader is ready,
+and the rest until its first grant.
+
 ## Timers after a network update
 
 openraft's configuration is immutable. When a committed network needs an interval over 20% longer, each planner stops its Raft

@@ -55,4 +55,5 @@ had about one spurious switch a second for each busy peer; no latency gain was m
 - On saturated links a refusal still takes a second or two. A relay could refuse by itself at no cost in bandwidth, but it
   cannot know that no earlier attempt was booked.
 - On an 8-core host with two of the lab's six cores taken by busy loops, and thin links, 21% of the setups still ended as
-  `pending` (one run, before the last two rows above). That was not traced.
+  `pending` (one run, before the last two rows above). On 63 hosts, 3,826 opens did, all from the control centers. Neither was traced.
+  A candidate is the relay's queue: it is first in, first out with a 5 s timeout, so a long backlog sends only operations about to expire.

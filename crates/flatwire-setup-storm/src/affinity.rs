@@ -14,7 +14,7 @@ pub struct AffinityGuard {
 
 impl AffinityGuard {
     /// Restricts the unpinned threads of this process to the cores without a real-time thread. The
-    /// clients stand for other machines, and would starve beside a pacer (journal/setup-pauses.md).
+    /// clients stand for other machines, which share no core with a pacer.
     pub fn new(plan: &CorePlan) -> io::Result<Self> {
         let (original, mut restricted) = (sched_getaffinity(Pid::this())?, CpuSet::new());
         for &core in &plan.shared_cores[plan.event_loop_cores.len()..] {
