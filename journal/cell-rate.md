@@ -134,7 +134,7 @@ With eight links of one cell and `insecure_coalesce`, the pacer took 45%, 15% an
 | Transmit timestamps | 5% of a core at 32,000 calls a second, or 1.6 µs a call | Kept: the send gate counts from them |
 | Standby thread | 11% to 13% of another core (busy host) | Kept: [pacer-stalls.md](pacer-stalls.md) |
 | Forced sleeps of 35 µs while behind, with 250 µs periods | A wake-up each | Now 140 µs; not timed by itself |
-| Preparing 32 message headers for each receive call | About 2% of a core at 250 µs (busy host) | Only the needed ones now; not timed by itself |
+| Preparing 32 message headers for each receive call | About 1% of a core at 250 µs (busy host) | Only the needed ones now; not timed by itself |
 | Dummy datagrams | Not measured; at most about one call a period | Kept |
 
 Eight links with 250 µs periods need 7 cells a slot, which gives 224,000 a second. Their send calls take 41% to 54% of the core, and all

@@ -27,11 +27,11 @@ So empty cells are late too. The ratio of 500 had come from a handful of episode
 | Real-time throttling, kernel threads | No episode's longest step or wait had a context switch. |
 | Takeovers by the standby | At most one standby step in any episode. |
 | Page faults | Real, and only under load, but 18 of the 20 episodes had none. |
-| Steal time | In 16 of the 20, the longest step's CPU time was within 1% of its wall time. |
+| Steal time | In 16 of the 20, the longest step's CPU time was within 2% of its wall time. |
 | Catching up | Confirmed, see below. |
 
-The episodes were **no stalls**. Lateness grew to 5 ms although no step took over 0.73 ms: several steps in a row
-ran two to four times slower than usual. A second experiment timed three fixed loops after each fill, and the neighbors' send calls. It caught
+Most episodes were **not single stalls**. In one, lateness grew to 5 ms although no step took over 0.73 ms, so many steps in a row
+must have run two to four times slower than usual. A second experiment timed three fixed loops after each fill, and the neighbors' send calls. It caught
 only two such episodes. Durations relative to the 200 ms before:
 
 | Fill | Send | Dependent multiplications | No-ops | Loads from 4 MiB | Sends on eight other cores |
