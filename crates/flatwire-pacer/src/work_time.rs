@@ -17,6 +17,10 @@ const SEND_CELL_COST_NS: u64 = NS_PER_US;
 const MIN_SEND_FRACTION: f64 = 0.35;
 /// Padded work and send calls take at most this fraction. The rest is for sleeps and for catching up.
 const MAX_BUSY_FRACTION: f64 = 0.7;
+/// Limits the effect of one stalled send call on the measured slowdown.
+const MAX_SEND_SLOWDOWN: f64 = 5.0;
+/// The weight of one send call in the measured slowdown.
+const SLOWDOWN_WEIGHT: f64 = 1.0 / 32.0;
 
 fn estimate_read_ns(byte_count: u64) -> u64 {
     LINK_COST_NS + byte_count * READ_KIB_COST_NS / 1_024
@@ -38,7 +42,12 @@ pub fn estimate_work_ns([outbound, inbound]: [Schedule; 2]) -> u64 {
 /// The least durations of reads and fills. The default pads nothing.
 #[derive(Debug, Default)]
 pub struct WorkPadding {
-    /// The part of the estimates that fits [`MAX_BUSY_FRACTION`].
+    /// The estimated parts of the time that reads and fills take, and that send calls take.
+    work_fraction: f64,
+    send_fraction: f64,
+    /// A moving average of the duration of a send call, divided by its estimate.
+    send_slowdown: f64,
+    /// The part of the work estimates that fits [`MAX_BUSY_FRACTION`].
     scale: f64,
 }
 
@@ -53,8 +62,19 @@ impl WorkPadding {
             work_fraction += to_fraction(estimate_read_ns(inbound.slot_bytes()), inbound);
             send_fraction += to_fraction(estimate_send_ns(outbound), outbound);
         }
-        let free_fraction = MAX_BUSY_FRACTION - MIN_SEND_FRACTION.max(send_fraction);
-        Self { scale: (free_fraction / work_fraction).clamp(0.0, 1.0) }
+        let mut padding = Self { work_fraction, send_fraction, send_slowdown: 1.0, scale: 0.0 };
+        padding.update_scale();
+        padding
+    }
+
+    /// Notes that a send call for a slot of `schedule` took `duration_ns`. Slow calls shorten the
+    /// padding, which would otherwise overload the pacer. They handle only sealed cells, so their
+    /// work is the same at any load.
+    pub fn record_send(&mut self, schedule: Schedule, duration_ns: u64) {
+        let slowdown =
+            MAX_SEND_SLOWDOWN.min(duration_ns as f64 / estimate_send_ns(schedule) as f64);
+        self.send_slowdown += (slowdown - self.send_slowdown) * SLOWDOWN_WEIGHT;
+        self.update_scale();
     }
 
     /// Returns the least time for reading `byte_count` bytes of cells from one link.
@@ -66,21 +86,40 @@ impl WorkPadding {
     pub fn compute_fill_ns(&self, schedule: Schedule) -> u64 {
         (estimate_fill_ns(schedule) as f64 * self.scale) as u64
     }
+
+    fn update_scale(&mut self) {
+        if self.work_fraction > 0.0 {
+            let send_fraction = self.send_fraction * self.send_slowdown.max(1.0);
+            let free_fraction = MAX_BUSY_FRACTION - MIN_SEND_FRACTION.max(send_fraction);
+            self.scale = (free_fraction / self.work_fraction).clamp(0.0, 1.0);
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// Returns the padded part of the period for eight links whose send calls take `send_us`.
+    fn compute_padded_percent(cells_per_slot: u16, send_us: u64) -> u64 {
+        let schedule = Schedule { cell_bytes: 512, period_us: 1_080, cells_per_slot };
+        let mut padding = WorkPadding::new(std::iter::repeat_n([schedule; 2], 8));
+        (0..500).for_each(|_| padding.record_send(schedule, send_us * NS_PER_US));
+        let link_ns =
+            padding.compute_read_ns(schedule.slot_bytes()) + padding.compute_fill_ns(schedule);
+        (8 * link_ns * 100).div_ceil(schedule.period_ns())
+    }
+
     #[test]
     fn padding_shrinks_to_nothing_as_the_send_calls_fill_the_period() {
-        let percentages = [1, 27, 54, 90].map(|cells_per_slot| {
-            let schedule = Schedule { cell_bytes: 512, period_us: 1_080, cells_per_slot };
-            let padding = WorkPadding::new(std::iter::repeat_n([schedule; 2], 8));
-            let link_ns =
-                padding.compute_read_ns(schedule.slot_bytes()) + padding.compute_fill_ns(schedule);
-            (8 * link_ns * 100).div_ceil(schedule.period_ns())
-        });
+        let percentages = [1, 27, 54, 90].map(|cell_count| compute_padded_percent(cell_count, 1));
         assert_eq!(percentages, [9, 35, 25, 0]);
+    }
+
+    #[test]
+    fn slow_send_calls_shorten_the_padding_only_of_a_relay_that_lacks_time() {
+        let percentages = [30, 45, 75, 100].map(|send_us| compute_padded_percent(27, send_us));
+        assert_eq!(percentages, [35, 35, 15, 0]);
+        assert_eq!(compute_padded_percent(1, 10_000), 9);
     }
 }

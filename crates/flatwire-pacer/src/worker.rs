@@ -111,18 +111,7 @@ impl Worker {
         let is_release_pending = release.0 <= now_ns + BACKGROUND_MARGIN_NS;
         let next_read_ns = self.input_read_ns + self.policy.get_read_interval_ns();
         if release.0 <= now_ns + SEND_LEAD_NS {
-            let port = &mut self.ports[release.1];
-            let slot_time_ns = port.filled_slot.map_or(now_ns, |slot| slot.slot_time_ns);
-            self.channels.load.record_lateness(release.0.max(now_ns).saturating_sub(slot_time_ns));
-            port.send_cells(
-                (release.0, request),
-                &self.clock,
-                &mut self.gate,
-                &mut self.batch,
-                &mut self.forwarder,
-            );
-            self.warmed_ns = now_ns;
-            self.record_activity(Activity::Send, release.0.max(now_ns));
+            self.send_cells(now_ns, release, request);
         } else if release.0 <= now_ns + RELEASE_MARGIN_NS {
             return Wait::SpinUntil(release.0 - SEND_LEAD_NS);
         } else if self.has_input_for_fill(fill) {
@@ -148,6 +137,28 @@ impl Worker {
             return self.policy.plan_wait(now_ns, wake_ns.min(next_read_ns));
         }
         Wait::SpinUntil(now_ns)
+    }
+
+    fn send_cells(
+        &mut self,
+        now_ns: u64,
+        (send_ns, port_index): (u64, usize),
+        request: SendRequest,
+    ) {
+        let (port, start_ns) = (&mut self.ports[port_index], send_ns.max(now_ns));
+        let Some(slot) = port.filled_slot else { return };
+        self.channels.load.record_lateness(start_ns.saturating_sub(slot.slot_time_ns));
+        port.send_cells(
+            (send_ns, request),
+            &self.clock,
+            &mut self.gate,
+            &mut self.batch,
+            &mut self.forwarder,
+        );
+        self.warmed_ns = now_ns;
+        let duration_ns = self.clock.now_ns().saturating_sub(start_ns);
+        self.channels.load.add_time(Activity::Send, duration_ns);
+        self.padding.record_send(slot.schedule, duration_ns);
     }
 
     /// Returns whether input was read after the cut-off and after the port's previous fill. Without
