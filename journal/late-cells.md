@@ -74,6 +74,10 @@ their half, so reads now get two thirds. That split was not measured with plante
 My first limit was 40% of the time. With 250 µs periods the send calls take 41% to 54%, and padding raised the late empty cells from 0.6% to
 9%. Padding and send calls together now get 70%, so the padding is partial above about 200,000 cells a second and ends near 650,000.
 
+That was still a regression, because the send calls were only estimated. In `bench leak` a call on a captured link takes about 100 µs,
+not 34. Alternating on one machine, 0, 4, 3 and 2 of 40,000 slots were late before the padding, and 24, 622, 125 and 0 with it
+(the builds also differed in tick avoidance and core layout). The limit now uses a moving average of the calls' real duration.
+
 ## The measured core
 
 The benchmark pinned the pacer to the last CPU, and a profile on the development machine showed disk interrupts there. It now
