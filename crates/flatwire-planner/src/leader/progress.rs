@@ -1,7 +1,7 @@
 //! The delivery of one revision of one flow to its relays.
 
 use flatwire_control::messages::OperationResult;
-use flatwire_model::{AdminState, FlowId, NS_PER_S, RelayId, Route};
+use flatwire_model::{AdminState, FlowId, NS_PER_S, Protection, RelayId, Route};
 
 use super::outbox::Outbox;
 use super::proposals::Proposals;
@@ -40,7 +40,7 @@ pub(super) struct Progress {
 impl Progress {
     /// Instructs the relays of the first stage.
     pub fn start(context: &Context, record: &FlowRecord, outbox: &mut Outbox) -> Self {
-        let is_staged = needs_staged_switch(context, record);
+        let is_staged = needs_staged_switch(context, record) || moves_only_egress(record);
         let mut progress =
             Self { revision: record.revision, stage_start_ns: context.now_ns, ..Self::default() };
         for &relay in &record.unconfirmed_relays {
@@ -212,6 +212,16 @@ fn needs_staged_switch(context: &Context, record: &FlowRecord) -> bool {
             .iter()
             .any(|route| context.is_in_service(route) && !keeps_links(context, record, route))
         && pairs.any(|pair| Some(pair) != first_pair)
+}
+
+/// Returns whether a reroute gives an unprotected flow another egress. An ingress that switched
+/// first would report the flow as restored while that egress still discards its messages.
+fn moves_only_egress(record: &FlowRecord) -> bool {
+    let is_vacated =
+        |retired: &Route| iter_egresses(&record.grant).all(|egress| egress != retired.egress);
+    record.phase == FlowPhase::Active
+        && record.grant.spec.protection == Protection::None
+        && record.retired_routes.iter().any(is_vacated)
 }
 
 /// Returns whether each leg to which `retired` can have belonged still has a route on its links.

@@ -12,6 +12,12 @@ fn random_scenarios_keep_every_promise() {
     }
 }
 
+/// In this seed, the new egress of `alarm133` installs it about 50 ms after the ingress could switch.
+#[test]
+fn unprotected_flow_is_restored_only_after_its_new_egress_has_it() {
+    assert_eq!(simulate_seed(8_360, None).unwrap().list_failures(), []);
+}
+
 #[test]
 fn seed_determines_the_history_on_any_number_of_threads() {
     let simulate = |seed| {
