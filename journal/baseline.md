@@ -56,3 +56,20 @@ Earlier commits failed the same runs:
 
 Three alternating 24-relay runs of `baseline` and 355bf91 missed 22, 7 and 15 against 0, 0 and 35 of 2,596 trips.
 The virtual cores waited 76, 39 and 62 against 4, 30 and 93 s for the hypervisor, and every figure followed that wait.
+
+## Was release 0.2.0 worse?
+
+On a host whose hypervisor was busy, `d8a0385` missed 0, 0 and 38 trips against the baseline's 0, 1 and 0, and its relays
+took 7.7 to 8.9 cores against 4.3 to 5.3. The timer probe was late more often in its runs, too. To separate the shares,
+we exchanged one part at a time, with `--schedule` and `--node-executable`: three alternating runs of each on a steady 32-core
+host, shortly after 0.2.0. None of the 12 missed a trip.
+
+| Lab | Relays and planners | Schedules | CPU of all relays, cores | Trip p50, ms | Max, ms |
+|---|---|---|---|---|---|
+| baseline | baseline | baseline: 88,000 slots a second | 3.65 to 3.91 | 4.4 to 4.5 | 23 to 28 |
+| new | baseline | baseline | 3.75 to 3.96 | 4.4 to 4.5 | 14 |
+| new | new | baseline | 3.89 to 4.16 | 4.6 to 4.7 | 14 |
+| new | new | new: 96,500 | 4.30 to 4.72 | 4.3 to 4.4 | 14 to 16 |
+
+By the medians the schedules cost 10% more CPU, the relays 5% and the lab 1%. The doubling did not recur, so it probably was time
+that the hypervisor took. The lower maximum is the lab's gain, not the relays'.

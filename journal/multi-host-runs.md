@@ -180,3 +180,19 @@ release 0.2.0, with 1.5 ms added to links of one control center. Outages of 1 to
 
 Taking such a link out of service is right: the bound does not hold on it, and `down` tells the sender so. Its
 messages are still sent, and are delivered if they arrive in time.
+
+## The storm after 0.2.0
+
+| Hosts | Missed trips before | After | In the main storm, before | After |
+|---|---|---|---|---|
+| 12 | 107 | 147; 29 on other hosts | 90 | 6; 1 |
+| 63 | 3,204 | 6,423 | 1,560 | 937 |
+
+The totals show no gain. On 63 hosts they are not comparable either: 51 hosts had 6 cores instead of 8, and none was
+ranked or left out by a probe. Only 2 trips were rejected for lack of a route, in the 60 ms after a flow that was down got
+a new one, and P4 held. The 15 s simulation above now misses no trip. Seven trip flows were refused for capacity on one control
+center's links although the plan admits them; links were leaving service while they opened, but that was not traced.
+
+**Spinning costs trips on these hosts.** The second 12 hosts ran the same bundle again with `insecure_coalesce`, which frees three of
+each host's 8 cores. Missed trips fell from 29 to 0, and echo round trips over 10 ms, which do not pass through a relay, from 17% to 6%. The
+timer probe hardly changed. That is one pair of runs. The default stays, since that wait strategy reveals the load.

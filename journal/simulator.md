@@ -38,6 +38,7 @@ more hostile model or a larger grid, not from more seeds of the same kind.
 | The same; 1 of 10,000 | Protection took 10 s to return | No new route fitted until earlier capacity was released, and the hold was the link's 9 s busy period. This stays. |
 | Up to 31 overlapping failures; 1 of 10,000 | A message was delivered 0.75 ms after its 1 s bound | It waited for its receiver in an egress whose clock was 5,000 ppm slow. That wait now counts with a margin of 1/64. |
 | 400 relays with trip contracts of 512 messages a second | 12 trip flows refused, so 35,953 of 3,096,005 trips missed | Schedules were sized on reference paths that ignored the deadline, so links of long trips kept long periods. |
+| Faults on full links; 1 of 10,000 | An unprotected flow lost 50 ms of accepted alarms after `protected` | Its egress had crashed, and the repair chose the other home. Only a route that still delivered was switched in stages, so the ingress did not wait for the new egress. Such a flow is now switched in stages too. |
 
 The 4 ms flows were added because the small grids had missed the repair bug: their fastest flows sent
 every 10 ms or more.
@@ -69,3 +70,17 @@ A relay now reads through all arriving slots before it opens the first cell, and
 for a free buffer. `malloc` fell below 1%. Side by side, the two changes saved 6% of the user time at 150 relays, with an
 identical history, and 5% at 400, where other commits also changed the run. They were not measured apart, nor timed at 1,000 relays.
 Most of what remains is the cipher, and 8 threads are idle a quarter of the time.
+
+## A workload that admission no longer takes
+
+When admission began to charge a relay for each endpoint's connection, `lab generate --relays 1000` failed: the Zipf law
+puts 770 endpoints on one relay, and the generator required every alarm to fit. We first limited the devices of a relay.
+That was withdrawn in review, because it hid a regression by making the workload easier. The generator now passes over such
+refusals, and the run reports them. Just before the limit, `4b2baca` admitted 106,748 of the 106,750 flows and missed no trip.
+
+| Commit | Relays | p99.99, ms | Slowest restoration of a trip, ms | Sweep |
+|---|---|---|---|---|
+| `6f1a581` | 1,000 | 19.9 | 1,627 | |
+| `09df1b0` | 400 | 19.5 | 324 | Seed 536 of 2,000 failed: a move put both routes into a conduit that had just been cut |
+| `d541e91` | | | | 10,000 passed |
+| `4b2baca` | 1,000 | 18.0 | 420 | 2,500 other seeds passed |
