@@ -124,5 +124,6 @@ The ingress had never been measured near its limit. The full-rate scenario needs
 
 ## Not solved
 
-The egress takes about three times its floor. The limit rests on measurements of one kind of machine, and no
+The burst became 1.6 times as fast; the aim was 2. The egress takes about three times its floor.
+The limit rests on measurements of one kind of machine, and no
 limit covers a host that stalls for most of a bound.

@@ -38,6 +38,7 @@ run at normal priority on the cores of real-time threads.
 | The runtime's tasks | Reads or writes of all ready connections | 8 reads and 16 writes for each step; connections with trip flows are exempt |
 
 The last was the one that showed: with 400 connections at one ingress, the slowest trip of three runs took 8.3 to 9.7 ms, also to a receiver without alarms.
+After the change it took 2.5 to 2.9 ms, but with 200 connections at each of two ingresses and on a steadier machine.
 
 ## Tried without a gain
 
@@ -54,5 +55,6 @@ a name lookup and cache misses on the scenario. It now prefetches those. Its tim
 
 ## What remains
 
+The event loops take as much CPU time as in 0.2.0, in calm and in the storm: outside a burst, wake-ups set the cost.
 A trip shares a connection's socket buffer and HTTP/2 window with that connection's alarms. An event loop that waits for a
 core delays every trip, and no order of work inside it helps.
