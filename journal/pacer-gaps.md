@@ -80,3 +80,24 @@ I found no fix in the relay. Nothing that it passes to the kernel changes this t
 would move the test's quantiles, but an observer can drop those long gaps, so that would only defeat the test. A call for each cell
 takes 8 to 10 µs, and 200,000 cells a second allow 5. A physical line removes the channel, since a cell takes 4.6 µs at 1 Gbit/s.
 The benchmark still judges the captures as taken; `audit capture --line-rate-bps` answers separately whether anything else leaks.
+
+## The final runs
+
+[The results](../docs/performance/leak.md) include three leaks among the runs of 1,500 blocks.
+
+I had predicted the two at 200,000 cells a second. I had not predicted that the one with its own core would still leak after
+serialization, in stalls over 400 µs. That build padded reads and fills for send calls of 47 µs, while a captured link's call takes
+about 100 µs, so it fell behind whenever the host slowed down. The padding now follows the measured calls. Whether that also removes this
+leak is not known: no machine time was left for another run.
+
+The control center with its own core failed with p = 0.002; one of 12 clean runs does so about once in 40 series. Its gaps between two links
+averaged 46.40 µs in calm and 46.06 µs in storm. Two checks on its captures suggest that the gate's wander matched the labels by chance:
+
+- A real shift would appear as a step where the label changes. Over 100 ms on either side, that step was +0.02 ± 0.09 µs, not −0.34.
+- The gaps correlated about as much with the labels of the next two blocks as with those of the previous two (z = −1.4 to −2.2).
+
+One repeat, announced before it started, gave p = 0.144. Its cell spacing was also shorter in storm (z = −0.7 to −2.6), so a small real effect is not
+excluded. The first verdict stands.
+
+The shortest gap between two links was the strongest feature in none of the six one-core runs. All six had more late cells in storm than in
+calm, though, and the control center's hour came close to failing on stalls (p = 0.019). Those stalls are the next thing to trace.
