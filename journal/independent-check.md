@@ -13,7 +13,7 @@ tests/promises/run.sh --old-binary PATH           # adds the upgrade plans, whic
 ## Promises and checks
 
 *Safety* checks hold under any host stall, given 40 s to recover. `.ci/suites/promises.sh` runs them
-on the `short` plan. *Timing* checks need a host that runs every process within about 250 ms.
+on the `short` and `setup-storm` plans. *Timing* checks need a host that runs every process within about 250 ms.
 
 | | Promise | `check_…` | Kind |
 |---|---|---|---|
@@ -269,7 +269,7 @@ The last run recorded 619 faults, 1,057,541 offered messages and 116,659 grants.
 - `realtime` failed `cell_rate`, with 477 to 494 cells a second from three relays without real-time priority, and
   `result_delay`, with three results after 1.66 to 1.69 s against a limit of 1.65 s. During each of the three, the sender
   recorded nothing for 0.43 s. This cluster ran at normal priority beside others under `chrt`; that they starved it is an
-  inference. It was not repeated.
+  inference. It was not repeated on that commit; [its record](#the-failed-realtime-run) was examined later.
 
 On `834e7f5`, six clusters took 17 of the 20 cores, and their storms coincide. Two captures from each of two plans showed repeated gaps of about
 52 ms, which fits the 50 ms a second that Linux reserves for normal threads; that cause is an inference. The run was
@@ -289,7 +289,7 @@ Every hunk from `9ccfe3c` to `964399d` that alters an existing test or checker w
 | `d4514dd` | The test of the deferred queue's delay limit went with that limit | Yes |
 | `3154179` | The latency compensator's test follows a new interface | Yes |
 | `2c9371b` | The planner's harness repeats a request after `StaleEpoch` | Yes: delayed copies are still submitted once, and three new tests cover successors |
-| `93b5ca2` | The boot model with five nodes and two boots starts from the initial state, with at most one late report | Wider in histories, narrower in late reports. It must still find the single-poll defect |
+| `93b5ca2` | The boot model with five nodes and two boots starts from the initial state, with at most one late report | **No.** The test also lost a search with no such limit. It is ignored by default, and [neither search has finished](planner-boot-rule.md). It must now find the single-poll defect, and random walks were added |
 | `eb814ae` | The simulated fill of a full cell fell from 600 to 400 ns, together with the padding that must cover it | **No.** The test is new since 0.2.0, and now holds only for hosts that fast |
 | `1ef2447` | An initial flow that is refused as overloaded is requested again | Yes: it keeps the load |
 | `c8391bd` | The replay filter's test spaces nonces by 20, since recent gaps are now kept | Yes |
@@ -312,6 +312,62 @@ These can improve a figure without improving the product, unless 0.2.0 is measur
 | Emulated links | Slots of long periods are no longer delayed to the emulator's tick (`1ef0d9e`) |
 | `bench admission` | The clients avoid the relays' cores |
 | `audit capture --line-rate-bps` | Removes gaps below a line's serialization time before the leak test. It is off by default, and its verdict is a model's |
+
+## Final check of 0.3.0
+
+A second model, which wrote neither the product nor these tests, ran every plan once on `8f9b68e`. **All 41 runs passed every
+safety and timing check:** 31 plans, and 5 upgrades from each of 0.1.0 and 0.2.0. None was repeated. They recorded 623 faults,
+1,082,161 offered messages and 121,470 grants. The longest recovery took 5.7 s, and the recorder's longest stall was 1.06 s.
+
+The runs used seed 1 and a release build without link-time optimization, on 18 of 32 cores of a shared host. Four clusters ran
+at once under `chrt -r 1`. `realtime` ran last, as the only one of these clusters and without `chrt`.
+
+### The failed `realtime` run
+
+| | `cb5adca`, beside clusters under `chrt` | `8f9b68e`, alone |
+|---|---|---|
+| Lowest median cell rate, of 500 a second | 477 | 500 |
+| Latest result, after the bound | 1.29 s | 0.85 s |
+| Gaps above 0.3 s in the dual-homed sender's record | 3, of 0.42 to 0.51 s | 0 |
+| Relays without an injected fault that a neighbor reported silent | `a2`, `t2`, `t3` | None |
+| Longest stall of the recorder | 0.49 s | 0.31 s |
+
+The record supports starvation. Unrelated processes stalled at different times. During the two gaps that overlap the three late
+results, no thread of that sender recorded anything, while the single-homed sender and the receivers continued. Without the gap, each result is
+within its limit. Only relays of normal priority failed `cell_rate`. The record does not show what held the cores: there is no scheduler
+trace, the captures were deleted, and the two runs differ in their commit. The failure stands as recorded.
+
+### Review of changed tests
+
+Every hunk from `cb5adca` to `8f9b68e` that alters a test was read, and also the test changes of `7b7c125`, `2c9371b` and `93b5ca2`
+listed here and above.
+
+| Commit | Change | As strict? |
+|---|---|---|
+| `3195018` | `slower-network` first forbids transit at the control centers, and restarts the senders around that version | Yes. Latencies, faults, limits and checks are unchanged, and every version must be accepted. The old plan could demand a version that breaks P2; `force_closes_a_denied_flow_but_never_breaks_a_bound` asserts that refusal |
+| `40f9c86` | Simulated fills take 300 and 600 ns again | Stricter, but `eb814ae` is only partly undone: with 250 µs periods, equal send times are asserted only for 400 ns |
+| `f9a2380` | The padding's test also records send calls | Yes: the same expected values. The new case shows no padding at 200,000 cells a second if a send call takes 100 µs |
+| `2027150` | The first process of the reopening test has learned no epoch | Yes: the assertions are unchanged, and two other tests of successors cover both cases |
+| `2c9371b` | `delayed_open_does_not_reopen_a_closed_flow` no longer submits a delayed open after the second close, or compares the epoch | **No**, by itself. `close_that_finds_nothing_cancels_the_pending_open_of_another_process` covers that open |
+| `7b7c125` | The partner's latency rose from 5 to 5.625 ms | Yes. It counts twice, which equals the 1.25 ms added to the product's margin. The assertions are unchanged |
+| `2ac8b4a` | The generator accepts a grid in which a home relay's processing limit refuses a trip or alarm | **No**, but the code that draws flows is that of 0.2.0. A refusal by a link still fails |
+| `81741ba` | CI also runs `setup-storm` | Stricter |
+
+### Promises without a check here
+
+Each of P1 to P4 has checks in the first table. These clauses of `docs/promises.md` rest on the product's own tests.
+
+| Clause | Test |
+|---|---|
+| Send times do not depend on the payload | `send_times_sizes_and_indices_do_not_depend_on_the_load`, and the leak test |
+| The ingress polices a sender | `ingress_polices_a_sender_that_bypasses_the_library` |
+| No synchronized clock or wall clock is needed | `clock_drift_jitter_and_wall_clock_steps_cost_nothing_over_8_hops` |
+| Transit relays cannot read, forge or replay | `transit_relay_can_neither_read_nor_modify_nor_replay` |
+| `full` survives a shared-risk group | `conduit_cut_costs_protected_flows_nothing` |
+
+No test was found that asserts the cell rate towards a dead neighbor on real sockets; the median of `cell_rate` would hide a short
+gap. It was measured once instead, from the captures of eight plans of this run: 499 to 501 of 500 cells a second, in each of
+25 intervals of 1.5 to 4.3 s in which the receiving relay was dead.
 
 ## Not covered
 
