@@ -107,3 +107,8 @@ A least-squares fit gave each relay 24 ms of CPU a second, plus 30 µs a slot, 5
 endpoint. The old estimate had only slots and cells. The new one narrowed the cores' idle time in the storm from 5 to 34% to 0 to 8%,
 but saved almost no trips: the event loops used what they got. The profile is flat. No function of the product takes
 over 2%, and the pacers alone take half of the cores in calm.
+
+At 400 relays the gain was smaller: 104,768 missed trips against 125,856, with the same wait strategy and other changes to the
+product. The default settings now start, and P2 and P4 held in all three runs. No link left service for high latency when
+no pacer spun. With four spinning pacers the logs still have 13 such changes at 12 ms and 119 at 24 ms. The suspect is the delay
+that masking adds to a send, which the cell does not state.
