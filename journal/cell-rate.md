@@ -95,7 +95,7 @@ Lateness at 200,000 a second is in [late-cells.md](late-cells.md).
 ## Where a saturated core's time goes
 
 I expected to find spinning between calls and unused parts of the period. There are none: at its limit the pacer was 92% busy, and the
-rest is the forced sleep. Only the cost of a cell matters. On the idle host (EPYC family 25) a full one took 2.1 µs: 0.92 to send,
+rest is the forced sleep. So I cut the cost of a cell. On the idle host (EPYC family 25) a full one took 2.1 µs: 0.92 to send,
 0.66 to receive and 0.53 to fill. A profile put about 0.5 µs in AES-GCM and 0.45 µs in the handling of records. Nearly all of the rest is
 the kernel, spread over dozens of functions. On another such machine the send call alone took 1.2 to 1.6 µs a cell.
 
@@ -120,6 +120,10 @@ Ciphers, ns to seal and open 488 bytes (busy host, family 26, best of 101 batche
 
 Family 25 has no AVX-512. There, in three alternating pairs of saturated runs, `ring` took the ratio of receive and fill time to send time with
 empty cells from 0.90, 1.12 and 0.78 to 0.72, 0.78 and 0.68, which is at least 5% of a cell. The cipher now picks the library by CPU.
+
+The maximum rate did not rise measurably. Three alternating runs on a busy host gave 289,000 to 356,000 without link-time optimization,
+against 304,000 to 400,000 for 0.2.0 with it, and one run on an idle host gave 341,000. Trials failed with the core only 70% to 80% busy,
+so brief slowdowns decide the result, not the mean cost. I left the search's 6% resolution, which is far below that spread.
 
 The goal stays out of reach: the send call alone takes about the whole microsecond.
 

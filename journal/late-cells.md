@@ -77,11 +77,28 @@ My first limit was 40% of the time. With 250 µs periods the send calls take 41%
 That was still a regression, because the send calls were only estimated. In `bench leak` a call on a captured link takes about 100 µs,
 not 34. Alternating on one machine, 0, 4, 3 and 2 of 40,000 slots were late before the padding, and 24, 622, 125 and 0 with it
 (the builds also differed in tick avoidance and core layout). The limit now uses a moving average of the calls' real duration.
+A second alternating comparison gave 2, 0 and 2 late slots with that fix, 49, 603 and 197 without it, and 0, 6 and 0 before the padding.
 
 ## The measured core
 
 The benchmark pinned the pacer to the last CPU, and a profile on the development machine showed disk interrupts there. It now
 chooses as a relay does. The figures above predate that change, and interrupts count as thread CPU time on these kernels, so they may explain some episodes.
+
+## P1 in the 12-relay storm
+
+With all these changes, `benchmarks/single-host.sh full-rate` violated P1 in four of six runs, and with 0.2.0 in none. I switched off
+three suspects, on seeds 21, 22 and 24. The host was noisy this time.
+
+| Switched off | Late cells without a matching stall | All late cells | Probe ticks over 1 ms late |
+|---|---|---|---|
+| Nothing | 0; 0; 66 | 9,277; at least 58,735; 2,740 | 10,025; 7,245; 1,322 |
+| Padding | 66; 33; 1,183 | 2,343; 1,650; 1,656 | 1,732; 871; 12 |
+| Tick avoidance on busy relays | 0; 33; 231 | 1,353; 1,608; 462 | 1,659; 260; 85 |
+| Spacing from transmit timestamps | 0; 400; 132 | 2,241; 1,015; 1,617 | 2,334; 9; 1,113 |
+| All three | 264; 0; 132 | 165; 2,300; 165 | 288; 2,620; 112 |
+
+No switch removes the violation, so its cause is **not found**. The first row has the most late cells and the only two violations of P3. It
+also ran first for each seed and met the most stalls, so this does not separate the product from the host. The next experiment needs a random order and 0.2.0 as a variant.
 
 ## What remains
 
