@@ -1,4 +1,4 @@
-//! The time that reads and fills take, as a function of the published schedules alone.
+//! The time that reads and fills take, from the schedules and the measured send calls.
 //!
 //! Full cells take longer than empty ones. Whenever a release has to wait for that work, as it does
 //! after every stall, the send time would show the load. Each read and fill is therefore padded to
