@@ -100,11 +100,11 @@ three suspects, on seeds 21, 22 and 24. The host was noisy this time.
 No switch removes the violation, so its cause is **not found**. The first row has the most late cells and the only two violations of P3. It
 also ran first for each seed and met the most stalls, so this does not separate the product from the host. The next experiment needs a random order and 0.2.0 as a variant.
 
+Three alternating runs of seed 21 on another machine then violated P1 twice with each release
+([table](../docs/performance/full-rate.md#machine-with-host-stalls)). So 0.2.0 is not free of it. Over all alternating runs,
+the count is 7 of 12 for the new relays and 2 of 12 for the old, so a regression remains likely.
+
 ## What remains
 
 At 200,000 cells a second the pacer needs about half of a core, and full cells 6 to 8 points more than empty ones. A slowdown by about two
 therefore overloads only a full relay. A stall also hits a full relay more often inside a step, where the standby cannot help.
-
-Three alternating runs of seed 21 on another machine then violated P1 twice with each release
-([table](../docs/performance/full-rate.md#machine-with-host-stalls)). So 0.2.0 is not free of it. Over all alternating runs,
-the count is 7 of 12 for the new relays and 2 of 12 for the old, so a regression remains likely.
