@@ -4,17 +4,19 @@
 //! lengths, and each window becomes a feature vector. Three detectors try to recover the labels.
 //! Their significance comes from permuting the labels of whole blocks, corrected over all links,
 //! window lengths and detectors by the maximum statistic. The test is exact if the labels were
-//! assigned at random.
+//! assigned at random. A second test with the same permutations looks for an excess of late cells.
 
 mod classifier;
 mod dataset;
 mod features;
+mod late_cells;
 mod permutation;
 mod report;
 mod sensitivity;
 mod statistics;
 mod trace;
 
+pub use late_cells::{LateCellCounts, LateCellReport, LateCellResult, run_late_cell_test};
 pub use permutation::{MIN_BLOCK_COUNT, SIGNIFICANCE_LEVEL, run_leak_test};
 pub use report::{Auc, LeakReport, LeakVerdict, LinkResult};
 pub use sensitivity::find_smallest_detected_shift_ns;

@@ -8,8 +8,9 @@ use rayon::prelude::*;
 
 use crate::classifier::{DETECTOR_COUNT, Detectors};
 use crate::dataset::{Dataset, split_block};
+use crate::late_cells::run_late_cell_test;
 use crate::report::{Auc, LeakReport, LeakVerdict, LinkResult};
-use crate::statistics::{compute_auc, compute_mean, compute_variance};
+use crate::statistics::{compute_auc, compute_z_scores};
 use crate::trace::Trace;
 
 /// The family-wise probability of reporting a leak where there is none.
@@ -18,11 +19,11 @@ pub const SIGNIFICANCE_LEVEL: f64 = 0.01;
 pub const MIN_BLOCK_COUNT: usize = 10;
 const WINDOW_LENGTHS_NS: [u64; 4] = [100_000_000, 1_000_000_000, 10_000_000_000, 60_000_000_000];
 /// Labellings evaluated, the true one included.
-const LABELLING_COUNT: usize = 1_000;
+pub(crate) const LABELLING_COUNT: usize = 1_000;
 const BOOTSTRAP_SAMPLE_COUNT: usize = 200;
 
 /// Returns the true labels for `index` 0, and otherwise a permutation that all links share.
-fn create_labelling(blocks: &[Window], index: usize) -> Vec<bool> {
+pub(crate) fn create_labelling(blocks: &[Window], index: usize) -> Vec<bool> {
     let mut labels: Vec<bool> = blocks.iter().map(|block| block.is_storm).collect();
     if index > 0 {
         // A stream of its own, so that no experiment's seed reproduces a permutation.
@@ -40,7 +41,11 @@ pub(crate) fn shuffle_labels(blocks: &[Window], index: usize) -> Vec<Window> {
 }
 
 /// Returns the indices of the blocks that `trace` covers and that hold a window, if they suffice.
-fn select_blocks(trace: &Trace, blocks: &[Window], window_ns: u64) -> Option<Vec<usize>> {
+pub(crate) fn select_blocks(
+    trace: &Trace,
+    blocks: &[Window],
+    window_ns: u64,
+) -> Option<Vec<usize>> {
     let margin_ns = window_ns / 10;
     let covered_ns = trace.cells.first()?.time_ns.saturating_sub(margin_ns)
         ..=trace.cells.last()?.time_ns + margin_ns;
@@ -100,10 +105,7 @@ fn test_link(
         .map(|index| detectors.evaluate_labels(&select_labels(index)).statistics)
         .collect();
     let z_scores = (0..DETECTOR_COUNT).map(|detector| {
-        let values: Vec<f64> = statistics.iter().map(|statistics| statistics[detector]).collect();
-        let (mean, deviation) =
-            (compute_mean(values.iter().copied()), compute_variance(&values).sqrt().max(1e-12));
-        values.iter().map(|value| (value - mean) / deviation).collect()
+        compute_z_scores(&Vec::from_iter(statistics.iter().map(|statistics| statistics[detector])))
     });
     let z_scores = compute_maxima(z_scores);
 
@@ -125,10 +127,23 @@ fn test_link(
 }
 
 /// Returns the element-wise maximum of `series`, each of which has a value per labelling.
-fn compute_maxima(series: impl Iterator<Item = Vec<f64>>) -> Vec<f64> {
+pub(crate) fn compute_maxima(series: impl Iterator<Item = Vec<f64>>) -> Vec<f64> {
     series.fold(vec![f64::MIN; LABELLING_COUNT], |maxima, values| {
         maxima.into_iter().zip(values).map(|(maximum, value)| maximum.max(value)).collect()
     })
+}
+
+/// Returns the share of labellings whose maximum is at least `z_score`.
+pub(crate) fn compute_p_value(maxima: &[f64], z_score: f64) -> f64 {
+    maxima.iter().filter(|&&maximum| maximum >= z_score).count() as f64 / maxima.len() as f64
+}
+
+pub(crate) fn decide_verdict(p_value: Option<f64>, is_every_link_tested: bool) -> LeakVerdict {
+    match p_value {
+        Some(p_value) if p_value <= SIGNIFICANCE_LEVEL => LeakVerdict::Leak,
+        Some(_) if is_every_link_tested => LeakVerdict::NoLeakFound,
+        _ => LeakVerdict::InsufficientData,
+    }
 }
 
 /// Tests whether any of `traces` distinguishes the storm blocks from the calm blocks.
@@ -143,17 +158,18 @@ pub fn run_leak_test(traces: &[Trace], blocks: &[Window]) -> LeakReport {
         .unzip();
     let maxima = compute_maxima(z_scores.into_iter());
     for result in &mut results {
-        let exceeding_count = maxima.iter().filter(|&&maximum| maximum >= result.z_score).count();
-        result.corrected_p_value = exceeding_count as f64 / LABELLING_COUNT as f64;
+        result.corrected_p_value = compute_p_value(&maxima, result.z_score);
     }
     let p_value = results.iter().map(|result| result.corrected_p_value).reduce(f64::min);
     let names = traces.iter().map(|trace| trace.name.clone());
     let untested_links: Vec<String> =
         names.filter(|name| results.iter().all(|result| result.link != *name)).collect();
-    let verdict = match p_value {
-        Some(p_value) if p_value <= SIGNIFICANCE_LEVEL => LeakVerdict::Leak,
-        Some(_) if untested_links.is_empty() => LeakVerdict::NoLeakFound,
-        _ => LeakVerdict::InsufficientData,
-    };
-    LeakReport { verdict, p_value, results, untested_links, smallest_detected_shift_ns: None }
+    LeakReport {
+        verdict: decide_verdict(p_value, untested_links.is_empty()),
+        p_value,
+        results,
+        untested_links,
+        smallest_detected_shift_ns: None,
+        late_cells: run_late_cell_test(traces, blocks),
+    }
 }

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
+use crate::late_cells::LateCellReport;
 use crate::permutation::MIN_BLOCK_COUNT;
 
 /// The conclusion over all links.
@@ -44,6 +45,7 @@ pub struct LinkResult {
 /// The result for a set of captures.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct LeakReport {
+    /// The classifier's verdict.
     pub verdict: LeakVerdict,
     /// The smallest corrected p-value.
     pub p_value: Option<f64>,
@@ -52,10 +54,17 @@ pub struct LeakReport {
     pub untested_links: Vec<String>,
     /// See [`find_smallest_detected_shift_ns`](crate::find_smallest_detected_shift_ns).
     pub smallest_detected_shift_ns: Option<u64>,
+    /// A separate test at the same level.
+    pub late_cells: LateCellReport,
 }
 
 impl LeakReport {
-    /// Formats the verdict as one sentence.
+    /// Returns whether the classifier or the late-cell test found a leak.
+    pub fn has_leak(&self) -> bool {
+        [self.verdict, self.late_cells.verdict].contains(&LeakVerdict::Leak)
+    }
+
+    /// Formats the classifier's verdict as one sentence.
     pub fn format_summary(&self) -> String {
         let p_value = self.p_value.unwrap_or(1.0);
         match (self.verdict, self.smallest_detected_shift_ns) {
@@ -92,6 +101,7 @@ impl fmt::Display for LeakReport {
                 "{link} {window_s:>3} s: AUC {auc}, z {z_score:.1}, p {corrected_p_value:.3}, {best_feature}"
             )?;
         }
-        writeln!(formatter, "leak test: {}", self.format_summary())
+        writeln!(formatter, "leak test: {}", self.format_summary())?;
+        self.late_cells.fmt(formatter)
     }
 }

@@ -16,6 +16,13 @@ pub(crate) fn compute_variance(values: &[f64]) -> f64 {
     compute_mean(values.iter().map(|value| (value - mean).powi(2)))
 }
 
+/// Returns the distance of each value from the mean, in standard deviations.
+pub(crate) fn compute_z_scores(values: &[f64]) -> Vec<f64> {
+    let mean = compute_mean(values.iter().copied());
+    let deviation = compute_variance(values).sqrt().max(1e-12);
+    values.iter().map(|value| (value - mean) / deviation).collect()
+}
+
 /// Returns the entropy in bits of the histogram of `sorted_values` with bins of `bin_width`.
 pub(crate) fn compute_entropy(sorted_values: &[f64], bin_width: f64) -> f64 {
     let bins = sorted_values

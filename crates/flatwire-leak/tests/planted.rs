@@ -2,7 +2,8 @@
 
 use flatwire_audit::capture::{Cell, Schedule, Window};
 use flatwire_leak::{
-    LeakVerdict, Trace, find_smallest_detected_shift_ns, run_leak_test, serialize_cells,
+    LeakVerdict, Trace, find_smallest_detected_shift_ns, run_late_cell_test, run_leak_test,
+    serialize_cells,
 };
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -210,4 +211,61 @@ fn dither_raises_the_smallest_detected_shift() {
         find_smallest_detected_shift_ns(&[trace], &blocks).unwrap()
     });
     assert!(plain_ns <= 1_000 && dithered_ns >= 8 * plain_ns, "{plain_ns} {dithered_ns}");
+}
+
+/// Creates a trace in which `alter_slot` meets a slot with the probability for calm or storm.
+fn create_stalling_trace(
+    blocks: &[Window],
+    seed: u64,
+    probabilities: [f64; 2],
+    alter_slot: fn(&mut Vec<Cell>),
+) -> Trace {
+    create_trace("a__b", blocks, seed, |cells, is_storm, random| {
+        if random.random_bool(probabilities[usize::from(is_storm)]) {
+            alter_slot(cells);
+        }
+    })
+}
+
+#[test]
+fn late_cell_test_detects_late_and_skipped_slots_only_in_the_storm() {
+    let blocks = create_blocks(400, 1);
+    for alter_slot in [|cells: &mut Vec<Cell>| delay_slot(cells, 1_200_000), Vec::clear] {
+        let [storm_excess, calm_excess] = [[2e-4, 2e-3], [2e-3, 2e-4]].map(|probabilities| {
+            let trace = create_stalling_trace(&blocks, 2, probabilities, alter_slot);
+            run_late_cell_test(&[trace], &blocks)
+        });
+        assert_eq!(storm_excess.verdict, LeakVerdict::Leak, "{storm_excess}");
+        assert_eq!(calm_excess.verdict, LeakVerdict::NoLeakFound, "{calm_excess}");
+    }
+}
+
+#[test]
+fn late_cell_test_is_not_masked_by_one_long_stall_in_calm() {
+    let blocks = create_blocks(400, 1);
+    let calm_index = blocks.iter().rposition(|block| !block.is_storm).unwrap() as u64;
+    let trace = create_trace("a__b", &blocks, 2, |cells, is_storm, random| {
+        if cells[0].time_ns / BLOCK_NS == calm_index || is_storm && random.random_bool(1e-3) {
+            delay_slot(cells, 1_200_000);
+        }
+    });
+    let report = run_late_cell_test(&[trace], &blocks);
+    let result = &report.results[0];
+    assert!(result.calm.late_cell_count > result.storm.late_cell_count, "{report}");
+    assert_eq!(report.verdict, LeakVerdict::Leak, "{report}");
+}
+
+#[test]
+fn late_cell_test_keeps_its_level_and_reports_its_sensitivity() {
+    let reports = Vec::from_iter((0..40).map(|seed| {
+        let blocks = create_blocks(60, seed);
+        let trace = create_stalling_trace(&blocks, 100 + seed, [5e-3; 2], Vec::clear);
+        run_late_cell_test(&[trace], &blocks)
+    }));
+    assert!(reports.iter().filter(|report| report.verdict == LeakVerdict::Leak).count() <= 2);
+    let blocks = create_blocks(400, 1);
+    let report = run_late_cell_test(&[create_trace("a__b", &blocks, 2, |_, _, _| {})], &blocks);
+    assert_eq!((report.verdict, report.p_value), (LeakVerdict::NoLeakFound, Some(1.0)));
+    // The probability that 7 blocks are all storm blocks is 1 in 128.
+    assert!(matches!(report.smallest_detected_block_count, Some(6..=8)), "{report}");
 }

@@ -67,8 +67,7 @@ pub struct CaptureAudit {
 impl CaptureAudit {
     /// Returns whether every capture matches its schedule and no leak was found.
     pub fn has_passed(&self) -> bool {
-        self.captures.values().all(CaptureReport::has_passed)
-            && self.leak_test.verdict != LeakVerdict::Leak
+        self.captures.values().all(CaptureReport::has_passed) && !self.leak_test.has_leak()
     }
 }
 

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use flatwire_audit::capture::{audit_capture, fit_segments};
 use flatwire_audit::history::HistoryReport;
-use flatwire_leak::{LeakReport, LeakVerdict, Trace, run_leak_test};
+use flatwire_leak::{LeakReport, Trace, run_leak_test};
 use flatwire_scenario::output::write_json;
 use flatwire_scenario::{FileError, Scenario};
 use serde::Serialize;
@@ -104,8 +104,7 @@ pub fn write_report(
         || audit_links(output_directory, &stalls, scenario.manifest.leak_blocks.len()),
     );
     let (history, (captures, leak_test)) = (history?, captures?);
-    let has_leak = run.is_spinning
-        && leak_test.as_ref().is_some_and(|report| report.verdict == LeakVerdict::Leak);
+    let has_leak = run.is_spinning && leak_test.as_ref().is_some_and(LeakReport::has_leak);
     let report = Report {
         verdicts: Verdicts::new(&history, &captures, has_leak),
         relay_count: scenario.network.relays.len(),
