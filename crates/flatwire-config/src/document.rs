@@ -8,7 +8,9 @@ use flatwire_model::{
 };
 use serde::{Deserialize, Serialize};
 
-type DocumentResult<T> = Result<T, Box<dyn std::error::Error>>;
+use crate::signed::Document;
+
+pub(crate) type DocumentResult<T> = Result<T, Box<dyn std::error::Error>>;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -98,17 +100,20 @@ impl NetworkDocument {
             policy: network.policy.clone(),
         }
     }
+}
 
-    /// Resolves the names, and checks the limits that the rest of the system relies on.
-    pub(crate) fn into_network(self) -> DocumentResult<Network> {
+impl Document for NetworkDocument {
+    const FORMAT_VERSION: u32 = 2;
+
+    fn to_network(&self) -> DocumentResult<Network> {
         let mut network = Network::default();
         network.version = self.version;
-        network.authority_keys = self.authority_keys;
-        network.policy = self.policy;
-        for site in self.sites {
-            network.add_site(site)?;
+        network.authority_keys = self.authority_keys.clone();
+        network.policy = self.policy.clone();
+        for site in &self.sites {
+            network.add_site(site.clone())?;
         }
-        for entry in self.relays {
+        for entry in &self.relays {
             let site = network.find_site(&entry.site);
             let site = site.ok_or_else(|| format!("unknown site {:?}", entry.site))?;
             let index = network.add_relay(&entry.name, site)?.to_index();
@@ -117,25 +122,27 @@ impl NetworkDocument {
             relay.public_key = entry.public_key;
             relay.state = entry.state;
         }
-        for entry in self.planners {
+        for entry in &self.planners {
             let index = network
                 .add_planner(&entry.name, resolve_relay(&network, &entry.relay)?)?
                 .to_index();
             network.planners[index].public_key = entry.public_key;
             network.planners[index].state = entry.state;
         }
-        for entry in self.links {
-            network.add_link(entry.into_link(&network)?)?;
+        for entry in &self.links {
+            network.add_link(entry.to_link(&network)?)?;
         }
-        for entry in self.endpoints {
-            add_endpoint(&mut network, &entry)?;
+        for entry in &self.endpoints {
+            let (name, homes, state) = parse_endpoint(entry, |name| resolve_relay(&network, name))?;
+            let index = network.add_endpoint(name, &homes)?.to_index();
+            network.endpoints[index].state = state;
         }
         Ok(network)
     }
 }
 
 impl LinkEntry {
-    fn into_link(self, network: &Network) -> DocumentResult<Link> {
+    fn to_link(&self, network: &Network) -> DocumentResult<Link> {
         let [a, b] = &self.relays;
         let is_invalid = |schedule: &&Schedule| {
             !(MIN_CELL_BYTES..=MAX_CELL_BYTES).contains(&schedule.cell_bytes)
@@ -157,20 +164,21 @@ impl LinkEntry {
             latency_ns: self.latency_ns,
             min_latency_ns: self.min_latency_ns,
             capacity_bps: self.capacity_bps,
-            shared_risk_groups: self.shared_risk_groups,
+            shared_risk_groups: self.shared_risk_groups.clone(),
             state: self.state,
         })
     }
 }
 
-fn add_endpoint(network: &mut Network, entry: &str) -> DocumentResult<()> {
+/// Splits `entry` into an endpoint's name, home relays and state.
+pub(crate) fn parse_endpoint(
+    entry: &str,
+    resolve_relay: impl Fn(&str) -> Result<RelayId, String>,
+) -> DocumentResult<(&str, Vec<RelayId>, AdminState)> {
     let [name, homes, state] = entry.split('|').collect::<Vec<_>>()[..] else {
         return Err(format!("endpoint {entry:?} is not name|home_relays|state").into());
     };
-    let homes = homes.split(';').map(|name| resolve_relay(network, name));
-    let index = network.add_endpoint(name, &homes.collect::<Result<Vec<_>, _>>()?)?.to_index();
-    network.endpoints[index].state = state.parse()?;
-    Ok(())
+    Ok((name, homes.split(';').map(resolve_relay).collect::<Result<_, _>>()?, state.parse()?))
 }
 
 fn resolve_relay(network: &Network, name: &str) -> Result<RelayId, String> {

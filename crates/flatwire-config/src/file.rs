@@ -13,7 +13,7 @@ use tempfile::NamedTempFile;
 /// Largest file that [`read_toml`] accepts.
 pub const MAX_FILE_BYTES: u64 = 128 << 20;
 
-/// The `format_version` field of a stored file. Only version 1 deserializes.
+/// The `format_version` field of a node or key file. Only version 1 deserializes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "u32", into = "u32")]
 pub struct FormatVersion;
@@ -42,7 +42,7 @@ struct FileHeader {
 }
 
 /// Reads a text file of at most [`MAX_FILE_BYTES`].
-fn read_text(path: &Path) -> Result<String, FileError> {
+pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
     flatwire_text::read_text(path, MAX_FILE_BYTES)
 }
 
@@ -57,11 +57,16 @@ pub fn locate_error(path: &Path, offset: usize, cause: &str) -> FileError {
 /// Parses a TOML file. An error names the line, but does not quote it: it may hold a secret.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     let text = read_text(path)?;
-    toml::from_str(&text).map_err(|error| {
-        // An unsupported version explains any other error.
-        let error = toml::from_str::<FileHeader>(&text).err().unwrap_or(error);
+    // An unsupported version explains any other error.
+    parse_toml(path, &text)
+        .map_err(|error| parse_toml::<FileHeader>(path, &text).err().unwrap_or(error))
+}
+
+/// Parses `text`, which is the content of the file at `path`.
+pub(crate) fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, FileError> {
+    toml::from_str(text).map_err(|error| {
         let offset = error.span().map_or(0, |span| span.start);
-        FileError::at_line(path, find_line(&text, offset), error.message())
+        FileError::at_line(path, find_line(text, offset), error.message())
     })
 }
 

@@ -8,6 +8,7 @@ mod node;
 pub mod planner_socket;
 mod relay;
 mod signed;
+mod version_1;
 
 pub use deployment::{Deployment, NodeFiles, write_deployment};
 pub use file::FormatVersion;

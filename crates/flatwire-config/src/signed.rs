@@ -1,27 +1,30 @@
 //! The signed network file.
 //!
 //! The signature covers the binary encoding of the parsed document, so line endings and comments
-//! do not affect it, and the same signature is valid for the compact form that crosses links.
+//! do not affect it, and the same signature is valid for the compact form that crosses links. A file
+//! of format version 1 is stored and forwarded in that format, since its signature covers no other.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use flatwire_model::{Network, PublicKey};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::FileError;
-use crate::document::NetworkDocument;
-use crate::file::{FormatVersion, read_toml, write_toml};
+use crate::document::{DocumentResult, NetworkDocument};
+use crate::file::{parse_toml, read_text, write_toml};
 use crate::keys::SecretKey;
-
-const SIGNATURE_CONTEXT: &str = "flatwire network 1";
+use crate::version_1::DocumentVersion1;
 
 /// The reason why a signed network is not accepted.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UpdateError {
     #[error("invalid network: {0}")]
     Invalid(String),
+    #[error("unsupported format_version {0}: this release reads versions 1 and 2")]
+    UnsupportedFormat(u32),
     #[error("the signature does not match the content; edit the inventory and sign it again")]
     BadSignature,
     #[error("the signing key {0} is not among the trusted authority_keys")]
@@ -32,14 +35,38 @@ pub enum UpdateError {
     ChangedIdentifiers(&'static str),
 }
 
-#[derive(Serialize, Deserialize)]
+impl UpdateError {
+    fn from_cause(cause: impl ToString) -> Self {
+        Self::Invalid(cause.to_string())
+    }
+}
+
+/// The signed content of a network file in one format version.
+pub(crate) trait Document: Serialize {
+    const FORMAT_VERSION: u32;
+
+    /// Resolves the names, and checks the limits that the rest of the system relies on.
+    fn to_network(&self) -> DocumentResult<Network>;
+
+    fn encode_signed_bytes(&self) -> Vec<u8> {
+        let context = format!("flatwire network {}", Self::FORMAT_VERSION);
+        postcard::to_vec(&(context, self)).expect("a network document is serializable")
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct NetworkFile {
-    format_version: FormatVersion,
+struct NetworkFile<D> {
+    format_version: u32,
     signer: PublicKey,
     #[serde(with = "hex")]
     signature: Vec<u8>,
-    network: NetworkDocument,
+    network: D,
+}
+
+#[derive(Deserialize)]
+struct FileHeader {
+    format_version: u32,
 }
 
 /// A valid network with a valid signature. Whether the signer is trusted is a separate check.
@@ -48,15 +75,17 @@ pub struct SignedNetwork {
     network: Arc<Network>,
     signer: PublicKey,
     signature: Vec<u8>,
+    /// The file as it was signed, if it has format version 1.
+    version_1_file: Option<Arc<NetworkFile<DocumentVersion1>>>,
 }
 
 impl SignedNetwork {
     /// Validates and signs `network`.
     pub fn sign(network: &Network, authority_key: &SecretKey) -> Result<Self, UpdateError> {
         let network = NetworkDocument::from_network(network);
-        let signature = authority_key.to_signing_key().sign(&encode_signed_bytes(&network));
-        Self::verify_file(NetworkFile {
-            format_version: FormatVersion,
+        let signature = authority_key.to_signing_key().sign(&network.encode_signed_bytes());
+        Self::verify_file(&NetworkFile {
+            format_version: NetworkDocument::FORMAT_VERSION,
             signer: authority_key.to_public_key(),
             signature: signature.as_ref().to_vec(),
             network,
@@ -65,23 +94,51 @@ impl SignedNetwork {
 
     /// Reads a network file.
     pub fn read(path: &Path) -> Result<Self, FileError> {
-        Self::verify_file(read_toml(path)?).map_err(|error| FileError::new(path, error))
+        let text = read_text(path)?;
+        let result = match parse_toml::<NetworkFile<NetworkDocument>>(path, &text) {
+            Ok(file) if file.format_version == NetworkDocument::FORMAT_VERSION => {
+                Self::verify_file(&file)
+            }
+            current => match parse_toml::<FileHeader>(path, &text)?.format_version {
+                DocumentVersion1::FORMAT_VERSION => {
+                    Self::verify_version_1(parse_toml(path, &text)?)
+                }
+                NetworkDocument::FORMAT_VERSION => Self::verify_file(&current?),
+                version => Err(UpdateError::UnsupportedFormat(version)),
+            },
+        };
+        result.map_err(|error| FileError::new(path, error))
     }
 
     /// Writes a network file, atomically and durably.
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
-        write_toml(path, &self.to_file())
+        match &self.version_1_file {
+            Some(file) => write_toml(path, file),
+            None => write_toml(path, &self.to_file()),
+        }
     }
 
     /// Parses the result of [`Self::to_bytes`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, UpdateError> {
-        let file = postcard::from_bytes_exact(bytes);
-        Self::verify_file(file.map_err(|error| UpdateError::Invalid(error.to_string()))?)
+        match postcard::from_bytes::<FileHeader>(bytes)
+            .map_err(UpdateError::from_cause)?
+            .format_version
+        {
+            DocumentVersion1::FORMAT_VERSION => Self::verify_version_1(decode_file(bytes)?),
+            NetworkDocument::FORMAT_VERSION => {
+                Self::verify_file::<NetworkDocument>(&decode_file(bytes)?)
+            }
+            version => Err(UpdateError::UnsupportedFormat(version)),
+        }
     }
 
     /// Returns the compact encoding, for distribution inside cells.
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_vec(&self.to_file()).expect("a network file is serializable")
+        let bytes = match &self.version_1_file {
+            Some(file) => postcard::to_vec(file),
+            None => postcard::to_vec(&self.to_file()),
+        };
+        bytes.expect("a network file is serializable")
     }
 
     /// Returns the network.
@@ -110,18 +167,27 @@ impl SignedNetwork {
         check_prefix("planners", &current.planners, &next.planners, |planner| &planner.name)
     }
 
-    fn verify_file(file: NetworkFile) -> Result<Self, UpdateError> {
+    fn verify_file<D: Document>(file: &NetworkFile<D>) -> Result<Self, UpdateError> {
         UnparsedPublicKey::new(&ED25519, file.signer.0)
-            .verify(&encode_signed_bytes(&file.network), &file.signature)
+            .verify(&file.network.encode_signed_bytes(), &file.signature)
             .map_err(|_| UpdateError::BadSignature)?;
-        let network = file.network.into_network();
-        let network = network.map_err(|error| UpdateError::Invalid(error.to_string()))?;
-        Ok(Self { network: Arc::new(network), signer: file.signer, signature: file.signature })
+        let network = file.network.to_network();
+        Ok(Self {
+            network: Arc::new(network.map_err(UpdateError::from_cause)?),
+            signer: file.signer,
+            signature: file.signature.clone(),
+            version_1_file: None,
+        })
     }
 
-    fn to_file(&self) -> NetworkFile {
+    fn verify_version_1(file: NetworkFile<DocumentVersion1>) -> Result<Self, UpdateError> {
+        let verified = Self::verify_file(&file)?;
+        Ok(Self { version_1_file: Some(Arc::new(file)), ..verified })
+    }
+
+    fn to_file(&self) -> NetworkFile<NetworkDocument> {
         NetworkFile {
-            format_version: FormatVersion,
+            format_version: NetworkDocument::FORMAT_VERSION,
             signer: self.signer,
             signature: self.signature.clone(),
             network: NetworkDocument::from_network(&self.network),
@@ -129,8 +195,8 @@ impl SignedNetwork {
     }
 }
 
-fn encode_signed_bytes(network: &NetworkDocument) -> Vec<u8> {
-    postcard::to_vec(&(SIGNATURE_CONTEXT, network)).expect("a network document is serializable")
+fn decode_file<D: DeserializeOwned>(bytes: &[u8]) -> Result<NetworkFile<D>, UpdateError> {
+    postcard::from_bytes_exact(bytes).map_err(UpdateError::from_cause)
 }
 
 fn check_prefix<T, K: PartialEq>(

@@ -80,14 +80,14 @@ fn errors_name_the_line_and_cause() {
     );
     replace_text(
         &deployment.network_file,
-        "format_version = 1",
-        "format_version = 2\nadded_field = 1",
+        "format_version = 2",
+        "format_version = 3\nadded_field = 1",
     );
     assert!(
         SignedNetwork::read(&deployment.network_file)
             .unwrap_err()
             .cause
-            .contains("unsupported format_version 2")
+            .contains("unsupported format_version 3")
     );
 }
 
@@ -144,4 +144,30 @@ fn node_loads_the_later_of_installed_and_stored_version() {
         .write(&node.network_file)
         .unwrap();
     assert_eq!(node.load_network().unwrap().get_network().version, 3);
+}
+
+/// Release 0.3.0 wrote the fixture. If this fails, a type of format version 1 has changed.
+#[test]
+fn network_of_format_version_1_verifies_when_read_forwarded_and_stored() {
+    let fixture =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-1-network.toml");
+    let original = SignedNetwork::read(&fixture).unwrap();
+    let network = original.get_network();
+    original.check_signer(&network.authority_keys).unwrap();
+    assert_eq!(network.links[0].shared_risk_groups, ["duct-1"]);
+    assert_eq!(network.links[0].latency_ns, 2_000_000);
+    assert_eq!(network.endpoints[1].home_relays, [network.find_relay("north-1").unwrap()]);
+    assert_eq!((network.policy.rules.len(), network.policy.credentials.len()), (2, 1));
+
+    let (directory, deployment) = create_deployment();
+    let stored_file = directory.path().join("stored.toml");
+    SignedNetwork::from_bytes(&original.to_bytes()).unwrap().write(&stored_file).unwrap();
+    assert_eq!(fs::read_to_string(&stored_file).unwrap(), fs::read_to_string(&fixture).unwrap());
+    replace_text(&stored_file, "duct-1", "duct-2");
+    assert!(SignedNetwork::read(&stored_file).unwrap_err().cause.contains("signature"));
+
+    let key = SecretKey::read(&deployment.authority_key_file, KeyKind::Authority).unwrap();
+    SignedNetwork::sign(network, &key).unwrap().write(&stored_file).unwrap();
+    assert!(fs::read_to_string(&stored_file).unwrap().starts_with("format_version = 2"));
+    assert_eq!(SignedNetwork::read(&stored_file).unwrap().get_network(), network);
 }

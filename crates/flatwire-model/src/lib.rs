@@ -1,6 +1,7 @@
 //! Identifiers, units, the network description, flow specifications and grants.
 
 pub mod budget;
+pub mod circuit;
 pub mod datagram;
 pub mod envelope;
 pub mod flow;
@@ -13,8 +14,10 @@ pub mod refusal;
 pub mod schedule;
 pub mod timing;
 pub mod units;
+pub mod version_1;
 
 pub use budget::BudgetIndex;
+pub use circuit::*;
 pub use datagram::*;
 pub use flow::*;
 pub use grant::*;

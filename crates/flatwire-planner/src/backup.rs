@@ -1,7 +1,7 @@
 //! Backups of a running planner's ledger, and restoring them.
 //!
-//! A backup file is [`MAGIC`], the format version (4 bytes, big-endian), the SHA-256 of the rest,
-//! and the term and ledger image in postcard encoding.
+//! A backup file is [`MAGIC`], the format version (4 bytes, big-endian), the SHA-256 of the version
+//! and the rest, and the term and ledger image in postcard encoding.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+use aws_lc_rs::digest::{Context, Digest, SHA256, SHA256_OUTPUT_LEN};
 use flatwire_config::SignedNetwork;
 use flatwire_control::messages::{decode, encode};
 use flatwire_control::operator::compress_network;
@@ -21,7 +21,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::UnixListener;
 
 use crate::clock::Clock;
-use crate::ledger::{Batch, Command, LedgerImage, Rejection};
+use crate::ledger::{Batch, Command, LedgerImage, Rejection, version_1};
 use crate::storage::FORMAT_VERSION;
 use crate::{LedgerState, PlannerError, PlannerHandle, Storage, epoch};
 
@@ -58,26 +58,46 @@ impl Backup {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, PlannerError> {
         let header = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
         let (version, rest) = header.ok_or(PlannerError::InvalidBackup)?;
-        if u32::from_be_bytes(*version) != FORMAT_VERSION {
-            return Err(PlannerError::UnsupportedFormat(u32::from_be_bytes(*version)));
-        }
+        let version = u32::from_be_bytes(*version);
+        let decode_body = match version {
+            1 => decode_version_1,
+            FORMAT_VERSION => decode,
+            _ => return Err(PlannerError::UnsupportedFormat(version)),
+        };
         let parts = rest.split_at_checked(SHA256_OUTPUT_LEN);
-        let verified = parts.filter(|(checksum, body)| digest(&SHA256, body).as_ref() == *checksum);
+        let verified =
+            parts.filter(|(checksum, body)| compute_checksum(version, body).as_ref() == *checksum);
         let (term, image) =
-            verified.and_then(|(_, body)| decode(body)).ok_or(PlannerError::InvalidBackup)?;
+            verified.and_then(|(_, body)| decode_body(body)).ok_or(PlannerError::InvalidBackup)?;
         Ok(Self { term, image })
     }
 
     /// Returns the contents of a backup file.
     pub fn to_bytes(&self) -> Vec<u8> {
         let body = encode(&(self.term, &self.image));
-        [MAGIC, &FORMAT_VERSION.to_be_bytes(), digest(&SHA256, &body).as_ref(), &body].concat()
+        let checksum = compute_checksum(FORMAT_VERSION, &body);
+        [MAGIC, &FORMAT_VERSION.to_be_bytes(), checksum.as_ref(), &body].concat()
     }
 
     /// Counts the flows that are booked or active.
     pub fn count_open_flows(&self) -> usize {
         self.image.count_open_flows()
     }
+}
+
+/// From version 2 on the checksum covers the version, so that a damaged one selects no other decoder.
+fn compute_checksum(version: u32, body: &[u8]) -> Digest {
+    let mut context = Context::new(&SHA256);
+    if version > 1 {
+        context.update(&version.to_be_bytes());
+    }
+    context.update(body);
+    context.finish()
+}
+
+fn decode_version_1(body: &[u8]) -> Option<(u64, LedgerImage)> {
+    let (term, image): (u64, version_1::LedgerImage) = decode(body)?;
+    Some((term, image.try_into().ok()?))
 }
 
 impl Storage {

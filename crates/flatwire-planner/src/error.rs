@@ -10,7 +10,7 @@ use crate::storage::FORMAT_VERSION;
 #[derive(Debug, thiserror::Error)]
 pub enum PlannerError {
     #[error(
-        "the stored format has version {0}, but this program reads only version {FORMAT_VERSION}"
+        "the stored format has version {0}, but this program reads only versions 1 to {FORMAT_VERSION}"
     )]
     UnsupportedFormat(u32),
     #[error("the state directory already holds a ledger")]

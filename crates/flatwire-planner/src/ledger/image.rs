@@ -12,14 +12,14 @@ use super::{FlowPhase, FlowRecord, LedgerState, NetworkUpdate, Registration};
 /// A [`LedgerState`] without the indices and link demand, which are derived from the rest.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LedgerImage {
-    network: Arc<Network>,
-    next_flow: FlowId,
-    clock_ms: u64,
-    registrations: BTreeMap<RelayId, Registration>,
+    pub(super) network: Arc<Network>,
+    pub(super) next_flow: FlowId,
+    pub(super) clock_ms: u64,
+    pub(super) registrations: BTreeMap<RelayId, Registration>,
     /// An entry with an empty name, which no flow has, stores its endpoint's request epoch in `flow`.
-    tombstones: Vec<Tombstone>,
-    flows: Vec<FlowRecord>,
-    network_update: NetworkUpdate,
+    pub(super) tombstones: Vec<Tombstone>,
+    pub(super) flows: Vec<FlowRecord>,
+    pub(super) network_update: NetworkUpdate,
 }
 
 impl LedgerImage {

@@ -10,6 +10,7 @@ mod record;
 #[cfg(test)]
 mod tests;
 mod tombstones;
+pub(crate) mod version_1;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Bound;

@@ -13,7 +13,7 @@ use super::{FlowPhase, LedgerState, Rejection, Reservation};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NetworkUpdate {
     /// The chunks of the archive that the next `StageNetwork` commits.
-    upload: Vec<u8>,
+    pub(super) upload: Vec<u8>,
     /// The latest committed version, or 0 while the ledger has its initial network.
     pub version: u64,
     /// The compressed signed form of `version`.
@@ -22,7 +22,7 @@ pub(crate) struct NetworkUpdate {
     pub target: Option<Arc<Network>>,
     /// The version that the transition started from. A snapshot omits it.
     #[serde(skip)]
-    completed_version: Option<u64>,
+    pub(super) completed_version: Option<u64>,
     /// The flows that `version` closed, as `source/name`. A snapshot omits them.
     #[serde(skip)]
     pub closed_flows: Vec<String>,

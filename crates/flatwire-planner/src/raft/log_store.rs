@@ -35,7 +35,7 @@ pub(crate) struct LogStore {
 
 impl LogStore {
     pub fn load(storage: &Storage, writer: Writer) -> Result<Self, PlannerError> {
-        let entries = storage.read_entries()?.into_iter();
+        let entries = storage.read_entries::<Entry>()?.into_iter();
         let log = Log {
             vote: storage.read_value(tables::VOTE_KEY)?,
             last_purged_log_id: storage.read_value(tables::PURGED_KEY)?,

@@ -1,6 +1,7 @@
 //! The redb database that holds one replica's vote, log and snapshot.
 
 pub(crate) mod tables;
+mod version_1;
 mod writer;
 
 use std::collections::BTreeSet;
@@ -18,14 +19,12 @@ use serde::de::DeserializeOwned;
 
 use crate::PlannerError;
 use crate::ledger::LedgerState;
-use crate::raft::{
-    Entry, LeaderId, LogId, Snapshot, SnapshotMeta, StoredMembership, Vote, list_members,
-};
-use tables::{LOG, METADATA, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_CHUNKS, SnapshotHeader};
+use crate::raft::{LeaderId, LogId, Snapshot, SnapshotMeta, StoredMembership, Vote, list_members};
+use tables::{LOG, METADATA, SNAPSHOT_CHUNKS, SnapshotHeader};
 pub(crate) use writer::Writer;
 
 /// The version of the tables and of every encoding in them.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 const DATABASE_FILE_NAME: &str = "ledger.redb";
 const CACHE_BYTES: usize = 16 << 20;
 
@@ -64,6 +63,7 @@ impl Storage {
         storage.write_transaction(tables::create_tables_if_empty)?;
         match storage.read_value(tables::FORMAT_VERSION_KEY)? {
             Some(FORMAT_VERSION) => Ok(storage),
+            Some(1) => storage.migrate_from_version_1().map(|()| storage),
             version => Err(PlannerError::UnsupportedFormat(version.unwrap_or(0))),
         }
     }
@@ -91,10 +91,7 @@ impl Storage {
         let hash = digest(&SHA256, &image);
         let ledger_id: &LedgerId = hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
         Ok(self.write_transaction(|transaction| {
-            for (chunk_index, chunk) in (0..).zip(image.chunks(SNAPSHOT_CHUNK_BYTES)) {
-                tables::write_snapshot_chunk(transaction, 0, chunk_index, chunk)?;
-            }
-            tables::commit_snapshot(transaction, &SnapshotHeader { generation: 0, meta })?;
+            tables::write_snapshot(transaction, &SnapshotHeader { generation: 0, meta }, &image)?;
             tables::purge_entries(transaction, log_id)?;
             tables::write_value(
                 transaction,
@@ -132,7 +129,7 @@ impl Storage {
         value.map(|value| value.ok_or(PlannerError::Malformed(key))).transpose()
     }
 
-    pub(crate) fn read_entries(&self) -> Result<Vec<Entry>, PlannerError> {
+    pub(crate) fn read_entries<T: DeserializeOwned>(&self) -> Result<Vec<T>, PlannerError> {
         let entries: Option<_> = self.read_transaction(|transaction| {
             transaction.open_table(LOG)?.iter()?.map(|row| Ok(decode(row?.1.value()))).collect()
         })?;

@@ -96,3 +96,15 @@ pub(crate) fn commit_snapshot(
     transaction.open_table(SNAPSHOT_CHUNKS)?.retain_in(..(header.generation, 0), |_, _| false)?;
     write_value(transaction, SNAPSHOT_KEY, header)
 }
+
+/// Makes `image` the current snapshot.
+pub(super) fn write_snapshot(
+    transaction: &WriteTransaction,
+    header: &SnapshotHeader,
+    image: &[u8],
+) -> Result<(), Error> {
+    for (chunk_index, chunk) in (0..).zip(image.chunks(SNAPSHOT_CHUNK_BYTES)) {
+        write_snapshot_chunk(transaction, header.generation, chunk_index, chunk)?;
+    }
+    commit_snapshot(transaction, header)
+}

@@ -4,12 +4,13 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use flatwire_control::operator::{compress_network as compress, decompress_network as decompress};
-use flatwire_model::{FlowId, PlannerId, Policy, RelayId};
+use flatwire_control::operator::decompress_network as decompress;
+use flatwire_model::{FlowId, Policy, RelayId};
 use flatwire_planner::{Backup, PlannerError, Storage};
 use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::disk::Disk;
+use crate::harness::Cluster;
 use crate::workload::*;
 
 const DATABASE_FIXTURE: &str = "version-1.redb.deflate";
@@ -37,26 +38,9 @@ fn read_fixture(name: &str) -> Vec<u8> {
     std::fs::read(get_fixture_path(name)).unwrap()
 }
 
-#[tokio::test(start_paused = true)]
-#[ignore = "writes the fixtures of a new format version"]
-async fn write_fixtures() {
-    let mut cluster = start_cluster(1).await;
-    for name in ["a", "b", "c"] {
-        cluster.open_flow(name).await;
-    }
-    cluster.run_operation(INGRESS, create_close("b")).await;
-    cluster.crash_relay(RelayId(3));
-    cluster.assert_converged([FlowId(1), FlowId(3)]).await;
-    let backup = cluster.planners[&PlannerId(0)].handle.create_backup().unwrap();
-    std::fs::write(get_fixture_path(BACKUP_FIXTURE), backup.to_bytes()).unwrap();
-    let database = compress(&cluster.disks[&PlannerId(0)].to_bytes());
-    std::fs::write(get_fixture_path(DATABASE_FIXTURE), database).unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn planners_start_from_a_version_1_database() {
-    let database = decompress(&read_fixture(DATABASE_FIXTURE)).unwrap();
-    let mut cluster = start_cluster(2).await;
+/// Restarts every relay, and every planner with a copy of the database `fixture`.
+fn restart_from_fixture(cluster: &mut Cluster, fixture: &str) {
+    let database = decompress(&read_fixture(fixture)).unwrap();
     cluster.planners.clear();
     (0..cluster.network.relays.len())
         .for_each(|index| cluster.start_relay(RelayId::from_index(index)));
@@ -64,9 +48,39 @@ async fn planners_start_from_a_version_1_database() {
         cluster.disks.insert(id, Disk::from_bytes(&database));
         cluster.start_planner(id);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn planners_start_from_a_version_1_database() {
+    let mut cluster = start_cluster(2).await;
+    restart_from_fixture(&mut cluster, DATABASE_FIXTURE);
     cluster.assert_converged([FlowId(1), FlowId(3)]).await;
     assert!(cluster.read_leader_records().iter().any(|record| record.grant.version > 1));
     assert_eq!(cluster.open_flow("c").await, FlowId(3));
+
+    for id in cluster.list_planners() {
+        cluster.crash_planner(id);
+        assert_eq!(read_metadata(&cluster.disks[&id], "format_version"), [2]);
+        cluster.start_planner(id);
+    }
+    cluster.assert_converged([FlowId(1), FlowId(3)]).await;
+}
+
+/// Both fixtures hold one flow and a staged network version 2, which was signed in format version 1
+/// and doubles the slots of direction 0.
+#[tokio::test(start_paused = true)]
+async fn staged_network_of_format_version_1_survives_the_migration() {
+    let mut network = create_network(3, 16);
+    network.version = 1;
+    let mut cluster = Cluster::start(network, 2).await;
+    restart_from_fixture(&mut cluster, "version-1-staged.redb.deflate");
+    cluster.assert_converged([FlowId(1)]).await;
+    let planner = &cluster.planners[&cluster.find_leader().unwrap()].handle;
+    let network = planner.read_state(|state| state.get_network().clone());
+    assert_eq!((network.version, network.links[0].schedules[0].cells_per_slot), (2, 32));
+
+    let backup = Backup::from_bytes(&read_fixture("version-1-staged.backup")).unwrap();
+    assert_eq!(Backup::from_bytes(&backup.to_bytes()).unwrap().count_open_flows(), 1);
 }
 
 #[test]
@@ -80,8 +94,8 @@ fn backup_is_read_only_if_intact_and_of_a_known_version() {
             Backup::from_bytes(&damaged).is_err() && Backup::from_bytes(&bytes[..index]).is_err()
         );
     }
-    let later_version = b"flatwire ledger backup\n\0\0\0\x02";
-    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(2))));
+    let later_version = b"flatwire ledger backup\n\0\0\0\x03";
+    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(3))));
 }
 
 #[test]
@@ -95,8 +109,8 @@ fn database_of_an_unknown_version_is_refused() {
     ));
     drop(storage);
 
-    write_metadata(&disk, "format_version", &[2]);
-    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(2))));
+    write_metadata(&disk, "format_version", &[3]);
+    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(3))));
 }
 
 /// A follower whose ledger denies every flow stands for a release with a stricter policy check.
