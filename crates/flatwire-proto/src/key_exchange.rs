@@ -12,6 +12,7 @@ use flatwire_crypto::{
 use flatwire_model::{DirectedLinkId, Network, PortIndex, PublicKey, RelayId};
 
 use crate::ForwarderCommand;
+use crate::link::LinkConfig;
 use crate::session::{KeyRole, Session};
 
 /// Size of a handshake message, whose payload is the sender's boot identifier.
@@ -52,6 +53,10 @@ struct PortState {
     direction: DirectedLinkId,
     local_key: PrivateKey,
     peer_key: PublicKey,
+    /// The forwarder discards the keys of a link that is removed.
+    is_removed: bool,
+    /// Changes when the link is listed again, because its cell indices then start anew.
+    boot_id: u64,
     /// The handshake in progress and its first message.
     initiation: Option<(Initiator, HandshakeMessage)>,
     /// The latest initiation and the response to it, which answers retransmissions.
@@ -65,7 +70,6 @@ pub struct LinkKeyExchange {
     relay: RelayId,
     /// The first key is in use; the others wait for a network description that names them.
     private_keys: Vec<(PublicKey, PrivateKey)>,
-    boot_id: u64,
     ports: Vec<PortState>,
     commands: VecDeque<ForwarderCommand>,
 }
@@ -77,7 +81,6 @@ impl LinkKeyExchange {
             network,
             relay,
             private_keys: Vec::new(),
-            boot_id: generate_u64(),
             ports: Vec::new(),
             commands: VecDeque::new(),
         };
@@ -105,11 +108,11 @@ impl LinkKeyExchange {
     pub fn handle_event(&mut self, KeyExchangeEvent { port, request }: KeyExchangeEvent) {
         let Some(state) = self.ports.get_mut(port.to_index()) else { return };
         let actions = match request {
-            KeyRequest::Initiate => state.write_initiation(self.boot_id),
+            KeyRequest::Initiate => state.write_initiation(),
             KeyRequest::Read(message) if state.direction.to_side() == 0 => {
                 state.read_response(&message)
             }
-            KeyRequest::Read(message) => state.read_initiation(&message, self.boot_id),
+            KeyRequest::Read(message) => state.read_initiation(&message),
             KeyRequest::Free(session) => return drop(session),
         };
         for action in actions.into_iter().flatten() {
@@ -133,10 +136,23 @@ impl LinkKeyExchange {
         for (index, &direction) in relay.ports.iter().enumerate() {
             let peer_key = self.network.get_relay(self.network.get_receiver(direction)).public_key;
             let local_key = local_key.clone();
-            let state =
-                PortState { direction, local_key, peer_key, initiation: None, response: None };
+            let is_removed = LinkConfig::new(&self.network, direction).is_none();
+            let old = self.ports.get(index).filter(|old| old.is_removed == is_removed);
+            let boot_id = old.map_or_else(generate_u64, |old| old.boot_id);
+            let state = PortState {
+                boot_id,
+                direction,
+                local_key,
+                peer_key,
+                is_removed,
+                initiation: None,
+                response: None,
+            };
             match self.ports.get_mut(index) {
-                Some(old) if old.peer_key == peer_key && old.local_key == state.local_key => {
+                Some(old)
+                    if (old.peer_key, &old.local_key, old.is_removed)
+                        == (peer_key, &state.local_key, is_removed) =>
+                {
                     continue;
                 }
                 Some(old) => *old = state,
@@ -154,7 +170,7 @@ impl LinkKeyExchange {
 impl PortState {
     /// Binds a handshake to the wire format version and to one link.
     fn format_prologue(&self) -> Vec<u8> {
-        format!("flatwire link v1 {}", self.direction.to_link()).into_bytes()
+        format!("flatwire link v2 {}", self.direction.to_link()).into_bytes()
     }
 
     fn derive_handshake_keys(&self) -> SessionKeys {
@@ -163,9 +179,9 @@ impl PortState {
         SessionKeys { send: shared.derive_key(&[side]), receive: shared.derive_key(&[1 - side]) }
     }
 
-    fn write_initiation(&mut self, boot_id: u64) -> Option<Vec<KeyAction>> {
+    fn write_initiation(&mut self) -> Option<Vec<KeyAction>> {
         if self.initiation.is_none() {
-            let (prologue, payload) = (self.format_prologue(), boot_id.to_be_bytes());
+            let (prologue, payload) = (self.format_prologue(), self.boot_id.to_be_bytes());
             let (initiator, message) =
                 Initiator::start_handshake(&self.local_key, &self.peer_key, &prologue, &payload)
                     .ok()?;
@@ -180,18 +196,14 @@ impl PortState {
         Some(vec![create_install_action(KeyRole::Current, &keys, &payload)?])
     }
 
-    fn read_initiation(
-        &mut self,
-        message: &HandshakeMessage,
-        boot_id: u64,
-    ) -> Option<Vec<KeyAction>> {
+    fn read_initiation(&mut self, message: &HandshakeMessage) -> Option<Vec<KeyAction>> {
         if let Some((_, response)) = self.response.filter(|(initiation, _)| initiation == message) {
             return Some(vec![create_send_action(response)]);
         }
         let prologue = self.format_prologue();
         let (responder, payload) =
             Responder::read_initiation(&self.local_key, &self.peer_key, &prologue, message).ok()?;
-        let (keys, response) = responder.write_response(&boot_id.to_be_bytes()).ok()?;
+        let (keys, response) = responder.write_response(&self.boot_id.to_be_bytes()).ok()?;
         let response = response.try_into().ok()?;
         self.response = Some((*message, response));
         Some(vec![

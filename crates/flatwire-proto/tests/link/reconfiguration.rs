@@ -108,3 +108,25 @@ fn links_are_added_and_removed_while_running() {
     assert_eq!(harness.get_channel(0, 1).capture.len(), cell_count);
     assert!(harness.nodes[0].state_changes.iter().any(|change| change.1 == LinkState::Removed));
 }
+
+#[test]
+fn a_link_or_relay_that_is_removed_and_listed_again_returns_to_service() {
+    let set_states: [fn(&mut Network, AdminState); 2] = [
+        |network, state| network.links[0].state = state,
+        |network, state| network.relays[0].state = state,
+    ];
+    // In the second case relay 0 misses both versions.
+    for (set_state, relays) in set_states.into_iter().flat_map(|set| [(set, 0..2), (set, 1..2)]) {
+        let mut harness = Harness::connect_line(3);
+        for state in [AdminState::Removed, AdminState::Active] {
+            edit_network(&mut harness, |network| set_state(network, state));
+            relays.clone().for_each(|relay| publish_network(&mut harness, relay));
+            harness.run_for(3_000 * MS);
+        }
+        for (sender, receiver) in [(0, 1), (1, 0)] {
+            assert!(harness.get_statistics(sender, receiver).state.is_in_service());
+        }
+        let bound_ns = harness.send_stream(&[0, 1], 0..100, MS);
+        harness.assert_delivered(1, 100, bound_ns);
+    }
+}
