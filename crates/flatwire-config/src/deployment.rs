@@ -79,6 +79,7 @@ pub fn write_deployment(
             ..ApiConfig::default()
         };
         let mut config = RelayConfig::new(node, api);
+        config.neighbors_file = config.api.socket.with_file_name(crate::NEIGHBORS_FILE_NAME);
         edit_relay(id, &mut config);
         relays.push(write_config(node_directory.join("relay.toml"), config)?);
     }

@@ -16,5 +16,8 @@ pub use flatwire_pacer::WaitStrategy;
 pub use flatwire_text::FileError;
 pub use keys::{KeyKind, SecretKey};
 pub use node::{NodeConfig, PlannerConfig};
-pub use relay::{ApiConfig, DEFAULT_API_SOCKET, LinkOverride, PacerConfig, RelayConfig, TlsConfig};
+pub use relay::{
+    ApiConfig, DEFAULT_API_SOCKET, LinkOverride, NEIGHBORS_FILE_NAME, PacerConfig, RelayConfig,
+    TlsConfig,
+};
 pub use signed::{SignedNetwork, UpdateError};

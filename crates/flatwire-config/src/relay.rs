@@ -13,6 +13,8 @@ use crate::node::NodeConfig;
 
 /// The API socket of an installed relay.
 pub const DEFAULT_API_SOCKET: &str = "/run/flatwire/api.sock";
+/// The file beside `relay.toml` that lists the watched interfaces.
+pub const NEIGHBORS_FILE_NAME: &str = "neighbors.ip";
 
 /// The content of `relay.toml`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +27,9 @@ pub struct RelayConfig {
     pub pacer: PacerConfig,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub link_overrides: Vec<LinkOverride>,
+    /// The path of [`NEIGHBORS_FILE_NAME`], which [`Self::read`] sets.
+    #[serde(skip)]
+    pub neighbors_file: PathBuf,
 }
 
 /// The `[api]` table: what the relay listens on, apart from its links.
@@ -76,7 +81,14 @@ impl RelayConfig {
     /// Creates a configuration with default settings.
     pub fn new(node: NodeConfig, api: ApiConfig) -> Self {
         let pacer = PacerConfig::default();
-        Self { format_version: FormatVersion, node, api, pacer, link_overrides: Vec::new() }
+        Self {
+            format_version: FormatVersion,
+            node,
+            api,
+            pacer,
+            link_overrides: Vec::new(),
+            neighbors_file: PathBuf::new(),
+        }
     }
 
     /// Reads the file at `path`, and resolves the relative paths in it.
@@ -84,6 +96,7 @@ impl RelayConfig {
         let mut config: Self = read_toml(path)?;
         let directory = get_parent_directory(path);
         config.node.resolve_paths(directory);
+        config.neighbors_file = directory.join(NEIGHBORS_FILE_NAME);
         let api = &mut config.api;
         let tls_files = api
             .tls

@@ -225,6 +225,7 @@ impl RelayCore {
         let control = self.control.get_status();
         let leader = control.leader.and_then(|leader| network.planners.get(leader.to_index()));
         RelayStatus {
+            faults: Vec::new(),
             name: relay.name.clone(),
             network_version: network.version,
             uptime_ns: now_ns.saturating_sub(self.start_ns),

@@ -18,6 +18,15 @@ pub struct RelayStatus {
     pub links: Vec<LinkStatus>,
     pub control: ControlStatus,
     pub edge: EdgeStatus,
+    /// The daemon fills this in.
+    pub faults: Vec<HostFault>,
+}
+
+/// A resource of the relay's host that does not work, such as an interface or a disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostFault {
+    pub resource: String,
+    pub cause: String,
 }
 
 /// One link of a relay.

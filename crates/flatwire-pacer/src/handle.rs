@@ -152,6 +152,11 @@ impl PacerHandle {
         &self.load
     }
 
+    /// Returns the last error of the sends from `local` that failed since the previous call.
+    pub fn take_send_error(&self, local: SocketAddr) -> Option<io::Error> {
+        self.sockets.get(&local)?.take_send_error()
+    }
+
     /// Replaces the set of links that have a socket. A socket whose local address remains is kept,
     /// with its queued cells. After an error nothing has changed.
     pub fn set_addresses(&mut self, addresses: &[PortAddress]) -> io::Result<()> {

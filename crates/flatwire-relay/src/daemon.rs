@@ -1,12 +1,10 @@
 //! Start-up and the main loop.
 
-use std::fs::File;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use flatwire_config::file::create_private_directory;
 use flatwire_config::{RelayConfig, SignedNetwork};
 use flatwire_crypto::{PrivateKey, generate_seed};
 use flatwire_model::{AdminState, Network, RelayId};
@@ -25,11 +23,14 @@ use crate::api::access::AccessTable;
 use crate::api::{check_api_config, start_api};
 use crate::driver::{Driver, SharedDriver};
 use crate::event_log::{Recorder, WriterGuard, start_writer};
+use crate::interfaces::check_neighbors_file;
+use crate::link_sockets::list_local_links;
 use crate::listener::bind_unix_listener;
 use crate::management::peer::serve_peer_requests;
 use crate::operations::{UpdateState, start_updates};
-use crate::pacer::{Pacer, get_port_addresses};
+use crate::pacer::Pacer;
 use crate::planner_socket::serve_planners;
+use crate::state_directory::lock_state_directory;
 
 const STATISTICS_INTERVAL: Duration = Duration::from_secs(1);
 /// Small against the 1 ms resolution of the runtime's timers.
@@ -46,7 +47,7 @@ const PRIORITY_POLICY: PriorityPolicy = PriorityPolicy {
 
 /// Runs a relay on the calling thread until SIGTERM or SIGINT.
 pub fn run_relay(config: RelayConfig, clock: RelayClock) -> anyhow::Result<()> {
-    let _state_lock = lock_state_directory(&config)?;
+    let _state_lock = lock_state_directory(&config.node.state_directory)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .on_thread_start(|| drop(set_normal_priority()))
         .enable_all()
@@ -68,22 +69,13 @@ pub fn run_relay(config: RelayConfig, clock: RelayClock) -> anyhow::Result<()> {
     })
 }
 
-fn lock_state_directory(config: &RelayConfig) -> anyhow::Result<File> {
-    let directory = &config.node.state_directory;
-    let file = create_private_directory(directory)
-        .and_then(|()| File::create(directory.join("relay.lock")));
-    let file =
-        file.with_context(|| format!("cannot write to state_directory {}", directory.display()))?;
-    file.try_lock().with_context(|| format!("another relay is using {}", directory.display()))?;
-    Ok(file)
-}
-
 /// Validates `config` and the files that it names, without binding a socket or writing a file.
 pub fn check_config(config: &RelayConfig) -> anyhow::Result<SignedNetwork> {
     let signed = config.node.load_network()?;
     let network = signed.get_network();
     let (relay, _) = load_identity(config, network)?;
-    get_port_addresses(config, network, relay)?;
+    list_local_links(config, network, relay)?;
+    check_neighbors_file(config)?;
     check_api_config(&config.api)?;
     Ok(signed)
 }
@@ -181,6 +173,7 @@ async fn run_periodic_work(driver: SharedDriver) -> anyhow::Result<()> {
     loop {
         driver.update(|driver| {
             driver.pacer.send_command(ForwarderCommand::ReportStatistics);
+            driver.pacer.check_sockets();
             driver.recorder.expire_trips(driver.clock.now_ns());
         });
         sleep(STATISTICS_INTERVAL).await;

@@ -8,6 +8,9 @@ mod daemon;
 
 mod driver;
 pub mod event_log;
+mod faults;
+pub mod interfaces;
+mod link_sockets;
 mod listener;
 mod logging;
 mod management;
@@ -16,11 +19,12 @@ mod pacer;
 mod planner_socket;
 mod recent_log;
 mod report;
+mod state_directory;
 
 pub use api::access::compute_fingerprint;
 pub use daemon::{check_config, run_relay};
 pub use flatwire_edge::FlowLatency;
-pub use flatwire_node::{LinkStatus, RelayStatus};
+pub use flatwire_node::{HostFault, LinkStatus, RelayStatus};
 pub use logging::start_logging;
 pub use management::ManagementClient;
 pub use operations::UpdateProgress;

@@ -1,13 +1,17 @@
 //! The runtime's side of the pacer thread.
 
 use std::collections::VecDeque;
+use std::sync::mpsc;
 
 use anyhow::Context;
 use flatwire_config::RelayConfig;
 use flatwire_crypto::generate_seed;
-use flatwire_model::{AdminState, Network, RelayId};
-use flatwire_pacer::{PacerHandle, PacerOptions, PortAddress, RelayClock, start_pacer};
+use flatwire_model::{Network, RelayId};
+use flatwire_pacer::{PacerHandle, PacerOptions, RelayClock, start_pacer};
 use flatwire_proto::{Forwarder, ForwarderCommand};
+
+use crate::interfaces::InterfaceMonitor;
+use crate::link_sockets::{LinkSockets, LocalLink, list_local_links};
 
 /// Most commands that wait for room in the ring. Further records are dropped, like lost cells.
 const MAX_BACKLOG_COUNT: usize = 65_536;
@@ -16,10 +20,12 @@ const MAX_BACKLOG_COUNT: usize = 65_536;
 pub struct Pacer {
     pub handle: PacerHandle,
     backlog: VecDeque<ForwarderCommand>,
+    sockets: LinkSockets,
+    interface_monitor: mpsc::Sender<Vec<LocalLink>>,
 }
 
 impl Pacer {
-    /// Binds the relay's link sockets and starts sending cells.
+    /// Sets up the relay's interfaces, binds its link sockets and starts sending cells.
     pub fn start(
         config: &RelayConfig,
         network: &Network,
@@ -28,7 +34,9 @@ impl Pacer {
     ) -> anyhow::Result<Self> {
         let wait_strategy = config.pacer.wait_strategy;
         let options = PacerOptions { wait_strategy, cpu: config.pacer.core, ..Default::default() };
-        let addresses = get_port_addresses(config, network, relay)?;
+        let links = list_local_links(config, network, relay)?;
+        let monitor = InterfaceMonitor::new(config, links.clone());
+        let (sockets, addresses) = LinkSockets::new(links);
         if let Some(core) = config.pacer.core.filter(|_| !config.pacer.other_cores.is_empty()) {
             // The pacer derives from this whether it shares its core, and where its standby runs.
             flatwire_sys::thread::set_affinity(&[&config.pacer.other_cores[..], &[core]].concat())
@@ -43,7 +51,19 @@ impl Pacer {
         } else if let Some(cpu) = handle.status().cpu {
             flatwire_sys::thread::avoid_cpu(cpu).context("cannot leave the pacer's core")?;
         }
-        Ok(Self { handle, backlog: VecDeque::new() })
+        let interface_monitor = monitor.start_thread()?;
+        Ok(Self { handle, backlog: VecDeque::new(), sockets, interface_monitor })
+    }
+
+    /// Applies the links of a later network version to the sockets and the firewall.
+    pub fn set_links(&mut self, links: Vec<LocalLink>) {
+        let _ = self.interface_monitor.send(links.clone());
+        self.sockets.set_links(links, &mut self.handle);
+    }
+
+    /// Retries the addresses that could not be bound, and reports failed sends.
+    pub fn check_sockets(&mut self) {
+        self.sockets.check_sockets(&mut self.handle);
     }
 
     /// Sends `command` after all earlier ones.
@@ -80,22 +100,4 @@ impl Pacer {
         self.backlog.shrink_to(16);
         true
     }
-}
-
-/// Returns the socket addresses of each link of `relay` that is not removed.
-pub fn get_port_addresses(
-    config: &RelayConfig,
-    network: &Network,
-    relay: RelayId,
-) -> anyhow::Result<Vec<PortAddress>> {
-    let directions = network.get_relay(relay).ports.iter().copied();
-    let directions =
-        directions.filter(|&direction| network.get_link(direction).state != AdminState::Removed);
-    let get_address = |direction| {
-        let [local, peer] = config.get_link_addresses(network, direction).with_context(|| {
-            format!("link {} has no addresses", network.format_direction(direction))
-        })?;
-        Ok(PortAddress { port: network.get_port(direction), local, peer })
-    };
-    directions.map(get_address).collect()
 }

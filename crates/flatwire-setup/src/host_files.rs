@@ -4,12 +4,13 @@ use std::path::Path;
 
 use flatwire_config::file::{replace_file, write_toml};
 use flatwire_config::{
-    ApiConfig, DEFAULT_API_SOCKET, FileError, NodeConfig, PlannerConfig, RelayConfig, TlsConfig,
+    ApiConfig, DEFAULT_API_SOCKET, FileError, NEIGHBORS_FILE_NAME, NodeConfig, PlannerConfig,
+    RelayConfig, TlsConfig,
 };
 use flatwire_model::{PublicKey, RelayId};
 
 use crate::DeploymentInventory;
-use crate::firewall::{format_firewall, format_neighbors, list_watched_links};
+use crate::firewall::format_interface_files;
 
 /// The name of the signed network file, in the output directory and on each host.
 pub const NETWORK_FILE_NAME: &str = "network.toml";
@@ -54,9 +55,9 @@ pub fn write_host_files(
     };
     let node = create_node(&inventory.network.get_relay(relay).name, "relay");
     write_toml(&directory.join("relay.toml"), &RelayConfig::new(node, api))?;
-    let links = list_watched_links(inventory, relay);
-    replace_file(&directory.join("firewall.nft"), format_firewall(&links).as_bytes())?;
-    replace_file(&directory.join("neighbors.ip"), format_neighbors(&links).as_bytes())
+    let [firewall, neighbors] = format_interface_files(inventory, relay);
+    replace_file(&directory.join("firewall.nft"), firewall.as_bytes())?;
+    replace_file(&directory.join(NEIGHBORS_FILE_NAME), neighbors.as_bytes())
 }
 
 /// Converts a relay's name to one path component. Different names give different results.

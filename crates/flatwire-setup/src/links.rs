@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 
 use flatwire_model::Network;
+use flatwire_relay::interfaces::StaticNeighbor;
 use flatwire_scenario::FileError;
 use flatwire_scenario::table::{Row, read_table};
 use macaddr::MacAddr6;
@@ -14,7 +15,6 @@ use crate::nodes::{read_state, resolve_relay};
 
 /// The UDP port of a link address that has none.
 const DEFAULT_LINK_PORT: u16 = 7_460;
-const MAX_INTERFACE_NAME_BYTES: usize = 15;
 
 /// The Ethernet interface at one end of a watched link.
 #[derive(Clone, Debug)]
@@ -90,9 +90,7 @@ fn read_interfaces(row: &Row<'_>, is_watched: bool) -> Result<[Option<Interface>
 
 fn read_interface(row: &Row<'_>, side: &str) -> Result<Interface, FileError> {
     let name = row.get_text(&format!("{side}_interface"))?.to_owned();
-    let is_allowed =
-        |character: char| character.is_ascii_alphanumeric() || "_-.".contains(character);
-    if name.len() > MAX_INTERFACE_NAME_BYTES || !name.chars().all(is_allowed) {
+    if !StaticNeighbor::is_interface_name(&name) {
         return Err(
             row.create_error(format!("{side}_interface {name:?} is not a Linux interface name"))
         );

@@ -81,6 +81,7 @@ impl SyntheticOverlay {
         });
         let down_links = Vec::from_iter(self.list_down_links());
         Ok(RelayStatus {
+            faults: Vec::new(),
             name: relay.name.clone(),
             network_version: network.version,
             uptime_ns: 86_400 * NS_PER_S,

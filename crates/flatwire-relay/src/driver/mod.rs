@@ -31,6 +31,7 @@ use self::step::QueuedRequests;
 use crate::api::access::AccessTable;
 use crate::api::read_gate::ReadScheduler;
 use crate::event_log::Recorder;
+use crate::faults::list_faults;
 use crate::management::peer::PeerRequest;
 use crate::operations::UpdateState;
 use crate::pacer::Pacer;
@@ -137,7 +138,7 @@ impl Driver {
     }
 
     pub fn get_status(&self) -> RelayStatus {
-        self.core.get_status(self.clock.now_ns())
+        RelayStatus { faults: list_faults(), ..self.core.get_status(self.clock.now_ns()) }
     }
 
     fn start_query(&mut self, query: Query) -> Result<oneshot::Receiver<QueryResult>, Status> {

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, ErrorKind, Seek, SeekFrom, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use flatwire_sys::memory::evict_cached_pages;
@@ -79,7 +80,7 @@ impl SegmentWriter {
             fs::remove_file(path)?;
         }
         let index = segments.last().map_or(0, |(index, _)| index + 1);
-        fs::create_dir_all(&self.directory)?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.directory)?;
         let file = File::create_new(self.directory.join(format!("{index:08}.jsonl")))?;
         for directory in self.directory.ancestors().take(3) {
             File::open(directory)?.sync_all()?;

@@ -10,6 +10,7 @@ use strum::VariantArray;
 
 use super::entry::{Entry, EventKind, EventStream, Fields};
 use super::segments::SegmentWriter;
+use crate::faults::set_fault;
 
 /// The thread wakes at this interval whatever the load. A crash loses at most the last one.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -86,17 +87,17 @@ pub fn start_writer(state_directory: &Path) -> std::io::Result<(EntryQueue, Writ
         unwritten_entries: Vec::new(),
     };
     let mut writers: Vec<_> = EventStream::VARIANTS.iter().map(create_writer).collect();
+    let directory = state_directory.display().to_string();
     let (stop, stop_receiver) = mpsc::channel();
     let thread = thread::Builder::new().name("event-log".to_owned()).spawn(move || {
         let mut is_running = true;
         while is_running {
             is_running =
                 stop_receiver.recv_timeout(SYNC_INTERVAL) == Err(RecvTimeoutError::Timeout);
-            for writer in &mut writers {
-                if let Err(error) = writer.store_entries() {
-                    tracing::error!(%error, stream = %writer.stream, "cannot store events");
-                }
-            }
+            let errors = writers.iter_mut().filter_map(|writer| writer.store_entries().err());
+            let causes: Vec<_> =
+                errors.map(|error| format!("cannot write to {directory}: {error}")).collect();
+            set_fault("event log", causes.first());
         }
     })?;
     Ok((queue, WriterGuard { stop, thread: Some(thread) }))

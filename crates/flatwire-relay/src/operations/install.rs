@@ -5,8 +5,8 @@ use tonic::Status;
 
 use super::{NetworkArchive, create_refusal};
 use crate::driver::SharedDriver;
+use crate::link_sockets::list_local_links;
 use crate::management::run_blocking;
-use crate::pacer::get_port_addresses;
 
 /// Verifies, stores and applies `next`, unless it equals `current`. An error changes nothing.
 pub async fn install_network(
@@ -28,17 +28,14 @@ pub async fn install_network(
         let (config, network) = (&state.config, next.get_network());
         let key =
             config.node.load_key(network.get_relay(relay).public_key).map_err(create_refusal)?;
-        let addresses = get_port_addresses(config, network, relay).map_err(create_refusal)?;
+        let links = list_local_links(config, network, relay).map_err(create_refusal)?;
         config.node.store_network(&next).map_err(create_refusal)?;
-        Ok((archive, Some((key.to_private_key(), addresses))))
+        Ok((archive, Some((key.to_private_key(), links))))
     })
     .await?;
-    if let Some((private_key, addresses)) = change {
+    if let Some((private_key, links)) = change {
         driver.update(|driver| {
-            // One link that cannot be bound must not hold back a revocation in the same version.
-            if let Err(error) = driver.pacer.handle.set_addresses(&addresses) {
-                tracing::error!(%error, "cannot bind a link's address; correct it and restart the relay");
-            }
+            driver.pacer.set_links(links);
             driver.core.set_private_key(private_key);
             driver.apply_network(network);
         });

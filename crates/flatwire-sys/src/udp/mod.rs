@@ -7,6 +7,8 @@ mod send;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, Ordering};
 
 use nix::errno::Errno;
 pub use receive::{Datagram, ReceiveBatch};
@@ -21,15 +23,19 @@ pub struct CellSocket {
     socket: Socket,
     peer: SockAddr,
     is_gso_enabled: bool,
+    /// The `errno` of the last failed send through any duplicate, or 0.
+    send_errno: Arc<AtomicI32>,
 }
 
 impl CellSocket {
-    /// Binds a socket to `local` that sends to `peer`.
+    /// Binds a socket to `local` that sends to `peer`. No interface needs to have the address yet;
+    /// sends fail until one does.
     pub fn bind(local: SocketAddr, peer: SocketAddr) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(local), Type::DGRAM.nonblocking(), None)?;
         socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
         socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-        let socket = Self { socket, peer: peer.into(), is_gso_enabled: true };
+        let socket =
+            Self { socket, peer: peer.into(), is_gso_enabled: true, send_errno: Arc::default() };
         // Probe mode sets "don't fragment", which makes the IPv4 identification field constant, and
         // ignores ICMP messages that lower the path MTU.
         if local.is_ipv4() {
@@ -44,13 +50,26 @@ impl CellSocket {
         socket.set_option(libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)?;
         // Without GRO the kernel delivers the cells one at a time.
         let _ = socket.set_option(libc::SOL_UDP, libc::UDP_GRO, 1);
+        socket.set_option(libc::IPPROTO_IP, libc::IP_FREEBIND, 1)?;
         socket.socket.bind(&local.into())?;
         Ok(socket)
     }
 
+    /// Checks that [`Self::bind`] can take `local` now.
+    pub fn check_address(local: SocketAddr) -> io::Result<()> {
+        Self::bind(local, local).map(drop)
+    }
+
+    /// Returns the error of the last send that failed since the previous call, on any duplicate.
+    pub fn take_send_error(&self) -> Option<io::Error> {
+        let errno = self.send_errno.swap(0, Ordering::Relaxed);
+        (errno != 0).then(|| io::Error::from_raw_os_error(errno))
+    }
+
     /// Returns another handle to this socket, which sends to `peer`.
     pub fn duplicate_for_peer(&self, peer: SocketAddr) -> io::Result<Self> {
-        Ok(Self { socket: self.socket.try_clone()?, peer: peer.into(), ..*self })
+        let send_errno = self.send_errno.clone();
+        Ok(Self { socket: self.socket.try_clone()?, peer: peer.into(), send_errno, ..*self })
     }
 
     /// Returns the bound address.
@@ -114,6 +133,18 @@ mod tests {
     #[test]
     fn cells_keep_their_boundaries() {
         check_transfer(|_| {});
+    }
+
+    #[test]
+    fn failed_send_is_reported_once_and_keeps_gso() {
+        // The kernel refuses the destination port 0 with EINVAL, as it refuses GSO.
+        let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
+        let socket = CellSocket::bind(any_port, any_port).unwrap();
+        let mut duplicate = socket.duplicate_for_peer(any_port).unwrap();
+        duplicate.send_cells(&[0; 2 * CELL_BYTES], CELL_BYTES).unwrap_err();
+        assert!(duplicate.is_gso_enabled);
+        assert_eq!(socket.take_send_error().unwrap().raw_os_error(), Some(libc::EINVAL));
+        assert!(socket.take_send_error().is_none());
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Sending the cells of a slot.
 
 use std::os::fd::AsRawFd;
+use std::sync::atomic::Ordering;
 use std::{array, io};
 
 use nix::errno::Errno;
@@ -22,6 +23,12 @@ impl CellSocket {
     /// Sends each `cell_bytes` of `cells` as one datagram. If the device refuses GSO, the same call
     /// sends the cells separately, and so do all later calls.
     pub fn send_cells(&mut self, cells: &[u8], cell_bytes: usize) -> io::Result<()> {
+        self.send_batches(cells, cell_bytes).inspect_err(|error| {
+            self.send_errno.store(error.raw_os_error().unwrap_or(libc::EIO), Ordering::Relaxed)
+        })
+    }
+
+    fn send_batches(&mut self, cells: &[u8], cell_bytes: usize) -> io::Result<()> {
         let batch_bytes = MAX_SEGMENT_COUNT.min(MAX_UDP_PAYLOAD_BYTES / cell_bytes) * cell_bytes;
         for batch in cells.chunks(batch_bytes) {
             if batch.len() == cell_bytes {
@@ -31,13 +38,13 @@ impl CellSocket {
             if self.is_gso_enabled {
                 match self.send_segmented(batch, cell_bytes) {
                     Ok(()) => continue,
-                    Err(Errno::EIO | Errno::EINVAL | Errno::EOPNOTSUPP) => {
-                        self.is_gso_enabled = false
-                    }
+                    Err(Errno::EIO | Errno::EINVAL | Errno::EOPNOTSUPP) => {}
                     Err(error) => return Err(error.into()),
                 }
             }
+            // If this fails too, the cause was not GSO.
             self.send_separately(batch, cell_bytes)?;
+            self.is_gso_enabled = false;
         }
         Ok(())
     }

@@ -74,7 +74,11 @@ fn print_summary(relay: &RelayStatus, network: &Network) -> io::Result<()> {
     };
     let (edge, counters) = (&relay.edge, &relay.edge.counters);
     let mut output = stdout().lock();
-    writeln!(output, "relay {}: {state}", relay.name)?;
+    let warning = if relay.faults.is_empty() { "" } else { "; its host has faults" };
+    writeln!(output, "relay {}: {state}{warning}", relay.name)?;
+    for fault in &relay.faults {
+        writeln!(output, "fault: {}: {}", fault.resource, fault.cause)?;
+    }
     writeln!(output, "uptime: {} s", relay.uptime_ns / flatwire_model::NS_PER_S)?;
     let link_count = network.links.iter().filter(|link| link.state != AdminState::Removed).count();
     let down_links =

@@ -1,0 +1,84 @@
+//! Snapshots of the kernel's interfaces, routes and neighbors.
+
+use std::fs;
+use std::net::IpAddr;
+
+use anyhow::{Context, ensure};
+use macaddr::MacAddr6;
+use nix::ifaddrs::{InterfaceAddress, getifaddrs};
+use nix::net::if_::InterfaceFlags;
+
+use super::StaticNeighbor;
+
+/// One entry for each interface, and one for each of its addresses.
+pub struct InterfaceTable(Vec<InterfaceAddress>);
+
+impl InterfaceTable {
+    pub fn read() -> anyhow::Result<Self> {
+        Ok(Self(getifaddrs().context("cannot list the interfaces")?.collect()))
+    }
+
+    /// Returns the index of the interface `name`, if it exists.
+    pub fn find_index(&self, name: &str) -> Option<u32> {
+        let mut entries = self.0.iter().filter(|entry| entry.interface_name == name);
+        entries.find_map(|entry| Some(entry.address?.as_link_addr()?.ifindex() as u32))
+    }
+
+    /// Checks that cells from `address` can leave through `interface`, which by default is the one
+    /// that has the address.
+    pub fn check_link(&self, interface: Option<&str>, address: IpAddr) -> anyhow::Result<()> {
+        let owner = self.0.iter().find(|entry| get_ip_address(entry) == Some(address));
+        if let Some(name) = interface.or(owner.map(|entry| &*entry.interface_name)) {
+            let entry = self.0.iter().find(|entry| entry.interface_name == name);
+            let flags = entry.with_context(|| format!("{name} does not exist"))?.flags;
+            ensure!(flags.contains(InterfaceFlags::IFF_UP), "{name} is down");
+            ensure!(flags.contains(InterfaceFlags::IFF_RUNNING), "{name} has no carrier");
+        }
+        ensure!(
+            owner.is_some() || address.is_loopback() || address.is_unspecified(),
+            "{} lacks the address {address}",
+            interface.unwrap_or("the host")
+        );
+        Ok(())
+    }
+}
+
+fn get_ip_address(entry: &InterfaceAddress) -> Option<IpAddr> {
+    let address = entry.address?;
+    let ipv4_address = address.as_sockaddr_in().map(|address| address.ip().into());
+    ipv4_address.or(address.as_sockaddr_in6().map(|address| address.ip().into()))
+}
+
+/// The text of the IPv4 neighbor table and of the main routing table.
+#[derive(Default)]
+pub struct StaticEntries {
+    neighbors: String,
+    routes: String,
+}
+
+impl StaticEntries {
+    pub fn read() -> anyhow::Result<Self> {
+        let read_table = |path| fs::read_to_string(path).context(path);
+        Ok(Self { neighbors: read_table("/proc/net/arp")?, routes: read_table("/proc/net/route")? })
+    }
+
+    /// Returns whether the kernel has both the permanent entry and the host route of `neighbor`.
+    pub fn contains(&self, neighbor: &StaticNeighbor) -> bool {
+        let IpAddr::V4(address) = neighbor.address else { return false };
+        let destination = format!("{:08X}", u32::from_ne_bytes(address.octets()));
+        // The flags 0x6 mean complete and permanent.
+        let has_entry = iter_rows(&self.neighbors).any(|row| {
+            matches!(row[..], [ip, _, "0x6", mac, _, device] if ip.parse() == Ok(address)
+                && mac.parse::<MacAddr6>() == Ok(neighbor.mac) && device == neighbor.interface)
+        });
+        let has_route = iter_rows(&self.routes).any(|row| {
+            matches!(row[..], [device, target, _, _, _, _, _, "FFFFFFFF", ..]
+                if device == neighbor.interface && target == destination)
+        });
+        has_entry && has_route
+    }
+}
+
+fn iter_rows(table: &str) -> impl Iterator<Item = Vec<&str>> {
+    table.lines().map(|line| line.split_whitespace().collect())
+}
