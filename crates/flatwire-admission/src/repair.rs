@@ -1,6 +1,8 @@
 //! Replaces the routes of an admitted flow that failed or must be vacated, within its bound.
 
-use flatwire_model::{AdminState, FlowSpec, Grant, Leg, Network, Protection, RelayId, Route};
+use flatwire_model::{
+    AdminState, FlowSpec, Grant, Leg, Network, Protection, Route, compute_pair_protection,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::bound::compute_route_uncertainty_ns;
@@ -36,19 +38,21 @@ impl<'a> LegHealth<'a> {
     fn new(network: &Network, outages: &Outages, spec: &FlowSpec, leg: &'a Leg) -> Self {
         let sources = outages.select_home_relays(network, spec.source);
         let targets = outages.select_home_relays(network, leg.destination);
+        let endpoints = [spec.source, leg.destination];
         let live: Vec<_> =
-            leg.routes.iter().filter(|route| is_route_live(network, outages, route)).collect();
+            leg.routes.iter().filter(|route| outages.is_route_live(network, route)).collect();
         let mut kept: Vec<&Route> = Vec::new();
         for &route in &live {
             // Routes share a home relay only while the endpoint's other one is out of service.
-            let shares_home = |other: &&Route| {
+            let shares_risk = |other: &&Route| {
                 (sources.len() > 1 && other.ingress == route.ingress)
                     || (targets.len() > 1 && other.egress == route.egress)
+                    || compute_pair_protection(network, endpoints, [other, route]) < spec.protection
             };
             if sources.contains(&route.ingress)
                 && targets.contains(&route.egress)
                 && !is_route_draining(network, route)
-                && !kept.iter().any(shares_home)
+                && !kept.iter().any(shares_risk)
             {
                 kept.push(route);
             }
@@ -63,18 +67,6 @@ impl<'a> LegHealth<'a> {
     }
 }
 
-fn is_route_live(network: &Network, outages: &Outages, route: &Route) -> bool {
-    let is_relay_live = |relay: RelayId| {
-        network.get_relay(relay).state != AdminState::Removed && !outages.relays.contains(&relay)
-    };
-    is_relay_live(route.ingress)
-        && route.iter_hops().all(|hop| {
-            network.get_link(hop.direction).state != AdminState::Removed
-                && !outages.directions.contains(&hop.direction)
-                && is_relay_live(network.get_receiver(hop.direction))
-        })
-}
-
 fn is_route_draining(network: &Network, route: &Route) -> bool {
     route.iter_hops().any(|hop| {
         let id = network.get_receiver(hop.direction);
@@ -84,8 +76,8 @@ fn is_route_draining(network: &Network, route: &Route) -> bool {
     })
 }
 
-/// Returns whether a route of `grant` has failed, uses something that is draining, or shares a
-/// home relay although the endpoint's other one is back in service.
+/// Returns whether a route of `grant` has failed, uses something that is draining, shares a
+/// home relay although the endpoint's other one is back in service, or lacks the requested protection.
 pub fn needs_repair(network: &Network, outages: &Outages, grant: &Grant) -> bool {
     grant.legs.iter().any(|leg| !LegHealth::new(network, outages, &grant.spec, leg).is_complete())
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use flatwire_model::{
-    AdminState, DirectedLinkId, EndpointId, MAX_HOP_COUNT, Network, Refusal, RelayId,
+    AdminState, DirectedLinkId, EndpointId, MAX_HOP_COUNT, Network, Refusal, RelayId, Route,
 };
 use pathfinding::directed::dijkstra::dijkstra_all;
 
@@ -25,6 +25,19 @@ pub struct Outages {
 }
 
 impl Outages {
+    /// Returns whether every relay and link of `route` is in `network` and in service.
+    pub fn is_route_live(&self, network: &Network, route: &Route) -> bool {
+        let is_relay_live = |relay: RelayId| {
+            network.get_relay(relay).state != AdminState::Removed && !self.relays.contains(&relay)
+        };
+        is_relay_live(route.ingress)
+            && route.iter_hops().all(|hop| {
+                network.get_link(hop.direction).state != AdminState::Removed
+                    && !self.directions.contains(&hop.direction)
+                    && is_relay_live(network.get_receiver(hop.direction))
+            })
+    }
+
     /// Returns the home relays of `endpoint` at which a new route may start or end. One that is
     /// draining or has lost all its links is used only if the endpoint has no better one.
     pub(crate) fn select_home_relays(

@@ -31,7 +31,9 @@ pub use client::Client;
 pub use error::{ConnectError, SendError};
 pub use flatwire_flow::api::{FlowInfo, IncomingFlow, Rejection, RouteInfo};
 pub use flatwire_flow::{Bytes, Delivery, EndpointEvent, OperationError, Outcome};
-pub use flatwire_model::{FlowClass, FlowId, FlowState, Protection, Refusal};
+pub use flatwire_model::{
+    FaultTolerance, FlowClass, FlowHealth, FlowId, FlowState, HealthLabel, Protection, Refusal,
+};
 pub use options::{ConnectOptions, FlowOptions};
 pub use outcome::{MessageResult, PendingMessage};
 pub use sender::FlowSender;

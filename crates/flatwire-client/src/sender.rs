@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flatwire_flow::Bytes;
 use flatwire_flow::api::{FlowInfo, Rejection};
-use flatwire_model::FlowState;
+use flatwire_model::{FlowHealth, FlowState};
 
 use crate::client::Client;
 use crate::error::SendError;
@@ -83,7 +83,13 @@ impl FlowSender {
         &self.info
     }
 
-    /// Returns the health of the flow's routes, or `None` once the flow is closed or fenced.
+    /// Returns the flow's state and the failures that it survives now, or `None` once the flow is
+    /// closed or fenced.
+    pub fn get_health(&self) -> Option<FlowHealth> {
+        self.client.get_shared().lock_state().core.get_flow_health(self.info.flow)
+    }
+
+    /// Returns the flow's state, or `None` once the flow is closed or fenced.
     pub fn get_state(&self) -> Option<FlowState> {
         self.client.get_shared().lock_state().core.get_flow_state(self.info.flow)
     }

@@ -23,7 +23,7 @@ export async function renderFlows({ topology }, parameters) {
     createTable(["Flow", "Class", "State"], rows.map((row) => [
       [createLink({ view: "flows", id: row.flow }, row.name), createCaption(`${row.source} → ${row.destinations.join(", ")}`)],
       createValue(row.class),
-      createBadge(row.state),
+      [createBadge(row.state), row.state === "partly_protected" && createCaption(`survives ${row.survives}`)],
     ])),
     nextPage && offset < matchCount && createNote(createLink(nextPage, "Next page")),
   ];
@@ -38,7 +38,8 @@ export async function renderFlow({ topology }, id) {
     createProperties({
       Source: flow.source,
       Class: spec.class,
-      Protection: spec.protection,
+      "Requested protection": spec.protection,
+      "Survives now": flow.survives,
       Contract: `${formatCount(1e9 / spec.message_interval_ns)} messages/s, ${formatCount(spec.max_message_bytes)} bytes, bursts of ${spec.burst_messages}`,
       Bound: formatMilliseconds(flow.bound_ns),
     }),

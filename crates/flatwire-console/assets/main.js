@@ -9,6 +9,8 @@ import { renderSummary } from "./summary.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const FLOW_REFRESH_INTERVAL_MS = 5000;
+/** The panel's content is outdated once its refresh has been pending for this long. */
+const PANEL_EXPIRY_MS = 2000;
 const INPUT_DEBOUNCE_MS = 300;
 const VIEWS = new Map([
   ["flows", { renderList: renderFlows, renderDetail: renderFlow }],
@@ -24,6 +26,9 @@ const map = new NetworkMap(getElement("map"));
 let model = null;
 let panelGeneration = 0;
 let panelTimer;
+let expiryTimer = null;
+let isPanelPending = false;
+let isPanelOutdated = false;
 let inputTimer;
 
 async function fetchModel() {
@@ -50,8 +55,15 @@ function invalidateOverview(overview) {
   };
 }
 
+/** Returns a value that changes with everything that a flow's state depends on, except its routes. */
+function describeConnectivity() {
+  const overview = model?.overview;
+  const hasLeader = overview?.planners.some((planner) => planner.state === "leader");
+  return JSON.stringify([overview?.network_version, overview?.link_states, hasLeader]);
+}
+
 async function refreshOverview() {
-  const wasConnected = model?.overview.is_connected;
+  const [wasConnected, previousConnectivity] = [model?.overview.is_connected, describeConnectivity()];
   let problem = "";
   try {
     model = await fetchModel();
@@ -71,7 +83,10 @@ async function refreshOverview() {
     const [relay, time] = [topology.relays[overview.local_relay].name, new Date().toLocaleTimeString("en-GB")];
     getElement("source").textContent = `Network version ${topology.version} · seen from ${relay} · updated ${time}`;
   }
-  if (overview.is_connected !== wasConnected) refreshPanel();
+  const hasChanged = describeConnectivity() !== previousConnectivity;
+  // A pending query finishes first, so that a flapping link cannot starve the panel.
+  if (overview.is_connected !== wasConnected || (hasChanged && !isPanelPending)) refreshPanel();
+  else isPanelOutdated ||= hasChanged;
 }
 
 function readParameters() {
@@ -92,12 +107,22 @@ async function renderPanel(parameters) {
 async function refreshPanel() {
   clearTimeout(panelTimer);
   const [generation, parameters] = [++panelGeneration, readParameters()];
+  [isPanelPending, isPanelOutdated] = [true, false];
+  expiryTimer ??= setTimeout(expirePanel, PANEL_EXPIRY_MS);
   // A hidden tab sends no query, and refreshes when it becomes visible.
   const { content, selection } = document.hidden ? { content: createNote("Loading…") } : await renderPanel(parameters);
   if (generation !== panelGeneration) return;
-  panelTimer = setTimeout(refreshPanel, parameters.view === "flows" ? FLOW_REFRESH_INTERVAL_MS : REFRESH_INTERVAL_MS);
+  clearTimeout(expiryTimer);
+  [expiryTimer, isPanelPending] = [null, false];
+  const intervalMs = parameters.view === "flows" ? FLOW_REFRESH_INTERVAL_MS : REFRESH_INTERVAL_MS;
+  panelTimer = setTimeout(refreshPanel, isPanelOutdated ? 0 : intervalMs);
   updateChildren(panel, content);
   map.setSelection(selection);
+}
+
+function expirePanel() {
+  updateChildren(panel, createNote("Waiting for current data…"));
+  map.setSelection(undefined);
 }
 
 function showView() {

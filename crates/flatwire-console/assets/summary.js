@@ -3,12 +3,14 @@
 import { classifyLoad, createCaption, createElement, formatCount, formatPercent, formatQuery, formatRate, formatState } from "./elements.js";
 import { PROBLEM_STATES, getLinkLoad } from "./lists.js";
 
+/** Flows in these states have what they requested, but some single failure cuts them. */
+const LIMITED_STATES = ["partly_protected", "unprotected"];
 const NO_DATA = { value: "–", detail: "no current data", tone: "unknown" };
 
 export function renderSummary({ topology, overview }) {
   const flows = summarizeFlows(overview.flow_counts);
   return [
-    createTile("Protected flows", { view: "flows", is_impaired: flows.isImpaired || null }, flows),
+    createTile("Healthy flows", { view: "flows", is_impaired: flows.isImpaired || null }, flows),
     createTile("Relays up", { view: "relays" }, summarizeStates(overview.relay_states)),
     createTile("Links up", { view: "links" }, summarizeStates(overview.link_states)),
     createTile("Planners up", { view: "planners" }, summarizePlanners(overview)),
@@ -42,7 +44,10 @@ function summarizeStates(states) {
 function summarizeFlows(flowCounts) {
   if (!flowCounts) return NO_DATA;
   const countState = (state) => flowCounts.reduce((sum, counts) => sum + (counts[state] ?? 0), 0);
-  return summarizeCounts(countState("protected") + countState("degraded") + countState("down"), countState);
+  const totalCount = ["protected", ...LIMITED_STATES, "degraded", "down"].reduce((sum, state) => sum + countState(state), 0);
+  const summary = summarizeCounts(totalCount, countState);
+  const limits = LIMITED_STATES.filter(countState).map((state) => `${formatCount(countState(state))} ${formatState(state)}`);
+  return summary.isImpaired || !limits.length ? summary : { ...summary, detail: limits.join(", ") };
 }
 
 function summarizePlanners(overview) {

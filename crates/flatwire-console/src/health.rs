@@ -1,12 +1,12 @@
 //! The states that both the metrics and the web console show. Only fresh data yields a healthy one.
 
 use flatwire_control::messages::PlannerStatus;
-use flatwire_control::monitor::LinkReservation;
+use flatwire_control::monitor::{FlowCounts, LinkReservation};
 use flatwire_model::{AdminState, DirectedLinkId, FlowClass, LinkId, PlannerId, RelayId};
 use flatwire_relay::RelayReport;
 use serde::Serialize;
 
-use crate::store::{FlowCounts, Sample, Store};
+use crate::store::{Sample, Store};
 
 /// The classes in the order of [`FlowCounts`].
 pub const FLOW_CLASSES: [FlowClass; 5] =
@@ -48,6 +48,11 @@ impl Store {
 
     pub fn get_planner_status(&self, planner: PlannerId) -> Option<&PlannerStatus> {
         self.read_sample(&self.planners[planner.to_index()])
+            .filter(|_| self.is_planner_reachable(planner))
+    }
+
+    fn is_planner_reachable(&self, planner: PlannerId) -> bool {
+        self.relays[self.network.planners[planner.to_index()].relay.to_index()].is_reachable
     }
 
     pub fn get_flow_counts(&self) -> Option<&FlowCounts> {
@@ -100,7 +105,9 @@ impl Store {
     }
 
     pub fn get_planner_health(&self, planner: PlannerId) -> Health {
-        let has_failed = self.is_connected() && self.planners[planner.to_index()].error.is_some();
+        let has_failed = self.is_connected()
+            && (self.planners[planner.to_index()].error.is_some()
+                || !self.is_planner_reachable(planner));
         match (self.network.planners[planner.to_index()].state, self.get_planner_status(planner)) {
             (AdminState::Removed, _) => Health::Removed,
             (_, None) if has_failed => Health::Unreachable,

@@ -6,16 +6,13 @@ use std::time::Duration;
 
 use flatwire_control::activity::ActivityReport;
 use flatwire_control::messages::PlannerStatus;
-use flatwire_control::monitor::{Connectivity, LinkReservation};
+use flatwire_control::monitor::{Connectivity, FlowCounts, LinkReservation};
 use flatwire_model::{LinkId, Network, PlannerId, RelayId};
 use flatwire_relay::RelayReport;
 use parking_lot::RwLock;
 use tokio::time::Instant;
 
 pub type SharedStore = Arc<RwLock<Store>>;
-
-/// Flow counts, indexed by class and then by state.
-pub type FlowCounts = [[u32; 3]; 5];
 
 /// The result of a repeated query. The value is readable only while it is fresh.
 #[derive(Clone, Debug)]

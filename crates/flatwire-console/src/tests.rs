@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_control::monitor::{FlowFilter, FlowRank, FlowScan};
-use flatwire_model::{DirectedLinkId, FlowState, PlannerId, RelayId, Route};
+use flatwire_model::{DirectedLinkId, HealthLabel, PlannerId, RelayId, Route};
 use tokio::time::sleep;
 
 use self::overlay::SyntheticOverlay;
@@ -158,7 +158,7 @@ async fn pages_list_each_impaired_flow_once_with_down_flows_first() {
     ranks.dedup_by_key(|rank| rank.state);
     assert_eq!(
         Vec::from_iter(ranks.iter().map(|rank| rank.state)),
-        [FlowState::Down, FlowState::Degraded]
+        [HealthLabel::Down, HealthLabel::Degraded]
     );
 }
 

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use flatwire_model::{
-    AdminState, EndpointId, FlowClass, FlowId, FlowState, Grant, LinkId, Network, PlannerId,
-    RelayId, Route,
+    AdminState, EndpointId, FaultTolerance, FlowClass, FlowHealth, FlowId, FlowState, Grant,
+    HealthLabel, LinkId, Network, PlannerId, RelayId, Route, assess_flow, is_route_intact,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,9 @@ pub const MAX_FLOW_ROW_COUNT: usize = 50;
 /// Most link directions in one [`MonitorReply::Reservations`].
 pub const MAX_RESERVATION_COUNT: usize = 256;
 
+/// Numbers of flows, indexed by [`FlowClass`] and then by [`HealthLabel`].
+pub type FlowCounts = [[u32; HealthLabel::ALL.len()]; 5];
+
 /// A query for the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MonitorRequest {
@@ -31,7 +34,6 @@ pub enum MonitorRequest {
     ListReservations {
         first_index: usize,
     },
-    /// Releases up to 0.2.0 do not answer this.
     GetActivities,
 }
 
@@ -83,8 +85,9 @@ impl Connectivity {
         self.reachable_relays.get(relay.to_index()) == Some(&true)
     }
 
-    /// No relay advertises a link between two failed relays as down, hence the reachability test.
-    fn is_in_service(&self, route: &Route) -> bool {
+    /// Applies the link state to `route`. No relay advertises a link between two failed relays as
+    /// down, hence the reachability test.
+    pub fn is_route_up(&self, route: &Route) -> bool {
         self.is_reachable(route.ingress)
             && route.iter_hops().all(|hop| !self.down_links.contains(&hop.direction.to_link()))
     }
@@ -94,21 +97,24 @@ impl Connectivity {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowDetail {
     pub grant: Arc<Grant>,
-    pub state: FlowState,
+    pub health: FlowHealth,
     /// Whether each of [`Grant::iter_routes`] is in service.
     pub routes_in_service: Vec<bool>,
 }
 
 impl FlowDetail {
     /// Describes `grant` as the observer of `connectivity` sees it.
-    pub fn new(grant: &Arc<Grant>, connectivity: &Connectivity) -> Self {
+    pub fn new(network: &Network, grant: &Arc<Grant>, connectivity: &Connectivity) -> Self {
+        let routes_in_service = grant.legs.iter().flat_map(|leg| {
+            let endpoints = [grant.spec.source, leg.destination];
+            leg.routes.iter().map(move |route| {
+                is_route_intact(network, endpoints, route) && connectivity.is_route_up(route)
+            })
+        });
         Self {
             grant: grant.clone(),
-            state: compute_flow_state(grant, connectivity),
-            routes_in_service: grant
-                .iter_routes()
-                .map(|route| connectivity.is_in_service(route))
-                .collect(),
+            health: assess_flow(network, grant, |route| connectivity.is_route_up(route)),
+            routes_in_service: routes_in_service.collect(),
         }
     }
 }
@@ -143,14 +149,14 @@ impl FlowFilter {
 /// The sort key of a listing: the worst state first, then by class priority, then the oldest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowRank {
-    pub state: FlowState,
+    pub state: HealthLabel,
     pub class: FlowClass,
     pub flow: FlowId,
 }
 
 impl FlowRank {
     fn to_key(self) -> impl Ord {
-        (Reverse(self.state as u8), self.class, self.flow)
+        (Reverse(self.state), self.class, self.flow)
     }
 }
 
@@ -158,6 +164,7 @@ impl FlowRank {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowRow {
     pub rank: FlowRank,
+    pub tolerance: FaultTolerance,
     pub name: String,
     pub source: EndpointId,
     pub destinations: Vec<EndpointId>,
@@ -180,8 +187,8 @@ pub struct FlowScan {
 /// The flows in the scanned range that match the filter.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowScanResult {
-    /// Indexed by [`FlowClass`], then [`FlowState`]. The limits on rank do not apply.
-    pub flow_counts: [[u32; 3]; 5],
+    /// The limits on rank do not apply.
+    pub flow_counts: FlowCounts,
     /// The first rows in rank order.
     pub rows: Vec<FlowRow>,
     /// The cursor of the next step, unless the search is complete.
@@ -219,24 +226,27 @@ impl FlowScan {
             {
                 continue;
             }
-            let state = compute_flow_state(grant, connectivity);
-            if filter.is_impaired && state == FlowState::Protected {
+            let health = assess_flow(network, grant, |route| connectivity.is_route_up(route));
+            if filter.is_impaired && health.state == FlowState::Protected {
                 continue;
             }
+            let state = health.to_label();
             result.flow_counts[class as usize][state as usize] += 1;
             let rank = FlowRank { state, class, flow: grant.flow };
             if self.is_listed(rank) {
-                matches.push((rank, grant));
+                matches.push((rank, health.tolerance, grant));
             }
         }
         result.next_cursor = grants.next().and(result.next_cursor);
-        matches.sort_unstable_by_key(|(rank, _)| rank.to_key());
-        let rows = matches.into_iter().take(MAX_FLOW_ROW_COUNT).map(|(rank, grant)| FlowRow {
-            rank,
-            name: grant.name.clone(),
-            source: grant.spec.source,
-            destinations: grant.spec.destinations.clone(),
-        });
+        matches.sort_unstable_by_key(|(rank, ..)| rank.to_key());
+        let rows =
+            matches.into_iter().take(MAX_FLOW_ROW_COUNT).map(|(rank, tolerance, grant)| FlowRow {
+                rank,
+                tolerance,
+                name: grant.name.clone(),
+                source: grant.spec.source,
+                destinations: grant.spec.destinations.clone(),
+            });
         FlowScanResult { rows: rows.collect(), ..result }
     }
 
@@ -251,15 +261,4 @@ fn matches_text(network: &Network, grant: &Grant, lowercase_text: &str) -> bool 
     let endpoints = grant.spec.destinations.iter().chain([&grant.spec.source]);
     let mut names = endpoints.map(|&id| &network.get_endpoint(id).name).chain([&grant.name]);
     lowercase_text.is_empty() || names.any(|name| name.to_lowercase().contains(lowercase_text))
-}
-
-fn compute_flow_state(grant: &Grant, connectivity: &Connectivity) -> FlowState {
-    let is_in_service = |route| connectivity.is_in_service(route);
-    if grant.has_all_routes() && grant.iter_routes().all(is_in_service) {
-        FlowState::Protected
-    } else if grant.legs.iter().all(|leg| leg.routes.iter().any(is_in_service)) {
-        FlowState::Degraded
-    } else {
-        FlowState::Down
-    }
 }

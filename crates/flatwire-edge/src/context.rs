@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use flatwire_flow::api::{Priority, RelayEvent};
 use flatwire_model::{
-    DirectedLinkId, EndpointId, FlowClass, Grant, NS_PER_S, Network, Path, RelayId, Route,
+    AdminState, DirectedLinkId, EndpointId, FlowClass, FlowHealth, Grant, NS_PER_S, Network, Path,
+    RelayId, Route, assess_flow,
 };
 
 use crate::keys::MessageKeys;
@@ -84,6 +85,11 @@ impl Context {
         }
     }
 
+    /// Returns whether this relay can seal a message for `egress`.
+    pub fn has_key(&self, egress: RelayId) -> bool {
+        egress == self.relay || self.keys.has_send_key(egress)
+    }
+
     pub fn is_home(&self, endpoint: EndpointId, relay: RelayId) -> bool {
         self.get_home_relays(endpoint).contains(&relay)
     }
@@ -132,7 +138,13 @@ impl Context {
         path.hops.iter().all(|hop| self.is_link_in_service(hop.direction))
     }
 
-    pub fn is_route_in_service(&self, route: &Route) -> bool {
+    /// Returns the health of `grant` according to this relay's link state.
+    pub fn assess_flow(&self, grant: &Grant) -> FlowHealth {
+        assess_flow(&self.network, grant, |route| self.is_route_up(route))
+    }
+
+    /// Applies the link state to `route`, which is intact.
+    pub fn is_route_up(&self, route: &Route) -> bool {
         // A route without hops fails only with its relay, which shows as the loss of all its links.
         let has_link = |relay: &flatwire_model::Relay| {
             relay.ports.iter().any(|&port| self.is_link_in_service(port))
@@ -144,6 +156,8 @@ impl Context {
     }
 
     fn is_link_in_service(&self, direction: DirectedLinkId) -> bool {
-        self.down_links.binary_search(&direction.to_link()).is_err()
+        let link = self.network.links.get(direction.to_link().to_index());
+        link.is_some_and(|link| link.state != AdminState::Removed)
+            && self.down_links.binary_search(&direction.to_link()).is_err()
     }
 }

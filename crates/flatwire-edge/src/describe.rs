@@ -1,10 +1,17 @@
 //! Conversion between the names that clients use and the identifiers inside the overlay.
 
 use flatwire_flow::api::{FlowInfo, RouteInfo};
-use flatwire_model::{EndpointId, FlowSpec, Grant, Network, Path, Refusal, RelayId, Route};
+use flatwire_model::{
+    EndpointId, FlowSpec, Grant, Network, Path, Refusal, RelayId, Route, assess_flow,
+};
 
 /// Describes `grant` with names. An element that `network` does not have yet appears as `#index`.
-pub fn describe_grant(network: &Network, grant: &Grant) -> FlowInfo {
+/// `is_up` applies the caller's link state to a route.
+pub fn describe_grant(
+    network: &Network,
+    grant: &Grant,
+    is_up: impl Fn(&Route) -> bool,
+) -> FlowInfo {
     let describe_route = |destination, route: &Route| RouteInfo {
         destination: get_endpoint_name(network, destination),
         paths: route.paths.iter().map(|path| describe_path(network, route.ingress, path)).collect(),
@@ -21,6 +28,7 @@ pub fn describe_grant(network: &Network, grant: &Grant) -> FlowInfo {
         spec: replace_endpoints(spec, get_endpoint_name(network, spec.source), destinations),
         bound_ns: grant.bound_ns,
         routes: routes.collect(),
+        health: assess_flow(network, grant, is_up),
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use flatwire_control::messages::{Operation, OperationResult, OperationToken};
-use flatwire_flow::api::{FlowOperation, OperationReply, RelayEvent, RequestId};
+use flatwire_flow::api::{FlowInfo, FlowOperation, OperationReply, RelayEvent, RequestId};
 use flatwire_model::{EndpointId, FlowSpec, Grant, MAX_DESTINATION_COUNT, Refusal, validate_name};
 
 use crate::EdgeOutput;
@@ -107,8 +107,7 @@ impl Operations {
             (OperationResult::StaleEpoch { epoch }, _) => OperationReply::StaleEpoch { epoch },
             (OperationResult::Closed { was_open }, _) => OperationReply::Closed { was_open },
             (OperationResult::Listed { grants, has_more }, _) => {
-                let flows =
-                    grants.iter().map(|grant| describe_grant(&context.network, grant)).collect();
+                let flows = grants.iter().map(|grant| describe_flow(context, grant)).collect();
                 OperationReply::Listed { flows, has_more }
             }
             // A sender that restarts while no planner is reachable gets its installed flow back.
@@ -146,7 +145,11 @@ impl Operations {
 }
 
 fn build_granted_reply(context: &Context, grant: &Grant) -> OperationReply {
-    OperationReply::Granted(Box::new(describe_grant(&context.network, grant)))
+    OperationReply::Granted(Box::new(describe_flow(context, grant)))
+}
+
+fn describe_flow(context: &Context, grant: &Grant) -> FlowInfo {
+    describe_grant(&context.network, grant, |route| context.is_route_up(route))
 }
 
 fn check_name(name: &str) -> Result<(), Refusal> {

@@ -4,7 +4,7 @@
 //! offset between the clocks from round trips, and converts in the direction that is safe.
 
 use bytes::Bytes;
-use flatwire_model::{FlowClass, FlowId, FlowSpec, Refusal};
+use flatwire_model::{FlowClass, FlowHealth, FlowId, FlowSpec, Refusal};
 use serde::{Deserialize, Serialize};
 
 /// The version of this protocol.
@@ -173,6 +173,8 @@ pub struct FlowInfo {
     pub bound_ns: u64,
     /// The routes at the time of the reply.
     pub routes: Vec<RouteInfo>,
+    /// The health of those routes, as the replying relay saw it.
+    pub health: FlowHealth,
 }
 
 /// One route of a grant. A route with several paths survives only while all of them do.
@@ -212,8 +214,10 @@ pub struct RouteHealth {
     pub version: u32,
     /// False while a route from this relay awaits a message key or the start of its egress.
     pub has_keys: bool,
-    /// Whether both routes of a leg use one home relay of an endpoint that has two.
-    pub shares_home: bool,
+    /// The health of the flow over the routes from both home relays.
+    pub flow_health: FlowHealth,
+    /// Its health over the routes from this relay alone.
+    pub local_health: FlowHealth,
     /// Routes that start at this relay.
     pub local_route_counts: Vec<u8>,
     /// Routes that start at the other home relay.

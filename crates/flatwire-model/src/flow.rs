@@ -79,14 +79,16 @@ pub struct FlowSpec<E = EndpointId> {
     pub protection: Protection,
 }
 
-/// The health of a flow's routes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+/// Whether a flow has what it requested, from the best state to the worst.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display,
+)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum FlowState {
-    /// Every requested route is in service.
+    /// The routes in service have the requested protection, which may be `none`.
     Protected,
-    /// Each destination has a route in service, but at least one has fewer than requested.
+    /// Each destination has a route in service, but at least one has less protection than requested.
     Degraded,
     /// A destination has no route in service.
     Down,

@@ -38,7 +38,8 @@ impl Grant {
 
 /// The routes to one destination. Every message is sent on all of them. A protected leg has two,
 /// unless both endpoints have the same single home relay, or both routes failed and only one
-/// replacement was found. Two routes of a leg are always disjoint, in service or not.
+/// replacement was found. A later network version can take their protection away, which
+/// [`assess_flow`](crate::assess_flow) shows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leg {
     pub destination: EndpointId,

@@ -23,4 +23,8 @@ pub enum Refusal {
     Installation { relay: String },
     #[error("the planner's request queue is full")]
     Overloaded,
+    #[error(
+        "protection {protection} needs home relay {relay}, which is out of service or draining"
+    )]
+    HomeUnavailable { relay: String, protection: Protection },
 }

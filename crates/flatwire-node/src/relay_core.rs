@@ -205,6 +205,11 @@ impl RelayCore {
         self.relay
     }
 
+    /// Returns the links that are out of service, in increasing order.
+    pub fn get_down_links(&self) -> &Arc<[flatwire_model::LinkId]> {
+        self.edge.get_down_links()
+    }
+
     /// Returns the network version in effect.
     pub fn get_network(&self) -> &Arc<Network> {
         &self.network

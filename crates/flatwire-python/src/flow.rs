@@ -22,6 +22,12 @@ impl Flow {
         self.0.get_state().map_or_else(|| "closed".to_owned(), |state| state.to_string())
     }
 
+    #[getter]
+    fn get_survives(&self) -> Vec<&'static str> {
+        let health = self.0.get_health();
+        health.into_iter().flat_map(|health| health.tolerance.iter_survived_failures()).collect()
+    }
+
     fn send(&self, payload: &[u8]) -> PyResult<PendingMessage> {
         let future = self.0.send_tracked(payload.to_vec()).map_err(convert_rejection)?;
         Ok(PendingMessage { future, result: None })

@@ -12,7 +12,10 @@ pub(crate) mod terminals;
 pub(crate) mod view;
 mod weights;
 
-use flatwire_model::{FlowId, FlowSpec, Grant, Leg, Network, Protection, Refusal, RelayId, Route};
+use flatwire_model::{
+    FlowId, FlowSpec, FlowState, Grant, Leg, Network, Protection, Refusal, RelayId, Route,
+    assess_leg, iter_home_relays,
+};
 use serde::{Deserialize, Serialize};
 
 use self::routes::RouteRequest;
@@ -59,7 +62,31 @@ pub fn find_placement(
 ) -> Result<Placement, Refusal> {
     validate_spec(ledger.network(), spec)?;
     let placement = search_legs(ledger, outages, spec, true, RouteRequest::explain_refusal)?;
+    check_protection(ledger.network(), outages, spec, &placement)?;
     check_edge_loads(ledger, spec, placement)
+}
+
+/// Refuses a placement that would start degraded. The search avoids a home relay that is out of
+/// service or draining, which suits a repair but is less than a new flow requests.
+fn check_protection(
+    network: &Network,
+    outages: &Outages,
+    spec: &FlowSpec,
+    placement: &Placement,
+) -> Result<(), Refusal> {
+    let protection = spec.protection;
+    let is_weaker = |leg: &&Leg| {
+        assess_leg(network, spec.source, protection, leg, |_| true).state != FlowState::Protected
+    };
+    let Some(leg) = placement.legs.iter().find(is_weaker) else { return Ok(()) };
+    let unavailable_home = [spec.source, leg.destination].into_iter().find_map(|endpoint| {
+        let selected = outages.select_home_relays(network, endpoint);
+        iter_home_relays(network, endpoint).find(|home| !selected.contains(home))
+    });
+    Err(unavailable_home.map_or(Refusal::NoRoute { protection }, |home| Refusal::HomeUnavailable {
+        relay: network.get_relay(home).name.clone(),
+        protection,
+    }))
 }
 
 /// Like [`find_placement`], but does not spend time on the cause of a refusal.

@@ -4,7 +4,9 @@ use flatwire_flow::api::{
     IncomingFlow, IngressStatus, OperationReply, RelayEvent, RequestId, RouteHealth,
 };
 use flatwire_model::FlowId;
+use flatwire_model::FlowState;
 
+use super::flow::decode_health;
 use super::proto::event::{Accepted, Attached, Claimed, Pong, Receipt, Rejected};
 use super::proto::{self, Empty, event, ingress_status, reply};
 use super::{DecodeError, WireEnum, convert_field, decode_all, encode_all, require_field};
@@ -162,7 +164,9 @@ impl From<IngressStatus> for ingress_status::Kind {
             IngressStatus::Accepting(health) => Self::Accepting(ingress_status::RouteHealth {
                 version: health.version,
                 has_keys: health.has_keys,
-                shares_home: health.shares_home,
+                shares_home: health.flow_health.state == FlowState::Degraded,
+                flow_health: Some(health.flow_health.into()),
+                local_health: Some(health.local_health.into()),
                 local_route_counts: encode_all(health.local_route_counts),
                 remote_route_counts: encode_all(health.remote_route_counts),
             }),
@@ -184,7 +188,8 @@ impl TryFrom<ingress_status::Kind> for IngressStatus {
             Kind::Accepting(health) => Self::Accepting(RouteHealth {
                 version: health.version,
                 has_keys: health.has_keys,
-                shares_home: health.shares_home,
+                flow_health: decode_health(health.flow_health)?,
+                local_health: decode_health(health.local_health)?,
                 local_route_counts: decode_counts(health.local_route_counts)?,
                 remote_route_counts: decode_counts(health.remote_route_counts)?,
             }),

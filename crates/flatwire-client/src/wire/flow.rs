@@ -1,7 +1,7 @@
 //! Conversion of messages, flow descriptions and refusals.
 
 use flatwire_flow::api::{FlowInfo, Message, RouteInfo};
-use flatwire_model::{FlowId, FlowSpec, Refusal};
+use flatwire_model::{FaultTolerance, FlowHealth, FlowId, FlowSpec, Refusal};
 
 use super::proto::{self, Empty, flow_info, refusal};
 use super::{DecodeError, WireEnum, convert_field, require_field};
@@ -65,6 +65,27 @@ pub(super) fn decode_spec(spec: Option<proto::FlowSpec>) -> Result<FlowSpec<Stri
     })
 }
 
+impl From<FlowHealth> for proto::FlowHealth {
+    fn from(FlowHealth { state, tolerance }: FlowHealth) -> Self {
+        Self {
+            state: state.to_wire(),
+            protection: tolerance.protection.to_wire(),
+            survives_source_home: tolerance.survives_source_home,
+            survives_destination_home: tolerance.survives_destination_home,
+        }
+    }
+}
+
+pub(super) fn decode_health(health: Option<proto::FlowHealth>) -> Result<FlowHealth, DecodeError> {
+    let health = require_field(health, "FlowHealth")?;
+    let tolerance = FaultTolerance {
+        protection: WireEnum::from_wire(health.protection)?,
+        survives_source_home: health.survives_source_home,
+        survives_destination_home: health.survives_destination_home,
+    };
+    Ok(FlowHealth { state: WireEnum::from_wire(health.state)?, tolerance })
+}
+
 impl From<FlowInfo> for proto::FlowInfo {
     fn from(info: FlowInfo) -> Self {
         let routes = info.routes.into_iter().map(|route| flow_info::Route {
@@ -77,6 +98,7 @@ impl From<FlowInfo> for proto::FlowInfo {
             spec: Some(info.spec.into()),
             bound_ns: info.bound_ns,
             routes: routes.collect(),
+            health: Some(info.health.into()),
         }
     }
 }
@@ -95,6 +117,7 @@ impl TryFrom<proto::FlowInfo> for FlowInfo {
             spec: decode_spec(info.spec)?,
             bound_ns: info.bound_ns,
             routes: routes.collect(),
+            health: decode_health(info.health)?,
         })
     }
 }
@@ -102,6 +125,7 @@ impl TryFrom<proto::FlowInfo> for FlowInfo {
 impl From<Refusal> for proto::Refusal {
     fn from(refusal: Refusal) -> Self {
         use refusal::Kind;
+        let mut unavailable_home = String::new();
         let kind = match refusal {
             Refusal::InvalidRequest(cause) => Kind::InvalidRequest(cause),
             Refusal::Policy(cause) => Kind::Policy(cause),
@@ -113,8 +137,12 @@ impl From<Refusal> for proto::Refusal {
             Refusal::Capacity { link } => Kind::Capacity(link),
             Refusal::Installation { relay } => Kind::Installation(relay),
             Refusal::Overloaded => Kind::Overloaded(Empty {}),
+            Refusal::HomeUnavailable { relay, protection } => {
+                unavailable_home = relay;
+                Kind::NoRoute(protection.to_wire())
+            }
         };
-        Self { kind: Some(kind) }
+        Self { kind: Some(kind), unavailable_home }
     }
 }
 
@@ -127,6 +155,12 @@ impl TryFrom<proto::Refusal> for Refusal {
             Kind::InvalidRequest(cause) => Self::InvalidRequest(cause),
             Kind::Policy(cause) => Self::Policy(cause),
             Kind::Conflict(_) => Self::Conflict,
+            Kind::NoRoute(protection) if !refusal.unavailable_home.is_empty() => {
+                Self::HomeUnavailable {
+                    relay: refusal.unavailable_home,
+                    protection: WireEnum::from_wire(protection)?,
+                }
+            }
             Kind::NoRoute(protection) => {
                 Self::NoRoute { protection: WireEnum::from_wire(protection)? }
             }

@@ -87,6 +87,7 @@ macro_rules! map_enum {
 }
 
 map_enum!(flatwire_model::FlowClass, FlowClass, [Trip, Alarm, Control, Telemetry, Other]);
+map_enum!(flatwire_model::FlowState, FlowState, [Protected, Degraded, Down]);
 map_enum!(flatwire_model::Protection, Protection, [None, Relay, Full]);
 map_enum!(flatwire_flow::api::Verdict, Verdict, [Delivered, NotDelivered, Discarded]);
 map_enum!(

@@ -150,7 +150,9 @@ impl Overlay for SyntheticOverlay {
             }
             MonitorRequest::GetFlow(flow) => {
                 let grant = self.grants.get(flow.to_index());
-                MonitorReply::Flow(grant.map(|grant| FlowDetail::new(grant, &connectivity)))
+                MonitorReply::Flow(
+                    grant.map(|grant| FlowDetail::new(&self.network, grant, &connectivity)),
+                )
             }
             MonitorRequest::GetActivities => {
                 MonitorReply::Activities(Default::default(), Default::default())

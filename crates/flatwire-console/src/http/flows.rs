@@ -4,13 +4,15 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::anyhow;
+use anyhow::{Context as _, anyhow};
 use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, Uri};
 use axum::routing::get;
 use axum::{Json, Router};
 use flatwire_control::monitor::{FlowDetail, FlowFilter, FlowRank, FlowScan};
-use flatwire_model::{EndpointId, FlowClass, FlowId, FlowState, MAX_NAME_BYTES, Network, RelayId};
+use flatwire_model::{
+    EndpointId, FlowClass, FlowId, HealthLabel, LinkId, MAX_NAME_BYTES, Network, RelayId,
+};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, join_all};
 use parking_lot::Mutex;
@@ -24,20 +26,23 @@ use crate::ledger::LedgerClient;
 /// Most distinct queries in progress.
 const MAX_PENDING_QUERY_COUNT: usize = 8;
 const CACHE_DURATION: Duration = Duration::from_secs(2);
+const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 type HttpError = (StatusCode, String);
+/// A request and the links that were down. No reply is reused after a change of the link state.
+type QueryKey = (Uri, Option<BTreeSet<LinkId>>);
 type Reply = Result<Json<Value>, HttpError>;
 
 struct FlowService<O> {
     context: Arc<Context<O>>,
     /// Pending and recent queries, so that browsers that show the same view share one.
-    queries: Mutex<HashMap<Uri, Shared<BoxFuture<'static, Reply>>>>,
+    queries: Mutex<HashMap<QueryKey, Shared<BoxFuture<'static, Reply>>>>,
 }
 
 /// The rank of the last row of the previous page.
 #[derive(Deserialize)]
 struct PageStart {
-    after_state: Option<FlowState>,
+    after_state: Option<HealthLabel>,
     after_class: Option<FlowClass>,
     after_flow: Option<FlowId>,
 }
@@ -88,8 +93,9 @@ impl<O: Overlay> FlowService<O> {
         uri: Uri,
         query: BoxFuture<'static, Reply>,
     ) -> Result<Shared<BoxFuture<'static, Reply>>, HttpError> {
+        let key = (uri, self.context.store.read().down_links.get_fresh().cloned());
         let mut queries = self.queries.lock();
-        if let Some(query) = queries.get(&uri) {
+        if let Some(query) = queries.get(&key) {
             return Ok(query.clone());
         }
         if queries.values().filter(|query| query.peek().is_none()).count()
@@ -99,28 +105,41 @@ impl<O: Overlay> FlowService<O> {
             return Err((StatusCode::TOO_MANY_REQUESTS, message));
         }
         let query = query.shared();
-        queries.insert(uri.clone(), query.clone());
+        queries.insert(key.clone(), query.clone());
         let (service, pending_query) = (self.clone(), query.clone());
         tokio::spawn(async move {
             let _ = pending_query.await;
             tokio::time::sleep(CACHE_DURATION).await;
-            service.queries.lock().remove(&uri);
+            service.queries.lock().remove(&key);
         });
         Ok(query)
     }
 
-    /// A leader without a majority may still answer, from an outdated ledger.
-    fn create_ledger_client(&self) -> Result<LedgerClient<'_, O>, HttpError> {
+    /// Runs `query` while a leader is reachable. One without a majority may still answer, from an
+    /// outdated ledger, and a query to an unreachable one ends only after all its retries.
+    async fn query_ledger<'a, T, F: Future<Output = anyhow::Result<T>>>(
+        &'a self,
+        query: impl FnOnce(LedgerClient<'a, O>) -> F,
+    ) -> Result<T, HttpError> {
         let Context { overlay, limits, store } = &*self.context;
-        if store.read().find_leader().is_none() {
-            return Err(to_http_error(anyhow!("no planner leader is reachable")));
+        let wait_for_leader_loss = async {
+            while store.read().find_leader().is_some() {
+                tokio::time::sleep(LEADER_CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_leader_loss => Err(anyhow!("no planner leader is reachable")),
+            result = query(LedgerClient { overlay, limiter: &limits.browsers }) => {
+                result.context("the planner leader did not answer")
+            }
         }
-        Ok(LedgerClient { overlay, limiter: &limits.browsers })
+        .map_err(to_http_error)
     }
 
     async fn search_flows(self: Arc<Self>, scan: FlowScan) -> Reply {
         let result =
-            self.create_ledger_client()?.search_flows(scan).await.map_err(to_http_error)?;
+            self.query_ledger(|ledger| async move { ledger.search_flows(scan).await }).await?;
         let network = self.context.store.read().network.clone();
         let rows = result.rows.iter().map(|row| {
             let destinations = row.destinations.iter().map(|&id| get_endpoint_name(&network, id));
@@ -128,6 +147,7 @@ impl<O: Overlay> FlowService<O> {
                 "flow": row.rank.flow,
                 "class": row.rank.class,
                 "state": row.rank.state,
+                "survives": row.tolerance.to_string(),
                 "name": row.name,
                 "source": get_endpoint_name(&network, row.source),
                 "destinations": Value::from_iter(destinations),
@@ -138,7 +158,8 @@ impl<O: Overlay> FlowService<O> {
     }
 
     async fn describe_flow(self: Arc<Self>, flow: FlowId) -> Reply {
-        let detail = self.create_ledger_client()?.fetch_flow(flow).await.map_err(to_http_error)?;
+        let detail =
+            self.query_ledger(|ledger| async move { ledger.fetch_flow(flow).await }).await?;
         let detail =
             detail.ok_or_else(|| (StatusCode::NOT_FOUND, format!("flow {flow} is not open")))?;
         let (grant, network) = (&detail.grant, self.context.store.read().network.clone());
@@ -147,7 +168,8 @@ impl<O: Overlay> FlowService<O> {
             join_all(egresses.into_iter().map(|relay| self.describe_egress(relay, flow))).await;
         Ok(Json(json!({
             "name": grant.name,
-            "state": detail.state,
+            "state": detail.health.to_label(),
+            "survives": detail.health.tolerance.to_string(),
             "source": get_endpoint_name(&network, grant.spec.source),
             "spec": grant.spec,
             "bound_ns": grant.bound_ns,

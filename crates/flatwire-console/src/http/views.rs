@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use flatwire_model::{LinkId, PlannerId, RelayId};
+use flatwire_model::{HealthLabel, LinkId, PlannerId, RelayId};
 use serde_json::{Value, json};
 
 use crate::health::FLOW_CLASSES;
@@ -53,8 +53,10 @@ pub async fn get_overview(State(store): State<SharedStore>) -> Json<Value> {
         })
     });
     let flow_counts = store.get_flow_counts().map(|counts| {
-        Value::from_iter(FLOW_CLASSES.iter().zip(counts).map(|(class, [protected, degraded, down])| {
-            json!({ "class": class, "protected": protected, "degraded": degraded, "down": down })
+        Value::from_iter(FLOW_CLASSES.iter().zip(counts).map(|(class, counts)| {
+            let counts = HealthLabel::ALL.iter().zip(counts);
+            let fields = counts.map(|(label, count)| (label.to_string(), json!(count)));
+            Value::from_iter(fields.chain([("class".to_owned(), json!(class))]))
         }))
     });
     Json(json!({

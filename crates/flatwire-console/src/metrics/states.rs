@@ -1,9 +1,10 @@
 //! The metrics that come from the link state and the planners.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use flatwire_control::activity::ActivityTotals;
-use flatwire_model::{DirectedLinkId, FlowState, PlannerId, RelayId};
+use flatwire_model::{DirectedLinkId, FlowState, HealthLabel, PlannerId, RelayId};
 
 use super::FamilyWriter;
 use crate::health::{FLOW_CLASSES, Health};
@@ -127,13 +128,25 @@ fn write_activities(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
 fn write_flows(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
     let Some(flow_counts) = store.get_flow_counts() else { return Ok(()) };
     let classes = FLOW_CLASSES.map(|class| class.to_string());
-    let states =
-        [FlowState::Protected, FlowState::Degraded, FlowState::Down].map(|state| state.to_string());
-    let series = classes.iter().zip(flow_counts).flat_map(|(class, counts)| {
-        let counts = states.iter().zip(counts);
-        counts.map(|(state, &count)| {
-            (vec![("class", class.as_str()), ("state", state)], count.into())
-        })
-    });
-    writer.write_family("flows", "Active flows in the ledger.", series)
+    let mut write_counts = |name, help, key, get_value: fn(HealthLabel) -> Option<String>| {
+        let mut totals = BTreeMap::<_, u32>::new();
+        for (class, counts) in classes.iter().zip(flow_counts) {
+            for (label, count) in HealthLabel::ALL.into_iter().zip(counts) {
+                if let Some(value) = get_value(label) {
+                    *totals.entry((class, value)).or_default() += count;
+                }
+            }
+        }
+        let series = totals.iter().map(|((class, value), &count)| {
+            (vec![("class", class.as_str()), (key, value.as_str())], count.into())
+        });
+        writer.write_family(name, help, series)
+    };
+    write_counts("flows", "Active flows in the ledger.", "state", |label| {
+        Some(label.to_state().to_string())
+    })?;
+    let help = "Flows that have what they requested, by the failures that they survive.";
+    write_counts("healthy_flows", help, "protection", |label| {
+        (label.to_state() == FlowState::Protected).then(|| label.to_string())
+    })
 }

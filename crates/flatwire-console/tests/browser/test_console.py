@@ -49,7 +49,7 @@ def check_healthy_cluster(page: Page, prometheus: Prometheus) -> None:
     expect(get_tile(page, "Relays up")).to_contain_text("6 / 6")
     expect(get_tile(page, "Links up")).to_contain_text("6 / 6")
     expect_tile(page, "Planners up", "3 / 3", "no faults")
-    expect(get_tile(page, "Protected flows")).to_contain_text("2 / 2")
+    expect(get_tile(page, "Healthy flows")).to_contain_text("2 / 2")
     expect(get_tile(page, "Cover reserved")).to_contain_text(re.compile(r"[1-9]\d*%of"))
     page.get_by_label("Search").fill("BREAK")
     expect(get_rows(page)).to_have_text([re.compile("line-7.*protected")])
@@ -76,9 +76,9 @@ def check_relay_crash(page: Page, prometheus: Prometheus) -> None:
     expect(page.locator("#panel h2 .badge")).to_have_text("degraded")
     expect(page.locator("#map .selection.down")).not_to_have_count(0)
     expect_tile(page, "Relays up", "5 / 6", "1 unreachable")
-    expect(get_tile(page, "Protected flows")).to_contain_text("1 down, 1 degraded")
+    expect(get_tile(page, "Healthy flows")).to_contain_text("1 down, 1 degraded")
     expect(page.locator("#map .link.down")).to_have_count(2)
-    get_tile(page, "Protected flows").click()
+    get_tile(page, "Healthy flows").click()
     expect(get_rows(page)).to_have_text(
         [re.compile(f"{POLL_FLOW}.*down"), re.compile("line-7.*degraded")]
     )
@@ -155,17 +155,17 @@ def test_real_cluster_through_crashes(
             "--class=alarm",
             "--deadline-ms=200",
         )
-        expect(get_tile(page, "Protected flows")).to_contain_text("1 / 3")
+        expect(get_tile(page, "Healthy flows")).to_contain_text("1 / 3")
         cluster.crash_node("relays", "east-1")
         cluster.crash_node("relays", "east-2")
-        expect_tile(page, "Protected flows", "0 / 3", "3 down")
+        expect_tile(page, "Healthy flows", "0 / 3", "3 down")
         # Both links of east-2 have no reachable end.
         expect(get_tile(page, "Links up")).to_contain_text("2 down, 2 unknown")
 
         cluster.crash_node("planners", "north")
         expect_tile(page, "Planners up", "1 / 3", "no leader")
-        expect(get_tile(page, "Protected flows")).to_contain_text("no current data")
-        get_tile(page, "Protected flows").click()
+        expect(get_tile(page, "Healthy flows")).to_contain_text("no current data")
+        get_tile(page, "Healthy flows").click()
         expect(page.locator("#panel")).to_contain_text(
             "No current data: no planner leader"
         )

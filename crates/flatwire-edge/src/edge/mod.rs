@@ -8,7 +8,7 @@ use std::sync::Arc;
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::Instruction;
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, PROTOCOL_VERSION, RelayEvent};
-use flatwire_model::{AdminState, EndpointId, FlowId, NS_PER_US, Network, RelayId};
+use flatwire_model::{AdminState, EndpointId, FlowId, LinkId, NS_PER_US, Network, RelayId};
 
 use crate::context::{Client, Context};
 use crate::egress::Egress;
@@ -167,6 +167,11 @@ impl Edge {
         };
         self.ingress.count_flows(&mut status);
         status
+    }
+
+    /// Returns the links that are out of service, in increasing order.
+    pub fn get_down_links(&self) -> &Arc<[LinkId]> {
+        &self.context.down_links
     }
 
     /// Returns the ages of the messages of `flow` that this egress has passed to a receiver.

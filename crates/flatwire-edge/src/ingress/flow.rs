@@ -6,7 +6,7 @@ use flatwire_flow::api::{IngressStatus, Message, Rejection, RouteHealth};
 use flatwire_flow::{Policer, prefetch_shared, prefetch_value};
 use flatwire_model::envelope::compute_policed_interval_ns;
 use flatwire_model::timing::{INGRESS_ALLOWANCE_NS, POLICING_TOLERANCE_NS};
-use flatwire_model::{FlowState, Grant, Leg, NS_PER_MS, NS_PER_US};
+use flatwire_model::{FlowState, Grant, NS_PER_MS, NS_PER_US, Route, assess_flow, is_route_intact};
 
 use super::ClaimKey;
 use super::route::{LocalFragment, LocalRoute};
@@ -32,7 +32,7 @@ pub(super) struct IngressFlow {
     pub summary: Arc<GrantSummary>,
     pub claim_key: ClaimKey,
     pub phase: Phase,
-    /// The latest result of [`Self::compute_state`].
+    /// The flow's state at the latest change of its grant, the network or the link state.
     pub state: FlowState,
     /// Set once the flow is removed: the time until which it is kept for its outcomes.
     pub deletion_ns: Option<u64>,
@@ -127,55 +127,33 @@ impl IngressFlow {
         }
     }
 
-    /// Returns the flow's state according to link state alone.
-    pub fn compute_state(&self, context: &Context) -> FlowState {
-        let is_down =
-            |leg: &Leg| !leg.routes.iter().any(|route| context.is_route_in_service(route));
-        if self.grant.has_all_routes()
-            && !self.shares_home(context)
-            && self.grant.iter_routes().all(|route| context.is_route_in_service(route))
-        {
-            FlowState::Protected
-        } else if self.grant.legs.iter().any(is_down) {
-            FlowState::Down
-        } else {
-            FlowState::Degraded
-        }
-    }
-
-    /// After the failure of one home, both routes move to the other, which nothing then protects.
-    fn shares_home(&self, context: &Context) -> bool {
-        let is_dual_homed = |endpoint| context.get_home_relays(endpoint).len() > 1;
-        self.grant.legs.iter().any(|leg| {
-            let [first, second] = &leg.routes[..] else { return false };
-            (first.ingress == second.ingress && is_dual_homed(self.grant.spec.source))
-                || (first.egress == second.egress && is_dual_homed(leg.destination))
-        })
-    }
-
     fn compute_health(&self, context: &Context) -> RouteHealth {
-        let grant = &*self.grant;
-        let count_remote_routes = |leg: &Leg| {
-            leg.routes
-                .iter()
-                .filter(|route| {
-                    route.ingress != context.relay && context.is_route_in_service(route)
-                })
-                .count() as u8
-        };
+        let (network, grant) = (&*context.network, &*self.grant);
+        let is_local = |route: &Route| route.ingress == context.relay;
+        let lacks_key = |route: &Route| is_local(route) && !context.has_key(route.egress);
+        let is_usable = |route: &Route| context.is_route_up(route) && !lacks_key(route);
         let mut health = RouteHealth {
             version: grant.version,
-            has_keys: !self.routes.iter().any(|route| context.is_starting(route.egress)),
-            shares_home: self.shares_home(context),
+            has_keys: true,
+            flow_health: assess_flow(network, grant, is_usable),
+            local_health: assess_flow(network, grant, |route| is_local(route) && is_usable(route)),
             local_route_counts: vec![0; grant.legs.len()],
-            remote_route_counts: grant.legs.iter().map(count_remote_routes).collect(),
+            remote_route_counts: vec![0; grant.legs.len()],
         };
-        for route in
-            self.routes.iter().filter(|route| context.is_route_in_service(route.get_route(grant)))
-        {
-            let has_key = route.has_key(context);
-            health.has_keys &= has_key;
-            health.local_route_counts[route.leg_index] += u8::from(has_key);
+        for (leg_index, leg) in grant.legs.iter().enumerate() {
+            let endpoints = [grant.spec.source, leg.destination];
+            for route in
+                leg.routes.iter().filter(|route| is_route_intact(network, endpoints, route))
+            {
+                let is_up = context.is_route_up(route);
+                if is_local(route) {
+                    health.has_keys &=
+                        !(context.is_starting(route.egress) || is_up && lacks_key(route));
+                    health.local_route_counts[leg_index] += u8::from(is_up && !lacks_key(route));
+                } else {
+                    health.remote_route_counts[leg_index] += u8::from(is_up);
+                }
+            }
         }
         health
     }

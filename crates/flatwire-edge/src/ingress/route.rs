@@ -85,10 +85,6 @@ impl LocalRoute {
         }
     }
 
-    pub fn has_key(&self, context: &Context) -> bool {
-        self.egress == context.relay || context.keys.has_send_key(self.egress)
-    }
-
     /// Returns whether this route justifies accepting the next message. A split route does not when
     /// it is a failed path's turn. A route that is wholly out of service does, because link state
     /// has hysteresis and the record may still arrive.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use event::*;
-use flatwire_model::{FlowId, FlowSpec, FlowState, NS_PER_MS};
+use flatwire_model::{FlowHealth, FlowId, FlowSpec, FlowState, NS_PER_MS};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -112,7 +112,12 @@ impl EndpointCore {
 
     /// Returns the state of a flow that this core sends on.
     pub fn get_flow_state(&self, flow: FlowId) -> Option<FlowState> {
-        Some(self.sender.get_active_session(flow)?.reported_state)
+        Some(self.get_flow_health(flow)?.state)
+    }
+
+    /// Returns the state of a flow that this core sends on, and the failures that it survives.
+    pub fn get_flow_health(&self, flow: FlowId) -> Option<FlowHealth> {
+        Some(self.sender.get_active_session(flow)?.reported_health)
     }
 
     /// Returns whether at least one home relay is attached.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use flatwire_model::FlowHealth;
 use flatwire_model::{FlowId, NS_PER_US};
 
 use super::home::Context;
@@ -231,8 +232,8 @@ impl Sender {
                 self.update_session(context, now_ns, flow);
             }
             Phase::Active => {
-                let state = session.compute_state(context);
-                if std::mem::replace(&mut session.reported_state, state) != state {
+                let health @ FlowHealth { state, .. } = session.compute_health(context);
+                if std::mem::replace(&mut session.reported_health, health).state != state {
                     context.events.push_back(EndpointEvent::FlowState { flow, state });
                 }
                 if session.update_grant_version() {

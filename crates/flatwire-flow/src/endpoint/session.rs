@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use flatwire_model::timing::{CLOCK_DRIFT_PPM, POLICING_TOLERANCE_NS};
-use flatwire_model::{FlowState, NS_PER_MS, NS_PER_S, Protection};
+use flatwire_model::{FlowHealth, FlowState, NS_PER_MS, NS_PER_S};
 
 use super::home::Context;
 use super::{MAX_HOME_COUNT, SESSION_MARGIN_NS};
@@ -40,7 +40,7 @@ pub(super) struct Session {
     pub first_sequence: u64,
     pub next_sequence: u64,
     pub policer: Policer,
-    pub reported_state: FlowState,
+    pub reported_health: FlowHealth,
     /// The highest grant version that a home has reported.
     grant_version: u32,
     /// Each home's latest status on its current connection.
@@ -59,11 +59,11 @@ impl Session {
         let interval_ns = info.spec.message_interval_ns - drift_ns;
         Self {
             policer: Policer::new(info.spec.burst_messages, interval_ns, POLICING_TOLERANCE_NS),
+            reported_health: FlowHealth { state: FlowState::Protected, ..info.health },
             info,
             phase: Phase::Starting { requests: Vec::new(), timeout_ns: now_ns },
             first_sequence,
             next_sequence: first_sequence,
-            reported_state: FlowState::Protected,
             grant_version: 1,
             statuses: Default::default(),
             drained_ns: now_ns,
@@ -82,14 +82,15 @@ impl Session {
     /// Returns the time at which the session becomes active unless a home reports something new.
     pub fn compute_start_ns(&mut self, context: &Context, now_ns: u64) -> u64 {
         let statuses = &self.statuses[..context.homes.len()];
+        let state = self.compute_health(context).state;
         let is_settled = statuses.iter().enumerate().all(|(home_index, status)| match status {
             None => context.is_unreachable(home_index),
             Some(IngressStatus::Accepting(health)) => health.has_keys,
             Some(IngressStatus::Starting | IngressStatus::Closed) => false,
             // The installation may still be on its way to this home.
-            Some(IngressStatus::Absent) => self.compute_state(context) == FlowState::Protected,
+            Some(IngressStatus::Absent) => state == FlowState::Protected,
         });
-        let wait_ns = match self.compute_state(context) {
+        let wait_ns = match state {
             FlowState::Down if !is_settled || statuses.iter().all(Option::is_none) => {
                 START_TIMEOUT_NS
             }
@@ -126,23 +127,17 @@ impl Session {
             || statuses.iter().all(|status| *status == Some(IngressStatus::Absent))
     }
 
-    pub fn compute_state(&self, context: &Context) -> FlowState {
-        let shares_home = (0..MAX_HOME_COUNT)
+    /// Combines the views of the homes that can carry a message. A paused relay cannot report its
+    /// own failure, so the worse view applies.
+    pub fn compute_health(&self, context: &Context) -> FlowHealth {
+        let mut views = (0..MAX_HOME_COUNT)
             .filter_map(|home_index| self.get_health(context, home_index))
-            .any(|health| health.shares_home);
-        let mut state = if shares_home { FlowState::Degraded } else { FlowState::Protected };
-        for (leg_index, destination) in self.info.spec.destinations.iter().enumerate() {
-            let route_count: usize = (0..MAX_HOME_COUNT)
-                .filter_map(|home_index| self.count_routes(context, home_index, leg_index))
-                .map(usize::from)
-                .sum();
-            if route_count == 0 {
-                return FlowState::Down;
-            } else if route_count < self.count_required_routes(destination) {
-                state = FlowState::Degraded;
-            }
+            .filter(|health| health.local_route_counts.iter().any(|&count| count > 0));
+        match (views.next(), views.next()) {
+            (Some(first), Some(second)) => first.flow_health.combine_worst(second.flow_health),
+            (Some(only), None) => only.local_health,
+            (None, _) => FlowHealth::DOWN,
         }
-        state
     }
 
     /// Returns whether every home has the first version of the grant, which the planner routed over
@@ -151,12 +146,13 @@ impl Session {
         let count_home_routes = |home_index| {
             let health =
                 self.get_health(context, home_index).filter(|health| health.version == 1)?;
-            let counts = (0..health.local_route_counts.len())
-                .filter_map(|leg_index| self.count_routes(context, home_index, leg_index));
-            Some(counts.map(usize::from).sum::<usize>())
+            let [local_count, remote_count] =
+                [&health.local_route_counts, &health.remote_route_counts]
+                    .map(|counts| counts.iter().copied().map(usize::from).sum::<usize>());
+            Some(local_count + remote_count)
         };
-        let route_count: Option<usize> = (0..context.homes.len()).map(count_home_routes).sum();
-        route_count.is_some_and(|count| count < self.info.routes.len())
+        let counts: Option<Vec<_>> = (0..context.homes.len()).map(count_home_routes).collect();
+        counts.is_some_and(|counts| counts.iter().any(|&count| count < self.info.routes.len()))
     }
 
     /// Returns whether one home that has answered is the ingress of every route that the flow ever had.
@@ -168,25 +164,6 @@ impl Session {
                 health.version == 1 && route_count == self.info.routes.len()
             },
         )
-    }
-
-    /// A protected leg needs two routes, unless it stays within one relay.
-    fn count_required_routes(&self, destination: &str) -> usize {
-        let routes = self.info.routes.iter().filter(|route| route.destination == destination);
-        let is_within_relay = routes.flat_map(|route| &route.paths).map(Vec::len).eq([1]);
-        if self.info.spec.protection == Protection::None || is_within_relay { 1 } else { 2 }
-    }
-
-    /// Counts the routes in service from one home. A paused relay cannot report its own failure, so
-    /// the other home's view also applies, unless that home is itself cut off.
-    fn count_routes(&self, context: &Context, home_index: usize, leg_index: usize) -> Option<u8> {
-        let health = self.get_health(context, home_index)?;
-        let observed_count = self
-            .get_health(context, 1 - home_index)
-            .filter(|other| other.version == health.version)
-            .filter(|other| other.local_route_counts.iter().any(|&count| count > 0))
-            .and_then(|other| other.remote_route_counts.get(leg_index));
-        Some(*health.local_route_counts.get(leg_index)?.min(observed_count.unwrap_or(&u8::MAX)))
     }
 
     fn get_health(&self, context: &Context, home_index: usize) -> Option<&RouteHealth> {

@@ -74,13 +74,8 @@ impl Context<'_> {
     }
 
     fn is_in_service(&self, route: &Route) -> bool {
-        is_in_service(self.outages, route)
+        self.outages.is_route_live(self.state.get_network(), route)
     }
-}
-
-fn is_in_service(outages: &Outages, route: &Route) -> bool {
-    !outages.relays.contains(&route.ingress)
-        && route.iter_hops().all(|hop| !outages.directions.contains(&hop.direction))
 }
 
 /// An action that the service performs for the leader.
@@ -145,7 +140,7 @@ impl Leader {
     }
 
     pub fn count_degraded_flows(&self) -> usize {
-        self.repairs.count_flows()
+        self.repairs.count_impaired_flows()
     }
 
     /// Processes the effects of one of this leader's batches.

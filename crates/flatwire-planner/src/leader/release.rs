@@ -2,9 +2,7 @@
 //! that they deliver again as soon as their links return.
 
 use flatwire_admission::{Ledger, Outages, Repair, find_repair};
-use flatwire_model::{Grant, Hop, NS_PER_S, Route};
-
-use super::is_in_service;
+use flatwire_model::{AdminState, Grant, Hop, NS_PER_S, Route};
 
 /// How long a leg with no route in service keeps one through an unreachable relay, which may only
 /// have stalled.
@@ -20,10 +18,13 @@ pub(super) fn find_release(
     grant: &Grant,
     wait_ns: u64,
 ) -> Option<Repair> {
-    let is_unreachable =
-        |hop: &Hop| outages.relays.contains(&ledger.network().get_receiver(hop.direction));
+    let network = ledger.network();
+    let is_unreachable = |hop: &Hop| outages.relays.contains(&network.get_receiver(hop.direction));
+    let is_removed = |hop: &Hop| network.get_link(hop.direction).state == AdminState::Removed;
     let has_timed_out = |route: &Route, has_live_route: bool| {
-        if route.iter_hops().any(is_unreachable) {
+        if route.iter_hops().any(is_removed) {
+            true
+        } else if route.iter_hops().any(is_unreachable) {
             has_live_route || wait_ns >= RELAY_OUTAGE_TIMEOUT_NS
         } else {
             // A link that is out of service for its latency or loss still passes most cells.
@@ -32,10 +33,10 @@ pub(super) fn find_release(
     };
     let mut release = Repair { legs: grant.legs.clone(), ..Repair::default() };
     for leg in &mut release.legs {
-        let has_live_route = leg.routes.iter().any(|route| is_in_service(outages, route));
+        let has_live_route = leg.routes.iter().any(|route| outages.is_route_live(network, route));
         release.removed.extend(leg.routes.extract_if(.., |route| {
             // An ingress that is out of service cannot confirm that it has stopped.
-            !is_in_service(outages, route)
+            !outages.is_route_live(network, route)
                 && !outages.relays.contains(&route.ingress)
                 && has_timed_out(route, has_live_route)
         }));

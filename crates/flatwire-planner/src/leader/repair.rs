@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_admission::{Outages, needs_repair};
-use flatwire_model::{FlowClass, FlowId, Grant};
+use flatwire_model::{FlowClass, FlowId, FlowState, Grant, assess_flow};
 
 use super::Context;
 use super::retries::{RepairKey, RetryQueue};
@@ -22,6 +22,8 @@ const MAX_SHARED_REPAIR_COUNT: usize = 64;
 pub(super) struct RepairQueue {
     /// Flows that have not been searched since their routes failed or changed.
     urgent: BTreeSet<RepairKey>,
+    /// The active flows that are degraded or down, whether or not a repair can help them.
+    impaired: BTreeSet<FlowId>,
     retries: RetryQueue,
     /// Flows in a search, or with a proposed reroute that adds the given routes.
     in_progress: BTreeMap<FlowId, Option<Reservation>>,
@@ -37,8 +39,9 @@ fn create_repair_key(grant: &Grant) -> RepairKey {
     (grant.spec.class, grant.flow)
 }
 
-fn count_live_routes(outages: &Outages, grant: &Grant) -> usize {
-    grant.iter_routes().filter(|route| super::is_in_service(outages, route)).count()
+fn count_live_routes(context: &Context, outages: &Outages, grant: &Grant) -> usize {
+    let network = context.state.get_network();
+    grant.iter_routes().filter(|route| outages.is_route_live(network, route)).count()
 }
 
 fn is_degraded(context: &Context, record: &FlowRecord) -> bool {
@@ -53,8 +56,8 @@ fn has_precedence(context: &Context, class: FlowClass) -> bool {
 }
 
 impl RepairQueue {
-    pub fn count_flows(&self) -> usize {
-        self.urgent.len() + self.retries.count_flows() + self.in_progress.len()
+    pub fn count_impaired_flows(&self) -> usize {
+        self.impaired.len()
     }
 
     /// Returns whether a flow that takes precedence over new flows awaits its first search.
@@ -94,7 +97,15 @@ impl RepairQueue {
     /// A flow whose search has failed becomes urgent again only if it has lost another route.
     fn check_record(&mut self, context: &Context, record: &FlowRecord) {
         let key = create_repair_key(&record.grant);
-        let has_lost_route = |count| count_live_routes(context.outages, &record.grant) < count;
+        let (network, grant) = (context.state.get_network(), &record.grant);
+        let state = assess_flow(network, grant, |route| context.is_in_service(route)).state;
+        if record.phase == FlowPhase::Active && state != FlowState::Protected {
+            self.impaired.insert(grant.flow);
+        } else {
+            self.impaired.remove(&grant.flow);
+        }
+        let has_lost_route =
+            |count| count_live_routes(context, context.outages, &record.grant) < count;
         if !is_degraded(context, record) {
             self.remove_flow(key);
         } else if !self.is_in_progress(key.1)
@@ -188,7 +199,7 @@ impl RepairQueue {
     pub fn defer_flow(&mut self, context: &Context, grant: &Grant, failure: RepairFailure) {
         tracing::debug!(context.now_ns, grant.name, ?failure, "no new route fits");
         self.in_progress.remove(&grant.flow);
-        let live_route_count = count_live_routes(&self.searched_outages, grant);
+        let live_route_count = count_live_routes(context, &self.searched_outages, grant);
         let (key, release_count) = (create_repair_key(grant), self.searched_release_count);
         self.retries.insert_failure(context.now_ns, key, live_route_count, release_count);
         if failure == RepairFailure::Topology

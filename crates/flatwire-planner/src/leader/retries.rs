@@ -39,11 +39,6 @@ pub(super) struct RetryQueue {
 }
 
 impl RetryQueue {
-    /// Counts the flows that wait for a retry.
-    pub fn count_flows(&self) -> usize {
-        self.timers.len() + self.blocked.len() + self.infeasible.len() + self.due.len()
-    }
-
     /// Schedules the search that follows a failed one. The first is due at once.
     pub fn insert_failure(
         &mut self,

@@ -93,7 +93,7 @@ impl Sequencer {
                 is_unsettled || is_urgent && has_outages
             }
             // A relay that has been down for longer is not about to finish its start.
-            Refusal::Installation { .. } => {
+            Refusal::Installation { .. } | Refusal::HomeUnavailable { .. } => {
                 is_unsettled
                     || is_urgent
                         && context.now_ns < context.outage_change_ns + MAX_TOTAL_POSTPONEMENT_NS

@@ -28,7 +28,9 @@ pub(super) fn answer_monitor_request(
         }
         MonitorRequest::GetFlow(flow) => {
             let record = state.get_flow(*flow).filter(is_active);
-            MonitorReply::Flow(record.map(|record| FlowDetail::new(&record.grant, &connectivity)))
+            MonitorReply::Flow(
+                record.map(|record| FlowDetail::new(network, &record.grant, &connectivity)),
+            )
         }
         MonitorRequest::GetActivities => {
             MonitorReply::Activities(resources.id, resources.recorder.get_report())

@@ -83,6 +83,9 @@ class Flow:
     info: Final[FlowInfo]
     @property
     def state(self) -> Literal["protected", "degraded", "down", "closed"]: ...
+    @property
+    def survives(self) -> list[str]:
+        """The kinds of element of which any one may fail now without cutting the flow."""
     def send(self, payload: bytes) -> PendingMessage:
         """Send `payload` without blocking, or raise RejectedError."""
     def wait_for_capacity(self, timeout_s: float | None = None) -> None:

@@ -119,7 +119,7 @@ impl Entry {
 }
 
 fn format_grant(network: &Network, grant: &Grant) -> String {
-    let info = describe_grant(network, grant);
+    let info = describe_grant(network, grant, |_| true);
     let paths: Vec<_> =
         info.routes.iter().flat_map(|route| &route.paths).map(|path| path.join(">")).collect();
     let spec = info.spec;

@@ -6,6 +6,7 @@ pub(crate) mod peer;
 use flatwire_control::messages::{
     Operation, OperationResult, PlannerReply, PlannerRequest, PlannerStatus,
 };
+use flatwire_control::monitor::Connectivity;
 use flatwire_control::monitor::MonitorRequest;
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_flow::api::FlowInfo;
@@ -196,9 +197,15 @@ async fn list_flows(driver: &SharedDriver, after: Option<FlowId>) -> Result<Stri
     let QueryReply::Ledger(OperationResult::Listed { grants, has_more }) = reply else {
         return Err(Status::failed_precondition("no planner leader answered"));
     };
-    let network = driver.lock().core.get_network().clone();
+    let (network, relay, down_links) = {
+        let core = &driver.lock().core;
+        (core.get_network().clone(), core.get_relay_id(), core.get_down_links().clone())
+    };
     run_blocking(move || {
-        let flows = grants.iter().map(|grant| flatwire_edge::describe_grant(&network, grant));
+        let connectivity = Connectivity::new(&network, relay, down_links.iter().copied().collect());
+        let is_up = |route: &_| connectivity.is_route_up(route);
+        let flows =
+            grants.iter().map(|grant| flatwire_edge::describe_grant(&network, grant, is_up));
         encode_reply(&FlowPage { flows: flows.collect(), has_more })
     })
     .await

@@ -159,7 +159,7 @@ impl Harness {
 
     pub fn start_sender(&mut self) -> usize {
         let index = self.start_client(self.grant.spec.source, false);
-        let info = describe_grant(&self.network, &self.grant);
+        let info = describe_grant(&self.network, &self.grant, |_| true);
         self.clients[index].core.open_flow(0, info.name, info.spec);
         index
     }

@@ -132,6 +132,7 @@ pub async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 fn print_grant(flow: &FlowInfo) -> std::io::Result<()> {
     let (bound_ms, protection) = (format_ms(flow.bound_ns), flow.spec.protection);
     writeln!(stdout(), "flow {} is open: bound {bound_ms} ms, protection {protection}", flow.name)?;
+    writeln!(stdout(), "  {}: survives {}", flow.health.to_label(), flow.health.tolerance)?;
     for route in &flow.routes {
         let paths: Vec<_> = route.paths.iter().map(|path| path.join(">")).collect();
         let note =
@@ -142,7 +143,7 @@ fn print_grant(flow: &FlowInfo) -> std::io::Result<()> {
 }
 
 fn print_flows(flows: &[FlowInfo]) -> std::io::Result<()> {
-    let rows = flows.iter().map(|FlowInfo { name, spec, bound_ns, .. }| {
+    let rows = flows.iter().map(|FlowInfo { name, spec, bound_ns, health, .. }| {
         [
             spec.source.clone(),
             name.clone(),
@@ -151,10 +152,20 @@ fn print_flows(flows: &[FlowInfo]) -> std::io::Result<()> {
             spec.protection.to_string(),
             format_ms(*bound_ns),
             format_ms(spec.deadline_ns),
+            health.to_label().to_string(),
         ]
     });
     print_table(
-        ["SOURCE", "FLOW", "DESTINATIONS", "CLASS", "PROTECTION", "BOUND_MS", "DEADLINE_MS"],
+        [
+            "SOURCE",
+            "FLOW",
+            "DESTINATIONS",
+            "CLASS",
+            "PROTECTION",
+            "BOUND_MS",
+            "DEADLINE_MS",
+            "STATE",
+        ],
         rows,
     )
 }
