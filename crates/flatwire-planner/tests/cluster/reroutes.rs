@@ -108,13 +108,21 @@ async fn assert_flows_are_moved(admitted_class: FlowClass, new_class: FlowClass)
 #[tokio::test(start_paused = true)]
 async fn open_is_searched_again_when_one_of_two_egresses_crashes() {
     let mut network = create_network(1, 64);
-    let destination = network.add_endpoint("dual", &[EGRESS, RelayId(4)]).unwrap();
+    let destination = network.add_endpoint("dual", &[RelayId(4), EGRESS]).unwrap();
+    // The fastest route ends at relay 4.
+    for link in network.links.iter_mut().filter(|link| link.relays.contains(&EGRESS)) {
+        (link.latency_ns, link.min_latency_ns) = (2 * NS_PER_MS, 2 * NS_PER_MS);
+    }
     let mut cluster = Cluster::start(network, 11).await;
     let spec = FlowSpec { destinations: vec![destination], ..create_spec(FlowClass::Trip) };
     cluster.partitioned.insert(NodeId::Relay(RelayId(4)));
-    let token = cluster.submit_operation(INGRESS, create_open_with_spec("a", spec));
+    let unprotected = FlowSpec { protection: Protection::None, ..spec.clone() };
+    let [protected_token, token] = [("a", spec), ("b", unprotected)]
+        .map(|(name, spec)| cluster.submit_operation(INGRESS, create_open_with_spec(name, spec)));
     cluster.advance_time(100).await;
-    assert_eq!(cluster.read_leader_records()[0].phase, FlowPhase::Booked);
+    assert!(
+        cluster.read_leader_records().iter().map(|record| record.phase).eq([FlowPhase::Booked; 2])
+    );
     // Nobody reports the link between the two crashed relays.
     [RelayId(4), RelayId(6)].into_iter().for_each(|relay| cluster.crash_relay(relay));
     cluster.wait_until(250, |cluster| cluster.results.contains_key(&token)).await;
@@ -124,8 +132,10 @@ async fn open_is_searched_again_when_one_of_two_egresses_crashes() {
             .0
             .iter_routes()
             .map(|route| route.egress)
-            .eq([EGRESS; 2])
+            .eq([EGRESS])
     );
+    let refusal = Refusal::HomeUnavailable { relay: "r4".into(), protection: Protection::Full };
+    assert_eq!(cluster.wait_for_result(protected_token).await, OperationResult::Refused(refusal));
 }
 
 #[tokio::test(start_paused = true)]
@@ -133,12 +143,14 @@ async fn ingresses_are_prepared_before_a_live_route_is_replaced() {
     let (mut network, second_home) = (create_network(1, 64), RelayId(4));
     let destination = network.add_endpoint("dual", &[EGRESS, second_home]).unwrap();
     let mut cluster = Cluster::start(network, 12).await;
-    cluster.crash_relay(second_home);
-    cluster.advance_time(100).await;
     let spec = FlowSpec { destinations: vec![destination], ..create_spec(FlowClass::Trip) };
     let flow = expect_grant(cluster.run_operation(INGRESS, create_open_with_spec("a", spec)).await);
+    cluster.crash_relay(second_home);
+    cluster.advance_time(2_000).await;
+    let get_version = |cluster: &Cluster| cluster.relays[&INGRESS].flows[&flow].0.version;
+    let version = get_version(&cluster);
     cluster.start_relay(second_home);
-    cluster.wait_until(2_000, |cluster| cluster.relays[&INGRESS].flows[&flow].0.version > 1).await;
+    cluster.wait_until(2_000, |cluster| get_version(cluster) > version).await;
     assert!(!cluster.relays[&INGRESS].flows[&flow].1);
     cluster.wait_until(250, |cluster| cluster.relays[&INGRESS].flows[&flow].1).await;
     assert!(cluster.relays[&second_home].flows.contains_key(&flow));
@@ -160,7 +172,10 @@ async fn flows_are_repaired_and_admitted_after_the_largest_site_crashes() {
         routes.map(|route| route.egress).eq([live_home; 2])
     };
     cluster.wait_until(250, is_repaired).await;
-    expect_grant(cluster.run_operation(INGRESS, open("b")).await);
+    let refusal = Refusal::HomeUnavailable { relay: "r5".into(), protection: Protection::Full };
+    assert_eq!(cluster.run_operation(INGRESS, open("b")).await, OperationResult::Refused(refusal));
+    let spec = FlowSpec { destinations: vec![EndpointId(live_home.0.into())], ..spec };
+    expect_grant(cluster.run_operation(INGRESS, create_open_with_spec("c", spec)).await);
 }
 
 /// A longer partner needs smaller budgets on the surviving route first. The second step must wait
