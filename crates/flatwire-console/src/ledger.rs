@@ -24,7 +24,7 @@ impl<O: Overlay> LedgerClient<'_, O> {
         let mut result = FlowScanResult::default();
         loop {
             match self.send_request(MonitorRequest::ScanFlows(scan.clone())).await? {
-                MonitorReply::Flows(step) => result.merge_step(step),
+                MonitorReply::Flows(step) => result.merge_step(*step),
                 _ => bail!(UNEXPECTED_REPLY),
             }
             if result.next_cursor.is_none() {

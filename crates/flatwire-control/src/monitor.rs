@@ -40,7 +40,7 @@ pub enum MonitorRequest {
 /// The answer to the [`MonitorRequest`] variant at the same position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MonitorReply {
-    Flows(FlowScanResult),
+    Flows(Box<FlowScanResult>),
     /// `None` unless the flow is active.
     Flow(Option<FlowDetail>),
     Reservations(Vec<LinkReservation>),

@@ -146,7 +146,7 @@ impl Overlay for SyntheticOverlay {
             MonitorRequest::ScanFlows(scan) => {
                 let first_index = scan.cursor.map_or(0, |flow| flow.to_index() + 1);
                 let grants = self.grants[first_index..].iter().map(Arc::as_ref);
-                MonitorReply::Flows(scan.scan_grants(&self.network, grants, &connectivity))
+                MonitorReply::Flows(scan.scan_grants(&self.network, grants, &connectivity).into())
             }
             MonitorRequest::GetFlow(flow) => {
                 let grant = self.grants.get(flow.to_index());

@@ -24,7 +24,7 @@ pub(super) fn answer_monitor_request(
         MonitorRequest::ScanFlows(scan) => {
             let records = state.iter_flows_after(scan.cursor).filter(is_active);
             let grants = records.map(|record| &*record.grant);
-            MonitorReply::Flows(scan.scan_grants(network, grants, &connectivity))
+            MonitorReply::Flows(scan.scan_grants(network, grants, &connectivity).into())
         }
         MonitorRequest::GetFlow(flow) => {
             let record = state.get_flow(*flow).filter(is_active);
