@@ -49,7 +49,6 @@ class Cluster:
             "--network=netns",
             "--capture=6",
             "--share-cores",
-            "--wait-strategy=insecure_coalesce",
             "--max-relay-cell-rate=4000",
         ]
         with (directory / "lab.log").open("w") as log:

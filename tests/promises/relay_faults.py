@@ -5,7 +5,6 @@ import random
 import signal
 import time
 from itertools import product
-from pathlib import Path
 
 from cluster import Cluster, wait_until_empty
 from faults import (
@@ -100,11 +99,9 @@ def start_alarms(cluster: Cluster) -> None:
 
 
 def plan_realtime_faults(cluster: Cluster) -> Plan:
-    """Run three relays with the default wait strategy, which needs a host with 6 cores."""
+    """Run three relays at real-time priority, which needs a host with 6 cores."""
     relays = ["a1", "t1", "b1"]
     for relay in relays:
-        path = Path(cluster.nodes[relay]["config_file"])
-        path.write_text(path.read_text().replace("insecure_coalesce", "auto"))
         yield from inject_fault(
             cluster,
             "terminate",

@@ -12,7 +12,6 @@ mod version_1;
 
 pub use deployment::{Deployment, NodeFiles, write_deployment};
 pub use file::FormatVersion;
-pub use flatwire_pacer::WaitStrategy;
 pub use flatwire_text::FileError;
 pub use keys::{KeyKind, SecretKey};
 pub use node::{NodeConfig, PlannerConfig};

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use flatwire_model::{DirectedLinkId, Network, Principal};
-use flatwire_pacer::WaitStrategy;
 use serde::{Deserialize, Serialize};
 
 use crate::FileError;
@@ -59,7 +58,9 @@ pub struct TlsConfig {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PacerConfig {
-    pub wait_strategy: WaitStrategy,
+    /// A key of format version 1 that has no effect.
+    #[serde(skip_serializing)]
+    pub wait_strategy: Option<String>,
     /// The core to which the pacer thread is pinned.
     pub core: Option<usize>,
     /// The cores of all other threads; empty for no restriction.

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use flatwire_config::{PacerConfig, WaitStrategy};
+use flatwire_config::PacerConfig;
 use flatwire_model::{NS_PER_S, Network, RelayId};
 use flatwire_scenario::Scenario;
 use flatwire_sys::thread;
@@ -16,9 +16,6 @@ use crate::wiring::Wiring;
 const MIN_PARTITIONED_CORE_COUNT: usize = 16;
 /// The same limit if relays far outnumber cores. An emulator that shares those is late.
 const MIN_CROWDED_CORE_COUNT: usize = 12;
-/// A spinning pacer needs a core to itself. It would delay every slot of another pacer whose
-/// phase falls into its spin, and the links of that relay would never enter service.
-const SPINNING_LOAD: u64 = u32::MAX as u64;
 
 /// What one of the lab's threads does.
 #[derive(Clone, Copy)]
@@ -123,13 +120,7 @@ impl CorePlan {
         {
             Self::share_cores(cores)
         } else if is_crowded {
-            let loads = wiring.local_relays.iter().map(|&relay| {
-                if options.is_spinning_required(scenario, relay) {
-                    SPINNING_LOAD
-                } else {
-                    estimate_load(network, relay)
-                }
-            });
+            let loads = wiring.local_relays.iter().map(|&relay| estimate_load(network, relay));
             Self::partition_relays(cores, &Vec::from_iter(loads), thread_count)
         } else {
             Self::divide_cores(cores, relay_count, thread_count)
@@ -208,27 +199,23 @@ impl CorePlan {
     }
 
     /// Returns the settings of this host's relay at `position`.
-    pub(crate) fn create_pacer_config(
-        &self,
-        position: usize,
-        wait_strategy: Option<WaitStrategy>,
-    ) -> PacerConfig {
-        let core = self.pacer_cores.get(position).copied();
-        let default_strategy = match core {
-            Some(core) if !self.shared_cores.contains(&core) => WaitStrategy::Auto,
-            Some(_) if self.pacer_cores.len() == 1 => WaitStrategy::Sleep,
-            _ => WaitStrategy::InsecureCoalesce,
-        };
+    pub(crate) fn create_pacer_config(&self, position: usize) -> PacerConfig {
         PacerConfig {
-            wait_strategy: wait_strategy.unwrap_or(default_strategy),
-            core,
+            core: self.pacer_cores.get(position).copied(),
             other_cores: self
                 .event_loop_cores
                 .get(position..=position)
                 .or(self.process_cores.get(position..=position))
                 .unwrap_or(&self.shared_cores)
                 .to_vec(),
+            ..PacerConfig::default()
         }
+    }
+
+    /// Returns whether each pacer has a core that no other relay uses.
+    pub(crate) fn has_separate_pacer_cores(&self) -> bool {
+        self.pacer_cores.len() == 1
+            || self.pacer_cores.first().is_some_and(|core| !self.shared_cores.contains(core))
     }
 }
 
@@ -250,16 +237,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn pacers_spin_only_where_other_threads_keep_enough_cores() {
-        for (core_count, relay_count, shared_count, expected) in [
-            (32, 12, 18, WaitStrategy::Auto),
-            (32, 24, 30, WaitStrategy::InsecureCoalesce),
-            (2, 18, 2, WaitStrategy::InsecureCoalesce),
-            (2, 1, 2, WaitStrategy::Sleep),
-        ] {
+    fn pacers_have_separate_cores_only_where_other_threads_keep_enough_cores() {
+        for (core_count, relay_count, shared_count, expected) in
+            [(32, 12, 18, true), (32, 24, 30, false), (2, 18, 2, false), (2, 1, 2, true)]
+        {
             let plan = CorePlan::divide_cores((0..core_count).collect(), relay_count, 2);
             assert_eq!(plan.shared_cores.len(), shared_count);
-            assert_eq!(plan.create_pacer_config(0, None).wait_strategy, expected);
+            assert_eq!(plan.has_separate_pacer_cores(), expected);
         }
     }
 
@@ -268,14 +252,5 @@ mod tests {
         let plan = CorePlan::partition_relays((0..6).collect(), &[1, 3, 1, 1], 3);
         assert_eq!((plan.shared_cores, plan.emulator_cores), (vec![0], vec![3, 4, 5]));
         assert_eq!(plan.process_cores, [2, 1, 2, 2]);
-    }
-
-    #[test]
-    fn partition_gives_a_spinning_relay_its_own_core() {
-        let loads = [900_000, SPINNING_LOAD, 900_000, 900_000];
-        assert_eq!(
-            CorePlan::partition_relays((0..6).collect(), &loads, 3).process_cores,
-            [2, 1, 2, 2]
-        );
     }
 }

@@ -3,9 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use flatwire_config::{PlannerConfig, RelayConfig, WaitStrategy};
+use flatwire_config::{PlannerConfig, RelayConfig};
 use flatwire_model::{DirectedLinkId, PlannerId, RelayId};
-use flatwire_scenario::Scenario;
 
 /// How the relays of one host are connected.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
@@ -39,9 +38,6 @@ pub struct ClusterOptions {
     /// Also emulates lossless links of at most 0.1 ms that no fault of the scenario targets, so
     /// that [`Cluster::inject_fault`](crate::Cluster::inject_fault) can change any link.
     pub emulates_all_links: bool,
-    /// The wait mode of every pacer. By default, pacers that have a core each get the relay's own
-    /// default, and pacers that share cores never spin.
-    pub wait_strategy: Option<WaitStrategy>,
     /// Whether nothing else uses the cores, so that pacers and emulator threads can be pinned. That
     /// cut the p99 schedule error from 0.6 to 0.2 ms (journal/lab-core-layout.md). The commands
     /// turn it on, as should a benchmark. It is off here because concurrent tests would pin their
@@ -51,13 +47,12 @@ pub struct ClusterOptions {
     /// delaying cells. The commands turn it on, as should a benchmark. It is off here because the
     /// real-time threads of concurrent clusters starve their planners (journal/test-scheduling.md).
     pub allows_realtime: bool,
-    /// Whether idle spinners keep all of the lab's cores from halting. On a virtual machine, each
-    /// wake-up of a core can stall another. The leak benchmark turns it on, so that those stalls do
-    /// not follow the lab's load (journal/leak-test.md). It is off here because it uses every core.
-    pub keeps_all_cores_awake: bool,
+    /// Whether idle spinners keep the emulator's own cores from halting, so that links keep their
+    /// latency. The leak benchmark turns it off, because a deployed relay has no such neighbor.
+    pub keeps_emulator_awake: bool,
     /// The most cores that get a timer probe, which takes 4% to 8% of a virtual core.
     pub max_probe_count: usize,
-    /// Runs after the lab's own settings, so it can pin a relay or set its wait mode.
+    /// Runs after the lab's own settings, so it can pin a relay.
     pub edit_relay: ConfigEditor<RelayId, RelayConfig>,
     pub edit_planner: ConfigEditor<PlannerId, PlannerConfig>,
 }
@@ -74,10 +69,9 @@ impl ClusterOptions {
             captured_directions: Vec::new(),
             capture_snapshot_bytes: u16::MAX,
             emulates_all_links: false,
-            wait_strategy: None,
             has_exclusive_cores: false,
             allows_realtime: false,
-            keeps_all_cores_awake: false,
+            keeps_emulator_awake: true,
             max_probe_count: usize::MAX,
             edit_relay: Arc::new(|_, _| {}),
             edit_planner: Arc::new(|_, _| {}),
@@ -86,13 +80,5 @@ impl ClusterOptions {
 
     pub(crate) fn get_node_executable(&self) -> &Path {
         self.node_executable.as_ref().unwrap_or(&self.executable)
-    }
-
-    /// Returns whether the leak test of `scenario` makes the pacer of `relay` spin on any host.
-    pub(crate) fn is_spinning_required(&self, scenario: &Scenario, relay: RelayId) -> bool {
-        let is_sender = |&direction| scenario.network.get_sender(direction) == relay;
-        self.wait_strategy != Some(WaitStrategy::InsecureCoalesce)
-            && !scenario.manifest.leak_blocks.is_empty()
-            && self.captured_directions.iter().any(is_sender)
     }
 }

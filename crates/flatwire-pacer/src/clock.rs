@@ -5,16 +5,11 @@ use std::sync::atomic::{AtomicI64, AtomicUsize};
 use std::sync::{Arc, Mutex};
 
 use flatwire_model::NS_PER_S;
-use flatwire_sys::clock::sleep_until;
 #[cfg(not(test))]
-pub(crate) use flatwire_sys::clock::{
-    read_boot_time_ns, read_monotonic_time_ns, read_wall_time_ns,
-};
+pub(crate) use flatwire_sys::clock::{read_boot_time_ns, read_wall_time_ns, sleep_for};
 
 #[cfg(test)]
-pub(crate) use crate::virtual_time::{
-    read_boot_time_ns, read_monotonic_time_ns, read_wall_time_ns,
-};
+pub(crate) use crate::virtual_time::{read_boot_time_ns, read_wall_time_ns, sleep_for};
 
 /// The clock's value at boot. It exceeds every age, so that origin times are positive.
 const EPOCH_OFFSET_NS: i64 = 1_000 * NS_PER_S as i64;
@@ -64,11 +59,6 @@ impl RelayClock {
         self.0.generation.store(generation, SeqCst);
     }
 
-    /// Returns this clock's time less that of `CLOCK_MONOTONIC`.
-    pub(crate) fn read_monotonic_offset_ns(&self) -> i64 {
-        self.now_ns() as i64 - read_monotonic_time_ns() as i64
-    }
-
     /// Returns this clock's time less the wall time.
     pub(crate) fn read_wall_offset_ns(&self) -> i64 {
         // The wall clock is read first, so that a stall between the reads makes arrivals later.
@@ -76,10 +66,9 @@ impl RelayClock {
         self.now_ns() as i64 - wall_time_ns
     }
 
-    /// Sleeps until about `time_ns`. It can return early.
+    /// Sleeps until about `time_ns`.
     pub(crate) fn sleep_until(&self, time_ns: u64) {
-        let boot_time_ns = time_ns as i64 - EPOCH_OFFSET_NS;
-        sleep_until((boot_time_ns - self.compute_error_ns(boot_time_ns)).max(0) as u64);
+        sleep_for(time_ns.saturating_sub(self.now_ns()));
     }
 
     /// Busy-waits until `time_ns`, and returns the time then.

@@ -11,14 +11,11 @@ use flatwire_model::PortIndex;
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
 use flatwire_sys::memory::prefault_slice;
 use flatwire_sys::notifier::Notifier;
-use flatwire_sys::thread::get_affinity;
 use flatwire_sys::udp::CellSocket;
 use rtrb::{Consumer, Producer, PushError, RingBuffer};
 
 use crate::port::Port;
-use crate::scheduling::{configure_thread, run_threads};
-use crate::threads::SharedWorker;
-use crate::wakeup::OwnerWakeup;
+use crate::scheduling::configure_thread;
 use crate::worker::{Channels, Worker};
 use crate::{PacerLoad, PacerOptions, PacerStatus, RelayClock};
 
@@ -41,7 +38,6 @@ pub struct PacerHandle {
     events: Consumer<ForwarderEvent>,
     port_updates: Producer<Vec<Port>>,
     notifier: Arc<Notifier>,
-    wakeup: Arc<OwnerWakeup>,
     /// The bound sockets by local address. The thread holds duplicates.
     sockets: BTreeMap<SocketAddr, CellSocket>,
     status: PacerStatus,
@@ -67,28 +63,23 @@ pub fn start_pacer(
     let notifier = Arc::new(Notifier::new()?);
     let is_stopped = Arc::new(AtomicBool::new(false));
     let load = Arc::new(PacerLoad::default());
-    let wakeup = Arc::new(OwnerWakeup::new(Arc::clone(&notifier)));
     let channels = Channels {
         load: Arc::clone(&load),
         commands: command_consumer,
         events: event_producer,
         port_updates: port_update_consumer,
-        wakeup: Arc::clone(&wakeup),
+        notifier: Arc::clone(&notifier),
     };
-    let (stop_flag, allowed_cpus) = (Arc::clone(&is_stopped), get_affinity()?);
-    let thread_wakeup = Arc::clone(&wakeup);
+    let stop_flag = Arc::clone(&is_stopped);
     let (status_sender, status_receiver) = mpsc::channel();
     let thread = thread::Builder::new().name("pacer".to_owned()).spawn(move || {
-        match configure_thread(options, &stop_flag) {
+        match configure_thread(options) {
             Ok((status, _cpu_lock)) => {
                 let _ = status_sender.send(Ok(status));
-                let worker =
-                    Worker::new(forwarder, clock.clone(), ports, channels, status, generate_seed());
-                run_threads(
-                    &SharedWorker::new(worker, clock, &thread_wakeup, &stop_flag),
-                    status,
-                    &allowed_cpus,
-                );
+                let mut worker = Worker::new(forwarder, clock, ports, channels, generate_seed());
+                while !stop_flag.load(Ordering::Relaxed) {
+                    worker.run_step();
+                }
             }
             Err(error) => drop(status_sender.send(Err(error))),
         }
@@ -100,7 +91,6 @@ pub fn start_pacer(
         events,
         port_updates,
         notifier,
-        wakeup,
         sockets,
         status,
         load,
@@ -110,7 +100,7 @@ pub fn start_pacer(
 }
 
 impl PacerHandle {
-    /// Queues `command`, or returns it if the ring is full. The thread empties the ring at least
+    /// Queues `command`, or returns it if the ring is full. The thread empties the ring about
     /// once per millisecond.
     #[expect(clippy::result_large_err, reason = "the caller retries with the returned command")]
     pub fn send_command(&mut self, command: ForwarderCommand) -> Result<(), ForwarderCommand> {
@@ -136,13 +126,7 @@ impl PacerHandle {
         Arc::clone(&self.notifier)
     }
 
-    /// Makes [`Self::notifier`] readable when the pacer is next idle at or after `expiry_ns`. It
-    /// replaces the previous timer.
-    pub fn set_timer(&self, expiry_ns: u64) {
-        self.wakeup.set_timer(expiry_ns);
-    }
-
-    /// Returns the wait strategy and priority in effect.
+    /// Returns the CPU and priority in effect.
     pub fn status(&self) -> PacerStatus {
         self.status
     }

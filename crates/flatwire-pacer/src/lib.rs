@@ -4,27 +4,21 @@
 //! exchanges commands and events with the rest of the relay through two lock-free rings.
 
 mod clock;
-mod cutoff;
-mod decoys;
 mod handle;
 mod load;
-mod options;
+mod masking;
 mod port;
 mod port_reader;
 mod scheduling;
-mod send_gate;
-mod send_latency;
-mod threads;
+mod sleep_debt;
 #[cfg(test)]
 mod virtual_time;
-mod waiting;
-mod wakeup;
-mod work_time;
+mod window;
 mod worker;
 
 pub use clock::RelayClock;
 pub use flatwire_sys::notifier::Notifier;
 pub use handle::{PacerHandle, PortAddress, start_pacer};
 pub use load::{Activity, PacerLoad};
-pub use options::{PacerOptions, WaitStrategy};
-pub use scheduling::PacerStatus;
+pub use scheduling::{PacerOptions, PacerStatus};
+pub use window::Window;

@@ -10,8 +10,6 @@ use crate::RelayClock;
 const RECEIVE_LIMIT_FACTOR: u64 = 2;
 /// Further cells per slot, which matter on slow links.
 const RECEIVE_LIMIT_MARGIN: u64 = 32;
-/// A larger change of the wall clock against the relay clock is a step.
-const WALL_STEP_THRESHOLD_NS: u64 = 20 * NS_PER_US;
 /// A timestamp that precedes the previous read of an empty socket by more than this is ignored.
 const MAX_ENQUEUE_DELAY_NS: u64 = 100 * NS_PER_US;
 
@@ -31,7 +29,7 @@ pub struct PortReader {
     /// How many cells GRO merged into the latest datagram.
     cells_per_datagram: u64,
     /// Relay time less wall time when the socket was last empty.
-    wall_offset_ns: i64,
+    wall_offset_ns: Option<i64>,
     /// No waiting cell arrived much before this time.
     drained_ns: u64,
 }
@@ -48,14 +46,8 @@ impl PortReader {
         };
     }
 
-    /// Passes the cells that wait in `socket` to the forwarder, and returns their total size.
-    pub fn read_cells(
-        &mut self,
-        port: PortIndex,
-        socket: &CellSocket,
-        context: &mut ReadContext,
-    ) -> u64 {
-        let mut byte_count = 0;
+    /// Passes the cells that wait in `socket` to the forwarder.
+    pub fn read_cells(&mut self, port: PortIndex, socket: &CellSocket, context: &mut ReadContext) {
         while self.cell_budget > 0 {
             let max_count = ReceiveBatch::CAPACITY
                 .min(self.cell_budget.div_ceil(self.cells_per_datagram.max(1)) as usize);
@@ -69,28 +61,24 @@ impl PortReader {
                 self.cells_per_datagram = 0;
                 for cell in datagram.iter_cells() {
                     self.cells_per_datagram += 1;
-                    byte_count += cell.len() as u64;
                     context.forwarder.handle_cell(arrival_ns, port, cell);
                 }
                 self.cell_budget = self.cell_budget.saturating_sub(self.cells_per_datagram);
             }
             if is_drained {
-                (self.wall_offset_ns, self.drained_ns) = (context.wall_offset_ns, now_ns);
+                (self.wall_offset_ns, self.drained_ns) = (Some(context.wall_offset_ns), now_ns);
                 break;
             }
             if self.cell_budget == 0 {
                 context.forwarder.record_receive_limit(port);
             }
         }
-        byte_count
     }
 
-    /// Returns `wall_time_ns` on the relay clock, unless a step of the wall clock could make it claim
-    /// an arrival that is too early.
+    /// Returns `wall_time_ns` on the relay clock. If the wall clock was stepped or slewed since the
+    /// socket was last empty, the result is the later of the two readings.
     fn convert_timestamp(&self, wall_time_ns: u64, wall_offset_ns: i64) -> Option<u64> {
-        let time_ns = wall_time_ns.saturating_add_signed(wall_offset_ns);
-        let is_plausible = wall_offset_ns.abs_diff(self.wall_offset_ns) < WALL_STEP_THRESHOLD_NS
-            && time_ns >= self.drained_ns.saturating_sub(MAX_ENQUEUE_DELAY_NS);
-        is_plausible.then_some(time_ns)
+        let time_ns = wall_time_ns.saturating_add_signed(wall_offset_ns.max(self.wall_offset_ns?));
+        (time_ns >= self.drained_ns.saturating_sub(MAX_ENQUEUE_DELAY_NS)).then_some(time_ns)
     }
 }

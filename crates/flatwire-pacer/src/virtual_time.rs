@@ -16,8 +16,11 @@ pub fn read_boot_time_ns() -> u64 {
     read_virtual_time_ns().unwrap_or_else(flatwire_sys::clock::read_boot_time_ns)
 }
 
-pub fn read_monotonic_time_ns() -> u64 {
-    read_virtual_time_ns().unwrap_or_else(flatwire_sys::clock::read_monotonic_time_ns)
+pub fn sleep_for(duration_ns: u64) {
+    match TIME_NS.get() {
+        Some(_) => advance_time(duration_ns),
+        None => flatwire_sys::clock::sleep_for(duration_ns),
+    }
 }
 
 pub fn read_wall_time_ns() -> u64 {

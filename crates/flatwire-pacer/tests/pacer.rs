@@ -84,7 +84,7 @@ fn get_port_address(addresses: [SocketAddr; 2], side: usize) -> [PortAddress; 1]
     [PortAddress { port: PortIndex(0), local: addresses[side], peer: addresses[1 - side] }]
 }
 
-fn start_pair(addresses: [SocketAddr; 2], wait_strategy: WaitStrategy) -> [Node; 2] {
+fn start_pair(addresses: [SocketAddr; 2]) -> [Node; 2] {
     let private_keys = [PrivateKey::generate(), PrivateKey::generate()];
     let mut network = Network::default();
     let relays = ["a", "b"].map(|name| network.add_relay(name, SiteId(0)).unwrap());
@@ -95,8 +95,7 @@ fn start_pair(addresses: [SocketAddr; 2], wait_strategy: WaitStrategy) -> [Node;
     }
     let network = Arc::new(network);
     [0, 1].map(|side| {
-        let (clock, options) =
-            (RelayClock::new(), PacerOptions { wait_strategy, ..Default::default() });
+        let (clock, options) = (RelayClock::new(), PacerOptions::default());
         let forwarder = Forwarder::new(clock.now_ns(), &network, relays[side], generate_seed());
         Node {
             pacer: start_pacer(forwarder, clock, &get_port_address(addresses, side), options)
@@ -130,32 +129,29 @@ fn exchange_records(nodes: &mut [Node; 2]) {
 }
 
 #[test]
-fn every_wait_strategy_forwards_without_allocating_and_survives_junk_and_new_addresses() {
-    use WaitStrategy::*;
+fn the_pacer_forwards_without_allocating_and_survives_junk_and_new_addresses() {
     IS_TEST_THREAD.set(true);
-    for wait_strategy in [InsecureCoalesce, Sleep, KeepAwake, Spin] {
-        let addresses = find_free_addresses();
-        let mut nodes = start_pair(addresses, wait_strategy);
-        for cpu in nodes.iter().filter_map(|node| node.pacer.status().cpu) {
-            flatwire_sys::thread::avoid_cpu(cpu).unwrap();
-        }
-        exchange_records(&mut nodes);
-
-        let allocator_calls = PACER_ALLOCATOR_CALLS.load(Ordering::Relaxed);
-        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-        run_until(&mut nodes, |nodes| {
-            for length in [0, 7, 512, 9_000] {
-                socket.send_to(&vec![1; length], addresses[0]).unwrap();
-            }
-            nodes[0].statistics.rejected_cells >= 1_000
-        });
-        exchange_records(&mut nodes);
-        assert_eq!(PACER_ALLOCATOR_CALLS.load(Ordering::Relaxed), allocator_calls);
-
-        let addresses = find_free_addresses();
-        for (side, node) in nodes.iter_mut().enumerate() {
-            node.pacer.set_addresses(&get_port_address(addresses, side)).unwrap();
-        }
-        exchange_records(&mut nodes);
+    let addresses = find_free_addresses();
+    let mut nodes = start_pair(addresses);
+    for cpu in nodes.iter().filter_map(|node| node.pacer.status().cpu) {
+        flatwire_sys::thread::avoid_cpu(cpu).unwrap();
     }
+    exchange_records(&mut nodes);
+
+    let allocator_calls = PACER_ALLOCATOR_CALLS.load(Ordering::Relaxed);
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    run_until(&mut nodes, |nodes| {
+        for length in [0, 7, 512, 9_000] {
+            socket.send_to(&vec![1; length], addresses[0]).unwrap();
+        }
+        nodes[0].statistics.rejected_cells >= 1_000
+    });
+    exchange_records(&mut nodes);
+    assert_eq!(PACER_ALLOCATOR_CALLS.load(Ordering::Relaxed), allocator_calls);
+
+    let addresses = find_free_addresses();
+    for (side, node) in nodes.iter_mut().enumerate() {
+        node.pacer.set_addresses(&get_port_address(addresses, side)).unwrap();
+    }
+    exchange_records(&mut nodes);
 }

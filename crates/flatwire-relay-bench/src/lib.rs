@@ -11,7 +11,6 @@ mod wiring;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use flatwire_pacer::WaitStrategy;
 use host::CpuPlan;
 pub use report::Report;
 use trial::{Load, Testbed};
@@ -35,12 +34,6 @@ pub struct Options {
     /// Slot period. The default is out of step with the kernel's tick, which samples CPU usage.
     #[arg(long, default_value_t = 1_080, value_parser = clap::value_parser!(u32).range(100..=10_000))]
     pub period_us: u32,
-    /// How the measured pacer waits: auto, spin, keep_awake, sleep or insecure_coalesce.
-    #[arg(long, default_value_t)]
-    pub wait_strategy: WaitStrategy,
-    /// Runs the standby thread on a second core, as a relay does. It is off so that one core does all work.
-    #[arg(long)]
-    pub standby: bool,
     /// Turns off generic receive offload on all interfaces.
     #[arg(long)]
     pub no_gro: bool,

@@ -9,7 +9,7 @@ use flatwire_lab::Namespace;
 use flatwire_model::{
     Link, NS_PER_MS, Network, PortIndex, RelayId, Schedule, SiteId, compute_record_bytes,
 };
-use flatwire_pacer::{Activity, PacerOptions, RelayClock, WaitStrategy};
+use flatwire_pacer::{Activity, PacerOptions, RelayClock};
 use serde::Serialize;
 
 use crate::block::{Block, Snapshot};
@@ -132,13 +132,11 @@ impl<'a> Testbed<'a> {
     }
 
     fn get_pacer_options(&self, relay_index: usize) -> PacerOptions {
-        let (wait_strategy, cpu) =
-            match relay_index.checked_sub(1).map(|index| self.cpus.neighbors.get(index)) {
-                None => (self.options.wait_strategy, Some(self.cpus.measured)),
-                Some(Some(cpu)) => (WaitStrategy::Spin, Some(*cpu)),
-                Some(None) => (WaitStrategy::InsecureCoalesce, None),
-            };
-        PacerOptions { wait_strategy, cpu, disable_standby: !self.options.standby }
+        let cpu = match relay_index.checked_sub(1) {
+            None => Some(self.cpus.measured),
+            Some(index) => self.cpus.neighbors.get(index).copied(),
+        };
+        PacerOptions { cpu }
     }
 }
 

@@ -137,7 +137,6 @@ async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
     #[expect(deprecated, reason = "the notifier owns its descriptor, so registering it is sound")]
     let notifier =
         AsyncFd::with_interest(driver.lock().pacer.handle.notifier(), Interest::READABLE)?;
-    let uses_pacer_timer = driver.lock().pacer.handle.status().replaces_kernel_timers();
     let read_scheduler = driver.lock().read_scheduler.clone();
     let mut timer = pin!(sleep(Duration::ZERO));
     loop {
@@ -148,10 +147,7 @@ async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
         }
         let delay = delay.min(STATISTICS_INTERVAL);
         let deadline = Instant::now() + delay;
-        if uses_pacer_timer {
-            let driver = driver.lock();
-            driver.pacer.handle.set_timer(driver.clock.now_ns() + delay.as_nanos() as u64);
-        } else if timer.is_elapsed() || deadline + TIMER_TOLERANCE < timer.deadline() {
+        if timer.is_elapsed() || deadline + TIMER_TOLERANCE < timer.deadline() {
             // Moving a timer costs more than a step that finds no work.
             timer.as_mut().reset(deadline);
         }
@@ -163,7 +159,7 @@ async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
             }
             () = driver.wait_for_update() => {}
             () = read_scheduler.step_needed.notified() => {}
-            () = &mut timer, if !uses_pacer_timer => {}
+            () = &mut timer => {}
         }
     }
 }

@@ -32,13 +32,12 @@ impl Pacer {
         relay: RelayId,
         clock: &RelayClock,
     ) -> anyhow::Result<Self> {
-        let wait_strategy = config.pacer.wait_strategy;
-        let options = PacerOptions { wait_strategy, cpu: config.pacer.core, ..Default::default() };
+        let options = PacerOptions { cpu: config.pacer.core };
         let links = list_local_links(config, network, relay)?;
         let monitor = InterfaceMonitor::new(config, links.clone());
         let (sockets, addresses) = LinkSockets::new(links);
         if let Some(core) = config.pacer.core.filter(|_| !config.pacer.other_cores.is_empty()) {
-            // The pacer derives from this whether it shares its core, and where its standby runs.
+            // The pacer derives from this whether it shares its core.
             flatwire_sys::thread::set_affinity(&[&config.pacer.other_cores[..], &[core]].concat())
                 .context("cannot apply pacer.core and pacer.other_cores")?;
         }

@@ -43,14 +43,6 @@ pub fn set_idle_priority() -> io::Result<()> {
     set_policy(libc::SCHED_IDLE, 0)
 }
 
-/// Selects `SCHED_OTHER` with nice value 19.
-pub fn set_low_priority() -> io::Result<()> {
-    set_normal_priority()?;
-    // SAFETY: the call takes no pointer.
-    Errno::result(unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, 19) })?;
-    Ok(())
-}
-
 /// Stops the kernel from delaying this thread's timers to merge them with others.
 pub fn disable_timer_slack() -> io::Result<()> {
     Ok(nix::sys::prctl::set_timerslack(1)?)

@@ -10,7 +10,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use flatwire_client::{Client, Delivery, FlowSender, Outcome};
-use flatwire_config::{KeyKind, SecretKey, SignedNetwork, WaitStrategy, write_deployment};
+use flatwire_config::{KeyKind, SecretKey, SignedNetwork, write_deployment};
 use flatwire_model::{AdminState, DirectedLinkId, Link, Network, PublicKey, RelayId, Schedule};
 use ring::*;
 use tokio::sync::oneshot;
@@ -235,13 +235,8 @@ async fn a_relay_is_added_and_another_drained_and_removed_under_traffic() {
     network.add_relay("r4", network.relays[0].site).unwrap();
     add_link(&mut network, [0, 4]);
     add_link(&mut network, [4, 2]);
-    ring.deployment = write_deployment(
-        &network,
-        ring.directory.path(),
-        |_, config| config.pacer.wait_strategy = WaitStrategy::InsecureCoalesce,
-        |_, _| {},
-    )
-    .unwrap();
+    ring.deployment =
+        write_deployment(&network, ring.directory.path(), |_, _| {}, |_, _| {}).unwrap();
     ring.relays.push(None);
     ring.restart_relay(4);
     publish_change(&ring, |network| network.clone_from(ring.deployment.network.get_network()))

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::{Context, ensure};
-use flatwire_config::{Deployment, WaitStrategy, write_deployment};
+use flatwire_config::{Deployment, write_deployment};
 use flatwire_model::{NodeId, PlannerId};
 use flatwire_scenario::Scenario;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -58,10 +58,10 @@ impl Cluster {
             processes: BTreeMap::new(),
             _planner_proxies: JoinSet::new(),
             emulator: Emulator::start(&scenario, &wiring, &core_plan)?,
-            _spinners: keep_cores_awake(if options.keeps_all_cores_awake {
-                &core_plan.all_cores
-            } else {
+            _spinners: keep_cores_awake(if options.keeps_emulator_awake {
                 &core_plan.emulator_cores
+            } else {
+                &[]
             })?,
             _temporary_directory: temporary_directory,
             partition_flags: scenario
@@ -194,13 +194,7 @@ fn deploy_network(
         &wiring.apply_to_network(network),
         directory,
         |relay, config| {
-            config.pacer = core_plan
-                .create_pacer_config(wiring.get_local_position(relay), options.wait_strategy);
-            if options.is_spinning_required(scenario, relay)
-                && config.pacer.wait_strategy == WaitStrategy::InsecureCoalesce
-            {
-                config.pacer.wait_strategy = WaitStrategy::Sleep;
-            }
+            config.pacer = core_plan.create_pacer_config(wiring.get_local_position(relay));
             config.link_overrides = wiring.create_link_overrides(network, relay);
             (options.edit_relay)(relay, config);
         },

@@ -6,12 +6,9 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use flatwire_admission::Plan;
-use flatwire_config::WaitStrategy;
 use flatwire_model::{DirectedLinkId, MAX_CELL_BYTES, MIN_CELL_BYTES, Network, Schedule};
 use flatwire_scenario::table::read_table;
 use flatwire_scenario::{FileError, PlanArguments, Scenario, plan_schedules};
-use serde::Deserialize;
-use serde::de::value::StrDeserializer;
 
 use crate::options::{ClusterOptions, NetworkMode};
 use crate::wiring::declare_min_latency;
@@ -37,9 +34,6 @@ pub struct ClusterArguments {
 /// How the lab runs processes on this host's cores.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct SchedulingArguments {
-    /// The wait_strategy of every pacer [default: insecure_coalesce where relays outnumber cores, else auto]
-    #[arg(long, value_name = "MODE", value_parser = parse_wait_strategy)]
-    pub wait_strategy: Option<WaitStrategy>,
     /// Pin no thread and use no real-time priority, because other labs use the same cores
     #[arg(long)]
     pub share_cores: bool,
@@ -52,15 +46,10 @@ fn parse_existing_path(text: &str) -> std::io::Result<PathBuf> {
     std::fs::canonicalize(text)
 }
 
-fn parse_wait_strategy(text: &str) -> Result<WaitStrategy, serde::de::value::Error> {
-    WaitStrategy::deserialize(StrDeserializer::new(text))
-}
-
 impl SchedulingArguments {
     /// Returns the options of a loopback cluster that runs the current executable.
     pub fn create_options(&self) -> std::io::Result<ClusterOptions> {
         Ok(ClusterOptions {
-            wait_strategy: self.wait_strategy,
             has_exclusive_cores: !self.share_cores,
             allows_realtime: !self.share_cores,
             node_executable: self.node_executable.clone(),

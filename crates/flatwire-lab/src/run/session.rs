@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use flatwire_config::WaitStrategy;
 use flatwire_model::{NS_PER_MS, NodeId};
 use flatwire_relay::RelayStatus;
 use flatwire_replay::{Observation, ReplayProgress, get_drain_timeout_ns};
@@ -161,12 +160,9 @@ async fn describe_run(cluster: &Cluster) -> RunInfo {
         has_passed: false,
         detail: error.to_string(),
     });
-    let relays = &cluster.get_deployment().relays;
     RunInfo {
         mode: format!("{:?}", cluster.get_options().network_mode).to_lowercase(),
-        is_spinning: cluster.get_local_relays().iter().all(|relay| {
-            relays[relay.to_index()].config.pacer.wait_strategy != WaitStrategy::InsecureCoalesce
-        }),
+        is_spinning: cluster.get_core_plan().has_separate_pacer_cores(),
         core_count: cluster.get_core_plan().all_cores.len(),
         cold_start_ns: cluster.get_cold_start_ns(),
         checks: check.into_iter().collect(),

@@ -1,13 +1,9 @@
 //! The worker in virtual time, on a host whose speed and stalls the test sets.
 
-use std::fs::File;
-use std::io::Read;
-use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::AsFd;
+use std::net::UdpSocket;
 
 use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_model::{Link, NS_PER_MS, NS_PER_S, Network, PortIndex, Schedule, SiteId};
-use flatwire_sys::notifier::Notifier;
 use flatwire_sys::udp::CellSocket;
 use rtrb::RingBuffer;
 
@@ -18,10 +14,11 @@ const LINK_COUNT: usize = 8;
 /// Two ways to send at least 200,000 cells a second.
 const LONG_SLOTS: Schedule = Schedule { cell_bytes: 512, period_us: 1_080, cells_per_slot: 27 };
 const SHORT_SLOTS: Schedule = Schedule { cell_bytes: 512, period_us: 250, cells_per_slot: 7 };
+const SLOW_SLOTS: Schedule = Schedule { cell_bytes: 512, period_us: 5_000, cells_per_slot: 1 };
 /// The time to fill one cell.
 const EMPTY_CELL_NS: u64 = 300;
 const FULL_CELL_NS: u64 = 600;
-/// The send calls of [`SHORT_SLOTS`] leave time to pad a fill only to this much for each cell.
+/// The send calls of [`SHORT_SLOTS`] leave time for a guard of only this much for each cell.
 const SHORT_SLOT_PADDED_CELL_NS: u64 = 400;
 /// The time of a send call, and of each cell in it.
 const SEND_CALL_NS: u64 = 6_000;
@@ -35,50 +32,40 @@ struct SendCall {
     slot_time_ns: u64,
 }
 
-/// Creates a worker whose `links` each have a schedule and a peer address.
-pub fn create_worker(links: &[(Schedule, SocketAddr)]) -> Worker {
+fn create_worker(schedule: Schedule, sink: &UdpSocket) -> Worker {
     let mut network = Network::default();
     let hub = network.add_relay("hub", SiteId(0)).unwrap();
-    let ports = Vec::from_iter(links.iter().enumerate().map(|(index, &(schedule, peer))| {
+    let ports = Vec::from_iter((0..LINK_COUNT).map(|index| {
         let neighbor = network.add_relay(&format!("r{index}"), SiteId(0)).unwrap();
         let link = Link::new([hub, neighbor], NS_PER_MS, 10_000_000_000);
         network.add_link(Link { schedules: [schedule; 2], ..link }).unwrap();
-        let socket = CellSocket::bind(([127, 0, 0, 1], 0).into(), peer);
+        let socket = CellSocket::bind(([127, 0, 0, 1], 0).into(), sink.local_addr().unwrap());
         Port::new(PortIndex::from_index(index), socket.unwrap())
     }));
     let channels = Channels {
         commands: RingBuffer::new(1).1,
         events: RingBuffer::new(1).0,
         port_updates: RingBuffer::new(1).1,
-        wakeup: Arc::new(OwnerWakeup::new(Arc::new(Notifier::new().unwrap()))),
+        notifier: Arc::new(Notifier::new().unwrap()),
         load: Arc::default(),
     };
-    let wait_strategy = WaitStrategy::KeepAwake;
-    let status = PacerStatus { wait_strategy, has_own_cpu: true, ..PacerStatus::default() };
     let clock = RelayClock::new();
     let forwarder = Forwarder::new(clock.now_ns(), &network, hub, [1; 32]);
-    Worker::new(forwarder, clock, ports, channels, status, [2; 32])
+    Worker::new(forwarder, clock, ports, channels, [2; 32])
 }
 
-/// Runs one step and its wait, and returns the step's send call if it made one.
-fn simulate_step(worker: &mut Worker, fill_cell_ns: u64) -> Option<SendCall> {
-    let previous_slots = Vec::from_iter(worker.ports.iter().map(|port| port.filled_slot));
-    let (wait, mut call) = (worker.run_step(), None);
-    for (previous_slot, port) in previous_slots.into_iter().zip(&worker.ports) {
-        match (previous_slot, port.filled_slot) {
-            (None, Some(slot)) => {
-                advance_time(fill_cell_ns * u64::from(slot.schedule.cells_per_slot));
-            }
-            (Some(slot), None) => {
-                let start_ns = worker.clock.now_ns();
-                call = Some(SendCall { start_ns, slot_time_ns: slot.slot_time_ns });
-                advance_time(SEND_CALL_NS + SEND_CELL_NS * u64::from(slot.schedule.cells_per_slot));
-            }
-            _ => {}
-        }
+/// Runs the phases of one step with their costs, and appends its send calls to `calls`.
+fn simulate_step(worker: &mut Worker, fill_cell_ns: u64, calls: &mut Vec<SendCall>) {
+    let Some(cutoff_ns) = worker.wait_for_cutoff() else { return };
+    let slot = worker.forwarder.get_next_slot(PortIndex(0)).unwrap();
+    let cell_count = u64::from(slot.schedule.cells_per_slot);
+    worker.fill_slots(cutoff_ns);
+    advance_time(fill_cell_ns * cell_count * worker.pending_sends.len() as u64);
+    for send in worker.pending_sends.clone() {
+        let start_ns = worker.send_slot(cutoff_ns + worker.window.guard_ns, send);
+        calls.push(SendCall { start_ns, slot_time_ns: slot.slot_time_ns });
+        advance_time(SEND_CALL_NS + SEND_CELL_NS * cell_count);
     }
-    advance_time(wait.end_ns().saturating_sub(worker.clock.now_ns()));
-    call
 }
 
 /// Returns the send calls of a relay that has one of `stalls_us` in each [`STALL_INTERVAL_NS`].
@@ -86,13 +73,12 @@ fn simulate_relay(schedule: Schedule, fill_cell_ns: u64, stalls_us: &[u64]) -> V
     let simulate = || {
         advance_time(NS_PER_S);
         let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
-        let links = [(schedule, sink.local_addr().unwrap()); LINK_COUNT];
-        let (mut worker, mut calls) = (create_worker(&links), Vec::new());
+        let (mut worker, mut calls) = (create_worker(schedule, &sink), Vec::new());
         for stall_us in [0].iter().chain(stalls_us) {
             let end_ns = worker.clock.now_ns() + STALL_INTERVAL_NS;
             advance_time(stall_us * NS_PER_US);
             while worker.clock.now_ns() < end_ns {
-                calls.extend(simulate_step(&mut worker, fill_cell_ns));
+                simulate_step(&mut worker, fill_cell_ns, &mut calls);
             }
         }
         calls
@@ -118,12 +104,13 @@ fn send_times_after_stalls_are_the_same_for_empty_and_full_cells() {
 }
 
 #[test]
-fn no_cell_is_late_without_a_stall() {
-    for schedule in [Schedule::default(), LONG_SLOTS, SHORT_SLOTS] {
+fn no_cell_is_early_or_late_without_a_stall() {
+    for schedule in [Schedule::default(), LONG_SLOTS, SHORT_SLOTS, SLOW_SLOTS] {
         let calls = simulate_relay(schedule, FULL_CELL_NS, &[0; 3]);
         let expected_count = 4 * STALL_INTERVAL_NS / schedule.period_ns() * LINK_COUNT as u64;
         assert!((calls.len() as u64).abs_diff(expected_count) <= 2 * LINK_COUNT as u64);
         assert_eq!(count_late_calls(&calls), 0, "{schedule:?}");
+        assert!(calls.iter().all(|call| call.start_ns >= call.slot_time_ns), "{schedule:?}");
     }
 }
 
@@ -137,30 +124,19 @@ fn cells_are_late_for_less_than_four_times_the_length_of_a_stall() {
 }
 
 #[test]
-fn the_owners_timer_expires_once_within_a_period_and_outside_the_send_calls() {
+fn a_relay_with_long_periods_reads_between_its_windows() {
     advance_time(NS_PER_S);
     let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let schedule = Schedule { period_us: 2_000, cells_per_slot: 3, ..Schedule::default() };
-    let mut worker = create_worker(&[(schedule, sink.local_addr().unwrap())]);
-    worker.policy.has_own_cpu = false;
-    // Link events would cause notifications too.
-    worker.channels.events = RingBuffer::new(0).0;
-    let notifier = Arc::new(Notifier::new().unwrap());
-    let mut notifications = File::from(notifier.as_fd().try_clone_to_owned().unwrap());
-    worker.channels.wakeup = Arc::new(OwnerWakeup::new(notifier));
-    for delay_us in (0..5_000).step_by(50) {
-        let expiry_ns = worker.clock.now_ns() + delay_us * NS_PER_US;
-        worker.channels.wakeup.set_timer(expiry_ns);
-        let mut notification_count = 0;
-        while worker.clock.now_ns() < expiry_ns + schedule.period_ns() {
-            let step_ns = worker.clock.now_ns();
-            simulate_step(&mut worker, FULL_CELL_NS);
-            if notifications.read(&mut [0; 8]).is_ok() {
-                notification_count += 1;
-                assert!(step_ns + NS_PER_US >= expiry_ns, "delay_us = {delay_us}");
-                assert!(worker.ports[0].filled_slot.is_none(), "delay_us = {delay_us}");
+    let mut worker = create_worker(SLOW_SLOTS, &sink);
+    for _ in 0..100 {
+        let start_ns = worker.clock.now_ns();
+        let end_ns = match worker.wait_for_cutoff() {
+            Some(cutoff_ns) => {
+                worker.fill_slots(cutoff_ns);
+                cutoff_ns - worker.window.lead_ns
             }
-        }
-        assert_eq!(notification_count, 1, "delay_us = {delay_us}");
+            None => worker.clock.now_ns(),
+        };
+        assert!(end_ns <= start_ns + MAX_READ_INTERVAL_NS + NS_PER_US);
     }
 }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use flatwire_client::{
     Client, ConnectOptions, Delivery, FlowClass, FlowOptions, FlowSender, Outcome, RelayChannel,
 };
-use flatwire_config::{Deployment, RelayConfig, WaitStrategy, write_deployment};
+use flatwire_config::{Deployment, RelayConfig, write_deployment};
 use flatwire_model::{Link, NS_PER_MS, Network, Policy, RelayId, Schedule, Site};
 use flatwire_relay::ManagementClient;
 use nix::sys::signal::{Signal, kill};
@@ -160,7 +160,6 @@ impl Ring {
     ) -> Self {
         let directory = TempDir::new().unwrap();
         let configure_relay = |relay, config: &mut RelayConfig| {
-            config.pacer.wait_strategy = WaitStrategy::InsecureCoalesce;
             edit_relay(relay, config);
         };
         let deployment =

@@ -11,7 +11,6 @@ use experiment::{Experiment, create_experiment};
 use flatwire_audit::capture::CaptureReport;
 use flatwire_audit::history::{ClassReport, HistoryReport};
 use flatwire_lab::{Cluster, ClusterArguments, replay_scenario, run_until_interrupted};
-use flatwire_leak::LeakVerdict;
 use flatwire_report::RunInfo;
 use flatwire_report::captures::{
     CaptureAudit, LeakTestOptions, audit_capture_files, list_captures, read_schedules, read_windows,
@@ -54,9 +53,6 @@ pub struct Arguments {
     /// Confine all threads of each relay to the core of its pacer
     #[arg(long)]
     one_core: bool,
-    /// Let the lab's idle cores halt, as those of other software on a relay's host do
-    #[arg(long)]
-    halt_idle_cores: bool,
     /// Bytes stored of each captured frame
     #[arg(long, default_value_t = 128, value_parser = clap::value_parser!(u16).range(64..))]
     snapshot_bytes: u16,
@@ -126,7 +122,7 @@ pub fn run_command(Command::Leak(arguments): Command) -> anyhow::Result<ExitCode
     } else {
         print!("{conditions:#}\n{}", audit.leak_test);
     }
-    Ok(ExitCode::from(u8::from(audit.leak_test.verdict == LeakVerdict::Leak)))
+    Ok(ExitCode::from(u8::from(audit.leak_test.has_leak())))
 }
 
 /// Fails if the relays saw too little of the storm for "no leak found" to mean anything.

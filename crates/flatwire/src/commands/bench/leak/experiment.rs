@@ -5,7 +5,6 @@ use std::sync::Arc;
 use anyhow::Context;
 use clap::ValueEnum;
 use flatwire_audit::capture::Window;
-use flatwire_config::WaitStrategy;
 use flatwire_lab::ClusterOptions;
 use flatwire_model::{DirectedLinkId, EndpointId, Link, NS_PER_MS, NS_PER_S, Network, RelayId};
 use flatwire_scenario::generate::{GenerateOptions, generate_block_load, generate_scenario};
@@ -126,12 +125,10 @@ fn isolate_watched_relays(
     // A hypervisor throttles a virtual machine whose cores are all busy.
     lab_cores.truncate((lab_cores.len() - 1).clamp(MIN_LAB_CORE_COUNT, MAX_LAB_CORE_COUNT));
     set_affinity(&lab_cores)?;
-    options.keeps_all_cores_awake = options.has_exclusive_cores && !arguments.halt_idle_cores;
-    let wait_strategy = options.wait_strategy.take().unwrap_or(WaitStrategy::Auto);
+    options.keeps_emulator_awake = false;
     options.edit_relay = Arc::new(move |relay, config| {
         let mut assignments = roles.iter().zip(isolated_cores.chunks(cores_per_relay));
         if let Some((_, cores)) = assignments.find(|(role, _)| role.to_relay() == relay) {
-            config.pacer.wait_strategy = wait_strategy;
             config.pacer.core = cores.last().copied();
             config.pacer.other_cores = vec![cores[0]];
         }

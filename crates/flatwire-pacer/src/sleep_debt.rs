@@ -1,0 +1,48 @@
+//! Keeps an overloaded pacer below the kernel's limit for real-time threads.
+//!
+//! The kernel stops a real-time thread that uses over 95% of a second for the rest of that second.
+
+use flatwire_model::NS_PER_MS;
+
+const MIN_SLEEP_PERCENT: u64 = 7;
+/// How far back and ahead sleep is counted.
+const HORIZON_NS: u64 = 4 * NS_PER_MS;
+
+#[derive(Debug, Default)]
+pub struct SleepDebt {
+    /// The time up to which past sleeps satisfy [`MIN_SLEEP_PERCENT`].
+    credit_end_ns: u64,
+}
+
+impl SleepDebt {
+    /// Returns the end of a sleep that starts at `now_ns`: `wake_ns`, or later if the thread has
+    /// slept too little.
+    pub fn plan_sleep(&mut self, now_ns: u64, wake_ns: u64) -> u64 {
+        let start_ns = self.credit_end_ns.max(now_ns - HORIZON_NS);
+        let is_overdue = start_ns + HORIZON_NS <= now_ns;
+        let forced_ns = if is_overdue { HORIZON_NS * MIN_SLEEP_PERCENT / 100 } else { 0 };
+        let end_ns = wake_ns.max(now_ns + forced_ns);
+        let credit_ns = (end_ns - now_ns) * 100 / MIN_SLEEP_PERCENT;
+        self.credit_end_ns = (start_ns + credit_ns).min(end_ns + HORIZON_NS);
+        end_ns
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::NS_PER_US;
+
+    use super::*;
+
+    #[test]
+    fn a_thread_that_is_never_idle_sleeps_just_enough_to_avoid_throttling() {
+        let mut debt = SleepDebt::default();
+        let (mut now_ns, mut slept_ns) = (1_000 * NS_PER_MS, 0);
+        while now_ns < 2_000 * NS_PER_MS {
+            let end_ns = debt.plan_sleep(now_ns, 0);
+            slept_ns += end_ns - now_ns;
+            now_ns = end_ns + 250 * NS_PER_US;
+        }
+        assert!((60..80).contains(&(slept_ns / NS_PER_MS)), "slept_ns = {slept_ns}");
+    }
+}

@@ -1,0 +1,126 @@
+//! The lengths of the phases of a window, which depend on the published schedules alone.
+//!
+//! ```text
+//! wake-up        cut-off        release   release
+//!    | lead: read   | guard: fill  | gap, send | gap, send | sleep
+//! ```
+
+use flatwire_model::{NS_PER_US, Schedule};
+
+use crate::masking::MAX_DELAY_FACTOR;
+
+/// Exceeds the usual time for which a halted virtual CPU oversleeps.
+const WAKE_LATENCY_NS: u64 = 80 * NS_PER_US;
+/// Upper estimates for a read or a fill: for each link, and for each KiB of full cells.
+const LINK_COST_NS: u64 = 5 * NS_PER_US;
+const READ_KIB_COST_NS: u64 = 2_000;
+const FILL_KIB_COST_NS: u64 = 1_000;
+/// Estimates for a send call, and for each cell in it.
+const SEND_CALL_COST_NS: u64 = 10 * NS_PER_US;
+const SEND_CELL_COST_NS: u64 = 1_200;
+/// The ranges of the masking delay: the part that all links share, and that of each send call.
+const SHIFT_RANGE_NS: u64 = 120 * NS_PER_US;
+const GAP_RANGE_NS: u64 = 40 * NS_PER_US;
+/// The last send call is planned to start this long after the slot time at the latest.
+const MAX_RELEASE_DELAY_NS: u64 = 900 * NS_PER_US;
+/// Windows take at most this fraction of the time. The rest is for catching up after a stall.
+const MAX_BUSY_FRACTION: f64 = 0.8;
+/// The part of the time between the send calls that the guard may take.
+const MAX_GUARD_SHARE: f64 = 0.6;
+
+fn estimate_read_ns(schedule: Schedule) -> u64 {
+    LINK_COST_NS + schedule.slot_bytes() * READ_KIB_COST_NS / 1_024
+}
+
+fn estimate_fill_ns(schedule: Schedule) -> u64 {
+    LINK_COST_NS + schedule.slot_bytes() * FILL_KIB_COST_NS / 1_024
+}
+
+fn estimate_send_ns(schedule: Schedule) -> u64 {
+    SEND_CALL_COST_NS + u64::from(schedule.cells_per_slot) * SEND_CELL_COST_NS
+}
+
+/// The timing of a relay's windows.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Window {
+    /// From the wake-up to the cut-off.
+    pub lead_ns: u64,
+    /// The part of the lead that a late wake-up does not shorten.
+    pub read_ns: u64,
+    /// From the cut-off to the earliest release.
+    pub guard_ns: u64,
+    /// The range of the secret delay from the slot time to the cut-off.
+    pub shift_range_ns: u64,
+    /// The range of the secret delay before each send call.
+    pub gap_range_ns: u64,
+    /// The expected fraction of the time for which the pacer runs.
+    pub busy_fraction: f64,
+}
+
+impl Window {
+    /// Plans the window for the outbound and inbound `schedules` of each link. Where the whole
+    /// window does not fit the period or the send jitter, its waits shrink, the guard last.
+    pub fn new(schedules: &[[Schedule; 2]]) -> Self {
+        let periods_ns = schedules.iter().map(|[outbound, _]| outbound.period_ns());
+        let Some(period_ns) = periods_ns.min() else { return Self::default() };
+        let sum_links = |estimate_ns: &dyn Fn([Schedule; 2]) -> u64| -> u64 {
+            schedules.iter().copied().map(estimate_ns).sum()
+        };
+        // A window with slots of all links, and the mean window.
+        let send_ns = sum_links(&|[outbound, _]| estimate_send_ns(outbound));
+        let mean_send_ns = sum_links(&|[outbound, _]| {
+            estimate_send_ns(outbound) * period_ns / outbound.period_ns()
+        });
+        let gaps_ns = schedules.len() as u64 * GAP_RANGE_NS;
+        let mean_gaps_ns =
+            sum_links(&|[outbound, _]| GAP_RANGE_NS * 3 / 5 * period_ns / outbound.period_ns());
+        let read_ns = sum_links(&|[_, inbound]| {
+            estimate_read_ns(inbound) * period_ns.div_ceil(inbound.period_ns()).min(4)
+        });
+        // The guard also holds the read of the cells that arrive during the lead.
+        let guard_ns = sum_links(&|[outbound, _]| estimate_fill_ns(outbound)) + read_ns / 2;
+
+        let free_ns = (MAX_BUSY_FRACTION * period_ns as f64 - mean_send_ns as f64).max(0.0);
+        let guard_ns = guard_ns.min((MAX_GUARD_SHARE * free_ns) as u64);
+        let padding_ns = WAKE_LATENCY_NS + read_ns + mean_gaps_ns;
+        let work_scale = ((free_ns - guard_ns as f64) / padding_ns as f64).min(1.0);
+        let scale_work = |time_ns: u64| (time_ns as f64 * work_scale) as u64;
+        let shift_range_ns = SHIFT_RANGE_NS.min(period_ns / 4);
+        // The gaps of one window are rarely all in the tail, so one tail is allowed for.
+        let max_delay_ns = MAX_DELAY_FACTOR * shift_range_ns
+            + scale_work(gaps_ns + (MAX_DELAY_FACTOR - 1) * GAP_RANGE_NS);
+        let slack_ns = MAX_RELEASE_DELAY_NS.saturating_sub(guard_ns + send_ns);
+        let delay_scale = (slack_ns as f64 / max_delay_ns as f64).min(1.0);
+        let scale_delay = |time_ns: u64| (time_ns as f64 * delay_scale) as u64;
+        Self {
+            lead_ns: scale_work(WAKE_LATENCY_NS + read_ns),
+            read_ns: scale_work(read_ns),
+            guard_ns,
+            shift_range_ns: scale_delay(shift_range_ns),
+            gap_range_ns: scale_delay(scale_work(GAP_RANGE_NS)),
+            busy_fraction: (scale_work(padding_ns) + guard_ns + mean_send_ns) as f64
+                / period_ns as f64,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_substation_sleeps_for_over_half_of_the_time() {
+        let window = Window::new(&[[Schedule::default(); 2]; 4]);
+        assert!((0.2..0.4).contains(&window.busy_fraction), "{window:?}");
+        assert_eq!((window.shift_range_ns, window.gap_range_ns), (SHIFT_RANGE_NS, GAP_RANGE_NS));
+    }
+
+    #[test]
+    fn waits_shrink_so_that_a_busy_relay_can_catch_up() {
+        for (period_us, cells_per_slot) in [(1_000, 25), (1_000, 50), (250, 7)] {
+            let schedule = Schedule { cell_bytes: 512, period_us, cells_per_slot };
+            let window = Window::new(&[[schedule; 2]; 8]);
+            assert!(window.busy_fraction <= MAX_BUSY_FRACTION, "{window:?}");
+        }
+    }
+}
