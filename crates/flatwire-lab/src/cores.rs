@@ -200,6 +200,10 @@ impl CorePlan {
 
     /// Returns the settings of this host's relay at `position`.
     pub(crate) fn create_pacer_config(&self, position: usize) -> PacerConfig {
+        if self.pacer_cores.len() == 1 {
+            // A relay with a host of its own chooses its cores as a deployed one does.
+            return PacerConfig::default();
+        }
         PacerConfig {
             core: self.pacer_cores.get(position).copied(),
             other_cores: self

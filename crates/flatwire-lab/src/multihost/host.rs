@@ -52,6 +52,9 @@ pub struct HostArguments {
     /// Store at most this many bytes of each captured frame
     #[arg(long, value_name = "N", default_value_t = u16::MAX, value_parser = clap::value_parser!(u16).range(64..))]
     pub capture_snapshot_bytes: u16,
+    /// Run no timer probe. Its wake-ups hide some of the load, so a leak test should omit it
+    #[arg(long)]
+    pub no_timer_probe: bool,
     #[command(flatten)]
     pub scheduling: SchedulingArguments,
 }
@@ -200,6 +203,7 @@ impl<'a> HostRun<'a> {
                 .filter(|&direction| self.is_local(bundle.scenario.network.get_sender(direction)))
                 .collect(),
             capture_snapshot_bytes: self.arguments.capture_snapshot_bytes,
+            max_probe_count: if self.arguments.no_timer_probe { 0 } else { usize::MAX },
             edit_relay: Arc::new(move |relay, config| {
                 let [certificate_file, private_key_file] = identity_files.clone();
                 let listen_address = bundle.get_api_address(&addresses, relay).into();

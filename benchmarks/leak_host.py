@@ -1,0 +1,98 @@
+#!/usr/bin/env python3
+"""Runs one host of a bundle, captures its relay's links with tcpdump, and applies the leak test.
+
+Needs root, and one relay on the host. No timer probe and no link emulator runs beside the relay.
+"""
+
+import argparse
+import csv
+import json
+import subprocess
+import time
+from pathlib import Path
+
+CAPTURE_MARGIN_S = 1
+PORTS_PER_LINK = 4
+
+
+def read_rows(path: Path) -> list[dict[str, str]]:
+    with path.open() as file:
+        return list(csv.DictReader(file))
+
+
+def list_source_ports(bundle: Path, address: str) -> dict[str, int]:
+    """Return the UDP source port of each direction on which this host sends, by capture name."""
+    layout = json.loads((bundle / "bundle.json").read_text())
+    relays = read_rows(bundle / "scenario/relays.csv")
+    local_names = {
+        relay["name"]
+        for relay, host in zip(relays, layout["relay_hosts"])
+        if layout["hosts"][host]["address"] == address
+    }
+    ports = {}
+    for index, link in enumerate(read_rows(bundle / "scenario/links.csv")):
+        ends = (link["a"], link["b"])
+        for side in (0, 1):
+            if ends[side] in local_names:
+                port = layout["first_port"] + 1 + PORTS_PER_LINK * index + side
+                ports[f"{ends[side]}__{ends[1 - side]}"] = port
+    return ports
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("bundle", type=Path)
+    parser.add_argument("--flatwire", default="flatwire")
+    parser.add_argument("--host", required=True)
+    parser.add_argument("--start-time", type=int, required=True)
+    parser.add_argument("--schedule", required=True)
+    parser.add_argument("--output-directory", type=Path, required=True)
+    arguments = parser.parse_args()
+    directory, start_s = arguments.output_directory, arguments.start_time
+    (directory / "captures").mkdir(parents=True)
+    manifest = json.loads((arguments.bundle / "scenario/manifest.json").read_text())
+    blocks = manifest["leak_blocks"]
+    (directory / "windows.csv").write_text(
+        "".join(
+            f"{start_s + index},{start_s + index + 1},{int(is_storm)}\n"
+            for index, is_storm in enumerate(blocks)
+        )
+    )
+    lab = subprocess.Popen(
+        [arguments.flatwire, "lab", "host", arguments.bundle, "--no-timer-probe"]
+        + [f"--host={arguments.host}", f"--start-time={start_s}"]
+        + [f"--work-directory={directory}/state", f"--output-directory={directory}/lab"]
+    )
+    time.sleep(max(0, start_s - CAPTURE_MARGIN_S - time.time()))
+    captures = [
+        subprocess.Popen(
+            ["tcpdump", "-Zroot", "-iany", "-yLINUX_SLL", "-s64", "--nano"]
+            + [
+                f"-w{directory}/captures/{name}.pcap",
+                f"outbound and udp src port {port}",
+            ]
+        )
+        for name, port in list_source_ports(arguments.bundle, arguments.host).items()
+    ]
+    time.sleep(start_s + len(blocks) + CAPTURE_MARGIN_S - time.time())
+    for capture in captures:
+        capture.terminate()
+        capture.wait()
+    lab.wait()
+    if captures:
+        subprocess.run(
+            [
+                arguments.flatwire,
+                "audit",
+                "capture",
+                directory,
+                "--json",
+                "--sensitivity",
+            ]
+            + [f"--schedule={arguments.schedule}"],
+            check=False,
+        )
+
+
+if __name__ == "__main__":
+    main()
