@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use flatwire_model::{
-    AdminState, Link, MAX_CELL_BYTES, MIN_CELL_BYTES, NS_PER_S, Network, Policy, PublicKey,
+    AdminState, CircuitTable, Link, MAX_CELL_BYTES, MIN_CELL_BYTES, NS_PER_S, Network, Policy, PublicKey,
     RelayId, Schedule, Site,
 };
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ pub(crate) struct NetworkDocument {
     /// relay's start-up time and memory.
     endpoints: Vec<String>,
     policy: Policy,
+    circuits: CircuitTable,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,6 +99,7 @@ impl NetworkDocument {
             links: links.collect(),
             endpoints: endpoints.collect(),
             policy: network.policy.clone(),
+            circuits: network.circuits.clone(),
         }
     }
 }
@@ -137,6 +139,8 @@ impl Document for NetworkDocument {
             let index = network.add_endpoint(name, &homes)?.to_index();
             network.endpoints[index].state = state;
         }
+        network.circuits = self.circuits.clone();
+        network.check_circuits()?;
         Ok(network)
     }
 }

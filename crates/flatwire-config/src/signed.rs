@@ -160,6 +160,9 @@ impl SignedNetwork {
         if next.version <= current.version {
             return Err(UpdateError::NotNewer { offered: next.version, current: current.version });
         }
+        if !next.circuits.is_successor_of(&current.circuits) {
+            return Err(UpdateError::ChangedIdentifiers("circuits"));
+        }
         check_prefix("sites", &current.sites, &next.sites, |site| &site.name)?;
         check_prefix("relays", &current.relays, &next.relays, |relay| &relay.name)?;
         check_prefix("links", &current.links, &next.links, |link| &link.relays)?;

@@ -1,10 +1,13 @@
 //! Standing circuits: flows whose routes are planned offline and published with the network.
 
+use std::collections::HashSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::flow::FlowSpec;
-use crate::grant::{Leg, Route};
-use crate::ids::{LinkId, RelayId};
+use crate::grant::{Grant, Leg, Path, Route};
+use crate::ids::{FlowId, LinkId, RelayId};
+use crate::network::{Network, validate_name};
 
 /// A flow that the signed network reserves, and that relays run without a planner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +22,67 @@ pub struct Circuit {
     /// These share capacity with the replacements for other failures, so none is booked until a
     /// planner activates it.
     pub replacements: Vec<Replacement>,
+}
+
+impl Circuit {
+    /// Iterates over the routes of all legs, without the replacements.
+    pub fn iter_routes(&self) -> impl Iterator<Item = &Route> {
+        self.legs.iter().flat_map(|leg| &leg.routes)
+    }
+
+    /// Returns whether a sender cannot tell the two circuits apart.
+    pub fn has_same_contract(&self, other: &Self) -> bool {
+        (&self.name, &self.spec, self.bound_ns) == (&other.name, &other.spec, other.bound_ns)
+    }
+
+    /// Returns the first version of the circuit's grant.
+    pub fn into_grant(self, flow: FlowId) -> Grant {
+        let Self { name, spec, bound_ns, legs, .. } = self;
+        Grant { flow, version: 1, name, spec, bound_ns, legs }
+    }
+
+    /// Returns whether every identifier exists in `network`, and every path joins its route's ends.
+    fn is_well_formed(&self, network: &Network) -> bool {
+        let is_connected = |route: &Route, path: &Path| {
+            let end = path.hops.iter().try_fold(route.ingress, |relay, hop| {
+                let ports = &network.relays.get(relay.to_index())?.ports;
+                ports.contains(&hop.direction).then(|| network.get_receiver(hop.direction))
+            });
+            end == Some(route.egress) && route.egress.to_index() < network.relays.len()
+        };
+        let has_target = |replacement: &Replacement| {
+            let leg = self.legs.get(usize::from(replacement.leg_index));
+            leg.is_some_and(|leg| usize::from(replacement.route_index) < leg.routes.len())
+        };
+        let replacements = self.replacements.iter().map(|replacement| &replacement.route);
+        let mut endpoints = self.spec.destinations.iter().chain([&self.spec.source]);
+        endpoints.all(|endpoint| endpoint.to_index() < network.endpoints.len())
+            && self.legs.iter().map(|leg| &leg.destination).eq(&self.spec.destinations)
+            && self.legs.iter().all(|leg| (1..=2).contains(&leg.routes.len()))
+            && self.replacements.iter().all(has_target)
+            && self.iter_routes().chain(replacements).all(|route| {
+                !route.paths.is_empty() && route.paths.iter().all(|path| is_connected(route, path))
+            })
+    }
+}
+
+impl Network {
+    /// Checks the structure of the circuits. The ledger checks their bounds and their demand.
+    pub fn check_circuits(&self) -> Result<(), String> {
+        self.circuits.check_entries()?;
+        let mut keys = HashSet::new();
+        for circuit in self.circuits.iter_circuits() {
+            let name = &circuit.name;
+            validate_name("circuit", name).map_err(|error| error.to_string())?;
+            if !circuit.is_well_formed(self) {
+                return Err(format!("the routes of circuit {name:?} do not match the network"));
+            }
+            if !keys.insert((circuit.spec.source, name.clone())) {
+                return Err(format!("one source has two circuits named {name:?}"));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// A precomputed substitute for `legs[leg_index].routes[route_index]` of a [`Circuit`]. It keeps

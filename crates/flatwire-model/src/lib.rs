@@ -2,6 +2,7 @@
 
 pub mod budget;
 pub mod circuit;
+pub mod circuit_table;
 pub mod datagram;
 pub mod envelope;
 pub mod flow;
@@ -19,6 +20,7 @@ pub mod version_1;
 
 pub use budget::BudgetIndex;
 pub use circuit::*;
+pub use circuit_table::*;
 pub use datagram::*;
 pub use flow::*;
 pub use grant::*;

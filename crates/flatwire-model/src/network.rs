@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::circuit_table::CircuitTable;
 use crate::ids::{
     DirectedLinkId, EndpointId, LinkId, NodeId, PlannerId, PortIndex, RelayId, SiteId,
 };
@@ -211,6 +212,8 @@ pub struct Network {
     pub policy: Policy,
     /// The Ed25519 keys that may sign the next version.
     pub authority_keys: Vec<PublicKey>,
+    /// The flows that this version reserves.
+    pub circuits: CircuitTable,
     site_names: NameIndex,
     relay_names: NameIndex,
     endpoint_names: NameIndex,
