@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use flatwire_model::{
-    AdminState, CircuitTable, Link, MAX_CELL_BYTES, MIN_CELL_BYTES, NS_PER_S, Network, Policy, PublicKey,
-    RelayId, Schedule, Site,
+    AdminState, CircuitTable, Link, MAX_CELL_BYTES, MIN_CELL_BYTES, NS_PER_S, Network, Policy,
+    PublicKey, RelayId, Schedule, Site,
 };
 use serde::{Deserialize, Serialize};
 

@@ -79,8 +79,9 @@ impl<'de> Deserialize<'de> for CircuitEntry {
         } else {
             Vec::deserialize(deserializer)?
         };
-        let (number, revision, circuit): (u32, u64, Circuit) = postcard::from_bytes_exact(&encoding)
-            .map_err(|error| D::Error::custom(format!("malformed circuit: {error}")))?;
+        let (number, revision, circuit): (u32, u64, Circuit) =
+            postcard::from_bytes_exact(&encoding)
+                .map_err(|error| D::Error::custom(format!("malformed circuit: {error}")))?;
         Ok(Self::new(FlowId(FIRST_CIRCUIT_FLOW.0 + u64::from(number)), revision, &circuit))
     }
 }

@@ -77,16 +77,7 @@ fn add_relay(network: &mut Network, row: &Row<'_>) -> Result<(), FileError> {
     let site = row.resolve_name("site", row.get_text("site")?, |name| network.find_site(name))?;
     let relay =
         network.add_relay(row.get_text("name")?, site).map_err(|error| row.create_error(error))?;
-    network.relays[relay.to_index()].transit =
-        match row.get_optional_text("transit").map(str::to_lowercase).as_deref() {
-            None | Some("true" | "yes" | "1") => true,
-            Some("false" | "no" | "0") => false,
-            Some(value) => {
-                return Err(
-                    row.create_error(format!("transit {value:?} is neither true nor false"))
-                );
-            }
-        };
+    network.relays[relay.to_index()].transit = row.get_optional_boolean("transit")?.unwrap_or(true);
     Ok(())
 }
 

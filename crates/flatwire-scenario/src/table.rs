@@ -96,6 +96,16 @@ impl Row<'_> {
         self.get_optional_text(column).map(|_| self.get_number(column, range)).transpose()
     }
 
+    /// Parses the field of `column` as true or false. An empty field gives `None`.
+    pub fn get_optional_boolean(&self, column: &str) -> Result<Option<bool>, FileError> {
+        let parse_boolean = |text: &str| match text.to_lowercase().as_str() {
+            "true" | "yes" | "1" => Ok(true),
+            "false" | "no" | "0" => Ok(false),
+            _ => Err(self.create_error(format!("{column} {text:?} is neither true nor false"))),
+        };
+        self.get_optional_text(column).map(parse_boolean).transpose()
+    }
+
     /// Returns the field as an integer within `range`.
     pub fn get_integer(&self, column: &str, range: RangeInclusive<u64>) -> Result<u64, FileError> {
         let value = self.get_number(column, *range.start() as f64..=*range.end() as f64)?;

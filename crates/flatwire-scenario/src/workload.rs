@@ -27,7 +27,7 @@ const MESSAGE_COLUMNS: [&str; 3] = ["time_s", "flow", "bytes"];
 /// A row of `flows.csv`. Times count from the start of the replay.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Flow {
-    /// Unique in the scenario.
+    /// Unique in a scenario; in an inventory, among the flows of its source.
     pub name: String,
     pub spec: FlowSpec,
     /// If false, `spec.protection` is `Full`, and the load driver requests less only where the
@@ -36,6 +36,8 @@ pub struct Flow {
     /// Zero means before the replay.
     pub open_time_ns: u64,
     pub close_time_ns: Option<u64>,
+    /// Whether the network reserves a circuit for the flow.
+    pub is_standing: bool,
 }
 
 /// A row of `messages.csv`.
@@ -50,26 +52,30 @@ pub struct Message {
 /// Converts `flows` to the input of [`flatwire_admission::choose_schedules`].
 pub fn create_forecast(flows: &[Flow]) -> Vec<ForecastFlow> {
     let convert_flow = |flow: &Flow| ForecastFlow {
+        name: flow.name.clone(),
         spec: flow.spec.clone(),
+        is_standing: flow.is_standing,
         open_ns: flow.open_time_ns,
         close_ns: flow.close_time_ns,
     };
     flows.iter().map(convert_flow).collect()
 }
 
-/// Reads `flows.csv` in `directory`.
+/// Reads `flows.csv` in `directory`, which holds a scenario or an inventory.
 pub fn read_flows(directory: &Path, network: &Network) -> Result<Vec<Flow>, FileError> {
+    let is_scenario = directory.join("messages.csv").exists();
     let mut names = HashSet::new();
     read_table(&directory.join("flows.csv"), &REQUIRED_FLOW_COLUMNS, |row| {
-        let flow = parse_flow(network, row)?;
-        if !names.insert(flow.name.clone()) {
+        let flow = parse_flow(network, row, is_scenario)?;
+        // Messages refer to a flow by its name alone.
+        if !names.insert(((!is_scenario).then_some(flow.spec.source), flow.name.clone())) {
             return Err(row.create_error(format!("flow name {:?} is already defined", flow.name)));
         }
         Ok(flow)
     })
 }
 
-fn parse_flow(network: &Network, row: &Row<'_>) -> Result<Flow, FileError> {
+fn parse_flow(network: &Network, row: &Row<'_>, is_scenario: bool) -> Result<Flow, FileError> {
     let name = row.get_text("name")?;
     flatwire_model::validate_name("flow", name).map_err(|error| row.create_error(error))?;
     let resolve_endpoint =
@@ -98,14 +104,19 @@ fn parse_flow(network: &Network, row: &Row<'_>) -> Result<Flow, FileError> {
         return Err(row.create_error("destinations is empty"));
     }
     let open_time_s = row.get_optional_number("open_time_s", 0.0..=MAX_TIME_S)?.unwrap_or(0.0);
+    let close_time_s = row.get_optional_number("close_time_s", open_time_s..=f64::INFINITY)?;
+    let is_permanent = open_time_s == 0.0 && close_time_s.is_none();
+    let is_standing = row.get_optional_boolean("standing")?.unwrap_or(is_scenario && is_permanent);
+    if is_standing && close_time_s.is_some() {
+        return Err(row.create_error("a standing flow cannot have a close_time_s"));
+    }
     Ok(Flow {
         name: name.to_owned(),
         spec,
         has_explicit_protection: protection.is_some(),
         open_time_ns: convert_to_ns(open_time_s),
-        close_time_ns: row
-            .get_optional_number("close_time_s", open_time_s..=f64::INFINITY)?
-            .map(convert_to_ns),
+        close_time_ns: close_time_s.map(convert_to_ns),
+        is_standing,
     })
 }
 
@@ -143,10 +154,12 @@ pub(crate) fn write_flows(
             convert_to_seconds(flow.open_time_ns),
             flow.close_time_ns.map(convert_to_seconds),
             flow.has_explicit_protection.then_some(spec.protection),
+            flow.is_standing,
         )
     });
     let header =
-        [&REQUIRED_FLOW_COLUMNS[..], &["open_time_s", "close_time_s", "protection"]].concat();
+        [&REQUIRED_FLOW_COLUMNS[..], &["open_time_s", "close_time_s", "protection", "standing"]]
+            .concat();
     write_table(&directory.join("flows.csv"), &header, rows)
 }
 

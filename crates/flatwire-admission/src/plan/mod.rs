@@ -28,7 +28,10 @@ use crate::search::Placement;
 /// A flow that schedules are sized for.
 #[derive(Clone, Debug)]
 pub struct ForecastFlow {
+    pub name: String,
     pub spec: FlowSpec,
+    /// Whether the flow gets a circuit.
+    pub is_standing: bool,
     pub open_ns: u64,
     pub close_ns: Option<u64>,
 }

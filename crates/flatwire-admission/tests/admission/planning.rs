@@ -12,7 +12,10 @@ use crate::support::*;
 
 fn create_forecast(class: FlowClass, flow_count: usize) -> Vec<ForecastFlow> {
     let spec = FlowSpec { class, ..create_spec(0, 1, Protection::Full) };
-    vec![ForecastFlow { spec, open_ns: 0, close_ns: None }; flow_count]
+    vec![
+        ForecastFlow { name: String::new(), spec, is_standing: false, open_ns: 0, close_ns: None };
+        flow_count
+    ]
 }
 
 fn count_admitted(plan: &Plan) -> usize {

@@ -77,6 +77,7 @@ pub(super) fn add_block_setups(
             flows.push(Flow {
                 name: format!("transient-{}", flows.len()),
                 open_time_ns,
+                is_standing: false,
                 close_time_ns: Some(open_time_ns + TRANSIENT_LIFETIME_NS),
                 ..template.clone()
             });

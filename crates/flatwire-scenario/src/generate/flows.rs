@@ -251,6 +251,7 @@ impl FlowGenerator<'_> {
             spec: self.draw_spec(class, index),
             has_explicit_protection: true,
             open_time_ns: 0,
+            is_standing: true,
             close_time_ns: None,
         }
     }
@@ -259,6 +260,7 @@ impl FlowGenerator<'_> {
         Flow {
             name: format!("transient-{index}"),
             open_time_ns,
+            is_standing: false,
             close_time_ns: Some(open_time_ns + self.random.random_range(600..1_400) * NS_PER_MS),
             ..self.draw_permanent_flow(FlowClass::Control, index)
         }

@@ -38,6 +38,7 @@ pub(super) fn generate_flow(network: &Network, index: usize, random: &mut Random
         },
         has_explicit_protection: protection.is_some(),
         open_time_ns: 0,
+        is_standing: false,
         close_time_ns: None,
     }
 }

@@ -104,6 +104,7 @@ impl Grid {
             spec,
             has_explicit_protection: true,
             open_time_ns: 0,
+            is_standing: false,
             close_time_ns: None,
         })
     }

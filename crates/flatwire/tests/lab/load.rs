@@ -59,6 +59,7 @@ fn add_flow(
         },
         has_explicit_protection: true,
         open_time_ns: open_ms * NS_PER_MS,
+        is_standing: false,
         close_time_ns: close_ms.map(|close_ms| close_ms * NS_PER_MS),
     });
     let times_ms = (open_ms..close_ms.unwrap_or(DURATION_MS)).step_by(MESSAGE_INTERVAL_MS as usize);
