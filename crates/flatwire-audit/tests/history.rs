@@ -371,3 +371,46 @@ fn measured_high_latency_excuses_no_miss_and_only_a_flow_without_another_route()
         });
     }
 }
+
+#[test]
+fn rerouted_protected_flow_is_owed_under_one_partial_failure_or_light_loss() {
+    let cases: [(&[&'static str], Event, bool); 9] = [
+        (&["set_loss_rate a>b 0.0001", "set_loss_rate c>d 0.0001"], Event::Protected, true),
+        (&["set_loss_rate a>b 0.5", "set_loss_rate b>a 0.5"], Event::Protected, true),
+        (&["set_latency_ms a>b 50"], Event::Protected, true),
+        (&["pause_relay_ms b 9000"], Event::Protected, true),
+        (&["pause_relay_ms a 9000"], Event::Protected, false),
+        (&["set_loss_rate a>b 0.5", "set_loss_rate c>d 0.5"], Event::Protected, false),
+        (&["set_loss_rate a>b 0.5", "set_loss_rate c>d 0.0001"], Event::Protected, false),
+        (&["set_loss_rate a>b 0.0001"], Event::Degraded, false),
+        (&["set_loss_rate a>b 0.5"], Event::Degraded, false),
+    ];
+    for (faults, state, is_owed) in cases {
+        let trips = assert_violations(if is_owed { &[OwedMiss] } else { &[] }, |run| {
+            faults.iter().for_each(|fault| run.add_event(2_500, Event::Fault, fault));
+            run.add_event(2_600, state, "rerouted");
+            run.fail_message(1);
+        });
+        let expected = if is_owed { ", 4 owed" } else { ", 1 owed" };
+        assert!(trips.to_string().contains(expected), "{faults:?}: {trips}");
+    }
+}
+
+#[test]
+fn lost_protection_is_counted_beside_admitted_protection() {
+    for (states, expected) in [
+        (&[][..], [1, 0, 0]),
+        (&[Event::Degraded, Event::Protected], [1, 1, 0]),
+        (&[Event::Degraded], [1, 1, 1]),
+    ] {
+        let trips = assert_violations(&[], |run| {
+            (3_000..).zip(states).for_each(|(time_ms, &state)| run.add_event(time_ms, state, ""));
+        });
+        let counts = [
+            trips.fully_protected_flow_count,
+            trips.lost_protection_flow_count,
+            trips.permanently_lost_protection_flow_count,
+        ];
+        assert_eq!(counts, expected);
+    }
+}

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::input::Fault;
+use super::input::{Fault, Scenario};
+use super::report::RelayOutage;
 use super::routes::Topology;
 
 /// Largest clock rate error under which a relay still owes its bound.
@@ -54,14 +55,25 @@ fn has_overlap(first: &Range<u64>, second: &Range<u64>) -> bool {
     first.start <= second.end && second.start <= first.end
 }
 
+fn iter_overlapping(
+    impairments: &[(Element, Range<u64>)],
+    time_ns: &Range<u64>,
+) -> impl Iterator<Item = Element> {
+    let overlapping = impairments.iter().filter(|(_, interval)| has_overlap(interval, time_ns));
+    overlapping.map(|(element, _)| *element)
+}
+
 /// The faults of a run, on the history's clock.
 #[derive(Default)]
 pub(super) struct FaultTimeline {
     impairments: BTreeMap<Element, Vec<Impairment>>,
     /// Each fault of a relay or link in time order, with the relay if it is the crash of just one.
     pub network_changes: Vec<(u64, Option<usize>)>,
-    /// Disjoint intervals in which some relay or link was impaired but possibly in service.
-    partial_failures_ns: Vec<Range<u64>>,
+    /// The times of crashes, restarts, cuts and restorations, in order.
+    topology_changes_ns: Vec<u64>,
+    /// When a relay or link was impaired but possibly in service, light loss apart.
+    partial_failures: Vec<(Element, Range<u64>)>,
+    light_losses: Vec<(Element, Range<u64>)>,
     /// The times of relay crashes, site crashes and cuts, in order.
     pub crash_times_ns: Vec<u64>,
     pub first_planner_fault_ns: Option<u64>,
@@ -89,7 +101,14 @@ impl FaultTimeline {
                 timeline.apply_network_fault(topology, &fault);
             }
         }
-        timeline.partial_failures_ns = timeline.merge_partial_failures();
+        timeline.partial_failures = timeline.list_impairments(|cause| {
+            matches!(
+                cause,
+                Cause::Pause | Cause::Drift | Cause::Latency { .. } | Cause::Loss { .. }
+            )
+        });
+        timeline.light_losses =
+            timeline.list_impairments(|cause| matches!(cause, Cause::LightLoss { .. }));
         timeline
     }
 
@@ -111,7 +130,34 @@ impl FaultTimeline {
 
     /// Returns whether any relay or link was paused, drifting, slow or lossy in `time_ns`.
     pub fn has_partial_failure(&self, time_ns: &Range<u64>) -> bool {
-        self.partial_failures_ns.iter().any(|interval| has_overlap(interval, time_ns))
+        self.iter_partial_failures(time_ns).chain(self.iter_light_losses(time_ns)).next().is_some()
+    }
+
+    /// Iterates over the relays and links that were paused, drifting, slow or lossy in `time_ns`,
+    /// light loss apart. An element can occur several times.
+    pub fn iter_partial_failures(&self, time_ns: &Range<u64>) -> impl Iterator<Item = Element> {
+        iter_overlapping(&self.partial_failures, time_ns)
+    }
+
+    /// Iterates over the links that had any loss in `time_ns`.
+    pub fn iter_light_losses(&self, time_ns: &Range<u64>) -> impl Iterator<Item = Element> {
+        iter_overlapping(&self.light_losses, time_ns)
+    }
+
+    /// Returns whether a relay crashed or restarted, or a link was cut or restored, in `time_ns`.
+    pub fn has_topology_change(&self, time_ns: &Range<u64>) -> bool {
+        let index = self.topology_changes_ns.partition_point(|&ns| ns < time_ns.start);
+        self.topology_changes_ns.get(index).is_some_and(|&ns| ns <= time_ns.end)
+    }
+
+    /// Lists the intervals in which a relay was crashed or paused.
+    pub fn list_relay_outages(&self, scenario: &Scenario) -> Vec<RelayOutage> {
+        let outages = self.list_impairments(|cause| matches!(cause, Cause::Crash | Cause::Pause));
+        let outages = outages.into_iter().filter_map(|(element, time_ns)| {
+            let Element::Relay(index) = element else { return None };
+            Some(RelayOutage { relay: scenario.relays[index].name.clone(), time_ns })
+        });
+        outages.collect()
     }
 
     fn set_impaired(&mut self, element: Element, cause: Cause, is_impaired: bool, time_ns: u64) {
@@ -148,6 +194,8 @@ impl FaultTimeline {
         let direction = topology.parse_path(target).filter(|path| path.links.len() == 1);
         self.network_changes.push((time_ns, relay.filter(|_| action == "crash_relay")));
         self.crash_times_ns.extend(is_crash.then_some(time_ns));
+        let is_recovery = matches!(action, "restart_relay" | "restart_site" | "restore_group");
+        self.topology_changes_ns.extend((is_crash || is_recovery).then_some(time_ns));
         match (action, relay.map(Element::Relay), direction) {
             ("crash_relay" | "restart_relay", Some(relay), _) => {
                 self.set_crashed(relay, is_crash, time_ns);
@@ -216,22 +264,15 @@ impl FaultTimeline {
         self.set_impaired(Element::Quorum, Cause::Crash, !has_quorum, fault.time_ns);
     }
 
-    fn merge_partial_failures(&self) -> Vec<Range<u64>> {
-        let mut intervals: Vec<Range<u64>> = (self.impairments.iter())
+    /// Lists the impairments of relays and links whose cause is selected.
+    fn list_impairments(&self, is_selected: fn(&Cause) -> bool) -> Vec<(Element, Range<u64>)> {
+        (self.impairments.iter())
             .filter(|(element, _)| matches!(element, Element::Relay(_) | Element::Link(_)))
-            .flat_map(|(_, impairments)| impairments)
-            .filter(|impairment| !matches!(impairment.cause, Cause::Crash | Cause::Cut { .. }))
-            .map(|impairment| impairment.time_ns.clone())
-            .collect();
-        intervals.sort_by_key(|interval| interval.start);
-        intervals.dedup_by(|next, previous| {
-            let is_merged = has_overlap(next, previous);
-            if is_merged {
-                previous.end = previous.end.max(next.end);
-            }
-            is_merged
-        });
-        intervals
+            .flat_map(|(&element, impairments)| {
+                let selected = impairments.iter().filter(|other| is_selected(&other.cause));
+                selected.map(move |impairment| (element, impairment.time_ns.clone()))
+            })
+            .collect()
     }
 }
 

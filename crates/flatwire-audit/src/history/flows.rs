@@ -42,7 +42,13 @@ impl FlowAudit<'_> {
         class.report.refused_flow_count += u64::from(is_refused);
         let Some(grant) = grant else { return };
         class.report.admitted_flow_count += 1;
-        class.report.fully_protected_flow_count += u64::from(grant.protection == Protection::Full);
+        if grant.protection == Protection::Full {
+            let is_lost = self.get_state(u64::MAX) != Event::Protected;
+            let was_restored = self.iter_restoration_times_ns().next().is_some();
+            class.report.fully_protected_flow_count += 1;
+            class.report.lost_protection_flow_count += u64::from(is_lost || was_restored);
+            class.report.permanently_lost_protection_flow_count += u64::from(is_lost);
+        }
         class.report.max_bound_ns = class.report.max_bound_ns.max(grant.bound_ns);
         class.restoration_times_ns.extend(self.iter_restoration_times_ns());
 

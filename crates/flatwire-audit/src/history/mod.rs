@@ -16,7 +16,7 @@ mod violation;
 
 pub use input::*;
 pub use records::HistoryAuditor;
-pub use report::{ClassReport, HistoryReport, MissCause, TrafficBin, TripSample};
+pub use report::{ClassReport, HistoryReport, MissCause, RelayOutage, TrafficBin, TripSample};
 pub use violation::{Occurrences, Promise, ViolationKind, Violations};
 
 const NS_PER_S: u64 = 1_000_000_000;

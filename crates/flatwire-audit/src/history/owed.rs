@@ -70,7 +70,7 @@ impl<'a> LegSurvival<'a> {
     fn has_replacement_route(&self, offered_ns: u64, window_ns: &Range<u64>) -> bool {
         let FlowAudit { timeline, auditor, .. } = self.audit;
         if timeline.has_partial_failure(window_ns) {
-            return false;
+            return self.survives_partial_failures(offered_ns, window_ns);
         }
         let changes = &timeline.network_changes;
         let [start, end] = [window_ns.start, window_ns.end]
@@ -90,6 +90,26 @@ impl<'a> LegSurvival<'a> {
             }
             _ => false,
         }
+    }
+
+    /// Whatever the routes of a protected flow are, one of them avoids a single impaired relay or
+    /// link, and the two together survive light loss on any number of links.
+    fn survives_partial_failures(&self, offered_ns: u64, window_ns: &Range<u64>) -> bool {
+        let FlowAudit { timeline, auditor, .. } = self.audit;
+        let is_only_failure = |element: Element| {
+            (timeline.iter_partial_failures(window_ns))
+                .chain(timeline.iter_light_losses(window_ns))
+                .all(|other| other == element)
+        };
+        let has_working_home = |&index: &usize| {
+            let mut homes = auditor.scenario.endpoints[index].home_relays.iter();
+            homes.any(|&home| !timeline.is_impaired(Element::Relay(home), window_ns))
+        };
+        self.grant.protection != Protection::None
+            && self.audit.get_state(offered_ns) == Event::Protected
+            && !timeline.has_topology_change(window_ns)
+            && timeline.iter_partial_failures(window_ns).next().is_none_or(is_only_failure)
+            && self.endpoints.iter().all(has_working_home)
     }
 }
 

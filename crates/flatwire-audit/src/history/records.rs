@@ -265,6 +265,7 @@ impl<'a> HistoryAuditor<'a> {
             replay_start_ns,
             violations,
             rejection_counts: self.rejection_counts,
+            relay_outages: timeline.list_relay_outages(self.scenario),
             ..statistics.into_report()
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +32,12 @@ pub enum MissCause {
 pub struct ClassReport {
     pub flow_count: u64,
     pub admitted_flow_count: u64,
+    /// Flows that were admitted with full protection.
     pub fully_protected_flow_count: u64,
+    /// Those of them that were `degraded` or `down` at some time of the replay.
+    pub lost_protection_flow_count: u64,
+    /// Those of them that were still so when they closed or the run ended.
+    pub permanently_lost_protection_flow_count: u64,
     pub refused_flow_count: u64,
     pub offered_count: u64,
     /// Offered messages within their flow's size, rate and lifetime.
@@ -79,6 +85,14 @@ pub struct TripSample {
     pub miss_cause: Option<MissCause>,
 }
 
+/// An interval in which a fault had crashed or paused a relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayOutage {
+    pub relay: String,
+    /// On the history's clock. It ends at `u64::MAX` if the relay never returned.
+    pub time_ns: Range<u64>,
+}
+
 /// Verdicts and figures of a history.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HistoryReport {
@@ -102,6 +116,7 @@ pub struct HistoryReport {
     pub missed_trips: Vec<TripSample>,
     /// The slowest trips, slowest first.
     pub slowest_trips: Vec<TripSample>,
+    pub relay_outages: Vec<RelayOutage>,
 }
 
 impl HistoryReport {
@@ -126,6 +141,19 @@ impl HistoryReport {
     }
 }
 
+impl ClassReport {
+    /// Formats how many flows were admitted with full protection, and how many lost it.
+    pub fn format_full_protection(&self) -> String {
+        format!(
+            "{} of {} flows admitted with it; {} lost it, {} of them permanently",
+            self.fully_protected_flow_count,
+            self.flow_count,
+            self.lost_protection_flow_count,
+            self.permanently_lost_protection_flow_count
+        )
+    }
+}
+
 fn write_quantiles(formatter: &mut fmt::Formatter<'_>, rows: &[(&str, Quantiles)]) -> fmt::Result {
     let mut rows = rows.iter().filter(|(_, quantiles)| quantiles.sample_count > 0);
     rows.try_for_each(|(label, quantiles)| writeln!(formatter, "{label:<24}{quantiles}"))
@@ -139,11 +167,12 @@ impl fmt::Display for ClassReport {
         }
         writeln!(
             formatter,
-            "; {} of {} flows admitted, {} with full protection, {} not restored",
+            ", {} owed; {} of {} flows admitted, {} not restored; full protection: {}",
+            self.owed_count,
             self.admitted_flow_count,
             self.flow_count,
-            self.fully_protected_flow_count,
-            self.unrestored_flow_count
+            self.unrestored_flow_count,
+            self.format_full_protection()
         )?;
         write_quantiles(
             formatter,
