@@ -1,10 +1,17 @@
 //! Plants one fault at a time in a correct capture.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use etherparse::PacketBuilder;
-use flatwire_audit::capture::{CaptureReport, Schedule, Window, audit_capture, read_capture};
-use pcap_file::pcap::{PcapPacket, PcapWriter};
+use flatwire_audit::capture::{
+    CaptureReport, Schedule, Window, audit_capture_with_outages, read_capture,
+};
+use pcap_file::DataLink;
+use pcap_file::pcap::{PcapHeader, PcapPacket, PcapWriter};
+use pcap_file::pcapng::PcapNgWriter;
+use pcap_file::pcapng::blocks::enhanced_packet::EnhancedPacketBlock;
+use pcap_file::pcapng::blocks::interface_description::InterfaceDescriptionBlock;
 
 const MS: u64 = 1_000_000;
 const START_NS: u64 = 1_800_000_000_000 * MS;
@@ -23,23 +30,37 @@ fn create_frame(port: u16, cell_index: u64, size_bytes: usize) -> Vec<u8> {
     frame
 }
 
-/// Audits 20 s of cells, whose second half is the storm.
-fn audit_packets(rate_error_ppm: u64, plant_fault: impl FnOnce(&mut Vec<Packet>)) -> CaptureReport {
-    let mut packets = Vec::from_iter((0..CELL_COUNT).map(|index| {
+/// Creates 20 s of cells.
+fn create_packets(rate_error_ppm: u64) -> Vec<Packet> {
+    Vec::from_iter((0..CELL_COUNT).map(|index| {
         (START_NS + index / 2 * 5 * (MS + rate_error_ppm), create_frame(7000, index, 256))
-    }));
-    plant_fault(&mut packets);
-    let mut writer = PcapWriter::new(Vec::new()).unwrap();
+    }))
+}
+
+fn write_pcap(datalink: DataLink, snapshot_bytes: usize, packets: &[Packet]) -> Vec<u8> {
+    let header = PcapHeader { datalink, ..PcapHeader::default() };
+    let mut writer = PcapWriter::with_header(Vec::new(), header).unwrap();
     for (time_ns, frame) in packets {
-        let packet =
-            PcapPacket::new(Duration::from_nanos(time_ns), frame.len() as u32, &frame[..60]);
+        let stored = &frame[..frame.len().min(snapshot_bytes)];
+        let packet = PcapPacket::new(Duration::from_nanos(*time_ns), frame.len() as u32, stored);
         writer.write_packet(&packet.unwrap()).unwrap();
     }
+    writer.into_inner()
+}
+
+/// Audits a file of 20 s, whose second half is the storm.
+fn audit_file(file: &[u8], outages_ns: &[Range<u64>]) -> CaptureReport {
     let windows = [(0, false), (10_000, true)].map(|(start_ms, is_storm)| {
         let start_ns = START_NS + start_ms * MS;
         Window { start_ns, end_ns: start_ns + 10_000 * MS, is_storm }
     });
-    audit_capture(&read_capture(&writer.into_inner()[..]).unwrap(), &SCHEDULE, &windows)
+    audit_capture_with_outages(&read_capture(file).unwrap().0, &SCHEDULE, &windows, outages_ns).0
+}
+
+fn audit_packets(rate_error_ppm: u64, plant_fault: impl FnOnce(&mut Vec<Packet>)) -> CaptureReport {
+    let mut packets = create_packets(rate_error_ppm);
+    plant_fault(&mut packets);
+    audit_file(&write_pcap(DataLink::ETHERNET, 60, &packets), &[])
 }
 
 #[test]
@@ -84,7 +105,7 @@ fn restarted_sender_gets_a_new_fit() {
     let report = audit_packets(0, |packets| {
         packets.truncate(3_000);
         packets.extend_from_within(..);
-        packets[3_000..].iter_mut().for_each(|packet| packet.0 += 12_002 * MS);
+        packets[3_000..].iter_mut().for_each(|packet| packet.0 += 12_502 * MS);
     });
     assert!(report.has_passed() && report.restart_count == 1, "{report}");
 }
@@ -92,4 +113,104 @@ fn restarted_sender_gets_a_new_fit() {
 #[test]
 fn text_file_is_an_error() {
     assert!(read_capture(&b"a,b,cell_bytes,period_us,cells_per_slot"[..]).is_err());
+}
+
+#[test]
+fn silence_fails_unless_an_outage_of_the_sender_covers_it() {
+    // (the silent interval, the outage, whether the capture passes), in milliseconds.
+    for (silence_ms, outage_ms, expected) in [
+        (10_000..20_000, None, false),
+        (0..10_000, None, false),
+        (0..20_000, None, false),
+        (12_000..12_050, None, false),
+        (19_950..20_000, None, false),
+        (12_000..12_010, None, true),
+        (10_000..20_000, Some(9_999..99_000), true),
+        (0..20_000, Some(0..99_000), true),
+        (12_000..13_500, Some(11_990..13_000), true),
+        (12_000..13_000, Some(12_050..13_000), false),
+        (12_000..12_050, Some(3_000..4_000), false),
+        (10_000..20_000, Some(9_999..11_000), false),
+    ] {
+        let convert_to_ns =
+            |range_ms: &Range<u64>| START_NS + range_ms.start * MS..START_NS + range_ms.end * MS;
+        let mut packets = create_packets(0);
+        packets.retain(|(time_ns, _)| !convert_to_ns(&silence_ms).contains(time_ns));
+        let outages_ns = Vec::from_iter(outage_ms.iter().map(convert_to_ns));
+        let report = audit_file(&write_pcap(DataLink::ETHERNET, 60, &packets), &outages_ns);
+        assert_eq!(report.has_passed(), expected, "{silence_ms:?}, {outage_ms:?}: {report}");
+        assert_eq!(report.silence_count, u64::from(!expected), "{silence_ms:?}: {report}");
+    }
+}
+
+#[test]
+fn restart_does_not_excuse_a_silent_storm() {
+    let report = audit_packets(0, |packets| {
+        packets.truncate(4_000);
+        packets.extend_from_within(..);
+        packets[4_000..].iter_mut().for_each(|packet| packet.0 += 20_000 * MS);
+    });
+    assert!(!report.has_passed() && report.restart_count == 1, "{report}");
+}
+
+fn write_pcapng(packets: &[Packet]) -> Vec<u8> {
+    let mut writer = PcapNgWriter::new(Vec::new()).unwrap();
+    let interface =
+        InterfaceDescriptionBlock { linktype: DataLink::ETHERNET, snaplen: 0, options: Vec::new() };
+    writer.write_pcapng_block(interface).unwrap();
+    for (time_ns, frame) in packets {
+        let block = EnhancedPacketBlock {
+            interface_id: 0,
+            timestamp: Duration::from_nanos(*time_ns),
+            original_len: frame.len() as u32,
+            data: frame.into(),
+            options: Vec::new(),
+        };
+        writer.write_pcapng_block(block).unwrap();
+    }
+    writer.into_inner()
+}
+
+#[test]
+fn every_file_format_gives_the_same_cells() {
+    const ETHERNET_HEADER_BYTES: usize = 14;
+    let packets = create_packets(0);
+    let convert_frames = |link_type: u32, header: &[u8], trailer: &[u8]| {
+        let packets = packets.iter().map(|(time_ns, frame)| {
+            (*time_ns, [header, &frame[ETHERNET_HEADER_BYTES..], trailer].concat())
+        });
+        write_pcap(link_type.into(), usize::MAX, &Vec::from_iter(packets))
+    };
+    let ethernet_header = &packets[0].1[..ETHERNET_HEADER_BYTES];
+    let expected = read_capture(&convert_frames(1, ethernet_header, &[])[..]).unwrap().0;
+    assert_eq!(expected.cells.len() as u64, CELL_COUNT);
+    for (name, file) in [
+        ("pcapng", write_pcapng(&packets)),
+        ("SLL", convert_frames(113, &[&[0; 14][..], &[8, 0]].concat(), &[])),
+        ("SLL2", convert_frames(276, &[&[8, 0][..], &[0; 18]].concat(), &[])),
+        ("raw IP", convert_frames(101, &[], &[])),
+        ("declared FCS", convert_frames(0x2400_0001, ethernet_header, &[0xFF; 4])),
+        ("undeclared FCS", convert_frames(1, ethernet_header, &[0xFF; 4])),
+    ] {
+        let (capture, reverse) = read_capture(&file[..]).unwrap();
+        assert!(capture.cells == expected.cells && reverse.is_none(), "{name}");
+        let truncated = audit_file(&file[..file.len() - 7], &[]);
+        assert!(truncated.has_passed() && truncated.is_truncated, "{name}: {truncated}");
+        assert_eq!(truncated.total.cell_count, CELL_COUNT - 1, "{name}");
+    }
+}
+
+#[test]
+fn opposite_direction_is_separated_and_a_stray_reply_is_foreign() {
+    for (reply_count, expected) in [(CELL_COUNT as usize, (true, 0)), (3, (false, 3))] {
+        let mut packets = create_packets(0);
+        packets.extend_from_within(..reply_count);
+        // Swaps the IPv4 addresses.
+        packets[CELL_COUNT as usize..]
+            .iter_mut()
+            .for_each(|packet| packet.1[26..34].rotate_left(4));
+        let (capture, reverse) =
+            read_capture(&write_pcap(DataLink::ETHERNET, 60, &packets)[..]).unwrap();
+        assert_eq!((reverse.is_some(), capture.foreign_packet_count), expected);
+    }
 }

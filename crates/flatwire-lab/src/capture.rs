@@ -121,8 +121,10 @@ fn write_capture(
                     .try_for_each(|batch| write_datagrams(&mut writer, &batch, *addresses))?;
             }
         }
+        // If this process is killed, cells in the buffer would be missing as if never sent.
+        writer.flush()?;
     }
-    Ok(writer.flush()?)
+    Ok(())
 }
 
 fn write_datagrams(

@@ -215,12 +215,6 @@ impl CorePlan {
             ..PacerConfig::default()
         }
     }
-
-    /// Returns whether each pacer has a core that no other relay uses.
-    pub(crate) fn has_separate_pacer_cores(&self) -> bool {
-        self.pacer_cores.len() == 1
-            || self.pacer_cores.first().is_some_and(|core| !self.shared_cores.contains(core))
-    }
 }
 
 /// Starts an idle-priority spinner on each of `cores`, which keeps a virtual core from halting.
@@ -247,7 +241,10 @@ mod tests {
         {
             let plan = CorePlan::divide_cores((0..core_count).collect(), relay_count, 2);
             assert_eq!(plan.shared_cores.len(), shared_count);
-            assert_eq!(plan.has_separate_pacer_cores(), expected);
+            assert_eq!(
+                plan.pacer_cores.first().is_some_and(|core| !plan.shared_cores.contains(core)),
+                expected
+            );
         }
     }
 

@@ -1,20 +1,22 @@
 //! The timer probe: it measures the host's stalls and shares no code with the relays.
 
 use flatwire_model::{NS_PER_MS, NS_PER_US};
-use flatwire_report::ProbeResult;
+use flatwire_report::{CoreProbe, ProbeResult};
 
 use crate::clock::{get_time_until, read_clock_ns};
 use crate::cores::{ThreadRole, configure_thread};
 use crate::threads::{StopFlag, ThreadGroup};
 
-/// Not a divisor of a slot period, so that the probe's wake-ups are not in phase with a pacer's.
-const TICK_INTERVAL_NS: u64 = 487 * NS_PER_US;
-const MIN_STALL_NS: u64 = 250 * NS_PER_US;
+/// About as often as a relay wakes, so that a core halts as it does without the probe, and short
+/// enough to meet every stall of over 1 ms. It divides no slot period, so it is in phase with none.
+const TICK_INTERVAL_NS: u64 = 997 * NS_PER_US;
+const MIN_STALL_NS: u64 = 100 * NS_PER_US;
 
-/// A thread on each core that sleeps until its next tick. Where real-time scheduling is permitted
+/// A thread on each core that sleeps until its next tick and never spins.
+/// Where real-time scheduling is permitted
 /// it preempts every thread of the relays, so their load cannot show as a stall of the host.
 pub struct TimerProbe {
-    threads: ThreadGroup<ProbeResult>,
+    threads: ThreadGroup<CoreProbe>,
 }
 
 impl TimerProbe {
@@ -24,15 +26,15 @@ impl TimerProbe {
         for &core in cores {
             threads.spawn_thread("timer-probe", move |stop_flag| {
                 configure_thread(ThreadRole::Probe, &[core]);
-                measure_lateness(&stop_flag)
+                CoreProbe { host_index: 0, core, result: measure_lateness(&stop_flag) }
             })?;
         }
         Ok(Self { threads })
     }
 
-    /// Stops probing and merges the results of the cores.
-    pub fn finish(mut self) -> ProbeResult {
-        self.threads.stop_threads().into_iter().sum()
+    /// Stops probing and returns the result of each core.
+    pub fn finish(mut self) -> Vec<CoreProbe> {
+        self.threads.stop_threads()
     }
 }
 

@@ -1,19 +1,21 @@
-//! Reads `schedule.csv`, `windows.csv` and pcap files for the capture checker.
+//! Reads `schedule.csv`, `windows.csv`, `outages.csv` and capture files for the capture checker.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::File;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use flatwire_audit::capture::{
-    Capture, CaptureReport, Schedule, Window, audit_capture, read_capture,
+    Capture, CaptureReport, Schedule, Window, audit_capture_with_outages, read_capture,
 };
+use flatwire_audit::history::RelayOutage;
 use flatwire_leak::{
     LeakReport, LeakVerdict, Trace, find_smallest_detected_shift_ns, run_leak_test, serialize_cells,
 };
 use flatwire_model::{NS_PER_S, NS_PER_US, PACKET_OVERHEAD_BYTES};
 use flatwire_scenario::FileError;
-use flatwire_scenario::table::{parse_table, read_table, read_text};
+use flatwire_scenario::table::{parse_table, read_table, read_text, write_table};
 use rayon::prelude::*;
 
 /// Reads `schedule.csv`, keyed by the capture name `A__B`.
@@ -47,12 +49,48 @@ pub fn read_windows(path: &Path) -> Result<Vec<Window>, FileError> {
     windows.map_err(|error| FileError { line: error.line.map(|line| line - 1), ..error })
 }
 
-/// Lists the `.pcap` files in `directory`, sorted.
+const OUTAGE_COLUMNS: [&str; 3] = ["relay", "start_s", "end_s"];
+
+/// Reads `outages.csv`. An empty `end_s` means that the relay never returned.
+pub fn read_outages(path: &Path) -> Result<Vec<RelayOutage>, FileError> {
+    read_table(path, &OUTAGE_COLUMNS, |row| {
+        let start_s = row.get_number("start_s", 0.0..=u32::MAX.into())?;
+        let end_ns = match row.get_optional_text("end_s") {
+            Some(_) => (row.get_number("end_s", start_s..=u32::MAX.into())? * 1e9) as u64,
+            None => u64::MAX,
+        };
+        let relay = row.get_text("relay")?.to_owned();
+        Ok(RelayOutage { relay, time_ns: (start_s * 1e9) as u64..end_ns })
+    })
+}
+
+pub(crate) fn write_outages(path: &Path, outages: &[RelayOutage]) -> Result<(), FileError> {
+    let rows = outages.iter().map(|RelayOutage { relay, time_ns }| {
+        let end_s = (time_ns.end < u64::MAX).then_some(time_ns.end as f64 / 1e9);
+        (relay, time_ns.start as f64 / 1e9, end_s)
+    });
+    write_table(path, &OUTAGE_COLUMNS, rows)
+}
+
+/// Returns whether `relay` sends the direction that the capture name `A__B` denotes.
+pub(crate) fn is_sender(relay: &str, capture_name: &str) -> bool {
+    capture_name.strip_prefix(relay).is_some_and(|rest| rest.starts_with("__"))
+}
+
+pub(crate) fn select_outages_ns(outages: &[RelayOutage], capture_name: &str) -> Vec<Range<u64>> {
+    let selected = outages.iter().filter(|outage| is_sender(&outage.relay, capture_name));
+    selected.map(|outage| outage.time_ns.clone()).collect()
+}
+
+/// Lists the `.pcap` and `.pcapng` files in `directory`, sorted.
 pub fn list_captures(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
     let mut paths: Vec<PathBuf> = std::fs::read_dir(directory)
         .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
         .map_err(|error| FileError::new(directory, error))?;
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == "pcap"));
+    paths.retain(|path| {
+        let extension = path.extension().unwrap_or_default();
+        extension.eq_ignore_ascii_case("pcap") || extension.eq_ignore_ascii_case("pcapng")
+    });
     paths.sort();
     Ok(paths)
 }
@@ -93,15 +131,27 @@ pub struct LeakTestOptions {
     pub line_rate_bps: Option<u64>,
 }
 
-/// Audits each `A__B.pcap` of `paths`.
+/// Audits each `A__B.pcap` of `paths`, whose senders ran throughout.
 pub fn audit_capture_files(
     paths: &[PathBuf],
     schedules: &BTreeMap<String, Schedule>,
     windows: &[Window],
+    options: LeakTestOptions,
+) -> Result<CaptureAudit, FileError> {
+    audit_capture_files_with_outages(paths, schedules, windows, &[], options)
+}
+
+/// Audits each `A__B.pcap` of `paths`.
+pub fn audit_capture_files_with_outages(
+    paths: &[PathBuf],
+    schedules: &BTreeMap<String, Schedule>,
+    windows: &[Window],
+    outages: &[RelayOutage],
     LeakTestOptions { measures_sensitivity, line_rate_bps }: LeakTestOptions,
 ) -> Result<CaptureAudit, FileError> {
     let links = map_capture_files(paths, schedules, |name, mut capture, schedule| {
-        let report = audit_capture(&capture, schedule, windows);
+        let outages_ns = select_outages_ns(outages, name);
+        let (report, _) = audit_capture_with_outages(&capture, schedule, windows, &outages_ns);
         if let Some(line_rate_bps) = line_rate_bps {
             let bit_count = 8 * (schedule.cell_bytes.min(u16::MAX.into()) + PACKET_OVERHEAD_BYTES);
             serialize_cells(&mut capture.cells, bit_count * NS_PER_S / line_rate_bps);
@@ -117,22 +167,61 @@ pub fn audit_capture_files(
     Ok(CaptureAudit { captures, leak_test })
 }
 
-/// Reads each `A__B.pcap` of `paths` in parallel, and passes its name, content and schedule to
-/// `convert_capture`. The result is keyed by `A__B`.
+/// A capture with its name `A__B` and its schedule.
+type Direction<'a> = (String, Capture, &'a Schedule);
+
+fn get_capture_name(path: &Path) -> String {
+    path.file_stem().unwrap_or_default().to_string_lossy().into_owned()
+}
+
+/// Reads one or both directions of a link. Addresses do not name relays, so two directions are
+/// assigned to the schedules that they match best.
+fn read_directions<'a>(
+    path: &Path,
+    schedules: &'a BTreeMap<String, Schedule>,
+) -> Result<Vec<Direction<'a>>, FileError> {
+    let name = get_capture_name(path);
+    let schedule = schedules.get(&name).ok_or_else(|| {
+        FileError::new(path, "the name is not A__B.pcap for a direction in schedule.csv")
+    })?;
+    let file = File::open(path).map_err(|error| FileError::new(path, error))?;
+    let (mut capture, reverse) = read_capture(file).map_err(|error| FileError::new(path, error))?;
+    let Some(mut reverse) = reverse else { return Ok(vec![(name, capture, schedule)]) };
+    let reverse_names = name
+        .match_indices("__")
+        .map(|(index, _)| format!("{}__{}", &name[index + 2..], &name[..index]));
+    let (reverse_name, reverse_schedule) = reverse_names
+        .filter_map(|name| schedules.get_key_value(&name))
+        .next()
+        .ok_or_else(|| {
+            FileError::new(path, "the file holds both directions, and schedule.csv lists only one")
+        })?;
+    if capture.compute_mismatch(schedule) + reverse.compute_mismatch(reverse_schedule)
+        > reverse.compute_mismatch(schedule) + capture.compute_mismatch(reverse_schedule)
+    {
+        std::mem::swap(&mut capture, &mut reverse);
+    }
+    Ok(vec![(name, capture, schedule), (reverse_name.clone(), reverse, reverse_schedule)])
+}
+
+/// Reads each `A__B.pcap` of `paths` in parallel, and passes the name, content and schedule of each
+/// direction to `convert_capture`. The result is keyed by `A__B`, followed by the file's name if
+/// several files can hold that direction.
 pub(crate) fn map_capture_files<T: Send>(
     paths: &[PathBuf],
     schedules: &BTreeMap<String, Schedule>,
     convert_capture: impl Fn(&str, Capture, &Schedule) -> T + Sync,
 ) -> Result<BTreeMap<String, T>, FileError> {
     let convert_file = |path: &PathBuf| {
-        let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-        let schedule = schedules.get(&name).ok_or_else(|| {
-            FileError::new(path, "the name is not A__B.pcap for a direction in schedule.csv")
-        })?;
-        let file = File::open(path).map_err(|error| FileError::new(path, error))?;
-        let capture = read_capture(file).map_err(|error| FileError::new(path, error))?;
-        let value = convert_capture(&name, capture, schedule);
-        Ok((name, value))
+        let convert_direction = |(mut name, capture, schedule): Direction<'_>| {
+            if paths.iter().any(|other| other != path && get_capture_name(other) == name) {
+                name += &format!(" in {}", path.file_name().unwrap_or_default().display());
+            }
+            let value = convert_capture(&name, capture, schedule);
+            (name, value)
+        };
+        Ok(Vec::from_iter(read_directions(path, schedules)?.into_iter().map(convert_direction)))
     };
-    paths.par_iter().map(convert_file).collect()
+    let files: Result<Vec<_>, FileError> = paths.par_iter().map(convert_file).collect();
+    Ok(files?.into_iter().flatten().collect())
 }

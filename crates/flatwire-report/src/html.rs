@@ -21,7 +21,8 @@ fn render_plots(scenario: &Scenario, report: &Report) -> Result<Markup, PlotErro
     };
     let offered =
         create_traffic_points(&|bin| bin.offered_count as f64 * 1e9 / history.bin_ns as f64);
-    let mut plots = vec![("Real traffic: messages offered per second".to_owned(), offered, None)];
+    let mut plots =
+        vec![("Real traffic: messages offered per second".to_owned(), offered, None, Vec::new())];
     let captures = report.captures.iter().map(|(name, link)| (name, &link.capture));
     let longest_capture = captures.max_by_key(|(_, capture)| {
         (capture.total.duration_ns / 1_000_000_000, capture.total.cell_count)
@@ -41,20 +42,27 @@ fn render_plots(scenario: &Scenario, report: &Report) -> Result<Markup, PlotErro
             ),
             points,
             None,
+            Vec::new(),
         ));
     }
+    let misses = create_traffic_points(&|bin| bin.missed_trip_count as f64);
     plots.push((
-        "Slowest trip in milliseconds, with the bound in red".to_owned(),
+        "Slowest delivered trip in milliseconds; the red line is the bound, and red crosses are missed trips".to_owned(),
         create_traffic_points(&|bin| bin.max_trip_latency_ns as f64 / 1e6)
             .into_iter()
             .filter(|point| point.1 > 0.0)
             .collect(),
         Some(history.get_class("trip").max_bound_ns as f64 / 1e6),
+        misses.iter().filter(|point| point.1 > 0.0).map(|point| point.0).collect(),
     ));
+    if history.get_class("trip").missed_count > 0 {
+        let title = format!("Missed trips per {} ms", history.bin_ns / 1_000_000);
+        plots.push((title, misses, None, Vec::new()));
+    }
     Ok(html! {
-        @for (title, points, limit) in plots {
+        @for (title, points, limit, miss_times_s) in plots {
             h2 { (title) }
-            (PreEscaped(render_series(scenario, points, limit)?))
+            (PreEscaped(render_series(scenario, points, limit, &miss_times_s)?))
         }
         p { "The storm is shaded. Each vertical red line is a fault." }
     })
@@ -71,8 +79,12 @@ pub(crate) fn render_page(scenario: &Scenario, report: &Report) -> Result<String
                 style { (PreEscaped(include_str!("report.css"))) }
             }
             body {
+                @for (verdict, sentence) in report.create_headline() {
+                    p class={ "headline " (verdict) } { (sentence) }
+                }
                 h1 { "flatwire: " (report.format_title()) }
-                ul.verdicts {
+                // Misses that no promise covers violate none, but the run is no success.
+                ul.verdicts.missed-trips[report.history.get_class("trip").missed_count > 0] {
                     @for (promise, verdict) in report.list_verdicts() {
                         li class=(verdict) { b { (verdict) } (promise) }
                     }
@@ -81,6 +93,10 @@ pub(crate) fn render_page(scenario: &Scenario, report: &Report) -> Result<String
                 (render_plots(scenario, report)?)
                 h2 { "Figures" }
                 table { @for (label, value) in report.list_figures() { tr { th { (label) } td { (value) } } } }
+                @if !report.run.relay_timings.is_empty() {
+                    h2 { "Slots over 1 ms late, beside the timer probe on each relay's cores" }
+                    table { @for (relay, lateness) in report.list_relay_lateness() { tr { th { (relay) } td { (lateness) } } } }
+                }
                 h2 { "Faults" }
                 table {
                     @for fault in &scenario.faults {

@@ -1,6 +1,7 @@
 //! Verdicts, figures and plots for the output directory of a run.
 
 pub mod captures;
+mod headline;
 pub mod history;
 mod html;
 mod plot;
@@ -8,8 +9,11 @@ mod report;
 mod run;
 mod stalls;
 mod summary;
+#[cfg(test)]
+mod tests;
 mod verdict;
 
 pub use report::{Report, write_report};
-pub use run::{Check, ProbeResult, ProcessUsage, RunInfo};
+pub use run::{Check, CoreProbe, ProbeResult, ProcessUsage, RelayTiming, RunInfo};
+pub use stalls::StallAudit;
 pub use verdict::{LinkReport, Verdict, Verdicts};

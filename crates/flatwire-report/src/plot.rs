@@ -11,11 +11,13 @@ const GRID_COLOR: RGBAColor = RGBAColor(0, 0, 0, 0.08);
 
 pub(crate) type PlotError = DrawingAreaErrorKind<std::io::Error>;
 
-/// Plots `points` of (replay seconds, value), with a horizontal line at `limit`.
+/// Plots `points` of (replay seconds, value), with a horizontal line at `limit`. Each of
+/// `miss_times_s` gets a cross above all values, since a missed message may have no latency.
 pub(crate) fn render_series(
     scenario: &Scenario,
     points: Vec<(f64, f64)>,
     limit: Option<f64>,
+    miss_times_s: &[f64],
 ) -> Result<String, PlotError> {
     let manifest = &scenario.manifest;
     let end_s = manifest.duration_s.max(0.1);
@@ -49,6 +51,10 @@ pub(crate) fn render_series(
         let lines = fault_lines.chain(limit.map(|limit| [(0.0, limit), (end_s, limit)]));
         chart.draw_series(lines.map(|line| PathElement::new(line, MARKER_COLOR)))?;
         chart.draw_series(LineSeries::new(points, LINE_COLOR.stroke_width(2)))?;
+        let crosses = miss_times_s.iter().map(|&time_s| {
+            Cross::new((time_s.min(end_s), top * 0.95), 4, MARKER_COLOR.stroke_width(2))
+        });
+        chart.draw_series(crosses)?;
         area.present()?;
     }
     Ok(svg)

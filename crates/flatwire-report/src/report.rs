@@ -4,17 +4,17 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::process::ExitCode;
 
-use flatwire_audit::capture::{audit_capture, fit_segments};
-use flatwire_audit::history::HistoryReport;
+use flatwire_audit::history::{HistoryReport, RelayOutage};
 use flatwire_leak::{LeakReport, Trace, run_leak_test};
 use flatwire_scenario::output::write_json;
 use flatwire_scenario::{FileError, Scenario};
 use serde::Serialize;
 
-use crate::captures::{list_captures, map_capture_files, read_schedules, read_windows};
+use crate::captures::{
+    list_captures, map_capture_files, read_schedules, read_windows, write_outages,
+};
 use crate::history::audit_history_files;
 use crate::run::RunInfo;
-use crate::stalls::StallSet;
 use crate::verdict::{LinkReport, Verdict, Verdicts};
 
 /// `report.json` lists this many of the longest stalls.
@@ -29,9 +29,11 @@ pub struct Report {
     pub history: HistoryReport,
     /// Keyed by the capture name `A__B`.
     pub captures: BTreeMap<String, LinkReport>,
-    /// Present if the scenario has `leak_blocks`. A leak violates P1 if the pacers were spinning.
+    /// Present if the scenario has `leak_blocks`. A leak violates P1 unless `shares_cores`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leak_test: Option<LeakReport>,
+    /// Whether a captured relay shared cores with another. The report then claims nothing about leaks.
+    pub shares_cores: bool,
     pub run: RunInfo,
 }
 
@@ -60,24 +62,20 @@ impl Report {
 /// Checks each capture, and applies the leak test to the first `block_count` windows.
 fn audit_links(
     output_directory: &Path,
-    stalls: &StallSet,
+    run: &RunInfo,
+    outages: &[RelayOutage],
     block_count: usize,
 ) -> Result<(BTreeMap<String, LinkReport>, Option<LeakReport>), FileError> {
     let capture_directory = output_directory.join("captures");
     if !capture_directory.is_dir() {
         return Ok(Default::default());
     }
+    write_outages(&output_directory.join("outages.csv"), outages)?;
     let schedules = read_schedules(&output_directory.join("schedule.csv"))?;
     let windows = read_windows(&output_directory.join("windows.csv"))?;
     let paths = list_captures(&capture_directory)?;
     let links = map_capture_files(&paths, &schedules, |name, capture, schedule| {
-        let report = LinkReport {
-            capture: audit_capture(&capture, schedule, &windows),
-            unexplained_cell_count: fit_segments(&capture.cells, schedule)
-                .iter()
-                .map(|segment| stalls.count_unexplained_cells(segment, schedule))
-                .sum(),
-        };
+        let report = LinkReport::new(name, &capture, schedule, &windows, outages, run);
         (report, (block_count > 0).then(|| Trace::new(name.to_owned(), *schedule, capture.cells)))
     })?;
     let (reports, traces): (_, Vec<_>) =
@@ -93,18 +91,18 @@ pub fn write_report(
     output_directory: &Path,
     mut run: RunInfo,
 ) -> Result<Report, FileError> {
-    let stalls =
-        StallSet::new(run.timer_probe.iter().flat_map(|probe| probe.stalls.clone()).collect());
+    let history = audit_history_files(scenario, output_directory, run.clock_error_ns)?;
+    let block_count = scenario.manifest.leak_blocks.len();
+    let (captures, leak_test) =
+        audit_links(output_directory, &run, &history.relay_outages, block_count)?;
     if let Some(probe) = &mut run.timer_probe {
         probe.stalls.sort_unstable_by_key(|stall| std::cmp::Reverse(stall.end - stall.start));
         probe.stalls.truncate(MAX_REPORTED_STALL_COUNT);
     }
-    let (history, captures) = rayon::join(
-        || audit_history_files(scenario, output_directory, run.clock_error_ns),
-        || audit_links(output_directory, &stalls, scenario.manifest.leak_blocks.len()),
-    );
-    let (history, (captures, leak_test)) = (history?, captures?);
-    let has_leak = run.is_spinning && leak_test.as_ref().is_some_and(LeakReport::has_leak);
+    run.core_probes.iter_mut().for_each(|probe| probe.result.stalls.clear());
+    let shares_cores =
+        captures.keys().filter_map(|name| run.find_sender(name)).any(|relay| relay.shares_cores);
+    let has_leak = !shares_cores && leak_test.as_ref().is_some_and(LeakReport::has_leak);
     let report = Report {
         verdicts: Verdicts::new(&history, &captures, has_leak),
         relay_count: scenario.network.relays.len(),
@@ -112,6 +110,7 @@ pub fn write_report(
         history,
         captures,
         leak_test,
+        shares_cores,
         run,
     };
     write_json(&output_directory.join("report.json"), &report)?;

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-/// The lateness of periodic wake-ups on every core of a run.
+use crate::captures::is_sender;
+
+/// The lateness of periodic wake-ups on one or several cores.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProbeResult {
     pub tick_count: u64,
@@ -26,6 +28,31 @@ impl std::iter::Sum for ProbeResult {
         }
         total
     }
+}
+
+/// The timer probe of one core.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoreProbe {
+    /// Zero in a run on one host.
+    pub host_index: usize,
+    pub core: usize,
+    pub result: ProbeResult,
+}
+
+/// Where one relay's pacer ran, and how it kept its schedules during the replay.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayTiming {
+    pub name: String,
+    /// Zero in a run on one host.
+    pub host_index: usize,
+    /// The cores on which the pacer could run.
+    pub cores: Vec<usize>,
+    /// Whether another relay could run on one of `cores`.
+    pub shares_cores: bool,
+    /// Of all links, as the relay counted them. Zero if it did not answer at the end.
+    pub slot_count: u64,
+    /// Slots that were over 1 ms late or skipped.
+    pub late_slot_count: u64,
 }
 
 /// The resources that one relay or planner used.
@@ -51,16 +78,31 @@ pub struct Check {
 pub struct RunInfo {
     /// How links were provided, such as `loopback`, `netns` or `simulated`.
     pub mode: String,
-    /// Whether the pacers waited precisely for each release instant. If not, the report claims
-    /// nothing about leaks.
-    pub is_spinning: bool,
     pub core_count: usize,
     /// The largest error of a time difference between two endpoints; zero on one host.
     pub clock_error_ns: u64,
+    /// The sum of `core_probes`.
     pub timer_probe: Option<ProbeResult>,
+    pub core_probes: Vec<CoreProbe>,
+    pub relay_timings: Vec<RelayTiming>,
     pub cold_start_ns: Option<u64>,
     pub processes: Vec<ProcessUsage>,
     pub checks: Vec<Check>,
     /// Further figures, copied to `report.json`.
     pub details: serde_json::Value,
+}
+
+impl RunInfo {
+    /// Iterates over the probes of the cores on which the pacer of `relay` could run.
+    pub(crate) fn iter_probes(&self, relay: &RelayTiming) -> impl Iterator<Item = &ProbeResult> {
+        let is_selected = |probe: &&CoreProbe| {
+            probe.host_index == relay.host_index && relay.cores.contains(&probe.core)
+        };
+        self.core_probes.iter().filter(is_selected).map(|probe| &probe.result)
+    }
+
+    /// Finds the relay that sends the direction with the capture name `A__B`.
+    pub(crate) fn find_sender(&self, capture_name: &str) -> Option<&RelayTiming> {
+        self.relay_timings.iter().find(|relay| is_sender(&relay.name, capture_name))
+    }
 }

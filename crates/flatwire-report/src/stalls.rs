@@ -1,90 +1,102 @@
-//! Decides whether host stalls account for the cells that were off schedule.
+//! Decides whether stalls of the sender's own cores account for the cells that were off schedule.
 
 use std::ops::Range;
 
-use flatwire_audit::capture::{MAX_SCHEDULE_ERROR_NS, Schedule, Segment};
+use flatwire_audit::capture::{Liveness, MAX_SCHEDULE_ERROR_NS, Schedule, Segment};
 
-/// The times at which the timer probe was stalled on at least one core, ordered and disjoint.
-pub(crate) struct StallSet(Vec<Range<u64>>);
+use crate::run::RunInfo;
 
-impl StallSet {
-    pub fn new(mut stalls: Vec<Range<u64>>) -> Self {
-        stalls.sort_unstable_by_key(|stall| stall.start);
-        stalls.dedup_by(|next, previous| {
-            let is_overlapping = next.start <= previous.end;
-            if is_overlapping {
-                previous.end = previous.end.max(next.end);
-            }
-            is_overlapping
+/// For each core of one relay, the times at which its probe was stalled, ordered and disjoint.
+pub(crate) struct SenderStalls<'a>(Vec<&'a [Range<u64>]>);
+
+/// The departures of one link from its schedule that the capture checker does not count.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+pub struct StallAudit {
+    /// Slots of which no cell was captured, outside the outages of the sender.
+    pub skipped_slot_count: u64,
+    /// Off-schedule cells and runs of skipped slots that no stall of the sender accounts for.
+    pub unexplained_cell_count: u64,
+    /// Silences that no stall of the sender accounts for.
+    pub unexplained_silence_count: u64,
+}
+
+impl<'a> SenderStalls<'a> {
+    /// Selects the probes of the relay that sends the direction with the capture name `A__B`.
+    pub fn new(run: &'a RunInfo, capture_name: &str) -> Self {
+        let probes =
+            run.find_sender(capture_name).into_iter().flat_map(|relay| run.iter_probes(relay));
+        Self(probes.map(|probe| &probe.stalls[..]).collect())
+    }
+
+    /// Returns the longest time that one core was stalled in `interval_ns`. A pacer runs on one
+    /// core at a time, so the stalls of several cores do not add up.
+    fn compute_overlap_ns(&self, interval_ns: &Range<u64>) -> u64 {
+        let compute_core_overlap_ns = |stalls: &&[Range<u64>]| {
+            let later = &stalls[stalls.partition_point(|stall| stall.end <= interval_ns.start)..];
+            let overlapping = later.iter().take_while(|stall| stall.start < interval_ns.end);
+            overlapping
+                .map(|stall| stall.end.min(interval_ns.end) - stall.start.max(interval_ns.start))
+                .sum()
+        };
+        self.0.iter().map(compute_core_overlap_ns).max().unwrap_or(0)
+    }
+
+    /// Compares the late cells, skipped slots and silences of a capture with the stalls.
+    pub fn audit_segments(
+        &self,
+        segments: &[Segment<'_>],
+        schedule: &Schedule,
+        liveness: &Liveness,
+    ) -> StallAudit {
+        let unexplained_silences = liveness.silences_ns.iter().filter(|silence_ns| {
+            let excess_ns = (silence_ns.end - silence_ns.start)
+                .saturating_sub(schedule.period_ns + 2 * MAX_SCHEDULE_ERROR_NS);
+            excess_ns >= self.compute_overlap_ns(silence_ns)
         });
-        Self(stalls)
+        let mut audit = StallAudit {
+            unexplained_silence_count: unexplained_silences.count() as u64,
+            ..StallAudit::default()
+        };
+        for segment in segments {
+            self.audit_segment(segment, schedule, liveness, &mut audit);
+        }
+        audit
     }
 
-    fn compute_overlap_ns(&self, interval_ns: Range<u64>) -> u64 {
-        let later_stalls =
-            &self.0[self.0.partition_point(|stall| stall.end <= interval_ns.start)..];
-        let overlapping = later_stalls.iter().take_while(|stall| stall.start < interval_ns.end);
-        overlapping
-            .map(|stall| stall.end.min(interval_ns.end) - stall.start.max(interval_ns.start))
-            .sum()
-    }
-
-    /// Counts the cells that are over 1 ms early, or over 1 ms later than the host has been stalled
-    /// since the link was last on schedule. Skipped slots count as lateness of the next cell.
-    pub fn count_unexplained_cells(&self, segment: &Segment<'_>, schedule: &Schedule) -> u64 {
-        let limit_ns = MAX_SCHEDULE_ERROR_NS as f64;
+    /// A cell is unexplained if it is over 1 ms early, or over 1 ms later than the sender has been
+    /// stalled since the link was last on schedule. Skipped slots count as lateness of the next cell.
+    fn audit_segment(
+        &self,
+        segment: &Segment<'_>,
+        schedule: &Schedule,
+        liveness: &Liveness,
+        audit: &mut StallAudit,
+    ) {
+        let (limit_ns, period_ns) = (MAX_SCHEDULE_ERROR_NS as f64, schedule.period_ns as f64);
         let first_cell = segment.cells[0];
         let mut on_schedule_ns = first_cell.time_ns.saturating_sub(segment.residuals_ns[0] as u64);
         let mut last_slot = first_cell.cell_index / schedule.cells_per_slot;
-        let mut unexplained_count = 0;
         for (cell, &residual_ns) in segment.cells.iter().zip(&segment.residuals_ns) {
             let slot = cell.cell_index / schedule.cells_per_slot;
-            let skipped_ns =
-                slot.saturating_sub(last_slot).saturating_sub(1) as f64 * schedule.period_ns as f64;
+            let skipped_count = slot.saturating_sub(last_slot).saturating_sub(1);
             last_slot = last_slot.max(slot);
-            let excess_ns = residual_ns + skipped_ns - limit_ns;
-            if excess_ns <= 0.0 {
+            if !liveness.is_live(cell.time_ns) {
                 on_schedule_ns = cell.time_ns;
-                unexplained_count += u64::from(residual_ns < -limit_ns);
-            } else if excess_ns > self.compute_overlap_ns(on_schedule_ns..cell.time_ns) as f64 {
-                unexplained_count += 1;
+                continue;
+            }
+            audit.skipped_slot_count += skipped_count;
+            let is_late = residual_ns > limit_ns;
+            if is_late || skipped_count > 0 {
+                // If this cell is on time, the stall lasted only until the last skipped slot.
+                let last_excess_ns = if is_late { residual_ns - limit_ns } else { -period_ns };
+                let excess_ns = skipped_count as f64 * period_ns + last_excess_ns;
+                let stalled_ns = self.compute_overlap_ns(&(on_schedule_ns..cell.time_ns));
+                audit.unexplained_cell_count += u64::from(excess_ns >= stalled_ns as f64);
+            }
+            if !is_late {
+                on_schedule_ns = cell.time_ns;
+                audit.unexplained_cell_count += u64::from(residual_ns < -limit_ns);
             }
         }
-        unexplained_count
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use flatwire_audit::capture::{Cell, fit_segments};
-
-    use super::*;
-
-    const MS: u64 = 1_000_000;
-    const SCHEDULE: Schedule = Schedule { cell_bytes: 512, period_ns: MS, cells_per_slot: 1 };
-
-    fn count_unexplained(get_time_ms: fn(u64) -> Option<u64>, stalls_ms: &[(u64, u64)]) -> u64 {
-        let create_cell = |index| {
-            Some(Cell { time_ns: get_time_ms(index)? * MS, cell_index: index, ..Cell::default() })
-        };
-        let cells: Vec<Cell> = (0..1_000).filter_map(create_cell).collect();
-        let stalls =
-            StallSet::new(stalls_ms.iter().map(|(start, end)| start * MS..end * MS).collect());
-        stalls.count_unexplained_cells(&fit_segments(&cells, &SCHEDULE)[0], &SCHEDULE)
-    }
-
-    #[test]
-    fn late_cells_need_a_simultaneous_stall_of_sufficient_length() {
-        let get_time_ms = |index| Some(if (100..105).contains(&index) { 105 } else { index });
-        assert_eq!(count_unexplained(get_time_ms, &[(100, 103), (102, 105)]), 0);
-        assert_eq!(count_unexplained(get_time_ms, &[(100, 102), (100, 102)]), 2);
-        assert_eq!(count_unexplained(get_time_ms, &[(200, 300)]), 4);
-    }
-
-    #[test]
-    fn skipped_slots_need_a_stall() {
-        let get_time_ms = |index| (!(100..150).contains(&index)).then_some(index);
-        assert_eq!(count_unexplained(get_time_ms, &[(100, 150)]), 0);
-        assert_eq!(count_unexplained(get_time_ms, &[]), 1);
     }
 }

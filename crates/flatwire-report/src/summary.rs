@@ -6,6 +6,10 @@ use flatwire_audit::Quantiles;
 use flatwire_audit::capture::{CaptureReport, PeriodReport};
 
 use crate::report::Report;
+use crate::run::RelayTiming;
+
+/// The terminal summary lists this many of the relays with the most late slots.
+const MAX_LISTED_RELAY_COUNT: usize = 5;
 
 /// A label and its formatted value.
 type Figure = (&'static str, String);
@@ -42,7 +46,12 @@ impl Report {
             )
         });
         let failed_checks = self.run.checks.iter().filter(|check| !check.has_passed);
-        violations
+        let links = self.captures.iter().filter_map(|(name, link)| {
+            let violations = link.list_violations();
+            (!violations.is_empty()).then(|| format!("P1 {name}: {}", violations.join("; ")))
+        });
+        links
+            .chain(violations)
             .chain(failed_checks.map(|check| format!("{}: {}", check.name, check.detail)))
             .collect()
     }
@@ -53,10 +62,11 @@ impl Report {
             let causes =
                 class.miss_counts.iter().map(|(cause, count)| format!(", {count} {cause:?}"));
             format!(
-                "{} of {}{}",
+                "{} of {}{}; delivery was owed for {}",
                 class.missed_count,
                 class.conforming_count,
-                String::from_iter(causes).to_lowercase()
+                String::from_iter(causes).to_lowercase(),
+                class.owed_count
             )
         };
         let trips = self.history.get_class("trip");
@@ -74,13 +84,8 @@ impl Report {
                     format_ms(trips.max_bound_ns)
                 ),
             ),
-            (
-                "Flows admitted",
-                format!(
-                    "{admitted_count} of {flow_count}; {} of {} trip flows with full protection",
-                    trips.fully_protected_flow_count, trips.flow_count
-                ),
-            ),
+            ("Flows admitted", format!("{admitted_count} of {flow_count}")),
+            ("Full trip protection", trips.format_full_protection()),
         ];
         let quantiles = [
             ("Trip latency", trips.latency),
@@ -91,10 +96,7 @@ impl Report {
             ("Setup latency", self.history.setup_latency),
         ];
         figures.extend(quantiles.into_iter().filter_map(format_quantiles));
-        figures.push((
-            "Missed alarms",
-            format_misses("alarm") + " (sources whose only relay is down included)",
-        ));
+        figures.push(("Missed alarms", format_misses("alarm")));
         figures
     }
 
@@ -130,27 +132,59 @@ impl Report {
             captures.clone().map(|capture| capture.wrong_size_count).sum::<u64>(),
             rate_difference * 100.0,
         );
-        let leaks = match (&self.leak_test, self.run.is_spinning) {
-            (Some(report), true) => report.format_summary(),
-            (None, true) => "not tested here; run `flatwire bench leak`".to_owned(),
-            (Some(report), false) => {
-                format!("no claim, since not all pacers were spinning; {}", report.format_summary())
-            }
-            (None, false) => "no claim: the pacers did not spin in this run".to_owned(),
-        };
-        vec![
+        let mut figures = vec![
             ("Captures", content),
             ("Schedule error, calm", format_period(|capture| &capture.calm)),
             ("Schedule error, storm", format_period(|capture| &capture.storm)),
-            ("Leaks below 1 ms", leaks),
-        ]
+        ];
+        match &self.leak_test {
+            _ if self.shares_cores => {
+                figures.push(("Leak test", "no claim: the relays shared cores".to_owned()))
+            }
+            None => {
+                figures.push(("Leak test", "too little data; run `flatwire bench leak`".to_owned()))
+            }
+            Some(test) => figures.extend([
+                ("Leak test", test.format_summary()),
+                ("Late-cell test", test.late_cells.format_summary()),
+            ]),
+        }
+        figures
+    }
+
+    /// Returns each relay's name and its late slots beside its probes' late ticks, worst first.
+    pub(crate) fn list_relay_lateness(&self) -> Vec<(&str, String)> {
+        let format_share = |late_count: u64, count: u64, absence: &str| match count {
+            0 => absence.to_owned(),
+            _ => {
+                format!("{late_count} of {count} ({} per million)", late_count * 1_000_000 / count)
+            }
+        };
+        let mut relays = Vec::from_iter(&self.run.relay_timings);
+        relays.sort_by_key(|relay| std::cmp::Reverse(relay.late_slot_count));
+        let format_relay = |relay: &RelayTiming| {
+            let (late_count, count) = self.run.iter_probes(relay).fold((0, 0), |sums, probe| {
+                (sums.0 + probe.late_tick_count, sums.1 + probe.tick_count)
+            });
+            let cores = match relay.cores[..] {
+                [core] => format!("core {core}"),
+                _ => format!("{} cores", relay.cores.len()),
+            };
+            format!(
+                "late slots {}; probe on {cores}{}: {}",
+                format_share(relay.late_slot_count, relay.slot_count, "unknown"),
+                if relay.shares_cores { " (shared)" } else { "" },
+                format_share(late_count, count, "none"),
+            )
+        };
+        relays.into_iter().map(|relay| (relay.name.as_str(), format_relay(relay))).collect()
     }
 
     fn list_host_figures(&self) -> Vec<Figure> {
         let mut figures = Vec::new();
         if let Some(probe) = &self.run.timer_probe {
             let unexplained_count: u64 =
-                self.captures.values().map(|link| link.unexplained_cell_count).sum();
+                self.captures.values().map(|link| link.stalls.unexplained_cell_count).sum();
             figures.push(("Host timer probe", format!(
                 "max {}; {} of {} ticks over 1 ms; {unexplained_count} late cells without a matching stall",
                 format_ms(probe.max_lateness_ns), probe.late_tick_count, probe.tick_count,
@@ -175,9 +209,15 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(formatter, "{}", self.format_title())?;
+        for (_, sentence) in self.create_headline() {
+            writeln!(formatter, "{sentence}")?;
+        }
+        writeln!(formatter, "\n{}", self.format_title())?;
         for (label, value) in self.list_figures() {
             writeln!(formatter, "  {label:<23}{value}")?;
+        }
+        for (relay, lateness) in self.list_relay_lateness().iter().take(MAX_LISTED_RELAY_COUNT) {
+            writeln!(formatter, "  {:<22} {lateness}", format!("Relay {relay}"))?;
         }
         for (promise, verdict) in self.list_verdicts() {
             writeln!(formatter, "{promise:<43} {verdict}")?;

@@ -2,9 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use flatwire_audit::capture::CaptureReport;
-use flatwire_audit::history::{HistoryReport, Promise};
+use flatwire_audit::capture::{
+    Capture, CaptureReport, Schedule, Window, audit_capture_with_outages, fit_segments,
+};
+use flatwire_audit::history::{HistoryReport, Promise, RelayOutage};
 use serde::Serialize;
+
+use crate::captures::select_outages_ns;
+use crate::run::RunInfo;
+use crate::stalls::{SenderStalls, StallAudit};
 
 /// The outcome of checking one promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
@@ -14,7 +20,7 @@ pub enum Verdict {
     /// The run recorded nothing to check the promise against.
     NotChecked,
     Held,
-    /// Cells were over 1 ms off schedule, and the timer probe's stalls account for each of them.
+    /// Cells were over 1 ms off schedule, and stalls of the sender's cores account for each.
     HostLimited,
     Violated,
 }
@@ -30,21 +36,55 @@ impl Verdict {
 pub struct LinkReport {
     #[serde(flatten)]
     pub capture: CaptureReport,
-    /// Off-schedule cells and runs of skipped slots that no host stall accounts for.
-    pub unexplained_cell_count: u64,
+    #[serde(flatten)]
+    pub stalls: StallAudit,
 }
 
 impl LinkReport {
-    fn get_verdict(&self) -> Verdict {
-        if self.capture.has_passed() {
-            Verdict::Held
-        } else if self.capture.has_only_cells()
-            && self.capture.total.off_schedule_count > 0
-            && self.unexplained_cell_count == 0
-        {
-            Verdict::HostLimited
-        } else {
+    pub(crate) fn new(
+        name: &str,
+        capture: &Capture,
+        schedule: &Schedule,
+        windows: &[Window],
+        outages: &[RelayOutage],
+        run: &RunInfo,
+    ) -> Self {
+        let outages_ns = select_outages_ns(outages, name);
+        let (report, liveness) =
+            audit_capture_with_outages(capture, schedule, windows, &outages_ns);
+        let segments = fit_segments(&capture.cells, schedule);
+        let stalls = SenderStalls::new(run, name).audit_segments(&segments, schedule, &liveness);
+        Self { capture: report, stalls }
+    }
+
+    /// Describes each way in which the link violated P1.
+    pub(crate) fn list_violations(&self) -> Vec<String> {
+        let Self { capture, stalls } = self;
+        let checks = [
+            (capture.has_only_cells(), "no cells, or packets that are not its cells".to_owned()),
+            (capture.has_constant_rate(), "not the scheduled cell rate".to_owned()),
+            (
+                stalls.unexplained_silence_count == 0,
+                format!("silent for up to {:.1} ms", capture.max_silence_ns as f64 / 1e6),
+            ),
+            (
+                stalls.unexplained_cell_count == 0,
+                format!(
+                    "{} late or skipped cells without a stall of the sender's cores",
+                    stalls.unexplained_cell_count
+                ),
+            ),
+        ];
+        checks.into_iter().filter(|(has_passed, _)| !has_passed).map(|(_, text)| text).collect()
+    }
+
+    pub(crate) fn get_verdict(&self) -> Verdict {
+        if !self.list_violations().is_empty() {
             Verdict::Violated
+        } else if self.capture.has_passed() && self.stalls.skipped_slot_count == 0 {
+            Verdict::Held
+        } else {
+            Verdict::HostLimited
         }
     }
 }

@@ -1,14 +1,20 @@
 //! Checks a capture of one link direction against promise P1.
 
 mod fields;
+mod file;
 mod fit;
+mod liveness;
 mod read;
 mod report;
 
 pub use fields::PacketFields;
+pub use file::CaptureError;
 pub use fit::{Segment, fit_segments};
-pub use read::{Capture, CaptureError, Cell, read_capture};
-pub use report::{CaptureReport, MAX_SCHEDULE_ERROR_NS, PeriodReport, audit_capture};
+pub use liveness::Liveness;
+pub use read::{Capture, Cell, read_capture};
+pub use report::{
+    CaptureReport, MAX_SCHEDULE_ERROR_NS, PeriodReport, audit_capture, audit_capture_with_outages,
+};
 
 /// A row of `schedule.csv`. Every field is positive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

@@ -1,25 +1,15 @@
-//! Reads a pcap file and separates cells from other packets.
+//! Separates the cells of a capture file from other packets.
 
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::net::{IpAddr, SocketAddr};
 
 use etherparse::{LaxNetSlice, LaxSlicedPacket, TransportSlice};
-use pcap_file::DataLink;
-use pcap_file::pcap::{PcapReadError, PcapReader};
 
-use super::PacketFields;
+use super::file::{CaptureError, read_packets};
+use super::{PacketFields, Schedule};
 
 const UDP_HEADER_BYTES: u16 = 8;
-
-/// The reason why a capture cannot be read.
-#[derive(Debug, thiserror::Error)]
-pub enum CaptureError {
-    #[error("not a complete classic pcap file")]
-    Format(#[from] PcapReadError),
-    #[error("the link type is {0:?}; expected Ethernet")]
-    LinkType(DataLink),
-}
 
 /// A UDP datagram between the link's two sockets.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -37,10 +27,31 @@ pub struct Capture {
     /// In time order.
     pub cells: Vec<Cell>,
     pub foreign_packet_count: u64,
+    /// The sender's socket, if there is a cell.
+    pub source: Option<SocketAddr>,
+    /// Whether the file ends within a packet, which is ignored.
+    pub is_truncated: bool,
 }
 
-fn parse_cell(frame: &[u8], time_ns: u64) -> Option<([SocketAddr; 2], Cell)> {
-    let packet = LaxSlicedPacket::from_ethernet(frame).ok()?;
+impl Capture {
+    fn get_duration_ns(&self) -> u64 {
+        self.cells
+            .first()
+            .zip(self.cells.last())
+            .map_or(0, |(first, last)| last.time_ns - first.time_ns)
+    }
+
+    /// Returns the sum of the relative differences of cell size and cell rate from `schedule`.
+    pub fn compute_mismatch(&self, schedule: &Schedule) -> f64 {
+        let size_bytes = self.cells.get(self.cells.len() / 2).map_or(0, |cell| cell.size_bytes);
+        let slot_count = self.get_duration_ns() / schedule.period_ns + 1;
+        let scheduled_count = slot_count as f64 * schedule.cells_per_slot as f64;
+        (f64::from(size_bytes) / schedule.cell_bytes as f64 - 1.0).abs()
+            + (self.cells.len() as f64 / scheduled_count - 1.0).abs()
+    }
+}
+
+fn parse_cell(packet: LaxSlicedPacket<'_>, time_ns: u64) -> Option<([SocketAddr; 2], Cell)> {
     let net = packet.net?;
     let [source, destination]: [IpAddr; 2] = match &net {
         LaxNetSlice::Ipv4(ip) => [ip.header().source().into(), ip.header().destination().into()],
@@ -57,22 +68,28 @@ fn parse_cell(frame: &[u8], time_ns: u64) -> Option<([SocketAddr; 2], Cell)> {
     Some(([(source, udp.source_port()).into(), (destination, udp.destination_port()).into()], cell))
 }
 
-/// Reads a classic pcap file. The link's sockets are the pair with the most datagrams.
-pub fn read_capture(reader: impl Read) -> Result<Capture, CaptureError> {
-    let mut reader = PcapReader::new(reader)?;
-    if reader.header().datalink != DataLink::ETHERNET {
-        return Err(CaptureError::LinkType(reader.header().datalink));
-    }
+/// Reads a pcap or pcapng file. The link's sockets are the pair with the most datagrams. The second
+/// result is the opposite direction, if its datagrams span at least half as much time.
+pub fn read_capture(reader: impl Read) -> Result<(Capture, Option<Capture>), CaptureError> {
     let mut cells_by_sockets = BTreeMap::<_, Vec<Cell>>::new();
     let mut packet_count = 0;
-    while let Some(packet) = reader.next_packet().transpose()? {
+    let is_truncated = read_packets(reader, |time_ns, packet| {
         packet_count += 1;
-        let time_ns = packet.timestamp().as_nanos() as u64;
-        if let Some((sockets, cell)) = parse_cell(packet.data(), time_ns) {
+        if let Some((sockets, cell)) = packet.and_then(|packet| parse_cell(packet, time_ns)) {
             cells_by_sockets.entry(sockets).or_default().push(cell);
         }
-    }
-    let mut cells = cells_by_sockets.into_values().max_by_key(Vec::len).unwrap_or_default();
-    cells.sort_by_key(|cell| cell.time_ns);
-    Ok(Capture { foreign_packet_count: packet_count - cells.len() as u64, cells })
+    })?;
+    let busiest = cells_by_sockets.iter().max_by_key(|(_, cells)| cells.len()).map(|pair| *pair.0);
+    let directions = [busiest, busiest.map(|[source, destination]| [destination, source])];
+    let [mut forward, reverse] = directions.map(|sockets| {
+        let mut cells =
+            sockets.and_then(|sockets| cells_by_sockets.remove(&sockets)).unwrap_or_default();
+        cells.sort_by_key(|cell| cell.time_ns);
+        let source = sockets.map(|[source, _]| source);
+        Capture { cells, foreign_packet_count: 0, source, is_truncated }
+    });
+    let reverse = (2 * reverse.get_duration_ns() > forward.get_duration_ns()).then_some(reverse);
+    let cell_count = forward.cells.len() + reverse.as_ref().map_or(0, |other| other.cells.len());
+    forward.foreign_packet_count = packet_count - cell_count as u64;
+    Ok((forward, reverse))
 }

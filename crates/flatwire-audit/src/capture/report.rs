@@ -1,10 +1,13 @@
 //! Sizes, rates and schedule error of a capture.
 
 use std::fmt;
+use std::net::SocketAddr;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Capture, Schedule, Segment, Window, fit_segments};
+use super::liveness::intersect_ranges;
+use super::{Capture, Liveness, Schedule, Segment, Window, fit_segments};
 use crate::Quantiles;
 
 /// Largest schedule error that P1 allows.
@@ -14,7 +17,7 @@ const RATE_TOLERANCE: f64 = 0.01;
 const MIN_BIN_NS: u64 = 100_000_000;
 const MAX_BIN_COUNT: u64 = 2_000;
 
-/// The cells within a set of windows, while the sender was running.
+/// The cells within a set of windows, outside the outages of the sender.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PeriodReport {
     pub duration_ns: u64,
@@ -32,12 +35,21 @@ pub struct PeriodReport {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CaptureReport {
     pub schedule: Schedule,
+    /// The sender's socket.
+    pub source: Option<SocketAddr>,
+    /// Whether the file ends within a packet, which is ignored.
+    pub is_truncated: bool,
     /// Packets that are not UDP datagrams between the link's two sockets.
     pub foreign_packet_count: u64,
     pub wrong_size_count: u64,
     /// Indices that are absent: skipped slots, or losses before the capture point.
     pub missing_cell_count: u64,
     pub repeated_cell_count: u64,
+    /// Intervals without a cell that no outage of the sender accounts for.
+    pub silence_count: u64,
+    pub max_silence_ns: u64,
+    /// Whether outages of the sender cover all windows.
+    pub is_sender_down: bool,
     /// Restarts of the sender. Each has its own fit.
     pub restart_count: u64,
     /// The fitted rate error of the longest segment.
@@ -56,7 +68,7 @@ impl CaptureReport {
     /// Returns whether the capture holds cells, all of one size, and nothing else. No host stall
     /// excuses a failure of this check.
     pub fn has_only_cells(&self) -> bool {
-        self.total.cell_count > 0
+        (self.total.cell_count > 0 || self.is_sender_down)
             && self.foreign_packet_count + self.wrong_size_count + self.repeated_cell_count == 0
     }
 
@@ -67,7 +79,10 @@ impl CaptureReport {
 
     /// Returns whether sizes, rates and send times all match the schedule.
     pub fn has_passed(&self) -> bool {
-        self.has_only_cells() && self.has_constant_rate() && self.total.off_schedule_count == 0
+        self.has_only_cells()
+            && self.has_constant_rate()
+            && self.silence_count == 0
+            && self.total.off_schedule_count == 0
     }
 }
 
@@ -84,12 +99,25 @@ impl fmt::Display for CaptureReport {
             self.restart_count,
             self.rate_error_ppm
         )?;
+        if let Some(source) = self.source {
+            writeln!(formatter, "  sent by {source}")?;
+        }
+        if self.is_truncated {
+            writeln!(formatter, "  the file ends within a packet, which is ignored")?;
+        }
+        if self.silence_count > 0 {
+            let (count, max_ms) = (self.silence_count, self.max_silence_ns as f64 / 1e6);
+            writeln!(formatter, "  silent {count} times, for up to {max_ms:.1} ms")?;
+        }
         let periods = [("total", &self.total), ("calm", &self.calm), ("storm", &self.storm)];
         for (name, period) in periods.into_iter().filter(|(_, period)| period.duration_ns > 0) {
             writeln!(
                 formatter,
-                "  {name:<6}{:.1} cells/s, {} over 1 ms off schedule; error {}",
-                period.cells_per_second, period.off_schedule_count, period.schedule_error
+                "  {name:<6}{:.1} cells/s{}, {} over 1 ms off schedule; error {}",
+                period.cells_per_second,
+                if period.has_scheduled_rate { "" } else { " (not the scheduled rate)" },
+                period.off_schedule_count,
+                period.schedule_error
             )?;
         }
         Ok(())
@@ -99,19 +127,20 @@ impl fmt::Display for CaptureReport {
 fn summarize_period<'a>(
     segments: &[Segment<'_>],
     schedule: &Schedule,
+    liveness: &Liveness,
     windows: impl Iterator<Item = &'a Window>,
 ) -> PeriodReport {
     let (mut duration_ns, mut interval_count, mut errors_ns) = (0, 0, Vec::new());
     for window in windows {
-        for Segment { cells, residuals_ns, .. } in segments {
-            let start_ns = window.start_ns.max(cells[0].time_ns);
-            let end_ns = window.end_ns.min(cells[cells.len() - 1].time_ns + schedule.period_ns);
-            if start_ns < end_ns {
-                let [start, end] = [start_ns, end_ns]
+        let window_ns = window.start_ns..window.end_ns;
+        let intervals_ns = liveness.intervals_ns.iter();
+        for live_ns in intervals_ns.filter_map(|interval| intersect_ranges(interval, &window_ns)) {
+            duration_ns += live_ns.end - live_ns.start;
+            interval_count += 1;
+            for Segment { cells, residuals_ns, .. } in segments {
+                let [start, end] = [live_ns.start, live_ns.end]
                     .map(|limit_ns| cells.partition_point(|cell| cell.time_ns < limit_ns));
                 errors_ns.extend(residuals_ns[start..end].iter().map(|ns| ns.abs() as u64));
-                duration_ns += end_ns - start_ns;
-                interval_count += 1;
             }
         }
     }
@@ -141,8 +170,20 @@ fn count_index_errors(segment: &Segment<'_>) -> (u64, u64) {
 
 /// Checks `capture` against `schedule`. `windows` may be empty.
 pub fn audit_capture(capture: &Capture, schedule: &Schedule, windows: &[Window]) -> CaptureReport {
+    audit_capture_with_outages(capture, schedule, windows, &[]).0
+}
+
+/// Like [`audit_capture`], for a sender that was crashed or paused in `outages_ns`.
+pub fn audit_capture_with_outages(
+    capture: &Capture,
+    schedule: &Schedule,
+    windows: &[Window],
+    outages_ns: &[Range<u64>],
+) -> (CaptureReport, Liveness) {
     let cells = &capture.cells;
     let segments = fit_segments(cells, schedule);
+    let liveness = Liveness::new(cells, &segments, schedule, windows, outages_ns);
+    let silences_ns = liveness.silences_ns.iter().map(|silence| silence.end - silence.start);
     let index_errors = Vec::from_iter(segments.iter().map(count_index_errors));
     let [start_ns, end_ns] =
         [cells.first(), cells.last()].map(|cell| cell.map_or(0, |cell| cell.time_ns));
@@ -152,19 +193,24 @@ pub fn audit_capture(capture: &Capture, schedule: &Schedule, windows: &[Window])
     let whole_capture = Window { start_ns: 0, end_ns: u64::MAX, is_storm: false };
     let [calm, storm] = [false, true].map(|is_storm| {
         let windows = windows.iter().filter(|window| window.is_storm == is_storm);
-        summarize_period(&segments, schedule, windows)
+        summarize_period(&segments, schedule, &liveness, windows)
     });
     let longest_segment = segments.iter().max_by_key(|segment| segment.cells.len());
     let wrong_sizes = cells.iter().filter(|cell| u64::from(cell.size_bytes) != schedule.cell_bytes);
-    CaptureReport {
+    let report = CaptureReport {
         schedule: *schedule,
+        source: capture.source,
+        is_truncated: capture.is_truncated,
+        silence_count: silences_ns.len() as u64,
+        max_silence_ns: silences_ns.max().unwrap_or(0),
+        is_sender_down: !windows.is_empty() && liveness.intervals_ns.is_empty(),
         foreign_packet_count: capture.foreign_packet_count,
         wrong_size_count: wrong_sizes.count() as u64,
         missing_cell_count: index_errors.iter().map(|errors| errors.0).fold(0, u64::saturating_add),
         repeated_cell_count: index_errors.iter().map(|errors| errors.1).sum(),
         restart_count: segments.len().saturating_sub(1) as u64,
         rate_error_ppm: longest_segment.map_or(0.0, |segment| segment.rate_error_ppm),
-        total: summarize_period(&segments, schedule, std::iter::once(&whole_capture)),
+        total: summarize_period(&segments, schedule, &liveness, std::iter::once(&whole_capture)),
         calm,
         storm,
         start_ns,
@@ -172,5 +218,6 @@ pub fn audit_capture(capture: &Capture, schedule: &Schedule, windows: &[Window])
         cell_counts: (0..(end_ns - start_ns) / bin_ns)
             .map(|bin| count_cells_before(bin + 1) - count_cells_before(bin))
             .collect(),
-    }
+    };
+    (report, liveness)
 }

@@ -89,6 +89,7 @@ pub async fn run_host(arguments: &HostArguments, progress: &ProgressBar) -> anyh
     let mut probe = run_info.timer_probe.take().unwrap_or_default();
     if cluster.get_options().captured_directions.is_empty() {
         probe.stalls.retain(|stall| stall.end - stall.start > NS_PER_MS);
+        run_info.core_probes.iter_mut().for_each(|probe| probe.result.stalls.clear());
     }
     sync_thread.stop_threads().swap_remove(0)?;
     run.journal

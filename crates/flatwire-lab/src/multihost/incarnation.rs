@@ -145,11 +145,13 @@ impl Incarnation {
                     }
                 }
                 Record::Finished { run_info, mut probe } => {
-                    probe.stalls = probe.stalls.into_iter().map(convert_range).collect();
-                    self.run_info = Some(RunInfo {
-                        timer_probe: Some(probe),
-                        ..serde_json::from_str(&run_info)?
-                    });
+                    let mut info: RunInfo = serde_json::from_str(&run_info)?;
+                    let core_probes = info.core_probes.iter_mut().map(|probe| &mut probe.result);
+                    for stall in core_probes.chain([&mut probe]).flat_map(|probe| &mut probe.stalls)
+                    {
+                        *stall = convert_range(stall.clone());
+                    }
+                    self.run_info = Some(RunInfo { timer_probe: Some(probe), ..info });
                 }
             }
         }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use flatwire_model::NS_PER_MS;
 use flatwire_report::captures::list_captures;
-use flatwire_report::{ProbeResult, Report, RunInfo};
+use flatwire_report::{CoreProbe, RelayTiming, Report, RunInfo};
 use flatwire_scenario::FileError;
 use flatwire_scenario::table::write_table;
 use pcap_file::pcap::PcapReader;
@@ -95,23 +95,23 @@ fn merge_run_info(bundle: &Bundle, incarnations: &[Incarnation], reference: usiz
     errors_ns.sort_unstable();
     let mut merged = RunInfo {
         mode: format!("{} hosts", bundle.layout.hosts.len()),
-        is_spinning: true,
         clock_error_ns: errors_ns.iter().rev().take(2).sum(),
         ..RunInfo::default()
     };
     let (mut probes, mut hosts) = (Vec::new(), BTreeMap::new());
     for incarnation in incarnations {
         let Some(info) = incarnation.run_info.clone() else { continue };
-        merged.is_spinning &= info.is_spinning;
         merged.core_count += info.core_count;
         merged.cold_start_ns = merged.cold_start_ns.max(info.cold_start_ns);
         merged.processes.extend(info.processes);
         merged.checks.extend(info.checks);
         hosts.insert(&bundle.layout.hosts[incarnation.host].address, info.details);
-        // Only a stall of the sender's own host can account for a late cell.
-        let has_capture = incarnation.directory.join("captures").is_dir();
-        let probe = info.timer_probe.unwrap_or_default();
-        probes.push(if has_capture { probe } else { ProbeResult { stalls: Vec::new(), ..probe } });
+        probes.extend(info.timer_probe);
+        let host_index = incarnation.host;
+        let core_probes = info.core_probes.into_iter();
+        merged.core_probes.extend(core_probes.map(|probe| CoreProbe { host_index, ..probe }));
+        let timings = info.relay_timings.into_iter();
+        merged.relay_timings.extend(timings.map(|timing| RelayTiming { host_index, ..timing }));
     }
     merged.timer_probe = Some(probes.into_iter().sum());
     merged.details = serde_json::json!({ "reference_host": bundle.layout.hosts[reference].address, "hosts": hosts });

@@ -3,6 +3,7 @@
 mod arguments;
 mod interrupt;
 pub(crate) mod recording;
+mod relay_timing;
 pub(crate) mod session;
 
 use std::path::Path;

@@ -13,6 +13,7 @@ use flatwire_report::{Check, RunInfo};
 use indicatif::ProgressBar;
 
 use super::Recording;
+use super::relay_timing::{choose_probe_cores, read_relay_cores, set_slot_counts};
 use crate::clock::{read_clock_ns, sleep_until};
 use crate::cluster::{Cluster, ProcessUsage};
 use crate::load::{LoadDriver, LoadOptions};
@@ -83,23 +84,30 @@ impl<'a> Session<'a> {
         let end_ns = start_ns + cluster.get_scenario().manifest.duration_ns();
         self.load.start_replay(start_ns);
         self.wait_until(start_ns, start_ns - PROBE_LEAD_NS).await;
-        // Concurrent clusters would each put a real-time probe thread on every core.
-        let cores = &cluster.get_core_plan().all_cores;
-        let probe_count = if cluster.get_options().allows_realtime { cores.len() } else { 1 };
-        let probe =
-            TimerProbe::start(&cores[..probe_count.min(cluster.get_options().max_probe_count)])?;
+        let mut relay_timings = read_relay_cores(cluster);
+        let probe = TimerProbe::start(&choose_probe_cores(cluster, &relay_timings))?;
         self.wait_until(start_ns, start_ns - CAPTURE_LEAD_NS).await;
         let captures = cluster.start_captures(capture_directory)?;
         cluster.take_emulator_statistics();
         let (initial_usage, usage_start_ns) = (cluster.read_usage(), read_clock_ns());
-        let mut observations = self.inject_faults(start_ns).await?;
+        let (initial_statuses, observations) =
+            tokio::join!(collect_relay_status(cluster), self.inject_faults(start_ns));
+        let mut observations = observations?;
         self.wait_until(start_ns, end_ns).await;
         let processes =
             compute_process_usage(cluster, &initial_usage, read_clock_ns() - usage_start_ns);
         captures.finish()?;
         self.wait_for_outcomes(end_ns).await;
-        let run_info =
-            RunInfo { timer_probe: Some(probe.finish()), processes, ..describe_run(cluster).await };
+        let (core_probes, elapsed_ns) = (probe.finish(), read_clock_ns() - usage_start_ns);
+        let statuses = collect_relay_status(cluster).await;
+        set_slot_counts(&mut relay_timings, [&initial_statuses, &statuses], elapsed_ns);
+        let run_info = RunInfo {
+            timer_probe: Some(core_probes.iter().map(|probe| probe.result.clone()).sum()),
+            core_probes,
+            relay_timings,
+            processes,
+            ..describe_run(cluster, &statuses)
+        };
         observations.append(&mut self.load.finish()?);
         Ok(Recording { start_ns, observations, run_info })
     }
@@ -153,7 +161,7 @@ impl<'a> Session<'a> {
     }
 }
 
-async fn describe_run(cluster: &Cluster) -> RunInfo {
+fn describe_run(cluster: &Cluster, statuses: &[RelayStatus]) -> RunInfo {
     let exit = cluster.check_processes().err();
     let check = exit.map(|error| Check {
         name: "no unexpected process exit".to_owned(),
@@ -162,11 +170,10 @@ async fn describe_run(cluster: &Cluster) -> RunInfo {
     });
     RunInfo {
         mode: format!("{:?}", cluster.get_options().network_mode).to_lowercase(),
-        is_spinning: cluster.get_core_plan().has_separate_pacer_cores(),
         core_count: cluster.get_core_plan().all_cores.len(),
         cold_start_ns: cluster.get_cold_start_ns(),
         checks: check.into_iter().collect(),
-        details: serde_json::json!({ "emulator": cluster.take_emulator_statistics(), "relays": collect_relay_status(cluster).await }),
+        details: serde_json::json!({ "emulator": cluster.take_emulator_statistics(), "relays": statuses }),
         ..RunInfo::default()
     }
 }

@@ -15,6 +15,9 @@ const RELAY_COUNT: usize = 18;
 const DURATION_S: f64 = 15.0;
 /// With fewer cores, the demo lengthens the slot periods, and with them the bound.
 const MIN_FULL_RATE_CORE_COUNT: usize = 12;
+/// With fewer cores the relays share some, so a leak test would say nothing about them.
+const MIN_LEAK_TEST_CORE_COUNT: usize = 2 * RELAY_COUNT + 4;
+const LEAK_BLOCK_COUNT: u16 = 24;
 const REDUCED_CELL_RATE: u64 = 400;
 const REDUCED_RATE_DEADLINE_NS: u64 = 250 * NS_PER_MS;
 
@@ -33,9 +36,13 @@ pub enum Command {
 pub fn run_command(
     Command::Demo { output_directory, mut cluster }: Command,
 ) -> anyhow::Result<ExitCode> {
-    let options =
-        GenerateOptions { relay_count: RELAY_COUNT, duration_s: DURATION_S, ..Default::default() };
     let core_count = std::thread::available_parallelism()?.get();
+    let options = GenerateOptions {
+        relay_count: RELAY_COUNT,
+        duration_s: DURATION_S,
+        leak_block_count: if core_count >= MIN_LEAK_TEST_CORE_COUNT { LEAK_BLOCK_COUNT } else { 0 },
+        ..Default::default()
+    };
     let scenario = if core_count >= MIN_FULL_RATE_CORE_COUNT {
         generate_scenario(&options)?
     } else {
@@ -73,6 +80,10 @@ fn print_introduction(scenario: &Scenario) {
         manifest.duration_s,
         scenario.flows.len(),
     );
+    if !manifest.leak_blocks.is_empty() {
+        let block_count = manifest.leak_blocks.len();
+        println!("The first {block_count} seconds are calm or storm at random, for the leak test.");
+    }
     println!(
         "From {} s to {} s a storm multiplies the traffic by 20, and the busiest relay is killed.\n",
         manifest.storm_start_s, manifest.storm_end_s,

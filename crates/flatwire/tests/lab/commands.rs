@@ -61,6 +61,12 @@ fn check_run(network: &str) {
     assert_eq!(report["leak_test"]["untested_links"].as_array().unwrap().len(), 14);
     assert_eq!(report["run"]["processes"].as_array().unwrap().len(), 9);
     assert!(report["run"]["timer_probe"]["tick_count"].as_u64().unwrap() > 0);
+    let relay_timings = report["run"]["relay_timings"].as_array().unwrap();
+    assert_eq!(relay_timings.len(), 6);
+    assert!(relay_timings.iter().any(|timing| timing["slot_count"].as_u64().unwrap() > 0));
+    assert_eq!(report["shares_cores"], true);
+    let outages = std::fs::read_to_string(output_directory.join("outages.csv")).unwrap();
+    assert!(outages.lines().nth(1).unwrap().starts_with("b1,"), "{outages}");
     for name in ["schedule.csv", "admissions.csv", "history.csv", "windows.csv", "report.html"] {
         assert!(output_directory.join(name).metadata().unwrap().len() > 0, "{name} is empty");
     }

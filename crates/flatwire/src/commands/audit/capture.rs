@@ -4,12 +4,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use flatwire_report::captures::{
-    LeakTestOptions, audit_capture_files, list_captures, read_schedules, read_windows,
+    LeakTestOptions, audit_capture_files_with_outages, list_captures, read_outages, read_schedules,
+    read_windows,
 };
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A lab output directory, a directory of captures, or one file named A__B.pcap
+    /// A lab output directory, a directory of captures, or one file named A__B.pcap or A__B.pcapng
     path: PathBuf,
     /// The published schedules [default: schedule.csv in or above PATH]
     #[arg(long)]
@@ -17,6 +18,9 @@ pub struct Arguments {
     /// The calm and storm windows [default: windows.csv in or above PATH, if there is one]
     #[arg(long)]
     windows: Option<PathBuf>,
+    /// The times at which relays were down [default: outages.csv in or above PATH, if there is one]
+    #[arg(long)]
+    outages: Option<PathBuf>,
     /// Also find the smallest planted shift that the leak test detects; takes six times as long
     #[arg(long)]
     sensitivity: bool,
@@ -41,13 +45,14 @@ fn find_captures(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
     let subdirectory = path.join("captures");
     let directory = if subdirectory.is_dir() { &subdirectory } else { path };
     let paths = list_captures(directory)?;
-    ensure!(!paths.is_empty(), "{} has no .pcap file", directory.display());
+    ensure!(!paths.is_empty(), "{} has no .pcap or .pcapng file", directory.display());
     Ok(paths)
 }
 
 /// Prints a report for each capture and returns whether all passed.
 pub fn audit_captures(arguments: &Arguments) -> anyhow::Result<bool> {
-    let Arguments { path, schedule, windows, sensitivity, line_rate_bps, json } = arguments;
+    let Arguments { path, schedule, windows, outages, sensitivity, line_rate_bps, json } =
+        arguments;
     let paths = find_captures(path)?;
     let schedule_path = (schedule.clone().or_else(|| find_file(path, "schedule.csv")))
         .with_context(|| {
@@ -55,9 +60,12 @@ pub fn audit_captures(arguments: &Arguments) -> anyhow::Result<bool> {
         })?;
     let windows_path = windows.clone().or_else(|| find_file(path, "windows.csv"));
     let windows = windows_path.as_deref().map(read_windows).transpose()?.unwrap_or_default();
+    let outages_path = outages.clone().or_else(|| find_file(path, "outages.csv"));
+    let outages = outages_path.as_deref().map(read_outages).transpose()?.unwrap_or_default();
+    let schedules = read_schedules(&schedule_path)?;
     let options =
         LeakTestOptions { measures_sensitivity: *sensitivity, line_rate_bps: *line_rate_bps };
-    let audit = audit_capture_files(&paths, &read_schedules(&schedule_path)?, &windows, options)?;
+    let audit = audit_capture_files_with_outages(&paths, &schedules, &windows, &outages, options)?;
     if *json {
         println!("{}", serde_json::to_string_pretty(&audit)?);
     } else {

@@ -1,0 +1,88 @@
+//! The cores on which the relays' pacers run, and the slots that they sent late.
+
+use flatwire_model::NodeId;
+use flatwire_relay::RelayStatus;
+use flatwire_report::RelayTiming;
+use nix::sched::{CpuSet, sched_getaffinity};
+use nix::unistd::Pid;
+
+use crate::cluster::Cluster;
+
+/// Returns the cores on which a thread may run, or none if it has exited.
+fn read_affinity(thread_id: u32) -> Vec<usize> {
+    let cpu_set = sched_getaffinity(Pid::from_raw(thread_id.cast_signed())).unwrap_or_default();
+    (0..CpuSet::count()).filter(|&core| cpu_set.is_set(core) == Ok(true)).collect()
+}
+
+fn find_pacer_thread(pid: u32) -> Option<u32> {
+    let mut threads = std::fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
+    let pacer = threads.find(|thread| {
+        std::fs::read_to_string(thread.path().join("comm")).is_ok_and(|name| name.trim() == "pacer")
+    });
+    pacer?.file_name().to_str()?.parse().ok()
+}
+
+/// Asks the kernel where the pacer of each running relay may run. The slot counts are zero.
+pub(super) fn read_relay_cores(cluster: &Cluster) -> Vec<RelayTiming> {
+    let relays = Vec::from_iter(cluster.get_local_relays().iter().filter_map(|&relay| {
+        let pid = cluster.get_pid(NodeId::Relay(relay))?;
+        Some((relay, read_affinity(find_pacer_thread(pid)?), read_affinity(pid)))
+    }));
+    let timings = relays.iter().map(|(relay, cores, _)| {
+        let others = relays.iter().filter(|(other, ..)| other != relay);
+        let mut other_cores = others.flat_map(|(_, pacer, main)| pacer.iter().chain(main));
+        RelayTiming {
+            name: cluster.get_network().get_relay(*relay).name.clone(),
+            cores: cores.clone(),
+            shares_cores: other_cores.any(|core| cores.contains(core)),
+            ..RelayTiming::default()
+        }
+    });
+    timings.collect()
+}
+
+/// Returns the cores to probe. If not all can be, those of the captured relays come first.
+pub(super) fn choose_probe_cores(cluster: &Cluster, timings: &[RelayTiming]) -> Vec<usize> {
+    let (network, options) = (cluster.get_network(), cluster.get_options());
+    let is_captured = |timing: &&RelayTiming| {
+        let mut directions = options.captured_directions.iter();
+        directions
+            .any(|&direction| network.get_relay(network.get_sender(direction)).name == timing.name)
+    };
+    let captured = Vec::from_iter(timings.iter().filter(is_captured));
+    let mut cores = cluster.get_core_plan().all_cores.clone();
+    cores.sort_by_key(|core| !captured.iter().any(|timing| timing.cores.contains(core)));
+    // Concurrent clusters would each put a real-time probe thread on every core.
+    cores.truncate(if options.allows_realtime { options.max_probe_count } else { 1 });
+    cores
+}
+
+/// Returns the slots of all links since the relay's start, and how many were late or skipped.
+fn count_slots(status: &RelayStatus) -> (u64, u64) {
+    status.links.iter().fold((0, 0), |(slot_count, late_count), link| {
+        let statistics = &link.statistics;
+        let sent_count = statistics.sent_cells / u64::from(link.schedule.cells_per_slot);
+        (
+            slot_count + sent_count + statistics.skipped_slots,
+            late_count + statistics.late_slots + statistics.skipped_slots,
+        )
+    })
+}
+
+/// Sets the slots of each relay between two status reports that are `elapsed_ns` apart.
+pub(super) fn set_slot_counts(
+    timings: &mut [RelayTiming],
+    [initial_statuses, final_statuses]: [&[RelayStatus]; 2],
+    elapsed_ns: u64,
+) {
+    for timing in timings {
+        let [initial_status, final_status] = [initial_statuses, final_statuses]
+            .map(|statuses| statuses.iter().find(|status| status.name == timing.name));
+        let Some(final_status) = final_status else { continue };
+        let has_restarted = final_status.uptime_ns < elapsed_ns;
+        let initial_counts = initial_status.filter(|_| !has_restarted).map_or((0, 0), count_slots);
+        let final_counts = count_slots(final_status);
+        timing.slot_count = final_counts.0.saturating_sub(initial_counts.0);
+        timing.late_slot_count = final_counts.1.saturating_sub(initial_counts.1);
+    }
+}

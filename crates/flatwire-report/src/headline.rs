@@ -1,0 +1,75 @@
+//! The two sentences with which a report opens.
+
+use flatwire_audit::history::ClassReport;
+use flatwire_leak::{LeakVerdict, MIN_BLOCK_COUNT};
+
+use crate::report::Report;
+use crate::verdict::Verdict;
+
+/// A sentence, and the verdict whose color it has.
+pub(crate) type Sentence = (Verdict, String);
+
+impl Report {
+    /// States whether trips were missed, and whether an observer could see the storm.
+    pub(crate) fn create_headline(&self) -> [Sentence; 2] {
+        [self.describe_trips(), self.describe_visibility()]
+    }
+
+    fn describe_trips(&self) -> Sentence {
+        let ClassReport { missed_count, conforming_count, latency, .. } =
+            self.history.get_class("trip");
+        match (missed_count, conforming_count) {
+            (_, 0) => (Verdict::NotChecked, "No trip was sent.".to_owned()),
+            (0, _) => (
+                Verdict::Held,
+                format!(
+                    "No trip was missed: all {conforming_count} arrived in time, the slowest after {:.1} ms.",
+                    latency.max_ns as f64 / 1e6
+                ),
+            ),
+            (1, _) => (Verdict::Violated, format!("1 of {conforming_count} trips was missed.")),
+            _ => (
+                Verdict::Violated,
+                format!("{missed_count} of {conforming_count} trips were missed."),
+            ),
+        }
+    }
+
+    fn describe_visibility(&self) -> Sentence {
+        let describe_untested = |cause: &str| {
+            let text = format!("Whether an observer could see the storm was not tested: {cause}.");
+            (Verdict::NotChecked, text)
+        };
+        let link_count = self.captures.len();
+        let captures = self.captures.values().map(|link| &link.capture);
+        let irregular_count = captures
+            .filter(|capture| !capture.has_only_cells() || !capture.has_constant_rate())
+            .count();
+        match &self.leak_test {
+            _ if link_count == 0 => describe_untested("no link was captured"),
+            Some(test) if test.has_leak() && !self.shares_cores => (
+                Verdict::Violated,
+                "An observer could see the storm in the cells of a captured link.".to_owned(),
+            ),
+            _ if irregular_count > 0 => (
+                Verdict::Violated,
+                format!(
+                    "An observer may have seen the storm: {irregular_count} of {link_count} captured links did not keep their packet size or rate."
+                ),
+            ),
+            _ if self.shares_cores => {
+                describe_untested("the relays had to share cores, which couples their timing")
+            }
+            Some(test) if test.verdict == LeakVerdict::NoLeakFound => (
+                Verdict::Held,
+                format!(
+                    "No test could tell the storm from calm on {link_count} captured links, in {} blocks of one second.",
+                    test.results.iter().map(|result| result.block_count).max().unwrap_or(0)
+                ),
+            ),
+            _ => describe_untested(&format!(
+                "there was too little data, since each link needs {MIN_BLOCK_COUNT} calm and {MIN_BLOCK_COUNT} storm seconds in random order"
+            )),
+        }
+    }
+}

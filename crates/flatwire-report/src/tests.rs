@@ -1,0 +1,134 @@
+//! Plants faults in a capture, the probes and the history, and expects the report to show them.
+
+use std::collections::BTreeMap;
+
+use flatwire_audit::capture::{Capture, Cell, Schedule, Window};
+use flatwire_audit::history::{ClassReport, HistoryReport, RelayOutage, TrafficBin};
+use flatwire_scenario::generate::{GenerateOptions, generate_scenario};
+
+use crate::html::render_page;
+use crate::{CoreProbe, LinkReport, ProbeResult, RelayTiming, Report, RunInfo, Verdict, Verdicts};
+
+const MS: u64 = 1_000_000;
+const SCHEDULE: Schedule = Schedule { cell_bytes: 512, period_ns: MS, cells_per_slot: 1 };
+
+/// The index of a host, a core, and the start and end of its stall in milliseconds.
+type Stall = (usize, usize, u64, u64);
+
+/// Audits 10 s of the link from relay `a`, which runs on cores 0 and 1 of host 0.
+fn audit_link(
+    get_time_ms: impl Fn(u64) -> Option<u64>,
+    stalls: &[Stall],
+    outages: &[RelayOutage],
+) -> LinkReport {
+    let create_cell = |cell_index| {
+        let time_ns = get_time_ms(cell_index)? * MS;
+        Some(Cell { time_ns, cell_index, size_bytes: 512, ..Cell::default() })
+    };
+    let cells = (0..10_000).filter_map(create_cell).collect();
+    let core_probes = stalls.iter().map(|&(host_index, core, start_ms, end_ms)| {
+        let stalls = Vec::from_iter(std::iter::once(start_ms * MS..end_ms * MS));
+        CoreProbe { host_index, core, result: ProbeResult { stalls, ..ProbeResult::default() } }
+    });
+    let relay = RelayTiming { name: "a".to_owned(), cores: vec![0, 1], ..RelayTiming::default() };
+    let run = RunInfo {
+        core_probes: core_probes.collect(),
+        relay_timings: vec![relay],
+        ..RunInfo::default()
+    };
+    let windows = [Window { start_ns: 0, end_ns: 10_000 * MS, is_storm: true }];
+    let capture = Capture { cells, ..Capture::default() };
+    LinkReport::new("a__b", &capture, &SCHEDULE, &windows, outages, &run)
+}
+
+#[test]
+fn late_cells_need_a_simultaneous_stall_of_one_core_of_the_sender() {
+    let get_time_ms = |index| Some(if (100..105).contains(&index) { 105 } else { index });
+    for (stalls, expected_count) in [
+        (&[(0, 1, 100, 105)][..], 0),
+        (&[(0, 2, 100, 105)], 4),
+        (&[(1, 0, 100, 105)], 4),
+        (&[(0, 0, 200, 300)], 4),
+        (&[(0, 0, 100, 102), (0, 1, 102, 104)], 3),
+    ] {
+        let link = audit_link(get_time_ms, stalls, &[]);
+        let expected = if expected_count == 0 { Verdict::HostLimited } else { Verdict::Violated };
+        let actual = (link.get_verdict(), link.stalls.unexplained_cell_count);
+        assert_eq!(actual, (expected, expected_count), "{stalls:?}");
+    }
+}
+
+#[test]
+fn skipped_slots_need_a_stall_and_never_excuse_the_rate() {
+    for (skipped_ms, has_stall, expected) in [
+        (100..100, false, Verdict::Held),
+        (100..101, false, Verdict::Violated),
+        (100..150, false, Verdict::Violated),
+        (100..150, true, Verdict::HostLimited),
+        (100..600, true, Verdict::Violated),
+        (9_950..10_000, false, Verdict::Violated),
+    ] {
+        let stall = has_stall.then_some((0, 0, skipped_ms.start, skipped_ms.end));
+        let get_time_ms = |index| (!skipped_ms.contains(&index)).then_some(index);
+        let verdict = audit_link(get_time_ms, stall.as_slice(), &[]).get_verdict();
+        assert_eq!(verdict, expected, "{skipped_ms:?}, has_stall {has_stall}");
+    }
+}
+
+#[test]
+fn only_an_outage_of_the_sender_excuses_its_silence() {
+    for (relay, expected) in [("a", Verdict::Held), ("b", Verdict::Violated)] {
+        let outage = RelayOutage { relay: relay.to_owned(), time_ns: 99 * MS..590 * MS };
+        let get_time_ms = |index| (!(100..600).contains(&index)).then_some(index);
+        assert_eq!(audit_link(get_time_ms, &[], &[outage]).get_verdict(), expected);
+    }
+}
+
+fn create_report(missed_count: u64, shares_cores: bool) -> Report {
+    let trips = ClassReport { conforming_count: 2_588, missed_count, ..ClassReport::default() };
+    let history = HistoryReport {
+        classes: [("trip".to_owned(), trips)].into(),
+        bin_ns: 100 * MS,
+        traffic: vec![TrafficBin { missed_trip_count: missed_count, ..TrafficBin::default() }],
+        ..HistoryReport::default()
+    };
+    let captures = BTreeMap::from([("a__b".to_owned(), audit_link(Some, &[], &[]))]);
+    Report {
+        verdicts: Verdicts::new(&history, &captures, false),
+        relay_count: 6,
+        endpoint_count: 6,
+        history,
+        captures,
+        leak_test: None,
+        shares_cores,
+        run: RunInfo::default(),
+    }
+}
+
+#[test]
+fn missed_trips_open_the_report_and_appear_in_the_plot_although_no_promise_was_violated() {
+    let options = GenerateOptions { relay_count: 6, duration_s: 1.0, ..Default::default() };
+    let scenario = generate_scenario(&options).unwrap();
+    let [clean_page, page] =
+        [0, 1_100].map(|count| render_page(&scenario, &create_report(count, false)).unwrap());
+    let report = create_report(1_100, false);
+    assert!(report.has_passed());
+    assert!(report.to_string().starts_with("1100 of 2588 trips were missed.\n"), "{report}");
+    assert!(page.contains(r#"<body><p class="headline violated">1100 of 2588 trips were missed."#));
+    assert!(page.contains(r#"class="verdicts missed-trips""#));
+    assert!(clean_page.contains(r#"<body><p class="headline held">No trip was missed"#));
+    let count_latency_markers = |page: &str| {
+        let plot = page.split_once("Slowest delivered").unwrap().1.split_once("</svg>").unwrap().0;
+        plot.matches("#C42B2B").count()
+    };
+    assert!(count_latency_markers(&page) > count_latency_markers(&clean_page));
+}
+
+#[test]
+fn untested_leaks_are_reported_with_their_cause() {
+    for (shares_cores, expected) in [(false, "too little data"), (true, "had to share cores")] {
+        let [_, (verdict, sentence)] = create_report(0, shares_cores).create_headline();
+        assert_eq!(verdict, Verdict::NotChecked);
+        assert!(sentence.contains("was not tested") && sentence.contains(expected), "{sentence}");
+    }
+}
