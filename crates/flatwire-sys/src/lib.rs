@@ -1,6 +1,6 @@
 //! System calls for batched UDP, timers and thread set-up.
 //!
-//! This is the only crate with `unsafe` code.
+//! This is the only crate of the product with `unsafe` code.
 #![allow(unsafe_code)]
 
 pub mod clock;

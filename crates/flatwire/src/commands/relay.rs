@@ -41,9 +41,9 @@ fn apply_clock_faults(clock: &RelayClock) {
             Some(("drift_ppm", Ok(drift_ppm))) if drift_ppm.abs() <= MAX_DRIFT_PPM => {
                 clock.set_drift_ppm(drift_ppm)
             }
-            // A process cannot step the wall clock for itself, and the protocol never reads it.
             Some(("step_ms", Ok(step_ms))) => {
-                tracing::info!(step_ms, "wall clock step has no effect")
+                flatwire_clock_step::step_wall_clock((step_ms * 1e6) as i64);
+                tracing::info!(step_ms, "stepped the wall clock")
             }
             _ => tracing::warn!(line, "invalid clock fault"),
         }

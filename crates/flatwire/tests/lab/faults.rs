@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use flatwire_client::{FlowClass, FlowOptions, FlowState, Outcome};
 use flatwire_lab::{Cluster, ClusterOptions, replay_scenario};
-use flatwire_scenario::{Flow, Scenario};
+use flatwire_scenario::{FaultAction, Flow, Scenario};
 use indicatif::ProgressBar;
 use tokio::task::JoinSet;
 
@@ -100,6 +100,33 @@ async fn reserve_permanent_flows(cluster: &Cluster) -> anyhow::Result<()> {
         };
         retry_until_ok(async || Ok(client.reserve_flow(name, options.clone()).await.map(drop)?))
             .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clock_step_moves_the_wall_clock_of_one_relay() -> anyhow::Result<()> {
+    const DAY_MS: f64 = 86_400_000.0;
+    let _permit = acquire_cluster_permit().await;
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_flatwire"));
+    let cluster = Cluster::start(create_loaded_scenario(), options).await?;
+    for (relay, step_days) in [("a1", -3.0), ("b1", 0.0)] {
+        cluster.inject_fault(&FaultAction::StepClockMs(
+            cluster.find_relay(relay)?,
+            step_days * DAY_MS,
+        ))?;
+        let log_file = cluster.get_work_directory().join(format!("logs/relay-{relay}.log"));
+        // The logging library reads the wall clock itself.
+        retry_until_ok(async || {
+            let log = std::fs::read_to_string(&log_file)?;
+            let line = log.lines().find(|line| line.contains("stepped the wall clock"));
+            let text =
+                line.and_then(|line| line.split(' ').next()).context("no line of the step")?;
+            let offset = text.parse::<jiff::Timestamp>()?.duration_since(jiff::Timestamp::now());
+            assert_eq!((offset.as_millis_f64() / DAY_MS).round(), step_days, "{relay}: {text}");
+            Ok(())
+        })
+        .await?;
     }
     Ok(())
 }
