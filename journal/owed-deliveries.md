@@ -34,3 +34,17 @@ The first rule assumed that a working route is never replaced. Once the planner 
 make room, 2 of 31 simulations with full links and faults raised false violations: the flow had left
 its first route, and the fault met the new one. The client library now reports each reroute, and the
 history records it.
+
+## Loss anywhere
+
+Up to 0.3.0 the rules for replacement routes were switched off by any loss, pause, drift or added latency anywhere in
+the grid. With a background loss rate, a rerouted flow was owed nothing for the rest of the run, and the text report
+did not show the owed count, so nobody saw it.
+
+| Option | Outcome |
+|---|---|
+| Record each replacement route in the history | Not built. It would be exact, but the history would carry a relay's statement about itself. |
+| Ignore links too far away to lie on a route within the bound | Not built. Propagation is a small part of a 40 ms bound, so nearly every link qualifies. |
+| Count impaired elements against the flow's state | Chosen. `protected` claims two disjoint routes, so one impaired element anywhere leaves one, and light loss everywhere is treated as in the first rule. |
+
+What remains unowed under loss is a rerouted flow that is `degraded` or unprotected, since its one route is unknown.
