@@ -137,6 +137,23 @@ impl Client {
         self.get_shared().wait_until(take_delivery).await.flatten()
     }
 
+    /// Like [`Self::receive`], for an application that passes messages on. The sender gets
+    /// `confirmed` only after `forward` has returned true, and `not_delivered` if it returns false.
+    /// `forward` must not block, because the message's age was checked before the call.
+    pub async fn forward_message(&self, forward: impl FnOnce(&Delivery) -> bool) -> Option<()> {
+        tokio::task::consume_budget().await;
+        let take_delivery = |state: &mut State, now_ns| match state.is_receiving {
+            true => state.core.take_unacknowledged_delivery(now_ns).map(Some),
+            false => Some(None),
+        };
+        let delivery = self.get_shared().wait_until(take_delivery).await.flatten()?;
+        let is_delivered = forward(&delivery);
+        self.get_shared().update_state(|state, now_ns| {
+            state.core.acknowledge_delivery(now_ns, &delivery, is_delivered)
+        });
+        Some(())
+    }
+
     /// Waits for the next change of a flow's state, or the next answer to [`FlowSender::send`].
     /// Returns `None` once the client is closed. Cancel-safe.
     pub async fn next_event(&self) -> Option<EndpointEvent> {

@@ -76,7 +76,8 @@ impl FlowOptions {
         }
     }
 
-    pub(crate) fn into_spec(self, source: &str) -> Result<FlowSpec<String>, Refusal> {
+    /// Returns the specification that the endpoint `source` requests with these options.
+    pub fn into_spec(self, source: &str) -> Result<FlowSpec<String>, Refusal> {
         let rate = self.peak_messages_per_second;
         if !(rate.is_finite() && rate > 0.0) {
             return Err(Refusal::InvalidRequest(format!(

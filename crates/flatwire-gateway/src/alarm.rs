@@ -17,20 +17,26 @@ use tokio::sync::broadcast;
 
 /// Alarms that a new reader of the event stream gets first.
 const HISTORY_CAPACITY: usize = 1_024;
-/// Least time between two events of one kind and service, except for changes of state.
+/// Least time between two events of one kind, service and device, except for changes of state.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Most devices with an event of one kind and service in a `REPEAT_INTERVAL`.
+const MAX_DEVICE_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub(crate) enum AlarmKind {
     MessageRejected,
+    MessageThrottled,
     MessageFailed,
     MessageUnexpected,
     StreamReset,
     DeviceError,
+    LanDown,
+    LanUp,
     RelayRefused,
     FlowUnavailable,
+    FlowOutdated,
     FlowDegraded,
     FlowDown,
     FlowProtected,
@@ -42,11 +48,18 @@ pub(crate) enum AlarmKind {
 
 impl AlarmKind {
     fn is_notice(self) -> bool {
-        matches!(self, Self::FlowProtected | Self::PartnerFound | Self::Active | Self::Standby)
+        matches!(
+            self,
+            Self::FlowProtected | Self::LanUp | Self::PartnerFound | Self::Active | Self::Standby
+        )
     }
 
     fn is_state_change(self) -> bool {
-        self.is_notice() || matches!(self, Self::FlowDegraded | Self::FlowDown | Self::PartnerLost)
+        self.is_notice()
+            || matches!(
+                self,
+                Self::FlowDegraded | Self::FlowDown | Self::LanDown | Self::PartnerLost
+            )
     }
 }
 
@@ -56,6 +69,8 @@ pub(crate) struct Alarm {
     /// Empty for an alarm about the gateway as a whole.
     service: String,
     kind: AlarmKind,
+    /// The device's address, or else the service's interface or address.
+    device: String,
     detail: String,
     /// Occurrences of this kind for this service since the start, suppressed ones included.
     total_count: u64,
@@ -66,7 +81,8 @@ type Labels<const COUNT: usize> = [(&'static str, String); COUNT];
 #[derive(Default)]
 struct History {
     alarms: VecDeque<Alarm>,
-    last_times: BTreeMap<(String, AlarmKind), Instant>,
+    /// The devices and times of the recent events, by service and kind.
+    recent_events: BTreeMap<(String, AlarmKind), Vec<(String, Instant)>>,
 }
 
 /// The alarms and metrics of one gateway. Raising an alarm never blocks on a reader.
@@ -76,31 +92,56 @@ pub(crate) struct Alarms {
     alarm_counts: Family<Labels<2>, Counter>,
     message_counts: Family<Labels<2>, Counter>,
     flow_states: Family<Labels<1>, Gauge>,
+    lan_states: Family<Labels<1>, Gauge>,
     is_active: Gauge,
 }
 
 impl Alarms {
     pub fn new() -> Arc<Self> {
-        let (history, alarm_counts, message_counts, flow_states, is_active) = Default::default();
+        let (history, alarm_counts, message_counts, flow_states, lan_states, is_active) =
+            Default::default();
         let channel = broadcast::Sender::new(HISTORY_CAPACITY);
-        Arc::new(Self { history, channel, alarm_counts, message_counts, flow_states, is_active })
+        Arc::new(Self {
+            history,
+            channel,
+            alarm_counts,
+            message_counts,
+            flow_states,
+            lan_states,
+            is_active,
+        })
     }
 
-    pub fn raise(&self, service: &str, kind: AlarmKind, detail: impl Display) {
-        let total_count = self.update_metrics(service, kind);
+    /// Raises an alarm about the gateway as a whole.
+    pub fn raise(&self, kind: AlarmKind, detail: impl Display) {
+        self.raise_for_device("", kind, "", detail);
+    }
+
+    pub fn raise_for_device(
+        &self,
+        service: &str,
+        kind: AlarmKind,
+        device: impl Display,
+        detail: impl Display,
+    ) {
+        let (total_count, device) = (self.update_metrics(service, kind), device.to_string());
         let mut history = self.history.lock().expect("no holder of the lock panics");
-        let key = (service.to_owned(), kind);
-        if !kind.is_state_change()
-            && history.last_times.get(&key).is_some_and(|time| time.elapsed() < REPEAT_INTERVAL)
-        {
-            return;
+        if !kind.is_state_change() {
+            let events = history.recent_events.entry((service.to_owned(), kind)).or_default();
+            let now = Instant::now();
+            events.retain(|(_, time)| now - *time < REPEAT_INTERVAL);
+            if events.len() >= MAX_DEVICE_COUNT || events.iter().any(|(other, _)| *other == device)
+            {
+                return;
+            }
+            events.push((device.clone(), now));
         }
-        history.last_times.insert(key, Instant::now());
         let unix_time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
         let alarm = Alarm {
             unix_time_ms,
             service: service.to_owned(),
             kind,
+            device,
             detail: format!("{detail:#}"),
             total_count,
         };
@@ -123,6 +164,10 @@ impl Alarms {
             .get_or_create_owned(&[("service", service.into()), ("direction", direction.into())])
     }
 
+    pub fn set_lan_state(&self, service: &str, is_up: bool) {
+        self.lan_states.get_or_create(&[("service", service.into())]).set(is_up.into());
+    }
+
     pub fn build_registry(&self) -> Registry {
         let mut registry = Registry::with_prefix("flatwire_gateway");
         registry.register("alarms", "Alarms by service and kind", self.alarm_counts.clone());
@@ -135,6 +180,11 @@ impl Alarms {
             "flow_state",
             "0 protected, 1 degraded, 2 down or not open",
             self.flow_states.clone(),
+        );
+        registry.register(
+            "lan_up",
+            "1 if the service's interface and address work, else 0",
+            self.lan_states.clone(),
         );
         registry.register("active", "1 if active, 0 if standby", self.is_active.clone());
         registry
@@ -149,13 +199,14 @@ impl Alarms {
         let mut receiver = self.channel.subscribe();
         std::thread::spawn(move || {
             while !receiver.is_closed() {
-                let Ok(Alarm { service, kind, detail, total_count, .. }) = receiver.blocking_recv()
+                let Ok(Alarm { service, kind, device, detail, total_count, .. }) =
+                    receiver.blocking_recv()
                 else {
                     continue;
                 };
                 let priority = if kind.is_notice() { DAEMON_NOTICE } else { DAEMON_WARNING };
                 let text = format!(
-                    "{kind} service={service:?} total_count={total_count} detail={detail:?}"
+                    "{kind} service={service:?} total_count={total_count} device={device:?} detail={detail:?}"
                 );
                 let line = format!("<{priority}>flatwire-gateway[{}]: {text}", std::process::id());
                 let _ = socket.send_to(line.as_bytes(), &syslog_socket);

@@ -3,8 +3,11 @@
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
+use flatwire_sys::ethernet::get_drop_count;
 use nix::libc;
 use nix::sys::socket::{
     ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt,
@@ -18,7 +21,10 @@ use crate::uplink::Uplink;
 
 /// Larger than any message, so that a truncated packet is rejected as too large.
 pub(crate) const PACKET_BUFFER_BYTES: usize = flatwire_model::MAX_MESSAGE_BYTES as usize + 1;
-const ERROR_BACKOFF: Duration = Duration::from_millis(10);
+/// The kernel limits it to `net.core.rmem_max`.
+const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
+/// Most ICMP errors that one call reports.
+const MAX_ERROR_COUNT: usize = 1_024;
 
 #[derive(Default)]
 pub(crate) struct PacketInfo {
@@ -30,32 +36,85 @@ pub(crate) struct PacketInfo {
 }
 
 /// `UdpSocket` supplies only readiness, which is the same for any packet socket.
-pub(crate) struct DeviceSocket(UdpSocket);
+pub(crate) struct DeviceSocket {
+    socket: UdpSocket,
+    reported_drop_count: AtomicU32,
+}
 
 impl DeviceSocket {
     pub fn new(socket: Socket) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
-        UdpSocket::from_std(socket.into()).map(Self)
+        socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+        Ok(Self { socket: UdpSocket::from_std(socket.into())?, reported_drop_count: 0.into() })
     }
 
     pub fn get_socket(&self) -> SockRef<'_> {
-        SockRef::from(&self.0)
+        SockRef::from(&self.socket)
     }
 
-    /// Waits for a packet. An error, such as the interface going down, raises an alarm.
-    pub async fn receive_packet(&self, buffer: &mut [u8], uplink: &Uplink) -> PacketInfo {
+    /// Waits for a packet. The errors of a receive call refer to an earlier event, such as the
+    /// interface going down, which the LAN monitor or [`Self::report_losses`] reports.
+    pub async fn receive_packet(&self, buffer: &mut [u8]) -> PacketInfo {
         loop {
             // A flood on one socket must not starve the other services.
             tokio::task::consume_budget().await;
-            match self.0.async_io(Interest::READABLE, || read_packet(&self.0, buffer)).await {
-                Ok(info) => return info,
-                Err(error) => uplink
-                    .raise_alarm(AlarmKind::DeviceError, format_args!("cannot receive: {error}")),
+            let read = || read_packet(&self.socket, buffer);
+            if let Ok(info) = self.socket.async_io(Interest::READABLE, read).await {
+                return info;
             }
-            tokio::time::sleep(ERROR_BACKOFF).await;
         }
     }
+
+    /// Sends a packet without blocking. The first call after an asynchronous error only returns
+    /// that error, so a failed call is repeated once.
+    pub fn send_packet(&self, packet: &[u8], destination: Option<SocketAddr>) -> io::Result<()> {
+        let send = || match destination {
+            Some(address) => self.get_socket().send_to(packet, &address.into()),
+            None => self.get_socket().send(packet),
+        };
+        send().or_else(|_| send()).map(drop)
+    }
+
+    /// Raises alarms for the packets that overflowed the receive buffer, and for the datagrams that
+    /// an ICMP error or a failed address resolution shows to be lost.
+    pub fn report_losses(&self, uplink: &Uplink) {
+        if let Ok(total_count) = get_drop_count(&self.get_socket()) {
+            let count =
+                total_count.wrapping_sub(self.reported_drop_count.swap(total_count, Relaxed));
+            if count > 0 {
+                let detail =
+                    format_args!("the kernel dropped {count} incoming packets, as in a flood");
+                uplink.raise_alarm(AlarmKind::MessageRejected, detail);
+            }
+        }
+        for (device, error) in std::iter::from_fn(|| read_error(&self.socket)).take(MAX_ERROR_COUNT)
+        {
+            let detail = format_args!("a datagram did not reach the device: {error}");
+            uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail);
+        }
+    }
+}
+
+/// Takes a datagram's destination and error from the queue that `IP_RECVERR` enables.
+fn read_error(socket: &UdpSocket) -> Option<(SockaddrStorage, io::Error)> {
+    let mut control_buffer =
+        nix::cmsg_space!(libc::timespec, libc::sock_extended_err, libc::sockaddr_in6);
+    let flags = MsgFlags::MSG_ERRQUEUE;
+    let message = recvmsg(socket.as_raw_fd(), &mut [], Some(&mut control_buffer), flags).ok()?;
+    let code = message.cmsgs().ok()?.find_map(|control| match control {
+        ControlMessageOwned::Ipv4RecvErr(error, _) | ControlMessageOwned::Ipv6RecvErr(error, _) => {
+            Some(error.ee_errno)
+        }
+        _ => None,
+    })?;
+    Some((message.address?, io::Error::from_raw_os_error(code as i32)))
+}
+
+/// Returns `None` for an address that is not IPv4 or IPv6.
+pub(crate) fn convert_address(address: &SockaddrStorage) -> Option<SocketAddr> {
+    let ipv4 = address.as_sockaddr_in().map(|&address| address.into());
+    ipv4.or(address.as_sockaddr_in6().map(|&address| address.into()))
 }
 
 fn read_packet(socket: &UdpSocket, buffer: &mut [u8]) -> io::Result<PacketInfo> {
@@ -67,10 +126,7 @@ fn read_packet(socket: &UdpSocket, buffer: &mut [u8]) -> io::Result<PacketInfo> 
         Some(&mut control_buffer),
         MsgFlags::empty(),
     )?;
-    let source = message.address.and_then(|address| {
-        let ipv4 = address.as_sockaddr_in().map(|&address| address.into());
-        ipv4.or(address.as_sockaddr_in6().map(|&address| address.into()))
-    });
+    let source = message.address.as_ref().and_then(convert_address);
     let mut info = PacketInfo { length: message.bytes, source, ..PacketInfo::default() };
     for control in message.cmsgs()? {
         match control {

@@ -6,59 +6,55 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use flatwire_client::{
-    Bytes, Client, ConnectError, ConnectOptions, Delivery, EndpointEvent, FlowId, Rejection,
+    Client, ConnectError, ConnectOptions, Delivery, EndpointEvent, FlowId, Rejection,
 };
-use prometheus_client::metrics::counter::Counter;
-use tokio::net::TcpListener;
+use socket2::{Domain, Socket, Type};
 use tokio::task::JoinSet;
 
 use crate::alarm::{AlarmKind, Alarms};
 use crate::config::{Device, GatewayConfig};
-use crate::goose::GooseAdapter;
+use crate::flow::{close_abandoned_probes, maintain_flow};
+use crate::lan::LanMonitor;
 use crate::monitor::serve_monitor;
 use crate::priority::maintain_priority;
 use crate::redundancy::Partner;
-use crate::tcp::{Role, TcpAdapter};
-use crate::udp::UdpAdapter;
+use crate::service::RunningService;
 use crate::uplink::Uplink;
 
 /// How long a gateway that has just taken over counts as active without an attached relay.
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Passes a peer's message to the device side, without blocking.
-type Injector = Box<dyn Fn(Bytes) + Send + Sync>;
-
 /// Runs the gateway until an error. It is meant for a single-threaded runtime, on which a message
 /// passes from a device to the relay without waking another thread.
 pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
-    let alarms = Alarms::new();
+    // Unlike a missing interface, a missing capability cannot appear later.
+    if config.services.iter().any(|service| matches!(service.device, Device::Goose { .. })) {
+        Socket::new(Domain::PACKET, Type::RAW, None)
+            .context("a GOOSE service requires CAP_NET_RAW")?;
+    }
+    let (config, alarms) = (Arc::new(config), Alarms::new());
     alarms.start_logger(config.syslog_socket.clone())?;
+    let lan =
+        LanMonitor::start(&config, alarms.clone()).context("cannot monitor the interfaces")?;
     tokio::spawn(maintain_priority());
-    let address = config.monitor_address;
-    let listener = TcpListener::bind(address)
-        .await
-        .with_context(|| format!("cannot bind monitor_address {address}"))?;
-    tokio::spawn(serve_monitor(listener, alarms.clone()));
+    tokio::spawn(serve_monitor(config.monitor_address, alarms.clone()));
     let Some(redundancy) = config.redundancy else {
-        let mut services = Services::open(&config, &alarms).await?;
+        let mut services = Services::start(&config, &lan, &alarms);
         services.serve(&connect_client(&config).await?).await;
         bail!(
             "another client took over endpoint {:?}; a redundant pair requires [redundancy]",
             config.endpoint
         );
     };
-    let mut partner = Partner::open(redundancy, alarms.clone()).await?;
-    // A standby that could not take over fails now.
-    Services::open(&config, &alarms).await?.tasks.shutdown().await;
+    let mut partner = Partner::open(redundancy, lan.clone(), alarms.clone())?;
     let mut was_fenced = false;
     loop {
         alarms.raise(
-            "",
             AlarmKind::Standby,
             if was_fenced { "the partner took over" } else { "started" },
         );
         partner.wait_for_takeover(was_fenced).await;
-        let mut services = Services::open(&config, &alarms).await?;
+        let mut services = Services::start(&config, &lan, &alarms);
         let client = Client::start(build_connect_options(&config)?)?;
         tokio::select! {
             () = services.serve(&client) => was_fenced = true,
@@ -90,52 +86,41 @@ async fn send_active_heartbeats(partner: &mut Partner, client: &Client) {
     }
 }
 
-struct RunningService {
-    uplink: Arc<Uplink>,
-    inject: Injector,
-    received_count: Counter,
-}
-
 /// The services of an active gateway. Dropping it closes their sockets.
 struct Services {
-    services: HashMap<String, RunningService>,
+    services: HashMap<String, Arc<RunningService>>,
     tasks: JoinSet<()>,
     alarms: Arc<Alarms>,
 }
 
 impl Services {
-    async fn open(config: &GatewayConfig, alarms: &Arc<Alarms>) -> anyhow::Result<Self> {
+    fn start(config: &Arc<GatewayConfig>, lan: &LanMonitor, alarms: &Arc<Alarms>) -> Self {
         let (mut services, mut tasks) = (HashMap::new(), JoinSet::new());
-        for service in &config.services {
-            let uplink = Uplink::new(service.clone(), alarms.clone());
-            let inject = open_device(config, &uplink, &mut tasks)
-                .await
-                .with_context(|| format!("service {:?}", service.name))?;
-            let received_count = alarms.get_message_counter(&service.name, "received");
-            services
-                .insert(service.name.clone(), RunningService { uplink, inject, received_count });
+        for (service, status) in config.services.iter().zip(lan.iter_statuses()) {
+            let running = RunningService::new(service.clone(), status, alarms);
+            tasks.spawn(running.clone().maintain_adapter(config.clone()));
+            services.insert(service.name.clone(), running);
         }
-        Ok(Self { services, tasks, alarms: alarms.clone() })
+        Self { services, tasks, alarms: alarms.clone() }
     }
 
     /// Returns when another client has fenced this one.
     async fn serve(&mut self, client: &Client) {
-        self.alarms.raise(
-            "",
-            AlarmKind::Active,
-            format_args!("serving endpoint {}", client.get_endpoint()),
-        );
-        for RunningService { uplink, .. } in self.services.values() {
-            if let Some(options) = uplink.service.flow.clone() {
-                self.tasks.spawn(uplink.clone().maintain_flow(client.clone(), options));
+        self.alarms
+            .raise(AlarmKind::Active, format_args!("serving endpoint {}", client.get_endpoint()));
+        self.tasks.spawn(close_abandoned_probes(client.clone()));
+        for service in self.services.values() {
+            if let Some(options) = service.uplink.service.flow.clone() {
+                self.tasks.spawn(maintain_flow(service.uplink.clone(), client.clone(), options));
             }
         }
         loop {
             tokio::select! {
-                delivery = client.receive() => match delivery {
-                    Some(delivery) => self.dispatch_delivery(delivery),
-                    None => return,
-                },
+                result = client.forward_message(|delivery| self.dispatch_delivery(delivery)) => {
+                    if result.is_none() {
+                        return;
+                    }
+                }
                 event = client.next_event() => match event {
                     None | Some(EndpointEvent::FlowEnded { reason: Rejection::Fenced, .. }) => return,
                     Some(event) => self.dispatch_event(event),
@@ -144,19 +129,18 @@ impl Services {
         }
     }
 
-    fn dispatch_delivery(&self, Delivery { flow, payload, .. }: Delivery) {
+    /// Returns whether the message was passed to the LAN.
+    fn dispatch_delivery(&self, Delivery { flow, payload, .. }: &Delivery) -> bool {
         match self
             .services
             .get(&flow.name)
             .filter(|service| service.uplink.service.peers.contains(&flow.source))
         {
-            Some(service) => {
-                (service.inject)(payload);
-                service.received_count.inc();
-            }
+            Some(service) => service.inject_message(payload),
             None => {
                 let detail = format_args!("no service {:?} has peer {:?}", flow.name, flow.source);
-                self.alarms.raise("", AlarmKind::MessageUnexpected, detail);
+                self.alarms.raise(AlarmKind::MessageUnexpected, detail);
+                false
             }
         }
     }
@@ -170,7 +154,7 @@ impl Services {
                 self.iter_uplinks(flow).for_each(Uplink::handle_flow_closed)
             }
             EndpointEvent::Detached { reason, .. } => {
-                self.alarms.raise("", AlarmKind::RelayRefused, reason)
+                self.alarms.raise(AlarmKind::RelayRefused, reason)
             }
             _ => {}
         }
@@ -182,50 +166,4 @@ impl Services {
             uplink.get_sender().is_some_and(|sender| sender.get_info().flow == flow)
         })
     }
-}
-
-async fn open_device(
-    config: &GatewayConfig,
-    uplink: &Arc<Uplink>,
-    tasks: &mut JoinSet<()>,
-) -> anyhow::Result<Injector> {
-    Ok(match &uplink.service.device {
-        Device::Goose { interface, filter } => {
-            let interface_filters =
-                config.services.iter().filter_map(|service| match &service.device {
-                    Device::Goose { interface: other, filter } if other == interface => {
-                        Some(filter.clone())
-                    }
-                    _ => None,
-                });
-            let adapter = Arc::new(GooseAdapter::open(
-                interface,
-                filter.clone(),
-                interface_filters.collect(),
-                uplink.clone(),
-            )?);
-            tasks.spawn(adapter.clone().forward_frames());
-            Box::new(move |frame| adapter.inject_frame(&frame))
-        }
-        &Device::Udp { listen, connect } => {
-            let adapter = Arc::new(UdpAdapter::open(listen, connect, uplink.clone())?);
-            tasks.spawn(adapter.clone().forward_datagrams());
-            Box::new(move |payload| adapter.inject_datagram(&payload))
-        }
-        Device::TcpListen(address) => {
-            let listener = TcpListener::bind(address)
-                .await
-                .with_context(|| format!("cannot bind TCP address {address}"))?;
-            start_tcp_adapter(Role::Listen(listener), uplink, tasks)
-        }
-        &Device::TcpConnect(address) => start_tcp_adapter(Role::Connect(address), uplink, tasks),
-    })
-}
-
-fn start_tcp_adapter(role: Role, uplink: &Arc<Uplink>, tasks: &mut JoinSet<()>) -> Injector {
-    let flow = uplink.service.flow.as_ref().expect("a TCP service always has an outgoing flow");
-    let adapter = TcpAdapter::new(role, uplink.clone(), flow.max_message_bytes as usize);
-    let (handle_message, accept_streams) = adapter.start_service();
-    tasks.spawn(accept_streams);
-    Box::new(handle_message)
 }

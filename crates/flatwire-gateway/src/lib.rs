@@ -3,14 +3,18 @@
 mod alarm;
 mod config;
 mod device_socket;
+mod flow;
 mod gateway;
 mod goose;
+mod lan;
 mod monitor;
 mod priority;
 mod redundancy;
+mod service;
 mod tcp;
 mod udp;
 mod uplink;
 
 pub use config::GatewayConfig;
 pub use gateway::run_gateway;
+pub use goose::fuzz_goose_frame;

@@ -1,6 +1,8 @@
 //! The read-only HTTP interface: Prometheus metrics and the alarm event stream.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
@@ -10,15 +12,30 @@ use tokio::net::TcpListener;
 use tokio_stream::StreamExt;
 use tokio_stream::wrappers::BroadcastStream;
 
-use crate::alarm::Alarms;
+use crate::alarm::{AlarmKind, Alarms};
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Binds `address`, which may not exist yet. Only the first failure raises an alarm.
+async fn bind_listener(address: SocketAddr, alarms: &Alarms) -> TcpListener {
+    let mut is_reported = false;
+    loop {
+        match TcpListener::bind(address).await {
+            Ok(listener) => return listener,
+            Err(_) if std::mem::replace(&mut is_reported, true) => {}
+            Err(error) => {
+                let detail = format_args!("cannot bind monitor_address {address}: {error}");
+                alarms.raise(AlarmKind::DeviceError, detail);
+            }
+        }
+        tokio::time::sleep(BIND_RETRY_INTERVAL).await;
+    }
+}
 
 /// Serves `/metrics` and `/alarms`. The stream of a reader that falls behind ends.
-pub(crate) async fn serve_monitor(
-    listener: TcpListener,
-    alarms: Arc<Alarms>,
-) -> std::io::Result<()> {
+pub(crate) async fn serve_monitor(address: SocketAddr, alarms: Arc<Alarms>) -> std::io::Result<()> {
+    let listener = bind_listener(address, &alarms).await;
     let registry = Arc::new(alarms.build_registry());
     let get_metrics = async move || {
         let mut text = String::new();

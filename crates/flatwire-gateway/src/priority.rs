@@ -5,12 +5,13 @@ use std::time::Duration;
 use flatwire_sys::priority::PriorityPolicy;
 
 /// The priority is below that of a pacer and of threaded interrupt handlers. The utilization limit
-/// keeps a flood from the LAN from starving a relay on the same core.
+/// keeps a LAN flood and a pacer on the same core well below the kernel's real-time limit of 95%,
+/// at which the kernel would suspend both for 50 ms.
 const POLICY: PriorityPolicy = PriorityPolicy {
     realtime_priority: 49,
     check_interval: Duration::from_millis(10),
-    max_utilization: 0.75,
-    resume_utilization: 0.25,
+    max_utilization: 0.3,
+    resume_utilization: 0.15,
 };
 
 /// Adjusts the priority of the calling thread. Returns only if that is not permitted.

@@ -3,15 +3,18 @@
 //! They decide only when the standby takes over. Both gateways attach as the same endpoint, so the
 //! relays fence the earlier one, and a wrong decision duplicates nothing.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use socket2::{Domain, Socket, Type};
 use tokio::net::UdpSocket;
 use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::alarm::{AlarmKind, Alarms};
 use crate::config::RedundancyConfig;
+use crate::lan::{LanMonitor, find_source_address};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// Heartbeat intervals without an active partner before a takeover. Intervals are counted, not
@@ -20,46 +23,94 @@ const TAKEOVER_INTERVAL_COUNT: u32 = 6;
 /// The same for a gateway that was fenced by a partner it cannot hear, which limits flapping.
 const FENCED_INTERVAL_COUNT: u32 = 1_500;
 const PARTNER_LOST_INTERVAL_COUNT: u32 = 50;
-const ACTIVE_HEARTBEAT: &[u8] = b"flatwire-gateway 1 active";
-const STANDBY_HEARTBEAT: &[u8] = b"flatwire-gateway 1 standby";
+const HEARTBEAT_PREFIX: &str = "flatwire-gateway 1 ";
+
+/// After the prefix come `active` or `standby` and, unless it is zero, the fault weight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Heartbeat {
+    is_active: bool,
+    /// See [`LanMonitor::get_fault_weight`].
+    fault_weight: u32,
+}
+
+impl Heartbeat {
+    fn encode(self) -> String {
+        let role = if self.is_active { "active" } else { "standby" };
+        match self.fault_weight {
+            0 => format!("{HEARTBEAT_PREFIX}{role}"),
+            weight => format!("{HEARTBEAT_PREFIX}{role} {weight}"),
+        }
+    }
+
+    fn decode(datagram: &[u8]) -> Option<Self> {
+        let text = str::from_utf8(datagram).ok()?.strip_prefix(HEARTBEAT_PREFIX)?;
+        let (role, weight) = text.split_once(' ').unwrap_or((text, "0"));
+        let heartbeat = Self { is_active: role == "active", fault_weight: weight.parse().ok()? };
+        (heartbeat.is_active || role == "standby").then_some(heartbeat)
+    }
+}
 
 pub(crate) struct Partner {
     socket: UdpSocket,
+    address: SocketAddr,
     interval: Interval,
-    /// Whether this gateway goes first when both are on standby.
+    /// Whether this gateway goes first when both are on standby with equal faults.
     is_preferred: bool,
+    last_heartbeat: Option<Heartbeat>,
     /// Intervals since the last heartbeat.
     silent_count: u32,
+    lan: Arc<LanMonitor>,
     alarms: Arc<Alarms>,
 }
 
 impl Partner {
-    pub async fn open(config: RedundancyConfig, alarms: Arc<Alarms>) -> anyhow::Result<Self> {
+    pub fn open(
+        config: RedundancyConfig,
+        lan: Arc<LanMonitor>,
+        alarms: Arc<Alarms>,
+    ) -> anyhow::Result<Self> {
         let RedundancyConfig { listen, partner } = config;
-        let socket = UdpSocket::bind(listen)
-            .await
+        let socket = bind_socket(listen)
             .with_context(|| format!("cannot bind redundancy address {listen}"))?;
-        socket.connect(partner).await.with_context(|| format!("cannot reach partner {partner}"))?;
         let mut interval = tokio::time::interval(HEARTBEAT_INTERVAL);
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // The source address of the heartbeats replaces an unspecified one, if there is a route.
+        let source = find_source_address(partner).ok().filter(|_| listen.ip().is_unspecified());
+        let own_address = source.map_or(listen, |source| SocketAddr::new(source, listen.port()));
         Ok(Self {
-            is_preferred: socket.local_addr()? < partner,
             socket,
+            address: partner,
             interval,
+            is_preferred: own_address < partner,
+            last_heartbeat: None,
             silent_count: 0,
+            lan,
             alarms,
         })
     }
 
-    /// Stays on standby until the partner is no longer active.
+    /// Stays on standby until the partner is no longer active, or has lost more of its LAN.
     pub async fn wait_for_takeover(&mut self, was_fenced: bool) {
         let (mut inactive_count, mut is_partner_unheard) =
             (0, was_fenced && self.silent_count > PARTNER_LOST_INTERVAL_COUNT);
         loop {
-            inactive_count =
-                if self.exchange_heartbeats(false).await { 0 } else { inactive_count + 1 };
+            self.exchange_heartbeats(false).await;
+            let fault_weight = self.lan.get_fault_weight();
+            let heartbeat =
+                self.last_heartbeat.filter(|_| self.silent_count < TAKEOVER_INTERVAL_COUNT);
+            let is_partner_serving = heartbeat.is_some_and(|heartbeat| {
+                self.silent_count == 0
+                    && heartbeat.is_active
+                    && heartbeat.fault_weight <= fault_weight
+            });
+            // A gateway that has lost its own LAN cannot tell whether a silent partner has failed.
+            let is_isolated = heartbeat.is_none() && self.lan.is_isolated();
+            inactive_count = if is_partner_serving || is_isolated { 0 } else { inactive_count + 1 };
+            is_partner_unheard |= is_isolated && self.last_heartbeat.is_some();
             is_partner_unheard &= self.silent_count > 0;
-            let defers = !self.is_preferred && self.silent_count < TAKEOVER_INTERVAL_COUNT;
+            let defers = heartbeat.is_some_and(|heartbeat| {
+                (heartbeat.fault_weight, self.is_preferred) < (fault_weight, true)
+            });
             let limit = match (is_partner_unheard, defers) {
                 (true, _) => FENCED_INTERVAL_COUNT,
                 (false, true) => 3 * TAKEOVER_INTERVAL_COUNT,
@@ -71,27 +122,36 @@ impl Partner {
         }
     }
 
-    /// Sends a heartbeat and waits one interval. Returns whether the partner claimed to be active.
-    pub async fn exchange_heartbeats(&mut self, is_active: bool) -> bool {
-        let _ = self.socket.try_send(if is_active { ACTIVE_HEARTBEAT } else { STANDBY_HEARTBEAT });
+    /// Sends a heartbeat, waits one interval and reads the partner's.
+    pub async fn exchange_heartbeats(&mut self, is_active: bool) {
+        let heartbeat = Heartbeat { is_active, fault_weight: self.lan.get_fault_weight() };
+        let _ = self.socket.try_send_to(heartbeat.encode().as_bytes(), self.address);
         self.interval.tick().await;
-        let (mut buffer, mut is_partner_active) = ([0; 32], false);
+        let mut buffer = [0; 64];
         let was_lost = self.silent_count >= PARTNER_LOST_INTERVAL_COUNT;
         self.silent_count = self.silent_count.saturating_add(1);
-        while let Ok(length) = self.socket.try_recv(&mut buffer) {
-            if [ACTIVE_HEARTBEAT, STANDBY_HEARTBEAT].contains(&&buffer[..length]) {
-                (self.silent_count, is_partner_active) = (0, &buffer[..length] == ACTIVE_HEARTBEAT);
+        while let Ok((length, source)) = self.socket.try_recv_from(&mut buffer) {
+            if (source.ip().to_canonical(), source.port())
+                == (self.address.ip(), self.address.port())
+                && let Some(heartbeat) = Heartbeat::decode(&buffer[..length])
+            {
+                (self.silent_count, self.last_heartbeat) = (0, Some(heartbeat));
             }
         }
         match (was_lost, self.silent_count >= PARTNER_LOST_INTERVAL_COUNT) {
             (false, true) => {
-                self.alarms.raise("", AlarmKind::PartnerLost, "no heartbeat arrived for 1 s")
+                self.alarms.raise(AlarmKind::PartnerLost, "no heartbeat arrived for 1 s")
             }
-            (true, false) => {
-                self.alarms.raise("", AlarmKind::PartnerFound, "heartbeats arrive again")
-            }
+            (true, false) => self.alarms.raise(AlarmKind::PartnerFound, "heartbeats arrive again"),
             _ => {}
         }
-        is_partner_active
     }
+}
+
+/// Binds `address` even if no interface has it yet.
+fn bind_socket(address: SocketAddr) -> std::io::Result<UdpSocket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    socket.set_freebind_v4(true)?;
+    socket.bind(&address.into())?;
+    UdpSocket::from_std(socket.into())
 }

@@ -4,10 +4,14 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
 use anyhow::Context;
+use flatwire_client::Bytes;
+use nix::sys::socket::{setsockopt, sockopt};
 use tokio::sync::watch;
 
 use crate::alarm::AlarmKind;
 use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
+use crate::lan::LanStatus;
+use crate::service::Adapter;
 use crate::uplink::Uplink;
 
 pub(crate) struct UdpAdapter {
@@ -28,7 +32,13 @@ impl UdpAdapter {
             _ => (Ipv4Addr::UNSPECIFIED, 0).into(),
         });
         let socket = UdpSocket::bind(address)
-            .and_then(|socket| DeviceSocket::new(socket.into()))
+            .and_then(|socket| {
+                setsockopt(&socket, sockopt::Ipv4RecvErr, &true)?;
+                if address.is_ipv6() {
+                    setsockopt(&socket, sockopt::Ipv6RecvErr, &true)?;
+                }
+                DeviceSocket::new(socket.into())
+            })
             .with_context(|| format!("cannot bind UDP address {address}"))?;
         Ok(Self { socket, connect, last_source: watch::Sender::new(None), uplink })
     }
@@ -37,35 +47,42 @@ impl UdpAdapter {
     pub async fn forward_datagrams(self: Arc<Self>) {
         let mut buffer = vec![0; PACKET_BUFFER_BYTES];
         loop {
-            let info = self.socket.receive_packet(&mut buffer, &self.uplink).await;
+            let info = self.socket.receive_packet(&mut buffer).await;
             let Some(source) = info.source.filter(|_| self.uplink.service.flow.is_some()) else {
                 continue;
             };
             if self.connect.is_some_and(|device| device.ip() != source.ip()) {
-                self.uplink.raise_alarm(
-                    AlarmKind::MessageRejected,
-                    format_args!("{source} is not the configured device"),
-                );
+                let detail = "the sender is not the configured device";
+                self.uplink.raise_device_alarm(AlarmKind::MessageRejected, source, detail);
                 continue;
             }
             self.last_source.send_replace(Some(source));
-            let _ = self.uplink.send_message(buffer[..info.length].to_vec().into(), info.age);
+            let _ =
+                self.uplink.send_message(buffer[..info.length].to_vec().into(), info.age, source);
         }
     }
+}
 
-    /// Sends a peer's datagram to the configured device, or else to the one that last sent.
-    pub fn inject_datagram(&self, payload: &[u8]) {
+impl Adapter for UdpAdapter {
+    /// Sends to the configured device, or else to the one that last sent.
+    fn inject_message(&self, payload: &Bytes, lan: &LanStatus) -> bool {
         let Some(device) = self.connect.or(*self.last_source.borrow()) else {
-            return self.uplink.raise_alarm(
-                AlarmKind::DeviceError,
-                "no device has sent a datagram yet, and connect is not set",
-            );
+            let detail = "no device has sent a datagram yet, and connect is not set";
+            self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
+            return false;
         };
-        if let Err(error) = self.socket.get_socket().send_to(payload, &device.into()) {
-            self.uplink.raise_alarm(
-                AlarmKind::DeviceError,
-                format_args!("cannot send to {device}: {error}"),
-            );
-        }
+        let result = lan
+            .check_carrier()
+            .and_then(|()| Ok(self.socket.send_packet(payload, Some(device))?));
+        let raise_alarm = |error: anyhow::Error| {
+            let detail = format_args!("cannot send a datagram: {error}");
+            self.uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail)
+        };
+        result.map_err(raise_alarm).is_ok()
+    }
+
+    fn check_socket(&self) -> bool {
+        self.socket.report_losses(&self.uplink);
+        true
     }
 }

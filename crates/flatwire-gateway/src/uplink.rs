@@ -1,23 +1,21 @@
-//! A service's outgoing flow, which is reopened until it is granted.
+//! A service's outgoing flow, and the alarms about it.
 
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flatwire_client::{
-    Bytes, Client, FlowOptions, FlowSender, FlowState, OperationError, Outcome, PendingMessage,
-    Refusal, Rejection,
-};
+use flatwire_client::{Bytes, FlowSender, FlowState, Outcome, PendingMessage, Rejection};
 use prometheus_client::metrics::counter::Counter;
+use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, watch};
 
 use crate::alarm::{AlarmKind, Alarms};
 use crate::config::Service;
 
-const RETRY_INTERVAL: Duration = Duration::from_secs(2);
-
 pub(crate) struct Uplink {
     pub service: Service,
+    /// The configured interface or address, for alarms that concern no single device.
+    device: Arc<str>,
     alarms: Arc<Alarms>,
     sender: watch::Sender<Option<Arc<FlowSender>>>,
     flow_closed: Notify,
@@ -28,6 +26,7 @@ impl Uplink {
     pub fn new(service: Service, alarms: Arc<Alarms>) -> Arc<Self> {
         let sent_count = alarms.get_message_counter(&service.name, "sent");
         Arc::new(Self {
+            device: service.device.to_string().into(),
             service,
             alarms,
             sender: watch::Sender::new(None),
@@ -37,28 +36,43 @@ impl Uplink {
     }
 
     pub fn raise_alarm(&self, kind: AlarmKind, detail: impl Display) {
-        self.alarms.raise(&self.service.name, kind, detail);
+        self.raise_device_alarm(kind, &self.device, detail);
+    }
+
+    pub fn raise_device_alarm(&self, kind: AlarmKind, device: impl Display, detail: impl Display) {
+        self.alarms.raise_for_device(&self.service.name, kind, device, detail);
+    }
+
+    pub fn get_device(&self) -> Arc<str> {
+        self.device.clone()
     }
 
     pub fn get_sender(&self) -> Option<Arc<FlowSender>> {
         self.sender.borrow().clone()
     }
 
-    /// Sends a message that reached this host `age` ago. Anything but a confirmation raises an alarm.
-    pub fn send_message(self: &Arc<Self>, payload: Bytes, age: Duration) -> Result<(), Rejection> {
+    /// Sends a message that reached this host from `device` `age` ago. Anything but a confirmation
+    /// raises an alarm.
+    pub fn send_message(
+        self: &Arc<Self>,
+        payload: Bytes,
+        age: Duration,
+        device: impl Display + Send + 'static,
+    ) -> Result<(), Rejection> {
         let payload_bytes = payload.len();
         let result = self
             .get_sender()
             .ok_or(Rejection::NotOpen)
             .and_then(|sender| Ok((sender.send_aged(payload, age)?, sender)));
         let (pending, sender) = result.inspect_err(|rejection| {
-            self.raise_alarm(
+            self.raise_device_alarm(
                 AlarmKind::MessageRejected,
+                &device,
                 format_args!("{payload_bytes} bytes: {rejection}"),
             )
         })?;
         self.sent_count.inc();
-        tokio::spawn(self.clone().report_failure(sender, pending));
+        tokio::spawn(self.clone().report_failure(sender, pending, device));
         Ok(())
     }
 
@@ -89,70 +103,41 @@ impl Uplink {
         self.flow_closed.notify_waiters();
     }
 
-    /// Keeps the flow open with `options`. Never returns.
-    pub async fn maintain_flow(self: Arc<Self>, client: Client, options: FlowOptions) {
-        loop {
-            let flow_closed = self.flow_closed.notified();
-            match self.open_flow(&client, &options).await {
-                Ok(()) => flow_closed.await,
-                Err(_) if self.is_open() => {}
-                Err(error) => self.raise_alarm(AlarmKind::FlowUnavailable, error),
-            }
-            tokio::time::sleep(RETRY_INTERVAL).await;
+    /// Completes when the flow is closed after this call.
+    pub fn wait_for_close(&self) -> Notified<'_> {
+        self.flow_closed.notified()
+    }
+
+    pub fn get_open_sender(&self) -> Option<Arc<FlowSender>> {
+        self.get_sender().filter(|sender| sender.get_state().is_some())
+    }
+
+    pub fn set_sender(&self, sender: FlowSender) {
+        let flow = sender.get_info().flow;
+        if self.get_open_sender().is_none_or(|current| current.get_info().flow != flow) {
+            self.report_state(sender.get_state().unwrap_or(FlowState::Down));
+            self.sender.send_replace(Some(Arc::new(sender)));
         }
     }
 
-    fn is_open(&self) -> bool {
-        self.get_sender().is_some_and(|sender| sender.get_state().is_some())
-    }
-
-    /// Resumes an installed flow at once, which needs no planner, and then replaces it if the
-    /// configuration has changed.
-    async fn open_flow(
-        &self,
-        client: &Client,
-        options: &FlowOptions,
-    ) -> Result<(), OperationError> {
-        let name = &self.service.name;
-        if !self.is_open()
-            && let Ok(sender) = client.attach_flow(name).await
-        {
-            self.set_sender(sender);
-        }
-        let sender = match client.open_flow(name, options.clone()).await {
-            Err(OperationError::Refused(Refusal::Conflict)) => {
-                client.close_flow(name).await?;
-                client.open_flow(name, options.clone()).await?
-            }
-            result => result?,
-        };
-        if !self.is_open() {
-            self.set_sender(sender);
-        }
-        if self.is_open() { Ok(()) } else { Err(OperationError::NotFound) }
-    }
-
-    fn set_sender(&self, sender: FlowSender) {
-        self.report_state(sender.get_state().unwrap_or(FlowState::Down));
-        self.sender.send_replace(Some(Arc::new(sender)));
-    }
-
-    async fn report_failure(self: Arc<Self>, sender: Arc<FlowSender>, pending: PendingMessage) {
+    async fn report_failure(
+        self: Arc<Self>,
+        sender: Arc<FlowSender>,
+        pending: PendingMessage,
+        device: impl Display,
+    ) {
         match pending.await {
-            Err(rejection) => self.raise_alarm(AlarmKind::MessageRejected, rejection),
+            Err(rejection) => {
+                self.raise_device_alarm(AlarmKind::MessageRejected, device, rejection)
+            }
             Ok(outcomes) => {
-                for (peer, outcome) in sender
-                    .get_info()
-                    .spec
-                    .destinations
-                    .iter()
-                    .zip(outcomes)
-                    .filter(|(_, outcome)| *outcome != Outcome::Confirmed)
-                {
-                    self.raise_alarm(
-                        AlarmKind::MessageFailed,
-                        format_args!("{} at {peer}", outcome.as_str()),
-                    );
+                let failures: Vec<_> =
+                    std::iter::zip(&sender.get_info().spec.destinations, outcomes)
+                        .filter(|(_, outcome)| *outcome != Outcome::Confirmed)
+                        .map(|(peer, outcome)| format!("{} at {peer}", outcome.as_str()))
+                        .collect();
+                if !failures.is_empty() {
+                    self.raise_device_alarm(AlarmKind::MessageFailed, device, failures.join(", "));
                 }
             }
         }

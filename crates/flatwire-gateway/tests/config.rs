@@ -15,7 +15,7 @@ fn describe_config(text: &str) -> Result<String, String> {
 #[test]
 fn profiles_supply_the_parameters_that_are_not_overridden() {
     let description = describe_config(EXAMPLE).unwrap();
-    let expected = "north-pmu: telemetry flow to center-gateway; 100ms, 512 bytes, burst 4, 120/s, protection relay\n";
+    let expected = "north-pmu: telemetry flow to center-gateway; 100ms, 1472 bytes, burst 4, 120/s, protection relay\n";
     assert!(description.contains(expected), "{description}");
     let windows_text = format!("\u{feff}{}", EXAMPLE.replace('\n', "\r\n"));
     assert_eq!(
@@ -41,4 +41,21 @@ fn errors_name_the_line_and_the_cause() {
         let message = describe_config(&EXAMPLE.replace(original, replacement)).unwrap_err();
         assert!(message.contains(&format!(", {expected}")), "{message}");
     }
+}
+
+#[test]
+fn flow_table_lists_each_outgoing_flow_as_standing() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let receiver = "[[goose]]\nname = 'receiver'\npeers = ['east-gateway']\ninterface = 'eth1'\n";
+    std::fs::write(&file, EXAMPLE.replace("north-rtu", "rtu, north") + receiver).unwrap();
+    let mut table = Vec::new();
+    GatewayConfig::read(file.path()).unwrap().write_flow_table(&mut table).unwrap();
+    let expected = "\
+name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,peak_messages_per_second,protection,standing
+intertrip,north-gateway,south-gateway;east-gateway,trip,40,512,8,100,full,true
+north-pmu,north-gateway,center-gateway,telemetry,100,1472,4,120,relay,true
+\"rtu, north\",north-gateway,center-gateway,control,100,256,12,200,full,true
+north-monitor,north-gateway,center-gateway,other,1000,1024,8,50,full,true
+";
+    assert_eq!(String::from_utf8(table).unwrap(), expected);
 }

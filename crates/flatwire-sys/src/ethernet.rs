@@ -1,20 +1,17 @@
-//! Raw Ethernet sockets.
+//! Raw Ethernet sockets, and the state of their interfaces.
 
 use std::io;
 use std::os::fd::AsRawFd;
 
+use nix::errno::Errno;
 use socket2::{Domain, SockAddr, SockAddrStorage, SockFilter, Socket, Type};
 
-/// Opens a socket that sends on `interface_index` and receives its incoming frames of `ether_type`,
-/// as a member of the multicast `groups`. The kernel reports VLAN tags in `PACKET_AUXDATA`.
-pub fn open_ethernet_socket(
-    interface_index: u32,
-    ether_type: u16,
-    groups: &[[u8; 6]],
-) -> io::Result<Socket> {
+/// Opens a socket that sends on `interface_index` and receives its incoming frames for the
+/// multicast `groups`, which it joins. The kernel reports VLAN tags in `PACKET_AUXDATA`.
+pub fn open_ethernet_socket(interface_index: u32, groups: &[[u8; 6]]) -> io::Result<Socket> {
     let interface_index = interface_index as libc::c_int;
     let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
-    socket.attach_filter(&build_type_filter(ether_type))?;
+    socket.attach_filter(&build_group_filter(groups))?;
     set_packet_option(&socket, libc::PACKET_AUXDATA, &1i32)?;
     set_packet_option(&socket, libc::PACKET_IGNORE_OUTGOING, &1i32)?;
     for group in groups {
@@ -29,19 +26,79 @@ pub fn open_ethernet_socket(
     Ok(socket)
 }
 
-fn build_type_filter(ether_type: u16) -> [SockFilter; 4] {
-    const ETHER_TYPE_OFFSET: u32 = 12;
-    [
-        SockFilter::new(
-            (libc::BPF_LD | libc::BPF_H | libc::BPF_ABS) as u16,
-            0,
-            0,
-            ETHER_TYPE_OFFSET,
-        ),
-        SockFilter::new((libc::BPF_JMP | libc::BPF_JEQ) as u16, 0, 1, ether_type.into()),
-        SockFilter::new(libc::BPF_RET as u16, 0, 0, u32::MAX),
-        SockFilter::new(libc::BPF_RET as u16, 0, 0, 0),
-    ]
+/// Returns the index of the interface to which a raw `socket` is bound, or `None` after the
+/// deletion of that interface.
+pub fn get_bound_interface(socket: &Socket) -> io::Result<Option<u32>> {
+    let mut storage = socket.local_addr()?.as_storage();
+    // SAFETY: `sockaddr_ll` is a socket address type, and any bytes are a valid value of it.
+    Ok(unsafe { storage.view_as::<libc::sockaddr_ll>() }.sll_ifindex.try_into().ok())
+}
+
+/// Whether an interface can send frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InterfaceState {
+    Down,
+    NoCarrier,
+    Running,
+}
+
+/// Reads the state of the interface `name` in the network namespace of `socket`, without a lock.
+pub fn get_interface_state(socket: &Socket, name: &str) -> io::Result<InterfaceState> {
+    // SAFETY: all zeros is a valid value of `ifreq`.
+    let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
+    if name.len() >= request.ifr_name.len() {
+        return Err(io::Error::from_raw_os_error(libc::ENODEV));
+    }
+    request.ifr_name.iter_mut().zip(name.bytes()).for_each(|(target, byte)| *target = byte as _);
+    // SAFETY: `SIOCGIFFLAGS` takes an `ifreq`, which is valid during the call.
+    Errno::result(unsafe {
+        libc::ioctl(socket.as_raw_fd(), libc::SIOCGIFFLAGS as _, &mut request)
+    })?;
+    // SAFETY: the call has set this member of the union.
+    let flags = libc::c_int::from(unsafe { request.ifr_ifru.ifru_flags });
+    Ok(match (flags & libc::IFF_UP, flags & libc::IFF_RUNNING) {
+        (0, _) => InterfaceState::Down,
+        (_, 0) => InterfaceState::NoCarrier,
+        _ => InterfaceState::Running,
+    })
+}
+
+/// Returns how many incoming packets the kernel has dropped for `socket`, modulo 2^32.
+pub fn get_drop_count(socket: &Socket) -> io::Result<u32> {
+    let mut values = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    let (pointer, mut length) =
+        (values.as_mut_ptr().cast(), size_of_val(&values) as libc::socklen_t);
+    // SAFETY: `pointer` is valid for `length` bytes during the call.
+    Errno::result(unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_MEMINFO,
+            pointer,
+            &mut length,
+        )
+    })?;
+    Ok(values[libc::SK_MEMINFO_DROPS as usize])
+}
+
+/// Accepts the frames whose destination address is one of `groups`.
+fn build_group_filter(groups: &[[u8; 6]]) -> Vec<SockFilter> {
+    let load = |size: u32, offset| {
+        SockFilter::new((libc::BPF_LD | size | libc::BPF_ABS) as u16, 0, 0, offset)
+    };
+    let skip_unless_equal =
+        |value, count| SockFilter::new((libc::BPF_JMP | libc::BPF_JEQ) as u16, 0, count, value);
+    let accept_bytes = |count| SockFilter::new(libc::BPF_RET as u16, 0, 0, count);
+    let match_group = |&[a, b, c, d, e, f]: &[u8; 6]| {
+        [
+            load(libc::BPF_W, 2),
+            skip_unless_equal(u32::from_be_bytes([c, d, e, f]), 3),
+            load(libc::BPF_H, 0),
+            skip_unless_equal(u16::from_be_bytes([a, b]).into(), 1),
+            accept_bytes(u32::MAX),
+        ]
+    };
+    groups.iter().flat_map(match_group).chain([accept_bytes(0)]).collect()
 }
 
 /// Selects every protocol, because a socket bound to one gets frames after their tag is discarded.

@@ -65,12 +65,17 @@ impl Inbox {
         self.expire_messages(now_ns);
         let (flow, Arrival { sequence, expiry_ns, payload, .. }) =
             self.queues.iter_mut().find_map(VecDeque::pop_front)?;
-        let sequences = sequence..sequence.saturating_add(1);
-        self.acknowledger.acknowledge_messages(now_ns, flow.flow, sequences, true);
-        // The egress logs the arrival of this acknowledgement as the time of delivery.
-        self.acknowledger.is_flush_due |= flow.class == FlowClass::Trip;
         let age_ns = flow.bound_ns.saturating_sub(expiry_ns - now_ns);
         Some(Delivery { flow, sequence, age_ns, payload })
+    }
+
+    /// Needs no lease: no other session can take a message that `take_message` has returned.
+    pub fn acknowledge_message(&mut self, now_ns: u64, delivery: &Delivery, is_delivered: bool) {
+        let Delivery { flow, sequence, .. } = delivery;
+        let sequences = *sequence..sequence.saturating_add(1);
+        self.acknowledger.acknowledge_messages(now_ns, flow.flow, sequences, is_delivered);
+        // The egress logs the arrival of this acknowledgement as the time of delivery.
+        self.acknowledger.is_flush_due |= flow.class == FlowClass::Trip;
     }
 
     pub fn handle_timeout(&mut self, now_ns: u64) {

@@ -133,7 +133,21 @@ impl EndpointCore {
     /// Checks the next message's age and acknowledges it. Call it only when the application takes
     /// the message.
     pub fn take_delivery(&mut self, now_ns: u64) -> Option<Delivery> {
+        let delivery = self.take_unacknowledged_delivery(now_ns)?;
+        self.acknowledge_delivery(now_ns, &delivery, true);
+        Some(delivery)
+    }
+
+    /// Like `take_delivery`, but the sender gets no receipt before `acknowledge_delivery`.
+    pub fn take_unacknowledged_delivery(&mut self, now_ns: u64) -> Option<Delivery> {
         self.receiver.as_mut()?.inbox.take_message(now_ns)
+    }
+
+    /// Reports `confirmed` or `not_delivered` for a result of `take_unacknowledged_delivery`.
+    pub fn acknowledge_delivery(&mut self, now_ns: u64, delivery: &Delivery, is_delivered: bool) {
+        if let Some(receiver) = &mut self.receiver {
+            receiver.inbox.acknowledge_message(now_ns, delivery, is_delivered);
+        }
     }
 
     /// Makes `poll_output` return the acknowledgements that wait for a timeout. Call it before closing.

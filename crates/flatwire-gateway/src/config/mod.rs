@@ -1,5 +1,6 @@
 //! The gateway's configuration file.
 
+mod flow_table;
 mod profile;
 mod service;
 

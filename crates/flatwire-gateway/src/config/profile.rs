@@ -8,6 +8,9 @@ use serde::Deserialize;
 
 /// Smallest `max_message_bytes`, which leaves room for data after a TCP segment's header.
 const MIN_MESSAGE_BYTES: u32 = 16;
+/// Default `max_message_bytes` of a UDP service: the largest datagram in an Ethernet frame.
+/// Unlike TCP data, a datagram is never split over messages.
+const DATAGRAM_BYTES: u32 = 1_472;
 
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -33,6 +36,11 @@ pub(crate) struct FlowOverrides {
 }
 
 impl FlowOverrides {
+    /// Makes the default `max_message_bytes` that of a UDP service.
+    pub fn fit_datagrams(self) -> Self {
+        Self { max_message_bytes: self.max_message_bytes.or(Some(DATAGRAM_BYTES)), ..self }
+    }
+
     /// Returns the parameters of a flow that `device_count` devices of `profile` share.
     pub fn apply(
         &self,

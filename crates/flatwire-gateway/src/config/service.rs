@@ -1,5 +1,6 @@
 //! The `[[goose]]`, `[[udp]]` and `[[tcp]]` tables.
 
+use std::fmt;
 use std::net::SocketAddr;
 
 use flatwire_client::FlowOptions;
@@ -9,6 +10,10 @@ use serde::Deserialize;
 
 use super::profile::{FlowOverrides, Profile};
 use crate::goose::FrameFilter;
+
+/// Limits the size of the kernel's packet filter.
+const MAX_GROUP_COUNT: usize = 256;
+const MAX_INTERFACE_NAME_BYTES: usize = 15;
 
 /// One kind of device traffic. Its flows in both directions bear its name.
 #[derive(Clone, Debug)]
@@ -26,6 +31,18 @@ pub(crate) enum Device {
     Udp { listen: Option<SocketAddr>, connect: Option<SocketAddr> },
     TcpListen(SocketAddr),
     TcpConnect(SocketAddr),
+}
+
+impl fmt::Display for Device {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Goose { interface, .. } => interface.fmt(formatter),
+            Self::Udp { listen, connect } => {
+                connect.or(*listen).map_or(Ok(()), |address| address.fmt(formatter))
+            }
+            Self::TcpListen(address) | Self::TcpConnect(address) => address.fmt(formatter),
+        }
+    }
 }
 
 impl Service {
@@ -67,13 +84,18 @@ impl TryFrom<GooseTable> for Service {
         if groups.is_empty() && !publishers.is_empty() {
             return Err("publishers requires groups".into());
         }
-        let device_count = groups.len().max(publishers.len()).max(1) as u32;
-        let flow =
-            Some(flow.apply(Profile::Goose, device_count, &peers)?).filter(|_| !groups.is_empty());
+        if groups.len() > MAX_GROUP_COUNT {
+            return Err(format!("groups exceeds the limit of {MAX_GROUP_COUNT} addresses"));
+        }
+        if !(1..=MAX_INTERFACE_NAME_BYTES).contains(&interface.len()) {
+            return Err(format!("interface must have 1 to {MAX_INTERFACE_NAME_BYTES} bytes"));
+        }
         let filter = FrameFilter {
             groups: parse_addresses(&groups, true)?,
             publishers: parse_addresses(&publishers, false)?,
         };
+        let flow = flow.apply(Profile::Goose, filter.count_devices() as u32, &peers)?;
+        let flow = Some(flow).filter(|_| !groups.is_empty());
         Self::new(name, peers, flow, Device::Goose { interface, filter })
     }
 }
@@ -111,7 +133,7 @@ impl TryFrom<UdpTable> for Service {
         if listen.is_none() && connect.is_none() {
             return Err("a UDP service requires listen, connect or both".into());
         }
-        let flow = Some(flow.apply(profile, 1, &peers)?).filter(|_| !receive_only);
+        let flow = Some(flow.fit_datagrams().apply(profile, 1, &peers)?).filter(|_| !receive_only);
         Self::new(name, peers, flow, Device::Udp { listen, connect })
     }
 }

@@ -21,6 +21,8 @@ use tokio::time::timeout;
 use self::segment::{Kind, Segment};
 use self::stream::{Stream, WINDOW_SEGMENTS};
 use crate::alarm::AlarmKind;
+use crate::lan::LanStatus;
+use crate::service::Adapter;
 use crate::uplink::Uplink;
 
 /// Most connections of one service.
@@ -47,11 +49,36 @@ impl MessageSink for Arc<Uplink> {
     }
 
     fn send_message(&self, payload: Bytes) -> Result<(), Rejection> {
-        Uplink::send_message(self, payload, Duration::ZERO)
+        Uplink::send_message(self, payload, Duration::ZERO, self.get_device())
     }
 
     fn report_reset(&self, cause: anyhow::Error) {
         self.raise_alarm(AlarmKind::StreamReset, cause);
+    }
+}
+
+/// Passes the peer's messages to the handler from [`TcpAdapter::start_service`].
+pub(crate) struct TcpInjector<F> {
+    pub handle_message: F,
+    pub uplink: Arc<Uplink>,
+}
+
+impl<F: Fn(Bytes) -> bool + Send + Sync> Adapter for TcpInjector<F> {
+    /// Drops data for a LAN that is down, because the kernel would retransmit it long after its
+    /// bound. The gap resets the stream.
+    fn inject_message(&self, message: &Bytes, lan: &LanStatus) -> bool {
+        if Segment::decode(message).is_some_and(|segment| segment.kind == Kind::Data)
+            && let Err(error) = lan.check_carrier()
+        {
+            self.uplink
+                .raise_alarm(AlarmKind::DeviceError, format_args!("cannot send data: {error}"));
+            return false;
+        }
+        (self.handle_message)(message.clone())
+    }
+
+    fn check_socket(&self) -> bool {
+        true
     }
 }
 
@@ -92,13 +119,17 @@ impl<S: MessageSink> TcpAdapter<S> {
 
     /// Returns the handler of the peer's messages, and the future that accepts device connections.
     /// The handler wakes the stream's task directly, which therefore writes to the device before the
-    /// client library's tasks write the acknowledgement to the relays.
-    pub fn start_service(self: Arc<Self>) -> (impl Fn(Bytes), impl Future<Output = ()>) {
+    /// client library's tasks write the acknowledgement to the relays. It returns whether a stream
+    /// took the message.
+    pub fn start_service(self: Arc<Self>) -> (impl Fn(Bytes) -> bool, impl Future<Output = ()>) {
         let streams = Arc::new(std::sync::Mutex::default());
         let accept_streams = self.clone().accept_streams(streams.clone());
         let handle_message = move |message| match Segment::decode(&message) {
             Some(segment) => self.dispatch_segment(&mut lock_streams(&streams), segment),
-            None => self.sink.report_reset(anyhow!("the peer's service is not TCP")),
+            None => {
+                self.sink.report_reset(anyhow!("the peer's service is not TCP"));
+                false
+            }
         };
         (handle_message, accept_streams)
     }
@@ -134,7 +165,7 @@ impl<S: MessageSink> TcpAdapter<S> {
         self.send_signal(Kind::Open, id).await.map(|()| socket)
     }
 
-    fn dispatch_segment(self: &Arc<Self>, streams: &mut Streams, segment: Segment) {
+    fn dispatch_segment(self: &Arc<Self>, streams: &mut Streams, segment: Segment) -> bool {
         let Segment { kind, stream_id: id, .. } = segment;
         if let Some(queue) = streams.queues.get(&id) {
             if queue.try_send(segment).is_err() {
@@ -146,6 +177,7 @@ impl<S: MessageSink> TcpAdapter<S> {
             let adapter = self.clone();
             streams.tasks.spawn(async move { drop(adapter.send_signal(Kind::Reset, id).await) });
         }
+        kind != Kind::Data || streams.queues.contains_key(&id)
     }
 
     fn start_stream(
@@ -163,9 +195,13 @@ impl<S: MessageSink> TcpAdapter<S> {
         streams.queues.insert(id, queue);
         let adapter = self.clone();
         streams.tasks.spawn(async move {
-            if let Err(error) =
-                async { Stream::new(&adapter, id, socket.await?).run(segments).await }.await
-            {
+            let run_stream = async {
+                let socket = socket.await?;
+                let device = socket.peer_addr()?;
+                let result = Stream::new(&adapter, id, socket).run(segments).await;
+                result.with_context(|| format!("the connection with {device}"))
+            };
+            if let Err(error) = run_stream.await {
                 adapter.sink.report_reset(error);
                 let _ = adapter.send_signal(Kind::Reset, id).await;
             }

@@ -15,12 +15,17 @@ pub enum Command {
         /// Validate the file, print the flows that it requests and exit
         #[arg(long)]
         check: bool,
+        /// Print the flows as standing flows in the format of an inventory's flows.csv
+        #[arg(long, requires = "check")]
+        csv: bool,
     },
 }
 
-pub fn run_command(Command::Gateway { config, check }: Command) -> anyhow::Result<ExitCode> {
+pub fn run_command(Command::Gateway { config, check, csv }: Command) -> anyhow::Result<ExitCode> {
     let config = GatewayConfig::read(&config)?;
-    if check {
+    if csv {
+        config.write_flow_table(std::io::stdout())?;
+    } else if check {
         print!("{config}");
     } else {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

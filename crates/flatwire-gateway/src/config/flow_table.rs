@@ -1,0 +1,40 @@
+//! The gateway's flows as rows of an inventory's `flows.csv`.
+
+use super::GatewayConfig;
+
+const COLUMNS: [&str; 10] = [
+    "name",
+    "source",
+    "destinations",
+    "class",
+    "deadline_ms",
+    "max_message_bytes",
+    "burst_messages",
+    "peak_messages_per_second",
+    "protection",
+    "standing",
+];
+
+impl GatewayConfig {
+    /// Writes a header, and a standing flow for each flow that the gateway opens.
+    pub fn write_flow_table(&self, output: impl std::io::Write) -> std::io::Result<()> {
+        let mut writer = csv::Writer::from_writer(output);
+        writer.write_record(COLUMNS)?;
+        for service in &self.services {
+            let Some(flow) = &service.flow else { continue };
+            writer.serialize((
+                &service.name,
+                &self.endpoint,
+                flow.destinations.join(";"),
+                flow.class,
+                flow.deadline.as_millis(),
+                flow.max_message_bytes,
+                flow.burst_messages,
+                flow.peak_messages_per_second.to_string(),
+                flow.protection,
+                true,
+            ))?;
+        }
+        writer.flush()
+    }
+}

@@ -1,0 +1,131 @@
+//! The few fields of a GOOSE frame that identify its control block and state.
+
+use std::fmt;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use macaddr::MacAddr6;
+
+const PDU_TAG: u8 = 0x61;
+const CONTROL_BLOCK_REFERENCE_TAG: u8 = 0x80;
+const STATE_TIME_TAG: u8 = 0x84;
+const STATE_NUMBER_TAG: u8 = 0x85;
+const DATA_TAG: u8 = 0xab;
+/// The size of the length and the two reserved fields that follow the APPID.
+const HEADER_REST_BYTES: usize = 6;
+
+/// The origin of a sequence of states. It displays as the addresses that identify the device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct ControlBlock {
+    group: [u8; 6],
+    publisher: [u8; 6],
+    application_id: u16,
+    reference_hash: Option<u64>,
+}
+
+impl fmt::Display for ControlBlock {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (publisher, group) = (format_address(self.publisher), format_address(self.group));
+        write!(formatter, "{publisher} (group {group}, APPID {:#06x})", self.application_id)
+    }
+}
+
+pub(super) fn format_address(address: [u8; 6]) -> String {
+    MacAddr6::from(address).to_string().to_lowercase()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct FrameSummary {
+    pub control_block: ControlBlock,
+    /// Equal for the repeats of one state. `None` if the PDU is malformed or encrypted.
+    pub state_hash: Option<u64>,
+}
+
+/// Returns `None` unless the EtherType after any VLAN and HSR tags is that of GOOSE.
+pub(super) fn parse_frame(frame: &[u8]) -> Option<FrameSummary> {
+    let (&group, rest) = frame.split_first_chunk()?;
+    let (&publisher, mut rest) = rest.split_first_chunk()?;
+    let (application_id, rest) = loop {
+        rest = match rest {
+            [0x88, 0xb8, high, low, rest @ ..] => break (u16::from_be_bytes([*high, *low]), rest),
+            [0x81 | 0x91, 0x00, _, _, rest @ ..] | [0x88, 0xa8, _, _, rest @ ..] => rest,
+            [0x89, 0x2f, _, _, _, _, rest @ ..] => rest,
+            _ => return None,
+        };
+    };
+    let (reference_hash, state_hash) = rest.get(HEADER_REST_BYTES..).and_then(hash_pdu).unzip();
+    let control_block = ControlBlock { group, publisher, application_id, reference_hash };
+    Some(FrameSummary { control_block, state_hash })
+}
+
+/// Returns the hashes of the control block's reference and of its state.
+fn hash_pdu(mut input: &[u8]) -> Option<(u64, u64)> {
+    let (PDU_TAG, mut fields) = take_element(&mut input)? else { return None };
+    let (mut reference, mut state) = (DefaultHasher::new(), DefaultHasher::new());
+    let mut has_state_number = false;
+    while !fields.is_empty() {
+        let (tag, value) = take_element(&mut fields)?;
+        has_state_number |= tag == STATE_NUMBER_TAG;
+        match tag {
+            CONTROL_BLOCK_REFERENCE_TAG => value.hash(&mut reference),
+            STATE_TIME_TAG | STATE_NUMBER_TAG | DATA_TAG => value.hash(&mut state),
+            _ => {}
+        }
+    }
+    has_state_number.then(|| (reference.finish(), state.finish()))
+}
+
+/// Removes one BER element from `input`, and returns its tag and value.
+fn take_element<'a>(input: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
+    let (tag, length, rest) = match **input {
+        [tag, length @ ..=0x7f, ref rest @ ..] | [tag, 0x81, length, ref rest @ ..] => {
+            (tag, length.into(), rest)
+        }
+        [tag, 0x82, high, low, ref rest @ ..] => (tag, u16::from_be_bytes([high, low]), rest),
+        _ => return None,
+    };
+    let (value, rest) = rest.split_at_checked(length.into())?;
+    *input = rest;
+    Some((tag, value))
+}
+
+/// The fuzz target: a VLAN tag changes nothing that is parsed from `frame`.
+pub fn fuzz_goose_frame(frame: &[u8]) {
+    let (addresses, body) = frame.split_at(frame.len().min(super::ADDRESS_BYTES));
+    assert_eq!(parse_frame(frame), parse_frame(&[addresses, &[0x81, 0, 0, 7], body].concat()));
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    pub fn build_frame(publisher: u8, reference: u8, state: u8, repeat: u8) -> Vec<u8> {
+        let header =
+            [1, 0x0c, 0xcd, 1, 0, 1, 2, 0, 0, 0, 0, publisher, 0x88, 0xb8, 0, 3, 0, 23, 0, 0, 0, 0];
+        let pdu =
+            [0x61, 0x81, 12, 0x80, 1, reference, 0x81, 1, repeat, 0x85, 1, state, 0x86, 1, repeat];
+        [&header[..], &pdu].concat()
+    }
+
+    #[test]
+    fn repeats_share_a_state_and_references_separate_control_blocks() {
+        let parse = |reference, state, repeat| {
+            parse_frame(&build_frame(1, reference, state, repeat)).unwrap()
+        };
+        assert_eq!(parse(1, 1, 0), parse(1, 1, 1));
+        assert_eq!(parse(1, 1, 0).control_block, parse(1, 2, 0).control_block);
+        assert_ne!(parse(1, 1, 0).state_hash, parse(1, 2, 0).state_hash);
+        assert_ne!(parse(1, 1, 0).control_block, parse(2, 1, 0).control_block);
+        let expected = "02:00:00:00:00:01 (group 01:0c:cd:01:00:01, APPID 0x0003)";
+        assert_eq!(parse(1, 1, 0).control_block.to_string(), expected);
+    }
+
+    #[test]
+    fn truncated_pdu_is_goose_without_a_state() {
+        let frame = build_frame(1, 1, 1, 0);
+        for length in 0..frame.len() {
+            fuzz_goose_frame(&frame[..length]);
+            let state_hash = parse_frame(&frame[..length]).map(|summary| summary.state_hash);
+            assert_eq!(state_hash, (length >= 16).then_some(None));
+        }
+    }
+}

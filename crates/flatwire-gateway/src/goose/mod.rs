@@ -1,0 +1,179 @@
+//! GOOSE frames, carried byte for byte.
+
+mod frame;
+mod scheduler;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use flatwire_client::Bytes;
+use flatwire_model::NS_PER_S;
+use flatwire_sys::ethernet::{get_bound_interface, open_ethernet_socket};
+
+pub use self::frame::fuzz_goose_frame;
+use self::frame::{FrameSummary, format_address, parse_frame};
+use self::scheduler::{Contract, Scheduler, Throttle};
+use crate::alarm::AlarmKind;
+use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
+use crate::lan::LanStatus;
+use crate::service::Adapter;
+use crate::uplink::Uplink;
+
+/// The size of the destination and source addresses.
+const ADDRESS_BYTES: usize = 12;
+const BROADCAST_ADDRESS: [u8; 6] = [0xff; 6];
+
+/// Selects the frames that leave the LAN.
+#[derive(Clone, Debug)]
+pub(crate) struct FrameFilter {
+    pub groups: Vec<[u8; 6]>,
+    /// Source addresses; empty selects all.
+    pub publishers: Vec<[u8; 6]>,
+}
+
+impl FrameFilter {
+    /// Returns whether some frame matches both filters.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let intersects = |first: &[[u8; 6]], second: &[[u8; 6]]| {
+            first.iter().any(|address| second.contains(address))
+        };
+        intersects(&self.groups, &other.groups)
+            && (self.publishers.is_empty()
+                || other.publishers.is_empty()
+                || intersects(&self.publishers, &other.publishers))
+    }
+
+    /// Returns the least number of control blocks that the filter selects.
+    pub fn count_devices(&self) -> usize {
+        self.groups.len().max(self.publishers.len()).max(1)
+    }
+
+    fn matches(&self, frame: &[u8]) -> bool {
+        let [destination, source, ..] = frame.as_chunks().0 else { return false };
+        self.groups.contains(destination)
+            && (self.publishers.is_empty() || self.publishers.contains(source))
+    }
+}
+
+pub(crate) struct GooseAdapter {
+    socket: DeviceSocket,
+    interface: String,
+    filter: FrameFilter,
+    /// The filters of all services on this interface.
+    interface_filters: Vec<FrameFilter>,
+    uplink: Arc<Uplink>,
+}
+
+impl GooseAdapter {
+    pub fn open(
+        interface: &str,
+        filter: FrameFilter,
+        interface_filters: Vec<FrameFilter>,
+        uplink: Arc<Uplink>,
+    ) -> anyhow::Result<Self> {
+        let socket = nix::net::if_::if_nametoindex(interface)
+            .map_err(Into::into)
+            .and_then(|index| open_ethernet_socket(index, &filter.groups))
+            .and_then(DeviceSocket::new)
+            .with_context(|| format!("cannot open a raw socket on {interface:?}"))?;
+        Ok(Self { socket, interface: interface.to_owned(), filter, interface_filters, uplink })
+    }
+
+    /// Sends the LAN's matching frames to the peers. Never returns.
+    pub async fn forward_frames(self: Arc<Self>) {
+        let mut buffer = vec![0; PACKET_BUFFER_BYTES];
+        let (mut scheduler, start) = (Scheduler::new(self.filter.count_devices()), Instant::now());
+        loop {
+            let info = self.socket.receive_packet(&mut buffer).await;
+            let frame = &buffer[..info.length];
+            if !self.filter.matches(frame) {
+                continue;
+            }
+            let Some(summary) = parse_frame(frame) else {
+                self.report_foreign_frame(frame);
+                continue;
+            };
+            let send = || {
+                let (addresses, body) = frame.split_at(ADDRESS_BYTES);
+                let frame = [addresses, info.vlan_tag.as_slice().as_flattened(), body].concat();
+                self.uplink.send_message(frame.into(), info.age, summary.control_block).is_ok()
+            };
+            let time = start.elapsed().saturating_sub(info.age);
+            self.submit_frame(&mut scheduler, time, summary, send);
+        }
+    }
+
+    fn submit_frame(
+        &self,
+        scheduler: &mut Scheduler,
+        time: Duration,
+        summary: FrameSummary,
+        send: impl FnOnce() -> bool,
+    ) {
+        let Some(sender) = self.uplink.get_sender() else {
+            // Raises the alarm for a flow that is not open.
+            send();
+            return;
+        };
+        let spec = &sender.get_info().spec;
+        let rate_per_second = NS_PER_S as f64 / spec.message_interval_ns as f64;
+        let contract = Contract { burst: spec.burst_messages.into(), rate_per_second };
+        let (kind, detail) = match scheduler.submit_frame(time, contract, summary, send) {
+            Ok(()) => return,
+            Err(Throttle::Repeat) => (
+                AlarmKind::MessageThrottled,
+                "a repeat was dropped, because the flow's remaining burst_messages are reserved for new states",
+            ),
+            Err(Throttle::Excess) => (
+                AlarmKind::MessageRejected,
+                "the control block exceeds its share of the flow's burst_messages and peak_messages_per_second",
+            ),
+        };
+        self.uplink.raise_device_alarm(kind, summary.control_block, detail);
+    }
+
+    /// Reports a selected frame that is not GOOSE. Every protocol uses the broadcast address.
+    fn report_foreign_frame(&self, frame: &[u8]) {
+        if let [group, publisher, ..] = *frame.as_chunks().0
+            && group != BROADCAST_ADDRESS
+        {
+            let detail = format_args!("a frame to group {} is not GOOSE", format_address(group));
+            self.uplink.raise_device_alarm(
+                AlarmKind::MessageRejected,
+                format_address(publisher),
+                detail,
+            );
+        }
+    }
+}
+
+impl Adapter for GooseAdapter {
+    /// A frame that a gateway with this configuration would send back is refused, so no loop forms
+    /// even while both gateways of a pair are active.
+    fn inject_message(&self, frame: &Bytes, lan: &LanStatus) -> bool {
+        let Some(FrameSummary { control_block, .. }) = parse_frame(frame) else {
+            self.uplink
+                .raise_alarm(AlarmKind::MessageUnexpected, "the message is not a GOOSE frame");
+            return false;
+        };
+        if self.interface_filters.iter().any(|filter| filter.matches(frame)) {
+            let detail =
+                "a peer's frame matches the local groups and could loop; list the local publishers";
+            self.uplink.raise_device_alarm(AlarmKind::MessageUnexpected, control_block, detail);
+            return false;
+        }
+        let result = lan.check_carrier().and_then(|()| Ok(self.socket.send_packet(frame, None)?));
+        let raise_alarm = |error: anyhow::Error| {
+            let detail = format_args!("cannot send a frame on {:?}: {error}", self.interface);
+            self.uplink.raise_device_alarm(AlarmKind::DeviceError, control_block, detail)
+        };
+        result.map_err(raise_alarm).is_ok()
+    }
+
+    fn check_socket(&self) -> bool {
+        self.socket.report_losses(&self.uplink);
+        let index = get_bound_interface(&self.socket.get_socket()).ok().flatten();
+        index.is_some() && index == nix::net::if_::if_nametoindex(self.interface.as_str()).ok()
+    }
+}

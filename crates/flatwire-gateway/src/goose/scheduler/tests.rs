@@ -1,0 +1,108 @@
+//! Publishers in virtual time, against the client library's policer and the default profile.
+
+use flatwire_flow::Policer;
+
+use super::*;
+use crate::goose::frame::parse_frame;
+use crate::goose::frame::tests::build_frame;
+
+const FAST_REPEAT_OFFSETS_MS: [u64; 8] = [0, 1, 2, 4, 8, 16, 32, 64];
+const USUAL_REPEAT_OFFSETS_MS: [u64; 4] = [0, 4, 8, 32];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Frame {
+    time_us: u64,
+    publisher: u8,
+    reference: u8,
+    state: u8,
+    repeat: u8,
+}
+
+/// Returns the frames of publisher 1's control block, whose state changes at `change_times_ms`.
+fn publish_states(reference: u8, change_times_ms: &[u64], offsets_ms: &[u64]) -> Vec<Frame> {
+    let mut frames = Vec::new();
+    for (index, start_ms) in change_times_ms.iter().enumerate() {
+        let end_ms = change_times_ms.get(index + 1).copied().unwrap_or(u64::MAX);
+        let times_ms = offsets_ms.iter().map(|offset_ms| start_ms + offset_ms);
+        for (time_ms, repeat) in times_ms.take_while(|time_ms| *time_ms < end_ms).zip(0..) {
+            let (time_us, state) = (time_ms * 1_000, index as u8);
+            frames.push(Frame { time_us, publisher: 1, reference, state, repeat });
+        }
+    }
+    frames
+}
+
+/// Returns the frames that are not sent on a flow for `device_count` devices.
+fn find_dropped_frames(device_count: u32, mut frames: Vec<Frame>) -> Vec<Frame> {
+    let (burst, rate) = (8 * device_count, 100 * device_count);
+    let contract = Contract { burst: burst.into(), rate_per_second: rate.into() };
+    let mut policer = Policer::new(burst, 1_000_000_000 / u64::from(rate), 0);
+    let mut scheduler = Scheduler::new(device_count as usize);
+    frames.sort();
+    frames.retain(|&Frame { time_us, publisher, reference, state, repeat }| {
+        let summary = parse_frame(&build_frame(publisher, reference, state, repeat)).unwrap();
+        let mut is_sent = false;
+        let _ = scheduler.submit_frame(Duration::from_micros(time_us), contract, summary, || {
+            is_sent = policer.get_conforming_ns() <= time_us * 1_000;
+            is_sent.then(|| policer.take_token(time_us * 1_000)).is_some()
+        });
+        !is_sent
+    });
+    frames
+}
+
+#[test]
+fn publisher_within_the_profile_keeps_every_repeat() {
+    for offsets_ms in [&FAST_REPEAT_OFFSETS_MS[..], &USUAL_REPEAT_OFFSETS_MS] {
+        assert_eq!(find_dropped_frames(1, publish_states(0, &[0, 500, 1_000], offsets_ms)), []);
+    }
+}
+
+#[test]
+fn repeats_never_take_the_token_of_a_new_state() {
+    for offsets_ms in [&FAST_REPEAT_OFFSETS_MS[..], &USUAL_REPEAT_OFFSETS_MS] {
+        for (block_count, stagger_ms) in [(1, 0), (2, 0), (2, 9), (3, 0), (3, 3), (3, 9)] {
+            let frames = (0..block_count).flat_map(|reference| {
+                let start_ms = 1_000 + u64::from(reference) * stagger_ms;
+                publish_states(reference, &[0, start_ms, start_ms + 20, start_ms + 40], offsets_ms)
+            });
+            let mut dropped = find_dropped_frames(1, frames.collect());
+            dropped.retain(|frame| frame.repeat == 0);
+            assert_eq!(dropped, [], "{block_count} control blocks, {stagger_ms} ms apart");
+        }
+    }
+}
+
+#[test]
+fn storm_costs_another_publisher_no_frame_and_keeps_the_unused_rate() {
+    // The storm repeats one state, or changes its state in each frame.
+    for state_step in [0, 1] {
+        for device_count in [1, 2, 8] {
+            let storm = (0..10_000u64).map(|index| Frame {
+                time_us: index * 500,
+                publisher: 2,
+                reference: 0,
+                state: (index * state_step) as u8,
+                repeat: 1,
+            });
+            let change_times_ms: Vec<u64> = (0..30).map(|index| 101 + index * 133).collect();
+            let trips = publish_states(0, &change_times_ms, &USUAL_REPEAT_OFFSETS_MS);
+            let dropped = find_dropped_frames(device_count, storm.chain(trips).collect());
+            assert_eq!(dropped.iter().find(|frame| frame.publisher == 1), None);
+            assert!(10_000 - dropped.len() > 300 * device_count as usize);
+        }
+    }
+}
+
+#[test]
+fn new_state_of_a_storming_control_block_is_sent() {
+    let storm = (0..2_000u64).map(|index| Frame {
+        time_us: index * 500,
+        publisher: 1,
+        reference: 0,
+        state: (index / 77) as u8,
+        repeat: (index % 77) as u8,
+    });
+    let dropped = find_dropped_frames(1, storm.collect());
+    assert_eq!(dropped.iter().find(|frame| frame.repeat == 0), None);
+}

@@ -1,0 +1,134 @@
+//! The device side of a service, which is opened again until it works.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use flatwire_client::Bytes;
+use prometheus_client::metrics::counter::Counter;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::alarm::{AlarmKind, Alarms};
+use crate::config::{Device, GatewayConfig, Service};
+use crate::goose::GooseAdapter;
+use crate::lan::LanStatus;
+use crate::tcp::{Role, TcpAdapter, TcpInjector};
+use crate::udp::UdpAdapter;
+use crate::uplink::Uplink;
+
+/// Longest time between two checks of a socket, or two attempts to open it.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The sockets of one service.
+pub(crate) trait Adapter: Send + Sync {
+    /// Passes a peer's message to the LAN without blocking, or raises an alarm and returns false.
+    fn inject_message(&self, message: &Bytes, lan: &LanStatus) -> bool;
+    /// Reports the losses that only the kernel has seen. Returns false if the socket must be replaced.
+    fn check_socket(&self) -> bool;
+}
+
+pub(crate) struct RunningService {
+    pub uplink: Arc<Uplink>,
+    lan: LanStatus,
+    /// `None` while the socket cannot be opened.
+    adapter: watch::Sender<Option<Arc<dyn Adapter>>>,
+    received_count: Counter,
+}
+
+impl RunningService {
+    pub fn new(service: Service, lan: LanStatus, alarms: &Arc<Alarms>) -> Arc<Self> {
+        let received_count = alarms.get_message_counter(&service.name, "received");
+        let uplink = Uplink::new(service, alarms.clone());
+        Arc::new(Self { uplink, lan, adapter: watch::Sender::new(None), received_count })
+    }
+
+    /// Returns whether `message` was passed to the LAN.
+    pub fn inject_message(&self, message: &Bytes) -> bool {
+        self.received_count.inc();
+        let Some(adapter) = self.adapter.borrow().clone() else {
+            let cause = self.lan.get_fault().unwrap_or("the socket is not open".into());
+            let detail = format_args!("cannot send a peer's message: {cause}");
+            self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
+            return false;
+        };
+        adapter.inject_message(message, &self.lan)
+    }
+
+    /// Keeps the service's socket open. Never returns.
+    pub async fn maintain_adapter(self: Arc<Self>, config: Arc<GatewayConfig>) {
+        let mut lan = self.lan.clone();
+        loop {
+            let mut tasks = JoinSet::new();
+            match open_adapter(&config, &self.uplink, &mut tasks).await {
+                Ok(adapter) => {
+                    self.adapter.send_replace(Some(adapter.clone()));
+                    while adapter.check_socket() {
+                        lan.wait_for_change(CHECK_INTERVAL).await;
+                    }
+                    self.adapter.send_replace(None);
+                    tasks.shutdown().await;
+                    // Closing a raw socket blocks for an RCU grace period.
+                    tokio::task::spawn_blocking(|| drop(adapter));
+                }
+                Err(error) => {
+                    if lan.get_fault().is_none() {
+                        self.uplink.raise_alarm(AlarmKind::DeviceError, error);
+                    }
+                    lan.wait_for_change(CHECK_INTERVAL).await;
+                }
+            }
+        }
+    }
+}
+
+async fn open_adapter(
+    config: &GatewayConfig,
+    uplink: &Arc<Uplink>,
+    tasks: &mut JoinSet<()>,
+) -> anyhow::Result<Arc<dyn Adapter>> {
+    Ok(match &uplink.service.device {
+        Device::Goose { interface, filter } => {
+            let interface_filters =
+                config.services.iter().filter_map(|service| match &service.device {
+                    Device::Goose { interface: other, filter } if other == interface => {
+                        Some(filter.clone())
+                    }
+                    _ => None,
+                });
+            let adapter = Arc::new(GooseAdapter::open(
+                interface,
+                filter.clone(),
+                interface_filters.collect(),
+                uplink.clone(),
+            )?);
+            tasks.spawn(adapter.clone().forward_frames());
+            adapter
+        }
+        &Device::Udp { listen, connect } => {
+            let adapter = Arc::new(UdpAdapter::open(listen, connect, uplink.clone())?);
+            tasks.spawn(adapter.clone().forward_datagrams());
+            adapter
+        }
+        Device::TcpListen(address) => {
+            let listener = TcpListener::bind(address)
+                .await
+                .with_context(|| format!("cannot bind TCP address {address}"))?;
+            start_tcp_adapter(Role::Listen(listener), uplink, tasks)
+        }
+        &Device::TcpConnect(address) => start_tcp_adapter(Role::Connect(address), uplink, tasks),
+    })
+}
+
+fn start_tcp_adapter(
+    role: Role,
+    uplink: &Arc<Uplink>,
+    tasks: &mut JoinSet<()>,
+) -> Arc<dyn Adapter> {
+    let flow = uplink.service.flow.as_ref().expect("a TCP service always has an outgoing flow");
+    let adapter = TcpAdapter::new(role, uplink.clone(), flow.max_message_bytes as usize);
+    let (handle_message, accept_streams) = adapter.start_service();
+    tasks.spawn(accept_streams);
+    Arc::new(TcpInjector { handle_message, uplink: uplink.clone() })
+}
