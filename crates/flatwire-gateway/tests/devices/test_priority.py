@@ -1,15 +1,28 @@
 """The gateway has real-time priority, except while a device floods it."""
 
 import contextlib
+import itertools
 import os
 import socket
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
 from conftest import SERVICE, StartGateway
-from testbed import PORTS, format_table, wait_until
+from test_datagrams import WEST_GROUP, format_goose
+from testbed import (
+    PORTS,
+    build_frame,
+    create_lan,
+    format_table,
+    open_raw_socket,
+    wait_until,
+)
 
 FLOOD_PROCESS_COUNT = 4
+# With a pacer's window, this stays below the kernel's limit of 95%.
+MAX_REALTIME_SHARE = 0.4
 
 
 @pytest.mark.skipif(
@@ -40,3 +53,38 @@ def test_flood_suspends_realtime_priority(start_gateway: StartGateway) -> None:
             stack.callback(process.kill)
         wait_until(lambda: os.sched_getscheduler(pid) == os.SCHED_OTHER)
     wait_until(lambda: os.sched_getscheduler(pid) == os.SCHED_FIFO)
+
+
+def test_flood_below_saturation_has_a_bounded_realtime_share(
+    start_gateway: StartGateway,
+) -> None:
+    interface, device = create_lan(2)
+    gateway = start_gateway("west", format_goose(interface, ["east"], WEST_GROUP))
+    gateway.wait_until_protected()
+    pid, raw, frame = (
+        gateway.process.pid,
+        open_raw_socket(device),
+        build_frame(WEST_GROUP, 0),
+    )
+
+    def read_sample() -> tuple[bool, int]:
+        """Return whether the gateway has real-time priority, and its CPU time in ns."""
+        cpu_time_ns = int(Path(f"/proc/{pid}/schedstat").read_text().split()[0])
+        return os.sched_getscheduler(pid) == os.SCHED_FIFO, cpu_time_ns
+
+    for duty_cycle in [0.3, 0.5, 0.7, 1.0]:
+        wait_until(lambda: read_sample()[0])
+        start, samples = time.monotonic(), [read_sample()]
+        while (now := time.monotonic()) < start + 0.6:
+            while time.monotonic() < now + 0.002 * duty_cycle:
+                raw.send(frame)
+            time.sleep(0.002 * (1 - duty_cycle))
+            samples.append(read_sample())
+        realtime_ns = sum(
+            second[1] - first[1]
+            for first, second in itertools.pairwise(samples)
+            if first[0] and second[0]
+        )
+        share = realtime_ns / 1e9 / (time.monotonic() - start)
+        print(f"duty cycle {duty_cycle}: real-time share {share:.2f}")
+        assert share < MAX_REALTIME_SHARE

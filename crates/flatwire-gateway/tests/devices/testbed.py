@@ -113,6 +113,12 @@ class Cluster:
         ]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
+    def list_flows(self, endpoint: str) -> Any:
+        """Return the open flows of `endpoint`."""
+        command = [FLATWIRE, "flow", "list", "--json", "--endpoint", endpoint]
+        command += ["--relay", self.summary["endpoints"][endpoint][0]]
+        return json.loads(subprocess.check_output(command))
+
     def close(self) -> None:
         """Stop every process."""
         for process in self.processes:
@@ -135,9 +141,11 @@ class Gateway:
             "monitor_address": self.address,
             "syslog_socket": self.syslog.getsockname(),
         }
-        config_file = cluster.directory / f"{self.address}.toml"
-        config_file.write_text(format_table("", **settings) + tables)
-        self.process = subprocess.Popen([FLATWIRE, "gateway", "--config", config_file])
+        self.config_file = cluster.directory / f"{self.address}.toml"
+        self.config_file.write_text(format_table("", **settings) + tables)
+        self.process = subprocess.Popen(
+            [FLATWIRE, "gateway", "--config", self.config_file]
+        )
 
     def read_metric(self, pattern: str) -> int | None:
         """Return the sum of the samples that match `pattern`, or None if none does."""
@@ -159,13 +167,20 @@ class Gateway:
         """Return the total of the alarms whose kind starts with `kind`."""
         return self.read_metric(f'alarms_total.*kind="{kind}') or 0
 
-    def read_alarm(self, kind: str) -> Any:
-        """Return the first alarm of `kind` in the event stream."""
+    def read_alarm(self, kind: str, text: str = "") -> Any:
+        """Return the first alarm of `kind` whose device or detail contains `text`."""
+        wait_until(lambda: self.count_alarms(kind))
         with HTTP_OPENER.open(f"http://{self.address}/alarms", timeout=10) as stream:
+            deadline = time.monotonic() + 20
+            lines = itertools.takewhile(lambda _: time.monotonic() < deadline, stream)
             alarms = (
-                json.loads(line[5:]) for line in stream if line.startswith(b"data:")
+                json.loads(line[5:]) for line in lines if line.startswith(b"data:")
             )
-            return next(alarm for alarm in alarms if alarm["kind"] == kind)
+            return next(
+                alarm
+                for alarm in alarms
+                if alarm["kind"] == kind and text in alarm["device"] + alarm["detail"]
+            )
 
     def wait_until_protected(self) -> None:
         """Wait until the gateway's one flow has both routes."""
@@ -190,16 +205,25 @@ def create_lan(port_count: int) -> list[str]:
     """Create a switch and return the names of `port_count` interfaces connected to it."""
     bridge = f"lan{next(PORTS)}"
     interfaces = [f"{bridge}p{index}" for index in range(port_count)]
-    commands = [f"link add {bridge} up type bridge"]
+    run_ip(f"link add {bridge} up type bridge")
     for name in interfaces:
-        commands += [
-            f"link add {name} up type veth peer name {name}s",
-            f"link set {name}s master {bridge} up",
-        ]
+        create_port(name)
+    return interfaces
+
+
+def create_port(name: str) -> None:
+    """Create an interface of `create_lan`. Its switch port has the suffix `s`."""
+    run_ip(
+        f"link add {name} up type veth peer name {name}s",
+        f"link set {name}s master {name.partition('p')[0]} up",
+    )
+
+
+def run_ip(*commands: str) -> None:
+    """Run `ip` commands in the suite's network namespace."""
     subprocess.run(
         ["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True
     )
-    return interfaces
 
 
 def open_raw_socket(interface: str) -> socket.socket:
@@ -226,7 +250,7 @@ def drain_frames(raw: socket.socket) -> list[bytes]:
             if words[0] & TP_STATUS_VLAN_VALID
             else b""
         )
-        if frame[12:14] == GOOSE_ETHER_TYPE:
+        if GOOSE_ETHER_TYPE in frame[12:28]:
             frames.append(frame[:12] + tag + frame[12:])
 
 

@@ -1,0 +1,196 @@
+"""What the default profiles carry, how devices share a flow, and how a flow is replaced."""
+
+import csv
+import signal
+import socket
+import subprocess
+import time
+
+import pytest
+from conftest import SERVICE, StartGateway
+from test_datagrams import EAST_GROUP, WEST_GROUP, collect_frames, format_goose
+from test_lan_faults import LONG_DEADLINE, PUBLISHER
+from testbed import (
+    FLATWIRE,
+    PORTS,
+    Cluster,
+    Gateway,
+    build_frame,
+    create_lan,
+    format_table,
+    open_raw_socket,
+    wait_until,
+)
+
+
+class GooseLink:
+    """A publisher's socket on the west LAN, and the frames that arrive on the east LAN."""
+
+    def __init__(self, start_gateway: StartGateway, flow: str = LONG_DEADLINE) -> None:
+        west_lan, east_lan = create_lan(2), create_lan(2)
+        east = start_gateway("east", format_goose(east_lan[0], ["west"], EAST_GROUP))
+        self.table = format_goose(west_lan[0], ["east"], WEST_GROUP)
+        self.west: Gateway = start_gateway("west", self.table + flow)
+        east.wait_until_protected()
+        self.west.wait_until_protected()
+        self.raw, self.received = (
+            open_raw_socket(west_lan[1]),
+            collect_frames(east_lan[1]),
+        )
+
+    def wait_for_frames(self, frames: list[bytes]) -> None:
+        wait_until(lambda: set(frames) <= set(self.received))
+
+
+def build_state(publisher: int, control_block: int, state: int, repeat: int) -> bytes:
+    """Build a frame with a reference, a state number and a sequence number."""
+    fields = bytes(
+        [
+            0x80,
+            1,
+            control_block,
+            0x85,
+            2,
+            *state.to_bytes(2),
+            0x86,
+            2,
+            *repeat.to_bytes(2),
+        ]
+    )
+    header = build_frame(WEST_GROUP, 0)[:11] + bytes([publisher, 0x88, 0xB8]) + bytes(8)
+    return (header + bytes([0x61, len(fields)]) + fields).ljust(60, b"\0")
+
+
+@pytest.mark.parametrize("changes_state", [False, True])
+def test_storm_of_one_publisher_costs_another_no_trip(
+    start_gateway: StartGateway, changes_state: bool
+) -> None:
+    link = GooseLink(start_gateway)
+    trips = []
+    for index in range(2_000):
+        link.raw.send(build_state(2, 0, index * changes_state, index))
+        if index % 200 == 199:
+            trips.append(build_state(1, 0, index, 0))
+            link.raw.send(trips[-1])
+        time.sleep(0.0005)
+    link.wait_for_frames(trips)
+    link.west.read_alarm(
+        "message_rejected" if changes_state else "message_throttled",
+        "02:00:00:00:00:02",
+    )
+
+
+def test_repeats_leave_tokens_for_the_new_states_of_three_control_blocks(
+    start_gateway: StartGateway,
+) -> None:
+    link = GooseLink(start_gateway)
+    for state in range(3):
+        for repeat in range(5):
+            for control_block in range(3):
+                link.raw.send(build_state(1, control_block, state, repeat))
+        time.sleep(0.03)
+    link.wait_for_frames(
+        [build_state(1, block, state, 0) for block in range(3) for state in range(3)]
+    )
+    link.west.read_alarm("message_throttled", PUBLISHER)
+
+
+def test_tagged_frames_cross_and_other_frames_raise_an_alarm(
+    start_gateway: StartGateway,
+) -> None:
+    link = GooseLink(start_gateway)
+    hsr = "892f009a0001"
+    tags = [
+        hsr,
+        "81008007" + hsr,
+        "8100000581008007",
+        "88a8000581008007",
+        "9100000581008007",
+    ]
+    frame = build_frame(WEST_GROUP, 0)
+    frames = [frame[:12] + bytes.fromhex(tag) + frame[12:] for tag in tags]
+    for tagged in frames:
+        link.raw.send(tagged)
+    link.wait_for_frames(frames)
+    link.raw.send(frame[:12] + b"\x88\xba" + frame[14:])
+    assert link.west.read_alarm("message_rejected", "not GOOSE")["device"] == PUBLISHER
+
+
+def test_overflow_of_the_receive_buffer_raises_an_alarm(
+    start_gateway: StartGateway,
+) -> None:
+    link = GooseLink(start_gateway)
+    link.west.process.send_signal(signal.SIGSTOP)
+    for index in range(10_000):
+        link.raw.send(build_frame(WEST_GROUP, index, 500))
+    link.west.process.send_signal(signal.SIGCONT)
+    link.west.read_alarm("message_rejected", "the kernel dropped")
+
+
+@pytest.mark.parametrize(("profile", "length"), [("c37118", 554), ("dnp3", 584)])
+def test_default_profile_carries_large_datagrams(
+    start_gateway: StartGateway, profile: str, length: int
+) -> None:
+    client, server = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
+    server.bind(("127.0.0.1", next(PORTS)))
+    server.settimeout(20)
+    port = next(PORTS)
+    table = format_table("[[udp]]", name=SERVICE, profile=profile)
+    east = start_gateway(
+        "east",
+        table
+        + format_table(
+            "", peers=["west"], connect=f"127.0.0.1:{server.getsockname()[1]}"
+        ),
+    )
+    west = start_gateway(
+        "west",
+        table
+        + LONG_DEADLINE
+        + format_table("", peers=["east"], listen=f"127.0.0.1:{port}"),
+    )
+    east.wait_until_protected()
+    west.wait_until_protected()
+    for payload in [bytes(length), bytes(1_472)]:
+        client.sendto(payload, ("127.0.0.1", port))
+        assert server.recv(2_048) == payload
+
+
+@pytest.mark.parametrize(
+    "excess", ["flow.burst_messages = 400", "flow.peak_messages_per_second = 20000"]
+)
+def test_old_flow_stays_if_the_new_one_does_not_fit(
+    cluster: Cluster, start_gateway: StartGateway, excess: str
+) -> None:
+    link = GooseLink(start_gateway, "")
+    [old_flow] = cluster.list_flows("west")
+    link.west.close()
+    west = start_gateway("west", link.table + excess)
+    west.read_alarm("flow_outdated", "refused")
+    assert [flow["flow"] for flow in cluster.list_flows("west")] == [old_flow["flow"]]
+    frame = build_frame(WEST_GROUP, 0)
+    wait_until(lambda: link.raw.send(frame) and frame in link.received)
+
+
+def test_printed_row_has_the_parameters_of_the_open_flow(
+    cluster: Cluster, start_gateway: StartGateway
+) -> None:
+    link = GooseLink(start_gateway, "flow.peak_messages_per_second = 33.3")
+    command = [
+        FLATWIRE,
+        "gateway",
+        "--config",
+        link.west.config_file,
+        "--check",
+        "--csv",
+    ]
+    [row] = csv.DictReader(subprocess.check_output(command, text=True).splitlines())
+    [flow] = cluster.list_flows("west")
+    assert (row["name"], row["standing"]) == (flow["name"], "true")
+    assert flow["spec"] == {
+        **{key: row[key] for key in ["source", "class", "protection"]},
+        **{key: int(row[key]) for key in ["max_message_bytes", "burst_messages"]},
+        "destinations": row["destinations"].split(";"),
+        "deadline_ns": int(row["deadline_ms"]) * 1_000_000,
+        "message_interval_ns": int(1e9 / float(row["peak_messages_per_second"])),
+    }
