@@ -85,16 +85,20 @@ impl Uplink {
     }
 
     pub fn report_state(&self, state: FlowState) {
-        match state {
-            FlowState::Protected => {
-                self.raise_alarm(AlarmKind::FlowProtected, "every route is in service")
-            }
+        let (kind, detail) = match state {
+            FlowState::Protected => (AlarmKind::FlowProtected, "every route is in service"),
             FlowState::Degraded => {
-                self.raise_alarm(AlarmKind::FlowDegraded, "a route is out of service")
+                (AlarmKind::FlowDegraded, "a route is out of service, or both share a risk")
             }
-            FlowState::Down => {
-                self.raise_alarm(AlarmKind::FlowDown, "a peer has no route in service")
-            }
+            FlowState::Down => (AlarmKind::FlowDown, "a peer has no route in service"),
+        };
+        let health = self.get_sender().and_then(|sender| sender.get_health());
+        match health.filter(|health| health.state == state && state != FlowState::Down) {
+            Some(health) => self.raise_alarm(
+                kind,
+                format_args!("{detail}; the flow survives {}", health.tolerance),
+            ),
+            None => self.raise_alarm(kind, detail),
         }
     }
 
@@ -115,8 +119,9 @@ impl Uplink {
     pub fn set_sender(&self, sender: FlowSender) {
         let flow = sender.get_info().flow;
         if self.get_open_sender().is_none_or(|current| current.get_info().flow != flow) {
-            self.report_state(sender.get_state().unwrap_or(FlowState::Down));
+            let state = sender.get_state().unwrap_or(FlowState::Down);
             self.sender.send_replace(Some(Arc::new(sender)));
+            self.report_state(state);
         }
     }
 
