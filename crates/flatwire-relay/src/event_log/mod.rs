@@ -1,6 +1,8 @@
 //! The durable, bounded record of trip outcomes, admissions and changes in a relay's state directory.
 
+mod early_acknowledgements;
 mod entry;
+mod lines;
 mod query;
 mod recorder;
 mod segments;

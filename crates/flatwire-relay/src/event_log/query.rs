@@ -1,21 +1,21 @@
 //! Reading the stored events, one page at a time.
 
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::entry::{EventRow, EventStream};
-use super::segments::{
-    get_stream_directory, has_supported_version, list_segments, read_complete_lines,
-};
+use super::entry::{EventKind, EventRow, EventStream};
+use super::lines::{HEADER_LINE, has_supported_version, parse_row, split_lines};
+use super::segments::{get_stream_directory, list_segments, read_segment};
 
 /// A position in a stream. The default value precedes every row.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct EventCursor {
     segment_index: u64,
-    line_index: usize,
+    offset_bytes: usize,
 }
 
 /// Selects the rows from `cursor` on that match every filter.
@@ -38,14 +38,48 @@ pub struct EventPage {
 }
 
 impl EventQuery {
+    fn overlaps(&self, earliest: Timestamp, latest: Timestamp) -> bool {
+        self.since.is_none_or(|since| latest >= since)
+            && self.until.is_none_or(|until| earliest < until)
+    }
+
+    /// A gap may hide rows of any flow.
     fn matches(&self, row: &EventRow) -> bool {
-        self.since.is_none_or(|since| row.time >= since)
-            && self.until.is_none_or(|until| row.time < until)
-            && (self.flow.is_none() || self.flow == row.flow)
+        self.overlaps(row.time, row.time)
+            && (self.flow.is_none() || self.flow == row.flow || row.event == EventKind::Gap)
+    }
+
+    /// Returns the row for the damaged `bytes` of the segment at `path`, if the time between the
+    /// intact rows around them overlaps the query's.
+    fn describe_damage(
+        &self,
+        path: &Path,
+        bytes: Range<usize>,
+        [previous, next]: [Option<&EventRow>; 2],
+    ) -> Option<EventRow> {
+        let write_time = path.metadata().and_then(|metadata| metadata.modified()).ok();
+        let latest = next.map(|row| row.time).or_else(|| write_time?.try_into().ok());
+        let earliest = previous.map(|row| row.time);
+        let is_selected =
+            self.overlaps(earliest.unwrap_or(Timestamp::MIN), latest.unwrap_or(Timestamp::MAX));
+        let (name, Range { start, end }) = (path.file_name()?.display(), bytes);
+        is_selected.then(|| EventRow {
+            time: earliest.or(latest).unwrap_or_default(),
+            event: EventKind::Gap,
+            source: None,
+            flow: None,
+            destination: None,
+            sequence: None,
+            age_us: None,
+            bound_us: None,
+            network_version: previous.or(next).map_or(0, |row| row.network_version),
+            detail: format!("bytes {start} to {end} of {name} are damaged"),
+        })
     }
 }
 
-/// Reads up to `max_row_count` matching rows from one segment. The relay may be running.
+/// Reads about `max_row_count` matching rows from one segment. The relay may be running.
+/// Each damaged part yields one [`EventKind::Gap`].
 pub fn read_event_page(
     state_directory: &Path,
     query: &EventQuery,
@@ -55,32 +89,35 @@ pub fn read_event_page(
     let segments = list_segments(&directory).with_context(|| directory.display().to_string())?;
     let segment = segments.into_iter().find(|(index, _)| *index >= query.cursor.segment_index);
     let Some((segment_index, path)) = segment else { return Ok(EventPage::default()) };
-    let lines = read_complete_lines(&path).with_context(|| path.display().to_string())?;
+    let bytes = read_segment(&path).with_context(|| path.display().to_string())?;
     ensure!(
-        has_supported_version(&lines),
+        has_supported_version(&bytes),
         "{}: unsupported format_version; this release reads version 1",
         path.display()
     );
-    let first_line_index = if segment_index == query.cursor.segment_index {
-        query.cursor.line_index.max(1)
-    } else {
-        1
-    };
-    let mut rows = Vec::new();
-    for (line_index, line) in
-        lines.split_inclusive(|&byte| byte == b'\n').enumerate().skip(first_line_index)
-    {
-        if rows.len() == max_row_count {
-            return Ok(EventPage { rows, next: Some(EventCursor { segment_index, line_index }) });
+    let is_continued = segment_index == query.cursor.segment_index;
+    let mut offset_bytes = if is_continued { query.cursor.offset_bytes } else { 0 };
+    let (mut rows, mut previous, mut damage_start) = (Vec::new(), None, None);
+    for line in split_lines(bytes.get(offset_bytes..).unwrap_or_default()) {
+        if let Some(row) = parse_row(line) {
+            rows.extend(damage_start.take().and_then(|start| {
+                query.describe_damage(&path, start..offset_bytes, [previous.as_ref(), Some(&row)])
+            }));
+            // A page starts with an intact row, so that a gap after it has a start time.
+            if rows.len() >= max_row_count {
+                let next = Some(EventCursor { segment_index, offset_bytes });
+                return Ok(EventPage { rows, next });
+            }
+            rows.extend(query.matches(&row).then(|| row.clone()));
+            previous = Some(row);
+        } else if offset_bytes > 0 || line.trim_ascii() != HEADER_LINE.trim_ascii() {
+            damage_start.get_or_insert(offset_bytes);
         }
-        let row = serde_json::from_slice(line)
-            .with_context(|| format!("{}, line {}", path.display(), line_index + 1))?;
-        if query.matches(&row) {
-            rows.push(row);
-        }
+        offset_bytes += line.len();
     }
-    Ok(EventPage {
-        rows,
-        next: Some(EventCursor { segment_index: segment_index + 1, line_index: 0 }),
-    })
+    rows.extend(damage_start.and_then(|start| {
+        query.describe_damage(&path, start..offset_bytes, [previous.as_ref(), None])
+    }));
+    let next = Some(EventCursor { segment_index: segment_index + 1, offset_bytes: 0 });
+    Ok(EventPage { rows, next })
 }

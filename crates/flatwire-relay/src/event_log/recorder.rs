@@ -12,6 +12,7 @@ use flatwire_node::ConnectionId;
 use jiff::Timestamp;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::early_acknowledgements::EarlyAcknowledgements;
 use super::entry::{Entry, EventKind, EventStream, Fields};
 use super::writer::EntryQueue;
 use crate::report::TripCounters;
@@ -48,6 +49,7 @@ pub struct Recorder {
     received_trips: BTreeMap<TripKey, PendingTrip>,
     /// Includes the flows in `received_trips`.
     received_trip_flows: FxHashSet<FlowId>,
+    early_acknowledgements: EarlyAcknowledgements,
     rejection_counts: FxHashMap<FlowId, u32>,
 }
 
@@ -63,6 +65,7 @@ impl Recorder {
             sent_trips: BTreeMap::new(),
             received_trips: BTreeMap::new(),
             received_trip_flows: FxHashSet::default(),
+            early_acknowledgements: EarlyAcknowledgements::default(),
             rejection_counts: FxHashMap::default(),
         };
         recorder.record_change(EventKind::NetworkApplied, "relay started");
@@ -122,7 +125,9 @@ impl Recorder {
             }
             (ClientRequest::Acknowledge(ranges), Some(&mut Client { endpoint, .. })) => {
                 for range in ranges {
-                    if self.received_trip_flows.contains(&range.flow) {
+                    if self.trip_flows.contains(&range.flow)
+                        || self.received_trip_flows.contains(&range.flow)
+                    {
                         self.handle_acknowledgement(now_ns, endpoint, range);
                     }
                 }
@@ -160,12 +165,9 @@ impl Recorder {
                 if let Some(grant) = self.find_trip_grant(message.flow)
                     && let Some(client) = self.clients.get(&connection)
                 {
-                    self.trip_counters
-                        .count_arrival(&grant, now_ns.saturating_sub(message.origin_ns));
-                    self.received_trip_flows.insert(message.flow);
+                    let key = (message.flow, client.endpoint, message.sequence);
                     let trip = PendingTrip { grant, origin_ns: message.origin_ns };
-                    self.received_trips
-                        .insert((message.flow, client.endpoint, message.sequence), trip);
+                    self.handle_delivery(now_ns, key, trip);
                 }
             }
             RelayEvent::Reply { request, ref reply } => {
@@ -187,6 +189,7 @@ impl Recorder {
         for (key, trip) in trips.collect::<Vec<_>>() {
             self.record_outcome(EventKind::Unconfirmed, key, trip.grant, None);
         }
+        self.early_acknowledgements.remove_expired(now_ns);
         self.received_trip_flows = self.received_trips.keys().map(|&(flow, ..)| flow).collect();
         for (flow, count) in std::mem::take(&mut self.rejection_counts) {
             if count > MAX_REJECTION_COUNT {
@@ -229,6 +232,15 @@ impl Recorder {
         }
     }
 
+    fn handle_delivery(&mut self, now_ns: u64, key: TripKey, trip: PendingTrip) {
+        if let Some(range) = self.early_acknowledgements.find_range(key) {
+            return self.record_acknowledgement(range.arrival_ns, key, trip, range.is_delivered);
+        }
+        self.trip_counters.count_arrival(&trip.grant, now_ns.saturating_sub(trip.origin_ns));
+        self.received_trip_flows.insert(key.0);
+        self.received_trips.insert(key, trip);
+    }
+
     fn handle_acknowledgement(
         &mut self,
         now_ns: u64,
@@ -238,12 +250,29 @@ impl Recorder {
         let end_sequence = range.first_sequence.saturating_add(range.count.into());
         let keys =
             (range.flow, endpoint, range.first_sequence)..(range.flow, endpoint, end_sequence);
-        let event = if range.is_delivered { EventKind::Delivered } else { EventKind::NotDelivered };
-        for (key, trip) in self.received_trips.extract_if(keys, |_, _| true).collect::<Vec<_>>() {
-            // The application took the message before this acknowledgement, and within the bound.
-            let age_ns = now_ns.saturating_sub(trip.origin_ns).min(trip.grant.bound_ns);
-            self.record_outcome(event, key, trip.grant, range.is_delivered.then_some(age_ns));
+        let trips: Vec<_> = self.received_trips.extract_if(keys, |_, _| true).collect();
+        if trips.len() < range.count as usize
+            && let Some(grant) = self.find_trip_grant(range.flow)
+        {
+            let expiry_ns = now_ns + grant.bound_ns + OUTCOME_TIMEOUT_NS;
+            self.early_acknowledgements.insert_range(now_ns, expiry_ns, endpoint, range);
         }
+        for (key, trip) in trips {
+            self.record_acknowledgement(now_ns, key, trip, range.is_delivered);
+        }
+    }
+
+    fn record_acknowledgement(
+        &mut self,
+        arrival_ns: u64,
+        key: TripKey,
+        trip: PendingTrip,
+        is_delivered: bool,
+    ) {
+        let event = if is_delivered { EventKind::Delivered } else { EventKind::NotDelivered };
+        // The application took the message before its acknowledgement arrived, and within the bound.
+        let age_ns = arrival_ns.saturating_sub(trip.origin_ns).min(trip.grant.bound_ns);
+        self.record_outcome(event, key, trip.grant, is_delivered.then_some(age_ns));
     }
 
     fn handle_reply(

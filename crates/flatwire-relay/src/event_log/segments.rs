@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use flatwire_sys::memory::evict_cached_pages;
 
 use super::entry::{Entry, EventStream};
+use super::lines::{HEADER_LINE, has_supported_version, write_row};
 
-const HEADER_LINE: &[u8] = b"{\"format_version\":1}\n";
 /// A segment takes no further rows once it has this size.
 const SEGMENT_BYTES: u64 = 4 << 20;
 /// Older segments are deleted.
@@ -20,7 +20,7 @@ const WRITE_BYTES: usize = 4_096;
 
 struct Segment {
     file: File,
-    /// The length of the complete lines. A torn or failed write may have left more.
+    /// The length before the current write. A failed write may have left more.
     valid_bytes: u64,
 }
 
@@ -54,8 +54,7 @@ impl SegmentWriter {
             writer.write_all(HEADER_LINE)?;
         }
         for entry in entries {
-            serde_json::to_writer(&mut writer, &entry.to_row())?;
-            writer.write_all(b"\n")?;
+            write_row(&mut writer, &entry.to_row())?;
         }
         writer.flush()?;
         segment.file.sync_data()?;
@@ -64,17 +63,21 @@ impl SegmentWriter {
         Ok(())
     }
 
-    /// Continues the last segment if it has room, so that a restart loop evicts nothing.
+    /// Continues the last segment if it has room, so that a restart loop evicts nothing. None of its
+    /// bytes is removed, damaged or not.
     fn open_segment(&self) -> io::Result<Segment> {
         let segments = list_segments(&self.directory)?;
         if let Some((_, path)) = segments.last()
-            && fs::metadata(path)?.len() < self.segment_bytes
+            && let Ok(bytes) = read_segment(path)
+            && (bytes.len() as u64) < self.segment_bytes
+            && has_supported_version(&bytes)
         {
-            let lines = read_complete_lines(path)?;
-            let valid_bytes = lines.len() as u64;
-            if has_supported_version(&lines) {
-                return Ok(Segment { file: File::options().write(true).open(path)?, valid_bytes });
+            let mut file = File::options().write(true).open(path)?;
+            file.seek(SeekFrom::End(0))?;
+            if bytes.last().is_some_and(|&byte| byte != b'\n') {
+                file.write_all(b"\n")?;
             }
+            return Ok(Segment { valid_bytes: file.stream_position()?, file });
         }
         for (_, path) in segments.iter().rev().skip(MAX_SEGMENT_COUNT - 1) {
             fs::remove_file(path)?;
@@ -91,10 +94,6 @@ impl SegmentWriter {
 
 pub(super) fn get_stream_directory(state_directory: &Path, stream: EventStream) -> PathBuf {
     state_directory.join("events").join(stream.to_string())
-}
-
-pub(super) fn has_supported_version(lines: &[u8]) -> bool {
-    lines.is_empty() || lines.starts_with(HEADER_LINE)
 }
 
 /// Returns the index and path of each segment, in increasing order.
@@ -114,20 +113,18 @@ pub(super) fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>>
     Ok(segments)
 }
 
-/// Reads a segment without the partial line or the zero bytes with which a power loss can end it.
-pub(super) fn read_complete_lines(path: &Path) -> io::Result<Vec<u8>> {
-    let mut bytes = match fs::read(path) {
+pub(super) fn read_segment(path: &Path) -> io::Result<Vec<u8>> {
+    match fs::read(path) {
         // The writer has just evicted it.
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        result => result?,
-    };
-    bytes.truncate(bytes.iter().position(|&byte| byte == 0).unwrap_or(bytes.len()));
-    bytes.truncate(bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1));
-    Ok(bytes)
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        result => result,
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use tempfile::TempDir;
 
     use super::super::entry::{EventKind, Fields};
@@ -146,6 +143,11 @@ mod tests {
     }
 
     fn read_sequences(directory: &TempDir) -> anyhow::Result<Vec<u64>> {
+        Ok(read_rows(directory, None)?.into_iter().flatten().collect())
+    }
+
+    /// Returns each row's sequence number, or `None` for a gap.
+    fn read_rows(directory: &TempDir, flow: Option<&str>) -> anyhow::Result<Vec<Option<u64>>> {
         let mut sequences = Vec::new();
         let mut next = Some(EventCursor::default());
         while let Some(cursor) = next {
@@ -153,11 +155,14 @@ mod tests {
                 stream: EventStream::Trips,
                 since: None,
                 until: None,
-                flow: None,
+                flow: flow.map(str::to_owned),
                 cursor,
             };
             let page = read_event_page(directory.path(), &query, 2)?;
-            sequences.extend(page.rows.iter().filter_map(|row| row.sequence));
+            for row in page.rows {
+                assert_eq!(row.event == EventKind::Gap, row.sequence.is_none());
+                sequences.push(row.sequence);
+            }
             next = page.next;
         }
         Ok(sequences)
@@ -173,6 +178,61 @@ mod tests {
         let mut writer = SegmentWriter { segment_bytes: 1, ..create_writer(&directory) };
         (0..70).for_each(|sequence| append_row(&mut writer, sequence));
         assert_eq!(read_sequences(&directory).unwrap(), (6..70).collect::<Vec<_>>());
+    }
+
+    /// Returns a segment with the rows 0 to 11, its path, and the byte range of each row's JSON.
+    fn create_segment(directory: &TempDir) -> (Vec<u8>, PathBuf, Vec<Range<usize>>) {
+        let mut writer = create_writer(directory);
+        (0..12).for_each(|sequence| append_row(&mut writer, sequence));
+        let path = directory.path().join("events/trips/00000000.jsonl");
+        let bytes = fs::read(&path).unwrap();
+        let line_ends: Vec<_> = (0..bytes.len()).filter(|&index| bytes[index] == b'\n').collect();
+        (bytes, path, line_ends.windows(2).map(|ends| ends[0] + 1..ends[1]).collect())
+    }
+
+    #[test]
+    fn zeroed_sector_at_any_offset_leaves_the_intact_rows_and_one_gap() {
+        let directory = TempDir::new().unwrap();
+        let (original, path, rows) = create_segment(&directory);
+        for start in 0..original.len() {
+            let (mut bytes, end) = (original.clone(), original.len().min(start + 512));
+            bytes[start..end].fill(0);
+            fs::write(&path, &bytes).unwrap();
+            let earlier = (0..).zip(&rows).filter(|(_, row)| row.end <= start);
+            let later = (0..).zip(&rows).filter(|(_, row)| row.start >= end);
+            let mut expected: Vec<_> = earlier.map(|(sequence, _)| Some(sequence)).collect();
+            expected.push(None);
+            expected.extend(later.map(|(sequence, _)| Some(sequence)));
+            assert_eq!(read_rows(&directory, None).unwrap(), expected, "offset {start}");
+            if start % 512 == 0 {
+                assert_eq!(read_rows(&directory, Some("another flow")).unwrap(), [None]);
+                append_row(&mut create_writer(&directory), 12);
+                expected.push(Some(12));
+                assert_eq!(read_rows(&directory, None).unwrap(), expected, "offset {start}");
+                assert!(fs::read(&path).unwrap().starts_with(&bytes));
+            }
+        }
+    }
+
+    #[test]
+    fn changed_digit_is_a_gap() {
+        let directory = TempDir::new().unwrap();
+        let (bytes, path, _) = create_segment(&directory);
+        let text = String::from_utf8(bytes).unwrap().replace("\"sequence\":2,", "\"sequence\":3,");
+        fs::write(path, text).unwrap();
+        let expected: Vec<_> =
+            (0..12).map(|sequence| (sequence != 2).then_some(sequence)).collect();
+        assert_eq!(read_rows(&directory, None).unwrap(), expected);
+    }
+
+    #[test]
+    fn segment_without_checksums_is_read_and_continued() {
+        let directory = TempDir::new().unwrap();
+        let (_, path, _) = create_segment(&directory);
+        let row = r#"{"time":"2027-01-08T04:00:00Z","event":"accepted","source":"scada","flow":"trip","destination":null,"sequence":7,"age_us":null,"bound_us":40000,"network_version":1,"detail":""}"#;
+        fs::write(path, format!("{{\"format_version\":1}}\n{row}\n")).unwrap();
+        append_row(&mut create_writer(&directory), 8);
+        assert_eq!(read_rows(&directory, None).unwrap(), [Some(7), Some(8)]);
     }
 
     #[test]
