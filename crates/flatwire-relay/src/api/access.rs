@@ -75,6 +75,11 @@ impl AccessTable {
         }
     }
 
+    /// Returns whether `identity` belongs to a principal.
+    pub fn has_principal(&self, identity: Identity) -> bool {
+        self.0.contains_key(&identity)
+    }
+
     /// Returns the principal that `identity` belongs to.
     pub fn get_principal(&self, identity: Identity) -> Result<Arc<Principal>, Status> {
         self.0.get(&identity).cloned().ok_or_else(|| {

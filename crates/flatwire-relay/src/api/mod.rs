@@ -3,8 +3,8 @@
 pub mod access;
 pub mod read_gate;
 mod tls;
+mod unix;
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use flatwire_client::wire::service::relay_server::{Relay, RelayServer};
 use flatwire_client::wire::{BatchStream, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, decode_batch};
 use flatwire_config::ApiConfig;
 use flatwire_node::ConnectionId;
-use futures_util::{StreamExt, TryFutureExt};
+use futures_util::TryFutureExt;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tonic::service::interceptor::InterceptedService;
@@ -22,9 +22,8 @@ use tonic::transport::Server;
 use tonic::{Request, Response, Status, Streaming};
 
 use self::access::Identity;
-use self::read_gate::{ConnectionInfo, GatedStream};
+use self::read_gate::ConnectionInfo;
 use crate::driver::SharedDriver;
-use crate::listener::bind_unix_listener;
 use crate::management::serve_management_request;
 
 /// A TLS client that stops answering HTTP/2 pings for this long is disconnected.
@@ -60,7 +59,7 @@ pub async fn start_api(
     });
     let mut server = Server::builder().max_concurrent_streams(None).max_frame_size(MAX_FRAME_BYTES);
     if let Some(tls) = &config.tls {
-        let connections = tls::bind_tls_listener(tls, driver.clone(), tasks).await?;
+        let connections = tls::bind_tls_listener(tls, driver.clone(), tasks)?;
         let mut server = server
             .clone()
             .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
@@ -68,11 +67,7 @@ pub async fn start_api(
         tasks
             .spawn(server.add_service(service.clone()).serve_with_incoming(connections).err_into());
     }
-    let scheduler = driver.lock().read_scheduler.clone();
-    let connections = bind_unix_listener(&config.socket)?.map(move |stream| {
-        let user_id = stream.peer_cred().ok().map(|peer| peer.uid());
-        io::Result::Ok(GatedStream::new(stream, user_id, scheduler.clone()))
-    });
+    let connections = unix::bind_api_socket(&config.socket, driver.clone())?;
     tasks.spawn(server.add_service(service).serve_with_incoming(connections).err_into());
     Ok(())
 }

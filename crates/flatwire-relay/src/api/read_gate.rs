@@ -13,7 +13,7 @@ use std::task::{Context, Poll, Wake, Waker};
 
 use futures_util::task::AtomicWaker;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tonic::Request;
 use tonic::transport::server::{Connected, TlsConnectInfo};
 
@@ -104,12 +104,14 @@ impl ConnectionInfo {
 pub struct GatedStream<S> {
     stream: S,
     info: ConnectionInfo,
+    /// Counts the connection against a limit until it closes.
+    pub permit: Option<OwnedSemaphorePermit>,
 }
 
 impl<S> GatedStream<S> {
     pub fn new(stream: S, user_id: Option<u32>, scheduler: Arc<ReadScheduler>) -> Self {
         let gate = Arc::new(ReadGate { scheduler, ..ReadGate::default() });
-        Self { stream, info: ConnectionInfo { user_id, gate } }
+        Self { stream, info: ConnectionInfo { user_id, gate }, permit: None }
     }
 }
 

@@ -2,6 +2,7 @@
 //! clock nor an expired root can cut endpoints off; a new network version revokes a certificate.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,14 +26,16 @@ use tokio_rustls::server::TlsStream;
 use super::access::{Identity, compute_fingerprint};
 use super::read_gate::{GatedStream, ReadScheduler};
 use crate::driver::SharedDriver;
+use crate::faults::set_fault;
 use crate::listener::retry_accept;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_HANDSHAKE_COUNT: usize = 256;
 
 /// Listens as `config` says, and yields the connections of clients that the policy lists.
-pub async fn bind_tls_listener(
+pub fn bind_tls_listener(
     config: &TlsConfig,
     driver: SharedDriver,
     tasks: &mut JoinSet<anyhow::Result<()>>,
@@ -40,14 +43,13 @@ pub async fn bind_tls_listener(
     let (acceptor_sender, acceptor) = watch::channel(create_acceptor(config, driver.clone())?);
     let scheduler = driver.lock().read_scheduler.clone();
     tasks.spawn(reload_certificate(config.clone(), driver, acceptor_sender));
-    let listener = TcpListener::bind(config.listen_address).await;
-    let listener =
-        listener.with_context(|| format!("cannot listen on {}", config.listen_address))?;
-    let connections = stream::unfold(listener, async |listener| {
-        // The core gets a step between the starts of two handshakes.
-        tokio::task::yield_now().await;
-        let (connection, _) = retry_accept(|| listener.accept()).await;
-        Some((connection, listener))
+    let connections = stream::once(bind_address(config.listen_address)).flat_map(|listener| {
+        stream::unfold(listener, async |listener| {
+            // The core gets a step between the starts of two handshakes.
+            tokio::task::yield_now().await;
+            let (connection, _) = retry_accept(|| listener.accept()).await;
+            Some((connection, listener))
+        })
     });
     let handshakes = connections.map(move |connection| {
         complete_handshake(acceptor.borrow().clone(), connection, scheduler.clone())
@@ -57,6 +59,20 @@ pub async fn bind_tls_listener(
             result.as_ref().inspect_err(|error| tracing::warn!(%error, "TLS handshake failed"));
         std::future::ready(result.is_ok())
     }))
+}
+
+/// Retries until the host has `address` and its port is free.
+async fn bind_address(address: SocketAddr) -> TcpListener {
+    loop {
+        let result = TcpListener::bind(address).await;
+        let cause =
+            result.as_ref().err().map(|error| format!("cannot listen on {address}: {error}"));
+        set_fault("api.tls", cause);
+        match result {
+            Ok(listener) => return listener,
+            Err(_) => tokio::time::sleep(BIND_RETRY_INTERVAL).await,
+        }
+    }
 }
 
 /// Follows changes of the certificate files. Established connections keep their session.

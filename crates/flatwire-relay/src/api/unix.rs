@@ -1,0 +1,48 @@
+//! The API's Unix socket, to which every account of the host can connect.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use futures_util::{Stream, StreamExt};
+use tokio::net::UnixStream;
+use tokio::sync::Semaphore;
+
+use super::access::Identity;
+use super::read_gate::GatedStream;
+use crate::driver::SharedDriver;
+use crate::listener::bind_unix_listener;
+
+/// Most open connections of all accounts without a role. They are served only to tell the caller
+/// why it is refused; further ones are closed at once.
+const MAX_UNKNOWN_CONNECTION_COUNT: usize = 16;
+
+/// Listens at `path`, and yields the connections to serve.
+pub fn bind_api_socket(
+    path: &Path,
+    driver: SharedDriver,
+) -> anyhow::Result<impl Stream<Item = io::Result<GatedStream<UnixStream>>> + use<>> {
+    let scheduler = driver.lock().read_scheduler.clone();
+    let unknown_permits = Arc::new(Semaphore::new(MAX_UNKNOWN_CONNECTION_COUNT));
+    let admit_connection = move |stream: UnixStream| {
+        let user_id = stream.peer_cred().ok()?.uid();
+        let mut stream = GatedStream::new(stream, Some(user_id), scheduler.clone());
+        if !driver.lock().access.has_principal(Identity::UnixUser(user_id)) {
+            let permit = unknown_permits.clone().try_acquire_owned().inspect_err(|_| {
+                tracing::warn!(
+                    user_id,
+                    "connection closed: accounts without a role already have {MAX_UNKNOWN_CONNECTION_COUNT}"
+                )
+            });
+            stream.permit = Some(permit.ok()?);
+        }
+        Some(Ok(stream))
+    };
+    Ok(bind_unix_listener(path)?.map(admit_connection).filter_map(async |connection| {
+        if connection.is_none() {
+            // The core gets a step between two refusals.
+            tokio::task::yield_now().await;
+        }
+        connection
+    }))
+}
