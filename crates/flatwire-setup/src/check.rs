@@ -9,6 +9,7 @@ use flatwire_model::{AdminState, Network};
 
 use crate::DeploymentInventory;
 use crate::merge::merge_network;
+use crate::reachability::check_planner_paths;
 
 /// The description of a valid input.
 #[derive(Debug)]
@@ -23,6 +24,8 @@ pub fn check_path(path: &Path) -> anyhow::Result<CheckReport> {
     if path.is_dir() {
         let inventory = DeploymentInventory::read(path)?;
         let network = merge_network(&Network::default(), &inventory.network, &inventory.planners)?;
+        check_planner_paths(&network)
+            .with_context(|| path.join("links.csv").display().to_string())?;
         return Ok(CheckReport {
             summary: format!("inventory of {}", describe_network(&network)),
             warnings: inventory.list_warnings(),
@@ -34,13 +37,30 @@ pub fn check_path(path: &Path) -> anyhow::Result<CheckReport> {
     } else if table.contains_key("relay_socket") {
         check_planner(&PlannerConfig::read(path)?)?
     } else if table.contains_key("node") {
-        flatwire_relay::check_config(&RelayConfig::read(path)?)?
+        check_relay(&RelayConfig::read(path)?)?
     } else {
         bail!("{}: not a network file, nor a relay's or planner's configuration", path.display());
     };
     let network = signed.get_network();
+    check_planner_paths(network).with_context(|| path.display().to_string())?;
     let summary = format!("network version {} with {}", network.version, describe_network(network));
     Ok(CheckReport { summary, warnings: Vec::new() })
+}
+
+fn check_relay(config: &RelayConfig) -> anyhow::Result<SignedNetwork> {
+    let signed = flatwire_relay::check_config(config)?;
+    let (network, name) = (signed.get_network(), &config.node.name);
+    let mut planners =
+        network.planners.iter().filter(|planner| planner.state != AdminState::Removed);
+    if let Some(planner) = planners.find(|planner| network.get_relay(planner.relay).name == *name)
+        && config.api.planner_socket.is_none()
+    {
+        bail!(
+            "relay {name:?} cannot reach its planner {:?} without api.planner_socket",
+            planner.name
+        );
+    }
+    Ok(signed)
 }
 
 fn check_planner(config: &PlannerConfig) -> anyhow::Result<SignedNetwork> {

@@ -11,6 +11,7 @@ use flatwire_model::{Network, PublicKey, RelayId};
 use crate::DeploymentInventory;
 use crate::host_files::{NETWORK_FILE_NAME, escape_file_name, write_host_files};
 use crate::merge::merge_network;
+use crate::reachability::check_planner_paths;
 use crate::schedules::complete_schedules;
 
 /// The parameters of [`configure_network`].
@@ -48,6 +49,8 @@ pub fn configure_network(
 
     inventory.keep_drains(&previous);
     let mut network = merge_network(&previous, &inventory.network, &inventory.planners)?;
+    // This is no error here, because revoking one relay may have to cut off another.
+    warnings.extend(check_planner_paths(&network).err().map(|error| error.to_string()));
     update_authorities(&mut network.authority_keys, options)?;
     let is_changed = network != previous;
     network.version += u64::from(is_changed);

@@ -10,6 +10,7 @@ mod inventory;
 mod links;
 mod merge;
 mod nodes;
+mod reachability;
 mod schedules;
 
 pub use certificate::{create_certificate, read_fingerprint};

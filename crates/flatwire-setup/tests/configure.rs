@@ -172,6 +172,36 @@ fn errors_name_the_file_line_and_cause() {
 }
 
 #[test]
+fn relay_without_a_path_to_a_planner_fails_the_check() {
+    let remove_links = |workspace: &Workspace, part: &str| {
+        workspace.edit_table("links", |text| {
+            text.split_inclusive('\n').filter(|line| !line.contains(part)).collect()
+        })
+    };
+    let expect_failure = |workspace: &Workspace| {
+        let expected = "relay \"east-1\" cannot reach planner";
+        let configuration = workspace.configure_network().unwrap();
+        assert!(configuration.warnings.iter().any(|warning| warning.contains(expected)));
+        for path in [workspace.directory.path(), &configuration.network_file] {
+            let message = format!("{:#}", check_path(path).unwrap_err());
+            assert!(message.contains(expected), "{message}");
+        }
+    };
+    let isolated = Workspace::create();
+    remove_links(&isolated, "east-1");
+    expect_failure(&isolated);
+
+    let behind_stub = Workspace::create();
+    remove_links(&behind_stub, "center-1,east-1");
+    check_path(behind_stub.directory.path()).unwrap();
+    behind_stub.edit_table("relays", |text| {
+        let values = ["transit", "true", "false", "true"].into_iter();
+        values.zip(text.lines()).map(|(value, line)| format!("{value},{line}\n")).collect()
+    });
+    expect_failure(&behind_stub);
+}
+
+#[test]
 fn plan_and_configure_read_the_same_latency_limits() {
     let workspace = Workspace::create();
     workspace.edit_table("links", |text| text.replacen(",2,0,", ",2,1.5,", 1));
