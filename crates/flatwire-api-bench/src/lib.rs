@@ -1,6 +1,10 @@
 //! Measures the client API on a real cluster: its latency, the delivery of simultaneous alarms to
 //! one receiver, and relay memory under long-lived and short-lived flows.
 
+// Unlike the standard macro, it ignores a closed pipe.
+#[macro_use(eprintln)]
+extern crate anstream;
+
 mod cores;
 mod network;
 mod receiver;

@@ -20,6 +20,10 @@
 //! # }
 //! ```
 
+// Unlike the standard macro, it ignores a closed pipe.
+#[macro_use(eprintln)]
+extern crate anstream;
+
 mod capture;
 mod clock;
 mod cluster;
