@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 
 use flatwire_model::budget::BUDGET_COUNT;
 use flatwire_model::{
-    AdminState, FlowSpec, MAX_DESTINATION_COUNT, MAX_HOP_COUNT, MAX_MESSAGE_BYTES, NS_PER_S,
-    Network, Refusal, Route,
+    AdminState, FlowSpec, MAX_DESTINATION_COUNT, MAX_HOP_COUNT, MAX_MESSAGE_BYTES, MAX_REFILL_NS,
+    NS_PER_S, Network, Refusal, Route,
 };
 
 use crate::demand::Traffic;
@@ -40,6 +40,12 @@ pub(crate) fn validate_traffic(spec: &FlowSpec) -> Result<(), Refusal> {
 /// Checks that `spec` is within the limits and that its endpoints exist.
 pub fn validate_spec(network: &Network, spec: &FlowSpec) -> Result<(), Refusal> {
     validate_traffic(spec)?;
+    if spec.message_interval_ns > MAX_REFILL_NS / u64::from(spec.burst_messages) {
+        let least_rate = f64::from(spec.burst_messages) * NS_PER_S as f64 / MAX_REFILL_NS as f64;
+        return Err(Refusal::InvalidRequest(format!(
+            "peak_messages_per_second must exceed {least_rate:.3e}, to refill burst_messages in 100 years"
+        )));
+    }
     check_range("the destination count", spec.destinations.len(), 1..=MAX_DESTINATION_COUNT)?;
     for (index, id) in spec.destinations.iter().chain([&spec.source]).enumerate() {
         let message = match network.endpoints.get(id.to_index()) {

@@ -64,6 +64,8 @@ pub enum Operation {
         /// The generation to close; `None` closes whichever is open.
         flow: Option<FlowId>,
         epoch: u64,
+        /// The same in every attempt of one close.
+        close_id: u64,
     },
     /// Lists flows in increasing order of identifier, starting past `after`.
     List { source: Option<EndpointId>, after: Option<FlowId> },
@@ -103,9 +105,7 @@ pub enum Instruction {
     /// Creates or replaces the flow. The relay acts as egress at once, and as ingress only if
     /// `is_ingress_enabled`.
     Install { grant: Arc<Grant>, is_ingress_enabled: bool },
-    /// Stops accepting messages. The egress role and pending outcomes remain.
-    Stop(FlowId),
-    /// Deletes the flow, which implies `Stop`.
+    /// Stops accepting messages, and deletes the flow once those in flight have their outcomes.
     Remove(FlowId),
 }
 
@@ -114,7 +114,7 @@ impl Instruction {
     pub fn get_flow(&self) -> FlowId {
         match self {
             Self::Install { grant, .. } => grant.flow,
-            Self::Stop(flow) | Self::Remove(flow) => *flow,
+            Self::Remove(flow) => *flow,
         }
     }
 }

@@ -1,10 +1,12 @@
 //! Translates clients' flow operations for the planner, and its results for the clients.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 
 use flatwire_control::messages::{Operation, OperationResult, OperationToken};
 use flatwire_flow::api::{FlowInfo, FlowOperation, OperationReply, RelayEvent, RequestId};
 use flatwire_model::{EndpointId, FlowSpec, Grant, MAX_DESTINATION_COUNT, Refusal, validate_name};
+use rustc_hash::FxBuildHasher;
 
 use crate::EdgeOutput;
 use crate::context::{Client, Context};
@@ -55,8 +57,13 @@ impl Operations {
                     // An abandoned attempt may be valid at the other home. Only a planner cancels it.
                     _ => Ok((Operation::Open { name, spec, closed_flow, epoch }, refusal)),
                 }),
-            FlowOperation::Close { name, flow, epoch } => {
-                check_name(&name).map(|()| (Operation::Close { source, name, flow, epoch }, None))
+            FlowOperation::Close { name, flow, epoch, close_id } => {
+                // Without the client's identifier, only this relay's resubmissions are recognized.
+                let close_id = close_id.unwrap_or_else(|| {
+                    FxBuildHasher.hash_one((context.relay, context.boot_ns, self.token_count))
+                });
+                check_name(&name)
+                    .map(|()| (Operation::Close { source, name, flow, epoch, close_id }, None))
             }
             FlowOperation::List { after } => {
                 Ok((Operation::List { source: Some(source), after }, None))

@@ -132,8 +132,9 @@ pub enum FlowOperation {
     Open { name: String, spec: FlowSpec<String>, closed_flow: Option<FlowId>, epoch: u64 },
     /// Looks `name` up among the flows installed on the relay, without a planner.
     Find { name: String },
-    /// Closes generation `flow`, or whichever is open.
-    Close { name: String, flow: Option<FlowId>, epoch: u64 },
+    /// Closes generation `flow`, or whichever is open. `close_id` is random and the same in every
+    /// attempt, so that a retry learns that an earlier attempt closed the flow.
+    Close { name: String, flow: Option<FlowId>, epoch: u64, close_id: Option<u64> },
     /// Lists one page of flows with identifiers past `after`.
     List { after: Option<FlowId> },
 }
@@ -191,7 +192,6 @@ pub struct IncomingFlow {
     pub flow: FlowId,
     pub name: String,
     pub source: String,
-    /// A relay of version 0.1 reports [`FlowClass::Other`] for every flow.
     pub class: FlowClass,
     pub bound_ns: u64,
 }
@@ -203,7 +203,6 @@ pub enum IngressStatus {
     Starting,
     /// The flow is not installed on this relay.
     Absent,
-    Closed,
     Accepting(RouteHealth),
 }
 

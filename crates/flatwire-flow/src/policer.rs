@@ -1,5 +1,7 @@
 //! A token bucket in virtual scheduling form (the generic cell rate algorithm).
 
+use flatwire_model::MAX_REFILL_NS;
+
 /// Admits a burst of messages at once, and one more for each interval.
 #[derive(Clone, Copy, Debug)]
 pub struct Policer {
@@ -10,10 +12,12 @@ pub struct Policer {
 }
 
 impl Policer {
-    /// Creates a full bucket that admits messages up to `tolerance_ns` early.
+    /// Creates a full bucket that admits messages up to `tolerance_ns` early. It refills within
+    /// [`MAX_REFILL_NS`] whatever `interval_ns`, since a saturated instant would admit every message.
     pub fn new(burst_messages: u32, interval_ns: u64, tolerance_ns: u64) -> Self {
-        let burst_ns = interval_ns.saturating_mul(burst_messages.saturating_sub(1).into());
-        Self { interval_ns, lead_ns: burst_ns.saturating_add(tolerance_ns), full_ns: 0 }
+        let interval_ns = interval_ns.min(MAX_REFILL_NS / u64::from(burst_messages.max(1)));
+        let burst_ns = interval_ns * u64::from(burst_messages.saturating_sub(1));
+        Self { interval_ns, lead_ns: burst_ns + tolerance_ns, full_ns: 0 }
     }
 
     /// Returns the earliest time at which another message conforms.
@@ -50,6 +54,15 @@ mod tests {
         let mut policer = Policer::new(3, 100, 10);
         let times: Vec<u64> = (0..5).map(|_| policer.take_token(1_000)).collect();
         assert_eq!(times, [1_000, 1_000, 1_000, 1_090, 1_190]);
+    }
+
+    #[test]
+    fn admits_only_the_burst_at_the_longest_interval() {
+        for burst_messages in [1, 3, 100_000] {
+            let mut policer = Policer::new(burst_messages, u64::MAX, 10);
+            let times = (0..burst_messages + 2).map(|_| policer.take_token(1_000));
+            assert_eq!(times.filter(|&time_ns| time_ns == 1_000).count(), burst_messages as usize);
+        }
     }
 
     proptest! {

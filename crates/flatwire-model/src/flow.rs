@@ -6,6 +6,8 @@ use crate::ids::EndpointId;
 
 /// Largest `max_message_bytes` of a flow.
 pub const MAX_MESSAGE_BYTES: u32 = 16_384;
+/// Longest time in which a flow's token bucket refills: 100 years. Instants that far ahead fit an `i64`.
+pub const MAX_REFILL_NS: u64 = 100 * 365 * 86_400 * crate::NS_PER_S;
 /// Most destinations of a flow.
 pub const MAX_DESTINATION_COUNT: usize = 16;
 

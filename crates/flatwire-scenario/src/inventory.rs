@@ -1,12 +1,12 @@
 //! `sites.csv`, `relays.csv`, `links.csv` and `endpoints.csv`.
 
-use std::collections::HashMap;
 use std::path::Path;
 
 use flatwire_model::{Link, Network, RelayId, Site, SiteId};
 
 use crate::FileError;
 use crate::manifest::convert_to_ns;
+use crate::shared_risk::GroupNames;
 use crate::table::{Row, normalize_keyword, read_table, write_table};
 
 /// Largest one-way latency of a link.
@@ -35,9 +35,9 @@ impl Inventory {
         read_table(&relays_path, &["name", "site"], |row| add_relay(&mut network, row))?;
         add_planners(&mut network).map_err(|cause| FileError::new(&relays_path, cause))?;
         let link_columns = ["a", "b", "latency_ms", "capacity_bps", "shared_risk_group"];
-        let mut group_spellings = HashMap::new();
+        let mut groups = GroupNames::default();
         let loss_rates = read_table(&directory.join("links.csv"), &link_columns, |row| {
-            add_link(&mut network, &mut group_spellings, row)?;
+            add_link(&mut network, &mut groups, row)?;
             Ok(row.get_optional_number("loss_rate", 0.0..=1.0)?.unwrap_or(0.0))
         })?;
         read_table(&directory.join("endpoints.csv"), &["name", "home_relays"], |row| {
@@ -98,11 +98,9 @@ pub(crate) fn add_planners(network: &mut Network) -> Result<(), String> {
     Ok(())
 }
 
-/// `group_spellings` maps each lower-case group name to its first spelling. No table defines the
-/// groups, so a second spelling would otherwise hide a shared risk.
 fn add_link(
     network: &mut Network,
-    group_spellings: &mut HashMap<String, String>,
+    groups: &mut GroupNames,
     row: &Row<'_>,
 ) -> Result<(), FileError> {
     let get_relay = |column| resolve_relay(network, row, row.get_text(column)?);
@@ -115,12 +113,7 @@ fn add_link(
     if let Some(min_latency_ms) = row.get_optional_number("min_latency_ms", 0.0..=latency_ms)? {
         link.min_latency_ns = convert_to_ns(min_latency_ms / 1e3);
     }
-    link.shared_risk_groups = row
-        .iter_items("shared_risk_group")
-        .map(|group| {
-            group_spellings.entry(group.to_lowercase()).or_insert_with(|| group.to_owned()).clone()
-        })
-        .collect();
+    link.shared_risk_groups = groups.read_field(row)?;
     network.add_link(link).map(drop).map_err(|error| row.create_error(error))
 }
 

@@ -8,6 +8,7 @@ mod number;
 pub mod output;
 mod plan;
 mod scenario;
+mod shared_risk;
 pub mod table;
 mod workload;
 

@@ -69,7 +69,7 @@ impl Row<'_> {
 
     /// Iterates over the `;`-separated items of a field.
     pub fn iter_items(&self, column: &str) -> impl Iterator<Item = &str> {
-        let items = self.get_optional_text(column).unwrap_or_default().split(';');
+        let items = self.get_optional_text(column).unwrap_or_default().split([';', '\n', '\r']);
         items.map(str::trim).filter(|item| !item.is_empty())
     }
 

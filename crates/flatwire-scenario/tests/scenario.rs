@@ -51,6 +51,23 @@ fn other_spellings_give_the_same_scenario() {
 }
 
 #[test]
+fn list_of_shared_risk_groups_is_split_or_refused() {
+    let read_field = |field: &str| read_with_replacement("2e7,süd", &format!("2e7,\"{field}\""));
+    for separator in [";", ", ", "\n", "\r\n", " | "] {
+        let scenario = read_field(&format!("Main  St{separator}SÜD")).unwrap();
+        assert_eq!(scenario.network.links[1].shared_risk_groups, ["Main  St", "süd"]);
+    }
+    for separator in [" ", "/", " + ", " and "] {
+        let list = format!("nord{separator}süd");
+        for result in [read_field(&list), read_with_replacement("2e6,süd", &format!("2e6,{list}"))]
+        {
+            let error = result.unwrap_err();
+            assert!(error.contains("line 3: shared_risk_group \"nord"), "{error}");
+        }
+    }
+}
+
+#[test]
 fn mistakes_are_located() {
     for (original, replacement, expected) in [
         (

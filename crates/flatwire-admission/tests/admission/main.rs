@@ -1,5 +1,6 @@
 //! Tests of the admission crate through its public interface.
 
+mod contract_limits;
 mod counterexamples;
 mod edge_load;
 mod exhaustive;

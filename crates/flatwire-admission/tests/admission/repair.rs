@@ -56,6 +56,23 @@ fn flow_that_is_down_gets_one_route_if_two_do_not_exist() {
 }
 
 #[test]
+fn route_in_a_new_shared_risk_group_is_replaced() {
+    let mut network = create_parallel_paths(3);
+    let mut ledger = create_ledger(&network);
+    let mut grant = admit_flow(&mut ledger, &create_spec(0, 1, Protection::Full)).unwrap();
+    for route in grant.iter_routes() {
+        let link = route.paths[0].hops[0].direction.to_link();
+        network.links[link.to_index()].shared_risk_groups.push("duct".into());
+    }
+    let get_state = |grant: &Grant| assess_flow(&network, grant, |_| true).state;
+    assert_eq!(get_state(&grant), FlowState::Degraded);
+    let mut ledger = ledger.with_network(network.clone().into()).unwrap();
+    let repair = apply_repair(&mut ledger, &[], &mut grant).unwrap();
+    assert_eq!(list_paths(&network, &repair.added), [[0, 4, 1]]);
+    assert_eq!(get_state(&grant), FlowState::Protected);
+}
+
+#[test]
 fn surviving_route_is_moved_if_it_blocks_every_replacement() {
     let trap = [(0, 1, 0), (1, 2, 0), (2, 3, 0), (0, 2, 9_000), (1, 3, 9_000)];
     let network = create_network(&[&trap[..], &[(0, 4, 0), (4, 3, 0)]].concat());

@@ -116,6 +116,7 @@ fn invalid_and_extreme_requests_get_an_answer() {
         FlowSpec { burst_messages: u32::MAX, ..valid.clone() },
         FlowSpec { max_message_bytes: u32::MAX, ..valid.clone() },
         FlowSpec { message_interval_ns: 0, ..valid.clone() },
+        FlowSpec { message_interval_ns: u64::MAX, ..valid.clone() },
     ] {
         assert!(
             matches!(admit_flow(&mut ledger, &spec), Err(Refusal::InvalidRequest(_))),
@@ -124,7 +125,7 @@ fn invalid_and_extreme_requests_get_an_answer() {
     }
     let slowest = FlowSpec {
         deadline_ns: u64::MAX,
-        message_interval_ns: u64::MAX,
+        message_interval_ns: MAX_REFILL_NS,
         class: FlowClass::Other,
         ..valid
     };

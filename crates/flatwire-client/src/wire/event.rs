@@ -160,7 +160,6 @@ impl From<IngressStatus> for ingress_status::Kind {
         match status {
             IngressStatus::Starting => Self::Starting(Empty {}),
             IngressStatus::Absent => Self::Absent(Empty {}),
-            IngressStatus::Closed => Self::Closed(Empty {}),
             IngressStatus::Accepting(health) => Self::Accepting(ingress_status::RouteHealth {
                 version: health.version,
                 has_keys: health.has_keys,
@@ -183,8 +182,7 @@ impl TryFrom<ingress_status::Kind> for IngressStatus {
             |counts| decode_all(counts).map_err(|_| DecodeError::Field("route_counts"));
         Ok(match kind {
             Kind::Starting(_) => Self::Starting,
-            Kind::Absent(_) => Self::Absent,
-            Kind::Closed(_) => Self::Closed,
+            Kind::Absent(_) | Kind::Closed(_) => Self::Absent,
             Kind::Accepting(health) => Self::Accepting(RouteHealth {
                 version: health.version,
                 has_keys: health.has_keys,

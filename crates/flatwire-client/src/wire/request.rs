@@ -77,8 +77,8 @@ impl From<FlowOperation> for operation::Kind {
                 epoch,
             }),
             FlowOperation::Find { name } => Self::Find(name),
-            FlowOperation::Close { name, flow, epoch } => {
-                Self::Close(Close { name, flow: encode_id(flow), epoch })
+            FlowOperation::Close { name, flow, epoch, close_id } => {
+                Self::Close(Close { name, flow: encode_id(flow), epoch, close_id })
             }
             FlowOperation::List { after } => Self::List(List { after: encode_id(after) }),
         }
@@ -98,8 +98,8 @@ impl TryFrom<operation::Kind> for FlowOperation {
                 epoch,
             },
             Kind::Find(name) => Self::Find { name },
-            Kind::Close(Close { name, flow, epoch }) => {
-                Self::Close { name, flow: flow.map(FlowId), epoch }
+            Kind::Close(Close { name, flow, epoch, close_id }) => {
+                Self::Close { name, flow: flow.map(FlowId), epoch, close_id }
             }
             Kind::List(List { after }) => Self::List { after: after.map(FlowId) },
         })

@@ -15,7 +15,6 @@ const MAX_TOMBSTONE_COUNT: usize = 8_192;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
     Installed { grant_version: u32, is_ingress_enabled: bool },
-    Stopped,
     Removed,
 }
 
@@ -25,7 +24,6 @@ impl From<&Instruction> for Stage {
             Instruction::Install { ref grant, is_ingress_enabled } => {
                 Self::Installed { grant_version: grant.version, is_ingress_enabled }
             }
-            Instruction::Stop(_) => Self::Stopped,
             Instruction::Remove(_) => Self::Removed,
         }
     }
@@ -86,7 +84,6 @@ impl Fence {
                     }
                 }
                 Instruction::Remove(flow) => drop(self.grants.remove(flow)),
-                Instruction::Stop(_) => {}
             }
             expanded.push(instruction);
         }

@@ -102,9 +102,6 @@ impl Edge {
                 egress.install_flow(context, &grant);
                 ingress.install_flow(context, now_ns, grant, is_ingress_enabled);
             }
-            EdgeInput::Instruction(Instruction::Stop(flow)) => {
-                ingress.stop_flow(context, now_ns, flow)
-            }
             EdgeInput::Instruction(Instruction::Remove(flow)) => {
                 ingress.remove_flow(context, now_ns, flow);
                 egress.remove_flow(now_ns, flow);

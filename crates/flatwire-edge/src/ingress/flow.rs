@@ -19,19 +19,12 @@ const HANDOFF_NS: u64 = 250 * NS_PER_US;
 /// keeps it out of the demand on the links.
 const CLOCK_TOLERANCE_NS: u64 = 5 * NS_PER_MS;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Phase {
-    Installed,
-    Enabled,
-    Stopped,
-}
-
 pub(super) struct IngressFlow {
     /// The version that `routes` refers to.
     pub grant: Arc<Grant>,
     pub summary: Arc<GrantSummary>,
     pub claim_key: ClaimKey,
-    pub phase: Phase,
+    pub is_enabled: bool,
     /// The flow's state at the latest change of its grant, the network or the link state.
     pub state: FlowState,
     /// Set once the flow is removed: the time until which it is kept for its outcomes.
@@ -51,7 +44,7 @@ impl IngressFlow {
         let build_bucket =
             |tolerance_ns| Policer::new(grant.spec.burst_messages, interval_ns, tolerance_ns);
         Self {
-            phase: Phase::Installed,
+            is_enabled: false,
             state: FlowState::Protected,
             deletion_ns: None,
             drained_ns: if context.is_registered { 0 } else { context.boot_ns + grant.bound_ns },
@@ -76,7 +69,7 @@ impl IngressFlow {
     }
 
     pub fn is_open(&self) -> bool {
-        self.phase == Phase::Enabled && self.deletion_ns.is_none()
+        self.is_enabled && self.deletion_ns.is_none()
     }
 
     pub fn prefetch_routes(&self) {
@@ -121,7 +114,6 @@ impl IngressFlow {
     pub fn compute_status(&self, context: &Context, now_ns: u64) -> IngressStatus {
         match self.check_readiness(context, now_ns) {
             Ok(()) => IngressStatus::Accepting(self.compute_health(context)),
-            Err(_) if self.phase == Phase::Stopped => IngressStatus::Closed,
             Err(_) if self.deletion_ns.is_some() => IngressStatus::Absent,
             Err(_) => IngressStatus::Starting,
         }

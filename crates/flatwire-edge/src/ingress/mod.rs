@@ -15,7 +15,7 @@ use flatwire_model::{EndpointId, FlowId, Grant};
 use rustc_hash::FxHashMap;
 
 use self::claim::Claim;
-use self::flow::{IngressFlow, Phase};
+use self::flow::IngressFlow;
 pub(crate) use self::route::LocalFragment;
 use self::status::Scan;
 use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
@@ -66,20 +66,13 @@ impl Ingress {
             .or_insert_with(|| Box::new(IngressFlow::new(context, grant.clone())));
         if is_enabled || !flow.is_open() {
             flow.replace_routes(context, grant);
-            flow.phase = if is_enabled { Phase::Enabled } else { Phase::Installed };
+            flow.is_enabled = is_enabled;
             flow.deletion_ns = None;
         }
         if flow.drained_ns > now_ns {
             self.timeouts.insert((flow.drained_ns, id));
         }
         self.update_flow_state(context, now_ns, id);
-    }
-
-    pub fn stop_flow(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
-        if let Some(flow) = self.flows.get_mut(&id) {
-            flow.phase = Phase::Stopped;
-            self.update_flow_state(context, now_ns, id);
-        }
     }
 
     pub fn remove_flow(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {

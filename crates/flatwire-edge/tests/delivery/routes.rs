@@ -243,7 +243,6 @@ fn message_in_flight_is_confirmed_after_its_flow_closes() {
     let mut harness = Harness::start(build_single_homed_grant());
     harness.send(SENDER, "last").unwrap();
     harness.run_ms(1);
-    harness.broadcast_control(EdgeInput::Instruction(Instruction::Stop(FLOW)));
     harness.broadcast_control(EdgeInput::Instruction(Instruction::Remove(FLOW)));
     assert_eq!(harness.send(SENDER, "too late"), Err(Rejection::NotOpen));
     harness.run_ms(2_000);

@@ -86,7 +86,12 @@ impl EndpointCore {
         if let Some(flow) = flow {
             self.release_flow(now_ns, flow);
         }
-        self.submit_operation(now_ns, FlowOperation::Close { name, flow, epoch: 0 }, false)
+        let close_id = Some(self.rng.next_u64());
+        self.submit_operation(
+            now_ns,
+            FlowOperation::Close { name, flow, epoch: 0, close_id },
+            false,
+        )
     }
 
     /// Lists the endpoint's outgoing flows.

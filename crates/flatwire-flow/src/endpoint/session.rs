@@ -86,7 +86,7 @@ impl Session {
         let is_settled = statuses.iter().enumerate().all(|(home_index, status)| match status {
             None => context.is_unreachable(home_index),
             Some(IngressStatus::Accepting(health)) => health.has_keys,
-            Some(IngressStatus::Starting | IngressStatus::Closed) => false,
+            Some(IngressStatus::Starting) => false,
             // The installation may still be on its way to this home.
             Some(IngressStatus::Absent) => state == FlowState::Protected,
         });
@@ -123,8 +123,7 @@ impl Session {
 
     pub fn is_closed(&self, context: &Context) -> bool {
         let statuses = &self.statuses[..context.homes.len()];
-        statuses.contains(&Some(IngressStatus::Closed))
-            || statuses.iter().all(|status| *status == Some(IngressStatus::Absent))
+        statuses.iter().all(|status| *status == Some(IngressStatus::Absent))
     }
 
     /// Combines the views of the homes that can carry a message. A paused relay cannot report its

@@ -196,7 +196,7 @@ impl Leader {
                 self.finish_abort(context, *flow, *relay);
                 *flow
             }
-            (Command::Close(flow), Ok(())) => {
+            (Command::Close { flow, .. }, Ok(())) => {
                 for requester in self.installer.take_waiters(*flow) {
                     let result = OperationResult::StaleGeneration { closed_flow: *flow };
                     self.outbox.queue_result(requester, result, None);

@@ -59,7 +59,20 @@ impl Leader {
                 return self.proposals.push_continuation(Continuation::Dispatch(submission));
             }
         };
+        // Even a refused request can cancel others, so this precedes the check of its epoch.
+        if let Err(refusal) = check_home_relay(context.state, requester.relay, key.0) {
+            return match is_confirmed {
+                true => self.send_refusal(context, requester, refusal),
+                false => self.proposals.push_continuation(Continuation::Dispatch(submission)),
+            };
+        }
         let Some(submission) = self.check_epoch(context, submission, &key, epoch) else { return };
+        if let Operation::Close { close_id, .. } = submission.operation
+            && let flow @ Some(_) = context.state.find_close_request(&key, close_id)
+        {
+            let result = OperationResult::Closed { was_open: true };
+            return self.send_result(context, requester, result, flow);
+        }
         let is_new_client = is_initial_epoch(epoch) && is_known_source(context, &key);
         match (submission.operation, context.state.find_open_flow(&key)) {
             (Operation::Open { spec, closed_flow: known_flow, .. }, None) => {
@@ -73,13 +86,16 @@ impl Leader {
                 }
                 self.start_open(context, requester, key, spec);
             }
-            (Operation::Close { flow, .. }, Some(record))
+            (Operation::Close { flow, close_id, .. }, Some(record))
                 if flow.is_none_or(|flow| flow == record.grant.flow) =>
             {
                 if is_new_client {
                     self.cancel_requests(context, &key);
                 }
-                self.proposals.push_command(Command::Close(record.grant.flow));
+                self.proposals.push_command(Command::Close {
+                    flow: record.grant.flow,
+                    close_id: Some(close_id),
+                });
                 self.start_close(requester, key, Some(record.grant.flow));
             }
             (Operation::Close { flow: None, .. }, None) if is_known_source(context, &key) => {
@@ -131,7 +147,7 @@ impl Leader {
     ) {
         let name = key.1.clone();
         self.pending_changes.insert(key, PendingChange { requester, deferred: Vec::new() });
-        let verdict = check_request(context.state, requester.relay, &name, &spec)
+        let verdict = check_request(context.state, &name, &spec)
             .and_then(|()| self.sequencer.check_queue_length(spec.class))
             .and_then(|()| self.check_congestion(context, &spec))
             .and_then(|()| self.outbox.backlog.add_open(context.now_ns, requester, spec.class));
@@ -257,20 +273,24 @@ impl Leader {
 }
 
 /// Applies the checks that need no route search.
-fn check_request(
+fn check_request(state: &LedgerState, name: &str, spec: &FlowSpec) -> Result<(), Refusal> {
+    validate_name("flow", name).map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
+    state.check_policy(spec)
+}
+
+/// An unknown `source` passes: it has no flow to close, and the policy refuses its opens.
+fn check_home_relay(
     state: &LedgerState,
     relay: RelayId,
-    name: &str,
-    spec: &FlowSpec,
+    source: EndpointId,
 ) -> Result<(), Refusal> {
-    validate_name("flow", name).map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
-    state.check_policy(spec)?;
-    let network = state.get_network();
-    let source = network.get_endpoint(spec.source);
-    if source.home_relays.contains(&relay) {
-        return Ok(());
+    match state.get_network().endpoints.get(source.to_index()) {
+        Some(source) if !source.home_relays.contains(&relay) => Err(Refusal::Policy(format!(
+            "the request did not come from a home relay of {:?}",
+            source.name
+        ))),
+        _ => Ok(()),
     }
-    Err(Refusal::Policy(format!("the request did not come from a home relay of {:?}", source.name)))
 }
 
 fn list_flows(
@@ -278,10 +298,12 @@ fn list_flows(
     source: Option<EndpointId>,
     after: Option<FlowId>,
 ) -> OperationResult {
-    let mut grants = state
-        .iter_flows_after(after)
+    let records: &mut dyn Iterator<Item = _> = match source {
+        Some(source) => &mut state.iter_source_flows(source, after),
+        None => &mut state.iter_flows_after(after),
+    };
+    let mut grants = records
         .filter(|record| record.phase == FlowPhase::Active)
-        .filter(|record| source.is_none_or(|source| record.grant.spec.source == source))
         .map(|record| record.grant.clone());
     let page = grants.by_ref().take(MAX_PAGE_FLOW_COUNT).collect();
     OperationResult::Listed { grants: page, has_more: grants.next().is_some() }

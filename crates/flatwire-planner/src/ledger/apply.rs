@@ -60,7 +60,7 @@ impl LedgerState {
             Command::Book(grant) => self.book_flow(grant),
             Command::Activate(flow) => self.activate_flow(*flow),
             Command::Abort { flow, .. } => self.abort_flow(*flow, &mut released),
-            Command::Close(flow) => self.close_flow(*flow, &mut released),
+            Command::Close { flow, close_id } => self.close_flow(*flow, *close_id, &mut released),
             Command::Reroute { flow, version, legs } => self.reroute_flow(*flow, *version, legs),
             Command::Confirm { flow, revision, relays } => {
                 self.confirm_revision(*flow, *revision, relays, &mut released)
@@ -138,12 +138,13 @@ impl LedgerState {
     pub(super) fn close_flow(
         &mut self,
         flow: FlowId,
+        close_id: Option<u64>,
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
         self.stop_flow(flow, released)?;
         let key =
             create_flow_key(&self.get_flow(flow).expect("a stopping flow has a record").grant);
-        self.tombstones.insert(Tombstone { key, flow, clock_ms: self.clock_ms });
+        self.tombstones.insert(Tombstone { key, flow, clock_ms: self.clock_ms, close_id });
         Ok(())
     }
 
@@ -170,6 +171,7 @@ impl LedgerState {
         }
         record.start_revision(relays);
         self.open_flows.remove(&create_flow_key(&grant));
+        self.source_flows.remove(&(grant.spec.source, flow));
         let count_key = (grant.spec.source, grant.spec.class);
         self.open_flow_counts.entry(count_key).and_modify(|flow_count| *flow_count -= 1);
         Ok(())

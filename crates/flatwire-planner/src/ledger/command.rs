@@ -15,49 +15,24 @@ pub(crate) enum Command {
     /// Permits the ingresses of a booked flow to send.
     Activate(FlowId),
     /// Withdraws a booked flow that `relay` did not install.
-    Abort {
-        flow: FlowId,
-        relay: RelayId,
-    },
-    Close(FlowId),
+    Abort { flow: FlowId, relay: RelayId },
+    /// `close_id` identifies the client's request, if the leader that proposed it recorded one.
+    Close { flow: FlowId, close_id: Option<u64> },
     /// Replaces the routes of the grant with version `version`.
-    Reroute {
-        flow: FlowId,
-        version: u32,
-        legs: Vec<Leg>,
-    },
+    Reroute { flow: FlowId, version: u32, legs: Vec<Leg> },
     /// States that `relays` have applied `revision`, and that the hold time of the retired routes
     /// that start at them has elapsed since.
-    Confirm {
-        flow: FlowId,
-        revision: u32,
-        relays: Vec<RelayId>,
-    },
+    Confirm { flow: FlowId, revision: u32, relays: Vec<RelayId> },
     /// Assigns an incarnation to a boot of a relay.
-    Register {
-        relay: RelayId,
-        boot_id: u64,
-    },
+    Register { relay: RelayId, boot_id: u64 },
     /// Writes a chunk of a compressed signed network, and discards what follows it.
-    UploadNetwork {
-        offset: usize,
-        bytes: Vec<u8>,
-    },
+    UploadNetwork { offset: usize, bytes: Vec<u8> },
     /// Commits the uploaded network, and switches the ledger to its transitional form.
-    StageNetwork {
-        version: u64,
-        operator: String,
-        is_forced: bool,
-    },
+    StageNetwork { version: u64, operator: String, is_forced: bool },
     /// Ends the transition to `version`.
-    CompleteNetwork {
-        version: u64,
-    },
+    CompleteNetwork { version: u64 },
     /// Raises the request epoch below which the opens and closes of `source` are ignored.
-    AdvanceRequestEpoch {
-        source: EndpointId,
-        epoch: u64,
-    },
+    AdvanceRequestEpoch { source: EndpointId, epoch: u64 },
 }
 
 /// The commands of one log entry. An empty batch serves as a read barrier.

@@ -37,6 +37,7 @@ impl LedgerState {
     /// flows, so the caller can release its lock first.
     pub(crate) fn capture_image(&self) -> impl FnOnce() -> LedgerImage + use<> {
         let request_epochs = self.request_epochs.iter().map(|(&source, &epoch)| Tombstone {
+            close_id: None,
             key: (source, String::new()),
             flow: FlowId(epoch),
             clock_ms: 0,

@@ -56,6 +56,8 @@ pub struct LedgerState {
     open_flows: HashMap<FlowKey, FlowId>,
     open_flow_counts: HashMap<(EndpointId, FlowClass), usize>,
     relay_flows: BTreeSet<(RelayId, FlowId)>,
+    /// The open flows of each source.
+    source_flows: BTreeSet<(EndpointId, FlowId)>,
     trip_flows: BTreeSet<FlowId>,
 }
 
@@ -73,6 +75,7 @@ impl LedgerState {
             open_flows: HashMap::new(),
             open_flow_counts: HashMap::new(),
             relay_flows: BTreeSet::new(),
+            source_flows: BTreeSet::new(),
             trip_flows: BTreeSet::new(),
         }
     }
@@ -124,8 +127,26 @@ impl LedgerState {
         relay: RelayId,
         after: Option<FlowId>,
     ) -> impl Iterator<Item = &FlowRecord> {
-        let start = Bound::Excluded((relay, after.unwrap_or(FlowId(0))));
-        let range = self.relay_flows.range((start, Bound::Included((relay, FlowId(u64::MAX)))));
+        self.iter_indexed_flows(&self.relay_flows, relay, after)
+    }
+
+    /// Iterates over the open flows of `source`, starting past `after`.
+    pub(crate) fn iter_source_flows(
+        &self,
+        source: EndpointId,
+        after: Option<FlowId>,
+    ) -> impl Iterator<Item = &FlowRecord> {
+        self.iter_indexed_flows(&self.source_flows, source, after)
+    }
+
+    fn iter_indexed_flows<'a, K: Copy + Ord>(
+        &'a self,
+        index: &'a BTreeSet<(K, FlowId)>,
+        key: K,
+        after: Option<FlowId>,
+    ) -> impl Iterator<Item = &'a FlowRecord> {
+        let start = Bound::Excluded((key, after.unwrap_or(FlowId(0))));
+        let range = index.range((start, Bound::Included((key, FlowId(u64::MAX)))));
         range.filter_map(|(_, flow)| self.get_flow(*flow))
     }
 
@@ -136,6 +157,11 @@ impl LedgerState {
     /// Returns the latest generation of `key` that was closed recently.
     pub(crate) fn find_closed_flow(&self, key: &FlowKey) -> Option<FlowId> {
         self.tombstones.get(key)
+    }
+
+    /// Returns the generation of `key` that the request `close_id` closed recently.
+    pub(crate) fn find_close_request(&self, key: &FlowKey, close_id: u64) -> Option<FlowId> {
+        self.tombstones.find_request(key, close_id)
     }
 
     /// Returns the highest request epoch that a client of `source` has used.
@@ -178,6 +204,7 @@ impl LedgerState {
         let grant = &record.grant;
         if record.phase != FlowPhase::Stopping {
             self.open_flows.insert(create_flow_key(grant), grant.flow);
+            self.source_flows.insert((grant.spec.source, grant.flow));
             *self.open_flow_counts.entry((grant.spec.source, grant.spec.class)).or_default() += 1;
         }
         self.relay_flows.extend(record.relays.iter().map(|&relay| (relay, grant.flow)));

@@ -80,7 +80,7 @@ impl LedgerState {
             completed_version,
             closed_flows,
         };
-        denied_flows.into_iter().try_for_each(|flow| self.close_flow(flow, released))
+        denied_flows.into_iter().try_for_each(|flow| self.close_flow(flow, None, released))
     }
 
     pub(super) fn complete_network(&mut self, version: u64) -> Result<(), Rejection> {

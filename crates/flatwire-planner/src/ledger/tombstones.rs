@@ -17,6 +17,8 @@ pub(super) struct Tombstone {
     pub key: FlowKey,
     pub flow: FlowId,
     pub clock_ms: u64,
+    /// The request that closed it.
+    pub close_id: Option<u64>,
 }
 
 /// Tombstones in order of creation, with an index of the latest one of each key.
@@ -26,17 +28,26 @@ pub(super) struct Tombstones {
     /// The keys of `queue`.
     indices: Range<u64>,
     latest: HashMap<FlowKey, FlowId>,
+    /// The key in `queue` of each request's tombstone.
+    requests: HashMap<u64, u64>,
 }
 
 impl Tombstones {
     pub fn insert(&mut self, tombstone: Tombstone) {
         self.latest.insert(tombstone.key.clone(), tombstone.flow);
+        self.requests.extend(tombstone.close_id.map(|close_id| (close_id, self.indices.end)));
         self.queue.insert(self.indices.end, tombstone);
         self.indices.end += 1;
     }
 
     pub fn get(&self, key: &FlowKey) -> Option<FlowId> {
         self.latest.get(key).copied()
+    }
+
+    /// Returns the generation of `key` that the request `close_id` closed.
+    pub fn find_request(&self, key: &FlowKey, close_id: u64) -> Option<FlowId> {
+        let tombstone = self.queue.get(*self.requests.get(&close_id)?)?;
+        (tombstone.key == *key).then_some(tombstone.flow)
     }
 
     pub fn remove_expired(&mut self, clock_ms: u64) {
@@ -46,6 +57,9 @@ impl Tombstones {
             && let Some(tombstone) = self.queue.remove(self.indices.start)
         {
             self.indices.start += 1;
+            if let Some(close_id) = tombstone.close_id {
+                self.requests.remove(&close_id);
+            }
             if self.latest.get(&tombstone.key) == Some(&tombstone.flow) {
                 self.latest.remove(&tombstone.key);
             }

@@ -32,7 +32,7 @@ impl From<Command> for super::Command {
             Command::Book(grant) => Self::Book(Arc::new(grant.into())),
             Command::Activate(flow) => Self::Activate(flow),
             Command::Abort { flow, relay } => Self::Abort { flow, relay },
-            Command::Close(flow) => Self::Close(flow),
+            Command::Close(flow) => Self::Close { flow, close_id: None },
             Command::Reroute { flow, version, legs } => {
                 Self::Reroute { flow, version, legs: convert_all(legs) }
             }
@@ -120,7 +120,7 @@ struct Tombstone {
 
 impl From<Tombstone> for super::tombstones::Tombstone {
     fn from(Tombstone { key, flow, clock_ms }: Tombstone) -> Self {
-        Self { key, flow, clock_ms }
+        Self { key, flow, clock_ms, close_id: None }
     }
 }
 

@@ -58,7 +58,9 @@ impl TestEndpoint {
 
     async fn connect(cluster: Cluster, now_ns: u64) -> Self {
         let config = EndpointConfig::new(format!("e{}", INGRESS.0), HOME_RELAYS.len(), false);
-        let mut core = EndpointCore::new(now_ns, config, [0; 32]);
+        let mut seed = [0; 32];
+        seed[..8].copy_from_slice(&now_ns.to_le_bytes());
+        let mut core = EndpointCore::new(now_ns, config, seed);
         (0..HOME_RELAYS.len()).for_each(|index| core.handle_connected(now_ns, index));
         let homes = HOME_RELAYS.map(|relay| {
             let edge = Edge::new(now_ns, relay, cluster.network.clone());

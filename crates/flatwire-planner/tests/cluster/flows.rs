@@ -1,7 +1,7 @@
 //! The life cycle of flows under one leader.
 
 use flatwire_control::messages::{Operation, OperationResult};
-use flatwire_model::{EndpointId, FlowClass, FlowSpec, NodeId, Refusal};
+use flatwire_model::{EndpointId, FlowClass, FlowSpec, NodeId, Refusal, RelayId};
 use flatwire_planner::FlowPhase;
 
 use crate::harness::Cluster;
@@ -106,17 +106,20 @@ async fn silent_egress_aborts_the_open() {
 
 #[tokio::test(start_paused = true)]
 async fn capacity_stays_booked_until_the_ingress_has_stopped() {
-    let mut cluster = start_cluster(6).await;
+    let (mut network, second_home) = (create_network(3, 64), RelayId(3));
+    network.endpoints[INGRESS.to_index()].home_relays.push(second_home);
+    let mut cluster = Cluster::start(network, 6).await;
     let flow = cluster.open_flow("a").await;
     cluster.partitioned.insert(NodeId::Relay(INGRESS));
-    cluster.run_operation(EGRESS, create_close("a")).await;
+    cluster.run_operation(second_home, create_close("a")).await;
     cluster.crash_planner(cluster.find_leader().unwrap());
     cluster.advance_time(10_000).await;
     cluster.partitioned.clear();
     cluster.wait_until(5_000, |cluster| !cluster.relays[&INGRESS].flows.contains_key(&flow)).await;
     cluster.advance_time(100).await;
     let record = cluster.read_leader_records().remove(0);
-    assert_eq!((record.phase, record.iter_booked_routes().count()), (FlowPhase::Stopping, 2));
+    assert_eq!(record.phase, FlowPhase::Stopping);
+    assert!(record.iter_booked_routes().map(|route| route.ingress).eq([INGRESS]));
     cluster.assert_converged([]).await;
 }
 

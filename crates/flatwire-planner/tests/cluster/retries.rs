@@ -71,6 +71,27 @@ async fn retried_close_does_not_close_the_next_generation() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn close_that_is_repeated_after_a_failover_reports_the_flow_as_open() {
+    let mut cluster = start_cluster(21).await;
+    cluster.open_flow("a").await;
+    let (close, was_open) = (create_close("a"), OperationResult::Closed { was_open: true });
+    assert_eq!(cluster.run_operation(INGRESS, close.clone()).await, was_open);
+    replace_leader(&mut cluster).await;
+    assert_eq!(cluster.run_operation(INGRESS, close).await, was_open);
+    let result = cluster.run_operation(INGRESS, create_close("a")).await;
+    assert_eq!(result, OperationResult::Closed { was_open: false });
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_home_relay_of_the_source_closes_its_flow() {
+    let mut cluster = start_cluster(22).await;
+    let flow = cluster.open_flow("a").await;
+    let result = cluster.run_operation(EGRESS, create_close("a")).await;
+    assert!(matches!(result, OperationResult::Refused(Refusal::Policy(_))), "{result:?}");
+    cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn submission_of_an_earlier_term_is_not_granted() {
     let mut cluster = TestEndpoint::start(5).await.cluster;
     cluster.open_flow("first").await;

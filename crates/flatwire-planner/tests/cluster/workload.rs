@@ -1,6 +1,7 @@
 //! The test network, flow requests, and the checks that all tests share.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_model::{
@@ -11,6 +12,7 @@ use flatwire_planner::{FlowPhase, FlowRecord};
 
 use crate::harness::{Cluster, derive_key};
 
+static NEXT_CLOSE_ID: AtomicU64 = AtomicU64::new(0);
 const RELAY_COUNT: u16 = 8;
 /// The home relay of the source of [`create_spec`].
 pub const INGRESS: RelayId = RelayId(1);
@@ -79,6 +81,7 @@ pub fn create_close(name: &str) -> Operation {
         name: name.into(),
         flow: None,
         epoch: 0,
+        close_id: NEXT_CLOSE_ID.fetch_add(1, Ordering::Relaxed),
     }
 }
 

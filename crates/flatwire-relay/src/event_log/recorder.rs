@@ -95,7 +95,6 @@ impl Recorder {
                 self.trip_flows.remove(&flow);
                 (EventKind::Removed, self.grants.remove(&flow))
             }
-            Instruction::Stop(_) => return,
         };
         if grant.is_some() {
             self.push_entry(EventStream::Admissions, event, Fields { grant, ..Fields::default() });

@@ -1,0 +1,49 @@
+//! The `shared_risk_group` column of `links.csv`. No table defines the groups, so a misread name
+//! would hide a shared risk without any error.
+
+use std::collections::HashMap;
+
+use crate::FileError;
+use crate::table::Row;
+
+const COLUMN: &str = "shared_risk_group";
+
+/// The groups of the rows read so far. The keys are in lower case, with single spaces.
+#[derive(Default)]
+pub(crate) struct GroupNames {
+    first_spellings: HashMap<String, String>,
+    /// For each word of a name that has several, that name.
+    names_by_word: HashMap<String, String>,
+}
+
+impl GroupNames {
+    /// Returns the groups of `row`, each in its first spelling. A comma within one name yields two
+    /// groups, which can only overstate the shared risk.
+    pub fn read_field(&mut self, row: &Row<'_>) -> Result<Vec<String>, FileError> {
+        let names = row.iter_items(COLUMN).flat_map(|item| item.split([',', '|'])).map(str::trim);
+        let groups = names.filter(|name| !name.is_empty()).map(|name| self.insert_name(name));
+        groups.collect::<Result<_, _>>().map_err(|cause| row.create_error(cause))
+    }
+
+    /// Refuses a name that may be a list with another separator, such as `duct-1 / duct-2` beside `duct-1`.
+    fn insert_name(&mut self, name: &str) -> Result<String, String> {
+        let key = Vec::from_iter(name.split_whitespace()).join(" ").to_lowercase();
+        let describe_ambiguity = |list: &str, group: &str| {
+            format!(
+                "{COLUMN} {list:?} contains the group {group:?}; separate groups with ';', or rename one"
+            )
+        };
+        if let Some(list) = self.names_by_word.get(&key) {
+            return Err(describe_ambiguity(list, name));
+        }
+        let words =
+            key.split(['/', '+', '&']).chain(key.split([' ', '/', '+', '&'])).map(str::trim);
+        for word in words.filter(|word| *word != key) {
+            if let Some(group) = self.first_spellings.get(word) {
+                return Err(describe_ambiguity(name, group));
+            }
+            self.names_by_word.insert(word.to_owned(), name.to_owned());
+        }
+        Ok(self.first_spellings.entry(key).or_insert_with(|| name.to_owned()).clone())
+    }
+}
