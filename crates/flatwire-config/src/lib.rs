@@ -1,5 +1,6 @@
 //! The signed network file, key files and per-node configuration files.
 
+mod commit_proof;
 mod deployment;
 mod document;
 pub mod file;
@@ -10,11 +11,12 @@ mod relay;
 mod signed;
 mod version_1;
 
+pub use commit_proof::CommitProof;
 pub use deployment::{Deployment, NodeFiles, write_deployment};
 pub use file::FormatVersion;
 pub use flatwire_text::FileError;
 pub use keys::{KeyKind, SecretKey};
-pub use node::{NodeConfig, PlannerConfig};
+pub use node::{Adoption, NodeConfig, PlannerConfig};
 pub use relay::{
     ApiConfig, DEFAULT_API_SOCKET, LinkOverride, NEIGHBORS_FILE_NAME, PacerConfig, RelayConfig,
     TlsConfig,

@@ -3,13 +3,26 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use flatwire_model::PublicKey;
+use flatwire_model::{AdminState, Network, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::FileError;
 use crate::file::{FormatVersion, get_parent_directory, read_toml};
 use crate::keys::{KeyKind, SecretKey};
-use crate::signed::SignedNetwork;
+use crate::signed::{SignedNetwork, UpdateError};
+
+/// What a committed version requires of a node that runs another or the same one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Adoption {
+    /// The node runs a later version.
+    Ignore,
+    /// The node runs this version.
+    Confirm,
+    /// The version follows the node's.
+    Apply,
+    /// The node's version was never committed, and its identifiers may have other meanings.
+    Restart,
+}
 
 /// The `[node]` table. Relative paths start at the directory of the configuration file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,45 +41,112 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
-    /// Reads the later of `network_file` and the version saved by [`Self::store_network`].
+    /// Reads the latest version that is known to be committed: the one that [`Self::store_network`]
+    /// saved, or a later `network_file` with a commit proof. A `network_file` without a proof may
+    /// have been refused, so it serves only while no saved version lists this node.
     pub fn load_network(&self) -> Result<SignedNetwork, FileError> {
+        let installed = self.read_installed_network()?;
+        if !self.has_stored_network() {
+            return Ok(installed);
+        }
+        // The signer was checked against the preceding version before the file was stored.
+        let stored = SignedNetwork::read(&self.get_stored_network_file())?;
+        let version = installed.get_network().version;
+        if version <= stored.get_network().version {
+            return Ok(stored);
+        }
+        if installed.get_commit_proof().is_some() || !self.is_listed(stored.get_network()) {
+            return Ok(installed);
+        }
+        tracing::warn!(
+            version,
+            "network_file has no commit proof, so the stored version applies; `flatwire fetch` writes a file that has one"
+        );
+        Ok(stored)
+    }
+
+    /// Reads `network_file`, which one of `authority_keys` must have signed.
+    pub fn read_installed_network(&self) -> Result<SignedNetwork, FileError> {
         let installed = SignedNetwork::read(&self.network_file)?;
         installed
             .check_signer(&self.authority_keys)
             .map_err(|error| FileError::new(&self.network_file, error))?;
-        let stored_file = self.get_stored_network_file();
-        if !stored_file.exists() {
-            return Ok(installed);
-        }
-        // The signer was checked against the preceding version before the file was stored.
-        let stored = SignedNetwork::read(&stored_file)?;
-        Ok(std::cmp::max_by_key(stored, installed, |signed| signed.get_network().version))
+        Ok(installed)
     }
 
-    /// Durably saves a version that has passed [`SignedNetwork::check_successor`].
+    /// Decides how a node that runs `current` adopts `committed`, which must have a commit proof.
+    pub fn select_adoption(
+        &self,
+        current: &SignedNetwork,
+        committed: &SignedNetwork,
+    ) -> Result<Adoption, UpdateError> {
+        committed.get_commit_proof().ok_or(UpdateError::BadCommitProof)?;
+        let network = current.get_network();
+        if network == committed.get_network() {
+            return Ok(Adoption::Confirm);
+        }
+        match committed.check_successor(network) {
+            Ok(()) => Ok(Adoption::Apply),
+            Err(_) if current.get_commit_proof().is_none() && !self.has_stored_network() => {
+                committed
+                    .check_signer(&[&network.authority_keys[..], &self.authority_keys].concat())?;
+                // A node that a pending version adds waits for that version.
+                Ok(if self.is_listed(committed.get_network()) {
+                    Adoption::Restart
+                } else {
+                    Adoption::Ignore
+                })
+            }
+            Err(_) if committed.get_network().version < network.version => Ok(Adoption::Ignore),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Durably saves a version that [`Self::select_adoption`] has accepted.
     pub fn store_network(&self, network: &SignedNetwork) -> Result<(), FileError> {
         network.write(&self.get_stored_network_file())
     }
 
     /// Finds the secret half of `public_key` in `key_directory`.
     pub fn load_key(&self, public_key: PublicKey) -> Result<SecretKey, FileError> {
-        let directory = &self.key_directory;
-        let entries = fs::read_dir(directory).map_err(|error| FileError::new(directory, error))?;
         let mut message = format!(
             "no *.key file has the public key {public_key} that the network lists for {:?}",
             self.name
         );
-        let paths = entries.flatten().map(|entry| entry.path());
-        for path in
-            paths.filter(|path| path.extension().is_some_and(|extension| extension == "key"))
-        {
-            match SecretKey::read(&path, KeyKind::Node) {
+        for key in self.read_keys()? {
+            match key {
                 Ok(key) if key.to_public_key() == public_key => return Ok(key),
                 Ok(_) => {}
                 Err(error) => message += &format!("; {error}"),
             }
         }
-        Err(FileError::new(directory, message))
+        Err(FileError::new(&self.key_directory, message))
+    }
+
+    /// Lists the valid node keys in `key_directory`.
+    pub fn list_keys(&self) -> Vec<SecretKey> {
+        self.read_keys().into_iter().flatten().flatten().collect()
+    }
+
+    fn read_keys(&self) -> Result<impl Iterator<Item = Result<SecretKey, FileError>>, FileError> {
+        let directory = &self.key_directory;
+        let entries = fs::read_dir(directory).map_err(|error| FileError::new(directory, error))?;
+        let paths = entries.flatten().map(|entry| entry.path());
+        let paths =
+            paths.filter(|path| path.extension().is_some_and(|extension| extension == "key"));
+        Ok(paths.map(|path| SecretKey::read(&path, KeyKind::Node)))
+    }
+
+    fn is_listed(&self, network: &Network) -> bool {
+        let relays = network.relays.iter().map(|relay| (&relay.name, relay.state));
+        let planners = network.planners.iter().map(|planner| (&planner.name, planner.state));
+        relays
+            .chain(planners)
+            .any(|(name, state)| *name == self.name && state != AdminState::Removed)
+    }
+
+    fn has_stored_network(&self) -> bool {
+        self.get_stored_network_file().exists()
     }
 
     pub(crate) fn resolve_paths(&mut self, directory: &Path) {

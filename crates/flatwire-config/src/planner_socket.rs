@@ -1,7 +1,9 @@
 //! The Unix socket between a planner and its local relay.
 //!
-//! The planner first sends two bytes: the protocol version and its [`PlannerId`]. Each side then
-//! sends [`ControlDatagram`]s in postcard encoding, each behind a 4-byte big-endian length.
+//! The planner opens two connections, and starts each with two bytes: the protocol version, and its
+//! [`PlannerId`] or [`VERSION_CHANNEL`]. Each side then sends frames in postcard encoding, each behind
+//! a 4-byte big-endian length: [`ControlDatagram`]s on the first connection, and its latest committed
+//! network on the second. That one needs no key, so it works when either side's keys are outdated.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -12,12 +14,18 @@ use futures_util::{SinkExt, StreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::sync::mpsc::{self, Receiver, Sender};
+use tokio::sync::watch;
 use tokio_util::bytes::Bytes;
 use tokio_util::codec::LengthDelimitedCodec;
 
+use crate::file::MAX_FILE_BYTES;
+use crate::{CommitProof, SignedNetwork};
+
 /// Capacity of each datagram channel.
 pub const QUEUE_DATAGRAM_COUNT: usize = 16_384;
-const PROTOCOL_VERSION: u8 = 1;
+/// Selects the connection that carries committed networks. No planner has this identifier.
+pub const VERSION_CHANNEL: u8 = u8::MAX;
+const PROTOCOL_VERSION: u8 = 2;
 const MAX_FRAME_BYTES: usize = 4_096;
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -33,7 +41,7 @@ pub fn connect_to_relay(
         let mut has_logged_failure = false;
         while !inbound.is_closed() && !outbound.is_closed() {
             let result = async {
-                let stream = open_stream(&relay_socket, planner).await?;
+                let stream = open_stream(&relay_socket, planner.0).await?;
                 exchange_datagrams(stream, &mut outbound, &inbound).await
             };
             match result.await {
@@ -50,18 +58,105 @@ pub fn connect_to_relay(
     (outbound_sender, inbound_receiver)
 }
 
-async fn open_stream(relay_socket: &Path, planner: PlannerId) -> io::Result<UnixStream> {
+/// The planner's side: sends each value of `local` to the relay, and stores the relay's in `remote`,
+/// across reconnections. `report_refusal` learns whether the relay closes connections without an answer.
+pub async fn follow_relay_versions(
+    relay_socket: &Path,
+    local: watch::Receiver<Option<SignedNetwork>>,
+    remote: &watch::Sender<Option<SignedNetwork>>,
+    mut report_refusal: impl FnMut(bool),
+) -> std::convert::Infallible {
+    loop {
+        if let Ok(stream) = open_stream(relay_socket, VERSION_CHANNEL).await {
+            let mut is_refused = true;
+            let _ = exchange_versions(stream, local.clone(), |network| {
+                is_refused = false;
+                report_refusal(false);
+                remote.send_replace(network);
+            })
+            .await;
+            report_refusal(is_refused);
+        }
+        tokio::time::sleep(RECONNECT_INTERVAL).await;
+    }
+}
+
+/// Returns the latest committed network of the relay at `relay_socket`, if it knows of one.
+pub async fn fetch_relay_version(relay_socket: &Path) -> io::Result<Option<SignedNetwork>> {
+    let stream = open_stream(relay_socket, VERSION_CHANNEL).await?;
+    let frame = create_version_codec().new_read(stream).next().await;
+    decode_version(&frame.ok_or(io::ErrorKind::UnexpectedEof)??)
+}
+
+async fn open_stream(relay_socket: &Path, channel: u8) -> io::Result<UnixStream> {
     let mut stream = UnixStream::connect(relay_socket).await?;
-    stream.write_all(&[PROTOCOL_VERSION, planner.0]).await?;
+    stream.write_all(&[PROTOCOL_VERSION, channel]).await?;
     Ok(stream)
 }
 
-/// The relay's side: reads the identifier with which an accepted connection starts.
-pub async fn read_planner_id(stream: &mut UnixStream) -> io::Result<PlannerId> {
-    match stream.read_u8().await? {
-        PROTOCOL_VERSION => Ok(PlannerId(stream.read_u8().await?)),
-        version => Err(io::Error::other(format!("unsupported planner socket version {version}"))),
+/// The relay's side: reads the start of an accepted connection. Returns `None` for the
+/// [`VERSION_CHANNEL`]. The error has the kind `Unsupported` if the planner runs another release.
+pub async fn read_planner_id(stream: &mut UnixStream) -> io::Result<Option<PlannerId>> {
+    let cause = match stream.read_u8().await? {
+        PROTOCOL_VERSION => {
+            return Ok(Some(stream.read_u8().await?)
+                .filter(|&id| id != VERSION_CHANNEL)
+                .map(PlannerId));
+        }
+        ..PROTOCOL_VERSION => "release 0.3.0 or earlier",
+        _ => "a later release",
+    };
+    let release = env!("CARGO_PKG_VERSION");
+    let message =
+        format!("release mismatch: the planner runs {cause}, and this relay runs {release}");
+    Err(io::Error::new(io::ErrorKind::Unsupported, message))
+}
+
+/// Sends the present and each later value of `local`, and passes those of the other side to
+/// `handle_version`, until `stream` or `local` is closed.
+pub async fn exchange_versions(
+    mut stream: UnixStream,
+    mut local: watch::Receiver<Option<SignedNetwork>>,
+    mut handle_version: impl FnMut(Option<SignedNetwork>),
+) -> io::Result<()> {
+    let (reader, writer) = stream.split();
+    let codec = create_version_codec();
+    let (mut reader, mut writer) = (codec.new_read(reader), codec.new_write(writer));
+    let read_versions = async {
+        while let Some(frame) = reader.next().await {
+            handle_version(tokio::task::spawn_blocking(move || decode_version(&frame?)).await??);
+        }
+        Ok(())
+    };
+    let write_versions = async {
+        local.mark_changed();
+        while local.changed().await.is_ok() {
+            let network = local.borrow_and_update().clone();
+            let frame = tokio::task::spawn_blocking(move || {
+                let parts = network
+                    .and_then(|network| Some((network.get_commit_proof()?, network.to_bytes())));
+                postcard::to_vec(&parts).map_err(io::Error::other)
+            });
+            writer.send(Bytes::from(frame.await??)).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = read_versions => result,
+        result = write_versions => result,
     }
+}
+
+fn create_version_codec() -> tokio_util::codec::length_delimited::Builder {
+    *LengthDelimitedCodec::builder().max_frame_length(MAX_FILE_BYTES as usize)
+}
+
+fn decode_version(frame: &[u8]) -> io::Result<Option<SignedNetwork>> {
+    let parts: Option<(CommitProof, Vec<u8>)> =
+        postcard::from_bytes_exact(frame).map_err(io::Error::other)?;
+    let network =
+        parts.map(|(proof, bytes)| SignedNetwork::from_bytes(&bytes)?.with_commit_proof(proof));
+    network.transpose().map_err(io::Error::other)
 }
 
 /// Copies datagrams between `stream` and the channels, until one of the three is closed.

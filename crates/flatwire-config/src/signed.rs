@@ -12,11 +12,11 @@ use flatwire_model::{Network, PublicKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::FileError;
 use crate::document::{DocumentResult, NetworkDocument};
 use crate::file::{parse_toml, read_text, write_toml};
 use crate::keys::SecretKey;
 use crate::version_1::DocumentVersion1;
+use crate::{CommitProof, FileError};
 
 /// The reason why a signed network is not accepted.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +27,8 @@ pub enum UpdateError {
     UnsupportedFormat(u32),
     #[error("the signature does not match the content; edit the inventory and sign it again")]
     BadSignature,
+    #[error("commit_proof is not the signature of one of this version's planners")]
+    BadCommitProof,
     #[error("the signing key {0} is not among the trusted authority_keys")]
     UntrustedSigner(PublicKey),
     #[error("version {offered} does not exceed the current version {current}")]
@@ -62,6 +64,22 @@ struct NetworkFile<D> {
     #[serde(with = "hex")]
     signature: Vec<u8>,
     network: D,
+    /// Only the text file has this field.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "read_if_text")]
+    commit_proof: Option<CommitProof>,
+}
+
+fn read_if_text<'de, D: serde::Deserializer<'de>>(
+    input: D,
+) -> Result<Option<CommitProof>, D::Error> {
+    if input.is_human_readable() { Option::deserialize(input) } else { Ok(None) }
+}
+
+impl<D> NetworkFile<D> {
+    fn with_commit_proof(&self, commit_proof: Option<CommitProof>) -> NetworkFile<&D> {
+        let Self { format_version, signer, ref signature, ref network, .. } = *self;
+        NetworkFile { format_version, signer, signature: signature.clone(), network, commit_proof }
+    }
 }
 
 #[derive(Deserialize)]
@@ -75,6 +93,7 @@ pub struct SignedNetwork {
     network: Arc<Network>,
     signer: PublicKey,
     signature: Vec<u8>,
+    commit_proof: Option<CommitProof>,
     /// The file as it was signed, if it has format version 1.
     version_1_file: Option<Arc<NetworkFile<DocumentVersion1>>>,
 }
@@ -89,6 +108,7 @@ impl SignedNetwork {
             signer: authority_key.to_public_key(),
             signature: signature.as_ref().to_vec(),
             network,
+            commit_proof: None,
         })
     }
 
@@ -113,8 +133,8 @@ impl SignedNetwork {
     /// Writes a network file, atomically and durably.
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
         match &self.version_1_file {
-            Some(file) => write_toml(path, file),
-            None => write_toml(path, &self.to_file()),
+            Some(file) => write_toml(path, &file.with_commit_proof(self.commit_proof)),
+            None => write_toml(path, &self.to_file().with_commit_proof(self.commit_proof)),
         }
     }
 
@@ -132,10 +152,10 @@ impl SignedNetwork {
         }
     }
 
-    /// Returns the compact encoding, for distribution inside cells.
+    /// Returns the compact encoding, for distribution inside cells. It omits the commit proof.
     pub fn to_bytes(&self) -> Vec<u8> {
         let bytes = match &self.version_1_file {
-            Some(file) => postcard::to_vec(file),
+            Some(file) => postcard::to_vec(&file.with_commit_proof(None)),
             None => postcard::to_vec(&self.to_file()),
         };
         bytes.expect("a network file is serializable")
@@ -144,6 +164,24 @@ impl SignedNetwork {
     /// Returns the network.
     pub fn get_network(&self) -> &Arc<Network> {
         &self.network
+    }
+
+    /// Returns the verified proof that the planners committed this version, if it carries one.
+    pub fn get_commit_proof(&self) -> Option<CommitProof> {
+        self.commit_proof
+    }
+
+    /// Verifies `proof`, and returns this version with it.
+    pub fn with_commit_proof(&self, proof: CommitProof) -> Result<Self, UpdateError> {
+        match proof.is_valid(&self.network, &self.signature) {
+            true => Ok(Self { commit_proof: Some(proof), ..self.clone() }),
+            false => Err(UpdateError::BadCommitProof),
+        }
+    }
+
+    /// Returns this version with a proof from `planner_key`, whose owner has seen it committed.
+    pub fn certify_commit(&self, planner_key: &SecretKey) -> Result<Self, UpdateError> {
+        self.with_commit_proof(CommitProof::sign(&self.signature, planner_key))
     }
 
     /// Checks that one of `authority_keys` made the signature.
@@ -156,6 +194,11 @@ impl SignedNetwork {
     /// version is higher, and every identifier keeps its meaning.
     pub fn check_successor(&self, current: &Network) -> Result<(), UpdateError> {
         self.check_signer(&current.authority_keys)?;
+        self.check_continuity(current)
+    }
+
+    /// Like [`Self::check_successor`], for any signer.
+    pub fn check_continuity(&self, current: &Network) -> Result<(), UpdateError> {
         let next = &self.network;
         if next.version <= current.version {
             return Err(UpdateError::NotNewer { offered: next.version, current: current.version });
@@ -175,12 +218,17 @@ impl SignedNetwork {
             .verify(&file.network.encode_signed_bytes(), &file.signature)
             .map_err(|_| UpdateError::BadSignature)?;
         let network = file.network.to_network();
-        Ok(Self {
+        let signed = Self {
             network: Arc::new(network.map_err(UpdateError::from_cause)?),
             signer: file.signer,
             signature: file.signature.clone(),
+            commit_proof: None,
             version_1_file: None,
-        })
+        };
+        match file.commit_proof {
+            Some(proof) => signed.with_commit_proof(proof),
+            None => Ok(signed),
+        }
     }
 
     fn verify_version_1(file: NetworkFile<DocumentVersion1>) -> Result<Self, UpdateError> {
@@ -194,6 +242,7 @@ impl SignedNetwork {
             signer: self.signer,
             signature: self.signature.clone(),
             network: NetworkDocument::from_network(&self.network),
+            commit_proof: None,
         }
     }
 }

@@ -134,16 +134,33 @@ fn only_a_trusted_later_version_with_stable_identifiers_succeeds() {
 }
 
 #[test]
-fn node_loads_the_later_of_installed_and_stored_version() {
+fn node_prefers_the_stored_version_to_a_later_one_without_commit_proof() {
     let (_directory, deployment) = create_deployment();
     let node = &deployment.relays[0].config.node;
     node.store_network(&sign_change(&deployment, |_| {}).unwrap()).unwrap();
     assert_eq!(node.load_network().unwrap().get_network().version, 2);
-    sign_change(&deployment, |network| network.version = 3)
-        .unwrap()
-        .write(&node.network_file)
-        .unwrap();
+    let later = sign_change(&deployment, |network| network.version = 3).unwrap();
+    later.write(&node.network_file).unwrap();
+    assert_eq!(node.load_network().unwrap().get_network().version, 2);
+    let planner_key = &deployment.planners[0].config.node.list_keys()[0];
+    later.certify_commit(planner_key).unwrap().write(&node.network_file).unwrap();
     assert_eq!(node.load_network().unwrap().get_network().version, 3);
+}
+
+#[test]
+fn commit_proof_is_valid_only_from_a_planner_and_for_one_version() {
+    let (_directory, deployment) = create_deployment();
+    let relay_key = &deployment.relays[0].config.node.list_keys()[0];
+    let planner_key = &deployment.planners[0].config.node.list_keys()[0];
+    let expected = Some(UpdateError::BadCommitProof);
+    assert_eq!(deployment.network.certify_commit(relay_key).err(), expected);
+    let proof = deployment.network.certify_commit(planner_key).unwrap().get_commit_proof().unwrap();
+    let next = sign_change(&deployment, |_| {}).unwrap();
+    assert_eq!(next.with_commit_proof(proof).err(), expected);
+    let next = sign_change(&deployment, |network| {
+        network.planners[0].state = flatwire_model::AdminState::Removed
+    });
+    assert_eq!(next.unwrap().certify_commit(planner_key).err(), expected);
 }
 
 /// Release 0.3.0 wrote the fixture. If this fails, a type of format version 1 has changed.

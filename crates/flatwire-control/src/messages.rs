@@ -161,12 +161,18 @@ pub struct FlowPage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PlannerRequest {
     /// Commits an incarnation for `boot_id` unless it has one, and reads the relay's flows past
-    /// `after`. Answered with [`PlannerReply::Registered`].
-    Register { boot_id: u64, after: Option<FlowId> },
+    /// `after`. Answered with [`PlannerReply::Registered`]. Like `Submit`, it waits while the ledger
+    /// lacks the relay's `network_version`.
+    Register { boot_id: u64, network_version: u64, after: Option<FlowId> },
     /// Answered at once with [`PlannerReply::Accepted`]; the outcomes follow in
     /// [`PlannerNotification::Results`], so that a slow operation delays no other. Only the leader
     /// of `term`, the latest that the relay knows of, accepts it.
-    Submit { boot_id: u64, term: u64, operations: Vec<(OperationToken, Operation)> },
+    Submit {
+        boot_id: u64,
+        network_version: u64,
+        term: u64,
+        operations: Vec<(OperationToken, Operation)>,
+    },
     /// Every link that is out of service, sent by a planner's local relay to leader and follower
     /// alike, one report at a time. Answered with [`PlannerReply::Accepted`].
     LinkState { down_links: Vec<LinkId> },
@@ -205,6 +211,8 @@ pub struct PlannerStatus {
     pub version: LedgerVersion,
     /// Whether the planner has passed the boot check and may vote.
     pub is_trusted: bool,
+    /// The planners whose votes count. Empty until the planner has a clearance.
+    pub voters: Vec<PlannerId>,
     pub flow_count: u64,
     pub degraded_flow_count: u64,
     pub network_version: u64,

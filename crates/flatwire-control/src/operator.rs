@@ -4,9 +4,10 @@
 //! A network update has two phases, so that the ledger never uses capacity that a relay does not
 //! supply yet. `StageNetwork` commits the new version and switches the ledger to its
 //! [transitional form](build_transitional_network). Once the relays have the version,
-//! `CompleteNetwork` switches the ledger to the version itself.
+//! `CompleteNetwork` switches the ledger to the version itself. While some relays lack it,
+//! `OpenLinks` does that for the links between the others.
 
-use flatwire_model::{AdminState, Network};
+use flatwire_model::{AdminState, Network, PublicKey, RelayId};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::{PlannerReply, encode};
@@ -24,10 +25,16 @@ pub enum OperatorRequest {
         /// Permits the removal of relays, links and endpoints that flows still use.
         is_forced: bool,
     },
+    /// For the leader. Gives the answer that `StageNetwork` would, and changes nothing.
+    CheckNetwork { signed_network: Vec<u8>, is_forced: bool },
+    /// For the leader. Ends the transition to `version` for all but `waiting_relays` and their links.
+    OpenLinks { version: u64, waiting_relays: Vec<RelayId> },
+    /// For any planner. Refused unless its key directory holds the private half of this key.
+    CheckKey(PublicKey),
     /// For the leader. Ends the transition to `version`; has no effect on any other.
     CompleteNetwork { version: u64 },
     /// For any planner. Answered with [`OperatorReply::Network`].
-    GetNetwork { known_version: u64 },
+    GetNetwork,
     /// For the leader. Answered with [`OperatorReply::Flows`]: the first 100 that use a draining
     /// link or pass through a draining relay, retired routes included.
     ListFlowsToDrain,
@@ -47,8 +54,6 @@ pub enum OperatorReply {
     Network {
         version: u64,
         is_transitional: bool,
-        /// Present if `version` exceeds the request's `known_version`.
-        signed_network: Option<Vec<u8>>,
     },
     Flows {
         flow_count: u64,
@@ -76,6 +81,23 @@ pub fn build_transitional_network(current: &Network, next: &Network) -> Network 
     {
         if *state == AdminState::Active {
             *state = AdminState::Draining;
+        }
+    }
+    network
+}
+
+/// Returns `target`, in which `waiting_relays` and their links keep the state that they have in
+/// `transitional`.
+pub fn build_partial_network(
+    transitional: &Network,
+    target: &Network,
+    waiting_relays: &[RelayId],
+) -> Network {
+    let mut network = target.clone();
+    for &relay in waiting_relays.iter().filter(|relay| relay.to_index() < target.relays.len()) {
+        network.relays[relay.to_index()].state = transitional.get_relay(relay).state;
+        for &port in &target.get_relay(relay).ports {
+            network.links[port.to_link().to_index()].state = transitional.get_link(port).state;
         }
     }
     network

@@ -102,18 +102,19 @@ fn decode_version_1(body: &[u8]) -> Option<(u64, LedgerImage)> {
 
 impl Storage {
     /// Stores `backup` as the ledger of a new epoch. If the relays' `network` is later than the
-    /// backup's, the ledger adopts it. Fails if the database already holds a ledger.
+    /// backup's, the ledger adopts it. Returns the flows that do not fit it and are closed, as
+    /// `source/name`. Fails if the database already holds a ledger.
     pub fn restore_backup(
         &self,
         backup: Backup,
         network: &SignedNetwork,
-    ) -> Result<(), PlannerError> {
+    ) -> Result<Vec<String>, PlannerError> {
         let mut state = LedgerState::from_image(backup.image)?;
         let version = network.get_network().version;
         if version > state.get_network().version {
             let commands = vec![
                 Command::UploadNetwork { offset: 0, bytes: compress_network(&network.to_bytes()) },
-                Command::StageNetwork { version, operator: String::new(), is_forced: true },
+                Command::AdoptNetwork { version },
             ];
             let applied = state.apply_batch(Arc::new(Batch { commands, ..Batch::default() }), 0);
             if let Some(Err(Rejection::Refused(refusal))) = applied.results.into_iter().last() {
@@ -121,7 +122,8 @@ impl Storage {
             }
         }
         let term = epoch::select_next_term(backup.term, Clock::new(true).read_unix_time_ms());
-        self.write_initial_state(&state, term)
+        self.write_initial_state(&state, term)?;
+        Ok(state.get_network_update().closed_flows.clone())
     }
 }
 

@@ -2,16 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use flatwire_config::PlannerConfig;
 use flatwire_config::planner_socket::connect_to_relay;
+use flatwire_config::{Adoption, PlannerConfig, SignedNetwork};
 use flatwire_model::{Network, PlannerId};
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::backup::{BackupServer, send_backup};
+use crate::network_sync::{NetworkSync, load_planner_key};
 use crate::{PlannerError, PlannerHandle, PlannerOptions, Storage, start_planner};
 
 /// The file in the state directory that holds the [`RoleStatus`].
@@ -37,43 +39,98 @@ pub fn run_planner(
     config: &PlannerConfig,
     lost_planner_names: &[String],
 ) -> Result<(), PlannerError> {
-    let options = load_options(config, lost_planner_names)?;
+    let mut network = config.node.load_network()?;
     let storage = Storage::open_directory(&config.node.state_directory)?;
     let status_file = config.node.state_directory.join(STATUS_FILE_NAME);
-    write_status(&status_file, &RoleStatus::default())?;
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(RUNTIME_THREAD_COUNT).enable_all().build()?;
-    let result = runtime.block_on(async {
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let (outbound, inbound) = connect_to_relay(config.relay_socket.clone(), options.id);
-        let mut planner = start_planner(options, storage, inbound, outbound);
-        let backup_server = BackupServer::bind(&config.node.state_directory)?;
-        let mut status = RoleStatus::default();
-        loop {
+    loop {
+        write_status(&status_file, &RoleStatus::default())?;
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(RUNTIME_THREAD_COUNT).enable_all().build()?;
+        let result = runtime.block_on(async {
+            let mut terminate = signal(SignalKind::terminate())?;
+            let mut interrupt = signal(SignalKind::interrupt())?;
+            let sync = NetworkSync::start(config, network);
             tokio::select! {
-                error = planner.wait_for_failure() => return Err(error),
-                Ok(stream) = backup_server.accept_client() => send_backup(&planner, stream),
-                _ = terminate.recv() => return Ok(()),
-                _ = interrupt.recv() => return Ok(()),
-                () = tokio::time::sleep(STATUS_INTERVAL) => {}
+                result = serve_version(config, lost_planner_names, storage.clone(), sync, &status_file) => result.map(Some),
+                _ = terminate.recv() => Ok(None),
+                _ = interrupt.recv() => Ok(None),
             }
-            update_status(&planner, &status_file, &mut status)?;
+        });
+        runtime.shutdown_background();
+        let Ok(Some(next)) = result else {
+            return result
+                .and(write_status(&status_file, &RoleStatus::default()).map_err(Into::into));
+        };
+        network = next;
+        tracing::info!(
+            version = network.get_network().version,
+            "restarting with the committed network"
+        );
+        storage.wait_until_unshared();
+    }
+}
+
+/// Runs the planner until it must restart, and returns the version with which it does.
+async fn serve_version(
+    config: &PlannerConfig,
+    lost_planner_names: &[String],
+    storage: Storage,
+    mut sync: NetworkSync,
+    status_file: &Path,
+) -> Result<SignedNetwork, PlannerError> {
+    let options = wait_for_options(config, lost_planner_names, &mut sync).await?;
+    let id = options.id;
+    let (outbound, inbound) = connect_to_relay(config.relay_socket.clone(), id);
+    let mut planner = start_planner(options, storage, inbound, outbound);
+    sync.inform_planner(&planner, id);
+    let backup_server = BackupServer::bind(&config.node.state_directory)?;
+    let mut status = RoleStatus::default();
+    loop {
+        let adoption = tokio::select! {
+            error = planner.wait_for_failure() => return Err(error),
+            Ok(stream) = backup_server.accept_client() => {
+                send_backup(&planner, stream);
+                Adoption::Ignore
+            }
+            Ok(()) = sync.from_relay.changed() => sync.adopt_relay_version()?,
+            () = tokio::time::sleep(STATUS_INTERVAL) => sync.certify_ledger_version(&planner, id)?,
+        };
+        update_status(&planner, status_file, &mut status)?;
+        match adoption {
+            Adoption::Ignore => {}
+            Adoption::Restart => return Ok(sync.current),
+            // The boot rule polls the planners of the version with which it started.
+            Adoption::Apply if !status.is_trusted => return Ok(sync.current),
+            Adoption::Apply | Adoption::Confirm => sync.inform_planner(&planner, id),
         }
-    });
-    runtime.shutdown_background();
-    result.and(write_status(&status_file, &RoleStatus::default()).map_err(Into::into))
+    }
+}
+
+/// After a key rotation, the local version can list a key that no longer exists. The relay's cannot.
+async fn wait_for_options(
+    config: &PlannerConfig,
+    lost_planner_names: &[String],
+    sync: &mut NetworkSync,
+) -> Result<PlannerOptions, PlannerError> {
+    let result = load_options(config, lost_planner_names, sync.current.get_network());
+    let Err(error @ PlannerError::Config(_)) = &result else { return result };
+    if config.node.list_keys().is_empty() {
+        return result;
+    }
+    tracing::warn!(%error, "waiting for the relay's network version, which may list another key");
+    let _ = sync.from_relay.wait_for(Option::is_some).await;
+    sync.adopt_relay_version()?;
+    load_options(config, lost_planner_names, sync.current.get_network())
 }
 
 fn load_options(
     config: &PlannerConfig,
     lost_planner_names: &[String],
+    network: &Arc<Network>,
 ) -> Result<PlannerOptions, PlannerError> {
-    let network = config.node.load_network()?.get_network().clone();
-    let id = find_planner(&network, &config.node.name)?;
-    let secret_key = config.node.load_key(network.planners[id.to_index()].public_key)?;
-    let private_key = flatwire_crypto::PrivateKey::from_bytes(secret_key.to_bytes());
-    let lost_planners = lost_planner_names.iter().map(|name| find_planner(&network, name));
+    let id = find_planner(network, &config.node.name)?;
+    let private_key = load_planner_key(&config.node, network, id)?.to_private_key();
+    let lost_planners = lost_planner_names.iter().map(|name| find_planner(network, name));
     // The local relay needs cores too.
     let default_thread_count =
         (std::thread::available_parallelism()?.get() / 2).min(MAX_DEFAULT_SEARCH_THREAD_COUNT);

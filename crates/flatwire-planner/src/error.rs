@@ -27,6 +27,10 @@ pub enum PlannerError {
     InvalidBackup,
     #[error("the backup does not fit network version {version}: {refusal}")]
     IncompatibleBackup { version: u64, refusal: Refusal },
+    #[error(
+        "the ledger, the stored network and the relay disagree on the committed version; restore the ledger while the relay runs"
+    )]
+    ConflictingNetwork(#[from] flatwire_config::UpdateError),
     #[error("cannot connect to the running planner")]
     NotRunning(#[source] io::Error),
     #[error(

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flatwire_config::NodeConfig;
+use flatwire_config::{NodeConfig, SignedNetwork};
 use flatwire_control::messages::PlannerStatus;
+use flatwire_control::operator::compress_network;
 use flatwire_control::{ReplyHandle, Transport};
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{ControlDatagram, Network, NodeId, PlannerId, RelayId};
@@ -26,8 +27,8 @@ use crate::raft::{
     Failover, LogStore, PeerServer, Raft, Runtime, SharedReplica, StateMachine, list_members,
     wait_for_slower_network,
 };
-use crate::rpc::RpcDriver;
-use crate::service::{IncomingRequest, NodeFiles, Resources, Service};
+use crate::rpc::{RpcClient, RpcDriver};
+use crate::service::{IncomingRequest, KnownVersion, Resources, Service, SharedKnownVersion};
 use crate::storage::Writer;
 use crate::{Backup, LedgerState, PlannerError, Storage};
 
@@ -51,7 +52,7 @@ pub struct PlannerOptions {
     pub simulated_search_time: Duration,
     /// Planners whose state the boot rule does not wait for. Entries that only they hold are lost.
     pub lost_planners: BTreeSet<PlannerId>,
-    /// Where to store new network versions and find rotated keys. Needs a multi-threaded runtime.
+    /// Where to find rotated keys.
     pub node_config: Option<NodeConfig>,
 }
 
@@ -81,6 +82,8 @@ pub struct PlannerHandle {
     id: PlannerId,
     replica: SharedReplica,
     status: Arc<Mutex<PlannerStatus>>,
+    known_version: SharedKnownVersion,
+    rpc: RpcClient,
     consensus_task: JoinSet<PlannerError>,
     _other_tasks: JoinSet<()>,
 }
@@ -99,6 +102,18 @@ impl PlannerHandle {
     /// Reads the local replica, which may lag behind the leader's.
     pub fn read_state<T>(&self, read: impl FnOnce(&LedgerState) -> T) -> T {
         read(&self.replica.lock().state)
+    }
+
+    /// Reports a version that is proven to be committed, and this planner's key in it. The planner
+    /// uses it to reach other nodes, and as leader adopts it if the ledger lacks it.
+    pub fn handle_committed_network(
+        &self,
+        signed: &SignedNetwork,
+        private_key: Option<PrivateKey>,
+    ) {
+        let (network, archive) = (signed.get_network(), compress_network(&signed.to_bytes()));
+        *self.known_version.lock() = Some(KnownVersion { version: network.version, archive });
+        self.rpc.set_network(network.clone(), private_key);
     }
 
     /// Copies the ledger. Returns `None` until the planner has caught up with a leader.
@@ -163,13 +178,15 @@ pub fn start_planner(
     tasks.spawn(Runtime::scope(rng.random(), async {
         tokio::join!(serve_peers(failover.clone(), peer_requests), failover.run(hint_receiver));
     }));
+    let known_version = SharedKnownVersion::default();
     let resources = Resources {
         id,
         clock,
         executor: executor.clone(),
         failure_hints,
         gate: gate.clone(),
-        files: node_config.map(|config| NodeFiles { config, stored_version: network.version }),
+        known_version: known_version.clone(),
+        node_config,
         recent_results: Default::default(),
         recorder: recorder.clone(),
         replica: replica.clone(),
@@ -178,14 +195,14 @@ pub fn start_planner(
     };
     tasks.spawn(Runtime::scope(rng.random(), Service::new(resources).run(relay_requests)));
 
-    let poller = Poller { id, clock, network, rpc, lost_planners };
+    let poller = Poller { id, clock, network, rpc: rpc.clone(), lost_planners };
     let consensus = run_consensus(poller, gate, storage, replica.clone(), executor, recorder);
     let mut consensus_task = JoinSet::new();
     consensus_task.spawn(Runtime::scope(rng.random(), async {
         let Err(error) = consensus.await;
         error
     }));
-    PlannerHandle { id, replica, status, consensus_task, _other_tasks: tasks }
+    PlannerHandle { id, replica, status, known_version, rpc, consensus_task, _other_tasks: tasks }
 }
 
 /// Creates the transport and connects it to every node, so that they learn of this boot.

@@ -12,7 +12,7 @@ use flatwire_node::RelayCore;
 use flatwire_pacer::RelayClock;
 use flatwire_proto::ForwarderCommand;
 use flatwire_sys::priority::{PriorityPolicy, maintain_priority};
-use flatwire_sys::thread::set_normal_priority;
+use flatwire_sys::thread::{get_affinity, set_affinity, set_normal_priority};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::signal::unix::{SignalKind, signal};
@@ -23,11 +23,12 @@ use crate::api::access::AccessTable;
 use crate::api::{check_api_config, start_api};
 use crate::driver::{Driver, SharedDriver};
 use crate::event_log::{Recorder, WriterGuard, start_writer};
+use crate::faults::set_fault;
 use crate::interfaces::check_neighbors_file;
 use crate::link_sockets::list_local_links;
 use crate::listener::bind_unix_listener;
 use crate::management::peer::serve_peer_requests;
-use crate::operations::{UpdateState, start_updates};
+use crate::operations::{NODE_KEY_RESOURCE, RestartRequest, UpdateState, start_updates};
 use crate::pacer::Pacer;
 use crate::planner_socket::serve_planners;
 use crate::state_directory::lock_state_directory;
@@ -48,6 +49,23 @@ const PRIORITY_POLICY: PriorityPolicy = PriorityPolicy {
 /// Runs a relay on the calling thread until SIGTERM or SIGINT.
 pub fn run_relay(config: RelayConfig, clock: RelayClock) -> anyhow::Result<()> {
     let _state_lock = lock_state_directory(&config.node.state_directory)?;
+    let cpus = get_affinity()?;
+    let mut network = config.node.load_network()?;
+    loop {
+        let Err(error) = run_version(&config, network, clock.clone()) else { return Ok(()) };
+        let request = error.downcast::<RestartRequest>()?;
+        tracing::warn!("{request}");
+        network = request.0;
+        set_normal_priority()?;
+        set_affinity(&cpus)?;
+    }
+}
+
+fn run_version(
+    config: &RelayConfig,
+    network: SignedNetwork,
+    clock: RelayClock,
+) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .on_thread_start(|| drop(set_normal_priority()))
         .enable_all()
@@ -55,9 +73,8 @@ pub fn run_relay(config: RelayConfig, clock: RelayClock) -> anyhow::Result<()> {
     runtime.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
-        let network = config.node.load_network()?;
-        let (driver, _event_writer) = start_driver(&config, network.get_network().clone(), clock)?;
-        let mut tasks = start_tasks(&config, &driver).await?;
+        let (driver, _event_writer) = start_driver(config, network.get_network().clone(), clock)?;
+        let mut tasks = start_tasks(config, &driver).await?;
         start_updates(&driver, network, &mut tasks);
         tokio::select! {
             Some(result) = tasks.join_next() => return result?,
@@ -73,21 +90,29 @@ pub fn run_relay(config: RelayConfig, clock: RelayClock) -> anyhow::Result<()> {
 pub fn check_config(config: &RelayConfig) -> anyhow::Result<SignedNetwork> {
     let signed = config.node.load_network()?;
     let network = signed.get_network();
-    let (relay, _) = load_identity(config, network)?;
+    let relay = find_relay(config, network)?;
+    config.node.load_key(network.get_relay(relay).public_key)?;
     list_local_links(config, network, relay)?;
     check_neighbors_file(config)?;
     check_api_config(&config.api)?;
     Ok(signed)
 }
 
-fn load_identity(config: &RelayConfig, network: &Network) -> anyhow::Result<(RelayId, PrivateKey)> {
+fn find_relay(config: &RelayConfig, network: &Network) -> anyhow::Result<RelayId> {
     let (name, version) = (&config.node.name, network.version);
     let relay = network
         .find_relay(name)
         .filter(|&relay| network.get_relay(relay).state != AdminState::Removed);
-    let relay =
-        relay.with_context(|| format!("network version {version} has no relay {name:?}"))?;
-    Ok((relay, config.node.load_key(network.get_relay(relay).public_key)?.to_private_key()))
+    relay.with_context(|| format!("network version {version} has no relay {name:?}"))
+}
+
+/// Without the listed key the relay starts with another, which a later version may list.
+fn load_identity(config: &RelayConfig, network: &Network) -> anyhow::Result<(RelayId, PrivateKey)> {
+    let relay = find_relay(config, network)?;
+    let listed_key = config.node.load_key(network.get_relay(relay).public_key);
+    set_fault(NODE_KEY_RESOURCE, listed_key.as_ref().err());
+    let key = listed_key.or_else(|error| config.node.list_keys().pop().ok_or(error))?;
+    Ok((relay, key.to_private_key()))
 }
 
 fn start_driver(

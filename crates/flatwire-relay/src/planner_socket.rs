@@ -1,9 +1,12 @@
 //! The relay's side of the socket through which local planners reach the network.
 
+use std::io::ErrorKind;
 use std::pin::pin;
 
 use anyhow::ensure;
-use flatwire_config::planner_socket::{QUEUE_DATAGRAM_COUNT, exchange_datagrams, read_planner_id};
+use flatwire_config::planner_socket::{
+    QUEUE_DATAGRAM_COUNT, exchange_datagrams, exchange_versions, read_planner_id,
+};
 use flatwire_model::{ControlDatagram, NodeId, Role};
 use futures_util::{Stream, StreamExt, TryFutureExt};
 use nix::unistd::Uid;
@@ -12,6 +15,7 @@ use tokio::sync::mpsc;
 
 use crate::api::access::Identity;
 use crate::driver::SharedDriver;
+use crate::faults::set_fault;
 
 const MAX_BATCH_DATAGRAM_COUNT: usize = 256;
 
@@ -38,7 +42,23 @@ async fn serve_planner(mut stream: UnixStream, driver: SharedDriver) -> anyhow::
             principal.name
         );
     }
-    let planner_id = read_planner_id(&mut stream).await?;
+    let preamble = read_planner_id(&mut stream).await;
+    let mismatch = preamble.as_ref().err().filter(|error| error.kind() == ErrorKind::Unsupported);
+    set_fault("planner socket", mismatch);
+    let planner_id = match preamble {
+        Ok(Some(planner_id)) => planner_id,
+        Ok(None) => {
+            let updates = driver.lock().updates.clone();
+            let offer_network = |network: Option<_>| {
+                network.into_iter().for_each(|network| updates.offer_network(network))
+            };
+            // `planner restore` closes the connection after the first frame.
+            let _ =
+                exchange_versions(stream, updates.subscribe_to_committed(), offer_network).await;
+            return Ok(());
+        }
+        Err(_) => return Ok(()),
+    };
     let planner = NodeId::Planner(planner_id);
     let (outbound_sender, mut outbound) = mpsc::channel(QUEUE_DATAGRAM_COUNT);
     let (inbound_sender, mut inbound) = mpsc::channel(MAX_BATCH_DATAGRAM_COUNT);

@@ -12,6 +12,7 @@ use crate::DeploymentInventory;
 use crate::host_files::{NETWORK_FILE_NAME, escape_file_name, write_host_files};
 use crate::merge::merge_network;
 use crate::reachability::check_planner_paths;
+use crate::refusal::{clear_refusal, read_accepted_version};
 use crate::schedules::complete_schedules;
 
 /// The parameters of [`configure_network`].
@@ -35,7 +36,7 @@ pub struct Configuration {
 }
 
 /// Writes `network.toml` and `hosts/RELAY/` into `output_directory`. A `network.toml` that is
-/// already there is the previous version.
+/// already there is the previous version, unless `publish` has found it refused.
 pub fn configure_network(
     inventory_directory: &Path,
     output_directory: &Path,
@@ -59,6 +60,7 @@ pub fn configure_network(
         .check_signer(&previous.authority_keys)
         .with_context(|| network_file.display().to_string())?;
     network.write(&network_file)?;
+    clear_refusal(&network_file)?;
 
     for (index, relay) in inventory.network.relays.iter().enumerate() {
         let directory = output_directory.join("hosts").join(escape_file_name(&relay.name));
@@ -90,7 +92,7 @@ fn read_previous_version(
     authority_key: &SecretKey,
 ) -> anyhow::Result<Network> {
     if network_file.exists() {
-        return Ok(Network::clone(SignedNetwork::read(network_file)?.get_network()));
+        return Ok(Network::clone(read_accepted_version(network_file)?.get_network()));
     }
     let mut network = Network::default();
     network.authority_keys.push(authority_key.to_public_key());

@@ -11,9 +11,11 @@ mod links;
 mod merge;
 mod nodes;
 mod reachability;
+mod refusal;
 mod schedules;
 
 pub use certificate::{create_certificate, read_fingerprint};
 pub use check::{CheckReport, check_path};
 pub use configure::{Configuration, ConfigureOptions, configure_network};
 pub use inventory::DeploymentInventory;
+pub use refusal::{clear_refusal, read_accepted_version, record_refusal};

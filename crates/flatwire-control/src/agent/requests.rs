@@ -64,11 +64,14 @@ impl Agent {
             && now_ns >= self.leader.get_retry_ns()
             && let Some(planner) = self.find_target()
         {
-            let boot_id = self.transport.get_boot_id();
+            let (boot_id, network_version) = (self.transport.get_boot_id(), self.network.version);
             let mut tokens = Vec::new();
             let (request, priority, timeout_ns) = if self.is_registration_due() {
-                let request =
-                    PlannerRequest::Register { boot_id, after: self.registration.last_read_flow };
+                let request = PlannerRequest::Register {
+                    boot_id,
+                    network_version,
+                    after: self.registration.last_read_flow,
+                };
                 let timeout_ns =
                     FIRST_REGISTER_TIMEOUT_NS << self.registration.timeout_count.min(3);
                 (request, ControlPriority::Restoration, timeout_ns)
@@ -77,7 +80,7 @@ impl Agent {
                 let term = self.fence.get_minimum().term;
                 tokens.extend(operations.iter().map(|&(token, _)| token));
                 (
-                    PlannerRequest::Submit { boot_id, term, operations },
+                    PlannerRequest::Submit { boot_id, network_version, term, operations },
                     ControlPriority::Setup,
                     SUBMIT_TIMEOUT_NS,
                 )

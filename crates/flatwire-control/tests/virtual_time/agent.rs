@@ -206,7 +206,7 @@ fn an_operation_follows_the_leader_and_has_one_result() {
     let PlannerRequest::Submit { term: 1, operations, .. } = submit else {
         panic!("expected a submission in term 1, got {submit:?}")
     };
-    let expected = PlannerRequest::Submit { boot_id, term: 2, operations };
+    let expected = PlannerRequest::Submit { boot_id, network_version: 0, term: 2, operations };
     assert_eq!(answer_request(&mut grid, 1, PlannerReply::Accepted), expected);
     let refusal = OperationResult::Refused(Refusal::Overloaded);
     send_result(&mut grid, 2, boot_id, InstructionBatch::default(), refusal.clone());

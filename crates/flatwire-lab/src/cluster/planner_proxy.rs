@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use flatwire_config::planner_socket::VERSION_CHANNEL;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
@@ -36,6 +37,10 @@ async fn forward_connection(
     let mut relay = UnixStream::connect(relay_socket).await?;
     let preamble = planner.read_u16().await?;
     relay.write_u16(preamble).await?;
+    if preamble as u8 == VERSION_CHANNEL {
+        // Each version is sent once, so a discarded frame would not be repeated.
+        return tokio::io::copy_bidirectional(&mut planner, &mut relay).await.map(drop);
+    }
     let ((planner_reader, planner_writer), (relay_reader, relay_writer)) =
         (planner.split(), relay.split());
     tokio::select! {

@@ -52,6 +52,10 @@ impl LedgerState {
             Command::StageNetwork { is_forced, .. } => {
                 self.stage_network(*is_forced, &mut released)
             }
+            Command::AdoptNetwork { .. } => self.adopt_network(&mut released),
+            Command::OpenLinks { version, waiting_relays } => {
+                self.open_links(*version, waiting_relays)
+            }
             Command::CompleteNetwork { version } => self.complete_network(*version),
             Command::AdvanceRequestEpoch { source, epoch } => {
                 self.request_epochs.insert(*source, self.get_request_epoch(*source).max(*epoch));

@@ -33,6 +33,10 @@ pub(crate) enum Command {
     CompleteNetwork { version: u64 },
     /// Raises the request epoch below which the opens and closes of `source` are ignored.
     AdvanceRequestEpoch { source: EndpointId, epoch: u64 },
+    /// Like `StageNetwork` for a version that relays already run. It closes the flows that do not fit.
+    AdoptNetwork { version: u64 },
+    /// Ends the transition to `version` for all but `waiting_relays` and their links.
+    OpenLinks { version: u64, waiting_relays: Vec<RelayId> },
 }
 
 /// The commands of one log entry. An empty batch serves as a read barrier.

@@ -2,7 +2,6 @@
 
 mod apply;
 mod command;
-mod divergence;
 mod image;
 pub(crate) mod network_update;
 mod paged_map;

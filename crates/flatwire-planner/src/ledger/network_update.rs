@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use flatwire_admission::check_bound;
+use flatwire_admission::{Ledger, Purpose, check_bound};
 use flatwire_config::SignedNetwork;
-use flatwire_control::operator::{build_transitional_network, decompress_network};
+use flatwire_control::operator::{
+    build_partial_network, build_transitional_network, decompress_network,
+};
 use flatwire_model::{AdminState, EndpointId, FlowId, Grant, Network, Refusal, RelayId, Route};
 use serde::{Deserialize, Serialize};
 
-use super::{FlowPhase, LedgerState, Rejection, Reservation};
+use super::{FlowPhase, FlowRecord, LedgerState, Rejection, Reservation};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NetworkUpdate {
@@ -26,6 +28,13 @@ pub(crate) struct NetworkUpdate {
     /// The flows that `version` closed, as `source/name`. A snapshot omits them.
     #[serde(skip)]
     pub closed_flows: Vec<String>,
+}
+
+/// The effect of a version on the ledger.
+pub(crate) struct StagedNetwork {
+    pub network: Arc<Network>,
+    links: Ledger,
+    denied_flows: Vec<FlowId>,
 }
 
 /// Parses a compressed signed network and verifies its signature.
@@ -64,10 +73,62 @@ impl LedgerState {
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
         let archive = std::mem::take(&mut self.network_update.upload);
-        let next = self.verify_archive(&archive).map_err(Refusal::InvalidRequest)?;
-        let transitional = build_transitional_network(self.get_network(), &next);
+        let staged = self.check_archive(&archive, is_forced)?;
+        self.switch_network(archive, staged, released)
+    }
+
+    /// Decides whether the version in `archive` may follow the committed one.
+    pub(crate) fn check_archive(
+        &self,
+        archive: &[u8],
+        is_forced: bool,
+    ) -> Result<StagedNetwork, Refusal> {
+        let network = self.verify_archive(archive).map_err(Refusal::InvalidRequest)?;
+        let transitional = build_transitional_network(self.get_network(), &network);
         let links = self.links.with_network(Arc::new(transitional))?;
-        let denied_flows = self.check_flows(&next, is_forced).map_err(Refusal::InvalidRequest)?;
+        let denied_flows =
+            self.check_flows(&network, is_forced).map_err(Refusal::InvalidRequest)?;
+        Ok(StagedNetwork { network, links, denied_flows })
+    }
+
+    /// Switches to a version that was committed in entries which this ledger has lost. The proposer
+    /// has verified its signer, since the authorities may have changed in those entries too.
+    pub(super) fn adopt_network(
+        &mut self,
+        released: &mut Vec<Reservation>,
+    ) -> Result<(), Rejection> {
+        let archive = std::mem::take(&mut self.network_update.upload);
+        let signed = extract_network(&archive).map_err(Refusal::InvalidRequest)?;
+        let continuity = signed.check_continuity(self.get_network());
+        continuity.map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
+        let network = signed.get_network().clone();
+        let mut links =
+            Ledger::new(Arc::new(build_transitional_network(self.get_network(), &network)));
+        let mut records: Vec<&FlowRecord> = self.iter_flows().collect();
+        records.sort_by_key(|record| record.grant.spec.class);
+        records.retain(|record| {
+            let (grant, routes) = (&record.grant, record.iter_booked_routes());
+            let is_kept = record.phase != FlowPhase::Stopping
+                && is_permitted(&network, grant)
+                && check_bound(&network, grant).is_ok()
+                && links.book_routes(&grant.spec, routes, Purpose::Restoration).is_ok();
+            !is_kept
+        });
+        // Their routes stay booked until their ingresses have stopped.
+        for record in &records {
+            links.overbook_routes(&record.grant.spec, record.iter_booked_routes())?;
+        }
+        records.retain(|record| record.phase != FlowPhase::Stopping);
+        let denied_flows = records.iter().map(|record| record.grant.flow).collect();
+        self.switch_network(archive, StagedNetwork { network, links, denied_flows }, released)
+    }
+
+    fn switch_network(
+        &mut self,
+        archive: Vec<u8>,
+        StagedNetwork { network: next, links, denied_flows }: StagedNetwork,
+        released: &mut Vec<Reservation>,
+    ) -> Result<(), Rejection> {
         let completed_version = Some(self.get_required_network_version());
         let denied_records = denied_flows.iter().filter_map(|&flow| self.get_flow(flow));
         let closed_flows = denied_records.map(|record| format_flow(&next, &record.grant)).collect();
@@ -84,14 +145,35 @@ impl LedgerState {
     }
 
     pub(super) fn complete_network(&mut self, version: u64) -> Result<(), Rejection> {
-        let target = self.network_update.target.clone().filter(|target| target.version == version);
-        self.links = self.links.with_network(target.ok_or(Rejection::Obsolete)?)?;
+        self.open_links(version, &[])?;
         self.network_update.target = None;
         Ok(())
     }
 
+    pub(super) fn open_links(
+        &mut self,
+        version: u64,
+        waiting_relays: &[RelayId],
+    ) -> Result<(), Rejection> {
+        let network =
+            self.build_opened_network(version, waiting_relays).ok_or(Rejection::Obsolete)?;
+        self.links = self.links.with_network(Arc::new(network))?;
+        Ok(())
+    }
+
+    /// Returns the network after [`Self::open_links`], or `None` unless `version` is in transition.
+    pub(crate) fn build_opened_network(
+        &self,
+        version: u64,
+        waiting_relays: &[RelayId],
+    ) -> Option<Network> {
+        let target =
+            self.network_update.target.as_ref().filter(|target| target.version == version)?;
+        Some(build_partial_network(self.get_network(), target, waiting_relays))
+    }
+
     /// Returns the network in `archive` if it may follow the committed one.
-    pub(crate) fn verify_archive(&self, archive: &[u8]) -> Result<Arc<Network>, String> {
+    fn verify_archive(&self, archive: &[u8]) -> Result<Arc<Network>, String> {
         let next = extract_network(archive)?;
         next.check_successor(self.get_network()).map_err(|error| error.to_string())?;
         Ok(next.get_network().clone())

@@ -52,7 +52,6 @@ fn stricter_admission_test_keeps_committed_flows_and_admits_no_more() {
     let log = create_log();
     let flow_count = log[0].commands.len();
     for batch in log {
-        state.check_agreement(&batch).unwrap();
         state.apply_batch(Arc::new(batch), 0);
     }
     let mut legs = state.get_flow(FlowId(1)).unwrap().grant.legs.clone();
@@ -68,28 +67,6 @@ fn stricter_admission_test_keeps_committed_flows_and_admits_no_more() {
     assert!(links.compute_hold_ns(&grant.spec, grant.iter_routes()) > grant.spec.deadline_ns);
     assert!(find_placement(links, &Outages::default(), &create_spec()).is_err());
     assert!(links.with_network(state.get_network().clone()).is_ok());
-}
-
-#[test]
-fn dropped_booking_reroute_or_network_is_detected() {
-    let [bookings, activations] = create_log().map(Arc::new);
-    let mut state = LedgerState::new(create_network(4, Policy::default()));
-    state.apply_batch(bookings.clone(), 0);
-    assert!(state.check_agreement(&activations).is_err());
-
-    let mut state = LedgerState::new(create_network(4, Policy::allow_all()));
-    state.apply_batch(bookings, 0);
-    state.apply_batch(activations, 0);
-    let check_command =
-        |command| state.check_agreement(&Batch { commands: vec![command], ..Batch::default() });
-    for (number, is_expected) in [(1, true), (2, false)] {
-        let confirm = Command::Confirm { flow: FlowId(1), revision: number, relays: Vec::new() };
-        let reroute = Command::Reroute { flow: FlowId(1), version: number, legs: Vec::new() };
-        assert_eq!(check_command(confirm).is_ok(), is_expected);
-        assert_eq!(check_command(reroute).is_ok(), is_expected);
-    }
-    let network_version = state.get_network().version + 1;
-    assert!(state.check_agreement(&Batch { network_version, ..Batch::default() }).is_err());
 }
 
 #[test]

@@ -3,13 +3,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use flatwire_model::PlannerId;
+use flatwire_model::{AdminState, Network, PlannerId, RelayId};
 use openraft::async_runtime::WatchReceiver;
-use openraft::{ChangeMembers, EmptyNode};
+use openraft::{ChangeMembers, EmptyNode, Instant};
+use pathfinding::prelude::bfs_reach;
 
 use super::{Raft, SharedReplica, list_members};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A voter counts as running if it has answered one of this many latest heartbeats.
+const LIVENESS_HEARTBEAT_COUNT: u64 = 6;
 
 /// While this planner leads, adds new planners as learners, promotes them once they have caught
 /// up, and drops removed planners.
@@ -53,4 +56,70 @@ fn select_change(
     }
     let removed_learners = &(&nodes - members) - &voters;
     (!removed_learners.is_empty()).then_some(ChangeMembers::RemoveNodes(removed_learners))
+}
+
+/// On the leader, refuses a version that cuts voters off, unless those that keep running are a
+/// majority. Relays end their sessions with a removed planner at once, so it cannot help to commit
+/// the change of membership.
+pub(crate) fn check_quorum_survives(
+    raft: &Raft,
+    current: &Network,
+    next: &Network,
+    is_forced: bool,
+) -> Result<(), String> {
+    let metrics = raft.metrics().borrow_watched().clone();
+    let timeout =
+        Duration::from_millis(LIVENESS_HEARTBEAT_COUNT * raft.config().heartbeat_interval);
+    let is_running = |id: &PlannerId| {
+        let answer = metrics.heartbeat.as_ref().and_then(|answers| *answers.get(id)?);
+        *id == metrics.id || answer.is_some_and(|time| time.elapsed() <= timeout)
+    };
+    let find_host = |id: &PlannerId| find_unchanged_host(current, next, *id, is_forced);
+    for voters in metrics.membership_config.get_joint_config() {
+        let groups = voters.iter().filter_map(find_host).map(|host| {
+            let relays = list_connected_relays(next, host);
+            let is_connected =
+                |id: &PlannerId| find_host(id).is_some_and(|host| relays.contains(&host));
+            voters.iter().copied().filter(is_connected).collect::<BTreeSet<_>>()
+        });
+        let count_running = |group: &BTreeSet<_>| group.iter().filter(|id| is_running(id)).count();
+        let staying = groups.max_by_key(count_running).unwrap_or_default();
+        if staying == *voters || 2 * count_running(&staying) > voters.len() {
+            continue;
+        }
+        let list_names = |ids: Vec<&PlannerId>| {
+            Vec::from_iter(ids.into_iter().map(|id| &current.planners[id.to_index()].name))
+        };
+        return Err(format!(
+            "the planners would lose their majority: of {} voters, the version removes, moves or disconnects {:?}, and {:?} do not answer; start those, and replace one planner per version, each once the previous one's successor is a follower",
+            voters.len(),
+            list_names(voters.difference(&staying).collect()),
+            list_names(staying.iter().filter(|id| !is_running(id)).collect()),
+        ));
+    }
+    Ok(())
+}
+
+/// Returns the relay of planner `id`, unless `next` removes or moves it, or revokes the relay's key.
+fn find_unchanged_host(
+    current: &Network,
+    next: &Network,
+    id: PlannerId,
+    is_forced: bool,
+) -> Option<RelayId> {
+    let (old, new) = (current.planners.get(id.to_index())?, &next.planners[id.to_index()]);
+    let host = next.get_relay(old.relay);
+    let is_revoked = is_forced && host.public_key != current.get_relay(old.relay).public_key;
+    let is_removed = [new.state, host.state].contains(&AdminState::Removed);
+    (new.relay == old.relay && !is_removed && !is_revoked).then_some(old.relay)
+}
+
+fn list_connected_relays(network: &Network, start: RelayId) -> BTreeSet<RelayId> {
+    let iter_neighbors = |relay: &RelayId| {
+        let ports = network.get_relay(*relay).ports.iter();
+        let ports = ports.filter(|&&port| network.get_link(port).state != AdminState::Removed);
+        let neighbors = ports.map(|&port| network.get_receiver(port));
+        neighbors.filter(|&neighbor| network.get_relay(neighbor).state != AdminState::Removed)
+    };
+    bfs_reach(start, iter_neighbors).collect()
 }

@@ -38,10 +38,7 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    fn apply_entry(&mut self, entry: Entry) -> io::Result<()> {
-        if let EntryPayload::Normal(batch) = &entry.payload {
-            self.state.check_agreement(batch).map_err(io::Error::other)?;
-        }
+    fn apply_entry(&mut self, entry: Entry) {
         let leader = entry.log_id.leader_id;
         self.last_applied = Some(entry.log_id);
         self.log_weight += ENTRY_WEIGHT;
@@ -56,7 +53,6 @@ impl Replica {
                 self.membership = StoredMembership::new(Some(entry.log_id), membership);
             }
         }
-        Ok(())
     }
 
     fn replace_state(&mut self, meta: &SnapshotMeta, state: LedgerState) {
@@ -173,7 +169,7 @@ impl RaftStateMachine<Types> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            self.replica.run_locked(|replica| replica.apply_entry(entry))?;
+            self.replica.run_locked(|replica| replica.apply_entry(entry));
             self.replica.changed.notify_one();
             if let Some(responder) = responder {
                 responder.send(());

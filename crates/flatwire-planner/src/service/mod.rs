@@ -11,6 +11,7 @@ mod tenure;
 
 use std::sync::Arc;
 
+use flatwire_config::NodeConfig;
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{
     LedgerVersion, PlannerReply, PlannerRequest, PlannerStatus, decode, encode,
@@ -21,7 +22,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-pub(crate) use network_update::NodeFiles;
+pub(crate) use network_update::{KnownVersion, SharedKnownVersion};
 use outages::LinkState;
 use tenure::{Tenure, TenureEvent};
 
@@ -31,6 +32,7 @@ use crate::clock::Clock;
 use crate::executor::Executor;
 use crate::leader::{Context, PageRequest, RecentResults, Requester, Submission};
 use crate::ledger::LedgerState;
+use crate::network_sync::load_planner_key;
 use crate::raft::{HintKind, Replica, SharedReplica};
 use crate::rpc::RpcClient;
 
@@ -58,7 +60,8 @@ pub(crate) struct Resources {
     /// Takes the planners that may have failed.
     pub failure_hints: mpsc::Sender<(PlannerId, HintKind)>,
     pub gate: BootGate,
-    pub files: Option<NodeFiles>,
+    pub known_version: SharedKnownVersion,
+    pub node_config: Option<NodeConfig>,
     pub recent_results: RecentResults,
     pub recorder: ActivityRecorder,
     pub replica: SharedReplica,
@@ -171,6 +174,7 @@ impl Service {
                 self.resources.rpc.send_reply(handle, encode(&reply));
             }
         }
+        self.adopt_known_version(context.state);
         if let Some(tenure) = &mut self.tenure {
             tenure.flush_outputs(&context);
         }
@@ -182,9 +186,11 @@ impl Service {
         if !Arc::ptr_eq(network, &self.network) {
             self.network = network.clone();
             self.link_state.derive_outages(now_ns, network);
-            let Resources { id, files, rpc, .. } = &mut self.resources;
-            let private_key = files.as_mut().and_then(|files| files.store_network(state, *id));
-            rpc.set_network(network.clone(), private_key);
+            let Resources { id, node_config, rpc, .. } = &self.resources;
+            // The ledger's version may be outdated. The daemon reports a missing key of the latest.
+            let key =
+                node_config.as_ref().and_then(|config| load_planner_key(config, network, *id).ok());
+            rpc.set_network(network.clone(), key.map(|key| key.to_private_key()));
         }
     }
 
@@ -196,6 +202,8 @@ impl Service {
         let leader_id = metrics.vote.leader_id;
         self.status.version = LedgerVersion { term: leader_id.term, ..self.status.version };
         self.status.is_trusted = raft.runtime_config().is_elect_enabled();
+        self.status.voters.clear();
+        self.status.voters.extend(metrics.membership_config.voter_ids());
         let is_superseded = replica.last_applied.is_some_and(|log_id| log_id.leader_id > leader_id);
         let is_leader = metrics.state == ServerState::Leader && !is_superseded;
         if !is_leader || self.tenure.as_ref().is_some_and(|tenure| tenure.leader_id != leader_id) {
@@ -266,7 +274,15 @@ impl Service {
             return Some(PlannerReply::NotLeader { leader: self.status.leader });
         };
         match (request, &mut tenure.leader) {
-            (PlannerRequest::Register { boot_id, after }, Some(leader)) => {
+            // The ledger has lost that version, or the relay runs one that was never committed.
+            (
+                PlannerRequest::Register { network_version, .. }
+                | PlannerRequest::Submit { network_version, .. },
+                Some(_),
+            ) if network_version > context.state.get_network().version => {
+                Some(PlannerReply::Unavailable)
+            }
+            (PlannerRequest::Register { boot_id, after, .. }, Some(leader)) => {
                 leader.handle_registration(context, PageRequest { handle, relay, boot_id, after });
                 None
             }
@@ -276,7 +292,7 @@ impl Service {
             {
                 Some(PlannerReply::StaleTerm { term: context.version.term })
             }
-            (PlannerRequest::Submit { boot_id, term, operations }, Some(leader))
+            (PlannerRequest::Submit { boot_id, term, operations, .. }, Some(leader))
                 if leader.is_verified(relay) && term == context.version.term =>
             {
                 for (token, operation) in operations {

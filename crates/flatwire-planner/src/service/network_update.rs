@@ -1,15 +1,17 @@
 //! Serves the operator requests that replace the network.
 
-use flatwire_config::NodeConfig;
+use std::sync::Arc;
+
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{PlannerReply, encode};
 use flatwire_control::operator::OperatorReply;
-use flatwire_crypto::PrivateKey;
-use flatwire_model::{PlannerId, Refusal};
+use flatwire_model::Refusal;
 
 use crate::leader::Leader;
 use crate::ledger::network_update::{extract_network, format_flow};
 use crate::ledger::{AppliedBatch, Command, LedgerState, Rejection};
+use crate::raft::Raft;
+use crate::raft::membership::check_quorum_survives;
 use crate::rpc::RpcClient;
 
 /// An archive enters the log in chunks of this size, one commit after another. A single entry would
@@ -17,9 +19,18 @@ use crate::rpc::RpcClient;
 const CHUNK_BYTES: usize = 8_192;
 const MAX_LISTED_FLOW_COUNT: usize = 100;
 
+/// A version with a commit proof that the planner has received from its relay.
+pub(crate) struct KnownVersion {
+    pub version: u64,
+    pub archive: Vec<u8>,
+}
+
+/// The latest [`KnownVersion`], which a leader adopts if its ledger lacks it.
+pub(crate) type SharedKnownVersion = Arc<parking_lot::Mutex<Option<KnownVersion>>>;
+
 /// The one network command that a tenure has in progress.
 pub(super) struct PendingUpdate {
-    handle: ReplyHandle,
+    handle: Option<ReplyHandle>,
     commands: std::vec::IntoIter<Command>,
     /// Sent on drop, so that the end of the tenure makes the relay retry at once.
     reply: PlannerReply,
@@ -28,14 +39,16 @@ pub(super) struct PendingUpdate {
 
 impl Drop for PendingUpdate {
     fn drop(&mut self) {
-        self.rpc.send_reply(self.handle, encode(&self.reply));
+        if let Some(handle) = self.handle {
+            self.rpc.send_reply(handle, encode(&self.reply));
+        }
     }
 }
 
 impl PendingUpdate {
     /// Proposes the first of `commands`.
     pub fn start(
-        handle: ReplyHandle,
+        handle: Option<ReplyHandle>,
         commands: Vec<Command>,
         leader: &mut Leader,
         rpc: RpcClient,
@@ -55,16 +68,17 @@ impl PendingUpdate {
         for (command, result) in applied.batch.commands.iter().zip(&applied.results) {
             match command {
                 Command::UploadNetwork { .. } => self.propose_next_command(leader),
-                Command::StageNetwork { .. } | Command::CompleteNetwork { .. } => {
+                Command::StageNetwork { .. }
+                | Command::AdoptNetwork { .. }
+                | Command::OpenLinks { .. }
+                | Command::CompleteNetwork { .. } => {
                     self.reply = PlannerReply::from(match result {
                         Ok(()) | Err(Rejection::Obsolete) => OperatorReply::Done,
-                        Err(Rejection::Refused(Refusal::InvalidRequest(cause))) => {
-                            OperatorReply::Refused(cause.clone())
-                        }
-                        Err(Rejection::Refused(refusal)) => OperatorReply::Refused(format!(
-                            "the admitted flows would not fit: {refusal}"
-                        )),
+                        Err(Rejection::Refused(refusal)) => describe_refusal(refusal),
                     });
+                    if let (None, Err(Rejection::Refused(refusal))) = (self.handle, result) {
+                        tracing::error!(%refusal, "cannot adopt the relays' network version; restore the ledger of this network");
+                    }
                     return Some(result.is_ok());
                 }
                 _ => {}
@@ -74,34 +88,46 @@ impl PendingUpdate {
     }
 }
 
-/// Returns the commands that commit `archive`, or the reply if none is needed.
-pub(super) fn build_stage_commands(
+fn describe_refusal(refusal: &Refusal) -> OperatorReply {
+    OperatorReply::Refused(match refusal {
+        Refusal::InvalidRequest(cause) => cause.clone(),
+        refusal => format!("the admitted flows would not fit: {refusal}"),
+    })
+}
+
+/// Returns the version in `archive` if it can be committed, or else the reply. Nothing that fails
+/// here enters the log. Every replica checks the flows again, since opens may commit in between.
+pub(super) fn check_archive(
     state: &LedgerState,
+    raft: &Raft,
     archive: &[u8],
-    operator: String,
     is_forced: bool,
-) -> Result<Vec<Command>, OperatorReply> {
-    if state.get_network_update().archive.as_deref() == Some(archive) {
-        return Err(OperatorReply::Done);
-    }
-    // Keeps what no authority signed out of the log. Every replica checks again.
-    let version = state.verify_archive(archive).map_err(OperatorReply::Refused)?.version;
+) -> Result<u64, OperatorReply> {
+    let next = state
+        .check_archive(archive, is_forced)
+        .map_err(|refusal| {
+            let is_committed = extract_network(archive)
+                .is_ok_and(|signed| signed.get_network() == state.get_committed_network());
+            if is_committed { OperatorReply::Done } else { describe_refusal(&refusal) }
+        })?
+        .network;
+    check_quorum_survives(raft, state.get_network(), &next, is_forced)
+        .map_err(OperatorReply::Refused)?;
+    Ok(next.version)
+}
+
+/// Returns the commands that upload `archive`, followed by `command`.
+pub(super) fn build_upload_commands(archive: &[u8], command: Command) -> Vec<Command> {
     let chunks = (0..).step_by(CHUNK_BYTES).zip(archive.chunks(CHUNK_BYTES));
     let uploads =
         chunks.map(|(offset, bytes)| Command::UploadNetwork { offset, bytes: bytes.to_vec() });
-    Ok(uploads.chain([Command::StageNetwork { version, operator, is_forced }]).collect())
+    uploads.chain([command]).collect()
 }
 
-pub(super) fn describe_network(state: &LedgerState, known_version: u64) -> OperatorReply {
-    let update = state.get_network_update();
+pub(super) fn describe_network(state: &LedgerState) -> OperatorReply {
     OperatorReply::Network {
         version: state.get_network().version,
-        is_transitional: update.target.is_some(),
-        signed_network: update
-            .archive
-            .as_deref()
-            .filter(|_| update.version > known_version)
-            .map(Vec::from),
+        is_transitional: state.get_network_update().target.is_some(),
     }
 }
 
@@ -115,34 +141,4 @@ pub(super) fn list_flows_to_drain(state: &LedgerState) -> OperatorReply {
 pub(super) fn list_closed_flows(state: &LedgerState) -> OperatorReply {
     let names = state.get_network_update().closed_flows.clone();
     OperatorReply::Flows { flow_count: names.len() as u64, names }
-}
-
-/// The network file and key directory of a planner process.
-pub(crate) struct NodeFiles {
-    pub config: NodeConfig,
-    /// The version that the next start would load.
-    pub stored_version: u64,
-}
-
-impl NodeFiles {
-    /// Stores the committed network if it is later, and returns the private key that it requires.
-    /// Needs a multi-threaded runtime.
-    pub fn store_network(&mut self, state: &LedgerState, planner: PlannerId) -> Option<PrivateKey> {
-        let update = state.get_network_update();
-        let archive = update.archive.as_ref().filter(|_| update.version > self.stored_version)?;
-        self.stored_version = update.version;
-        let result = tokio::task::block_in_place(|| -> Result<_, Box<dyn std::error::Error>> {
-            let network = extract_network(archive)?;
-            self.config.store_network(&network)?;
-            let entry = network
-                .get_network()
-                .planners
-                .get(planner.to_index())
-                .ok_or("the planner is not listed")?;
-            Ok(self.config.load_key(entry.public_key)?)
-        });
-        let key = result
-            .inspect_err(|error| tracing::error!(%error, "cannot adopt the new network version"));
-        key.ok().map(|key| PrivateKey::from_bytes(key.to_bytes()))
-    }
 }

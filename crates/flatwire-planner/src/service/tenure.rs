@@ -47,6 +47,8 @@ pub(super) struct Tenure {
     early_positions: Vec<(RelayId, RelayPosition)>,
     announced_count: usize,
     pub network_update: Option<PendingUpdate>,
+    /// The latest version that this tenure has proposed to adopt.
+    pub adopted_version: u64,
     /// The sequence number of the next batch to propose.
     pub next_sequence: u64,
     /// The sequence number of the next batch to be applied.
@@ -55,7 +57,7 @@ pub(super) struct Tenure {
     event_sender: mpsc::UnboundedSender<TenureEvent>,
     batches: mpsc::UnboundedSender<Batch>,
     tasks: JoinSet<()>,
-    raft: Raft,
+    pub raft: Raft,
     rpc: RpcClient,
     executor: Executor,
     recorder: ActivityRecorder,
@@ -82,6 +84,7 @@ impl Tenure {
             early_positions: Vec::new(),
             announced_count: 0,
             network_update: None,
+            adopted_version: 0,
             next_sequence,
             expected_sequence,
             events,

@@ -68,6 +68,13 @@ impl Storage {
         }
     }
 
+    /// Blocks until the threads of a stopped planner have finished their writes and dropped their clones.
+    pub(crate) fn wait_until_unshared(&self) {
+        while Arc::strong_count(&self.database) > 1 {
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+    }
+
     /// Stores the empty ledger of a new deployment. Fails if the database already holds a ledger.
     pub fn initialize(&self, network: &Network) -> Result<(), PlannerError> {
         self.write_initial_state(&LedgerState::new(Arc::new(network.clone())), 0)

@@ -103,7 +103,7 @@ async fn submission_of_an_earlier_term_is_not_granted() {
     replace_leader(&mut cluster).await;
 
     let operations = vec![(token, create_open("second"))];
-    let delayed_copy = PlannerRequest::Submit { boot_id: 0, term, operations };
+    let delayed_copy = PlannerRequest::Submit { boot_id: 0, network_version: 0, term, operations };
     let (now_ns, leader) = (cluster.get_now_ns(), cluster.find_leader());
     let control = &mut cluster.relays.get_mut(&INGRESS).unwrap().control;
     control.send_planner_request(now_ns, leader, &delayed_copy, NS_PER_S);

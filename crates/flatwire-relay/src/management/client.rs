@@ -6,6 +6,7 @@ use flatwire_client::{ConnectError, FlowInfo, RelayChannel};
 use flatwire_config::SignedNetwork;
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{MonitorReply, MonitorRequest};
+use flatwire_control::operator::compress_network;
 use flatwire_model::{FlowId, Network};
 use flatwire_node::RelayStatus;
 use serde::de::DeserializeOwned;
@@ -115,8 +116,28 @@ impl ManagementClient {
         network: &SignedNetwork,
         is_forced: bool,
     ) -> Result<(), ConnectError> {
-        let archive = NetworkArchive::from_network(network).compressed;
+        let archive = compress_network(&network.to_bytes());
         self.send_request(ManagementRequest::Publish { archive, is_forced }).await
+    }
+
+    /// Returns the answer that [`Self::publish_network`] would, and changes nothing.
+    pub async fn check_network(
+        &self,
+        network: &SignedNetwork,
+        is_forced: bool,
+    ) -> Result<(), ConnectError> {
+        let archive = compress_network(&network.to_bytes());
+        self.send_request(ManagementRequest::CheckNetwork { archive, is_forced }).await
+    }
+
+    /// Returns the version in effect at the connected relay, with its signature and commit proof.
+    pub async fn fetch_committed_network(&self) -> Result<SignedNetwork, ConnectError> {
+        let archive: NetworkArchive =
+            self.send_request(ManagementRequest::CommittedNetwork).await?;
+        archive.to_network().map_err(|status| ConnectError::Unreachable {
+            address: self.channel.get_address().to_owned(),
+            cause: status.message().to_owned(),
+        })
     }
 
     /// Returns how far the latest committed network version has taken effect.

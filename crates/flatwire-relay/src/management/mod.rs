@@ -19,7 +19,7 @@ pub use self::client::ManagementClient;
 use self::peer::{PeerRequest, query_peer};
 use crate::driver::SharedDriver;
 use crate::event_log::{EventKind, EventPage, EventQuery, read_event_page};
-use crate::operations::{call_leader, get_update_progress, publish_network};
+use crate::operations::{call_leader, check_network, get_update_progress, publish_network};
 use crate::recent_log::{LogCursor, LogPage};
 use crate::{FlowLatency, RelayReport};
 
@@ -51,6 +51,14 @@ enum ManagementRequest {
     FlowLatency { relay: String, flow: FlowId },
     /// Answered with the leader's [`MonitorReply`](flatwire_control::monitor::MonitorReply).
     Monitor { request: MonitorRequest },
+    /// Answered with the committed version in effect, as a `NetworkArchive`.
+    CommittedNetwork,
+    /// Answered like `Publish`, without a change.
+    CheckNetwork {
+        #[serde(with = "hex")]
+        archive: Vec<u8>,
+        is_forced: bool,
+    },
     /// Commits a compressed signed network.
     Publish {
         #[serde(with = "hex")]
@@ -71,6 +79,8 @@ impl ManagementRequest {
             | Self::Report { .. }
             | Self::FlowLatency { .. }
             | Self::Monitor { .. }
+            | Self::CommittedNetwork
+            | Self::CheckNetwork { .. }
             | Self::UpdateProgress => Role::Observer,
             Self::Publish { .. } => Role::Operator,
         }
@@ -164,6 +174,17 @@ async fn execute_request(
             }
         }
         ManagementRequest::UpdateProgress => encode_reply(&get_update_progress(driver).await?),
+        ManagementRequest::CommittedNetwork => {
+            let archive = driver.lock().updates.get_committed().ok_or_else(|| {
+                Status::failed_precondition(
+                    "the relay has no proof yet that its network version is committed",
+                )
+            })?;
+            run_blocking(move || encode_reply(&*archive)).await
+        }
+        ManagementRequest::CheckNetwork { archive, is_forced } => {
+            encode_reply(&check_network(driver, archive, is_forced).await?)
+        }
         ManagementRequest::Publish { archive, is_forced } => {
             encode_reply(&publish_network(driver, &principal.name, archive, is_forced).await?)
         }

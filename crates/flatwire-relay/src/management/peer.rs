@@ -87,7 +87,7 @@ async fn answer_peer_request(driver: &SharedDriver, request: Option<PeerRequest>
             encode(&updates.get_committed().map(|archive| archive.id))
         }
         Some(PeerRequest::NetworkArchive) => {
-            updates.get_committed().map_or(Vec::new(), |archive| encode(&archive.compressed))
+            updates.get_committed().map_or(Vec::new(), |archive| encode(&*archive))
         }
         Some(PeerRequest::AnnounceNetwork) => {
             updates.poll_request.notify_one();

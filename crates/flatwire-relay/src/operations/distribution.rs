@@ -1,19 +1,20 @@
-//! Fetches committed network versions from local planners and neighbors.
+//! Obtains committed network versions from local planners and neighbors.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use flatwire_config::SignedNetwork;
-use flatwire_control::operator::{OperatorReply, OperatorRequest};
+use flatwire_config::{Adoption, SignedNetwork};
 use flatwire_model::{AdminState, NS_PER_S, RelayId};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tonic::Status;
 
-use super::install::install_network;
-use super::planner::{call_planner, list_local_planners};
-use super::{NetworkArchive, NetworkId, UpdateState};
+use super::install::{install_network, store_network};
+use super::key_probe::KeyProbe;
+use super::{NetworkArchive, NetworkId, RestartRequest, UpdateState};
 use crate::driver::SharedDriver;
+use crate::faults::set_fault;
 use crate::management::peer::{PeerRequest, query_relay};
 use crate::management::run_blocking;
 
@@ -28,107 +29,135 @@ struct Follower {
     current: SignedNetwork,
     /// A committed version that is not installed yet. It is kept so that a retry needs no download.
     pending: Option<SignedNetwork>,
+    /// The latest version that [`Adoption::Ignore`] applied to, which is not downloaded again.
+    ignored_version: Option<u64>,
+    key_probe: KeyProbe,
 }
 
-/// Keeps the relay at the latest committed version.
+/// Keeps the relay at the latest committed version. Ends only with a [`RestartRequest`].
 pub async fn follow_versions(driver: SharedDriver, current: SignedNetwork) -> anyhow::Result<()> {
     let state = driver.lock().updates.clone();
-    let mut follower = Follower { driver, state: state.clone(), current, pending: None };
+    let key_probe = KeyProbe::new(driver.clone(), current.get_network().clone());
+    state.offer_network(current.clone());
+    let mut follower = Follower {
+        driver,
+        state: state.clone(),
+        current,
+        pending: None,
+        ignored_version: None,
+        key_probe,
+    };
     loop {
-        if let Err(status) = follower.synchronize_version().await {
-            tracing::error!(cause = status.message(), "cannot update the network; retrying");
+        let result = follower.synchronize_version().await;
+        set_fault("network update", result.as_ref().err().map(Status::message));
+        if state.is_store_due.load(Ordering::Relaxed) {
+            let (state, network) = (state.clone(), follower.current.clone());
+            tokio::task::spawn_blocking(move || store_network(&state, &network)).await?;
         }
-        _ = tokio::time::timeout(POLL_INTERVAL, state.poll_request.notified()).await;
+        match result {
+            Ok(Some(Adoption::Restart)) => return Err(RestartRequest(follower.current).into()),
+            Ok(Some(_)) => {}
+            _ => _ = tokio::time::timeout(POLL_INTERVAL, state.poll_request.notified()).await,
+        }
     }
 }
 
 impl Follower {
-    async fn synchronize_version(&mut self) -> Result<(), Status> {
-        let pending_version = self.pending.as_ref().map(|network| network.get_network().version);
-        let committed_version = self.state.get_committed().map(|archive| archive.id.version);
-        let known_version = pending_version.or(committed_version).unwrap_or(0);
-        let fetched = match self.fetch_from_planners(known_version).await? {
-            None => self.fetch_from_neighbors(known_version).await?,
-            network => network,
-        };
-        self.pending = fetched.or(self.pending.take());
-        let Some(next) = self.pending.clone() else { return Ok(()) };
-        let archive = install_network(&self.driver, self.current.clone(), next.clone()).await?;
-        self.state.set_committed(archive);
-        (self.current, self.pending) = (next, None);
-        for neighbor in self.list_neighbors() {
+    /// Adopts the next committed version, if there is one.
+    async fn synchronize_version(&mut self) -> Result<Option<Adoption>, Status> {
+        self.pending = self.fetch_version().await?.or(self.pending.take());
+        let Some(next) = self.pending.clone() else { return Ok(None) };
+        let adoption = install_network(&self.driver, self.current.clone(), next.clone()).await?;
+        self.pending = None;
+        if adoption == Adoption::Ignore {
+            self.ignored_version = Some(next.get_network().version);
+            return Ok(None);
+        }
+        if adoption == Adoption::Apply {
+            self.key_probe.stop();
+        }
+        self.current = next;
+        for neighbor in self.list_neighbors().into_iter().filter(|_| adoption != Adoption::Restart)
+        {
             let driver = self.driver.clone();
             tokio::spawn(async move {
                 query_relay::<()>(&driver, neighbor, &PeerRequest::AnnounceNetwork, POLL_TIMEOUT_NS)
                     .await
             });
         }
-        Ok(())
+        Ok(Some(adoption))
     }
 
     fn list_neighbors(&self) -> Vec<RelayId> {
-        let network = self.current.get_network();
-        let ports = network.get_relay(self.driver.lock().core.get_relay_id()).ports.iter();
+        let core = &self.driver.lock().core;
+        let network = core.get_network();
+        let ports = network.get_relay(core.get_relay_id()).ports.iter();
         ports
             .filter(|&&direction| network.get_link(direction).state != AdminState::Removed)
             .map(|&direction| network.get_receiver(direction))
             .collect()
     }
 
-    async fn fetch_from_planners(
-        &self,
-        known_version: u64,
-    ) -> Result<Option<SignedNetwork>, Status> {
-        for planner in list_local_planners(&self.driver) {
-            let request = OperatorRequest::GetNetwork { known_version };
-            let reply = call_planner(&self.driver, Some(planner), &request).await;
-            if let Ok(OperatorReply::Network { signed_network: Some(bytes), .. }) = reply {
-                return run_blocking(move || NetworkArchive::extract_network(&bytes).map(Some))
-                    .await;
+    /// Returns a committed version later than any that this relay has seen a proof of.
+    async fn fetch_version(&mut self) -> Result<Option<SignedNetwork>, Status> {
+        let pending_version = self.pending.as_ref().map(|network| network.get_network().version);
+        let committed_version = self.state.get_committed().map(|archive| archive.id.version);
+        let known_version = pending_version.max(committed_version).max(self.ignored_version);
+        let answers = loop {
+            let offered = self.state.take_offer();
+            if offered.as_ref().map(|network| network.get_network().version) > known_version {
+                return Ok(offered);
             }
-        }
-        Ok(None)
-    }
-
-    async fn fetch_from_neighbors(
-        &self,
-        known_version: u64,
-    ) -> Result<Option<SignedNetwork>, Status> {
-        let source = loop {
-            // An announcement restarts the poll, which may be waiting for a failed neighbor.
+            // An offer or announcement restarts the poll, which may be waiting for a failed neighbor.
             tokio::select! {
-                source = self.find_source(known_version) => break source,
-                () = self.state.poll_request.notified(), if list_local_planners(&self.driver).is_empty() => {}
+                answers = self.poll_neighbors(known_version) => break answers,
+                () = self.state.poll_request.notified() => {}
             }
         };
-        let Some((neighbor, id)) = source else { return Ok(None) };
-        let current = self.current.clone();
-        if id.version == current.get_network().version
-            && id == run_blocking(move || Ok(NetworkArchive::from_network(&current).id)).await?
-        {
-            return Ok(Some(self.current.clone()));
+        let latest = answers.iter().filter_map(|&(neighbor, id)| Some((neighbor, id?)));
+        let latest = latest.max_by_key(|(_, id)| id.version);
+        match latest {
+            Some((_, id)) => self.key_probe.handle_neighbor_version(id.version).await,
+            None if answers.is_empty() => self.key_probe.try_next_key().await,
+            None => {}
         }
-        let compressed: Vec<u8> =
+        let Some((neighbor, id)) = latest.filter(|(_, id)| Some(id.version) > known_version) else {
+            return Ok(None);
+        };
+        if let Ok(network) = self.current.with_commit_proof(id.proof) {
+            return Ok(Some(network));
+        }
+        let archive: NetworkArchive =
             query_relay(&self.driver, neighbor, &PeerRequest::NetworkArchive, DOWNLOAD_TIMEOUT_NS)
                 .await?;
-        run_blocking(move || NetworkArchive::extract_network(&compressed).map(Some)).await
+        run_blocking(move || archive.to_network().map(Some)).await
     }
 
-    /// Returns the first neighbor to report a committed version later than `known_version`.
-    async fn find_source(&self, known_version: u64) -> Option<(RelayId, NetworkId)> {
+    /// Collects the neighbors' committed versions, up to the first that exceeds `known_version` and
+    /// is no rollback. A relay gives up a later version only if no neighbor confirms it.
+    async fn poll_neighbors(
+        &self,
+        known_version: Option<u64>,
+    ) -> Vec<(RelayId, Option<NetworkId>)> {
         let poll_neighbor = |neighbor| async move {
-            let id: Option<NetworkId> = query_relay(
-                &self.driver,
+            let request = PeerRequest::CommittedNetwork;
+            (
                 neighbor,
-                &PeerRequest::CommittedNetwork,
-                POLL_TIMEOUT_NS,
+                query_relay::<Option<NetworkId>>(&self.driver, neighbor, &request, POLL_TIMEOUT_NS)
+                    .await,
             )
-            .await
-            .ok()?;
-            Some((neighbor, id.filter(|id| id.version > known_version)?))
         };
-        let polls: FuturesUnordered<_> =
+        let mut polls: FuturesUnordered<_> =
             self.list_neighbors().into_iter().map(poll_neighbor).collect();
-        polls.filter_map(std::future::ready).next().await
+        let mut answers = Vec::new();
+        while let Some((neighbor, answer)) = polls.next().await {
+            let Ok(id) = answer else { continue };
+            answers.push((neighbor, id));
+            let version = id.map(|id| id.version);
+            if version > known_version && version >= Some(self.current.get_network().version) {
+                break;
+            }
+        }
+        answers
     }
 }

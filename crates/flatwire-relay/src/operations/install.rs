@@ -1,44 +1,64 @@
 //! Puts a committed network version into effect on this relay.
 
-use flatwire_config::SignedNetwork;
+use std::sync::atomic::Ordering;
+
+use flatwire_config::{Adoption, SignedNetwork};
 use tonic::Status;
 
-use super::{NetworkArchive, create_refusal};
+use super::{NetworkArchive, UpdateState, create_refusal};
 use crate::driver::SharedDriver;
+use crate::faults::set_fault;
 use crate::link_sockets::list_local_links;
 use crate::management::run_blocking;
 
-/// Verifies, stores and applies `next`, unless it equals `current`. An error changes nothing.
+/// Verifies and stores `next`, applies it if it follows `current`, and offers it to planners and
+/// neighbors. An error changes nothing.
 pub async fn install_network(
     driver: &SharedDriver,
     current: SignedNetwork,
     next: SignedNetwork,
-) -> Result<NetworkArchive, Status> {
+) -> Result<Adoption, Status> {
     let state = driver.lock().updates.clone();
     let relay = driver.lock().core.get_relay_id();
-    let network = next.get_network().clone();
-    let (archive, change) = run_blocking(move || {
-        let archive = NetworkArchive::from_network(&next);
-        if next.to_bytes() == current.to_bytes() {
-            return Ok((archive, None));
-        }
-        next.check_successor(current.get_network()).map_err(|error| {
+    let (committed, shared_state) = (next.clone(), state.clone());
+    let (adoption, archive, change) = run_blocking(move || {
+        let (config, network) = (&shared_state.config, next.get_network());
+        let adoption = config.node.select_adoption(&current, &next).map_err(|error| {
             create_refusal(format!("the committed network cannot replace this relay's: {error}"))
         })?;
-        let (config, network) = (&state.config, next.get_network());
-        let key =
-            config.node.load_key(network.get_relay(relay).public_key).map_err(create_refusal)?;
-        let links = list_local_links(config, network, relay).map_err(create_refusal)?;
-        config.node.store_network(&next).map_err(create_refusal)?;
-        Ok((archive, Some((key.to_private_key(), links))))
+        let change = match adoption {
+            Adoption::Ignore => return Ok((adoption, None, None)),
+            Adoption::Confirm | Adoption::Restart => None,
+            Adoption::Apply => {
+                let key = config
+                    .node
+                    .load_key(network.get_relay(relay).public_key)
+                    .map_err(create_refusal)?;
+                let links = list_local_links(config, network, relay).map_err(create_refusal)?;
+                Some((key.to_private_key(), links))
+            }
+        };
+        store_network(&shared_state, &next);
+        Ok((adoption, NetworkArchive::from_committed(&next), change))
     })
     .await?;
     if let Some((private_key, links)) = change {
         driver.update(|driver| {
             driver.pacer.set_links(links);
             driver.core.set_private_key(private_key);
-            driver.apply_network(network);
+            driver.apply_network(committed.get_network().clone());
         });
     }
-    Ok(archive)
+    if let Some(archive) = archive {
+        state.set_committed(committed, archive);
+    }
+    Ok(adoption)
+}
+
+/// Saves `network`. A relay that cannot save a version still runs it, and retries. After a restart
+/// it catches up like one that missed the version.
+pub fn store_network(state: &UpdateState, network: &SignedNetwork) {
+    let result = state.config.node.store_network(network);
+    state.is_store_due.store(result.is_err(), Ordering::Relaxed);
+    set_fault("stored network", result.err());
 }

@@ -1,47 +1,57 @@
-//! Network updates. The leader commits a version, the planners' relays fetch it from their planners,
-//! and every other relay fetches it from a neighbor, so it crosses each link at most once.
+//! Network updates. The leader commits a version, each planner passes it to its relay with a proof of
+//! the commit, and every other relay fetches it from a neighbor, so it crosses each link at most once.
 
 mod distribution;
 mod install;
+mod key_probe;
 mod planner;
 mod publish;
 mod rollout;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 
-use aws_lc_rs::digest::{SHA256, digest};
-use flatwire_config::{RelayConfig, SignedNetwork};
+use flatwire_config::{CommitProof, RelayConfig, SignedNetwork};
 use flatwire_control::operator::{compress_network, decompress_network};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tonic::Status;
 
+pub use self::key_probe::NODE_KEY_RESOURCE;
 pub use self::planner::call_leader;
-pub use self::publish::{UpdateProgress, get_update_progress, publish_network};
+pub use self::publish::{UpdateProgress, check_network, get_update_progress, publish_network};
 use crate::driver::SharedDriver;
 
-/// Identifies the content of a signed network.
+/// Identifies a committed version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NetworkId {
     pub version: u64,
-    digest: [u8; 32],
+    pub proof: CommitProof,
 }
 
-/// A signed network in the form in which it crosses links.
+/// A committed version in the form in which it crosses links.
+#[derive(Serialize, Deserialize)]
 pub struct NetworkArchive {
     pub id: NetworkId,
     pub compressed: Vec<u8>,
 }
 
 impl NetworkArchive {
-    pub fn from_network(network: &SignedNetwork) -> Self {
-        let bytes = network.to_bytes();
-        let digest = digest(&SHA256, &bytes).as_ref().try_into().expect("SHA-256 has 32 bytes");
-        Self {
-            id: NetworkId { version: network.get_network().version, digest },
-            compressed: compress_network(&bytes),
-        }
+    /// Returns `None` if `network` has no commit proof.
+    fn from_committed(network: &SignedNetwork) -> Option<Self> {
+        let id = NetworkId {
+            version: network.get_network().version,
+            proof: network.get_commit_proof()?,
+        };
+        Some(Self { id, compressed: compress_network(&network.to_bytes()) })
+    }
+
+    /// Parses the archive, and verifies its signature and its commit proof.
+    pub fn to_network(&self) -> Result<SignedNetwork, Status> {
+        Self::extract_network(&self.compressed)?
+            .with_commit_proof(self.id.proof)
+            .map_err(create_refusal)
     }
 
     /// Parses [`Self::compressed`] and verifies its signature.
@@ -51,27 +61,71 @@ impl NetworkArchive {
     }
 }
 
+/// The relay runs a version that was never committed, and must start again with this one.
+#[derive(Debug)]
+pub struct RestartRequest(pub SignedNetwork);
+
+impl std::fmt::Display for RestartRequest {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let version = self.0.get_network().version;
+        write!(formatter, "network_file was not committed; restarting with version {version}")
+    }
+}
+
+impl std::error::Error for RestartRequest {}
+
 /// The state that the update tasks share with the management requests.
 pub struct UpdateState {
     pub config: RelayConfig,
-    /// The version in effect, once it is known to be committed. A file that was only copied to this
-    /// host is never offered to a neighbor, because the leader may have refused it.
-    committed: Mutex<Option<Arc<NetworkArchive>>>,
+    /// The version in effect, once it has a commit proof.
+    committed: watch::Sender<Option<SignedNetwork>>,
+    archive: Mutex<Option<Arc<NetworkArchive>>>,
+    /// The latest version that a local planner has sent.
+    offer: Mutex<Option<SignedNetwork>>,
+    is_store_due: AtomicBool,
     /// Signalled when a source may have a later version.
     pub poll_request: Notify,
 }
 
 impl UpdateState {
     pub fn new(config: RelayConfig) -> Self {
-        Self { config, committed: Mutex::default(), poll_request: Notify::new() }
+        Self {
+            config,
+            committed: watch::Sender::new(None),
+            archive: Mutex::default(),
+            offer: Mutex::default(),
+            is_store_due: AtomicBool::new(false),
+            poll_request: Notify::new(),
+        }
     }
 
     pub fn get_committed(&self) -> Option<Arc<NetworkArchive>> {
-        self.committed.lock().expect("no holder panics").clone()
+        self.archive.lock().expect("no holder panics").clone()
     }
 
-    fn set_committed(&self, archive: NetworkArchive) {
-        *self.committed.lock().expect("no holder panics") = Some(Arc::new(archive));
+    pub fn subscribe_to_committed(&self) -> watch::Receiver<Option<SignedNetwork>> {
+        self.committed.subscribe()
+    }
+
+    /// Has the relay adopt `network` if it has a commit proof and is later than the committed one.
+    pub fn offer_network(&self, network: SignedNetwork) {
+        let mut offer = self.offer.lock().expect("no holder panics");
+        let is_latest = offer
+            .as_ref()
+            .is_none_or(|old| old.get_network().version < network.get_network().version);
+        if is_latest && network.get_commit_proof().is_some() {
+            *offer = Some(network);
+            self.poll_request.notify_one();
+        }
+    }
+
+    fn take_offer(&self) -> Option<SignedNetwork> {
+        self.offer.lock().expect("no holder panics").take()
+    }
+
+    fn set_committed(&self, network: SignedNetwork, archive: NetworkArchive) {
+        *self.archive.lock().expect("no holder panics") = Some(Arc::new(archive));
+        self.committed.send_replace(Some(network));
     }
 }
 
@@ -82,7 +136,7 @@ pub fn start_updates(
     tasks: &mut JoinSet<anyhow::Result<()>>,
 ) {
     tasks.spawn(distribution::follow_versions(driver.clone(), network));
-    tasks.spawn(rollout::watch_local_planners(driver.clone()));
+    tasks.spawn(rollout::complete_transitions(driver.clone()));
 }
 
 fn create_refusal(cause: impl ToString) -> Status {

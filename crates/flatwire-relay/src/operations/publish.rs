@@ -1,12 +1,14 @@
 //! The operator's commands for a network update.
 
+use std::sync::Arc;
+
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
-use flatwire_model::{AdminState, NS_PER_S, Network, RelayId};
+use flatwire_model::{AdminState, NS_PER_S, Network, PlannerId, RelayId};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
-use super::planner::call_leader;
+use super::planner::{call_leader, call_planner};
 use super::rollout::survey_relays;
 use super::{NetworkArchive, create_refusal};
 use crate::driver::SharedDriver;
@@ -38,27 +40,68 @@ pub async fn publish_network(
     compressed: Vec<u8>,
     is_forced: bool,
 ) -> Result<(), Status> {
-    let (network, signed_network) = run_blocking(move || {
-        let network = NetworkArchive::extract_network(&compressed)?;
-        Ok((network.get_network().clone(), compressed))
-    })
-    .await?;
+    let (network, signed_network) = parse_archive(compressed).await?;
     let operator = format!("{operator} at {}", driver.lock().updates.config.node.name);
     let request =
         OperatorRequest::StageNetwork { signed_network, operator: operator.clone(), is_forced };
-    let stage_network = async {
-        if !is_forced {
-            check_replaced_keys(driver, &network).await?;
-        }
-        call_leader(driver, &request).await.map(drop)
-    };
-    let result = stage_network.await;
+    let result = submit_network(driver, &network, is_forced, &request).await;
     let outcome = result.as_ref().map_or_else(Status::message, |()| "committed");
     tracing::info!(operator, version = network.version, is_forced, outcome, "publish command");
     if is_forced && result.is_ok() {
         record_closed_flows(driver, network.version, &operator).await;
     }
     result
+}
+
+/// Returns the answer that [`publish_network`] would, and changes nothing.
+pub async fn check_network(
+    driver: &SharedDriver,
+    compressed: Vec<u8>,
+    is_forced: bool,
+) -> Result<(), Status> {
+    let (network, signed_network) = parse_archive(compressed).await?;
+    let request = OperatorRequest::CheckNetwork { signed_network, is_forced };
+    submit_network(driver, &network, is_forced, &request).await
+}
+
+async fn parse_archive(compressed: Vec<u8>) -> Result<(Arc<Network>, Vec<u8>), Status> {
+    run_blocking(move || {
+        Ok((NetworkArchive::extract_network(&compressed)?.get_network().clone(), compressed))
+    })
+    .await
+}
+
+async fn submit_network(
+    driver: &SharedDriver,
+    network: &Network,
+    is_forced: bool,
+    request: &OperatorRequest,
+) -> Result<(), Status> {
+    if !is_forced {
+        check_replaced_keys(driver, network).await?;
+    }
+    check_planner_keys(driver, network).await?;
+    call_leader(driver, request).await.map(drop)
+}
+
+/// Refuses a version that would lock out a running planner, which the leader counts as a voter.
+async fn check_planner_keys(driver: &SharedDriver, next: &Network) -> Result<(), Status> {
+    let current = driver.lock().core.get_network().clone();
+    let planners = current.planners.iter().zip(&next.planners).enumerate();
+    let replaced = planners.filter(|(_, (old, new))| {
+        old.public_key != new.public_key && new.state != AdminState::Removed
+    });
+    let checks = replaced.map(|(index, (_, new))| async move {
+        let request = OperatorRequest::CheckKey(new.public_key);
+        match call_planner(driver, Some(PlannerId::from_index(index)), &request).await {
+            Ok(OperatorReply::Refused(_)) => Err(create_refusal(format!(
+                "planner {:?} is running and lacks the private key for {}; stop or remove it to revoke its present key",
+                new.name, new.public_key
+            ))),
+            _ => Ok(()),
+        }
+    });
+    try_join_all(Vec::from_iter(checks)).await.map(drop)
 }
 
 async fn record_closed_flows(driver: &SharedDriver, version: u64, operator: &str) {
@@ -97,11 +140,10 @@ async fn check_replaced_keys(driver: &SharedDriver, next: &Network) -> Result<()
 
 /// Queries the leader and every relay.
 pub async fn get_update_progress(driver: &SharedDriver) -> Result<UpdateProgress, Status> {
-    let network =
-        call_leader(driver, &OperatorRequest::GetNetwork { known_version: u64::MAX }).await?;
+    let network = call_leader(driver, &OperatorRequest::GetNetwork).await?;
     let flows = call_leader(driver, &OperatorRequest::ListFlowsToDrain).await?;
     let (
-        OperatorReply::Network { version, is_transitional, .. },
+        OperatorReply::Network { version, is_transitional },
         OperatorReply::Flows { flow_count, names },
     ) = (network, flows)
     else {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{AdminState, NS_PER_S, RelayId};
 use futures_util::{StreamExt, stream};
+use tokio::time::Instant;
 
 use super::NetworkId;
 use super::planner::{call_planner, list_local_planners};
@@ -13,6 +14,8 @@ use crate::driver::SharedDriver;
 use crate::management::peer::{PeerRequest, query_relay};
 
 const PLANNER_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The time after which the links between updated relays open without the outdated ones.
+const OUTDATED_RELAY_TIMEOUT: Duration = Duration::from_secs(1);
 const SURVEY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 const MAX_CONCURRENT_QUERY_COUNT: usize = 128;
 
@@ -44,27 +47,34 @@ pub async fn survey_relays(driver: &SharedDriver, version: u64) -> Survey {
     survey
 }
 
-/// Starts the distribution of each version that a local planner commits, and completes it if that
-/// planner leads.
-pub async fn watch_local_planners(driver: SharedDriver) -> anyhow::Result<()> {
+/// Ends the transition to each version while a local planner leads.
+pub async fn complete_transitions(driver: SharedDriver) -> anyhow::Result<()> {
+    let mut transition: Option<(u64, Instant)> = None;
     loop {
         let planners = list_local_planners(&driver);
         tokio::time::sleep(PLANNER_POLL_INTERVAL * if planners.is_empty() { 20 } else { 1 }).await;
         for planner in planners.into_iter().map(Some) {
-            let request = OperatorRequest::GetNetwork { known_version: u64::MAX };
-            let reply = call_planner(&driver, planner, &request).await;
-            let Ok(OperatorReply::Network { version, is_transitional, .. }) = reply else {
+            let reply = call_planner(&driver, planner, &OperatorRequest::GetNetwork).await;
+            let Ok(OperatorReply::Network { version, is_transitional: true }) = reply else {
                 continue;
             };
-            if version > driver.lock().core.get_network().version {
-                driver.lock().updates.poll_request.notify_one();
-            } else if is_transitional
-                && driver.lock().get_status().control.leader == planner
-                && survey_relays(&driver, version).await.outdated.is_empty()
-            {
-                _ = call_planner(&driver, planner, &OperatorRequest::CompleteNetwork { version })
-                    .await;
+            if driver.lock().get_status().control.leader != planner {
+                continue;
             }
+            transition = transition.filter(|&(known_version, _)| known_version == version);
+            let (_, start) = *transition.get_or_insert((version, Instant::now()));
+            let Survey { outdated, unreachable } = survey_relays(&driver, version).await;
+            let request = if outdated.is_empty() {
+                OperatorRequest::CompleteNetwork { version }
+            } else if start.elapsed() >= OUTDATED_RELAY_TIMEOUT {
+                OperatorRequest::OpenLinks {
+                    version,
+                    waiting_relays: [outdated, unreachable].concat(),
+                }
+            } else {
+                continue;
+            };
+            _ = call_planner(&driver, planner, &request).await;
         }
     }
 }

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use flatwire_config::PlannerConfig;
 use flatwire_config::file::create_secret_file;
-use flatwire_planner::{Backup, Storage};
+use flatwire_planner::{Backup, Storage, select_ledger_network};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -73,7 +73,7 @@ fn run_action(
             flatwire_planner::run_planner(config, lost_planners)?;
         }
         Some(Action::Init) => {
-            let network = config.node.load_network()?;
+            let network = select_ledger_network(config)?;
             Storage::open_directory(state_directory)?.initialize(network.get_network())?;
             println!("Created an empty ledger in {}.", state_directory.display());
         }
@@ -83,13 +83,21 @@ fn run_action(
             println!("Wrote {} flows to {}.", backup.count_open_flows(), file.display());
         }
         Some(Action::Restore { file, empty: _ }) => {
-            let network = config.node.load_network()?;
+            let network = select_ledger_network(config)?;
             let backup = match file {
                 Some(file) => read_backup(&file).with_context(|| file.display().to_string())?,
                 None => Backup::create_empty(network.get_network().clone()),
             };
             let flow_count = backup.count_open_flows();
-            Storage::open_directory(state_directory)?.restore_backup(backup, &network)?;
+            let closed_flows =
+                Storage::open_directory(state_directory)?.restore_backup(backup, &network)?;
+            for flow in &closed_flows {
+                println!(
+                    "Closed {flow}, which does not fit network version {}.",
+                    network.get_network().version
+                );
+            }
+            let flow_count = flow_count - closed_flows.len();
             println!(
                 "Restored {flow_count} flows. Start all planners; the others copy this ledger."
             );

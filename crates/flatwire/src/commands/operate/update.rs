@@ -1,7 +1,7 @@
 //! `flatwire publish` and `flatwire drain`.
 
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
 use flatwire_model::{AdminState, Network};
 use flatwire_relay::{ManagementClient, UpdateProgress};
+use flatwire_setup::{clear_refusal, read_accepted_version, record_refusal};
 use indicatif::ProgressBar;
 
 use super::changes::{describe_changes, list_cut_off_endpoints};
@@ -18,7 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 struct UpdateArguments {
-    /// Print the changes and the endpoints that they cut off, and publish nothing
+    /// Print the changes and the endpoints that they cut off, and have the leader check the version without committing it
     #[arg(long)]
     dry_run: bool,
     /// Seconds to wait for the version to reach every relay and for flows to leave draining relays
@@ -59,18 +60,54 @@ pub struct DrainArguments {
 pub async fn publish_file(arguments: PublishArguments) -> anyhow::Result<ExitCode> {
     let next = SignedNetwork::read(&arguments.network_file)?;
     let client = arguments.update.relay.to_management_client()?;
-    review_changes(&client.get_network().await?, &next)?;
+    let current = client.get_network().await?;
+    let submit_network = async {
+        review_changes(&current, &next)?;
+        let result = match arguments.update.dry_run {
+            true => client.check_network(&next, arguments.force).await,
+            false => client.publish_network(&next, arguments.force).await,
+        };
+        anyhow::Ok(result?)
+    };
+    if let Err(error) = submit_network.await {
+        if let Err(cause) = discard_version(&client, &arguments.network_file, &next).await {
+            eprintln!(
+                "warning: `configure` may continue from this version; run `flatwire fetch` first: {cause:#}"
+            );
+        }
+        return Err(error);
+    }
+    clear_refusal(&arguments.network_file)?;
     if arguments.update.dry_run {
+        writeln!(io::stdout(), "version {} passes the checks", next.get_network().version)?;
         return Ok(ExitCode::SUCCESS);
     }
-    client.publish_network(&next, arguments.force).await?;
     wait_for_completion(&client, next.get_network().version, arguments.update.wait_s).await
+}
+
+/// Makes the next `configure` continue from the version in effect, and not from `refused`.
+async fn discard_version(
+    client: &ManagementClient,
+    network_file: &Path,
+    refused: &SignedNetwork,
+) -> anyhow::Result<()> {
+    // Without a leader the outcome is unknown, and the version may still take effect.
+    let ledger_version = client.get_update_progress().await?.version;
+    let in_effect = client.fetch_committed_network().await?;
+    ensure!(
+        in_effect.get_network().version == ledger_version,
+        "the relay lacks version {ledger_version}"
+    );
+    if in_effect.get_network() != refused.get_network() {
+        record_refusal(network_file, &in_effect)?;
+    }
+    Ok(())
 }
 
 pub async fn drain_relay(arguments: DrainArguments) -> anyhow::Result<ExitCode> {
     let DrainArguments { name, network_file, authority_key, undo, update } = arguments;
     let authority_key = SecretKey::read(&authority_key, KeyKind::Authority)?;
-    let stored = SignedNetwork::read(&network_file)?;
+    let stored = read_accepted_version(&network_file)?;
     let client = update.relay.to_management_client()?;
     let current = client.get_network().await?;
     let state = if undo { AdminState::Active } else { AdminState::Draining };
@@ -87,12 +124,14 @@ pub async fn drain_relay(arguments: DrainArguments) -> anyhow::Result<ExitCode> 
     );
     review_changes(&current, &next)?;
     if update.dry_run {
+        client.check_network(&next, false).await?;
         return Ok(ExitCode::SUCCESS);
     }
     if **next.get_network() != current {
         client.publish_network(&next, false).await?;
     }
     next.write(&network_file)?;
+    clear_refusal(&network_file)?;
     wait_for_completion(&client, next.get_network().version, update.wait_s).await
 }
 
