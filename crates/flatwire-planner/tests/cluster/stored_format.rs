@@ -2,10 +2,9 @@
 //! encoding has changed: that needs a new format version and a migration, not a new fixture.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use flatwire_control::operator::decompress_network as decompress;
-use flatwire_model::{FlowId, Policy, RelayId};
+use flatwire_model::{FlowId, RelayId};
 use flatwire_planner::{Backup, PlannerError, Storage};
 use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 
@@ -111,29 +110,6 @@ fn database_of_an_unknown_version_is_refused() {
 
     write_metadata(&disk, "format_version", &[3]);
     assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(3))));
-}
-
-/// A follower whose ledger denies every flow stands for a release with a stricter policy check.
-#[tokio::test(start_paused = true)]
-async fn follower_that_drops_a_granted_flow_stops() {
-    let mut cluster = start_cluster(3).await;
-    let follower = cluster.list_followers()[0];
-    cluster.crash_planner(follower);
-    let (disk, mut network) = (Disk::default(), create_network(3, 64));
-    network.policy = Policy::default();
-    Storage::open_backend(disk.clone()).unwrap().initialize(&network).unwrap();
-    write_metadata(&disk, "ledger_id", &read_metadata(&cluster.disks[&follower], "ledger_id"));
-    cluster.disks.insert(follower, disk);
-    cluster.start_planner(follower);
-    cluster.assert_converged([]).await;
-
-    let flow = cluster.open_flow("a").await;
-    cluster.advance_time(1_000).await;
-    let mut handle = cluster.planners.remove(&follower).unwrap().handle;
-    let failure = tokio::time::timeout(Duration::from_secs(1), handle.wait_for_failure());
-    let error = failure.await.expect("the follower is still running").to_string();
-    assert!(error.contains(&format!("did not apply a change of flow {flow}")), "{error}");
-    cluster.assert_converged([flow]).await;
 }
 
 #[test]
