@@ -10,7 +10,8 @@ knowing about the crash, and so excused every capture that ended early. A gap of
 
 The windows now say when cells are due, and only a recorded outage of the sender removes time from them. Rejected: failing
 on any missing index, because a tap behind a lossy line loses single cells; and requiring an outage row for every
-restart, because a new index sequence shows a restart by itself. A restart that covers a whole window still needs the row.
+restart in a capture from the field, where a new index sequence is the only record. If there is a list of outages, or
+the gap covers a whole window, a restart excuses nothing.
 The lab's tap loses nothing, so there one skipped slot is enough to lose `held`.
 
 ## Stalls that excused everything

@@ -49,7 +49,7 @@ fn write_pcap(datalink: DataLink, snapshot_bytes: usize, packets: &[Packet]) -> 
 }
 
 /// Audits a file of 20 s, whose second half is the storm.
-fn audit_file(file: &[u8], outages_ns: &[Range<u64>]) -> CaptureReport {
+fn audit_file(file: &[u8], outages_ns: Option<&[Range<u64>]>) -> CaptureReport {
     let windows = [(0, false), (10_000, true)].map(|(start_ms, is_storm)| {
         let start_ns = START_NS + start_ms * MS;
         Window { start_ns, end_ns: start_ns + 10_000 * MS, is_storm }
@@ -60,7 +60,7 @@ fn audit_file(file: &[u8], outages_ns: &[Range<u64>]) -> CaptureReport {
 fn audit_packets(rate_error_ppm: u64, plant_fault: impl FnOnce(&mut Vec<Packet>)) -> CaptureReport {
     let mut packets = create_packets(rate_error_ppm);
     plant_fault(&mut packets);
-    audit_file(&write_pcap(DataLink::ETHERNET, 60, &packets), &[])
+    audit_file(&write_pcap(DataLink::ETHERNET, 60, &packets), None)
 }
 
 #[test]
@@ -137,7 +137,7 @@ fn silence_fails_unless_an_outage_of_the_sender_covers_it() {
         let mut packets = create_packets(0);
         packets.retain(|(time_ns, _)| !convert_to_ns(&silence_ms).contains(time_ns));
         let outages_ns = Vec::from_iter(outage_ms.iter().map(convert_to_ns));
-        let report = audit_file(&write_pcap(DataLink::ETHERNET, 60, &packets), &outages_ns);
+        let report = audit_file(&write_pcap(DataLink::ETHERNET, 60, &packets), Some(&outages_ns));
         assert_eq!(report.has_passed(), expected, "{silence_ms:?}, {outage_ms:?}: {report}");
         assert_eq!(report.silence_count, u64::from(!expected), "{silence_ms:?}: {report}");
     }
@@ -194,7 +194,7 @@ fn every_file_format_gives_the_same_cells() {
     ] {
         let (capture, reverse) = read_capture(&file[..]).unwrap();
         assert!(capture.cells == expected.cells && reverse.is_none(), "{name}");
-        let truncated = audit_file(&file[..file.len() - 7], &[]);
+        let truncated = audit_file(&file[..file.len() - 7], None);
         assert!(truncated.has_passed() && truncated.is_truncated, "{name}: {truncated}");
         assert_eq!(truncated.total.cell_count, CELL_COUNT - 1, "{name}");
     }
@@ -213,4 +213,15 @@ fn opposite_direction_is_separated_and_a_stray_reply_is_foreign() {
             read_capture(&write_pcap(DataLink::ETHERNET, 60, &packets)[..]).unwrap();
         assert_eq!((reverse.is_some(), capture.foreign_packet_count), expected);
     }
+}
+
+#[test]
+fn restart_does_not_excuse_a_silence_that_the_recorded_outages_lack() {
+    let mut packets = create_packets(0);
+    packets.truncate(3_900);
+    packets.extend_from_within(..);
+    packets[3_900..].iter_mut().for_each(|packet| packet.0 += 10_250 * MS);
+    let file = write_pcap(DataLink::ETHERNET, 60, &packets);
+    assert!(audit_file(&file, None).has_passed());
+    assert_eq!(audit_file(&file, Some(&[])).max_silence_ns, 500 * MS);
 }

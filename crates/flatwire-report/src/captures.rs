@@ -138,20 +138,21 @@ pub fn audit_capture_files(
     windows: &[Window],
     options: LeakTestOptions,
 ) -> Result<CaptureAudit, FileError> {
-    audit_capture_files_with_outages(paths, schedules, windows, &[], options)
+    audit_capture_files_with_outages(paths, schedules, windows, Some(&[]), options)
 }
 
-/// Audits each `A__B.pcap` of `paths`.
+/// Audits each `A__B.pcap` of `paths`. `outages` is `None` if the run has no record of them.
 pub fn audit_capture_files_with_outages(
     paths: &[PathBuf],
     schedules: &BTreeMap<String, Schedule>,
     windows: &[Window],
-    outages: &[RelayOutage],
+    outages: Option<&[RelayOutage]>,
     LeakTestOptions { measures_sensitivity, line_rate_bps }: LeakTestOptions,
 ) -> Result<CaptureAudit, FileError> {
     let links = map_capture_files(paths, schedules, |name, mut capture, schedule| {
-        let outages_ns = select_outages_ns(outages, name);
-        let (report, _) = audit_capture_with_outages(&capture, schedule, windows, &outages_ns);
+        let outages_ns = outages.map(|outages| select_outages_ns(outages, name));
+        let (report, _) =
+            audit_capture_with_outages(&capture, schedule, windows, outages_ns.as_deref());
         if let Some(line_rate_bps) = line_rate_bps {
             let bit_count = 8 * (schedule.cell_bytes.min(u16::MAX.into()) + PACKET_OVERHEAD_BYTES);
             serialize_cells(&mut capture.cells, bit_count * NS_PER_S / line_rate_bps);

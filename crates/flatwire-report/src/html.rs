@@ -89,8 +89,8 @@ pub(crate) fn render_page(scenario: &Scenario, report: &Report) -> Result<String
                         li class=(verdict) { b { (verdict) } (promise) }
                     }
                 }
-                @for failure in report.list_failures() { p.violated { (failure) } }
                 (render_plots(scenario, report)?)
+                @for failure in report.list_failures() { p.violated { (failure) } }
                 h2 { "Figures" }
                 table { @for (label, value) in report.list_figures() { tr { th { (label) } td { (value) } } } }
                 @if !report.run.relay_timings.is_empty() {

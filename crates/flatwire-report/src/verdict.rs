@@ -51,7 +51,7 @@ impl LinkReport {
     ) -> Self {
         let outages_ns = select_outages_ns(outages, name);
         let (report, liveness) =
-            audit_capture_with_outages(capture, schedule, windows, &outages_ns);
+            audit_capture_with_outages(capture, schedule, windows, Some(&outages_ns));
         let segments = fit_segments(&capture.cells, schedule);
         let stalls = SenderStalls::new(run, name).audit_segments(&segments, schedule, &liveness);
         Self { capture: report, stalls }

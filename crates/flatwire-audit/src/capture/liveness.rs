@@ -43,13 +43,13 @@ pub struct Liveness {
 
 impl Liveness {
     /// `outages_ns` are the intervals in which the sender is known to have been crashed or paused.
-    /// The gap before a restart counts as one too, unless it covers most of a window.
+    /// Without such a record, the gap before a restart is one, unless it covers most of a window.
     pub(super) fn new(
         cells: &[Cell],
         segments: &[Segment<'_>],
         schedule: &Schedule,
         windows: &[Window],
-        outages_ns: &[Range<u64>],
+        outages_ns: Option<&[Range<u64>]>,
     ) -> Self {
         let starts_ns = windows.iter().map(|window| window.start_ns);
         let ends_ns = windows.iter().map(|window| window.end_ns);
@@ -67,10 +67,12 @@ impl Liveness {
                 })
             })
         };
-        let mut excused_ns = Vec::from_iter(
-            (outages_ns.iter().map(|outage_ns| extend_outage(outage_ns, &gaps_ns)))
-                .chain(restarts_ns.filter(|gap_ns| !covers_window(gap_ns))),
-        );
+        let mut excused_ns: Vec<_> = match outages_ns {
+            Some(outages_ns) => {
+                outages_ns.iter().map(|outage_ns| extend_outage(outage_ns, &gaps_ns)).collect()
+            }
+            None => restarts_ns.filter(|gap_ns| !covers_window(gap_ns)).collect(),
+        };
         excused_ns.sort_by_key(|range| range.start);
         let (mut intervals_ns, mut start_ns) = (Vec::new(), span_ns.start);
         for range in excused_ns.into_iter().chain(std::iter::once(u64::MAX..u64::MAX)) {

@@ -170,15 +170,16 @@ fn count_index_errors(segment: &Segment<'_>) -> (u64, u64) {
 
 /// Checks `capture` against `schedule`. `windows` may be empty.
 pub fn audit_capture(capture: &Capture, schedule: &Schedule, windows: &[Window]) -> CaptureReport {
-    audit_capture_with_outages(capture, schedule, windows, &[]).0
+    audit_capture_with_outages(capture, schedule, windows, None).0
 }
 
-/// Like [`audit_capture`], for a sender that was crashed or paused in `outages_ns`.
+/// Like [`audit_capture`], for a sender that was crashed or paused in exactly `outages_ns`. With
+/// `None` its outages are unknown, and its restarts stand for them.
 pub fn audit_capture_with_outages(
     capture: &Capture,
     schedule: &Schedule,
     windows: &[Window],
-    outages_ns: &[Range<u64>],
+    outages_ns: Option<&[Range<u64>]>,
 ) -> (CaptureReport, Liveness) {
     let cells = &capture.cells;
     let segments = fit_segments(cells, schedule);

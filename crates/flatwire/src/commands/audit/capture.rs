@@ -61,11 +61,17 @@ pub fn audit_captures(arguments: &Arguments) -> anyhow::Result<bool> {
     let windows_path = windows.clone().or_else(|| find_file(path, "windows.csv"));
     let windows = windows_path.as_deref().map(read_windows).transpose()?.unwrap_or_default();
     let outages_path = outages.clone().or_else(|| find_file(path, "outages.csv"));
-    let outages = outages_path.as_deref().map(read_outages).transpose()?.unwrap_or_default();
+    let outages = outages_path.as_deref().map(read_outages).transpose()?;
     let schedules = read_schedules(&schedule_path)?;
     let options =
         LeakTestOptions { measures_sensitivity: *sensitivity, line_rate_bps: *line_rate_bps };
-    let audit = audit_capture_files_with_outages(&paths, &schedules, &windows, &outages, options)?;
+    let audit = audit_capture_files_with_outages(
+        &paths,
+        &schedules,
+        &windows,
+        outages.as_deref(),
+        options,
+    )?;
     if *json {
         println!("{}", serde_json::to_string_pretty(&audit)?);
     } else {
