@@ -65,7 +65,11 @@ impl LinkReport {
             (capture.has_constant_rate(), "not the scheduled cell rate".to_owned()),
             (
                 stalls.unexplained_silence_count == 0,
-                format!("silent for up to {:.1} ms", capture.max_silence_ns as f64 / 1e6),
+                format!(
+                    "{} silences without a stall, of at most {:.1} ms",
+                    stalls.unexplained_silence_count,
+                    capture.max_silence_ns as f64 / 1e6
+                ),
             ),
             (
                 stalls.unexplained_cell_count == 0,
