@@ -1,7 +1,7 @@
 //! The few fields of a GOOSE frame that identify its control block and state.
 
 use std::fmt;
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
 use macaddr::MacAddr6;
 
@@ -36,8 +36,8 @@ pub(super) fn format_address(address: [u8; 6]) -> String {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct FrameSummary {
     pub control_block: ControlBlock,
-    /// Equal for the repeats of one state. `None` if the PDU is malformed or encrypted.
-    pub state_hash: Option<u64>,
+    /// Equal for the repeats of one state. Covers all bytes of a malformed or encrypted PDU.
+    pub state_hash: u64,
 }
 
 /// Returns `None` unless the EtherType after any VLAN and HSR tags is that of GOOSE.
@@ -53,6 +53,8 @@ pub(super) fn parse_frame(frame: &[u8]) -> Option<FrameSummary> {
         };
     };
     let (reference_hash, state_hash) = rest.get(HEADER_REST_BYTES..).and_then(hash_pdu).unzip();
+    let state_hash =
+        state_hash.unwrap_or_else(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(rest));
     let control_block = ControlBlock { group, publisher, application_id, reference_hash };
     Some(FrameSummary { control_block, state_hash })
 }
@@ -120,12 +122,13 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn truncated_pdu_is_goose_without_a_state() {
+    fn truncated_pdu_is_goose_without_a_reference() {
         let frame = build_frame(1, 1, 1, 0);
         for length in 0..frame.len() {
             fuzz_goose_frame(&frame[..length]);
-            let state_hash = parse_frame(&frame[..length]).map(|summary| summary.state_hash);
-            assert_eq!(state_hash, (length >= 16).then_some(None));
+            let summary = parse_frame(&frame[..length]);
+            let reference_hash = summary.map(|summary| summary.control_block.reference_hash);
+            assert_eq!(reference_hash, (length >= 16).then_some(None));
         }
     }
 }

@@ -103,7 +103,7 @@ impl Scheduler {
         let is_within_share = self.meter_frame(time, contract, frame);
         let block = self.blocks.get_mut(&frame.control_block);
         let sent_state_hash = block.as_ref().and_then(|block| block.sent_state_hash);
-        let is_repeat = frame.state_hash.is_some() && frame.state_hash == sent_state_hash;
+        let is_repeat = sent_state_hash == Some(frame.state_hash);
         // One token for the next state of this control block, and two for each other's.
         let repeat_reserve = (2.0 * self.established_count as f64 - 1.0).min(contract.burst / 2.0);
         let reserve = match (is_within_share, is_repeat) {
@@ -117,7 +117,7 @@ impl Scheduler {
         if send() {
             self.flow.used_tokens += 1.0;
             if let Some(block) = block {
-                block.sent_state_hash = frame.state_hash;
+                block.sent_state_hash = Some(frame.state_hash);
             }
         }
         Ok(())
@@ -140,8 +140,8 @@ impl Scheduler {
             self.established_count += 1;
         }
         let is_frame_conforming = block.frames.meter_frame(time, share);
-        let seen_state_hash = std::mem::replace(&mut block.seen_state_hash, frame.state_hash);
-        let is_conforming = if frame.state_hash.is_none() || frame.state_hash != seen_state_hash {
+        let seen_state_hash = block.seen_state_hash.replace(frame.state_hash);
+        let is_conforming = if seen_state_hash != Some(frame.state_hash) {
             block.states.meter_frame(time, share)
         } else {
             is_frame_conforming

@@ -1,6 +1,7 @@
 """What the default profiles carry, how devices share a flow, and how a flow is replaced."""
 
 import csv
+import itertools
 import signal
 import socket
 import subprocess
@@ -170,6 +171,55 @@ def test_old_flow_stays_if_the_new_one_does_not_fit(
     assert [flow["flow"] for flow in cluster.list_flows("west")] == [old_flow["flow"]]
     frame = build_frame(WEST_GROUP, 0)
     wait_until(lambda: link.raw.send(frame) and frame in link.received)
+
+
+def test_flow_that_fits_only_without_the_old_one_replaces_it(
+    cluster: Cluster, start_gateway: StartGateway
+) -> None:
+    link = GooseLink(start_gateway, "")
+    link.west.close()
+    options = [
+        "--max-message-bytes",
+        "512",
+        "--burst-messages",
+        "4",
+        "--peak-messages-per-second",
+        "50",
+    ]
+    names = (f"filler-{index}" for index in range(200))
+    fillers = list(
+        itertools.takewhile(lambda name: cluster.reserve_flow(name, *options), names)
+    )
+    try:
+        assert 0 < len(fillers) < 200
+        cluster.close_flow("west", fillers.pop())
+        start_gateway("west", link.table + "flow.peak_messages_per_second = 110")
+        wait_until(
+            lambda: (
+                [
+                    flow["spec"]["message_interval_ns"]
+                    for flow in cluster.list_flows("west")
+                    if flow["name"] == SERVICE
+                ]
+                == [int(1e9 / 110)]
+            ),
+            timeout_s=40,
+        )
+        frame = build_frame(WEST_GROUP, 0)
+        wait_until(lambda: link.raw.send(frame) and frame in link.received)
+    finally:
+        for name in fillers:
+            cluster.close_flow("west", name)
+
+
+def test_abandoned_probe_is_closed(
+    cluster: Cluster, start_gateway: StartGateway
+) -> None:
+    wait_until(lambda: cluster.reserve_flow("~gateway-probe-0"))
+    GooseLink(start_gateway)
+    wait_until(
+        lambda: [flow["name"] for flow in cluster.list_flows("west")] == [SERVICE]
+    )
 
 
 def test_printed_row_has_the_parameters_of_the_open_flow(

@@ -161,6 +161,34 @@ def test_datagram_that_reaches_no_device_raises_an_alarm(
     assert alarm["device"] == f"127.0.0.1:{client.getsockname()[1]}"
 
 
+def test_tcp_data_for_a_lan_without_carrier_resets_the_connection(
+    start_gateway: StartGateway,
+) -> None:
+    [interface] = create_lan(1)
+    run_ip(f"address add 198.51.100.129/32 dev {interface}")
+    listen, device = ("127.0.0.1", next(PORTS)), ("198.51.100.129", next(PORTS))
+    server = socket.create_server(device)
+    server.settimeout(20)
+    table = format_table("[[tcp]]", name=SERVICE, profile="iec104") + LONG_DEADLINE
+    east = start_gateway(
+        "east", table + format_table("", peer="west", connect="{}:{}".format(*device))
+    )
+    west = start_gateway(
+        "west", table + format_table("", peer="east", listen="{}:{}".format(*listen))
+    )
+    east.wait_until_protected()
+    west.wait_until_protected()
+    client, (connection, _) = socket.create_connection(listen, 20), server.accept()
+    run_ip(f"link set {interface}s down")
+    east.read_alarm("lan_down", "has no carrier")
+    client.send(b"command")
+    west.read_alarm("message_failed", "not_delivered at east")
+    east.read_alarm("stream_reset", "{}:{}".format(*device))
+    for end in [client, connection]:
+        with pytest.raises(ConnectionResetError):
+            end.recv(16)
+
+
 def start_pair(
     start_gateway: StartGateway, interfaces: list[str], hosts: list[str]
 ) -> list[Gateway]:

@@ -113,6 +113,13 @@ class Cluster:
         ]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
+    def reserve_flow(self, name: str, *options: str) -> bool:
+        """Open a 40 ms trip flow from west to east, and return whether it was granted."""
+        command = [FLATWIRE, "flow", "open", name, "--endpoint", "west", "--to", "east"]
+        command += ["--class", "trip", "--deadline-ms", "40", *options]
+        command += ["--relay", self.summary["endpoints"]["west"][0]]
+        return subprocess.run(command, check=False).returncode == 0
+
     def list_flows(self, endpoint: str) -> Any:
         """Return the open flows of `endpoint`."""
         command = [FLATWIRE, "flow", "list", "--json", "--endpoint", endpoint]
