@@ -18,6 +18,8 @@ pub enum EdgeOutput {
     /// For a client. The driver never drops an event: it closes a connection whose queue is full,
     /// and closes the connection after [`RelayEvent::Detached`].
     Event { connection: ConnectionId, event: RelayEvent, priority: Priority },
+    /// A [`RelayEvent::Receipt`] whose sender has disconnected, for the event log.
+    UnreportedReceipt(RelayEvent),
     /// For `RelayControl::submit_operation`. Tokens count up from 0.
     Operation { token: OperationToken, operation: Operation },
     /// For `RelayControl::send_to_relay`.

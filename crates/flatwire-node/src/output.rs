@@ -27,6 +27,8 @@ pub enum RelayOutput {
     Planner(ControlDatagram),
     /// An instruction that the edge has applied, for the event log.
     Instruction(Instruction),
+    /// A [`RelayEvent::Receipt`] whose sender has disconnected, for the event log.
+    UnreportedReceipt(RelayEvent),
     /// Reported exactly once for each [`Query`].
     QueryResult {
         query: QueryId,

@@ -256,6 +256,9 @@ impl RelayCore {
             EdgeOutput::PeerMessage { peer, body } => {
                 self.control.send_to_relay(now_ns, peer, body)
             }
+            EdgeOutput::UnreportedReceipt(event) => {
+                return Some(RelayOutput::UnreportedReceipt(event));
+            }
             EdgeOutput::MissingKey { peer } => self.control.handle_missing_key(now_ns, peer),
         }
         None

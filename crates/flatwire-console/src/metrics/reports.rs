@@ -15,6 +15,7 @@ type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
 const RELAY_METRICS: &[Metric<RelayStatus>] = &[
     ("uptime_seconds", "Time since the relay started.", |relay| relay.uptime_ns),
     ("network_version", "Network version in effect.", |relay| relay.network_version),
+    ("faults", "Failed resources of the host.", |relay| relay.faults.len() as u64),
     ("clients", "Attached clients.", |relay| relay.edge.connection_count as u64),
     ("ingress_flows", "Flows that start here.", |relay| relay.edge.ingress_flow_count as u64),
     ("egress_flows", "Flows that end here.", |relay| relay.edge.egress_flow_count as u64),

@@ -8,9 +8,9 @@ use flatwire_flow::prefetch_value;
 use flatwire_model::{MAX_DESTINATION_COUNT, RelayId};
 
 use super::summary::GrantSummary;
-use crate::ConnectionId;
 use crate::context::{Context, RETENTION_NS};
 use crate::receipt::Receipt;
+use crate::{ConnectionId, EdgeOutput};
 
 struct SentMessage {
     sequence: u64,
@@ -46,14 +46,17 @@ impl SentMessage {
         connection: Option<ConnectionId>,
         leg_index: usize,
     ) {
-        if let (Some(connection), Some(verdict)) = (connection, self.verdicts[leg_index]) {
+        if let Some(verdict) = self.verdicts[leg_index] {
             let event = RelayEvent::Receipt {
                 flow: self.grant.flow,
                 sequence: self.sequence,
                 leg_index: leg_index as u8,
                 verdict,
             };
-            context.send_event(connection, event);
+            match connection {
+                Some(connection) => context.send_event(connection, event),
+                None => context.outputs.push_back(EdgeOutput::UnreportedReceipt(event)),
+            }
         }
     }
 }

@@ -157,9 +157,7 @@ impl Recorder {
                     self.push_entry(EventStream::Trips, EventKind::Rejected, fields);
                 }
             }
-            RelayEvent::Receipt { flow, sequence, leg_index, verdict } => {
-                self.handle_receipt(flow, sequence, leg_index.into(), verdict)
-            }
+            RelayEvent::Receipt { .. } => self.handle_receipt(event),
             RelayEvent::Deliver(ref message) => {
                 if let Some(grant) = self.find_trip_grant(message.flow)
                     && let Some(client) = self.clients.get(&connection)
@@ -213,7 +211,9 @@ impl Recorder {
         self.push_entry(EventStream::Trips, EventKind::Accepted, describe_message(grant, sequence));
     }
 
-    fn handle_receipt(&mut self, flow: FlowId, sequence: u64, leg_index: usize, verdict: Verdict) {
+    /// Takes a [`RelayEvent::Receipt`], whether or not its sender is still connected.
+    pub fn handle_receipt(&mut self, event: &RelayEvent) {
+        let &RelayEvent::Receipt { flow, sequence, leg_index, verdict } = event else { return };
         let Some(grant) = self.find_trip_grant(flow) else { return };
         let event = match verdict {
             Verdict::Delivered => EventKind::Confirmed,
@@ -225,7 +225,7 @@ impl Recorder {
             }
             Verdict::NotDelivered | Verdict::Discarded => EventKind::NotDelivered,
         };
-        let key = (flow, grant.spec.destinations[leg_index], sequence);
+        let key = (flow, grant.spec.destinations[usize::from(leg_index)], sequence);
         if self.sent_trips.remove(&key).is_some() {
             self.record_outcome(event, key, grant, None);
         }
@@ -325,3 +325,6 @@ fn describe_message(grant: Arc<Grant>, sequence: u64) -> Fields {
 fn truncate_text(text: &str, max_bytes: usize) -> String {
     text[..text.floor_char_boundary(max_bytes)].to_owned()
 }
+
+#[cfg(test)]
+mod tests;

@@ -127,7 +127,7 @@ impl Harness {
                 let input = EdgeInput::PeerMessage { peer: RelayId::from_index(index), body };
                 self.queue_input(peer.to_index(), 5, RelayInput::Control(input));
             }
-            EdgeOutput::MissingKey { .. } => {}
+            EdgeOutput::MissingKey { .. } | EdgeOutput::UnreportedReceipt(_) => {}
         }
     }
 

@@ -1,0 +1,59 @@
+use flatwire_flow::api::{Message, PROTOCOL_VERSION};
+use flatwire_model::{FlowSpec, Leg, NS_PER_MS, Protection, Site};
+
+use super::*;
+
+const FLOW: FlowId = FlowId(1);
+const RECEIVER: ConnectionId = ConnectionId(0);
+const BOUND_NS: u64 = 40 * NS_PER_MS;
+
+/// Returns the recorder of a relay that has one trip flow, whose receiver is attached.
+fn create_recorder() -> Recorder {
+    let mut network = Network::default();
+    let site = Site { name: "site".into(), is_control_center: true, x_km: 0.0, y_km: 0.0 };
+    let site = network.add_site(site).unwrap();
+    let homes = [network.add_relay("relay", site).unwrap()];
+    let [source, destination] =
+        ["scada", "breaker"].map(|name| network.add_endpoint(name, &homes).unwrap());
+    let spec = FlowSpec {
+        source,
+        destinations: vec![destination],
+        class: FlowClass::Trip,
+        deadline_ns: BOUND_NS,
+        max_message_bytes: 100,
+        burst_messages: 1,
+        message_interval_ns: NS_PER_MS,
+        protection: Protection::Full,
+    };
+    let legs = vec![Leg { destination, routes: Vec::new() }];
+    let grant =
+        Grant { flow: FLOW, version: 1, name: "trip".into(), spec, bound_ns: BOUND_NS, legs };
+    let mut recorder = Recorder::new(EntryQueue::default(), Arc::new(network));
+    recorder
+        .handle_instruction(Instruction::Install { grant: grant.into(), is_ingress_enabled: true });
+    let (protocol_version, endpoint) = (PROTOCOL_VERSION, "breaker".into());
+    let attach = ClientRequest::Attach { protocol_version, endpoint, client_ns: 0 };
+    recorder.handle_request(0, RECEIVER, &attach);
+    recorder
+}
+
+#[test]
+fn acknowledgement_before_the_slower_copy_is_its_outcome() {
+    let mut recorder = create_recorder();
+    let ranges = [(10, 2, true), (13, 1, false)].map(|(first_sequence, count, is_delivered)| {
+        Acknowledgement { flow: FLOW, first_sequence, count, is_delivered }
+    });
+    recorder.handle_request(NS_PER_MS, RECEIVER, &ClientRequest::Acknowledge(ranges.to_vec()));
+    recorder.expire_trips(2 * NS_PER_MS);
+    for sequence in 9..=13 {
+        let payload = Default::default();
+        let message =
+            Message { flow: FLOW, sequence, predecessor_distance: 0, origin_ns: 0, payload };
+        recorder.handle_event(BOUND_NS - 1, RECEIVER, &RelayEvent::Deliver(message));
+    }
+    recorder.expire_trips(2 * OUTCOME_TIMEOUT_NS);
+    let trips = recorder.trip_counters;
+    // Only the messages 9 and 12 were never acknowledged.
+    assert_eq!([trips.delivered_count, trips.not_delivered_count], [2, 1]);
+    assert_eq!([trips.unconfirmed_count, trips.slow_count], [2, 2]);
+}
