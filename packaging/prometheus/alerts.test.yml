@@ -256,3 +256,144 @@ tests:
           - exp_labels: {severity: warning, service: a}
             exp_annotations:
               summary: "The flow of gateway service a is degraded, down or not open."
+
+  # Trips fail while relay a is unreachable for 20 minutes. Relay b returns with its old counts.
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_trips_not_delivered_total{relay="a"}', values: 2x5 stale _x19 5x20}
+      - {series: 'flatwire_trips_unconfirmed_total{relay="a"}', values: 0x5 stale _x19 1x20}
+      - {series: 'flatwire_trips_not_delivered_total{relay="b"}', values: 2x5 stale _x19 2x20}
+    alert_rule_test:
+      - {alertname: FlatwireTripFailed, eval_time: 25m}
+      - alertname: FlatwireTripFailed
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {severity: critical, relay: a}
+            exp_annotations:
+              summary: "Relay a recorded a rejected or undelivered trip."
+      - alertname: FlatwireTripUnconfirmed
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {severity: critical, relay: a}
+            exp_annotations:
+              summary: "Relay a did not learn the outcome of a trip."
+      - {alertname: FlatwireTripFailed, eval_time: 35m}
+
+  # A relay restarts while it is unreachable, and returns with counts that equal its old ones.
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_trips_not_delivered_total{relay="a"}', values: 0x5 stale _x19 0x20}
+      - {series: 'flatwire_trips_rejected_total{relay="a"}', values: 2x5 stale _x19 2x20}
+      - {series: 'flatwire_trips_unconfirmed_total{relay="a"}', values: 1x5 stale _x19 1x20}
+      - {series: 'flatwire_relay_uptime_seconds{relay="a"}', values: 9000+60x5 stale _x19 600+60x20}
+    alert_rule_test:
+      - {alertname: FlatwireTripFailed, eval_time: 25m}
+      - alertname: FlatwireTripFailed
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {severity: critical, relay: a}
+            exp_annotations:
+              summary: "Relay a recorded a rejected or undelivered trip."
+      - alertname: FlatwireTripUnconfirmed
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {severity: critical, relay: a}
+            exp_annotations:
+              summary: "Relay a did not learn the outcome of a trip."
+      - {alertname: FlatwireTripFailed, eval_time: 35m}
+
+  # Trips fail before a new relay's first report.
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_trips_not_delivered_total{relay="a"}', values: _x6 1x9}
+      - {series: 'flatwire_trips_rejected_total{relay="a"}', values: _x6 0x9}
+      - {series: 'flatwire_relay_uptime_seconds{relay="a"}', values: _x6 20+60x9}
+    alert_rule_test:
+      - {alertname: FlatwireTripFailed, eval_time: 5m}
+      - alertname: FlatwireTripFailed
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, relay: a}
+            exp_annotations:
+              summary: "Relay a recorded a rejected or undelivered trip."
+      - {alertname: FlatwireTripFailed, eval_time: 12m}
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_relay_faults{relay="a"}', values: 0x5 1x9}
+    alert_rule_test:
+      - {alertname: FlatwireHostFault, eval_time: 5m}
+      - alertname: FlatwireHostFault
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, relay: a}
+            exp_annotations:
+              summary: "An interface, socket, firewall or disk of relay a has failed. flatwire status names it."
+
+  # A gateway dies in a job of any name, and another has never answered.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="flatwire",instance="console"}', values: 1x60}
+      - {series: 'up{job="flatwire",instance="g"}', values: 1x5 0x55}
+      - {series: 'flatwire_gateway_active{job="flatwire",instance="g"}', values: 1x5 stale}
+      - {series: 'up{job="flatwire-gateway",instance="h"}', values: _x6 0x54}
+      - {series: 'up{job="node",instance="other"}', values: 0x60}
+    alert_rule_test:
+      - {alertname: FlatwireGatewayDown, eval_time: 5m}
+      - alertname: FlatwireGatewayDown
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: flatwire, instance: g}
+            exp_annotations:
+              summary: "Gateway g cannot be scraped."
+          - exp_labels: {severity: critical, job: flatwire-gateway, instance: h}
+            exp_annotations:
+              summary: "Gateway h cannot be scraped."
+      - {alertname: FlatwireConsoleDown, eval_time: 50m}
+
+  # One scrape is missed long after an alarm.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="gateways",instance="g"}', values: 1x19 0 1x20}
+      - {series: 'flatwire_gateway_alarms_total{job="gateways",instance="g",service="a",kind="message_failed"}', values: 1x19 stale 1x20}
+    alert_rule_test:
+      - {alertname: FlatwireGatewayDown, eval_time: 20m}
+      - {alertname: FlatwireGatewayDown, eval_time: 21m}
+      - {alertname: FlatwireGatewayMessageFailed, eval_time: 20m}
+      - {alertname: FlatwireGatewayMessageFailed, eval_time: 21m}
+      - {alertname: FlatwireGatewayMessageFailed, eval_time: 25m}
+      - {alertname: FlatwireGatewayMessageFailed, eval_time: 26m}
+
+  # A gateway restarts, and raises the same alarm again.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="gateways",instance="g"}', values: 1x30}
+      - {series: 'flatwire_gateway_alarms_total{job="gateways",instance="g",service="a",kind="device_error"}', values: 1x19 stale _ 1x8}
+      - {series: 'flatwire_gateway_alarms_total{job="gateways",instance="g",service="a",kind="message_throttled"}', values: _x22 1x8}
+    alert_rule_test:
+      - {alertname: FlatwireGatewayMessageFailed, eval_time: 21m}
+      - {alertname: FlatwireGatewayLimited, eval_time: 21m}
+      - alertname: FlatwireGatewayMessageFailed
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gateways, instance: g, service: a, kind: device_error}
+            exp_annotations:
+              summary: "Gateway service a raised device_error."
+      - alertname: FlatwireGatewayLimited
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: gateways, instance: g, service: a, kind: message_throttled}
+            exp_annotations:
+              summary: "Gateway service a raised message_throttled."
+
+  - interval: 1m
+    input_series:
+      - {series: 'flatwire_gateway_lan_up{service="a"}', values: 1x5 0x9}
+    alert_rule_test:
+      - {alertname: FlatwireGatewayLanDown, eval_time: 5m}
+      - alertname: FlatwireGatewayLanDown
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, service: a}
+            exp_annotations:
+              summary: "Gateway service a has lost its LAN."

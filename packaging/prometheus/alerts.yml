@@ -1,8 +1,49 @@
 groups:
   - name: flatwire
     rules:
+      # A relay's series are absent while it is unreachable, and increase() cannot see across a gap
+      # longer than its range. These rules fill each gap with the last value.
+      - record: flatwire:trips_not_delivered:last
+        expr: flatwire_trips_not_delivered_total or flatwire:trips_not_delivered:last
+
+      - record: flatwire:trips_rejected:last
+        expr: flatwire_trips_rejected_total or flatwire:trips_rejected:last
+
+      - record: flatwire:trips_unconfirmed:last
+        expr: flatwire_trips_unconfirmed_total or flatwire:trips_unconfirmed:last
+
+      - record: flatwire:trips_slow:last
+        expr: flatwire_trips_slow_total or flatwire:trips_slow:last
+
+      - record: flatwire:relay_uptime:last
+        expr: flatwire_relay_uptime_seconds or flatwire:relay_uptime:last
+
+      # The counters of these relays started at 0, perhaps while no report arrived.
+      - record: flatwire:relay_restarted
+        expr: flatwire_relay_uptime_seconds < 300 or resets(flatwire:relay_uptime:last[5m]) > 0
+
+      # The same for missed scrapes. A gateway that answers without the series has restarted.
+      - record: flatwire:gateway_alarms:last
+        expr: >-
+          flatwire_gateway_alarms_total
+          or (0 * flatwire:gateway_alarms:last and on (job, instance) up == 1)
+          or flatwire:gateway_alarms:last
+
+      # The first alarm of a kind creates its series, which increase() does not count.
+      - record: flatwire:gateway_alarms:recent
+        expr: >-
+          increase(flatwire:gateway_alarms:last[5m]) > 0
+          or (flatwire:gateway_alarms:last > 0 unless flatwire:gateway_alarms:last offset 5m)
+
+      # The targets that are listed as gateways, or have answered as one.
+      - record: flatwire:gateway_target
+        expr: >-
+          group by (job, instance) ({__name__=~"flatwire_gateway_.+"})
+          or group by (job, instance) (up{job="flatwire-gateway"})
+          or (flatwire:gateway_target and on (job, instance) up)
+
       - alert: FlatwireConsoleDown
-        expr: up{job="flatwire"} == 0 or absent(up{job="flatwire"})
+        expr: (up{job="flatwire"} == 0 unless on (job, instance) flatwire:gateway_target) or absent(up{job="flatwire"})
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -16,19 +57,24 @@ groups:
           summary: "The console's relay does not answer, so no other alert can fire."
 
       - alert: FlatwireTripFailed
-        expr: increase(flatwire_trips_not_delivered_total[5m]) > 0 or increase(flatwire_trips_rejected_total[5m]) > 0
+        expr: >-
+          increase(flatwire:trips_not_delivered:last[5m]) > 0
+          or increase(flatwire:trips_rejected:last[5m]) > 0
+          or (flatwire_trips_not_delivered_total + flatwire_trips_rejected_total > 0 and flatwire:relay_restarted)
         labels: {severity: critical}
         annotations:
           summary: "Relay {{ $labels.relay }} recorded a rejected or undelivered trip."
 
       - alert: FlatwireTripUnconfirmed
-        expr: increase(flatwire_trips_unconfirmed_total[5m]) > 0
+        expr: >-
+          increase(flatwire:trips_unconfirmed:last[5m]) > 0
+          or (1 * flatwire_trips_unconfirmed_total > 0 and flatwire:relay_restarted)
         labels: {severity: critical}
         annotations:
           summary: "Relay {{ $labels.relay }} did not learn the outcome of a trip."
 
       - alert: FlatwireTripSlow
-        expr: increase(flatwire_trips_slow_total[5m]) > 0
+        expr: increase(flatwire:trips_slow:last[5m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "A trip reached relay {{ $labels.relay }} after more than 75% of its bound."
@@ -67,6 +113,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Relay {{ $labels.relay }} does not report, or lacks its flows or a planner leader."
+
+      - alert: FlatwireHostFault
+        expr: flatwire_relay_faults > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "An interface, socket, firewall or disk of relay {{ $labels.relay }} has failed. flatwire status names it."
 
       - alert: FlatwireRelayOutdated
         expr: flatwire_relay_network_version < on (job, instance) group_left flatwire_network_version
@@ -123,13 +176,29 @@ groups:
         annotations:
           summary: "Planner {{ $labels.planner }} does not answer or may not vote."
 
-      - alert: FlatwireGatewayMessageFailed
-        # The first alarm of a kind creates its series, which increase() does not count.
-        expr: >-
-          increase(flatwire_gateway_alarms_total{kind=~"message_rejected|message_failed|stream_reset"}[5m]) > 0
-          or flatwire_gateway_alarms_total{kind=~"message_rejected|message_failed|stream_reset"} > 0
-          unless flatwire_gateway_alarms_total offset 5m
+      - alert: FlatwireGatewayDown
+        expr: up == 0 and on (job, instance) flatwire:gateway_target
+        for: 1m
         labels: {severity: critical}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} cannot be scraped."
+
+      - alert: FlatwireGatewayLanDown
+        expr: flatwire_gateway_lan_up == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateway service {{ $labels.service }} has lost its LAN."
+
+      - alert: FlatwireGatewayMessageFailed
+        expr: flatwire:gateway_alarms:recent{kind=~"message_rejected|message_failed|stream_reset|device_error"}
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateway service {{ $labels.service }} raised {{ $labels.kind }}."
+
+      - alert: FlatwireGatewayLimited
+        expr: flatwire:gateway_alarms:recent{kind=~"message_throttled|flow_outdated"}
+        labels: {severity: warning}
         annotations:
           summary: "Gateway service {{ $labels.service }} raised {{ $labels.kind }}."
 

@@ -11,3 +11,8 @@ scrape_configs:
   - job_name: flatwire
     static_configs:
       - targets: ["127.0.0.1:9470"]
+
+  # List each gateway's monitor_address, or the local end of a [[tcp]] service that leads to it.
+  - job_name: flatwire-gateway
+    static_configs:
+      - targets: []
