@@ -1,16 +1,20 @@
 #!/usr/bin/env bash
 # Follows docs/deployment.md on three hosts, each a network and mount namespace, up to an IEC 104
-# command. Then checks the firewall against a capture, and wrong wall clocks. Needs root.
+# command. Then checks the firewall against a capture, the alerts with a Prometheus server, failed
+# resources of a host, and wrong wall clocks. Needs root.
 set -euo pipefail
 source "$(dirname "$0")/../hosts.sh"
+source "$(dirname "$0")/../deployment/monitoring.sh"
+source "$(dirname "$0")/../deployment/host_faults.sh"
 
 if [[ ${1-} != --isolated ]]; then
-    if ! type nft tcpdump faketime >/dev/null 2>&1; then
-        apt-get update -qq && apt-get install -qq -y nftables tcpdump faketime
+    if ! type nft tcpdump faketime prometheus promtool >/dev/null 2>&1; then
+        apt-get update -qq && apt-get install -qq -y --no-install-recommends nftables tcpdump faketime prometheus
     fi
     work=$(mktemp -d)
     trap 'rm -rf "$work"' EXIT
     prepare_work_directory "$work"
+    cp -r packaging/prometheus "$work"
     run_isolated "$work"
     exit
 fi
@@ -31,12 +35,25 @@ create_host() {
     wait_until test -e "$1.ready"
 }
 
+# Starts the relay of the host $1, under the program that the other arguments name, if any.
+start_relay() {
+    rm -f "$1.pid"
+    run_on "$1" "${@:2}" sh -c "echo \$\$ >$1.pid && exec flatwire relay" 2>"$1.log" &
+    wait_until test -s "$1.pid"
+}
+
+stop_relay() {
+    kill "$(<"$1.pid")"
+    wait_until test ! -e "/proc/$(<"$1.pid")"
+}
+
 create_hosts
 
 echo "--- 1. Create the keys"
 create_keys
 
 echo "--- 2. Describe and sign the network"
+add_dual_homed_endpoints
 flatwire check inventory
 flatwire configure inventory --authority-key authority.key --output-directory deployment
 flatwire schedule deployment/network.toml
@@ -45,9 +62,7 @@ echo "--- 3. Install and start"
 for host in "${hosts[@]}"; do
     run_on "$host" cp deployment/hosts/"$host"/* /etc/flatwire/
     run_on "$host" flatwire check /etc/flatwire/relay.toml
-    run_on "$host" nft -f /etc/flatwire/firewall.nft
-    run_on "$host" ip -batch /etc/flatwire/neighbors.ip
-    run_on "$host" sh -c "echo \$\$ >$host.pid && exec flatwire relay" 2>"$host.log" &
+    start_relay "$host"
 done
 run_on center-1 flatwire planner init --config /etc/flatwire/planner.toml
 run_on center-1 flatwire planner --config /etc/flatwire/planner.toml 2>planner.log &
@@ -67,6 +82,9 @@ echo "--- The policy denies what it does not list"
 wait_until run_on center-1 sh -c \
     "flatwire flow open trip --endpoint center-gateway --to north-gateway --class trip 2>&1 | grep 'denied by policy'"
 
+echo "--- Healthy trips between dual-homed endpoints raise no alert"
+check_monitoring
+
 echo "--- Only cells cross a watched link"
 # Makes center-1 attempt UDP, ARP and IPv6 on its link to north-1, and prints what arrives there.
 capture_foreign_packets() {
@@ -78,15 +96,25 @@ capture_foreign_packets() {
 }
 has_foreign_packets() { [[ -n $(capture_foreign_packets) ]]; }
 if has_foreign_packets; then echo "a foreign packet passed the firewall" && exit 1; fi
+# A running relay would restore the firewall at once.
+stop_relay center-1
 run_on center-1 nft delete table netdev flatwire
 wait_until has_foreign_packets
 run_on center-1 nft -f /etc/flatwire/firewall.nft
+run_on center-1 ip -batch /etc/flatwire/neighbors.ip
+has_firewall center-1 10.1.0.2
+start_relay center-1
+
+check_interface_faults
+check_damaged_event_log
+check_start_faults
+check_idle_connections
+check_translated_address
 
 echo "--- Links and control come up under any wall clock"
 for date in 2090-01-01 1971-01-01; do
-    kill "$(<north-1.pid)"
-    wait_until test ! -e "/proc/$(<north-1.pid)"
-    run_on north-1 faketime -m --exclude-monotonic "$date" sh -c 'echo $$ >north-1.pid && exec flatwire relay' 2>north-1.log &
+    stop_relay north-1
+    start_relay north-1 faketime -m --exclude-monotonic "$date"
     wait_until grep -m 1 "^${date%%-*}.*relay started" north-1.log
     wait_until run_on center-1 timeout -s KILL 10 python iec104/device.py master
 done

@@ -81,7 +81,10 @@ run_in_network north-1 python iec104/device.py rtu >rtu.log &
 wait_until grep listening rtu.log
 send_command
 
-run_on north-1 nft list table netdev flatwire >/dev/null
+echo "--- The unit's relay restores its firewall and neighbors"
+run_on north-1 sh -c 'nft flush ruleset && ip neighbor flush dev wan0 nud all'
+wait_until run_on north-1 nft list table netdev flatwire >/dev/null
+wait_until run_on north-1 sh -c 'ip neighbor show dev wan0 | grep PERMANENT'
 
 echo "--- The console reads the other relays"
 run_in_container center-1 systemctl enable --quiet --now flatwire-console
