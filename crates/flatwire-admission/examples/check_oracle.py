@@ -1,6 +1,7 @@
 """Checks the ledger's verdicts on standard input against pyRTA's EDF analysis.
 
 One unit of time is the time in which the link supplies one guaranteed byte.
+Records are not preempted, so pyRTA derives their blocking itself.
 """
 
 import json
@@ -14,9 +15,9 @@ from response_time_analysis.model import (
     WCET,
     ArrivalCurvePrefix,
     Deadline,
-    FullyPreemptive,
+    FullyNonPreemptive,
+    IdealProcessor,
     Priority,
-    RateDelayModel,
     Task,
     deadline_of,
     taskset,
@@ -60,19 +61,19 @@ def create_arrival_curve(
 
 
 def is_schedulable(
-    flows: list[Flow], slot_bytes: int, blocking_bytes: int, grid_slots: Sequence[int]
+    flows: list[Flow], slot_bytes: int, grid_slots: Sequence[int]
 ) -> bool:
     """Returns whether every flow's response time is within its budget."""
     tasks = [
         Task(
             create_arrival_curve(flow, slot_bytes, grid_slots),
-            FullyPreemptive(WCET(flow.record_bytes)),
+            FullyNonPreemptive(WCET(flow.record_bytes)),
             Deadline(flow.budget_slots * slot_bytes),
             Priority(index),  # Keeps equal flows distinct; EDF ignores it.
         )
         for index, flow in enumerate(flows)
     ]
-    supply = RateDelayModel(period=1, allocation=1, delay=blocking_bytes)
+    supply = IdealProcessor()
     for task in tasks:
         solution = edf.rta(taskset(*tasks), task, supply, HORIZON_SLOTS * slot_bytes)
         bound = solution.response_time_bound
@@ -91,9 +92,7 @@ def main() -> int:
     for case in cases:
         flows = [Flow(**flow) for flow in case["flows"]]
         grid = range(2 * HORIZON_SLOTS) if case["is_admitted"] else case["grid_slots"]
-        verdict = is_schedulable(
-            flows, case["slot_bytes"], case["blocking_bytes"], grid
-        )
+        verdict = is_schedulable(flows, case["slot_bytes"], grid)
         if verdict != case["is_admitted"]:
             print(
                 f"pyRTA contradicts is_admitted in {json.dumps(case)}", file=sys.stderr

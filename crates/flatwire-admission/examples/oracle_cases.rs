@@ -46,7 +46,6 @@ fn print_cases(seed: u64) {
     for (flows, is_admitted) in [(&flows[..flows.len() - 1], true), (&flows[..], false)] {
         let case = json!({
             "slot_bytes": schedule.slot_guaranteed_bytes(),
-            "blocking_bytes": MAX_BLOCKING_BYTES,
             "grid_slots": budget::BUDGET_GRID_NS.map(|point_ns| point_ns / slot_ns).to_vec(),
             "flows": flows,
             "is_admitted": is_admitted,

@@ -1,12 +1,10 @@
 //! The terms of a flow's end-to-end bound.
 
 use flatwire_model::timing::{
-    CLOCK_DRIFT_PPM, EGRESS_ALLOWANCE_NS, FILTER_ERROR_NS, HopTiming, INGRESS_ALLOWANCE_NS,
+    CLOCK_DRIFT_PPM, EGRESS_ALLOWANCE_NS, HopTiming, INGRESS_ALLOWANCE_NS,
+    compute_status_interval_ns,
 };
-use flatwire_model::{
-    DirectedLinkId, FlowSpec, Grant, Leg, NS_PER_MS, NS_PER_S, Network, Path, Refusal, Route,
-    Schedule,
-};
+use flatwire_model::{DirectedLinkId, FlowSpec, Grant, Leg, Network, Path, Refusal, Route};
 
 use crate::demand::{PPM, Traffic};
 
@@ -28,17 +26,9 @@ pub fn compute_delay_limit_ns(bound_ns: u64, hop_count: usize) -> u64 {
 
 /// Returns the most by which crossing `direction` makes a record's carried age exceed its true age.
 pub fn compute_hop_uncertainty_ns(network: &Network, direction: DirectedLinkId) -> u64 {
-    let (link, schedule) = (network.get_link(direction), network.get_schedule(direction));
-    // The age is charged from the round trip, so latency variation counts in both directions.
-    let variation_ns = 2 * link.latency_ns.saturating_sub(link.min_latency_ns);
-    let mapping_ns =
-        HopTiming::new(network, direction).transit_ns - link.latency_ns + FILTER_ERROR_NS;
-    let round_trip_age_ns = (50 * NS_PER_MS).max(16 * schedule.period_ns());
-    let drift_ns = 2 * CLOCK_DRIFT_PPM * round_trip_age_ns / PPM;
-    // A policed line serializes a cell faster than its capacity suggests.
-    let cell_bits = Schedule { cells_per_slot: 1, ..schedule }.slot_wire_bits();
-    let serialization_ns = (cell_bits * NS_PER_S).div_ceil(link.capacity_bps).min(link.latency_ns);
-    variation_ns + mapping_ns + drift_ns + serialization_ns
+    let report_age_ns = compute_status_interval_ns(network.get_schedule(direction));
+    // The age is charged from the reverse direction's minimum, which has the same floor.
+    HopTiming::new(network, direction).mapping_ns + 2 * CLOCK_DRIFT_PPM * report_age_ns / PPM
 }
 
 /// Returns the largest age uncertainty among the paths of `route`.

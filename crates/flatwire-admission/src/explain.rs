@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-use flatwire_model::timing::{EGRESS_ALLOWANCE_NS, HopTiming, INGRESS_ALLOWANCE_NS};
+use flatwire_model::timing::{
+    EGRESS_ALLOWANCE_NS, HopTiming, INGRESS_ALLOWANCE_NS, SEND_JITTER_NS,
+};
 use flatwire_model::{FlowSpec, Hop, Leg, Network, Path};
 
 use crate::bound::PathDelay;
@@ -22,13 +24,12 @@ fn format_ms(duration_ns: u64) -> String {
 impl BoundExplanation<'_> {
     fn describe_hop(&self, hop: &Hop) -> (u64, String) {
         let timing = HopTiming::new(self.network, hop.direction);
-        let latency_ns = self.network.get_link(hop.direction).latency_ns;
         let parts = [
             ("queueing budget", hop.budget.to_ns()),
-            ("guard", timing.scheduling_ns),
-            ("jitter and serialization", timing.jitter_ns),
-            ("latency", latency_ns),
-            ("clock mapping", timing.transit_ns - latency_ns),
+            ("send jitter", SEND_JITTER_NS),
+            ("serialization", timing.serialization_ns),
+            ("latency", timing.latency_ns),
+            ("clock mapping", timing.mapping_ns),
         ];
         let parts = parts.map(|(name, part_ns)| format!("{name} {}", format_ms(part_ns).trim()));
         let link = self.network.format_direction(hop.direction);

@@ -104,7 +104,7 @@ impl Ledger {
     ) -> Result<(), Refusal> {
         match purpose.to_share(spec.class) {
             Share::Unreserved => self.edge_loads.check_routes(self.network(), spec, routes),
-            Share::Whole => Ok(()),
+            _ => Ok(()),
         }
     }
 

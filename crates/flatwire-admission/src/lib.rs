@@ -3,6 +3,7 @@
 //! [`find_placement`] searches a [`Ledger`] snapshot, and [`Ledger::book_routes`] repeats the
 //! admission test on the current ledger. `docs/delay-bound.md` derives the test.
 
+mod blocking;
 mod bound;
 mod demand;
 mod edge_load;

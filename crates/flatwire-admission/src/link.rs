@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
 use flatwire_model::{MAX_BLOCKING_BYTES, NS_PER_S, Schedule};
 
+use crate::blocking::RecordSizes;
 use crate::demand::{HopDemand, TAIL_INDEX, find_interval};
 use crate::price::Pricing;
 
@@ -16,15 +17,20 @@ pub const MAX_RATE_PERCENT: u64 = 90;
 /// The part of a link's supply that a booking may fill.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Share {
+    /// Leaves [`RESERVED_PERCENT`], and room for a record of any size, to trips and replacements.
     Unreserved,
     Whole,
+    /// Leaves room for a record of any size, without which a later flow may fit with no budget.
+    Extensible,
 }
 
 impl Share {
+    const ALL: [Self; 3] = [Self::Unreserved, Self::Whole, Self::Extensible];
+
     fn scale_supply(self, supply: u64) -> u64 {
         match self {
             Self::Unreserved => supply * (100 - RESERVED_PERCENT) / 100,
-            Self::Whole => supply,
+            Self::Whole | Self::Extensible => supply,
         }
     }
 }
@@ -33,7 +39,9 @@ impl Share {
 #[derive(Clone, Debug)]
 pub(crate) struct Profile {
     /// For each [`Share`], the least free bytes in this grid interval and all later ones.
-    headroom_bytes: [[u32; BUDGET_COUNT]; 2],
+    headroom_bytes: [[u32; BUDGET_COUNT]; Share::ALL.len()],
+    /// The largest record that can block every booked demand without making it late.
+    max_record_bytes: u64,
     /// The price of one byte that is due from this grid interval on.
     pub prices: [f32; BUDGET_COUNT],
     /// The largest ratio of demand to supply.
@@ -41,7 +49,8 @@ pub(crate) struct Profile {
 }
 
 /// Supply and booked demand of one link direction. For each grid interval it compares the demand
-/// at the interval's end with the supply at its start, which covers every window in between.
+/// at the interval's end, and the blocking of that demand, with the supply at its start. That covers
+/// every window in between.
 #[derive(Clone, Debug)]
 pub(crate) struct LinkLedger {
     pub schedule: Schedule,
@@ -53,6 +62,8 @@ pub(crate) struct LinkLedger {
     burst_bytes: u64,
     supply_bytes: [u32; BUDGET_COUNT],
     demand_bytes: [u32; BUDGET_COUNT],
+    record_sizes: RecordSizes,
+    blocking_bytes: [u16; BUDGET_COUNT],
     profile: OnceLock<Profile>,
 }
 
@@ -63,8 +74,7 @@ impl LinkLedger {
             // One slot less puts the tail on a line that stays below the staircase.
             let slot_count = (BUDGET_GRID_NS[index] / schedule.period_ns())
                 .saturating_sub(u64::from(index == TAIL_INDEX));
-            let bytes = (slot_count * slot_bytes).saturating_sub(MAX_BLOCKING_BYTES as u64);
-            u32::try_from(bytes).unwrap_or(u32::MAX)
+            u32::try_from(slot_count * slot_bytes).unwrap_or(u32::MAX)
         });
         Self {
             schedule,
@@ -75,13 +85,24 @@ impl LinkLedger {
             burst_bytes: 0,
             supply_bytes,
             demand_bytes: [0; BUDGET_COUNT],
+            record_sizes: RecordSizes::default(),
+            blocking_bytes: [0; BUDGET_COUNT],
             profile: OnceLock::new(),
         }
     }
 
     pub fn covers_demand_of(&self, other: &Self) -> bool {
         other.demand_bytes_per_second <= self.compute_rate_limit(Share::Whole)
-            && other.demand_bytes.iter().zip(&self.supply_bytes).all(|(due, supply)| due <= supply)
+            && (0..BUDGET_COUNT)
+                .all(|index| other.get_needed_bytes(index) <= self.supply_bytes[index])
+    }
+
+    /// Returns the least supply for the booked demand of the grid interval `index`.
+    pub fn get_needed_bytes(&self, index: usize) -> u32 {
+        match self.demand_bytes[index] {
+            0 => 0,
+            due_bytes => due_bytes.saturating_add(self.blocking_bytes[index].into()),
+        }
     }
 
     /// Returns this link with the demand of `other`, if its supply is the same or covers that.
@@ -91,6 +112,8 @@ impl LinkLedger {
             demand_bytes_per_second: other.demand_bytes_per_second,
             burst_bytes: other.burst_bytes,
             demand_bytes: other.demand_bytes,
+            record_sizes: other.record_sizes.clone(),
+            blocking_bytes: other.blocking_bytes,
             profile: OnceLock::new(),
             ..*self
         })
@@ -109,9 +132,31 @@ impl LinkLedger {
     }
 
     fn compute_free_bytes(&self, index: usize, share: Share) -> u64 {
-        share
-            .scale_supply(self.supply_bytes[index].into())
+        let supply_bytes = u64::from(self.supply_bytes[index]);
+        let unblocked_bytes = supply_bytes.saturating_sub(self.blocking_bytes[index].into());
+        let reserved_bytes = if share == Share::Whole { 0 } else { MAX_BLOCKING_BYTES as u64 };
+        (share.scale_supply(unblocked_bytes).min(supply_bytes.saturating_sub(reserved_bytes)))
             .saturating_sub(self.demand_bytes[index].into())
+    }
+
+    /// Returns the largest record that can block the demand of the first `interval_count` intervals.
+    fn compute_max_record_bytes(&self, interval_count: usize) -> u64 {
+        (self.supply_bytes.iter().zip(&self.demand_bytes).take(interval_count))
+            .filter(|&(_, &due)| due > 0)
+            .map(|(supply, &due)| u64::from(supply.saturating_sub(due)) + 1)
+            .fold(u64::MAX, u64::min)
+    }
+
+    /// Returns whether the link has the rate for a path, and room for its records to block others.
+    /// Neither depends on the path's budget: a record that is due takes more than one that blocks.
+    pub fn can_carry_records(
+        &self,
+        record_bytes: u64,
+        bytes_per_second: u64,
+        share: Share,
+    ) -> bool {
+        self.has_free_rate(bytes_per_second, share)
+            && record_bytes <= self.profile().max_record_bytes
     }
 
     /// The admission test. Adds `demand` and returns true if it passes.
@@ -123,9 +168,11 @@ impl LinkLedger {
     ) -> bool {
         let due_bytes = demand.compute_due_bytes(budget_index);
         let is_admitted = self.has_free_rate(demand.compute_bytes_per_second(), share)
+            && demand.record_bytes <= self.compute_max_record_bytes(budget_index)
             && (budget_index..BUDGET_COUNT)
                 .all(|index| due_bytes[index] <= self.compute_free_bytes(index, share));
         if is_admitted {
+            self.record_sizes.add_path(budget_index, demand.record_bytes);
             self.update_demand(demand, &due_bytes, u64::checked_add);
         }
         is_admitted
@@ -133,11 +180,13 @@ impl LinkLedger {
 
     /// Adds `demand` without the admission test.
     pub fn add_demand(&mut self, demand: &HopDemand, budget_index: usize) {
+        self.record_sizes.add_path(budget_index, demand.record_bytes);
         self.update_demand(demand, &demand.compute_due_bytes(budget_index), u64::checked_add);
     }
 
     /// Subtracts a demand that was added before.
     pub fn subtract_demand(&mut self, demand: &HopDemand, budget_index: usize) {
+        self.record_sizes.remove_path(budget_index, demand.record_bytes);
         self.update_demand(demand, &demand.compute_due_bytes(budget_index), u64::checked_sub);
     }
 
@@ -154,6 +203,7 @@ impl LinkLedger {
         self.demand_bytes_per_second =
             update(self.demand_bytes_per_second, demand.compute_bytes_per_second());
         self.burst_bytes = update(self.burst_bytes, demand.compute_burst_bytes());
+        self.blocking_bytes = self.record_sizes.compute_blocking_bytes();
         self.profile.take();
     }
 
@@ -202,7 +252,7 @@ impl LinkLedger {
         let count_free_records = |index: usize| u64::from(headroom[index]) / demand.record_bytes;
         let tail_count = demand.count_tail_records();
         let tail_bytes = tail_count * demand.record_bytes;
-        if !self.has_free_rate(demand.compute_bytes_per_second(), share)
+        if !self.can_carry_records(demand.record_bytes, demand.compute_bytes_per_second(), share)
             || !self.has_free_bytes(tail_bytes, TAIL_INDEX, share)
         {
             return None;
@@ -240,7 +290,7 @@ impl LinkLedger {
     }
 
     fn compute_profile(&self) -> Profile {
-        let headroom_bytes = [Share::Unreserved, Share::Whole].map(|share| {
+        let headroom_bytes = Share::ALL.map(|share| {
             let mut headroom: [u32; BUDGET_COUNT] =
                 std::array::from_fn(|index| self.compute_free_bytes(index, share) as u32);
             for index in (0..TAIL_INDEX).rev() {
@@ -248,10 +298,17 @@ impl LinkLedger {
             }
             headroom
         });
-        let mut profile = Profile { headroom_bytes, prices: [0.0; BUDGET_COUNT], utilization: 0.0 };
+        let mut profile = Profile {
+            headroom_bytes,
+            max_record_bytes: self.compute_max_record_bytes(BUDGET_COUNT),
+            prices: [0.0; BUDGET_COUNT],
+            utilization: 0.0,
+        };
         let mut price = 0.0;
         for index in (0..BUDGET_COUNT).rev() {
-            let byte_share = 1.0 / self.supply_bytes[index].max(1) as f32;
+            let unblocked_bytes =
+                self.supply_bytes[index].saturating_sub(self.blocking_bytes[index].into());
+            let byte_share = 1.0 / unblocked_bytes.max(1) as f32;
             let utilization = self.demand_bytes[index] as f32 * byte_share;
             price += self.pricing.compute_window_price(index, utilization) * byte_share;
             profile.prices[index] = price;

@@ -54,6 +54,7 @@ struct LinkEntry {
     addresses: Option<[SocketAddr; 2]>,
     latency_ns: u64,
     min_latency_ns: u64,
+    floor_latency_ns: Option<u64>,
     capacity_bps: u64,
     shared_risk_groups: Vec<String>,
     state: AdminState,
@@ -81,6 +82,7 @@ impl NetworkDocument {
             addresses: link.addresses,
             latency_ns: link.latency_ns,
             min_latency_ns: link.min_latency_ns,
+            floor_latency_ns: link.floor_latency_ns,
             capacity_bps: link.capacity_bps,
             shared_risk_groups: link.shared_risk_groups.clone(),
             state: link.state,
@@ -156,10 +158,12 @@ impl LinkEntry {
         if let Some(schedule) = self.schedules.iter().find(is_invalid) {
             return Err(format!("link {a}>{b} has an invalid {schedule:?}").into());
         }
-        if self.min_latency_ns > self.latency_ns || self.latency_ns > 10 * NS_PER_S {
-            return Err(
-                format!("link {a}>{b} must have min_latency_ns <= latency_ns <= 10 s").into()
-            );
+        let floor_latency_ns = self.floor_latency_ns.unwrap_or(self.latency_ns);
+        if ![self.min_latency_ns, floor_latency_ns, self.latency_ns, 10 * NS_PER_S].is_sorted() {
+            return Err(format!(
+                "link {a}>{b} must have min_latency_ns <= floor_latency_ns <= latency_ns <= 10 s"
+            )
+            .into());
         }
         Ok(Link {
             relays: [resolve_relay(network, a)?, resolve_relay(network, b)?],
@@ -167,6 +171,7 @@ impl LinkEntry {
             schedules: self.schedules,
             latency_ns: self.latency_ns,
             min_latency_ns: self.min_latency_ns,
+            floor_latency_ns: self.floor_latency_ns,
             capacity_bps: self.capacity_bps,
             shared_risk_groups: self.shared_risk_groups.clone(),
             state: self.state,

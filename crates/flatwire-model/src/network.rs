@@ -99,6 +99,8 @@ pub struct Link {
     pub latency_ns: u64,
     /// Declared lower limit of the one-way latency.
     pub min_latency_ns: u64,
+    /// Declared upper limit of the latency of the fastest cells. `latency_ns` applies if it is absent.
+    pub floor_latency_ns: Option<u64>,
     /// Capacity of each direction, all headers included.
     pub capacity_bps: u64,
     /// Links that have a group in common can fail together.
@@ -115,6 +117,7 @@ impl Link {
             schedules: [Schedule::default(); 2],
             latency_ns,
             min_latency_ns: latency_ns,
+            floor_latency_ns: None,
             capacity_bps,
             shared_risk_groups: Vec::new(),
             state: AdminState::Active,

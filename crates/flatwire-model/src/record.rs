@@ -19,8 +19,8 @@ pub const RECORD_HEADER_BYTES: usize = 7;
 pub const HOP_ENTRY_BYTES: usize = 2;
 /// Largest encoded record of any kind.
 pub const MAX_RECORD_BYTES: usize = compute_record_bytes(MAX_RECORD_BODY_BYTES, MAX_HOP_COUNT);
-/// Most guaranteed bytes by which a record in progress delays one with an earlier deadline. Control,
-/// overdue and retransmitted records are preempted at each cell, so they add nothing.
+/// Most guaranteed bytes by which any record in progress can delay one with an earlier deadline.
+/// Control, overdue and retransmitted records are preempted at each cell, so they add nothing.
 pub const MAX_BLOCKING_BYTES: usize = MAX_RECORD_BYTES - 1;
 /// Bytes of a cell that carry no record: cell index, sealed header and authentication tag.
 pub const CELL_OVERHEAD_BYTES: usize = 28;

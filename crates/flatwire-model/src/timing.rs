@@ -1,18 +1,21 @@
 //! Fixed allowances of the delay bound. The forwarder and the admission test both use them.
 
 use crate::ids::DirectedLinkId;
-use crate::network::Network;
+use crate::network::{Link, Network};
+use crate::schedule::Schedule;
 use crate::units::{NS_PER_MS, NS_PER_S, NS_PER_US};
 
 /// Longest time before a slot at which the pacer stops accepting records for it.
 pub const GUARD_NS: u64 = 300 * NS_PER_US;
-/// Longest time by which a cell may leave after its slot time, dither included.
+/// Longest time from a slot time until the slot's cells leave. The slot is filled within it.
 pub const SEND_JITTER_NS: u64 = NS_PER_MS;
+/// Longest time for which a relay leaves a received cell unread.
+pub const MAX_READ_INTERVAL_NS: u64 = 1_250 * NS_PER_US;
 /// Allowance for the error of the receiver's slot-to-clock mapping.
 pub const FILTER_ERROR_NS: u64 = 50 * NS_PER_US;
-/// How far the minimum filter may sit above the declared latency while a link is in service.
-pub const FILTER_MARGIN_NS: u64 = 300 * NS_PER_US;
-/// Resolution of the slack field.
+/// What the network stacks of a link's two hosts add to even the fastest cell.
+pub const HOST_LATENCY_NS: u64 = 150 * NS_PER_US;
+/// Resolution of the slack and age fields.
 pub const SLACK_QUANTUM_NS: u64 = 8 * NS_PER_US;
 /// Largest slew of the minimum filter.
 pub const FILTER_SLEW_PPM: u64 = 500;
@@ -20,40 +23,77 @@ pub const FILTER_SLEW_PPM: u64 = 500;
 pub const CLOCK_DRIFT_PPM: u64 = 100;
 /// Allowance from the sending application to the ingress pacer.
 pub const INGRESS_ALLOWANCE_NS: u64 = NS_PER_MS;
-/// Allowance from the egress pacer to the receiving application.
+/// Allowance from a cell's arrival at the egress to the receiving application.
 pub const EGRESS_ALLOWANCE_NS: u64 = 2 * NS_PER_MS;
 /// Sender jitter that policing tolerates.
 pub const POLICING_TOLERANCE_NS: u64 = 10 * NS_PER_MS;
 /// Largest bound of a flow. A longer deadline is granted with this bound.
 pub const MAX_BOUND_NS: u64 = 4 * NS_PER_S;
 
+/// The one-way latencies of a link, without serialization.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkLatency {
+    /// No cell is faster.
+    pub least_ns: u64,
+    /// The clock filter's minimum stays under this. At least [`HOST_LATENCY_NS`] above `least_ns`.
+    pub floor_ns: u64,
+    /// No cell is slower.
+    pub limit_ns: u64,
+}
+
+impl LinkLatency {
+    /// Returns the declared latencies of `link`.
+    pub fn new(link: &Link) -> Self {
+        let least_ns = link.min_latency_ns.min(link.latency_ns);
+        let floor_ns = link.floor_latency_ns.unwrap_or(link.latency_ns);
+        Self {
+            least_ns,
+            floor_ns: floor_ns.max(least_ns + HOST_LATENCY_NS),
+            limit_ns: link.latency_ns,
+        }
+    }
+
+    /// Returns by how much the latencies of two cells can differ.
+    pub fn jitter_ns(&self) -> u64 {
+        self.limit_ns - self.least_ns
+    }
+
+    /// Returns by how much the clock filter's minimum can exceed the least latency.
+    pub fn filter_excess_ns(&self) -> u64 {
+        self.floor_ns - self.least_ns
+    }
+}
+
+/// Returns the longest time between two reports of a relay that sends on `schedule`.
+pub fn compute_status_interval_ns(schedule: Schedule) -> u64 {
+    (50 * NS_PER_MS).max(16 * schedule.period_ns())
+}
+
 /// The parts of one hop's delay that do not depend on the flow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HopTiming {
-    /// `deadline = nominal start + scheduling_ns + budget` is the latest slot time for a record's
-    /// last byte. The budget includes the wait for a slot.
-    pub scheduling_ns: u64,
-    /// `next nominal start = deadline on the receiver's clock + jitter_ns`.
-    pub jitter_ns: u64,
-    /// Most time that mapping the deadline to the receiver's clock adds.
-    pub transit_ns: u64,
+    /// The time that the link takes to transmit one slot.
+    pub serialization_ns: u64,
+    /// The limit of a cell's latency.
+    pub latency_ns: u64,
+    /// Most time that mapping a deadline to the receiver's clock adds.
+    pub mapping_ns: u64,
 }
 
 impl HopTiming {
     /// Computes the allowances of `direction`.
     pub fn new(network: &Network, direction: DirectedLinkId) -> Self {
         let link = network.get_link(direction);
-        let schedule = network.get_schedule(direction);
-        let serialization_ns = (schedule.slot_wire_bits() * NS_PER_S).div_ceil(link.capacity_bps);
+        let (schedule, latency) = (network.get_schedule(direction), LinkLatency::new(link));
         Self {
-            scheduling_ns: GUARD_NS,
-            jitter_ns: SEND_JITTER_NS + serialization_ns + FILTER_ERROR_NS,
-            transit_ns: link.latency_ns + FILTER_MARGIN_NS + SLACK_QUANTUM_NS,
+            serialization_ns: (schedule.slot_wire_bits() * NS_PER_S).div_ceil(link.capacity_bps),
+            latency_ns: latency.limit_ns,
+            mapping_ns: latency.filter_excess_ns() + FILTER_ERROR_NS + SLACK_QUANTUM_NS,
         }
     }
 
-    /// Returns the hop's worst-case delay without its budget.
+    /// Returns the most time from a record's deadline on this hop to its next nominal start.
     pub fn total_ns(&self) -> u64 {
-        self.scheduling_ns + self.jitter_ns + self.transit_ns
+        SEND_JITTER_NS + self.serialization_ns + self.latency_ns + self.mapping_ns
     }
 }

@@ -66,6 +66,7 @@ impl From<Link> for crate::Link {
             schedules: old.schedules.map(Into::into),
             latency_ns: old.latency_ns,
             min_latency_ns: old.min_latency_ns,
+            floor_latency_ns: None,
             capacity_bps: old.capacity_bps,
             shared_risk_groups: old.shared_risk_groups,
             state: old.state,

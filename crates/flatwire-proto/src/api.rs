@@ -46,7 +46,7 @@ pub enum LinkState {
     Silent,
     /// Cells arrive, but the neighbor receives none.
     OneWay,
-    /// The least round trip exceeds what the declared latency allows.
+    /// Every cell of one direction exceeds the declared latency limit.
     HighLatency,
     /// Too many cells are lost for retransmission to repair.
     HighLoss,
@@ -70,7 +70,8 @@ pub struct Slot {
     pub schedule: Schedule,
     /// The slot's time in the published schedule.
     pub slot_time_ns: u64,
-    /// The cut-off: pass everything that arrived by this time to the forwarder, then fill the slot.
+    /// The slot time, or later while catching up. Pass everything that arrived by this time to the
+    /// forwarder, then fill the slot.
     pub prepare_ns: u64,
     /// When to send the cells: the slot time plus secret noise, or later while catching up.
     pub release_ns: u64,
@@ -82,9 +83,13 @@ pub struct LinkStatistics {
     pub state: LinkState,
     /// The filtered least round trip, or 0 if it is unknown.
     pub round_trip_ns: u64,
+    /// The measured counterpart of the declared floor latency, or 0 if it is unknown.
+    pub floor_latency_ns: u64,
     pub queued_records: u64,
     pub sent_cells: u64,
     pub received_cells: u64,
+    /// Received cells whose estimated latency exceeded the declared limit.
+    pub delayed_cells: u64,
     /// Cell indices that were skipped by the neighbor or did not arrive in order.
     pub lost_cells: u64,
     /// Datagrams of an impossible size or that failed authentication. Includes the padding that a

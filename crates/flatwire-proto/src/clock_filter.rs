@@ -6,24 +6,53 @@
 //! direction can reduce.
 
 use flatwire_model::timing::{
-    CLOCK_DRIFT_PPM, FILTER_ERROR_NS, FILTER_MARGIN_NS, FILTER_SLEW_PPM, SEND_JITTER_NS,
+    CLOCK_DRIFT_PPM, FILTER_ERROR_NS, FILTER_SLEW_PPM, HOST_LATENCY_NS, LinkLatency, SEND_JITTER_NS,
 };
 
 /// Timely samples after which the minimum is taken to be the link's delay, and not a stall.
 const SETTLED_SAMPLE_COUNT: u8 = 16;
 /// Samples that arrive closer together than this may all have waited in one stall.
 const MIN_SAMPLE_SPACING_NS: u64 = SEND_JITTER_NS;
+/// What the hosts add to a round trip.
+const ROUND_TRIP_MARGIN_NS: i64 = 2 * HOST_LATENCY_NS as i64;
+/// How fast an earlier, shorter round trip is forgotten.
+const RELAXATION_PPM: u64 = 20;
+/// A minimum that falls faster than this shows a stopped clock, and not a wrong rate.
+const MAX_RATE_ERROR_PPM: u64 = 250_000;
 
 /// Returns `ppm` millionths of `duration_ns`, rounded up.
 pub fn scale_by_ppm(duration_ns: u64, ppm: u64) -> i64 {
     duration_ns.saturating_mul(ppm).div_ceil(1_000_000) as i64
 }
 
-/// The declared latency plus one cell's serialization time, for each direction.
+/// The declared latencies, and the serialization time of one cell in each direction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DeclaredDelay {
-    pub inbound_ns: i64,
-    pub outbound_ns: i64,
+    pub latency: LinkLatency,
+    pub inbound_cell_ns: u64,
+    pub outbound_cell_ns: u64,
+}
+
+impl DeclaredDelay {
+    /// Returns the round trip of a cell if each direction has `latency_ns`.
+    fn compute_round_trip_ns(&self, latency_ns: u64) -> i64 {
+        (2 * latency_ns + self.inbound_cell_ns + self.outbound_cell_ns) as i64
+    }
+
+    fn max_round_trip_ns(&self) -> i64 {
+        self.compute_round_trip_ns(self.latency.limit_ns) + ROUND_TRIP_MARGIN_NS
+    }
+}
+
+/// What the arrival time of one cell shows.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SampleVerdict {
+    /// Nothing proves that the cell, or the outbound direction, exceeded the latency limit.
+    pub is_timely: bool,
+    /// The cell's latency, if the two directions have the same minimum.
+    pub estimated_latency_ns: u64,
+    /// The local clock has stood still, as in a paused virtual machine.
+    pub shows_clock_pause: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -39,11 +68,16 @@ pub struct ClockFilter {
     minimum_ns: i64,
     /// Follows `minimum_ns` with a bounded slew in both directions.
     smoothed_ns: i64,
+    /// Follows `minimum_ns`, but falls by at most [`MAX_RATE_ERROR_PPM`].
+    rate_limited_ns: i64,
     /// The latest arrival time.
     updated_ns: u64,
     report: Option<Report>,
-    /// The least round trip since `declared` last changed.
+    /// The least round trip. It rises only by [`RELAXATION_PPM`], and only with timely cells.
     least_round_trip_ns: i64,
+    /// The largest round trip of a timely cell, and when it was set. It is below the declared one
+    /// on a fast link, where a rise by more than the declared jitter also proves a violation.
+    round_trip_limit: Option<(i64, u64)>,
     declared: DeclaredDelay,
     timely_sample_count: u8,
     timely_sample_ns: u64,
@@ -56,9 +90,11 @@ impl ClockFilter {
         Self {
             minimum_ns: offset_ns,
             smoothed_ns: offset_ns,
+            rate_limited_ns: offset_ns,
             updated_ns: arrival_ns,
             report: None,
             least_round_trip_ns: i64::MAX,
+            round_trip_limit: None,
             declared: DeclaredDelay::default(),
             timely_sample_count: 0,
             timely_sample_ns: 0,
@@ -67,15 +103,24 @@ impl ClockFilter {
 
     pub fn set_declared_delay(&mut self, declared: DeclaredDelay) {
         if declared != self.declared {
+            // A larger cell takes longer at once. The next sample corrects an excess.
+            let added_ns = declared.inbound_cell_ns.saturating_sub(self.declared.inbound_cell_ns);
+            self.minimum_ns += added_ns as i64;
+            self.smoothed_ns += added_ns as i64;
             self.declared = declared;
-            self.least_round_trip_ns = declared.inbound_ns + declared.outbound_ns;
+            self.forget_round_trips();
             self.update_least_round_trip();
         }
     }
 
     /// Adds a cell that left no earlier than `send_delay_ns` after `slot_time_ns`, and arrived no
     /// later than `arrival_ns`.
-    pub fn add_sample(&mut self, arrival_ns: u64, slot_time_ns: u64, send_delay_ns: u64) {
+    pub fn add_sample(
+        &mut self,
+        arrival_ns: u64,
+        slot_time_ns: u64,
+        send_delay_ns: u64,
+    ) -> SampleVerdict {
         if send_delay_ns <= SEND_JITTER_NS
             && arrival_ns >= self.timely_sample_ns + MIN_SAMPLE_SPACING_NS
         {
@@ -83,16 +128,30 @@ impl ClockFilter {
             self.timely_sample_ns = arrival_ns;
         }
         let sample_ns = arrival_ns as i64 - (slot_time_ns + send_delay_ns) as i64;
-        let slew_ns = scale_by_ppm(arrival_ns.saturating_sub(self.updated_ns), FILTER_SLEW_PPM);
-        self.updated_ns = self.updated_ns.max(arrival_ns);
-        // A negative round trip proves that a clock stood still, as in a suspended virtual machine.
-        let has_clock_step = self.report.is_some() && self.round_trip_ns().is_none();
-        self.minimum_ns =
-            if has_clock_step { sample_ns } else { sample_ns.min(self.minimum_ns + slew_ns) };
-        let error_ns = self.minimum_ns - self.smoothed_ns;
-        let is_step = error_ns.unsigned_abs() > FILTER_MARGIN_NS;
-        self.smoothed_ns += if is_step { error_ns } else { error_ns.clamp(-slew_ns, slew_ns) };
+        let elapsed_ns = arrival_ns.saturating_sub(self.updated_ns);
+        self.update_offsets(elapsed_ns, sample_ns);
+        let excess_ns = sample_ns - self.minimum_ns;
+        let verdict = match self.round_trip_ns() {
+            Some(round_trip_ns) => {
+                let latencies_ns = round_trip_ns - self.declared.compute_round_trip_ns(0);
+                SampleVerdict {
+                    is_timely: self.check_round_trip(round_trip_ns, excess_ns),
+                    estimated_latency_ns: (latencies_ns / 2 + excess_ns).max(0) as u64,
+                    shows_clock_pause: false,
+                }
+            }
+            None => SampleVerdict {
+                shows_clock_pause: self.report.is_some()
+                    && self.rate_limited_ns - sample_ns > ROUND_TRIP_MARGIN_NS,
+                ..SampleVerdict::default()
+            },
+        };
+        if verdict.is_timely {
+            let relaxation_ns = scale_by_ppm(elapsed_ns, RELAXATION_PPM);
+            self.least_round_trip_ns = self.least_round_trip_ns.saturating_add(relaxation_ns);
+        }
         self.update_least_round_trip();
+        verdict
     }
 
     /// Stores the outbound offset that the neighbor reported at `peer_time_ns`.
@@ -121,11 +180,10 @@ impl ClockFilter {
         (round_trip_ns >= -(FILTER_ERROR_NS as i64)).then_some(round_trip_ns.max(0))
     }
 
-    /// Returns whether the round trip is known and agrees with the declared latency.
-    pub fn is_within_declared_delay(&self) -> bool {
-        let limit_ns =
-            self.declared.inbound_ns + self.declared.outbound_ns + FILTER_MARGIN_NS as i64;
-        self.round_trip_ns().is_some_and(|round_trip_ns| round_trip_ns <= limit_ns)
+    /// Returns the mean of the two directions' filtered latencies, without serialization.
+    pub fn compute_floor_latency_ns(&self) -> Option<u64> {
+        let latencies_ns = self.round_trip_ns()? - self.declared.compute_round_trip_ns(0);
+        Some(latencies_ns.max(0) as u64 / 2)
     }
 
     /// Returns the local time at which a cell sent at `peer_time_ns` arrives if nothing delays it.
@@ -133,21 +191,67 @@ impl ClockFilter {
         peer_time_ns as i64 + self.smoothed_ns
     }
 
-    /// Returns a local time no later than the instant `peer_time_ns`, provided that the inbound
-    /// direction kept its declared latency when the round trip was least, and that the outbound
-    /// direction has not become faster since.
+    /// Returns a local time no later than the instant `peer_time_ns`, provided that the outbound
+    /// direction is no faster than its least latency.
     pub fn map_to_lower_bound_ns(&self, peer_time_ns: u64) -> Option<i64> {
         self.round_trip_ns()?;
         let report = self.report?;
-        let least_outbound_ns = if self.is_settled() {
-            (self.least_round_trip_ns - self.declared.inbound_ns).max(0)
-        } else {
-            0
-        };
         let drift_ns =
             scale_by_ppm(peer_time_ns.abs_diff(report.peer_time_ns), 2 * CLOCK_DRIFT_PPM);
-        let clock_difference_ns = report.offset_ns - least_outbound_ns + drift_ns;
+        let clock_difference_ns = report.offset_ns - self.compute_least_outbound_ns() + drift_ns;
         Some(peer_time_ns as i64 - clock_difference_ns - FILTER_ERROR_NS as i64)
+    }
+
+    /// Returns a lower bound of an outbound cell's delay.
+    fn compute_least_outbound_ns(&self) -> i64 {
+        if !self.is_settled() {
+            return 0;
+        }
+        let DeclaredDelay { latency, inbound_cell_ns, outbound_cell_ns } = self.declared;
+        let least_ns = latency.least_ns as i64;
+        // A round trip below twice the least latency disproves it, perhaps for this direction alone.
+        let latency_ns = least_ns.min(self.least_round_trip_ns - least_ns).max(0);
+        // A policed line serializes faster than its capacity, so the round trip must show that time.
+        let measured_ns = self.least_round_trip_ns - (latency.floor_ns + inbound_cell_ns) as i64;
+        measured_ns.clamp(latency_ns, least_ns + outbound_cell_ns as i64)
+    }
+
+    fn update_offsets(&mut self, elapsed_ns: u64, sample_ns: i64) {
+        let slew_ns = scale_by_ppm(elapsed_ns, FILTER_SLEW_PPM);
+        self.updated_ns += elapsed_ns;
+        // A negative round trip proves that a clock stood still, as in a suspended virtual machine.
+        if self.report.is_some() && self.round_trip_ns().is_none() {
+            self.minimum_ns = sample_ns;
+            self.forget_round_trips();
+        }
+        self.minimum_ns = sample_ns.min(self.minimum_ns + slew_ns);
+        let max_fall_ns = scale_by_ppm(elapsed_ns, MAX_RATE_ERROR_PPM);
+        self.rate_limited_ns = self.minimum_ns.max(self.rate_limited_ns - max_fall_ns);
+        let error_ns = self.minimum_ns - self.smoothed_ns;
+        let is_step = !self.is_settled()
+            || error_ns.unsigned_abs() > self.declared.latency.filter_excess_ns();
+        self.smoothed_ns += if is_step { error_ns } else { error_ns.clamp(-slew_ns, slew_ns) };
+    }
+
+    /// Returns whether a cell that took `excess_ns` longer than the filtered `round_trip_ns` is
+    /// timely. Only such a cell moves the limit, so the filter's slew cannot absorb a lasting delay.
+    fn check_round_trip(&mut self, round_trip_ns: i64, excess_ns: i64) -> bool {
+        let declared_ns = self.declared.max_round_trip_ns();
+        let limit_ns = self.round_trip_limit.map_or(declared_ns, |(limit_ns, set_ns)| {
+            declared_ns.min(limit_ns + scale_by_ppm(self.updated_ns - set_ns, RELAXATION_PPM))
+        });
+        let is_timely = round_trip_ns + excess_ns <= limit_ns;
+        let next_ns =
+            round_trip_ns + self.declared.latency.jitter_ns() as i64 + ROUND_TRIP_MARGIN_NS;
+        // A minimum far below the cells is outdated, and must not lower the limit.
+        if is_timely && (next_ns > limit_ns || excess_ns <= FILTER_ERROR_NS as i64) {
+            self.round_trip_limit = Some((next_ns, self.updated_ns));
+        }
+        is_timely
+    }
+
+    fn forget_round_trips(&mut self) {
+        (self.least_round_trip_ns, self.round_trip_limit) = (i64::MAX, None);
     }
 
     fn update_least_round_trip(&mut self) {

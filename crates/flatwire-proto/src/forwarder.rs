@@ -1,7 +1,7 @@
 //! All links of one relay, and the stateless forwarding of records between them.
 
 use arrayvec::ArrayVec;
-use flatwire_model::timing::{CLOCK_DRIFT_PPM, GUARD_NS};
+use flatwire_model::timing::CLOCK_DRIFT_PPM;
 use flatwire_model::{
     BudgetIndex, HOP_ENTRY_BYTES, InboundRecord, MAX_CONTROL_HOP_COUNT, MAX_HOP_COUNT, NS_PER_S,
     Network, OutboundRecord, PortIndex, RecordBody, RelayId, Schedule,
@@ -41,12 +41,11 @@ impl LinkTable {
     fn forward_record(&mut self, now_ns: u64, record: RoutedRecord) -> bool {
         let (port, record, class) = match record {
             RoutedRecord::Guaranteed {
-                nominal_start_ns,
+                nominal_start_ns: eligible_ns,
                 origin_ns,
                 path: [port, budget, path @ ..],
                 body,
             } => {
-                let eligible_ns = nominal_start_ns + GUARD_NS;
                 let deadline_ns = eligible_ns + BudgetIndex(*budget).to_ns();
                 let class =
                     RecordClass::Guaranteed(HopTimes { eligible_ns, deadline_ns, origin_ns });
@@ -72,6 +71,9 @@ pub struct Forwarder {
     links: LinkTable,
     events: EventQueue,
     plaintext: Box<PlaintextBuffer>,
+    /// When a neighbor last showed that the local clock had stood still. The age of a record from
+    /// before then lacks that time, so it is unknown.
+    clock_pause_ns: u64,
 }
 
 impl Forwarder {
@@ -83,6 +85,7 @@ impl Forwarder {
             links: LinkTable::default(),
             events: EventQueue::default(),
             plaintext: Box::new([0; _]),
+            clock_pause_ns: 0,
         };
         forwarder.set_network(now_ns, network);
         forwarder
@@ -156,6 +159,7 @@ impl Forwarder {
             None => unroutable_count += u64::from(!self.links.forward_record(arrival_ns, record)),
         };
         link.handle_cell(arrival_ns, cell, &mut self.plaintext, &mut self.events, route_record);
+        self.clock_pause_ns = self.clock_pause_ns.max(link.clock_pause_ns);
         link.statistics.dropped_records += dropped_count;
         link.statistics.unroutable_records += unroutable_count;
         self.links.0[port.to_index()] = Some(link);
@@ -186,7 +190,9 @@ impl Forwarder {
         port: PortIndex,
         buffer: &mut Vec<u8>,
     ) -> Option<Slot> {
-        self.links.get_link_mut(port)?.fill_slot(now_ns, buffer, &mut self.events)
+        let link = self.links.get_link_mut(port)?;
+        link.queue.clock_pause_ns = self.clock_pause_ns;
+        link.fill_slot(now_ns, buffer, &mut self.events)
     }
 
     /// Updates the statistics with the real send time of a filled slot and the socket's result.
@@ -210,9 +216,16 @@ impl Forwarder {
         self.links.get_link(port).map_or(0, Link::count_inbound_cells_per_slot)
     }
 
-    /// Returns the next event.
+    /// Returns the next event. First pass the waiting cells of all ports to [`Self::handle_cell`]:
+    /// they show whether the local clock has stood still since a record arrived.
     pub fn poll_event(&mut self) -> Option<ForwarderEvent> {
-        self.events.pop_event()
+        let mut event = self.events.pop_event()?;
+        if let ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, .. }) = &mut event
+            && *origin_ns <= self.clock_pause_ns
+        {
+            *origin_ns = 0;
+        }
+        Some(event)
     }
 
     /// Returns the counters of `port`, or `None` if the port has no link.

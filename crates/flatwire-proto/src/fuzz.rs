@@ -99,8 +99,12 @@ fn create_greeting(sessions: &SessionTable) -> [u8; CELL_BYTES] {
     let mut writer = CellWriter::new(SessionTable::get_plaintext(&mut cell), 0);
     writer.write_timeline(&Timeline::new(Schedule::default(), 0, 1_000 * NS_PER_S));
     let mut queue = crate::queue::SendQueue::default();
-    let status =
-        Status { is_receiving: true, offset_ns: NS_PER_MS as i64, acknowledged_cell_index: 1 };
+    let status = Status {
+        is_receiving: true,
+        is_delayed: false,
+        offset_ns: NS_PER_MS as i64,
+        acknowledged_cell_index: 1,
+    };
     queue.push_link_message(&LinkMessage::Status(status));
     queue.fill_cell(&mut writer, 0, true);
     sessions.seal_cell(0, &mut cell);

@@ -10,8 +10,8 @@ use crate::LinkState;
 /// Busy hosts stall for tens of milliseconds, and protection is to be restored within 250 ms.
 const MIN_SILENCE_TIMEOUT_NS: u64 = 100 * NS_PER_MS;
 const SILENCE_TIMEOUT_PERIODS: u64 = 8;
-/// How long the round trip must stay above its limit to take a link out of service.
-const HIGH_LATENCY_TIMEOUT_NS: u64 = 200 * NS_PER_MS;
+/// How long every cell must exceed the latency limit to take a link out of service.
+const HIGH_LATENCY_TIMEOUT_NS: u64 = 500 * NS_PER_MS;
 const MIN_HOLD_DOWN_NS: u64 = 50 * NS_PER_MS;
 const MAX_HOLD_DOWN_NS: u64 = 1_600 * NS_PER_MS;
 /// Time in service after which the hold-down returns to its minimum.
@@ -27,7 +27,9 @@ pub struct LinkHealth {
     state_changed_ns: u64,
     active_ns: u64,
     last_cell_ns: u64,
-    last_good_latency_ns: u64,
+    /// When the first cell after the latest timely one arrived.
+    delayed_since_ns: Option<u64>,
+    has_timely_cell: bool,
     /// Doubles with each failure; zero until the first.
     hold_down_ns: u64,
     loss_window_start_ns: u64,
@@ -42,7 +44,10 @@ impl LinkHealth {
     }
 
     /// Notes a fresh, authentic cell that follows `lost_count` missing ones.
-    pub fn record_cell(&mut self, lost_count: u64) {
+    pub fn record_cell(&mut self, lost_count: u64, is_timely: bool) {
+        self.has_timely_cell |= is_timely;
+        self.delayed_since_ns =
+            self.delayed_since_ns.or(Some(self.active_ns)).filter(|_| !is_timely);
         self.last_cell_ns = self.active_ns;
         self.window_received_count += 1;
         self.window_lost_count += lost_count;
@@ -64,18 +69,16 @@ impl LinkHealth {
         self.active_ns - self.last_cell_ns > timeout_ns
     }
 
+    /// Returns whether no cell has kept the latency limit, either ever or for the timeout.
+    pub fn is_delayed(&self) -> bool {
+        self.delayed_since_ns.is_some_and(|since_ns| {
+            !self.has_timely_cell || self.active_ns - since_ns >= HIGH_LATENCY_TIMEOUT_NS
+        })
+    }
+
     /// Returns the new state. `failure` is a condition that takes effect at once.
-    pub fn update_state(
-        &mut self,
-        failure: Option<LinkState>,
-        has_good_latency: bool,
-    ) -> LinkState {
-        if has_good_latency {
-            self.last_good_latency_ns = self.active_ns;
-        }
+    pub fn update_state(&mut self, failure: Option<LinkState>) -> LinkState {
         let was_in_service = self.state.is_in_service();
-        let is_latency_tolerated =
-            was_in_service && self.active_ns - self.last_good_latency_ns < HIGH_LATENCY_TIMEOUT_NS;
         let state_age_ns = self.active_ns - self.state_changed_ns;
         // Only a received cell ends the hold-down: the link may be dead again before its timeout.
         let held_down_ns = match self.state {
@@ -84,7 +87,6 @@ impl LinkHealth {
         };
         let state = match failure {
             Some(state) => state,
-            None if !has_good_latency && !is_latency_tolerated => LinkState::HighLatency,
             None if self.has_high_loss => LinkState::HighLoss,
             None if was_in_service || held_down_ns >= self.hold_down_ns => LinkState::InService,
             None => LinkState::HoldDown,

@@ -1,6 +1,6 @@
 //! The slot, prepare and release times of one link direction. They depend on time alone.
 
-use flatwire_model::timing::{GUARD_NS, SEND_JITTER_NS};
+use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_model::{NS_PER_MS, PortIndex};
 
 use crate::Slot;
@@ -29,7 +29,7 @@ impl SlotClock {
     /// process continues the numbering.
     pub fn new(now_ns: u64, port: PortIndex, config: &LinkConfig, seed: [u8; 32]) -> Self {
         let schedule = config.schedule;
-        let slot_time_ns = config.align_slot_time_ns(now_ns + GUARD_NS);
+        let slot_time_ns = config.align_slot_time_ns(now_ns + 1);
         let next_slot_index = slot_time_ns / schedule.period_ns();
         let mut clock = Self {
             // A link that is removed and added again must not repeat its noise.
@@ -112,7 +112,7 @@ impl SlotClock {
         self.next_slot_index += slot_count;
         slot.slot_time_ns += slot_count * period_ns;
         let start_ns = slot.slot_time_ns.max(self.busy_until_ns);
-        slot.prepare_ns = start_ns - GUARD_NS.min(period_ns / 2);
+        slot.prepare_ns = start_ns;
         slot.release_ns = start_ns + self.noise.sample_delay_ns(period_ns);
     }
 }

@@ -110,9 +110,12 @@ fn add_link(
         convert_to_ns(latency_ms / 1e3),
         row.get_integer("capacity_bps", 64_000..=1_000_000_000_000)?,
     );
-    if let Some(min_latency_ms) = row.get_optional_number("min_latency_ms", 0.0..=latency_ms)? {
-        link.min_latency_ns = convert_to_ns(min_latency_ms / 1e3);
-    }
+    let min_latency_ms = row.get_optional_number("min_latency_ms", 0.0..=latency_ms)?;
+    let min_latency_ms = min_latency_ms.unwrap_or(latency_ms);
+    link.min_latency_ns = convert_to_ns(min_latency_ms / 1e3);
+    link.floor_latency_ns = row
+        .get_optional_number("floor_latency_ms", min_latency_ms..=latency_ms)?
+        .map(|floor_latency_ms| convert_to_ns(floor_latency_ms / 1e3));
     link.shared_risk_groups = groups.read_field(row)?;
     network.add_link(link).map(drop).map_err(|error| row.create_error(error))
 }
@@ -144,6 +147,7 @@ pub(crate) fn write_inventory(
             link.shared_risk_groups.join(";"),
             loss_rate,
             link.min_latency_ns as f64 / 1e6,
+            link.floor_latency_ns.map(|floor_latency_ns| floor_latency_ns as f64 / 1e6),
         )
     });
     let link_columns = [
@@ -154,6 +158,7 @@ pub(crate) fn write_inventory(
         "shared_risk_group",
         "loss_rate",
         "min_latency_ms",
+        "floor_latency_ms",
     ];
     write_table(&directory.join("links.csv"), &link_columns, links)?;
     let endpoints = network.endpoints.iter().map(|endpoint| {

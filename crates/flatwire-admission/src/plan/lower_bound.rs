@@ -1,6 +1,6 @@
 //! A lower bound on the leased cover of any schedules that admit the same flows.
 
-use flatwire_model::timing::{FILTER_MARGIN_NS, GUARD_NS, HopTiming, SEND_JITTER_NS};
+use flatwire_model::timing::HopTiming;
 use flatwire_model::{
     DirectedLinkId, EndpointId, MAX_CELL_BYTES, NS_PER_S, Network, Protection, RelayId, Schedule,
 };
@@ -79,9 +79,10 @@ pub fn compute_least_cover_bps(plan: &Plan, forecast: &[ForecastFlow]) -> u64 {
 }
 
 /// Returns what `direction` takes from a bound under any schedule: its fixed delay without
-/// serialization, and the filter margin of its age uncertainty.
+/// serialization, and the clock mapping of its age uncertainty.
 pub(super) fn compute_least_delay_ns(network: &Network, direction: DirectedLinkId) -> u64 {
-    GUARD_NS + SEND_JITTER_NS + HopTiming::new(network, direction).transit_ns + FILTER_MARGIN_NS
+    let timing = HopTiming::new(network, direction);
+    timing.total_ns() - timing.serialization_ns + timing.mapping_ns
 }
 
 /// Returns the least cover that supplies `bytes_per_second` to guaranteed records.

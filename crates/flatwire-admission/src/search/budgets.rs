@@ -118,7 +118,10 @@ impl BudgetProblem<'_> {
 
     fn fit_budgets(&self, spacing_ns: u64, budgets_ns: u64) -> Option<FittedPath> {
         let mut budgets = self.find_least_budgets(spacing_ns)?;
-        let slack_ns = budgets_ns.checked_sub(sum_budgets_ns(&budgets))?;
+        let mut slack_ns = budgets_ns.checked_sub(sum_budgets_ns(&budgets))?;
+        if self.view.share == Share::Whole {
+            slack_ns = self.keep_links_extensible(spacing_ns, &mut budgets, slack_ns);
+        }
         self.distribute_slack(&mut budgets, slack_ns - self.compute_margin_ns(slack_ns));
         let mut fitted = FittedPath { path: Path { hops: Vec::new(), spacing_ns }, price: 0.0 };
         fitted.path.hops.reserve_exact(budgets.len());
@@ -127,6 +130,24 @@ impl BudgetProblem<'_> {
             fitted.path.hops.push(Hop { direction, budget: BudgetIndex(index as u8) });
         }
         Some(fitted)
+    }
+
+    /// Raises budgets until a later flow's record can block them, and returns the remaining slack.
+    fn keep_links_extensible(
+        &self,
+        spacing_ns: u64,
+        budgets: &mut [usize],
+        mut slack_ns: u64,
+    ) -> u64 {
+        for ((direction, demand), budget_index) in self.iter_demands(spacing_ns).zip(budgets) {
+            let link = self.view.get_link(direction);
+            let Some(index) = link.find_least_budget(&demand, Share::Extensible) else { continue };
+            let added_ns = BUDGET_GRID_NS[index] - BUDGET_GRID_NS[*budget_index];
+            if added_ns <= slack_ns {
+                (*budget_index, slack_ns) = (index, slack_ns - added_ns);
+            }
+        }
+        slack_ns
     }
 
     /// Returns the part of `slack_ns` to leave unallocated. Where cover is scarce, a new flow other

@@ -149,7 +149,7 @@ impl<'a> LinkWeights<'a> {
     /// `link` lacks room. No spacing makes records due later than adding its delay to the budget.
     fn find_least_budget(&self, link: &LinkLedger, demand: &LeastDemand) -> Option<(usize, u32)> {
         let share = self.view.share;
-        if !link.has_free_rate(demand.bytes_per_second, share) {
+        if !link.can_carry_records(demand.unspaced.record_bytes, demand.bytes_per_second, share) {
             return None;
         }
         let least_index = link.find_free_interval(demand.unspaced.record_bytes, share)?;

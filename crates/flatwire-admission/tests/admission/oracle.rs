@@ -1,6 +1,8 @@
 //! Compares the ledger with an oracle that has no demand formula: it runs greedy senders through
 //! a token bucket and a spacer, and checks the supply at every resulting deadline.
 
+use std::collections::BTreeMap;
+
 use flatwire_admission::{MAX_RATE_PERCENT, Purpose, Traffic};
 use flatwire_model::budget::BUDGET_GRID_NS;
 use flatwire_model::envelope::{compute_policed_interval_ns, iter_fragment_body_bytes};
@@ -36,12 +38,25 @@ fn run_greedy_sender(spec: &FlowSpec, spacing_ns: u64) -> Vec<Record> {
     records
 }
 
-/// Returns whether `schedule` meets all of the sorted `(deadline_ns, bytes)` after `round_ns`.
-fn meets_deadlines(schedule: Schedule, jobs: &[(u64, u64)], round_ns: impl Fn(u64) -> u64) -> bool {
-    let mut due_bytes = MAX_BLOCKING_BYTES as u64;
-    jobs.iter().all(|&(deadline_ns, bytes)| {
-        due_bytes += bytes;
-        due_bytes <= round_ns(deadline_ns) / schedule.period_ns() * schedule.slot_guaranteed_bytes()
+/// A record of the flow at `flow_index`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Job {
+    deadline_ns: u64,
+    bytes: u64,
+    flow_index: usize,
+}
+
+/// Returns whether `schedule` meets the deadlines of the sorted `jobs` after `round_ns`, also if any
+/// one flow instead sends an early record with a late deadline, of which one byte has left.
+fn meets_deadlines(schedule: Schedule, jobs: &[Job], round_ns: impl Fn(u64) -> u64) -> bool {
+    let record_bytes = BTreeMap::from_iter(jobs.iter().map(|job| (job.flow_index, job.bytes)));
+    let blockers = record_bytes.into_iter().map(|(index, bytes)| (Some(index), bytes - 1));
+    blockers.chain([(None, 0)]).all(|(blocker_index, mut due_bytes)| {
+        jobs.iter().filter(|job| Some(job.flow_index) != blocker_index).all(|job| {
+            due_bytes += job.bytes;
+            let slot_count = round_ns(job.deadline_ns) / schedule.period_ns();
+            due_bytes <= slot_count * schedule.slot_guaranteed_bytes()
+        })
     })
 }
 
@@ -76,12 +91,16 @@ fn ledger_is_sound_and_loses_only_the_grid_rounding() {
         network.set_schedule(DirectedLinkId(0), schedule);
         let mut ledger = create_ledger(&network);
         let mut booked_jobs = Vec::new();
-        for _ in 0..40 {
+        for flow_index in 0..40 {
             let (spec, spacing_ns) = draw_flow(&mut random);
             let budget_ns = BUDGET_GRID_NS[random.random_range(0..85)];
             let records = run_greedy_sender(&spec, spacing_ns);
             let mut jobs = booked_jobs.clone();
-            jobs.extend(records.iter().map(|record| (record.start_ns + budget_ns, record.bytes)));
+            jobs.extend(records.iter().map(|record| Job {
+                deadline_ns: record.start_ns + budget_ns,
+                bytes: record.bytes,
+                flow_index,
+            }));
             jobs.sort();
             let route = create_chain_route(0, &[budget_ns], spacing_ns);
             if ledger.book_routes(&spec, [&route], Purpose::Setup).is_ok() {

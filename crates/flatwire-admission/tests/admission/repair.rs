@@ -111,10 +111,11 @@ fn draining_relay_is_vacated() {
 #[test]
 fn survivor_is_tightened_before_a_partner_that_overstates_ages() {
     let mut network = create_parallel_paths(3);
-    // The partner overstates ages by twice this, of which the survivor has left 2.5 ms unallocated.
-    network.links[5].latency_ns = 5_625 * NS_PER_US;
+    // The partner overstates ages by this, of which the survivor has left 5 ms unallocated.
+    network.links[5].latency_ns = 16 * NS_PER_MS;
     let mut ledger = create_ledger(&network);
-    let mut grant = admit_flow(&mut ledger, &create_spec(0, 1, Protection::Full)).unwrap();
+    let spec = FlowSpec { deadline_ns: 80 * NS_PER_MS, ..create_spec(0, 1, Protection::Full) };
+    let mut grant = admit_flow(&mut ledger, &spec).unwrap();
     let first = apply_repair(&mut ledger, &[2], &mut grant).unwrap();
     assert_eq!(list_paths(&network, first.added.iter().chain(&first.removed)), [[0, 3, 1]; 2]);
     assert!(first.settle_ns > 8 * NS_PER_MS);

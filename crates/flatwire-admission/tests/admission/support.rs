@@ -88,11 +88,11 @@ pub fn list_paths<'a>(
     paths
 }
 
-/// Creates a chain whose links supply exactly `record_count` records of `spec` within one slot.
+/// Creates a chain whose links supply exactly `record_count` records of `spec` within one slot,
+/// after all but one byte of a record that blocks them.
 pub fn create_counted_chain(link_count: u16, spec: &FlowSpec, record_count: usize) -> Network {
     let body_bytes = flatwire_admission::Traffic::new(spec, 1).body_bytes;
-    let bytes =
-        MAX_BLOCKING_BYTES + record_count * compute_record_bytes(body_bytes, link_count.into());
+    let bytes = (record_count + 1) * compute_record_bytes(body_bytes, link_count.into()) - 1;
     let schedule = (MIN_CELL_BYTES..)
         .map(|cell_bytes| Schedule { cell_bytes, ..Schedule::default() })
         .find(|schedule| schedule.slot_guaranteed_bytes() >= bytes as u64)

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use flatwire_model::timing::FILTER_MARGIN_NS;
+use flatwire_model::timing::HOST_LATENCY_NS;
 use flatwire_model::{NS_PER_MS, NS_PER_S};
 use serde::Serialize;
 
@@ -34,7 +34,7 @@ impl RoundTripLog {
         let (sent_ns, round_trip_ns) = (time_ns.start, time_ns.end - time_ns.start);
         self.samples_ns.push(round_trip_ns);
         let excess_ns = round_trip_ns.saturating_sub(self.declared_ns);
-        if excess_ns <= FILTER_MARGIN_NS {
+        if excess_ns <= 2 * HOST_LATENCY_NS {
             return self.end_slow_interval(peer).into_iter();
         }
         let interval = self.slow_interval.get_or_insert(sent_ns..sent_ns);

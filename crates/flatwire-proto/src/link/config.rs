@@ -1,5 +1,6 @@
 //! The part of the network description that one link needs.
 
+use flatwire_model::timing::LinkLatency;
 use flatwire_model::{AdminState, DirectedLinkId, NS_PER_S, Network, Schedule};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -7,7 +8,7 @@ pub struct LinkConfig {
     pub schedule: Schedule,
     /// The neighbor's published schedule. Slot times follow its announced timeline instead.
     pub inbound_schedule: Schedule,
-    pub latency_ns: u64,
+    pub latency: LinkLatency,
     pub capacity_bps: u64,
     /// Slot times are congruent to this modulo the period.
     pub phase_ns: u64,
@@ -26,7 +27,7 @@ impl LinkConfig {
         (![link.state, a, b].contains(&AdminState::Removed)).then(|| Self {
             schedule: network.get_schedule(direction),
             inbound_schedule: network.get_schedule(direction.to_reverse()),
-            latency_ns: link.latency_ns,
+            latency: LinkLatency::new(link),
             capacity_bps: link.capacity_bps,
             phase_ns: phase_ns.into(),
             is_initiator: direction.to_side() == 0,
@@ -46,6 +47,6 @@ impl LinkConfig {
 
     /// Returns the time from a message to its reply, slot waits and serialization included.
     pub fn compute_reply_time_ns(&self) -> u64 {
-        2 * (self.latency_ns + self.schedule.period_ns() + self.inbound_schedule.period_ns())
+        2 * (self.latency.limit_ns + self.schedule.period_ns() + self.inbound_schedule.period_ns())
     }
 }

@@ -27,6 +27,8 @@ pub struct Link {
     pub queue: SendQueue,
     pub statistics: LinkStatistics,
     pub sessions: SessionTable,
+    /// When a cell last showed that the local clock had stood still.
+    pub clock_pause_ns: u64,
     port: PortIndex,
     config: LinkConfig,
     handshake: HandshakeState,
@@ -45,6 +47,7 @@ impl Link {
             queue: SendQueue::default(),
             statistics: LinkStatistics::default(),
             sessions: SessionTable::new(),
+            clock_pause_ns: 0,
             port,
             config,
             handshake: HandshakeState::default(),
@@ -70,9 +73,11 @@ impl Link {
     }
 
     pub fn get_statistics(&self) -> LinkStatistics {
-        let round_trip_ns = self.peer.as_ref().and_then(|peer| peer.filter.round_trip_ns());
-        let mut statistics =
-            LinkStatistics { round_trip_ns: round_trip_ns.unwrap_or(0) as u64, ..self.statistics };
+        let mut statistics = self.statistics;
+        if let Some(Peer { filter, .. }) = &self.peer {
+            statistics.round_trip_ns = filter.round_trip_ns().unwrap_or(0) as u64;
+            statistics.floor_latency_ns = filter.compute_floor_latency_ns().unwrap_or(0);
+        }
         self.queue.update_statistics(&mut statistics);
         statistics
     }
@@ -107,10 +112,12 @@ impl Link {
             None => Some(LinkState::Connecting),
             Some(_) if self.is_silent() => Some(LinkState::Silent),
             Some(peer) if !peer.is_receiving => Some(LinkState::OneWay),
+            Some(peer) if peer.is_delayed || self.health.is_delayed() => {
+                Some(LinkState::HighLatency)
+            }
             Some(_) => None,
         };
-        let has_good_latency = peer.is_some_and(|peer| peer.filter.is_within_declared_delay());
-        let state = self.health.update_state(failure, has_good_latency);
+        let state = self.health.update_state(failure);
         // If the event queue is full, the next slot reports the state.
         if state != self.statistics.state
             && events.push_event(ForwarderEvent::LinkState { port: self.port, state })

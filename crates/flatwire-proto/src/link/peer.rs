@@ -3,18 +3,17 @@
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use flatwire_model::timing::{FILTER_ERROR_NS, SEND_JITTER_NS};
-use flatwire_model::{NS_PER_MS, Schedule};
+use flatwire_model::Schedule;
+use flatwire_model::timing::{FILTER_ERROR_NS, SEND_JITTER_NS, compute_status_interval_ns};
 
 use super::LinkConfig;
 use crate::clock_filter::{ClockFilter, DeclaredDelay};
+use crate::health::LinkHealth;
 use crate::queue::SendQueue;
 use crate::wire::link_message::{LinkMessage, Status};
 use crate::wire::record::Timing;
 use crate::wire::timeline::Timeline;
 
-const MIN_STATUS_INTERVAL_NS: u64 = 50 * NS_PER_MS;
-const STATUS_INTERVAL_PERIODS: u64 = 16;
 /// Frequent acknowledgements keep the send history of a fast link within the CPU cache.
 const STATUS_INTERVAL_CELLS: u64 = 48;
 /// A retransmission request is sent in this many consecutive slots, since it can be lost too.
@@ -30,6 +29,10 @@ pub struct Peer {
     pub filter: ClockFilter,
     /// The neighbor's latest status says that it receives this relay's cells.
     pub is_receiving: bool,
+    /// The neighbor's latest status says that this relay's cells exceed the latency limit.
+    pub is_delayed: bool,
+    /// The serialization time of one of the neighbor's cells.
+    pub cell_ns: u64,
     /// `Status::acknowledged_cell_index` of the latest status that said so. Once it is set, the neighbor
     /// can compute the ages of guaranteed records.
     pub acknowledged_cell_index: Option<u64>,
@@ -51,6 +54,8 @@ impl Peer {
             next_cell_index,
             filter,
             is_receiving: false,
+            is_delayed: false,
+            cell_ns: 0,
             acknowledged_cell_index: None,
             needs_status: true,
             jitter_ns: 0,
@@ -65,12 +70,16 @@ impl Peer {
             config.compute_serialization_ns(Schedule { cells_per_slot: 1, ..schedule })
         });
         self.schedule = schedule;
-        // `HopTiming::jitter_ns`, less the first cell's serialization, which the filter includes.
+        self.cell_ns = inbound_cell_ns;
+        // The filter's minimum includes the least latency and the first cell's serialization.
+        let latency = config.latency;
         let serialization_ns = config.compute_serialization_ns(schedule) - inbound_cell_ns;
-        self.jitter_ns = (SEND_JITTER_NS + serialization_ns + FILTER_ERROR_NS) as i64;
+        self.jitter_ns =
+            (SEND_JITTER_NS + serialization_ns + latency.jitter_ns() + FILTER_ERROR_NS) as i64;
         self.filter.set_declared_delay(DeclaredDelay {
-            inbound_ns: (config.latency_ns + inbound_cell_ns) as i64,
-            outbound_ns: (config.latency_ns + outbound_cell_ns) as i64,
+            latency,
+            inbound_cell_ns,
+            outbound_cell_ns,
         });
     }
 
@@ -90,6 +99,7 @@ impl Peer {
     pub fn handle_status(&mut self, status: Status, peer_time_ns: u64) {
         self.filter.add_report(status.offset_ns, peer_time_ns);
         self.is_receiving = status.is_receiving;
+        self.is_delayed = status.is_delayed;
         if status.is_receiving {
             self.acknowledged_cell_index = Some(status.acknowledged_cell_index);
         }
@@ -106,28 +116,30 @@ impl Peer {
     pub fn queue_feedback(
         &mut self,
         now_ns: u64,
-        period_ns: u64,
-        is_silent: bool,
+        schedule: Schedule,
+        health: &LinkHealth,
         queue: &mut SendQueue,
     ) {
         // Link messages precede other control records, so they must not build a backlog.
         if queue.has_link_message() {
             return;
         }
+        let is_receiving = !health.is_silent(self.schedule.period_ns()) && self.filter.has_report();
         let status = Status {
-            is_receiving: !is_silent && self.filter.has_report(),
+            is_receiving,
+            is_delayed: is_receiving && health.is_delayed(),
             offset_ns: self.filter.compute_report_ns(now_ns),
             acknowledged_cell_index: self
                 .requests
                 .first()
                 .map_or(self.next_cell_index, |(cells, _)| cells.start),
         };
-        let interval_ns = MIN_STATUS_INTERVAL_NS.max(STATUS_INTERVAL_PERIODS * period_ns);
+        let interval_ns = compute_status_interval_ns(schedule);
         let is_due = self.sent_status.is_none_or(|(sent, sent_ns)| {
             now_ns >= sent_ns + interval_ns
                 || status.acknowledged_cell_index
                     >= sent.acknowledged_cell_index + STATUS_INTERVAL_CELLS
-                || sent.is_receiving != status.is_receiving
+                || (sent.is_receiving, sent.is_delayed) != (status.is_receiving, status.is_delayed)
                 || sent.offset_ns.abs_diff(status.offset_ns) > FILTER_ERROR_NS
         });
         if std::mem::take(&mut self.needs_status) || is_due {

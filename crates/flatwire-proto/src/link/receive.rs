@@ -88,7 +88,14 @@ impl Link {
         if schedule != peer.schedule {
             peer.set_schedule(schedule, &self.config);
         }
-        peer.filter.add_sample(arrival_ns, slot_time_ns, send_delay_ns);
+        let verdict = peer.filter.add_sample(arrival_ns, slot_time_ns, send_delay_ns);
+        if verdict.shows_clock_pause {
+            self.clock_pause_ns = self.clock_pause_ns.max(arrival_ns);
+        }
+        // A cell waits for those before it in its slot.
+        let queueing_ns = cell_index % u64::from(cells_per_slot) * peer.cell_ns;
+        let limit_ns = self.config.latency.limit_ns.max(self.config.latency.floor_ns) + queueing_ns;
+        self.statistics.delayed_cells += u64::from(verdict.estimated_latency_ns > limit_ns);
 
         if peer.next_cell_index + u64::from(timeline.unused_cell_count)
             == timeline.first_cell_index()
@@ -105,7 +112,8 @@ impl Link {
         peer.next_cell_index = cell_index + 1;
         self.statistics.received_cells += 1;
         self.statistics.lost_cells = self.statistics.lost_cells.saturating_add(lost_count);
-        self.health.record_cell(lost_count.min(MAX_LOSS_SLOTS_PER_GAP * u64::from(cells_per_slot)));
+        let counted_count = lost_count.min(MAX_LOSS_SLOTS_PER_GAP * u64::from(cells_per_slot));
+        self.health.record_cell(counted_count, verdict.is_timely);
         Ok(slot_time_ns)
     }
 

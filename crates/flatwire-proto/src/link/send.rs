@@ -32,10 +32,8 @@ impl Link {
         }
         self.update_state(events);
         self.update_keys(now_ns, events);
-        let is_silent = self.is_silent();
         if let Some(peer) = &mut self.peer {
-            let period_ns = self.config.schedule.period_ns();
-            peer.queue_feedback(now_ns, period_ns, is_silent, &mut self.queue);
+            peer.queue_feedback(now_ns, self.config.schedule, &self.health, &mut self.queue);
         }
 
         let first_cell_index = self.clock.next_cell_index();

@@ -29,6 +29,8 @@ struct Transmission {
 
 #[derive(Debug, Default)]
 pub struct SendQueue {
+    /// Records that originated up to this time have an unknown age.
+    pub clock_pause_ns: u64,
     pool: RecordPool,
     scheduler: Scheduler,
     history: SendHistory,
@@ -154,7 +156,8 @@ impl SendQueue {
         if let RecordClass::Guaranteed(times) = record.class {
             let slot_time_ns = self.slot_time_ns as i64;
             let slack_ns = times.deadline_ns as i64 - slot_time_ns;
-            let age_ns = (times.origin_ns != 0).then(|| slot_time_ns - times.origin_ns as i64);
+            let age_ns = (times.origin_ns > self.clock_pause_ns)
+                .then(|| slot_time_ns - times.origin_ns as i64);
             Timing { slack_ns, age_ns }.write_into(&mut record.bytes);
         }
         Some(Transmission { handle, first_cell_index: cell_index, sent_bytes: 0 })

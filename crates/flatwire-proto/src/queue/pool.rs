@@ -12,7 +12,7 @@ pub const PREFETCH_DISTANCE: usize = 4;
 /// The local times of a guaranteed record on one hop.
 #[derive(Clone, Copy, Debug)]
 pub struct HopTimes {
-    /// The nominal start plus the guard. The record has a claim on every slot from this time on.
+    /// The nominal start. The record has a claim on every slot from this time on.
     pub eligible_ns: u64,
     pub deadline_ns: u64,
     /// Zero if the age is unknown.

@@ -10,12 +10,16 @@ use crate::key_exchange::{HANDSHAKE_MESSAGE_BYTES, HandshakeMessage};
 const TYPE_STATUS: u8 = 0;
 const TYPE_RETRANSMIT: u8 = 1;
 const TYPE_HANDSHAKE: u8 = 2;
+const FLAG_RECEIVING: u8 = 1;
+const FLAG_DELAYED: u8 = 2;
 
 /// What a relay knows about the cells that it receives from the neighbor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Status {
     /// Cells arrive, and a status has arrived, so that ages can be computed.
     pub is_receiving: bool,
+    /// The cells exceed the latency limit.
+    pub is_delayed: bool,
     /// The filtered minimum of arrival time less send time, each on its own relay's clock.
     pub offset_ns: i64,
     /// No cell below this index will be requested again.
@@ -35,7 +39,9 @@ impl LinkMessage {
         let mut output = ArrayVec::new();
         match self {
             Self::Status(status) => {
-                output.extend([TYPE_STATUS, status.is_receiving.into()]);
+                let flags = (u8::from(status.is_receiving) * FLAG_RECEIVING)
+                    | (u8::from(status.is_delayed) * FLAG_DELAYED);
+                output.extend([TYPE_STATUS, flags]);
                 output.extend(status.offset_ns.to_be_bytes());
                 output.extend(status.acknowledged_cell_index.to_be_bytes());
             }
@@ -58,13 +64,20 @@ impl LinkMessage {
         let input = &mut input;
         let message = match read_array(input)? {
             [TYPE_STATUS] => {
-                let [flag] = read_array(input)?;
+                let [flags] = read_array(input)?;
                 let offset_ns = i64::from_be_bytes(read_array(input)?);
-                if flag > 1 || offset_ns.unsigned_abs() > MAX_WIRE_VALUE {
+                if flags > FLAG_RECEIVING | FLAG_DELAYED
+                    || offset_ns.unsigned_abs() > MAX_WIRE_VALUE
+                {
                     return Err(Malformed);
                 }
                 let acknowledged_cell_index = read_bounded_u64(input)?;
-                Self::Status(Status { is_receiving: flag == 1, offset_ns, acknowledged_cell_index })
+                Self::Status(Status {
+                    is_receiving: flags & FLAG_RECEIVING != 0,
+                    is_delayed: flags & FLAG_DELAYED != 0,
+                    offset_ns,
+                    acknowledged_cell_index,
+                })
             }
             [TYPE_RETRANSMIT] => {
                 let end = read_bounded_u64(input)?;

@@ -1,6 +1,5 @@
 //! The per-hop guarantee, and the nearby designs that break it (`docs/delay-bound.md`).
 
-use flatwire_model::timing::FILTER_MARGIN_NS;
 use flatwire_model::{ControlPriority, MAX_BLOCKING_BYTES, Schedule, compute_record_bytes};
 use flatwire_proto::LinkState;
 
@@ -138,19 +137,4 @@ fn jitter_that_persists_is_detected_before_the_filter_absorbs_it() {
     harness.assert_in_service(0, 1);
     harness.run_for(400 * MS);
     assert_eq!(harness.get_statistics(1, 0).state, LinkState::HighLatency);
-}
-
-#[test]
-fn an_age_exceeds_the_truth_by_what_the_link_is_faster_than_declared() {
-    // A cell takes 1 ms at this capacity. In the last case the wire saves that, and 0.5 ms more.
-    for saved_ns in [0, MS / 2, 3 * MS / 2] {
-        let schedule = Schedule { period_us: 2_000, ..Schedule::default() };
-        let mut harness = Harness::new(create_line(2, schedule, 4_624_000));
-        harness.get_channel(0, 1).extra_latency_ns = -(saved_ns as i64);
-        harness.run_for(200 * MS);
-        harness.send_stream(&[0, 1], 0..500, 3 * MS);
-        let deliveries = harness.nodes[1].deliveries.iter();
-        let excess_ns = deliveries.map(|delivery| delivery.reported_age_ns - delivery.true_age_ns);
-        assert!((saved_ns..saved_ns + FILTER_MARGIN_NS).contains(&excess_ns.max().unwrap()));
-    }
 }

@@ -37,10 +37,13 @@ pub fn create_line(relay_count: usize, schedule: Schedule, capacity_bps: u64) ->
 pub struct Channel {
     /// Added to the declared latency.
     pub extra_latency_ns: i64,
+    /// The carrier transmits at this rate instead of the declared capacity.
+    pub rate_bps: Option<u64>,
     pub loss_rate: f64,
     /// Every cell sent, with its send time.
     pub capture: Vec<(u64, Vec<u8>)>,
     busy_until_ns: u64,
+    last_arrival_ns: u64,
 }
 
 /// A guaranteed record at the end of its path.
@@ -116,6 +119,12 @@ impl Harness {
 
     pub fn restart_relay(&mut self, relay: usize) {
         self.nodes[relay] = self.create_node(relay);
+    }
+
+    /// Stops `relay` and its clock for `duration_ns`, as when a virtual machine is paused.
+    pub fn pause_with_clock(&mut self, relay: usize, duration_ns: u64) {
+        self.nodes[relay].paused_until_ns = self.now_ns + duration_ns;
+        self.nodes[relay].clock_offset_ns -= duration_ns;
     }
 
     pub fn get_channel(&mut self, sender: usize, receiver: usize) -> &mut Channel {
@@ -269,7 +278,11 @@ impl Harness {
             return;
         }
         node.forwarder.handle_cell(node.to_local_ns(self.now_ns), port, &cell);
-        self.process_events(relay);
+        // Like the pacer, the harness reads all waiting cells before it takes the events.
+        let mut waiting = self.in_flight.range(..(self.now_ns + 1, 0));
+        if !waiting.any(|(_, (receiver, ..))| *receiver == relay) {
+            self.process_events(relay);
+        }
     }
 
     fn send_slot(&mut self, relay: usize, port: PortIndex) {
@@ -284,14 +297,16 @@ impl Harness {
         let direction = self.network.relays[relay].ports[port.to_index()];
         let (link, receiver) =
             (self.network.get_link(direction), self.network.get_receiver(direction).to_index());
-        let cell_ns = Schedule { cells_per_slot: 1, ..slot.schedule }.slot_wire_bits() * NS_PER_S
-            / link.capacity_bps;
         let channel = self.channels.entry((relay, receiver)).or_default();
+        let cell_ns = Schedule { cells_per_slot: 1, ..slot.schedule }.slot_wire_bits() * NS_PER_S
+            / channel.rate_bps.unwrap_or(link.capacity_bps);
         for cell in cells.chunks(slot.schedule.cell_bytes.into()) {
             channel.capture.push((send_ns, cell.to_vec()));
             channel.busy_until_ns = channel.busy_until_ns.max(send_ns) + cell_ns;
             let arrival_ns = (channel.busy_until_ns + link.latency_ns)
-                .strict_add_signed(channel.extra_latency_ns);
+                .strict_add_signed(channel.extra_latency_ns)
+                .max(channel.last_arrival_ns);
+            channel.last_arrival_ns = arrival_ns;
             self.sequence += 1;
             if !self.rng.random_bool(channel.loss_rate) {
                 let port = self.network.get_port(direction.to_reverse());

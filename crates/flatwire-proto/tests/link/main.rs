@@ -1,9 +1,11 @@
 //! Real forwarders joined by in-memory links, in virtual time.
 
 mod cells;
+mod clock_pause;
 mod delay_bound;
 mod faults;
 mod harness;
 mod latency;
+mod latency_limits;
 mod queue_key;
 mod reconfiguration;

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use flatwire_model::timing::HopTiming;
+use flatwire_model::timing::{FILTER_ERROR_NS, HopTiming};
 use flatwire_model::{
     BudgetIndex, DirectedLinkId, HopEntry, Network, RelayId, compute_record_bytes,
 };
@@ -28,10 +28,7 @@ pub(crate) fn compute_hop_ns(
     budget: BudgetIndex,
 ) -> u64 {
     let timing = HopTiming::new(network, direction);
-    timing.scheduling_ns
-        + budget.to_ns()
-        + timing.jitter_ns
-        + network.get_link(direction).latency_ns
+    budget.to_ns() + timing.total_ns() - timing.mapping_ns + FILTER_ERROR_NS
 }
 
 /// Appends the jobs of a record that starts at `ingress` at virtual time `start_ns`.

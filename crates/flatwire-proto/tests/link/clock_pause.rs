@@ -1,0 +1,44 @@
+//! Relays whose clock stops or runs wrong. The harness checks every reported age.
+
+use flatwire_model::Schedule;
+
+use crate::harness::{Harness, MS, create_line};
+
+#[test]
+fn records_that_waited_through_a_clock_pause_never_look_fresh() {
+    for relay in 0..3 {
+        for pause_ns in [20 * MS, 1_000 * MS] {
+            let mut harness = Harness::connect_line(3);
+            // Faster than the links, so that records are queued and in flight at every relay.
+            harness.send_stream(&[0, 1, 2], 0..100, MS / 8);
+            harness.pause_with_clock(relay, pause_ns);
+            harness.run_for(pause_ns);
+            harness.assert_delivered(2, 100, u64::MAX);
+
+            harness.run_for(1_000 * MS);
+            harness.assert_in_service(0, 1);
+            harness.assert_in_service(1, 2);
+            harness.send_stream(&[0, 1, 2], 0..100, MS);
+            for delivery in &harness.nodes[2].deliveries {
+                assert!(delivery.reported_age_ns < delivery.true_age_ns + MS / 2, "{delivery:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_pause_below_the_round_trip_keeps_the_link_in_service() {
+    let mut harness = Harness::connect_line(2);
+    harness.pause_with_clock(1, 3 * MS);
+    harness.run_for(10_000 * MS);
+    assert!(harness.nodes.iter().all(|node| node.state_changes.is_empty()));
+}
+
+#[test]
+fn a_neighbor_with_a_fast_clock_ages_no_record_of_another_link() {
+    let mut harness = Harness::new(create_line(3, Schedule::default(), 100_000_000));
+    harness.nodes[0].drift_ppm = 83_000;
+    harness.run_for(200 * MS);
+    let bound_ns = harness.send_stream(&[1, 2], 0..1_000, MS);
+    harness.assert_delivered(2, 1_000, bound_ns);
+}

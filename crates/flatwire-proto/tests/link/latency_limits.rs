@@ -1,0 +1,193 @@
+//! The least, floor and limit latencies: what they add to ages, and when a link leaves service.
+
+use flatwire_model::timing::HopTiming;
+use flatwire_model::{DirectedLinkId, NS_PER_US, Network, Schedule};
+use flatwire_proto::LinkState;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::harness::{Harness, MS, create_line};
+
+const US: u64 = NS_PER_US;
+
+/// Creates a line of 100 Mbit/s links with the declared least, floor and limit latencies.
+fn create_declared_line(relay_count: usize, [least_us, floor_us, limit_us]: [u64; 3]) -> Network {
+    let mut network = create_line(relay_count, Schedule::default(), 100_000_000);
+    for link in &mut network.links {
+        (link.min_latency_ns, link.latency_ns) = (least_us * US, limit_us * US);
+        link.floor_latency_ns = Some(floor_us * US);
+    }
+    network
+}
+
+fn set_latency(harness: &mut Harness, sender: usize, receiver: usize, latency_us: u64) {
+    let limit_ns = harness.network.links[sender.min(receiver)].latency_ns;
+    harness.get_channel(sender, receiver).extra_latency_ns =
+        (latency_us * US) as i64 - limit_ns as i64;
+}
+
+/// Connects two relays whose link really has `latencies_us`, forward and in reverse.
+fn connect_pair(declared_us: [u64; 3], latencies_us: [u64; 2]) -> Harness {
+    let mut harness = Harness::new(create_declared_line(2, declared_us));
+    set_latency(&mut harness, 0, 1, latencies_us[0]);
+    set_latency(&mut harness, 1, 0, latencies_us[1]);
+    harness.run_for(300 * MS);
+    harness.nodes.iter_mut().for_each(|node| node.state_changes.clear());
+    harness
+}
+
+/// Returns the most by which the ages of a stream from the first relay to the last are overstated.
+fn measure_age_excess_ns(harness: &mut Harness) -> u64 {
+    let relays = Vec::from_iter(0..harness.nodes.len());
+    harness.send_stream(&relays, 0..300, 3 * MS);
+    let deliveries = harness.nodes[relays.len() - 1].deliveries.iter();
+    deliveries.map(|delivery| delivery.reported_age_ns - delivery.true_age_ns).max().unwrap()
+}
+
+/// Returns the age uncertainty that admission books for the first link.
+fn compute_uncertainty_ns(network: &Network) -> u64 {
+    HopTiming::new(network, DirectedLinkId(0)).mapping_ns + 10 * US
+}
+
+#[track_caller]
+fn assert_high_latency(harness: &Harness) {
+    let states = [harness.get_statistics(0, 1).state, harness.get_statistics(1, 0).state];
+    assert_eq!(states, [LinkState::HighLatency; 2]);
+}
+
+#[test]
+fn an_age_is_overstated_by_the_reverse_latency_less_the_least() {
+    // The harness also checks the last case, in which the forward direction exceeds the floor.
+    for latencies_us in [[200, 200], [200, 900], [900, 200], [900, 900], [3_000, 200]] {
+        let mut harness = connect_pair([200, 900, 3_000], latencies_us);
+        let excess_ns = measure_age_excess_ns(&mut harness);
+        let expected_ns = (latencies_us[1] - 200) * US;
+        assert!((expected_ns..expected_ns + 150 * US).contains(&excess_ns), "{latencies_us:?}");
+        assert!(excess_ns <= compute_uncertainty_ns(&harness.network), "{latencies_us:?}");
+    }
+}
+
+#[test]
+fn serialization_adds_nothing_to_the_age_uncertainty() {
+    // A cell takes 1 ms at this capacity, unless the line is policed and has a faster port.
+    for rate_bps in [None, Some(1_000_000_000)] {
+        let schedule = Schedule { period_us: 2_000, ..Schedule::default() };
+        let mut harness = Harness::new(create_line(2, schedule, 4_624_000));
+        harness.get_channel(0, 1).rate_bps = rate_bps;
+        harness.get_channel(1, 0).rate_bps = rate_bps;
+        harness.run_for(200 * MS);
+        let excess_ns = measure_age_excess_ns(&mut harness);
+        assert!(excess_ns <= compute_uncertainty_ns(&harness.network), "{excess_ns}");
+    }
+}
+
+#[test]
+fn a_round_trip_that_disproves_the_least_latency_makes_no_record_look_fresh() {
+    for latencies_us in [[50, 50], [2_000, 50], [50, 2_000]] {
+        let mut harness = connect_pair([2_000; 3], latencies_us);
+        assert!(measure_age_excess_ns(&mut harness) < 2_200 * US);
+    }
+}
+
+#[test]
+fn cells_at_the_limit_arrive_by_their_next_nominal_start() {
+    let mut harness = Harness::new(create_declared_line(3, [200, 200, 6_000]));
+    for (sender, receiver) in [(0, 1), (1, 0), (1, 2), (2, 1)] {
+        set_latency(&mut harness, sender, receiver, 200);
+    }
+    harness.run_for(200 * MS);
+    let mut bound_ns = 0;
+    for tag in 0..1_000 {
+        set_latency(&mut harness, 0, 1, if tag % 50 < 25 { 200 } else { 6_000 });
+        bound_ns = harness.send_record(&[0, 1, 2], MS, tag, 100);
+        harness.run_for(MS + 13 * US);
+    }
+    harness.assert_delivered(2, 1_000, bound_ns);
+    assert_eq!(harness.get_statistics(1, 2).overdue_records, 0);
+}
+
+#[test]
+fn a_growing_carrier_queue_takes_the_link_out_of_service_within_a_second() {
+    for declared_us in [[2_000; 3], [0, 2_000, 2_000], [0, 20_000, 20_000]] {
+        let mut harness = connect_pair(declared_us, [declared_us[0] + 20; 2]);
+        harness.get_channel(0, 1).rate_bps = Some(Schedule::default().wire_bps() * 9 / 10);
+        harness.run_for(450 * MS);
+        harness.assert_in_service(0, 1);
+        harness.run_for(300 * MS);
+        assert_high_latency(&harness);
+        harness.get_channel(0, 1).rate_bps = None;
+        harness.run_for(300 * MS);
+        harness.assert_in_service(0, 1);
+    }
+}
+
+#[test]
+fn a_step_above_the_limit_keeps_the_link_out_of_service_until_it_ends() {
+    // In the second case the round trip stays below twice the limit.
+    for (declared_us, step_us) in [([2_000; 3], 2_500), ([0, 2_000, 2_000], 3_000)] {
+        let latency_us = declared_us[0] + 20;
+        let mut harness = connect_pair(declared_us, [latency_us; 2]);
+        set_latency(&mut harness, 0, 1, step_us);
+        harness.run_for(600 * MS);
+        assert_high_latency(&harness);
+        harness.run_for(10_000 * MS);
+        assert!(harness.nodes.iter().all(|node| node.state_changes.len() == 1));
+        set_latency(&mut harness, 0, 1, latency_us);
+        harness.run_for(200 * MS);
+        harness.assert_in_service(0, 1);
+    }
+}
+
+#[test]
+fn steps_within_the_limit_change_no_link_state() {
+    let mut harness = connect_pair([0, 500, 2_000], [20; 2]);
+    for latencies_us in [[2_000, 2_000], [20, 2_000], [2_000, 20], [20, 20]] {
+        set_latency(&mut harness, 0, 1, latencies_us[0]);
+        set_latency(&mut harness, 1, 0, latencies_us[1]);
+        harness.run_for(5_000 * MS);
+    }
+    assert!(harness.nodes.iter().all(|node| node.state_changes.is_empty()));
+    assert_eq!(harness.get_statistics(1, 0).delayed_cells, 0);
+}
+
+#[test]
+fn one_timely_cell_in_500_ms_keeps_the_link_in_service() {
+    let mut harness = connect_pair([300, 500, 1_000], [300; 2]);
+    for _ in 0..10 {
+        set_latency(&mut harness, 0, 1, 5_000);
+        harness.run_for(480 * MS);
+        set_latency(&mut harness, 0, 1, 300);
+        harness.run_for(10 * MS);
+    }
+    assert!(harness.nodes.iter().all(|node| node.state_changes.is_empty()));
+    assert!(harness.get_statistics(1, 0).delayed_cells.abs_diff(4_830) < 30);
+}
+
+/// The delays are those of small virtual machines: at least 0.3 ms, and over 5 ms for 1% of the cells.
+#[test]
+fn jittery_hosts_keep_their_links_in_service_and_overstate_ages_little() {
+    let mut harness = Harness::new(create_declared_line(9, [300, 500, 1_500]));
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let relays = Vec::from_iter(0..9);
+    for step in 0..5_300 {
+        for (sender, receiver) in (0..8).flat_map(|relay| [(relay, relay + 1), (relay + 1, relay)])
+        {
+            let max_us = if rng.random_bool(0.01) { 20_000 } else { 1_500 };
+            set_latency(&mut harness, sender, receiver, rng.random_range(300..max_us));
+        }
+        if step == 300 {
+            harness.nodes.iter_mut().for_each(|node| node.state_changes.clear());
+        }
+        if step >= 300 && step % 5 == 0 {
+            harness.send_record(&relays, MS, (step - 300) / 5, 131);
+        }
+        harness.run_for(MS);
+    }
+    harness.run_for(100 * MS);
+    assert!(harness.nodes.iter().all(|node| node.state_changes.is_empty()));
+    assert_eq!(harness.nodes[8].deliveries.len(), 1_000);
+    let uncertainty_ns = 8 * compute_uncertainty_ns(&harness.network);
+    for delivery in &harness.nodes[8].deliveries {
+        assert!(delivery.reported_age_ns < delivery.true_age_ns + uncertainty_ns, "{delivery:?}");
+    }
+}
