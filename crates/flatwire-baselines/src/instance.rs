@@ -174,7 +174,7 @@ impl Instance {
     }
 }
 
-/// The delays that every scheme pays at a hop: guard, jitter, serialization, latency and clock error.
+/// The delays that every scheme pays at a hop: jitter, serialization, latency and clock error.
 pub(crate) struct FixedDelays(Vec<u64>);
 
 impl FixedDelays {

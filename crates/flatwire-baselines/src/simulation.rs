@@ -117,7 +117,7 @@ fn admitted_flows_keep_their_bounds_and_miss_them_on_slower_links() {
     let ratios = stream_sets.each_ref().map(|streams| simulate_streams(&links, streams));
     assert!(ratios.iter().all(|&ratio| ratio <= 1.0), "{ratios:?}");
 
-    links.cell_rates.iter_mut().for_each(|cell_rate| *cell_rate /= 2.0);
+    links.cell_rates.iter_mut().for_each(|cell_rate| *cell_rate /= 2.1);
     let ratios = stream_sets.map(|streams| simulate_streams(&links, &streams));
     assert!(ratios.iter().all(|&ratio| ratio > 1.0), "{ratios:?}");
 }

@@ -6,11 +6,12 @@ use std::time::Duration;
 use flatwire_flow::Bytes;
 use flatwire_flow::api::{FlowInfo, Rejection};
 use flatwire_model::{FlowHealth, FlowState};
+use flatwire_sys::clock::read_unslewed_time_ns;
 
 use crate::client::Client;
 use crate::error::SendError;
 use crate::outcome::{MessageResult, OutcomeCollector, PendingMessage};
-use crate::state::{EVENT_QUEUE_CAPACITY, State, read_clock_ns};
+use crate::state::{EVENT_QUEUE_CAPACITY, State};
 
 /// A sender session on an open flow. Dropping the last clone ends the session; the flow stays open
 /// until [`Client::close_flow`]. A message's age starts in the call that sends it.
@@ -72,7 +73,7 @@ impl FlowSender {
         let next_send_ns =
             self.client.get_shared().lock_state().core.get_next_send_ns(self.info.flow);
         if let Some(delay_ns) =
-            next_send_ns.and_then(|next_ns| next_ns.checked_sub(read_clock_ns()))
+            next_send_ns.and_then(|next_ns| next_ns.checked_sub(read_unslewed_time_ns()))
         {
             tokio::time::sleep(Duration::from_nanos(delay_ns)).await;
         }

@@ -10,7 +10,8 @@ use std::task::Poll;
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, RequestId};
 use flatwire_flow::{Delivery, EndpointConfig, EndpointCore, EndpointEvent, EndpointOutput};
 use flatwire_model::{FlowId, NS_PER_US};
-use nix::time::{ClockId, clock_gettime};
+
+use flatwire_sys::clock::read_unslewed_time_ns;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -25,12 +26,6 @@ pub const EVENT_QUEUE_CAPACITY: usize = 65_536;
 
 /// How long an application takes waiting messages before the streams get a turn to read trips.
 const MAX_TURN_NS: u64 = 200 * NS_PER_US;
-
-/// Reads a monotonic clock that keeps running while the host is suspended.
-pub(crate) fn read_clock_ns() -> u64 {
-    let time = clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux provides CLOCK_BOOTTIME");
-    std::time::Duration::from(time).as_nanos() as u64
-}
 
 /// An open stream to a home relay. Dropping it makes the home's task reconnect.
 pub(crate) struct Connection {
@@ -76,7 +71,7 @@ impl Shared {
     pub fn new(config: EndpointConfig, addresses: impl Iterator<Item = String>) -> Self {
         let state = State {
             is_receiving: config.is_receiver,
-            core: EndpointCore::new(read_clock_ns(), config, rand::random()),
+            core: EndpointCore::new(read_unslewed_time_ns(), config, rand::random()),
             homes: addresses
                 .map(|address| Home { address, connection: None, error: None })
                 .collect(),
@@ -135,7 +130,7 @@ impl Shared {
         {
             return Poll::Ready(None);
         }
-        let now_ns = read_clock_ns();
+        let now_ns = read_unslewed_time_ns();
         if *state.turn_end_ns.get_or_insert(now_ns + MAX_TURN_NS) < now_ns {
             return Poll::Pending;
         }
@@ -153,7 +148,7 @@ impl Shared {
         let mut state = self.lock_state();
         state.is_closed = true;
         state.core.flush_acknowledgements();
-        state.flush_outputs(read_clock_ns());
+        state.flush_outputs(read_unslewed_time_ns());
         state.operations.clear();
         state.collectors.clear();
         for connection in state.homes.iter_mut().filter_map(|home| home.connection.take()) {
@@ -163,7 +158,7 @@ impl Shared {
 
     fn drive_core<T>(&self, change: impl FnOnce(&mut State, u64) -> T) -> T {
         let mut state = self.lock_state();
-        let now_ns = read_clock_ns();
+        let now_ns = read_unslewed_time_ns();
         let result = change(&mut state, now_ns);
         loop {
             state.flush_outputs(now_ns);

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use flatwire_sys::clock::read_unslewed_time_ns;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::channel::{EventStream, RelayChannel};
 use crate::error::ConnectError;
-use crate::state::{Connection, Shared, read_clock_ns};
+use crate::state::{Connection, Shared};
 
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(3);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -118,7 +119,9 @@ pub(crate) async fn run_timer(shared: Arc<Shared>) {
             state.timer_ns = state.core.poll_timeout().unwrap_or(u64::MAX);
             state.timer_ns
         });
-        let delay = Duration::from_nanos(timer_ns.saturating_sub(read_clock_ns()));
+        let remaining_ns = timer_ns.saturating_sub(read_unslewed_time_ns());
+        // A time daemon can slow tokio's clock by a tenth, so a long wait takes several steps.
+        let delay = Duration::from_nanos(remaining_ns - remaining_ns / 8);
         shared.closed.run_until_cancelled(timeout(delay, shared.timer_changed.notified())).await;
     }
 }

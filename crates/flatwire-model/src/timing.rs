@@ -5,8 +5,6 @@ use crate::network::{Link, Network};
 use crate::schedule::Schedule;
 use crate::units::{NS_PER_MS, NS_PER_S, NS_PER_US};
 
-/// Longest time before a slot at which the pacer stops accepting records for it.
-pub const GUARD_NS: u64 = 300 * NS_PER_US;
 /// Longest time from a slot time until the slot's cells leave. The slot is filled within it.
 pub const SEND_JITTER_NS: u64 = NS_PER_MS;
 /// Longest time for which a relay leaves a received cell unread.

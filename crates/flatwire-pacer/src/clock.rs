@@ -6,10 +6,10 @@ use std::sync::{Arc, Mutex};
 
 use flatwire_model::NS_PER_S;
 #[cfg(not(test))]
-pub(crate) use flatwire_sys::clock::{read_boot_time_ns, read_wall_time_ns, sleep_for};
+pub(crate) use flatwire_sys::clock::{read_unslewed_time_ns, read_wall_time_ns, sleep_for};
 
 #[cfg(test)]
-pub(crate) use crate::virtual_time::{read_boot_time_ns, read_wall_time_ns, sleep_for};
+pub(crate) use crate::virtual_time::{read_unslewed_time_ns, read_wall_time_ns, sleep_for};
 
 /// The clock's value at boot. It exceeds every age, so that origin times are positive.
 const EPOCH_OFFSET_NS: i64 = 1_000 * NS_PER_S as i64;
@@ -43,18 +43,18 @@ impl RelayClock {
 
     /// Returns the current time.
     pub fn now_ns(&self) -> u64 {
-        let boot_time_ns = read_boot_time_ns() as i64;
-        (boot_time_ns + EPOCH_OFFSET_NS + self.compute_error_ns(boot_time_ns)) as u64
+        let host_time_ns = read_unslewed_time_ns() as i64;
+        (host_time_ns + EPOCH_OFFSET_NS + self.compute_error_ns(host_time_ns)) as u64
     }
 
     /// Makes the clock run `drift_ppm` fast from now on, without a step.
     pub fn set_drift_ppm(&self, drift_ppm: f64) {
         let _guard = self.0.writer_lock.lock();
-        let boot_time_ns = read_boot_time_ns() as i64;
+        let host_time_ns = read_unslewed_time_ns() as i64;
         let generation = self.0.generation.load(SeqCst) + 1;
         let segment = &self.0.segments[generation % 2];
-        segment.start_ns.store(boot_time_ns, SeqCst);
-        segment.error_ns.store(self.compute_error_ns(boot_time_ns), SeqCst);
+        segment.start_ns.store(host_time_ns, SeqCst);
+        segment.error_ns.store(self.compute_error_ns(host_time_ns), SeqCst);
         segment.drift_ppb.store((drift_ppm * 1e3) as i64, SeqCst);
         self.0.generation.store(generation, SeqCst);
     }
@@ -82,11 +82,11 @@ impl RelayClock {
         }
     }
 
-    fn compute_error_ns(&self, boot_time_ns: i64) -> i64 {
+    fn compute_error_ns(&self, host_time_ns: i64) -> i64 {
         loop {
             let generation = self.0.generation.load(SeqCst);
             let segment = &self.0.segments[generation % 2];
-            let elapsed_ns = (boot_time_ns - segment.start_ns.load(SeqCst)) as f64;
+            let elapsed_ns = (host_time_ns - segment.start_ns.load(SeqCst)) as f64;
             let drift_ns = elapsed_ns * segment.drift_ppb.load(SeqCst) as f64 * 1e-9;
             let error_ns = segment.error_ns.load(SeqCst) + drift_ns as i64;
             if self.0.generation.load(SeqCst) == generation {

@@ -12,8 +12,8 @@ pub fn advance_time(duration_ns: u64) {
     TIME_NS.set(Some(TIME_NS.get().unwrap_or(0) + duration_ns));
 }
 
-pub fn read_boot_time_ns() -> u64 {
-    read_virtual_time_ns().unwrap_or_else(flatwire_sys::clock::read_boot_time_ns)
+pub fn read_unslewed_time_ns() -> u64 {
+    read_virtual_time_ns().unwrap_or_else(flatwire_sys::clock::read_unslewed_time_ns)
 }
 
 pub fn sleep_for(duration_ns: u64) {

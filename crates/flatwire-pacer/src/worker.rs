@@ -8,7 +8,8 @@ mod tests;
 
 use std::sync::Arc;
 
-use flatwire_model::{MAX_PORT_COUNT, NS_PER_US};
+use flatwire_model::MAX_PORT_COUNT;
+use flatwire_model::timing::MAX_READ_INTERVAL_NS;
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
 use flatwire_sys::notifier::Notifier;
 use flatwire_sys::udp::ReceiveBatch;
@@ -20,9 +21,6 @@ use crate::port_reader::ReadContext;
 use crate::sleep_debt::SleepDebt;
 use crate::window::Window;
 use crate::{Activity, PacerLoad, RelayClock};
-
-/// Longest sleep. It delays the records whose path ends here, within the egress allowance.
-const MAX_READ_INTERVAL_NS: u64 = 1_250 * NS_PER_US;
 
 /// The thread's ends of the channels to its [`PacerHandle`](crate::PacerHandle).
 pub struct Channels {
@@ -104,7 +102,7 @@ impl Worker {
     /// Sleeps and reads. Returns the time of the cut-off if it has come.
     fn wait_for_cutoff(&mut self) -> Option<u64> {
         let slots = self.ports.iter().filter_map(|port| self.forwarder.get_next_slot(port.index));
-        let due_ns = slots.map(|slot| slot.prepare_ns.max(slot.slot_time_ns)).min();
+        let due_ns = slots.map(|slot| slot.prepare_ns).min();
         let now_ns = self.clock.now_ns();
         let planned_ns = due_ns.unwrap_or(now_ns + 2 * MAX_READ_INTERVAL_NS) + self.shift_ns;
         let idle_ns = planned_ns.saturating_sub(now_ns + self.window.lead_ns);
@@ -128,7 +126,7 @@ impl Worker {
         self.pending_sends.clear();
         for (port_index, port) in self.ports.iter().enumerate() {
             let slot = self.forwarder.get_next_slot(port.index);
-            if slot.is_some_and(|slot| slot.prepare_ns.max(slot.slot_time_ns) <= cutoff_ns) {
+            if slot.is_some_and(|slot| slot.prepare_ns <= cutoff_ns) {
                 let gap_ns = self.gap.sample_delay_ns(cutoff_ns, self.window.gap_range_ns);
                 let position = self.gap.sample_index(self.pending_sends.len() + 1);
                 self.pending_sends.insert(position, PendingSend { port_index, gap_ns });
@@ -200,7 +198,6 @@ impl Worker {
 
     fn handle_link_change(&mut self) {
         self.forwarder.reserve_memory();
-        self.forwarder.disable_noise();
         let schedules = Vec::from_iter(self.forwarder.iter_schedules());
         let slot_sizes = schedules.iter().map(|[_, inbound]| inbound.slot_bytes());
         self.batch.prefault_buffers(slot_sizes.max().unwrap_or(0) as usize);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use flatwire_crypto::{PrivateKey, generate_seed};
+use flatwire_crypto::PrivateKey;
 use flatwire_model::*;
 use flatwire_pacer::*;
 use flatwire_proto::*;
@@ -96,7 +96,7 @@ fn start_pair(addresses: [SocketAddr; 2]) -> [Node; 2] {
     let network = Arc::new(network);
     [0, 1].map(|side| {
         let (clock, options) = (RelayClock::new(), PacerOptions::default());
-        let forwarder = Forwarder::new(clock.now_ns(), &network, relays[side], generate_seed());
+        let forwarder = Forwarder::new(clock.now_ns(), &network, relays[side]);
         Node {
             pacer: start_pacer(forwarder, clock, &get_port_address(addresses, side), options)
                 .unwrap(),

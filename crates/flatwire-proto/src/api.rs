@@ -73,7 +73,7 @@ pub struct Slot {
     /// The slot time, or later while catching up. Pass everything that arrived by this time to the
     /// forwarder, then fill the slot.
     pub prepare_ns: u64,
-    /// When to send the cells: the slot time plus secret noise, or later while catching up.
+    /// The earliest send time. It equals `prepare_ns` until the slot is filled.
     pub release_ns: u64,
 }
 

@@ -10,7 +10,6 @@ use flatwire_model::{
 use crate::clock_filter::scale_by_ppm;
 use crate::event_queue::EventQueue;
 use crate::link::{Link, LinkConfig, RoutedRecord};
-use crate::noise::compute_noise_range_ns;
 use crate::queue::{HopTimes, RecordClass};
 use crate::session::PlaintextBuffer;
 use crate::wire::record::{Record, Timing};
@@ -67,7 +66,6 @@ impl LinkTable {
 #[derive(Debug)]
 pub struct Forwarder {
     relay: RelayId,
-    seed: [u8; 32],
     links: LinkTable,
     events: EventQueue,
     plaintext: Box<PlaintextBuffer>,
@@ -77,11 +75,10 @@ pub struct Forwarder {
 }
 
 impl Forwarder {
-    /// Creates the links of `relay`. `seed` determines the release noise and must be secret.
-    pub fn new(now_ns: u64, network: &Network, relay: RelayId, seed: [u8; 32]) -> Self {
+    /// Creates the links of `relay`.
+    pub fn new(now_ns: u64, network: &Network, relay: RelayId) -> Self {
         let mut forwarder = Self {
             relay,
-            seed,
             links: LinkTable::default(),
             events: EventQueue::default(),
             plaintext: Box::new([0; _]),
@@ -104,17 +101,6 @@ impl Forwarder {
             inbound_count += record_counts[1];
         }
         self.events.reserve_memory(inbound_count / RESIDENT_RECORDS_PER_EVENT);
-    }
-
-    /// Releases later slots of all present links at their slot times. Then one wake-up can serve
-    /// all links, but send times reveal the load: use it only in labs (`journal/pacer.md`).
-    pub fn disable_noise(&mut self) {
-        self.set_noise_range(0);
-    }
-
-    /// Returns the shortest send period of any link, or `u64::MAX` if there is no link.
-    pub fn find_shortest_period_ns(&self) -> u64 {
-        self.iter_slots().map(|slot| slot.schedule.period_ns()).min().unwrap_or(u64::MAX)
     }
 
     /// Iterates over the published outbound and inbound schedule of each link.
@@ -181,18 +167,19 @@ impl Forwarder {
     }
 
     /// Replaces the content of `buffer` with the sealed cells of the next slot of `port`. Call it at
-    /// or after the slot's prepare time, and never send the cells before the returned release time.
+    /// or after the slot's prepare time. The cells state `release_ns`, so that the neighbor's clock
+    /// filter sees only the link: send them soon after it, and never before.
     ///
     /// Returns `None` if the port has no link, or if a stall made it skip to a slot not yet due.
     pub fn fill_slot(
         &mut self,
-        now_ns: u64,
+        release_ns: u64,
         port: PortIndex,
         buffer: &mut Vec<u8>,
     ) -> Option<Slot> {
         let link = self.links.get_link_mut(port)?;
         link.queue.clock_pause_ns = self.clock_pause_ns;
-        link.fill_slot(now_ns, buffer, &mut self.events)
+        link.fill_slot(release_ns, buffer, &mut self.events)
     }
 
     /// Updates the statistics with the real send time of a filled slot and the socket's result.
@@ -257,7 +244,7 @@ impl Forwarder {
             match (entry.as_mut(), LinkConfig::new(network, directions[index])) {
                 (Some(link), Some(config)) => link.set_config(config),
                 (None, Some(config)) => {
-                    *entry = Some(Box::new(Link::new(now_ns, port, config, self.seed)));
+                    *entry = Some(Box::new(Link::new(now_ns, port, config)));
                 }
                 (Some(_), None) => {
                     *entry = None;
@@ -266,11 +253,6 @@ impl Forwarder {
                 (None, None) => {}
             }
         }
-        self.set_noise_range(compute_noise_range_ns(self.find_shortest_period_ns()));
-    }
-
-    fn set_noise_range(&mut self, range_ns: u64) {
-        self.links.0.iter_mut().flatten().for_each(|link| link.clock.noise.range_ns = range_ns);
     }
 }
 

@@ -82,7 +82,7 @@ fn create_forwarder(now_ns: u64) -> Forwarder {
         let link = Link { schedules, ..Link::new([relays[0], *neighbor], NS_PER_MS, 2_100_000) };
         network.add_link(link).expect("a new link");
     }
-    let mut forwarder = Forwarder::new(now_ns, &network, RelayId(0), [0; 32]);
+    let mut forwarder = Forwarder::new(now_ns, &network, RelayId(0));
     for port in PORTS {
         let action = KeyAction::Install(KeyRole::Current, create_session());
         forwarder.handle_command(

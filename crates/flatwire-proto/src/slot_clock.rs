@@ -5,7 +5,6 @@ use flatwire_model::{NS_PER_MS, PortIndex};
 
 use crate::Slot;
 use crate::link::LinkConfig;
-use crate::noise::ReleaseNoise;
 use crate::wire::timeline::Timeline;
 
 /// Slots that are later than this after a stall are skipped.
@@ -15,7 +14,6 @@ const MAX_CATCH_UP_NS: u64 = 250 * NS_PER_MS;
 
 #[derive(Debug)]
 pub struct SlotClock {
-    pub noise: ReleaseNoise,
     timeline: Timeline,
     next_slot_index: u64,
     next_slot: Slot,
@@ -27,13 +25,11 @@ pub struct SlotClock {
 impl SlotClock {
     /// Starts at the first slot after `now_ns`. The slot index follows the clock, so a restarted
     /// process continues the numbering.
-    pub fn new(now_ns: u64, port: PortIndex, config: &LinkConfig, seed: [u8; 32]) -> Self {
+    pub fn new(now_ns: u64, port: PortIndex, config: &LinkConfig) -> Self {
         let schedule = config.schedule;
         let slot_time_ns = config.align_slot_time_ns(now_ns + 1);
         let next_slot_index = slot_time_ns / schedule.period_ns();
         let mut clock = Self {
-            // A link that is removed and added again must not repeat its noise.
-            noise: ReleaseNoise::new(seed, now_ns << 8 | u64::from(port.0)),
             timeline: Timeline::new(schedule, next_slot_index, slot_time_ns),
             next_slot_index,
             next_slot: Slot { port, schedule, slot_time_ns, prepare_ns: 0, release_ns: 0 },
@@ -111,8 +107,7 @@ impl SlotClock {
         let period_ns = slot.schedule.period_ns();
         self.next_slot_index += slot_count;
         slot.slot_time_ns += slot_count * period_ns;
-        let start_ns = slot.slot_time_ns.max(self.busy_until_ns);
-        slot.prepare_ns = start_ns;
-        slot.release_ns = start_ns + self.noise.sample_delay_ns(period_ns);
+        slot.prepare_ns = slot.slot_time_ns.max(self.busy_until_ns);
+        slot.release_ns = slot.prepare_ns;
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use flatwire_model::timing::SEND_JITTER_NS;
-use flatwire_sys::clock::read_boot_time_ns;
+use flatwire_sys::clock::read_unslewed_time_ns;
 use flatwire_sys::interrupts::sort_quietest_last;
 use flatwire_sys::thread::{get_affinity, set_affinity};
 use serde::Serialize;
@@ -69,10 +69,10 @@ impl ProbeResult {
 /// Moves the calling thread to `cpu` and spins for `duration`.
 pub fn run_probe(cpu: usize, duration: Duration) -> anyhow::Result<ProbeResult> {
     set_affinity(&[cpu])?;
-    let start_ns = read_boot_time_ns();
+    let start_ns = read_unslewed_time_ns();
     let (mut now_ns, mut late_ns, mut max_gap_ns) = (start_ns, 0, 0);
     while now_ns - start_ns < duration.as_nanos() as u64 {
-        let gap_ns = read_boot_time_ns() - now_ns;
+        let gap_ns = read_unslewed_time_ns() - now_ns;
         now_ns += gap_ns;
         late_ns += gap_ns.saturating_sub(SEND_JITTER_NS);
         max_gap_ns = max_gap_ns.max(gap_ns);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use flatwire_crypto::{PrivateKey, generate_seed};
+use flatwire_crypto::PrivateKey;
 use flatwire_model::{
     BudgetIndex, HopEntry, NS_PER_MS, Network, OutboundRecord, PortIndex, RelayId,
 };
@@ -46,7 +46,7 @@ impl Node {
         let addresses: Vec<_> =
             network.get_relay(relay).ports.iter().map(get_port_address).collect();
         let clock = RelayClock::new();
-        let forwarder = Forwarder::new(clock.now_ns(), network, relay, generate_seed());
+        let forwarder = Forwarder::new(clock.now_ns(), network, relay);
         Ok(Self {
             pacer: start_pacer(forwarder, clock, &addresses, options)?,
             statistics: vec![LinkStatistics::default(); addresses.len()],

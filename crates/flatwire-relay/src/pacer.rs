@@ -5,7 +5,6 @@ use std::sync::mpsc;
 
 use anyhow::Context;
 use flatwire_config::RelayConfig;
-use flatwire_crypto::generate_seed;
 use flatwire_model::{Network, RelayId};
 use flatwire_pacer::{PacerHandle, PacerOptions, RelayClock, start_pacer};
 use flatwire_proto::{Forwarder, ForwarderCommand};
@@ -41,7 +40,7 @@ impl Pacer {
             flatwire_sys::thread::set_affinity(&[&config.pacer.other_cores[..], &[core]].concat())
                 .context("cannot apply pacer.core and pacer.other_cores")?;
         }
-        let forwarder = Forwarder::new(clock.now_ns(), network, relay, generate_seed());
+        let forwarder = Forwarder::new(clock.now_ns(), network, relay);
         let handle = start_pacer(forwarder, clock.clone(), &addresses, options)
             .context("cannot start the pacer")?;
         if !config.pacer.other_cores.is_empty() {

@@ -3,7 +3,7 @@
 use std::net::UdpSocket;
 
 use flatwire_model::timing::SEND_JITTER_NS;
-use flatwire_model::{Link, NS_PER_MS, NS_PER_S, Network, PortIndex, Schedule, SiteId};
+use flatwire_model::{Link, NS_PER_MS, NS_PER_S, NS_PER_US, Network, PortIndex, Schedule, SiteId};
 use flatwire_sys::udp::CellSocket;
 use rtrb::RingBuffer;
 
@@ -50,7 +50,7 @@ fn create_worker(schedule: Schedule, sink: &UdpSocket) -> Worker {
         load: Arc::default(),
     };
     let clock = RelayClock::new();
-    let forwarder = Forwarder::new(clock.now_ns(), &network, hub, [1; 32]);
+    let forwarder = Forwarder::new(clock.now_ns(), &network, hub);
     Worker::new(forwarder, clock, ports, channels, [2; 32])
 }
 

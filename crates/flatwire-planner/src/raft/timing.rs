@@ -36,8 +36,9 @@ pub(crate) async fn wait_for_slower_network(
 /// covers the longest round trip between two planners, with 50% added for detours and queueing.
 pub(super) fn compute_heartbeat_interval_ms(network: &Network) -> u64 {
     let to_edge = |&port: &DirectedLinkId| {
+        let timing = HopTiming::new(network, port);
         let delay_ns =
-            HopTiming::new(network, port).total_ns() + network.get_schedule(port).period_ns();
+            timing.total_ns() - timing.mapping_ns + network.get_schedule(port).period_ns();
         (network.get_link(port).state != AdminState::Removed)
             .then_some((network.get_receiver(port), delay_ns))
     };

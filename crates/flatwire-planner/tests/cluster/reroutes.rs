@@ -93,7 +93,7 @@ async fn assert_flows_are_moved(admitted_class: FlowClass, new_class: FlowClass)
     let urgent = |class| {
         create_open_with_spec(
             "urgent",
-            FlowSpec { class, deadline_ns: 12 * NS_PER_MS, ..spec.clone() },
+            FlowSpec { class, deadline_ns: 11 * NS_PER_MS, ..spec.clone() },
         )
     };
     let refused = cluster.run_operation(INGRESS, urgent(FlowClass::Control)).await;
@@ -185,7 +185,7 @@ async fn repair_in_two_steps_does_not_wait_for_the_hold_time() {
     let mut network = create_network(1, 8);
     // Latency variation gives the detours more age uncertainty than the first routes allow for.
     for link in network.links.iter_mut().filter(|link| link.relays[1] == INGRESS) {
-        link.latency_ns = 12 * NS_PER_MS;
+        link.latency_ns = 23 * NS_PER_MS;
     }
     let mut cluster = Cluster::start(network, 14).await;
     let spec = FlowSpec { destinations: vec![EndpointId(3)], ..create_spec(FlowClass::Trip) };
@@ -198,7 +198,7 @@ async fn repair_in_two_steps_does_not_wait_for_the_hold_time() {
         ..spec.clone()
     };
     let trips = (0..40).map(|index| {
-        let deadline_ns = 60 * NS_PER_MS + index * NS_PER_MS / 2;
+        let deadline_ns = 93 * NS_PER_MS + index * NS_PER_MS / 2;
         create_open_with_spec(&index.to_string(), FlowSpec { deadline_ns, ..spec.clone() })
     });
     let opens = trips.chain([create_open_with_spec("bulk", bulk)]);

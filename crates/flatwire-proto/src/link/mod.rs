@@ -41,9 +41,9 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(now_ns: u64, port: PortIndex, config: LinkConfig, seed: [u8; 32]) -> Self {
+    pub fn new(now_ns: u64, port: PortIndex, config: LinkConfig) -> Self {
         Self {
-            clock: SlotClock::new(now_ns, port, &config, seed),
+            clock: SlotClock::new(now_ns, port, &config),
             queue: SendQueue::default(),
             statistics: LinkStatistics::default(),
             sessions: SessionTable::new(),

@@ -1,7 +1,6 @@
 //! What an observer sees on a link, and what invalid cells can do.
 
 use flatwire_model::{ControlPriority, Schedule};
-use flatwire_proto::MAX_NOISE_NS;
 
 use crate::harness::{Harness, MS, create_line};
 
@@ -21,21 +20,6 @@ fn send_times_sizes_and_indices_do_not_depend_on_the_load() {
             .collect::<Vec<_>>()
     });
     assert_eq!(calm, storm);
-}
-
-#[test]
-fn release_noise_is_bounded_and_differs_between_links() {
-    let mut harness = Harness::connect_line(3);
-    harness.run_for(5_000 * MS);
-    let [left, right] = [0, 2].map(|neighbor| {
-        let capture = (0..).zip(&harness.get_channel(1, neighbor).capture);
-        capture.map(|(index, (time_ns, _))| (time_ns - index * MS) as i64).collect::<Vec<_>>()
-    });
-    let compute_range =
-        |values: &[i64]| values.iter().max().unwrap() - values.iter().min().unwrap();
-    assert!((100_000..=MAX_NOISE_NS as i64).contains(&compute_range(&left)));
-    let differences: Vec<_> = left.iter().zip(&right).map(|(left, right)| left - right).collect();
-    assert!(compute_range(&differences) > 100_000);
 }
 
 #[test]

@@ -244,12 +244,7 @@ impl Harness {
         let (id, clock_offset_ns) =
             (RelayId::from_index(relay), self.rng.random_range(1 << 40..1 << 50));
         Node {
-            forwarder: Forwarder::new(
-                clock_offset_ns + self.now_ns,
-                &self.network,
-                id,
-                self.rng.random(),
-            ),
+            forwarder: Forwarder::new(clock_offset_ns + self.now_ns, &self.network, id),
             exchange: LinkKeyExchange::new(self.network.clone(), id, create_private_key(relay)),
             paused_until_ns: 0,
             clock_offset_ns,
@@ -289,10 +284,12 @@ impl Harness {
         self.process_events(relay);
         let (node, mut cells) = (&mut self.nodes[relay], Vec::new());
         let now_ns = node.to_local_ns(self.now_ns);
-        if node.forwarder.get_next_slot(port).is_none_or(|slot| slot.prepare_ns > now_ns + 1) {
+        let is_due = |slot: &Slot| slot.prepare_ns <= now_ns + 1;
+        let Some(slot) = node.forwarder.get_next_slot(port).filter(is_due) else { return };
+        let masking_ns = self.rng.random_range(0..(slot.schedule.period_ns() / 4).min(MS / 4));
+        let Some(slot) = node.forwarder.fill_slot(now_ns + masking_ns, port, &mut cells) else {
             return;
-        }
-        let Some(slot) = node.forwarder.fill_slot(now_ns, port, &mut cells) else { return };
+        };
         let send_ns = node.to_global_ns(slot.release_ns);
         let direction = self.network.relays[relay].ports[port.to_index()];
         let (link, receiver) =

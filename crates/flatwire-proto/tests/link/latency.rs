@@ -1,14 +1,13 @@
 //! The typical delay of an 8-hop path above its propagation. Run with `--nocapture` for the figures.
 
 use flatwire_model::{NS_PER_US, Schedule};
-use flatwire_proto::compute_noise_range_ns;
 
 use crate::harness::{Harness, MS, create_line};
 
 /// Shifts each relay's clock so that its cut-off just follows the latest arrival from its predecessor.
 fn align_phases(harness: &mut Harness, period_ns: u64) {
     let mut aligned_ns = 0;
-    let margin_ns = 10 * NS_PER_US + compute_noise_range_ns(period_ns);
+    let margin_ns = 10 * NS_PER_US + period_ns / 4;
     for (index, node) in harness.nodes.iter_mut().enumerate() {
         let slot_time_ns = node.forwarder.poll_slot().unwrap().slot_time_ns - node.clock_offset_ns;
         node.clock_offset_ns += (slot_time_ns + period_ns - aligned_ns) % period_ns;

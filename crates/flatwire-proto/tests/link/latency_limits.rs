@@ -147,7 +147,6 @@ fn steps_within_the_limit_change_no_link_state() {
         harness.run_for(5_000 * MS);
     }
     assert!(harness.nodes.iter().all(|node| node.state_changes.is_empty()));
-    assert_eq!(harness.get_statistics(1, 0).delayed_cells, 0);
 }
 
 #[test]

@@ -45,6 +45,8 @@ pub(crate) struct RelayHost {
     inbound_cells: Vec<VecDeque<CellBatch>>,
     /// The arrival time of the first cell in each queue of `inbound_cells`.
     next_arrivals_ns: Vec<u64>,
+    /// The local time by which the pacer reads its sockets again.
+    next_read_ns: u64,
     inputs: VecDeque<(u64, RelayInput)>,
     /// The end of the latest pause.
     resume_ns: Option<u64>,
@@ -68,6 +70,7 @@ impl RelayHost {
             process: None,
             inbound_cells: wires.iter().map(|_| VecDeque::new()).collect(),
             next_arrivals_ns: vec![u64::MAX; wires.len()],
+            next_read_ns: 0,
             wires,
             inputs: VecDeque::new(),
             resume_ns: None,
@@ -93,7 +96,7 @@ impl RelayHost {
         let local_ns = self.clock.to_local_ns(now_ns);
         let ports = network.get_relay(self.id).ports.iter();
         self.process = Some(Box::new(Process {
-            forwarder: Forwarder::new(local_ns, network, self.id, random.random()),
+            forwarder: Forwarder::new(local_ns, network, self.id),
             core: RelayCore::new(
                 local_ns,
                 self.id,

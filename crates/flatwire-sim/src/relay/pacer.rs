@@ -1,6 +1,9 @@
-//! The pacer thread in virtual time. Like the real one, it reads its sockets only before a slot.
+//! The pacer thread in virtual time. Like the real one, it reads its sockets only before a slot
+//! and at the longest read interval.
 
-use flatwire_model::{NS_PER_MS, PortIndex};
+use flatwire_model::timing::MAX_READ_INTERVAL_NS;
+use flatwire_model::{NS_PER_MS, NS_PER_US};
+use flatwire_proto::Slot;
 use rand::RngExt;
 
 use super::{Process, RelayHost};
@@ -9,6 +12,8 @@ use crate::wire::CellBatch;
 
 /// Time after a pause in which slots may be late or skipped.
 const CATCH_UP_NS: u64 = 500 * NS_PER_MS;
+/// Longest masking delay. The cells state it, unlike the send jitter that follows it.
+const MAX_MASKING_NS: u64 = 250 * NS_PER_US;
 /// A paused relay's socket holds this many bytes, and drops later cells.
 const SOCKET_BUFFER_BYTES: usize = 1 << 20;
 const CACHE_LINE_BYTES: usize = 64;
@@ -28,7 +33,7 @@ impl RelayHost {
         }
     }
 
-    /// Sends the slots that are due, and returns the next prepare time on the relay's clock.
+    /// Sends the slots that are due, and returns the next wake-up time on the relay's clock.
     pub(super) fn run_pacer(
         &mut self,
         process: &mut Process,
@@ -37,16 +42,19 @@ impl RelayHost {
     ) -> u64 {
         let local_ns = self.clock.to_local_ns(now_ns);
         while let Some(slot) = process.forwarder.poll_slot() {
-            if slot.prepare_ns > local_ns {
-                return slot.prepare_ns;
-            }
-            self.prefetch_cells(now_ns);
-            for port_index in 0..self.next_arrivals_ns.len() {
-                while self.next_arrivals_ns[port_index] <= now_ns {
-                    self.receive_cell(process, port_index, environment);
+            if slot.prepare_ns.min(self.next_read_ns) <= local_ns {
+                self.next_read_ns = local_ns + MAX_READ_INTERVAL_NS;
+                self.prefetch_cells(now_ns);
+                for port_index in 0..self.next_arrivals_ns.len() {
+                    while self.next_arrivals_ns[port_index] <= now_ns {
+                        self.receive_cell(process, port_index, environment);
+                    }
                 }
             }
-            self.send_slot(process, now_ns, slot.port, environment);
+            if slot.prepare_ns > local_ns {
+                return slot.prepare_ns.min(self.next_read_ns);
+            }
+            self.send_slot(process, now_ns, &slot, environment);
         }
         u64::MAX
     }
@@ -94,12 +102,14 @@ impl RelayHost {
         &mut self,
         process: &mut Process,
         now_ns: u64,
-        port: PortIndex,
+        slot: &Slot,
         environment: &mut Environment,
     ) {
         let mut buffer = environment.free_buffers.pop().unwrap_or_default();
-        let local_ns = self.clock.to_local_ns(now_ns);
-        let Some(slot) = process.forwarder.fill_slot(local_ns, port, &mut buffer) else { return };
+        let (port, max_masking_ns) = (slot.port, MAX_MASKING_NS.min(slot.schedule.period_ns() / 2));
+        let release_ns =
+            self.clock.to_local_ns(now_ns) + environment.random.random_range(0..=max_masking_ns);
+        let Some(slot) = process.forwarder.fill_slot(release_ns, port, &mut buffer) else { return };
         let wire = &mut self.wires[port.to_index()];
         let send_ns =
             wire.draw_send_time_ns(&slot, environment.options.host_timing, &mut environment.random)

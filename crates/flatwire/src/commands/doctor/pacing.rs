@@ -65,8 +65,7 @@ pub fn measure_pacing(
         sinks.push((socket, Capture::default()));
     }
     let (clock, network) = (RelayClock::new(), Arc::new(create_star_network(schedule)?));
-    let forwarder =
-        Forwarder::new(clock.now_ns(), &network, RelayId(0), flatwire_crypto::generate_seed());
+    let forwarder = Forwarder::new(clock.now_ns(), &network, RelayId(0));
     let pacer = start_pacer(forwarder, clock, &addresses, PacerOptions::default())?;
     pacer.status().cpu.map(flatwire_sys::thread::avoid_cpu).transpose()?;
 
