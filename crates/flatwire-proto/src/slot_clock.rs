@@ -1,12 +1,14 @@
 //! The slot, prepare and release times of one link direction. They depend on time alone.
 
 use flatwire_model::timing::SEND_JITTER_NS;
-use flatwire_model::{NS_PER_MS, PortIndex};
+use flatwire_model::{NS_PER_MS, NS_PER_US, PortIndex};
 
 use crate::Slot;
 use crate::link::LinkConfig;
 use crate::wire::timeline::Timeline;
 
+/// Time in which the driver starts before a new link's first slot.
+const START_DELAY_NS: u64 = 300 * NS_PER_US;
 /// Slots that are later than this after a stall are skipped.
 const MAX_BACKLOG_NS: u64 = 50 * NS_PER_MS;
 /// Slots are also skipped if the link's unused capacity cannot clear them within this time.
@@ -27,7 +29,7 @@ impl SlotClock {
     /// process continues the numbering.
     pub fn new(now_ns: u64, port: PortIndex, config: &LinkConfig) -> Self {
         let schedule = config.schedule;
-        let slot_time_ns = config.align_slot_time_ns(now_ns + 1);
+        let slot_time_ns = config.align_slot_time_ns(now_ns + START_DELAY_NS);
         let next_slot_index = slot_time_ns / schedule.period_ns();
         let mut clock = Self {
             timeline: Timeline::new(schedule, next_slot_index, slot_time_ns),

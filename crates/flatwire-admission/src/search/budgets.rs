@@ -87,15 +87,18 @@ impl BudgetProblem<'_> {
     }
 
     /// Lists, in increasing order, the useful spacings whose delay is at most `limit_ns`. Each is
-    /// a grid point plus what the path can take from it, so that it still spans that at the end.
+    /// a grid point plus what the path can take from it, so that it still spans that at the end,
+    /// or a fraction of the first grid point, which spreads a long burst over a few slots.
     fn list_spacings_ns(&self, limit_ns: u64) -> Vec<u64> {
         const GRID_INDICES: [usize; 17] =
             [0, 1, 3, 5, 7, 11, 15, 23, 31, 39, 47, 63, 79, 85, 91, 97, 103];
         let variation_ns = self.traffic.compute_variation_ns(self.directions.len());
         let max_spacing_ns = self.traffic.compute_max_spacing_ns();
         let mut spacings_ns = vec![0];
-        for point_ns in GRID_INDICES.map(|index| BUDGET_GRID_NS[index]) {
-            let spacing_ns = (point_ns + point_ns / 100 + variation_ns).min(max_spacing_ns);
+        let fractions_ns = [1, 2, 3].map(|quarter_count| quarter_count * BUDGET_GRID_NS[0] / 4);
+        let points_ns = GRID_INDICES.map(|index| BUDGET_GRID_NS[index] * 101 / 100 + variation_ns);
+        for spacing_ns in fractions_ns.into_iter().chain(points_ns) {
+            let spacing_ns = spacing_ns.min(max_spacing_ns);
             match self.traffic.compute_spacing_delay_ns(spacing_ns) {
                 0 => spacings_ns[0] = spacing_ns,
                 delay_ns if delay_ns <= limit_ns => spacings_ns.push(spacing_ns),

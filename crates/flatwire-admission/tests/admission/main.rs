@@ -5,6 +5,7 @@ mod counterexamples;
 mod edge_load;
 mod exhaustive;
 mod hold;
+mod ladder;
 mod moves;
 mod oracle;
 mod planning;

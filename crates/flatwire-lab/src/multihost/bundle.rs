@@ -37,13 +37,16 @@ pub struct BundleArguments {
     /// Receives the bundle, which holds the private keys of every node
     #[arg(long, value_name = "DIR")]
     pub output_directory: PathBuf,
-    /// Upper limit of half the least round trip between two hosts. A link between hosts is
+    /// Upper limit of the one-way latency between two hosts. A link between hosts is
     /// declared with at least this latency, and only the rest is emulated
     #[arg(long, value_name = "US", default_value_t = 500)]
     pub network_latency_us: u32,
     /// Lower limit of the one-way latency between two hosts
     #[arg(long, value_name = "US", default_value_t = 0)]
     pub network_min_latency_us: u32,
+    /// Upper limit of the one-way latency of the fastest cells between two hosts
+    #[arg(long, value_name = "US")]
+    pub network_floor_latency_us: Option<u32>,
     /// Also emulate, and so rate-limit, the links that need no added latency or loss
     #[arg(long)]
     pub emulate_all_links: bool,
@@ -102,6 +105,11 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<()> {
             declare_min_latency(link, network_latency_ns);
             link.min_latency_ns +=
                 (u64::from(arguments.network_min_latency_us) * 1_000).min(network_latency_ns);
+            let emulated_ns = link.latency_ns - network_latency_ns;
+            link.floor_latency_ns = (arguments.network_floor_latency_us)
+                .map(|floor_us| emulated_ns + u64::from(floor_us) * 1_000)
+                .or(link.floor_latency_ns)
+                .map(|floor_ns| floor_ns.clamp(link.min_latency_ns, link.latency_ns));
         }
     }
     let plan = plan_with_overrides(&mut scenario, &arguments.plan, arguments.schedule.as_deref())?;

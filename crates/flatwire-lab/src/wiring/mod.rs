@@ -134,6 +134,8 @@ pub(crate) fn declare_min_latency(link: &mut Link, network_latency_ns: u64) {
     let emulated_ns = link.latency_ns.saturating_sub(network_latency_ns);
     let ensured_ns = if emulated_ns > MAX_DIRECT_LATENCY_NS { emulated_ns } else { 0 };
     link.min_latency_ns = link.min_latency_ns.min(ensured_ns);
+    // The emulator delays every cell by the limit.
+    link.floor_latency_ns = link.floor_latency_ns.filter(|_| ensured_ns == 0);
 }
 
 /// Returns, for each link, whether its cells pass through the emulator. `get_network_latency_ns`

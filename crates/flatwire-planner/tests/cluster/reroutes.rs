@@ -93,7 +93,7 @@ async fn assert_flows_are_moved(admitted_class: FlowClass, new_class: FlowClass)
     let urgent = |class| {
         create_open_with_spec(
             "urgent",
-            FlowSpec { class, deadline_ns: 11 * NS_PER_MS, ..spec.clone() },
+            FlowSpec { class, deadline_ns: 9 * NS_PER_MS, ..spec.clone() },
         )
     };
     let refused = cluster.run_operation(INGRESS, urgent(FlowClass::Control)).await;
