@@ -5,6 +5,7 @@
 
 mod blocking;
 mod bound;
+mod circuits;
 mod demand;
 mod edge_load;
 mod explain;
@@ -19,6 +20,7 @@ mod topology;
 mod validation;
 
 pub use bound::{PathDelay, check_bound, compute_delay_limit_ns, compute_hop_uncertainty_ns};
+pub use circuits::{find_planned_repair, find_standing_legs};
 pub use demand::Traffic;
 pub use edge_load::ENDPOINTS_NAME;
 pub use explain::BoundExplanation;

@@ -10,7 +10,8 @@
 use std::sync::Arc;
 
 use flatwire_model::{
-    EndpointId, FlowId, FlowSpec, Grant, LinkId, Network, PlannerId, Refusal, Route,
+    CircuitRevision, EndpointId, FlowId, FlowSpec, Grant, LinkId, Network, PlannerId, Refusal,
+    Route,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -139,7 +140,11 @@ impl InstructionBatch {
                 && hops.all(|hop| hop.direction.to_link().to_index() < network.links.len())
         };
         self.instructions.iter().all(|instruction| {
-            let Instruction::Install { grant, .. } = instruction else { return true };
+            let Instruction::Install { grant, .. } = instruction else {
+                // The answer shows that this relay would refute the circuit to a restarted ingress.
+                return !instruction.get_flow().is_circuit()
+                    || network.version >= self.network_version;
+            };
             let mut endpoints = grant.spec.destinations.iter().chain([&grant.spec.source]);
             network.version >= self.network_version
                 && endpoints.all(|endpoint| endpoint.to_index() < network.endpoints.len())
@@ -242,6 +247,8 @@ pub enum RelayRequest {
     Notify(PlannerNotification),
     /// A management request, which the control layer does not interpret.
     Management(Vec<u8>),
+    /// Answered with [`RelayReply::CircuitRevision`].
+    CircuitRevision,
 }
 
 /// A relay's answer to a [`RelayRequest`].
@@ -257,6 +264,8 @@ pub enum RelayReply {
     Management(Vec<u8>),
     /// The answer to [`PlannerNotification::Leader`].
     Position(RelayPosition),
+    /// That of the network version in effect.
+    CircuitRevision(CircuitRevision),
 }
 
 /// What a relay has learned from any ledger, by which a leader detects that it was another one.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use flatwire_flow::api::{Priority, RelayEvent};
 use flatwire_model::{
-    AdminState, DirectedLinkId, EndpointId, FlowClass, FlowHealth, Grant, NS_PER_S, Network, Path,
-    RelayId, Route, assess_flow,
+    AdminState, DirectedLinkId, EndpointId, FlowClass, FlowHealth, FlowId, Grant, NS_PER_S,
+    Network, Path, RelayId, Route, assess_flow,
 };
 
 use crate::keys::MessageKeys;
@@ -111,7 +111,7 @@ impl Context {
         self.starting_relays = relays;
     }
 
-    pub fn is_starting(&self, relay: RelayId) -> bool {
+    fn is_starting(&self, relay: RelayId) -> bool {
         self.starting_relays.binary_search(&relay).is_ok()
     }
 
@@ -140,17 +140,24 @@ impl Context {
 
     /// Returns the health of `grant` according to this relay's link state.
     pub fn assess_flow(&self, grant: &Grant) -> FlowHealth {
-        assess_flow(&self.network, grant, |route| self.is_route_up(route))
+        assess_flow(&self.network, grant, |route| self.is_route_up(grant.flow, route))
     }
 
-    /// Applies the link state to `route`, which is intact.
-    pub fn is_route_up(&self, route: &Route) -> bool {
+    /// Returns whether the egress of `route` has restarted and cannot deliver `flow` yet. A circuit
+    /// needs no planner there, so a key from after the restart suffices.
+    pub fn is_egress_starting(&self, flow: FlowId, route: &Route) -> bool {
+        self.is_starting(route.egress)
+            && (!flow.is_circuit() || route.ingress == self.relay && !self.has_key(route.egress))
+    }
+
+    /// Applies the link state to `route` of `flow`, which is intact.
+    pub fn is_route_up(&self, flow: FlowId, route: &Route) -> bool {
         // A route without hops fails only with its relay, which shows as the loss of all its links.
         let has_link = |relay: &flatwire_model::Relay| {
             relay.ports.iter().any(|&port| self.is_link_in_service(port))
         };
         route.paths.iter().all(|path| self.is_path_in_service(path))
-            && !self.is_starting(route.egress)
+            && !self.is_egress_starting(flow, route)
             && (route.ingress == self.relay
                 || self.network.relays.get(route.ingress.to_index()).is_some_and(has_link))
     }

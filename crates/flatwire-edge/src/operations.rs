@@ -41,6 +41,9 @@ impl Operations {
         operation: FlowOperation,
     ) {
         let source = client.endpoint;
+        if let Some(reply) = self.attach_circuit(context, ingress, source, &operation) {
+            return context.send_event(client.connection, RelayEvent::Reply { request, reply });
+        }
         let operation = match operation {
             FlowOperation::Find { name } => {
                 let reply = match ingress.find_open_grant(source, &name) {
@@ -81,6 +84,38 @@ impl Operations {
                 RelayEvent::Reply { request, reply: OperationReply::Refused(refusal) },
             );
         }
+    }
+
+    /// Answers an open or find that matches a circuit.
+    fn attach_circuit(
+        &mut self,
+        context: &mut Context,
+        ingress: &Ingress,
+        source: EndpointId,
+        operation: &FlowOperation,
+    ) -> Option<OperationReply> {
+        let (FlowOperation::Open { name, .. } | FlowOperation::Find { name }) = operation else {
+            return None;
+        };
+        let circuit = ingress.find_circuit(context, source, name)?;
+        if let &FlowOperation::Open { ref spec, closed_flow, epoch, .. } = operation {
+            let (spec, _) = check_spec(context, source, spec)
+                .ok()
+                .filter(|(spec, refusal)| refusal.is_none() && *spec == circuit.grant.spec)?;
+            if circuit.has_predecessor {
+                // The leader closes the predecessor. Nobody awaits the result.
+                let operation = Operation::Open { name: name.clone(), spec, closed_flow, epoch };
+                context
+                    .outputs
+                    .push_back(EdgeOutput::Operation { token: self.create_token(), operation });
+            }
+        }
+        Some(build_granted_reply(context, &circuit.grant))
+    }
+
+    fn create_token(&mut self) -> OperationToken {
+        self.token_count += 1;
+        OperationToken(self.token_count - 1)
     }
 
     pub fn handle_result(
@@ -137,8 +172,7 @@ impl Operations {
             return Err(Refusal::Overloaded);
         }
         *count += 1;
-        let token = OperationToken(self.token_count);
-        self.token_count += 1;
+        let token = self.create_token();
         let operation = pending.operation.clone();
         self.pending.insert(token, pending);
         if context.can_reach_planner() {
@@ -156,7 +190,7 @@ fn build_granted_reply(context: &Context, grant: &Grant) -> OperationReply {
 }
 
 fn describe_flow(context: &Context, grant: &Grant) -> FlowInfo {
-    describe_grant(&context.network, grant, |route| context.is_route_up(route))
+    describe_grant(&context.network, grant, |route| context.is_route_up(grant.flow, route))
 }
 
 fn check_name(name: &str) -> Result<(), Refusal> {

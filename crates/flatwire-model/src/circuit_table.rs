@@ -96,6 +96,14 @@ pub struct CircuitRevision {
     pub checksum: u32,
 }
 
+impl CircuitRevision {
+    /// Returns whether a relay with this revision confirms a circuit of `circuit_revision` in the
+    /// table `own`. An earlier table lacks the circuit's capacity, and a later one may have revoked it.
+    pub fn confirms_circuit(self, circuit_revision: u64, own: Self) -> bool {
+        self == own || (circuit_revision..own.number).contains(&self.number)
+    }
+}
+
 /// The circuits of a network, in increasing order of identifier.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

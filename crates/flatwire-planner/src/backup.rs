@@ -36,9 +36,10 @@ pub struct Backup {
 }
 
 impl Backup {
-    /// Creates a backup without flows, for a deployment that has lost every ledger and backup.
-    pub fn create_empty(network: Arc<Network>) -> Self {
-        Self { term: 0, image: LedgerState::new(network).to_image() }
+    /// Creates a backup with only the circuits, for a deployment that has lost every ledger and backup.
+    pub fn create_empty(network: Arc<Network>) -> Result<Self, PlannerError> {
+        let state = LedgerState::with_circuits(network).map_err(PlannerError::InvalidCircuit)?;
+        Ok(Self { term: 0, image: state.to_image() })
     }
 
     /// Obtains a backup from the running planner that owns `state_directory`.

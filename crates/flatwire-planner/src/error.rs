@@ -23,6 +23,8 @@ pub enum PlannerError {
     Malformed(&'static str),
     #[error("a stored flow is invalid")]
     InvalidFlow(#[from] Refusal),
+    #[error("the network file cannot be used: {0}")]
+    InvalidCircuit(Refusal),
     #[error("the file is not a ledger backup, or is truncated or damaged")]
     InvalidBackup,
     #[error("the backup does not fit network version {version}: {refusal}")]

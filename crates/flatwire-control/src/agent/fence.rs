@@ -42,6 +42,14 @@ impl Fence {
         self.minimum
     }
 
+    /// Returns the latest instruction for `flow`, if that installed it.
+    pub fn find_installation(&self, flow: FlowId) -> Option<Instruction> {
+        let (_, Stage::Installed { is_ingress_enabled, .. }) = *self.flows.get(&flow)? else {
+            return None;
+        };
+        Some(Instruction::Install { grant: self.grants.get(&flow)?.clone(), is_ingress_enabled })
+    }
+
     /// Rejects all terms below `term` from now on.
     pub fn observe_term(&mut self, term: u64) {
         self.minimum = self.minimum.max(LedgerVersion { term, log_index: 0 });

@@ -1,18 +1,21 @@
 //! The relay's side of the planner protocol. This file handles what the leader sends; `requests`
 //! handles what the relay asks of it.
 
+mod circuits;
 mod fence;
 mod key_gate;
 mod leader;
 mod link_report;
 mod operations;
 mod requests;
+mod witnesses;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use flatwire_model::{AdminState, FlowId, Network, NodeId, PlannerId, RelayId};
 
+use self::circuits::StoredCircuits;
 use self::fence::Fence;
 use self::key_gate::{Answer, KeyGate};
 use self::leader::LeaderTracker;
@@ -38,6 +41,7 @@ pub struct Agent {
     operations: Operations,
     outstanding: BTreeMap<RequestId, OutstandingRequest>,
     pub key_gate: KeyGate,
+    pub circuits: StoredCircuits,
 }
 
 impl Agent {
@@ -53,6 +57,7 @@ impl Agent {
             operations: Operations::default(),
             outstanding: BTreeMap::new(),
             key_gate: KeyGate::default(),
+            circuits: StoredCircuits::new(relay),
         }
     }
 
@@ -67,6 +72,19 @@ impl Agent {
         for &planner in &self.leader.planners {
             self.transport.connect(now_ns, NodeId::Planner(planner));
         }
+        let is_installed = |flow| self.fence.find_installation(flow).is_some();
+        let instructions = self.circuits.handle_network(network, is_installed);
+        self.emit_instructions(now_ns, instructions);
+    }
+
+    /// Processes the outcome of a query for another relay's circuit revision.
+    pub fn handle_witness(&mut self, now_ns: u64, request: RequestId, reply: Option<RelayReply>) {
+        let answer = match reply {
+            Some(RelayReply::CircuitRevision(revision)) => Some(revision),
+            _ => None,
+        };
+        let instructions = self.circuits.handle_answer(request, answer);
+        self.emit_instructions(now_ns, instructions);
     }
 
     pub fn is_registered(&self) -> bool {
@@ -149,7 +167,7 @@ impl Agent {
                 .operations
                 .requeue_tokens(results.iter().map(|&(token, _)| token).collect());
         };
-        self.emit_instructions(now_ns, instructions);
+        self.emit_leader_instructions(now_ns, instructions);
         for (token, result) in results {
             match result {
                 // The submission to the later leader may yet take effect.
@@ -197,6 +215,12 @@ impl Agent {
         }
     }
 
+    fn emit_leader_instructions(&mut self, now_ns: u64, instructions: Vec<Instruction>) {
+        let filter_instruction = |instruction| self.circuits.filter_instruction(instruction);
+        let instructions = instructions.into_iter().map(filter_instruction).collect();
+        self.emit_instructions(now_ns, instructions);
+    }
+
     fn emit_instructions(&mut self, now_ns: u64, instructions: Vec<Instruction>) {
         for instruction in instructions {
             if let Instruction::Install { grant, .. } = &instruction {
@@ -235,6 +259,7 @@ impl Agent {
             self.emit_input(EdgeInput::OperationResult { token, result: OperationResult::Pending });
         }
         self.send_requests(now_ns);
+        self.circuits.witnesses.send_queries(now_ns, &mut self.transport);
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
@@ -242,6 +267,7 @@ impl Agent {
         crate::find_earliest([
             self.transport.poll_timeout(),
             self.key_gate.poll_timeout(),
+            self.circuits.witnesses.poll_timeout(),
             self.operations.get_next_deadline_ns(),
             is_waiting.then(|| self.leader.get_retry_ns()),
         ])

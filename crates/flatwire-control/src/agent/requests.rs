@@ -139,9 +139,12 @@ impl Agent {
         let Some(instructions) = self.fence.apply_page(after, page) else {
             return self.leader.handle_failure(now_ns, planner, None);
         };
-        self.emit_instructions(now_ns, instructions);
+        self.emit_leader_instructions(now_ns, instructions);
         self.registration.last_read_flow = last_flow.or(after);
         if !has_more {
+            let instructions =
+                self.circuits.handle_registration(|flow| self.fence.find_installation(flow));
+            self.emit_instructions(now_ns, instructions);
             self.registration.incarnation = Some(incarnation);
             self.emit_input(EdgeInput::Registered { incarnation });
         }

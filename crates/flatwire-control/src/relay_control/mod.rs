@@ -12,7 +12,9 @@ use flatwire_model::{
 
 use self::requests::OwnerRequest;
 use crate::agent::{Agent, LinkReporter};
-use crate::messages::{Operation, OperationToken, PlannerRequest, RelayRequest, decode, encode};
+use crate::messages::{
+    Operation, OperationToken, PlannerRequest, RelayReply, RelayRequest, decode, encode,
+};
 use crate::router::{ControlBody, Router, decode_body};
 use crate::transport::find_public_key;
 use crate::{
@@ -253,6 +255,10 @@ impl RelayControl {
             }
             (Some(RelayRequest::Notify(notification)), NodeId::Planner(planner)) => {
                 self.agent.handle_notification(now_ns, planner, notification, Some(handle));
+            }
+            (Some(RelayRequest::CircuitRevision), _) => {
+                let reply = RelayReply::CircuitRevision(self.network.circuits.get_revision());
+                self.agent.transport.send_reply(now_ns, handle, encode(&reply));
             }
             (Some(RelayRequest::Management(body)), _) => {
                 self.agent.outputs.push_back(ControlOutput::ManagementRequest { handle, body });

@@ -69,6 +69,13 @@ impl RelayControl {
         request: RequestId,
         result: Result<Vec<u8>, RequestError>,
     ) {
+        if self.agent.circuits.witnesses.is_query(request) {
+            return self.agent.handle_witness(
+                now_ns,
+                request,
+                result.ok().and_then(|body| decode(&body)),
+            );
+        }
         let kind = self.owner_requests.remove(&request);
         if let Some(OwnerRequest::Management) = kind {
             let result = result.and_then(|body| match decode(&body) {

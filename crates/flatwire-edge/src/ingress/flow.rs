@@ -18,6 +18,8 @@ const HANDOFF_NS: u64 = 250 * NS_PER_US;
 /// Extra policing tolerance for changes in the client's estimate of this relay's clock. The shaper
 /// keeps it out of the demand on the links.
 const CLOCK_TOLERANCE_NS: u64 = 5 * NS_PER_MS;
+/// The previous boot may have emptied a circuit's bucket, so a restart waits for its refill, up to this long.
+const MAX_REFILL_WAIT_NS: u64 = 750 * NS_PER_MS;
 
 pub(super) struct IngressFlow {
     /// The version that `routes` refers to.
@@ -43,11 +45,14 @@ impl IngressFlow {
         let interval_ns = compute_policed_interval_ns(grant.spec.message_interval_ns);
         let build_bucket =
             |tolerance_ns| Policer::new(grant.spec.burst_messages, interval_ns, tolerance_ns);
+        let refill_ns = interval_ns.saturating_mul(grant.spec.burst_messages.into());
+        let max_wait_ns = if grant.flow.is_circuit() { MAX_REFILL_WAIT_NS } else { 0 };
+        let restart_delay_ns = grant.bound_ns.max(refill_ns.min(max_wait_ns));
         Self {
             is_enabled: false,
             state: FlowState::Protected,
             deletion_ns: None,
-            drained_ns: if context.is_registered { 0 } else { context.boot_ns + grant.bound_ns },
+            drained_ns: if context.is_registered { 0 } else { context.boot_ns + restart_delay_ns },
             policer: build_bucket(POLICING_TOLERANCE_NS + CLOCK_TOLERANCE_NS),
             shaper: build_bucket(POLICING_TOLERANCE_NS),
             routes: Vec::new(),
@@ -123,7 +128,7 @@ impl IngressFlow {
         let (network, grant) = (&*context.network, &*self.grant);
         let is_local = |route: &Route| route.ingress == context.relay;
         let lacks_key = |route: &Route| is_local(route) && !context.has_key(route.egress);
-        let is_usable = |route: &Route| context.is_route_up(route) && !lacks_key(route);
+        let is_usable = |route: &Route| context.is_route_up(grant.flow, route) && !lacks_key(route);
         let mut health = RouteHealth {
             version: grant.version,
             has_keys: true,
@@ -137,10 +142,10 @@ impl IngressFlow {
             for route in
                 leg.routes.iter().filter(|route| is_route_intact(network, endpoints, route))
             {
-                let is_up = context.is_route_up(route);
+                let is_up = context.is_route_up(grant.flow, route);
                 if is_local(route) {
-                    health.has_keys &=
-                        !(context.is_starting(route.egress) || is_up && lacks_key(route));
+                    health.has_keys &= !(context.is_egress_starting(grant.flow, route)
+                        || is_up && lacks_key(route));
                     health.local_route_counts[leg_index] += u8::from(is_up && !lacks_key(route));
                 } else {
                     health.remote_route_counts[leg_index] += u8::from(is_up);
@@ -151,7 +156,8 @@ impl IngressFlow {
     }
 
     fn check_readiness(&self, context: &Context, now_ns: u64) -> Result<(), Rejection> {
-        if !context.is_registered {
+        let runs_without_planner = self.claim_key.0.is_circuit() && self.is_open();
+        if !context.is_registered && !runs_without_planner {
             Err(Rejection::AwaitingPlanner)
         } else if !self.is_open() {
             Err(Rejection::NotOpen)

@@ -1,5 +1,6 @@
 //! The flows whose source is attached to this relay, and their sender sessions.
 
+mod circuits;
 mod claim;
 mod flow;
 mod route;
@@ -31,7 +32,7 @@ pub(crate) struct Ingress {
     /// Classifies a request without a cache miss on its flow. A flow's limit never changes, so that
     /// its requests keep their order.
     wait_limits: FxHashMap<FlowId, WaitLimit>,
-    names: BTreeMap<(EndpointId, String), FlowId>,
+    names: BTreeSet<(EndpointId, String, FlowId)>,
     claims: FxHashMap<ClaimKey, Box<Claim>>,
     connection_claims: BTreeMap<ConnectionId, BTreeSet<FlowId>>,
     /// The ends of restart drains and of the retention of removed flows.
@@ -58,8 +59,7 @@ impl Ingress {
         }
         let wait_limit = WaitLimit::new(&grant, |route| route.ingress == context.relay);
         self.wait_limits.entry(id).or_insert(wait_limit);
-        let newest = self.names.entry((source, grant.name.clone())).or_insert(id);
-        *newest = id.max(*newest);
+        self.names.insert((source, grant.name.clone(), id));
         let flow = self
             .flows
             .entry(id)
@@ -100,7 +100,9 @@ impl Ingress {
     }
 
     pub fn find_open_grant(&self, source: EndpointId, name: &str) -> Option<&Grant> {
-        let flow = self.flows.get(self.names.get(&(source, name.to_owned()))?)?;
+        // The identifiers of circuits say nothing about their age relative to other flows.
+        let mut flows = self.iter_named_flows(source, name).filter_map(|id| self.flows.get(&id));
+        let flow = flows.find(|flow| flow.is_open() || !flow.grant.flow.is_circuit())?;
         flow.is_open().then_some(&flow.grant)
     }
 
@@ -130,10 +132,7 @@ impl Ingress {
     fn delete_flow(&mut self, grant: &Grant) {
         self.flows.remove(&grant.flow);
         self.wait_limits.remove(&grant.flow);
-        let name = (grant.spec.source, grant.name.clone());
-        if self.names.get(&name) == Some(&grant.flow) {
-            self.names.remove(&name);
-        }
+        self.names.remove(&(grant.spec.source, grant.name.clone(), grant.flow));
         self.take_claim((grant.flow, grant.spec.source));
     }
 

@@ -156,6 +156,10 @@ impl Session {
 
     /// Returns whether one home that has answered is the ingress of every route that the flow ever had.
     fn has_sole_ingress(&self, context: &Context) -> bool {
+        if self.info.flow.is_circuit() {
+            // A restarted relay runs version 1 of a circuit, whatever routes it has had since.
+            return false;
+        }
         (0..MAX_HOME_COUNT).filter_map(|home_index| self.get_health(context, home_index)).any(
             |health| {
                 let route_count: usize =

@@ -3,6 +3,7 @@
 
 mod backlog;
 mod cancellations;
+mod circuits;
 mod installer;
 mod job;
 mod operations;
@@ -203,7 +204,11 @@ impl Leader {
                 }
                 *flow
             }
-            (Command::Confirm { flow, .. }, Ok(())) => {
+            (Command::Confirm { flow, revision, .. }, Ok(())) => {
+                if context.state.get_flow(*flow).is_some_and(|record| record.revision > *revision) {
+                    // The confirmation has retired revoked routes.
+                    self.installer.start_revision(context, *flow, &mut self.outbox);
+                }
                 return self.repairs.note_confirmation(context, *flow);
             }
             _ => return,
@@ -288,6 +293,7 @@ impl Leader {
     pub fn poll_outputs(&mut self, context: &Context) -> Vec<Output> {
         self.installer.advance_flows(context, &mut self.outbox, &mut self.proposals);
         self.repairs.update_queue(context);
+        self.return_circuits(context);
         self.sequencer.resume_opens(context.now_ns);
         self.outbox.flush_requests(context, |request| self.outputs.push(Output::Send(request)));
         while let Some(batch) = self.proposals.poll_batch(context) {

@@ -66,6 +66,7 @@ impl Leader {
                 false => self.proposals.push_continuation(Continuation::Dispatch(submission)),
             };
         }
+        let Some(submission) = self.dispatch_to_circuit(context, submission, &key) else { return };
         let Some(submission) = self.check_epoch(context, submission, &key, epoch) else { return };
         if let Operation::Close { close_id, .. } = submission.operation
             && let flow @ Some(_) = context.state.find_close_request(&key, close_id)

@@ -226,8 +226,10 @@ impl Queue {
             results.push((queued.requester.token, queued.result));
         }
         let mut revisions = Vec::with_capacity(flows.len());
+        let mut network_version = context.state.get_required_network_version();
         let derive_instruction = |flow| match context.state.get_flow(flow) {
             Some(record) => {
+                network_version = network_version.max(record.standing.network_version);
                 let is_preparation = preparing_flows.contains(&flow) && record.is_ingress(relay);
                 revisions.push(SentRevision { flow, revision: record.revision, is_preparation });
                 if is_preparation {
@@ -239,7 +241,6 @@ impl Queue {
             None => Instruction::Remove(flow),
         };
         let instructions = flows.into_iter().map(derive_instruction).collect();
-        let network_version = context.state.get_required_network_version();
         let batch = InstructionBatch { version: context.version, network_version, instructions };
         let request = match boot_id {
             Some(boot_id) => {

@@ -188,11 +188,11 @@ impl Progress {
             return None;
         }
         let mut wait_ns = if self.is_installed(context) { 0 } else { STRAGGLER_TIMEOUT_NS };
-        if !record.retired_routes.is_empty() {
+        let vacated_routes = record.list_vacated_routes();
+        if !vacated_routes.is_empty() {
             // Evaluated again when the timer expires, since later admissions lengthen the hold.
             let links = context.state.get_links();
-            wait_ns =
-                wait_ns.max(links.compute_hold_ns(&record.grant.spec, &record.retired_routes));
+            wait_ns = wait_ns.max(links.compute_hold_ns(&record.grant.spec, vacated_routes));
         }
         self.check_deadline(context, self.last_acknowledgement_ns + wait_ns).then(|| {
             let relays = std::mem::take(&mut self.acknowledged);
@@ -204,11 +204,11 @@ impl Progress {
 /// Returns whether a reroute replaces a route that still delivers, possibly by one between other
 /// relays. The ingresses must then keep the old routes until the new ones are usable.
 fn needs_staged_switch(context: &Context, record: &FlowRecord) -> bool {
-    let mut pairs = record.iter_booked_routes().map(|route| (route.ingress, route.egress));
+    let mut pairs = record.iter_used_routes().map(|route| (route.ingress, route.egress));
     let first_pair = pairs.next();
     record.phase == FlowPhase::Active
         && record
-            .retired_routes
+            .list_vacated_routes()
             .iter()
             .any(|route| context.is_in_service(route) && !keeps_links(context, record, route))
         && pairs.any(|pair| Some(pair) != first_pair)
@@ -221,7 +221,7 @@ fn moves_only_egress(record: &FlowRecord) -> bool {
         |retired: &Route| iter_egresses(&record.grant).all(|egress| egress != retired.egress);
     record.phase == FlowPhase::Active
         && record.grant.spec.protection == Protection::None
-        && record.retired_routes.iter().any(is_vacated)
+        && record.list_vacated_routes().into_iter().any(is_vacated)
 }
 
 /// Returns whether each leg to which `retired` can have belonged still has a route on its links.

@@ -41,9 +41,10 @@ impl Leader {
 fn read_page(context: &Context, request: &PageRequest) -> Option<FlowPage> {
     let incarnation = context.state.find_incarnation(request.relay, request.boot_id)?;
     let mut records = context.state.iter_relay_flows(request.relay, request.after);
-    let page = records.by_ref().take(MAX_PAGE_FLOW_COUNT);
-    let instructions = page.map(|record| record.derive_instruction(request.relay)).collect();
-    let network_version = context.state.get_required_network_version();
+    let page: Vec<_> = records.by_ref().take(MAX_PAGE_FLOW_COUNT).collect();
+    let instructions = page.iter().map(|record| record.derive_instruction(request.relay)).collect();
+    let versions = page.iter().map(|record| record.standing.network_version);
+    let network_version = versions.fold(context.state.get_required_network_version(), u64::max);
     let batch = InstructionBatch { version: context.version, network_version, instructions };
     Some(FlowPage { incarnation, batch, has_more: records.next().is_some() })
 }

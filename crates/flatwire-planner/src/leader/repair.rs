@@ -7,6 +7,7 @@ use flatwire_admission::{Outages, needs_repair};
 use flatwire_model::{FlowClass, FlowId, FlowState, Grant, assess_flow};
 
 use super::Context;
+use super::circuits::ReturningCircuits;
 use super::retries::{RepairKey, RetryQueue};
 use super::scan::Scanner;
 use super::search::{RepairFailure, RepairTask, SearchTask};
@@ -28,6 +29,7 @@ pub(super) struct RepairQueue {
     /// Flows in a search, or with a proposed reroute that adds the given routes.
     in_progress: BTreeMap<FlowId, Option<Reservation>>,
     settling: SettlingFlows,
+    pub returning: ReturningCircuits,
     trip_priority: TripPriority,
     scanner: Scanner,
     /// The outages and the release count of the running job.
@@ -76,7 +78,7 @@ impl RepairQueue {
     /// Records that every relay in service has applied the current revision of `flow`.
     pub fn note_installation(&mut self, context: &Context, flow: FlowId) {
         let record = context.state.get_flow(flow);
-        if let Some(record) = record.filter(|record| !record.retired_routes.is_empty()) {
+        if let Some(record) = record.filter(|record| !record.list_vacated_routes().is_empty()) {
             self.settling.start_timer(context, record);
         }
     }
@@ -104,6 +106,7 @@ impl RepairQueue {
         } else {
             self.impaired.remove(&grant.flow);
         }
+        self.returning.check_record(context, record);
         let has_lost_route =
             |count| count_live_routes(context, context.outages, &record.grant) < count;
         if !is_degraded(context, record) {
@@ -149,6 +152,7 @@ impl RepairQueue {
             self.scanner.poll_timeout(),
             self.retries.poll_timeout(),
             self.settling.poll_timeout(),
+            self.returning.poll_timeout(),
             self.trip_priority.poll_timeout(),
         ];
         timeouts_ns.into_iter().flatten().min()
@@ -173,6 +177,8 @@ impl RepairQueue {
                     self.in_progress.insert(flow, None);
                     tasks.push(SearchTask::Repair(RepairTask {
                         grant: record.grant.clone(),
+                        standing: record.standing.clone(),
+                        circuit: context.state.find_circuit(record).map(Box::new),
                         wait_ns: self.retries.get_wait_ns(context.now_ns, key),
                         may_use_reserve: self.trip_priority.request_reserve(context.now_ns, key),
                     }));

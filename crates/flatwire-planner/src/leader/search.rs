@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use flatwire_admission::{
     Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, find_moves, find_placement,
-    find_repair, find_unreserved_repair, has_idle_repair,
+    find_planned_repair, find_repair, find_unreserved_repair, has_idle_repair,
 };
-use flatwire_model::{FlowClass, FlowSpec, Grant, Refusal};
+use flatwire_model::{Circuit, FlowClass, FlowSpec, Grant, Refusal};
 
 use super::release::find_release;
-use crate::ledger::subtract_routes;
+use crate::ledger::Standing;
 
 /// An open that awaits its route search.
 #[derive(Clone)]
@@ -29,6 +29,9 @@ pub(super) enum SearchTask {
 /// A flow that needs new routes.
 pub(super) struct RepairTask {
     pub grant: Arc<Grant>,
+    pub standing: Standing,
+    /// Set if the flow has precomputed routes.
+    pub circuit: Option<Box<Circuit>>,
     /// The time since the first search failed, if this is a retry.
     pub wait_ns: Option<u64>,
     /// False while the reserved share of each link is kept for trips that wait for a route.
@@ -73,8 +76,9 @@ impl MoveTask {
         let Some(moves) = moves else {
             return results.push(SearchResult::Unmovable(open, refusal));
         };
-        let reroutes =
-            moves.into_iter().map(|(grant, repair)| SearchResult::from_repair(grant, repair));
+        let reroutes = moves
+            .into_iter()
+            .map(|(grant, repair)| SearchResult::from_repair(grant, &Standing::default(), repair));
         results.extend(reroutes.filter(|reroute| reroute.book_routes(ledger).is_ok()));
         results.push(SearchResult::Refused(QueuedOpen { has_moved_flows: true, ..open }, refusal));
     }
@@ -82,21 +86,25 @@ impl MoveTask {
 
 impl RepairTask {
     fn search_routes(&self, ledger: &Ledger, outages: &Outages) -> SearchResult {
-        let Self { grant, wait_ns, may_use_reserve } = self;
+        let Self { grant, standing, circuit, wait_ns, may_use_reserve } = self;
         // Further searches must not delay the first of other flows.
         let has_time = wait_ns.is_some() || grant.spec.class == FlowClass::Trip;
         let search = if *may_use_reserve { find_repair } else { find_unreserved_repair };
-        let mut repair = search(ledger, outages, grant);
+        let planned = circuit
+            .as_ref()
+            .and_then(|circuit| find_planned_repair(ledger, outages, grant, circuit));
+        let mut repair = planned.or_else(|| search(ledger, outages, grant));
         if repair.is_none() && has_time {
             if !has_idle_repair(ledger, outages, grant) {
                 return SearchResult::Unrepaired(grant.clone(), RepairFailure::Topology);
             }
-            if *may_use_reserve {
+            // Dropping a standing route frees nothing.
+            if *may_use_reserve && !standing.has_routes() {
                 repair = find_release(ledger, outages, grant, wait_ns.unwrap_or(0));
             }
         }
         match repair {
-            Some(repair) => SearchResult::from_repair(grant.clone(), repair),
+            Some(repair) => SearchResult::from_repair(grant.clone(), standing, repair),
             None => SearchResult::Unrepaired(grant.clone(), RepairFailure::Capacity),
         }
     }
@@ -140,11 +148,11 @@ impl SearchTask {
 impl SearchResult {
     /// A repair can replace a route by an equal one. The applied ledger neither books nor releases
     /// that route, so the speculative ledger must not book it either.
-    fn from_repair(grant: Arc<Grant>, mut repair: Repair) -> Self {
+    fn from_repair(grant: Arc<Grant>, standing: &Standing, mut repair: Repair) -> Self {
         if repair.legs == grant.legs {
             return Self::Unrepaired(grant, RepairFailure::Capacity);
         }
-        repair.added = subtract_routes(&repair.legs, &grant.legs).into_iter().cloned().collect();
+        repair.added = standing.list_added_routes(&grant, &repair.legs);
         Self::Repaired(grant, repair)
     }
 

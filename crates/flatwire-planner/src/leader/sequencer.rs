@@ -149,7 +149,9 @@ impl Sequencer {
         self.next_move_ns = context.now_ns + MOVE_INTERVAL_NS;
         self.next_alarm_move_ns = context.now_ns + ALARM_MOVE_INTERVAL_NS;
         let settled = context.state.iter_flows().filter(|record| {
-            record.unconfirmed_relays.is_empty() && !repairs.is_in_progress(record.grant.flow)
+            record.unconfirmed_relays.is_empty()
+                && !record.standing.has_routes()
+                && !repairs.is_in_progress(record.grant.flow)
         });
         let candidates = MoveCandidates::select(
             context.state.get_network(),

@@ -39,7 +39,7 @@ impl SettlingFlows {
     /// leader, it waits for the release of the old budgets.
     pub fn is_settling(&self, context: &Context, record: &FlowRecord) -> bool {
         let mut live_routes =
-            record.retired_routes.iter().filter(|route| context.is_in_service(route));
+            record.list_vacated_routes().into_iter().filter(|route| context.is_in_service(route));
         self.find_settle_ns(record) != Some(0)
             && live_routes.any(|retired| {
                 record.grant.iter_routes().any(|route| has_same_links(route, retired))
@@ -50,7 +50,7 @@ impl SettlingFlows {
     pub fn start_timer(&mut self, context: &Context, record: &FlowRecord) {
         let grant = &record.grant;
         // An unreachable ingress may still send with the old budgets.
-        let has_stale_ingress = record.retired_routes.iter().any(|retired| {
+        let has_stale_ingress = record.list_vacated_routes().into_iter().any(|retired| {
             context.outages.relays.contains(&retired.ingress)
                 && grant.iter_routes().any(|route| has_same_links(route, retired))
         });

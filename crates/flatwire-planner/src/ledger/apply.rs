@@ -6,11 +6,11 @@ use std::sync::Arc;
 use flatwire_admission::Purpose;
 use flatwire_model::{FlowId, Grant, Leg, Refusal, RelayId, Route};
 
-use super::record::{collect_relays, subtract_routes};
+use super::record::{collect_relays, subtract_multiset};
 use super::tombstones::Tombstone;
 use super::{
-    Batch, Command, FlowPhase, FlowRecord, LedgerState, Registration, Reservation, create_flow_key,
-    iter_egresses, iter_source_relays,
+    Batch, Command, FlowPhase, FlowRecord, LedgerState, Registration, Reservation, Standing,
+    create_flow_key, iter_egresses, iter_source_relays,
 };
 
 /// The reason why a command changed nothing.
@@ -54,9 +54,9 @@ impl LedgerState {
             }
             Command::AdoptNetwork { .. } => self.adopt_network(&mut released),
             Command::OpenLinks { version, waiting_relays } => {
-                self.open_links(*version, waiting_relays)
+                self.open_links(*version, waiting_relays, &mut released)
             }
-            Command::CompleteNetwork { version } => self.complete_network(*version),
+            Command::CompleteNetwork { version } => self.complete_network(*version, &mut released),
             Command::AdvanceRequestEpoch { source, epoch } => {
                 self.request_epochs.insert(*source, self.get_request_epoch(*source).max(*epoch));
                 Ok(())
@@ -65,7 +65,9 @@ impl LedgerState {
             Command::Activate(flow) => self.activate_flow(*flow),
             Command::Abort { flow, .. } => self.abort_flow(*flow, &mut released),
             Command::Close { flow, close_id } => self.close_flow(*flow, *close_id, &mut released),
-            Command::Reroute { flow, version, legs } => self.reroute_flow(*flow, *version, legs),
+            Command::Reroute { flow, version, legs } => {
+                self.reroute_flow(*flow, *version, legs, &mut released)
+            }
             Command::Confirm { flow, revision, relays } => {
                 self.confirm_revision(*flow, *revision, relays, &mut released)
             }
@@ -89,6 +91,7 @@ impl LedgerState {
             relays: self.list_holders(grant),
             unconfirmed_relays: collect_relays(iter_egresses(grant)),
             retired_routes: Vec::new(),
+            standing: Standing::default(),
         });
         Ok(())
     }
@@ -114,7 +117,7 @@ impl LedgerState {
     }
 
     /// Returns the relays that must hold `grant`.
-    fn list_holders(&self, grant: &Grant) -> Vec<RelayId> {
+    pub(super) fn list_holders(&self, grant: &Grant) -> Vec<RelayId> {
         collect_relays(iter_source_relays(self.get_network(), grant).chain(iter_egresses(grant)))
     }
 
@@ -152,7 +155,7 @@ impl LedgerState {
         Ok(())
     }
 
-    fn stop_flow(
+    pub(super) fn stop_flow(
         &mut self,
         flow: FlowId,
         released: &mut Vec<Reservation>,
@@ -161,7 +164,7 @@ impl LedgerState {
             self.flows.get_mut(flow.0).filter(|record| record.phase != FlowPhase::Stopping);
         let record = record.ok_or(Rejection::Obsolete)?;
         let grant = record.grant.clone();
-        let routes: Vec<_> = grant.iter_routes().cloned().collect();
+        let routes: Vec<_> = record.list_extra_routes().into_iter().cloned().collect();
         if mem::replace(&mut record.phase, FlowPhase::Stopping) == FlowPhase::Booked {
             // No ingress was ever enabled, so no record of the flow can be queued on a link.
             self.links.release_routes(&grant.spec, &routes);
@@ -174,21 +177,34 @@ impl LedgerState {
             self.relay_flows.remove(&(relay, flow));
         }
         record.start_revision(relays);
-        self.open_flows.remove(&create_flow_key(&grant));
-        self.source_flows.remove(&(grant.spec.source, flow));
-        let count_key = (grant.spec.source, grant.spec.class);
-        self.open_flow_counts.entry(count_key).and_modify(|flow_count| *flow_count -= 1);
+        self.unindex_open_flow(&grant);
         Ok(())
     }
 
-    fn reroute_flow(&mut self, flow: FlowId, version: u32, legs: &[Leg]) -> Result<(), Rejection> {
+    fn reroute_flow(
+        &mut self,
+        flow: FlowId,
+        version: u32,
+        legs: &[Leg],
+        released: &mut Vec<Reservation>,
+    ) -> Result<(), Rejection> {
         let is_current = |record: &&FlowRecord| {
             record.phase == FlowPhase::Active && record.grant.version == version
         };
-        let old =
-            self.flows.get(flow.0).filter(is_current).ok_or(Rejection::Obsolete)?.grant.clone();
+        let record = self.flows.get(flow.0).filter(is_current).ok_or(Rejection::Obsolete)?;
+        let (old, standing) = (record.grant.clone(), record.standing.clone());
         let grant = Arc::new(Grant { version: version + 1, legs: legs.to_vec(), ..(*old).clone() });
-        self.book_committed_routes(&grant, subtract_routes(&grant.legs, &old.legs))?;
+        let [old_routes, new_routes] =
+            [&old.legs[..], legs].map(|legs| standing.list_extra_routes(legs));
+        let added = subtract_multiset(new_routes.clone(), old_routes.clone());
+        self.book_committed_routes(&grant, added.clone())?;
+        if standing.has_routes() {
+            // The leader has also booked the added routes that equal a revoked one.
+            let proposed = standing.list_added_routes(&old, legs);
+            let routes: Vec<_> = subtract_multiset(&proposed, added).into_iter().cloned().collect();
+            released
+                .extend((!routes.is_empty()).then(|| Reservation { grant: grant.clone(), routes }));
+        }
 
         let relays = self.list_holders(&grant);
         let record = self.flows.get_mut(flow.0).ok_or(Rejection::Obsolete)?;
@@ -197,7 +213,9 @@ impl LedgerState {
             self.relay_flows.remove(&(relay, flow));
         }
         self.relay_flows.extend(relays.iter().map(|&relay| (relay, flow)));
-        record.retired_routes.extend(subtract_routes(&old.legs, &grant.legs).into_iter().cloned());
+        record
+            .retired_routes
+            .extend(subtract_multiset(old_routes, new_routes).into_iter().cloned());
         record.grant = grant;
         record.start_revision(old_relays.into_iter().chain(relays));
         Ok(())
@@ -221,7 +239,11 @@ impl LedgerState {
             self.links.release_routes(&record.grant.spec, &routes);
             released.push(Reservation { grant: record.grant.clone(), routes });
         }
-        if record.phase == FlowPhase::Stopping && record.unconfirmed_relays.is_empty() {
+        record.retire_revoked_routes(relays);
+        if record.phase == FlowPhase::Stopping
+            && record.unconfirmed_relays.is_empty()
+            && !record.standing.has_routes()
+        {
             self.flows.remove(flow.0);
             self.trip_flows.remove(&flow);
         }

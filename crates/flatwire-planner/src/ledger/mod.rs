@@ -1,11 +1,13 @@
 //! The replicated state: flows, their demand on each link, and relay incarnations.
 
 mod apply;
+mod circuits;
 mod command;
 mod image;
 pub(crate) mod network_update;
 mod paged_map;
 mod record;
+mod standing;
 #[cfg(test)]
 mod tests;
 mod tombstones;
@@ -16,7 +18,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use flatwire_admission::Ledger;
-use flatwire_model::{EndpointId, FlowClass, FlowId, FlowSpec, Network, Refusal, RelayId};
+use flatwire_model::{EndpointId, FlowClass, FlowId, FlowSpec, Grant, Network, Refusal, RelayId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use apply::{AppliedBatch, Rejection};
@@ -27,9 +29,9 @@ use network_update::NetworkUpdate;
 use paged_map::PagedMap;
 pub(crate) use record::{
     FlowKey, Reservation, create_flow_key, has_same_links, iter_egresses, iter_source_relays,
-    subtract_routes,
 };
 pub use record::{FlowPhase, FlowRecord};
+pub(crate) use standing::Standing;
 use tombstones::Tombstones;
 
 const FIRST_FLOW: FlowId = FlowId(1);
@@ -52,7 +54,10 @@ pub struct LedgerState {
     tombstones: Tombstones,
     request_epochs: BTreeMap<EndpointId, u64>,
     network_update: NetworkUpdate,
+    /// The booked and active flows, apart from circuits.
     open_flows: HashMap<FlowKey, FlowId>,
+    circuit_flows: HashMap<FlowKey, FlowId>,
+    pending_circuits: BTreeSet<FlowId>,
     open_flow_counts: HashMap<(EndpointId, FlowClass), usize>,
     relay_flows: BTreeSet<(RelayId, FlowId)>,
     /// The open flows of each source.
@@ -72,6 +77,8 @@ impl LedgerState {
             request_epochs: BTreeMap::new(),
             network_update: NetworkUpdate::default(),
             open_flows: HashMap::new(),
+            circuit_flows: HashMap::new(),
+            pending_circuits: BTreeSet::new(),
             open_flow_counts: HashMap::new(),
             relay_flows: BTreeSet::new(),
             source_flows: BTreeSet::new(),
@@ -110,7 +117,7 @@ impl LedgerState {
 
     /// Counts the flows that are booked or active.
     pub fn count_open_flows(&self) -> usize {
-        self.open_flows.len()
+        self.open_flows.len() + self.circuit_flows.len()
     }
 
     pub(crate) fn iter_flows_after(
@@ -202,7 +209,11 @@ impl LedgerState {
     fn insert_record(&mut self, record: FlowRecord) {
         let grant = &record.grant;
         if record.phase != FlowPhase::Stopping {
-            self.open_flows.insert(create_flow_key(grant), grant.flow);
+            if record.standing.is_circuit {
+                self.circuit_flows.insert(create_flow_key(grant), grant.flow);
+            } else if !record.standing.is_pending {
+                self.open_flows.insert(create_flow_key(grant), grant.flow);
+            }
             self.source_flows.insert((grant.spec.source, grant.flow));
             *self.open_flow_counts.entry((grant.spec.source, grant.spec.class)).or_default() += 1;
         }
@@ -210,6 +221,35 @@ impl LedgerState {
         if grant.spec.class == FlowClass::Trip {
             self.trip_flows.insert(grant.flow);
         }
+        self.pending_circuits.extend(record.standing.is_pending.then_some(grant.flow));
         self.flows.insert(grant.flow.0, record);
+    }
+
+    /// Removes `flow` from the indices of open flows.
+    fn unindex_open_flow(&mut self, grant: &Grant) {
+        let key = create_flow_key(grant);
+        for index in [&mut self.open_flows, &mut self.circuit_flows] {
+            if index.get(&key) == Some(&grant.flow) {
+                index.remove(&key);
+            }
+        }
+        self.source_flows.remove(&(grant.spec.source, grant.flow));
+        let count_key = (grant.spec.source, grant.spec.class);
+        self.open_flow_counts.entry(count_key).and_modify(|flow_count| *flow_count -= 1);
+    }
+
+    /// Like [`Self::insert_record`], for a flow that may have a record.
+    fn replace_record(&mut self, record: FlowRecord) {
+        let flow = record.grant.flow;
+        if let Some(old) = self.flows.remove(flow.0) {
+            if old.phase != FlowPhase::Stopping {
+                self.unindex_open_flow(&old.grant);
+            }
+            for relay in old.relays {
+                self.relay_flows.remove(&(relay, flow));
+            }
+            self.pending_circuits.remove(&flow);
+        }
+        self.insert_record(record);
     }
 }

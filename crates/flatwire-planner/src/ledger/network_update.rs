@@ -10,6 +10,7 @@ use flatwire_control::operator::{
 use flatwire_model::{AdminState, EndpointId, FlowId, Grant, Network, Refusal, RelayId, Route};
 use serde::{Deserialize, Serialize};
 
+use super::circuits::{CircuitChange, admit_circuits, overbook_circuits};
 use super::{FlowPhase, FlowRecord, LedgerState, Rejection, Reservation};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -35,6 +36,7 @@ pub(crate) struct StagedNetwork {
     pub network: Arc<Network>,
     links: Ledger,
     denied_flows: Vec<FlowId>,
+    circuits: Vec<CircuitChange>,
 }
 
 /// Parses a compressed signed network and verifies its signature.
@@ -85,10 +87,12 @@ impl LedgerState {
     ) -> Result<StagedNetwork, Refusal> {
         let network = self.verify_archive(archive).map_err(Refusal::InvalidRequest)?;
         let transitional = build_transitional_network(self.get_network(), &network);
-        let links = self.links.with_network(Arc::new(transitional))?;
+        let mut links = self.links.with_network(Arc::new(transitional))?;
         let denied_flows =
             self.check_flows(&network, is_forced).map_err(Refusal::InvalidRequest)?;
-        Ok(StagedNetwork { network, links, denied_flows })
+        let circuits = self.list_circuit_changes(&self.get_network().circuits, &network);
+        admit_circuits(&mut links, &circuits)?;
+        Ok(StagedNetwork { network, links, denied_flows, circuits })
     }
 
     /// Switches to a version that was committed in entries which this ledger has lost. The proposer
@@ -104,8 +108,15 @@ impl LedgerState {
         let network = signed.get_network().clone();
         let mut links =
             Ledger::new(Arc::new(build_transitional_network(self.get_network(), &network)));
+        let circuits = self.list_circuit_changes(&self.get_network().circuits, &network);
+        overbook_circuits(&mut links, &circuits)?;
+        let is_listed =
+            |record: &FlowRecord| network.circuits.find_entry(record.grant.flow).is_some();
         let mut records: Vec<&FlowRecord> = self.iter_flows().collect();
-        records.sort_by_key(|record| record.grant.spec.class);
+        // The version's circuits go first, and those that it has removed last.
+        records.sort_by_key(|record| {
+            (!is_listed(record), record.standing.is_circuit, record.grant.spec.class)
+        });
         records.retain(|record| {
             let (grant, routes) = (&record.grant, record.iter_booked_routes());
             let is_kept = record.phase != FlowPhase::Stopping
@@ -118,20 +129,27 @@ impl LedgerState {
         for record in &records {
             links.overbook_routes(&record.grant.spec, record.iter_booked_routes())?;
         }
-        records.retain(|record| record.phase != FlowPhase::Stopping);
+        records.retain(|record| record.phase != FlowPhase::Stopping && !is_listed(record));
         let denied_flows = records.iter().map(|record| record.grant.flow).collect();
-        self.switch_network(archive, StagedNetwork { network, links, denied_flows }, released)
+        self.switch_network(
+            archive,
+            StagedNetwork { network, links, denied_flows, circuits },
+            released,
+        )?;
+        self.apply_circuits(&[], released);
+        Ok(())
     }
 
     fn switch_network(
         &mut self,
         archive: Vec<u8>,
-        StagedNetwork { network: next, links, denied_flows }: StagedNetwork,
+        StagedNetwork { network: next, links, denied_flows, circuits }: StagedNetwork,
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
         let completed_version = Some(self.get_required_network_version());
         let denied_records = denied_flows.iter().filter_map(|&flow| self.get_flow(flow));
         let closed_flows = denied_records.map(|record| format_flow(&next, &record.grant)).collect();
+        self.stage_circuits(&next, circuits);
         self.links = links;
         self.network_update = NetworkUpdate {
             upload: Vec::new(),
@@ -144,8 +162,12 @@ impl LedgerState {
         denied_flows.into_iter().try_for_each(|flow| self.close_flow(flow, None, released))
     }
 
-    pub(super) fn complete_network(&mut self, version: u64) -> Result<(), Rejection> {
-        self.open_links(version, &[])?;
+    pub(super) fn complete_network(
+        &mut self,
+        version: u64,
+        released: &mut Vec<Reservation>,
+    ) -> Result<(), Rejection> {
+        self.open_links(version, &[], released)?;
         self.network_update.target = None;
         Ok(())
     }
@@ -154,10 +176,12 @@ impl LedgerState {
         &mut self,
         version: u64,
         waiting_relays: &[RelayId],
+        released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
         let network =
             self.build_opened_network(version, waiting_relays).ok_or(Rejection::Obsolete)?;
         self.links = self.links.with_network(Arc::new(network))?;
+        self.apply_circuits(waiting_relays, released);
         Ok(())
     }
 
@@ -187,7 +211,13 @@ impl LedgerState {
             let grant = &record.grant;
             let create_error =
                 |cause: &str| Err(format!("flow {} {cause}", format_flow(next, grant)));
+            let entry = next.circuits.find_entry(grant.flow);
+            let is_replaced = record.standing.is_circuit
+                && entry != self.get_network().circuits.find_entry(grant.flow);
             if !is_permitted(next, grant) {
+                if entry.is_some() {
+                    return create_error("is a circuit of the version, which does not permit it");
+                }
                 if !is_forced {
                     return create_error(
                         "would lose an endpoint or its permission; close it, or use --force to close it",
@@ -195,7 +225,13 @@ impl LedgerState {
                 }
                 denied_flows.push(grant.flow);
             } else if check_bound(next, grant).is_err() {
-                return create_error("would exceed its bound");
+                if !is_replaced {
+                    return create_error("would exceed its bound");
+                } else if !is_forced {
+                    return create_error(
+                        "would exceed its bound until it has its new routes; use --force to accept that",
+                    );
+                }
             } else if !is_forced
                 && count_intact_routes(next, grant) < count_intact_routes(self.get_network(), grant)
             {
@@ -219,7 +255,7 @@ impl LedgerState {
             })
         };
         self.iter_flows()
-            .filter(move |record| record.iter_booked_routes().any(is_draining))
+            .filter(move |record| record.iter_used_routes().any(is_draining))
             .map(|record| &*record.grant)
     }
 }

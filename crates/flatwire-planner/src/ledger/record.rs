@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use flatwire_control::messages::Instruction;
-use flatwire_model::{EndpointId, Grant, Hop, Leg, Network, RelayId, Route};
+use flatwire_model::{EndpointId, Grant, Hop, Network, RelayId, Route};
 use serde::{Deserialize, Serialize};
+
+use super::Standing;
 
 /// The source endpoint and name that identify a flow across its generations.
 pub(crate) type FlowKey = (EndpointId, String);
@@ -38,13 +40,19 @@ pub struct FlowRecord {
     pub(crate) unconfirmed_relays: Vec<RelayId>,
     /// Replaced or closed routes, booked until their ingress confirms.
     pub(crate) retired_routes: Vec<Route>,
+    pub(crate) standing: Standing,
 }
 
 impl FlowRecord {
     /// Iterates over every route for which the flow holds capacity.
     pub fn iter_booked_routes(&self) -> impl Iterator<Item = &Route> {
+        self.standing.iter_routes().chain(self.list_extra_routes()).chain(&self.retired_routes)
+    }
+
+    /// Iterates over the routes that are in use, or may still carry records.
+    pub fn iter_used_routes(&self) -> impl Iterator<Item = &Route> {
         let is_open = self.phase != FlowPhase::Stopping;
-        self.grant.iter_routes().filter(move |_| is_open).chain(&self.retired_routes)
+        self.grant.iter_routes().filter(move |_| is_open).chain(self.list_vacated_routes())
     }
 
     /// Returns whether a route of the current grant starts at `relay`.
@@ -105,10 +113,13 @@ pub(crate) fn has_same_links(left: &Route, right: &Route) -> bool {
         && left.iter_hops().map(to_direction).eq(right.iter_hops().map(to_direction))
 }
 
-/// Returns the multiset difference of the routes of two versions of a flow. Two legs can have equal routes.
-pub(crate) fn subtract_routes<'a>(minuend: &'a [Leg], subtrahend: &[Leg]) -> Vec<&'a Route> {
-    let mut routes: Vec<_> = minuend.iter().flat_map(|leg| &leg.routes).collect();
-    for route in subtrahend.iter().flat_map(|leg| &leg.routes) {
+/// Returns the multiset difference of two lists of routes. Two legs can have equal routes.
+pub(super) fn subtract_multiset<'a, 'b>(
+    minuend: impl IntoIterator<Item = &'a Route>,
+    subtrahend: impl IntoIterator<Item = &'b Route>,
+) -> Vec<&'a Route> {
+    let mut routes = Vec::from_iter(minuend);
+    for route in subtrahend {
         if let Some(index) = routes.iter().position(|candidate| *candidate == route) {
             routes.remove(index);
         }

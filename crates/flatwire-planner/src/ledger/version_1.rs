@@ -95,6 +95,7 @@ impl From<FlowRecord> for super::FlowRecord {
             relays: old.relays,
             unconfirmed_relays: old.unconfirmed_relays,
             retired_routes: convert_all(old.retired_routes),
+            standing: super::Standing::default(),
         }
     }
 }

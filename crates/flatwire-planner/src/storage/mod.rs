@@ -75,9 +75,10 @@ impl Storage {
         }
     }
 
-    /// Stores the empty ledger of a new deployment. Fails if the database already holds a ledger.
+    /// Stores the ledger of a new deployment, which has only its circuits. Fails if the database already holds a ledger.
     pub fn initialize(&self, network: &Network) -> Result<(), PlannerError> {
-        self.write_initial_state(&LedgerState::new(Arc::new(network.clone())), 0)
+        let state = LedgerState::with_circuits(Arc::new(network.clone()));
+        self.write_initial_state(&state.map_err(PlannerError::InvalidCircuit)?, 0)
     }
 
     /// Stores `state` as the snapshot at the start of the log. Elections continue from `term`.

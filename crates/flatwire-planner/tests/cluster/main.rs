@@ -1,5 +1,6 @@
 //! Tests of a planner group against the relays' control layer, in virtual time.
 
+mod circuit_rule;
 mod disk;
 mod endpoint;
 mod epochs;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use flatwire_admission::{Ledger, Purpose};
-use flatwire_model::{Grant, RelayId};
+use flatwire_model::{Circuit, CircuitEntry, Grant, RelayId};
 use flatwire_planner::{FlowPhase, LedgerState};
 use flatwire_scenario::Scenario;
 use flatwire_scenario::output::{AdmissionOutcome, AdmissionRow};
@@ -29,7 +29,7 @@ pub(crate) fn find_ledger_errors(
             errors.push(format!("flow {name} is duplicated"));
         }
         let has_retired_routes =
-            record.iter_booked_routes().count() > record.grant.iter_routes().count();
+            record.iter_booked_routes().count() > count_required_routes(state, &record.grant);
         if (record.phase != FlowPhase::Active || has_retired_routes) && can_release(&record.grant) {
             errors.push(format!("flow {name} leaks capacity in phase {:?}", record.phase));
         }
@@ -53,6 +53,19 @@ pub(crate) fn find_ledger_errors(
     }
     errors.extend(find_demand_errors(state));
     errors
+}
+
+/// Counts the routes of `grant` and the other routes of its circuit, which stay booked.
+fn count_required_routes(state: &LedgerState, grant: &Grant) -> usize {
+    let entry = state.get_network().circuits.find_entry(grant.flow);
+    let circuit = entry.map(CircuitEntry::to_circuit);
+    let mut unused = Vec::from_iter(circuit.iter().flat_map(Circuit::iter_routes));
+    for route in grant.iter_routes() {
+        if let Some(index) = unused.iter().position(|standing| *standing == route) {
+            unused.swap_remove(index);
+        }
+    }
+    grant.iter_routes().count() + unused.len()
 }
 
 /// Books every record again in an empty ledger, and compares the demand of each link.

@@ -86,7 +86,7 @@ fn run_action(
             let network = select_ledger_network(config)?;
             let backup = match file {
                 Some(file) => read_backup(&file).with_context(|| file.display().to_string())?,
-                None => Backup::create_empty(network.get_network().clone()),
+                None => Backup::create_empty(network.get_network().clone())?,
             };
             let flow_count = backup.count_open_flows();
             let closed_flows =

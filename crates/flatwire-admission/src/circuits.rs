@@ -1,0 +1,103 @@
+//! The admission test of a standing circuit, and the choice among its precomputed routes.
+
+use flatwire_model::{
+    AdminState, Circuit, Failure, FlowId, FlowState, Grant, Leg, Network, Refusal, Route,
+    assess_flow,
+};
+
+use crate::validation::validate_route;
+use crate::{Ledger, Outages, Purpose, Repair, check_bound, needs_repair, validate_spec};
+
+impl Ledger {
+    /// Checks the bound and the protection of `circuit`, and books `routes`, which are those of its
+    /// routes that are not booked yet. A plan leaves its own reserve, so the whole supply of a link
+    /// counts for either `purpose`.
+    pub fn book_circuit(
+        &mut self,
+        circuit: &Circuit,
+        routes: &[Route],
+        purpose: Purpose,
+    ) -> Result<(), Refusal> {
+        let (network, spec) = (self.network().clone(), &circuit.spec);
+        let bound_ns = circuit.bound_ns.min(spec.deadline_ns);
+        let grant = Grant { bound_ns, ..circuit.clone().into_grant(FlowId(0)) };
+        validate_spec(&network, spec)?;
+        grant.iter_routes().try_for_each(|route| validate_route(&network, spec, route))?;
+        if assess_flow(&network, &grant, |_| true).state != FlowState::Protected {
+            return Err(Refusal::NoRoute { protection: spec.protection });
+        }
+        check_bound(&network, &grant)?;
+        self.check_edge_loads(spec, &Vec::from_iter(routes), purpose)?;
+        self.book_routes(spec, routes, Purpose::Restoration)
+    }
+}
+
+/// Returns whether `leg` of `grant` needs no repair.
+fn is_leg_complete(network: &Network, outages: &Outages, grant: &Grant, leg: &Leg) -> bool {
+    !needs_repair(network, outages, &Grant { legs: vec![leg.clone()], ..grant.clone() })
+}
+
+/// Returns the legs of `grant`, each back on the routes of `circuit` if those need no repair, or
+/// `None` if that changes nothing.
+pub fn find_standing_legs(
+    network: &Network,
+    outages: &Outages,
+    grant: &Grant,
+    circuit: &Circuit,
+) -> Option<Vec<Leg>> {
+    let select_leg = |(leg, standing): (&Leg, &Leg)| {
+        let is_usable = leg != standing && is_leg_complete(network, outages, grant, standing);
+        if is_usable { standing.clone() } else { leg.clone() }
+    };
+    let legs: Vec<_> = grant.legs.iter().zip(&circuit.legs).map(select_leg).collect();
+    (legs != grant.legs).then_some(legs)
+}
+
+/// Repairs legs of `grant` without a search: with the routes of `circuit`, which are always booked,
+/// or with a replacement that was planned for a present failure and passes the admission test.
+pub fn find_planned_repair(
+    ledger: &Ledger,
+    outages: &Outages,
+    grant: &Grant,
+    circuit: &Circuit,
+) -> Option<Repair> {
+    let network = ledger.network();
+    let is_present = |failure: &Failure| match *failure {
+        Failure::Relay(relay) => {
+            let entry = network.relays.get(relay.to_index());
+            outages.relays.contains(&relay)
+                || entry.is_some_and(|entry| entry.state != AdminState::Active)
+        }
+        Failure::Link(link) => outages.directions.contains(&link.to_directions()[0]),
+    };
+    let mut repair = Repair { legs: grant.legs.clone(), ..Repair::default() };
+    for (leg_index, (leg, standing)) in repair.legs.iter_mut().zip(&circuit.legs).enumerate() {
+        if is_leg_complete(network, outages, grant, leg) {
+            continue;
+        }
+        if is_leg_complete(network, outages, grant, standing) {
+            leg.clone_from(standing);
+            continue;
+        }
+        let mut replacements: Vec<_> = (circuit.replacements.iter())
+            .filter(|replacement| usize::from(replacement.leg_index) == leg_index)
+            .collect();
+        // The others avoid the failure too if they pass, but their room was planned for another one.
+        replacements.sort_by_key(|replacement| !replacement.failures.iter().any(is_present));
+        for replacement in replacements {
+            let mut candidate = standing.clone();
+            candidate.routes[usize::from(replacement.route_index)].clone_from(&replacement.route);
+            let routes = repair.added.iter().chain([&replacement.route]);
+            if is_leg_complete(network, outages, grant, &candidate)
+                && ledger.clone().book_routes(&grant.spec, routes, Purpose::Restoration).is_ok()
+                && check_bound(network, &Grant { legs: vec![candidate.clone()], ..grant.clone() })
+                    .is_ok()
+            {
+                repair.added.push(replacement.route.clone());
+                *leg = candidate;
+                break;
+            }
+        }
+    }
+    (repair.legs != grant.legs).then_some(repair)
+}

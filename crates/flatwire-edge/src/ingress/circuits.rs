@@ -1,0 +1,44 @@
+//! The methods of [`Ingress`] that attach a client to a circuit without a planner.
+
+use flatwire_model::{EndpointId, FlowId, Grant};
+
+use super::Ingress;
+use crate::context::Context;
+
+/// A circuit of the network version in effect, as a client's request finds it.
+pub(crate) struct NamedCircuit {
+    pub grant: Grant,
+    /// Whether an earlier flow with the same name is still open.
+    pub has_predecessor: bool,
+}
+
+impl Ingress {
+    /// Iterates over the installed flows of `source` with this `name`, in decreasing order.
+    pub(super) fn iter_named_flows(
+        &self,
+        source: EndpointId,
+        name: &str,
+    ) -> impl Iterator<Item = FlowId> {
+        let create_key = |flow| (source, name.to_owned(), FlowId(flow));
+        self.names.range(create_key(0)..=create_key(u64::MAX)).rev().map(|&(_, _, flow)| flow)
+    }
+
+    /// Finds the circuit of `source` with this `name`, unless it awaits its activation by a leader.
+    pub fn find_circuit(
+        &self,
+        context: &Context,
+        source: EndpointId,
+        name: &str,
+    ) -> Option<NamedCircuit> {
+        let mut flows = self.iter_named_flows(source, name);
+        let entry = flows.find_map(|id| context.network.circuits.find_entry(id))?;
+        let get_open_flow = |id| self.flows.get(&id).filter(|flow| flow.is_open());
+        let grant = if context.is_registered {
+            Grant::clone(&get_open_flow(entry.flow)?.grant)
+        } else {
+            // The installed grant lacks the routes that are not confirmed yet.
+            entry.to_circuit().into_grant(entry.flow)
+        };
+        Some(NamedCircuit { grant, has_predecessor: flows.any(|id| get_open_flow(id).is_some()) })
+    }
+}

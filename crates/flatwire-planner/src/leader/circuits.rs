@@ -1,0 +1,98 @@
+//! Opens and closes that name a circuit, and the return of a repaired circuit to its own routes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flatwire_admission::find_standing_legs;
+use flatwire_control::messages::Operation;
+use flatwire_model::{FlowId, Leg, NS_PER_S, Refusal};
+
+use super::{Context, Leader, Submission};
+use crate::ledger::{Command, FlowKey, FlowRecord, Reservation};
+
+/// How long a circuit's own routes must be in service before it returns to them.
+const RETURN_DELAY_NS: u64 = 2 * NS_PER_S;
+
+/// The circuits whose own routes are in service again. Their replacements' capacity is planned for
+/// other failures too, so they must leave it.
+#[derive(Default)]
+pub(super) struct ReturningCircuits {
+    due_times_ns: BTreeMap<FlowId, u64>,
+    timers: BTreeSet<(u64, FlowId)>,
+}
+
+fn find_returned_legs(context: &Context, record: &FlowRecord) -> Option<Vec<Leg>> {
+    let circuit = record.is_displaced().then(|| context.state.find_circuit(record))??;
+    find_standing_legs(context.state.get_network(), context.outages, &record.grant, &circuit)
+}
+
+impl ReturningCircuits {
+    /// Starts or cancels the timer of `record`, after a change of it or of the outages.
+    pub fn check_record(&mut self, context: &Context, record: &FlowRecord) {
+        let flow = record.grant.flow;
+        if find_returned_legs(context, record).is_some() {
+            let due_ns = self.due_times_ns.entry(flow).or_insert(context.now_ns + RETURN_DELAY_NS);
+            self.timers.insert((*due_ns, flow));
+        } else if let Some(due_ns) = self.due_times_ns.remove(&flow) {
+            self.timers.remove(&(due_ns, flow));
+        }
+    }
+
+    fn pop_due(&mut self, now_ns: u64) -> Option<FlowId> {
+        self.poll_timeout().filter(|due_ns| *due_ns <= now_ns)?;
+        let (_, flow) = self.timers.pop_first()?;
+        self.due_times_ns.remove(&flow);
+        Some(flow)
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.timers.first().map(|(due_ns, _)| *due_ns)
+    }
+}
+
+impl Leader {
+    /// Proposes the returns that are due. Standing routes are always booked, so they need no search.
+    pub(super) fn return_circuits(&mut self, context: &Context) {
+        while let Some(flow) = self.repairs.returning.pop_due(context.now_ns) {
+            let Some(record) = context.state.get_flow(flow) else { continue };
+            if self.repairs.is_in_progress(flow) {
+                self.repairs.returning.check_record(context, record);
+            } else if let Some(legs) = find_returned_legs(context, record) {
+                let (grant, version) = (record.grant.clone(), record.grant.version);
+                self.repairs.start_reroute(Reservation { grant, routes: Vec::new() }, 0);
+                self.proposals.push_command(Command::Reroute { flow, version, legs });
+            }
+        }
+    }
+
+    /// Answers `submission` if `key` names a circuit, and otherwise returns it. An ordinary flow with
+    /// the same name, which preceded the circuit, takes the requests that do not match the circuit.
+    pub(super) fn dispatch_to_circuit(
+        &mut self,
+        context: &Context,
+        submission: Submission,
+        key: &FlowKey,
+    ) -> Option<Submission> {
+        let Some(circuit) = context.state.find_circuit_flow(key) else { return Some(submission) };
+        let (requester, predecessor) = (submission.requester, context.state.find_open_flow(key));
+        match &submission.operation {
+            Operation::Open { spec, .. } if *spec == circuit.grant.spec => {
+                if let Some(record) = predecessor {
+                    self.proposals
+                        .push_command(Command::Close { flow: record.grant.flow, close_id: None });
+                }
+                self.installer.add_waiter(circuit.grant.flow, requester, &mut self.outbox);
+            }
+            Operation::Close { flow, .. }
+                if flow.map_or(predecessor.is_none(), |flow| flow == circuit.grant.flow) =>
+            {
+                let cause = "the flow is a standing circuit, which only a network version removes";
+                self.send_refusal(context, requester, Refusal::Policy(cause.into()));
+            }
+            Operation::Open { .. } if predecessor.is_none() => {
+                self.send_refusal(context, requester, Refusal::Conflict);
+            }
+            _ => return Some(submission),
+        }
+        None
+    }
+}

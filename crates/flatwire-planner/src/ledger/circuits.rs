@@ -1,0 +1,206 @@
+//! Books the circuits of a staged network version beside the present ones, and puts them into effect
+//! once their relays have the version. Only the circuits that differ are decoded.
+
+use std::mem;
+use std::sync::Arc;
+
+use flatwire_admission::{Ledger, Purpose};
+use flatwire_model::{Circuit, CircuitTable, FlowId, Grant, Network, Refusal, RelayId, Route};
+
+use super::network_update::format_flow;
+use super::record::{collect_relays, subtract_multiset};
+use super::standing::Standing;
+use super::{FlowKey, FlowPhase, FlowRecord, LedgerState, Reservation, create_flow_key};
+
+/// An added or changed circuit of a version that is about to be staged.
+pub(super) struct CircuitChange {
+    circuit: Circuit,
+    /// The flow's record with the circuit's routes among its standing routes.
+    record: FlowRecord,
+    /// The routes of `circuit` that were not booked.
+    added_routes: Vec<Route>,
+    purpose: Purpose,
+}
+
+/// Subjects `changes` to the policy and the admission test, and books them on `links`.
+pub(super) fn admit_circuits(links: &mut Ledger, changes: &[CircuitChange]) -> Result<(), Refusal> {
+    for CircuitChange { circuit, record, added_routes, purpose } in changes {
+        let verdict = links.network().check_policy(&circuit.spec, 0);
+        verdict.and_then(|()| links.book_circuit(circuit, added_routes, *purpose)).map_err(
+            |refusal| {
+                let name = format_flow(links.network(), &record.grant);
+                Refusal::InvalidRequest(format!("circuit {name} is not admitted: {refusal}"))
+            },
+        )?;
+    }
+    Ok(())
+}
+
+/// Books `changes` without a test, because relays may already run them.
+pub(super) fn overbook_circuits(
+    links: &mut Ledger,
+    changes: &[CircuitChange],
+) -> Result<(), Refusal> {
+    changes
+        .iter()
+        .try_for_each(|change| links.overbook_routes(&change.circuit.spec, &change.added_routes))
+}
+
+impl LedgerState {
+    /// Creates a ledger whose only flows are the circuits of `network`, which must be admissible.
+    pub(crate) fn with_circuits(network: Arc<Network>) -> Result<Self, Refusal> {
+        let mut state = Self::new(network.clone());
+        let changes = state.list_circuit_changes(&CircuitTable::default(), &network);
+        admit_circuits(&mut state.links, &changes)?;
+        for CircuitChange { circuit, mut record, .. } in changes {
+            record.standing.apply_circuit(network.version, Some(&circuit));
+            record.phase = FlowPhase::Active;
+            record.relays = state.list_holders(&record.grant);
+            state.insert_record(record);
+        }
+        Ok(state)
+    }
+
+    /// Returns the circuit in effect with this source and name.
+    pub(crate) fn find_circuit_flow(&self, key: &FlowKey) -> Option<&FlowRecord> {
+        self.get_flow(*self.circuit_flows.get(key)?)
+    }
+
+    /// Returns the circuit of `record`, unless it has none or a change of it is pending.
+    pub(crate) fn find_circuit(&self, record: &FlowRecord) -> Option<Circuit> {
+        let is_current = record.standing.is_circuit && !record.standing.is_pending;
+        let entry = is_current.then(|| self.get_network().circuits.find_entry(record.grant.flow));
+        Some(entry.flatten()?.to_circuit())
+    }
+
+    /// Lists the circuits that `next` adds to `previous` or changes.
+    pub(super) fn list_circuit_changes(
+        &self,
+        previous: &CircuitTable,
+        next: &Network,
+    ) -> Vec<CircuitChange> {
+        let changes = next.circuits.iter_changed_entries(previous).map(|entry| {
+            let (circuit, old) = (entry.to_circuit(), self.get_flow(entry.flow));
+            let mut record = old.cloned().unwrap_or_else(|| FlowRecord {
+                grant: Arc::new(circuit.clone().into_grant(entry.flow)),
+                phase: FlowPhase::Booked,
+                revision: 0,
+                relays: Vec::new(),
+                unconfirmed_relays: Vec::new(),
+                retired_routes: Vec::new(),
+                standing: Standing::default(),
+            });
+            record.standing.stage_circuit(&circuit);
+            let booked = old.into_iter().flat_map(FlowRecord::iter_booked_routes);
+            let added_routes = subtract_multiset(record.iter_booked_routes(), booked);
+            let added_routes = added_routes.into_iter().cloned().collect();
+            let purpose = if old.is_some() { Purpose::Restoration } else { Purpose::Setup };
+            CircuitChange { circuit, record, added_routes, purpose }
+        });
+        changes.collect()
+    }
+
+    /// Records `changes`, whose routes are booked, and the circuits that `next` removes.
+    pub(super) fn stage_circuits(&mut self, next: &Network, changes: Vec<CircuitChange>) {
+        for CircuitChange { record, .. } in changes {
+            self.replace_record(record);
+        }
+        let previous = self.get_network().circuits.clone();
+        if previous.get_revision() == next.circuits.get_revision() {
+            return;
+        }
+        let flows = previous.get_entries().iter().map(|entry| entry.flow);
+        for flow in flows.filter(|&flow| next.circuits.find_entry(flow).is_none()) {
+            if let Some(mut record) = self.get_flow(flow).cloned() {
+                record.standing.is_pending = true;
+                self.replace_record(record);
+            }
+        }
+    }
+
+    /// Puts the pending changes into effect, except those that need one of `waiting_relays`.
+    pub(super) fn apply_circuits(
+        &mut self,
+        waiting_relays: &[RelayId],
+        released: &mut Vec<Reservation>,
+    ) {
+        let network = self.get_network().clone();
+        let (mut removed_flows, mut waiting_keys) = (Vec::new(), Vec::new());
+        for flow in self.pending_circuits.clone() {
+            let Some(entry) = network.circuits.find_entry(flow) else {
+                removed_flows.push(flow);
+                continue;
+            };
+            let circuit = entry.to_circuit();
+            let is_waiting = |route: &Route| {
+                let relays = route.iter_hops().map(|hop| network.get_receiver(hop.direction));
+                relays.chain([route.ingress]).any(|relay| waiting_relays.contains(&relay))
+            };
+            if circuit.iter_routes().any(is_waiting) {
+                waiting_keys.push((circuit.spec.source, circuit.name));
+            } else {
+                self.apply_circuit(flow, &circuit, released);
+            }
+        }
+        waiting_keys.sort_unstable();
+        for flow in removed_flows {
+            let key = self.get_flow(flow).map(|record| create_flow_key(&record.grant));
+            if key.is_some_and(|key| waiting_keys.binary_search(&key).is_err()) {
+                self.remove_circuit(flow, released);
+            }
+        }
+    }
+
+    /// Moves `flow` to the routes of `circuit`.
+    fn apply_circuit(&mut self, flow: FlowId, circuit: &Circuit, released: &mut Vec<Reservation>) {
+        let key = (circuit.spec.source, circuit.name.clone());
+        let predecessor = self.circuit_flows.get(&key).copied().filter(|&other| other != flow);
+        if let Some(predecessor) = predecessor {
+            self.demote_circuit(predecessor, released);
+        }
+        let Some(mut record) = self.get_flow(flow).cloned() else { return };
+        record.standing.apply_circuit(self.get_network().version, Some(circuit));
+        let is_new = mem::replace(&mut record.phase, FlowPhase::Active) != FlowPhase::Active;
+        let has_revoked_routes = record.standing.iter_revoked_routes().next().is_some();
+        if is_new || has_revoked_routes || record.grant.legs != circuit.legs {
+            let extra_routes: Vec<_> = record.list_extra_routes().into_iter().cloned().collect();
+            record.retired_routes.extend(extra_routes);
+            let (version, legs) = (record.grant.version + u32::from(!is_new), circuit.legs.clone());
+            record.grant = Arc::new(Grant { version, legs, ..Grant::clone(&record.grant) });
+            let old_relays = mem::replace(&mut record.relays, self.list_holders(&record.grant));
+            start_revocation(&mut record, old_relays);
+        }
+        self.replace_record(record);
+    }
+
+    /// Turns a circuit whose name has a successor into an ordinary flow, so that its sender misses
+    /// nothing. It is closed once a client opens the successor.
+    fn demote_circuit(&mut self, flow: FlowId, released: &mut Vec<Reservation>) {
+        let Some(mut record) = self.get_flow(flow).cloned() else { return };
+        if let Some(older) = self.find_open_flow(&create_flow_key(&record.grant)) {
+            _ = self.stop_flow(older.grant.flow, released);
+        }
+        record.standing.apply_circuit(self.get_network().version, None);
+        start_revocation(&mut record, Vec::new());
+        self.replace_record(record);
+    }
+
+    fn remove_circuit(&mut self, flow: FlowId, released: &mut Vec<Reservation>) {
+        if !self.pending_circuits.contains(&flow) {
+            return;
+        }
+        // A forced version may have closed the flow already.
+        _ = self.stop_flow(flow, released);
+        let Some(mut record) = self.get_flow(flow).cloned() else { return };
+        record.standing.apply_circuit(self.get_network().version, None);
+        start_revocation(&mut record, Vec::new());
+        self.replace_record(record);
+    }
+}
+
+/// Starts a revision that `old_relays`, the holders and the egresses of revoked routes must confirm.
+fn start_revocation(record: &mut FlowRecord, old_relays: Vec<RelayId>) {
+    let egresses = record.standing.iter_revoked_routes().map(|route| route.egress);
+    let relays = collect_relays(egresses.chain(old_relays).chain(record.relays.iter().copied()));
+    record.start_revision(relays);
+}
