@@ -12,16 +12,6 @@ use crate::table::{Row, normalize_keyword, read_table, write_table};
 
 /// Largest size in a scenario. It exceeds the overlay's own limit, so that refusals can be tested.
 const MAX_SCENARIO_MESSAGE_BYTES: u64 = 1 << 24;
-const REQUIRED_FLOW_COLUMNS: [&str; 8] = [
-    "name",
-    "source",
-    "destinations",
-    "class",
-    "deadline_ms",
-    "max_message_bytes",
-    "burst_messages",
-    "peak_messages_per_second",
-];
 const MESSAGE_COLUMNS: [&str; 3] = ["time_s", "flow", "bytes"];
 
 /// A row of `flows.csv`. Times count from the start of the replay.
@@ -38,6 +28,20 @@ pub struct Flow {
     pub close_time_ns: Option<u64>,
     /// Whether the network reserves a circuit for the flow.
     pub is_standing: bool,
+}
+
+impl Flow {
+    /// The columns that every `flows.csv` has.
+    pub const REQUIRED_COLUMNS: [&'static str; 8] = [
+        "name",
+        "source",
+        "destinations",
+        "class",
+        "deadline_ms",
+        "max_message_bytes",
+        "burst_messages",
+        "peak_messages_per_second",
+    ];
 }
 
 /// A row of `messages.csv`.
@@ -65,7 +69,7 @@ pub fn create_forecast(flows: &[Flow]) -> Vec<ForecastFlow> {
 pub fn read_flows(directory: &Path, network: &Network) -> Result<Vec<Flow>, FileError> {
     let is_scenario = directory.join("messages.csv").exists();
     let mut names = HashSet::new();
-    read_table(&directory.join("flows.csv"), &REQUIRED_FLOW_COLUMNS, |row| {
+    read_table(&directory.join("flows.csv"), &Flow::REQUIRED_COLUMNS, |row| {
         let flow = parse_flow(network, row, is_scenario)?;
         // Messages refer to a flow by its name alone.
         if !names.insert(((!is_scenario).then_some(flow.spec.source), flow.name.clone())) {
@@ -158,7 +162,7 @@ pub(crate) fn write_flows(
         )
     });
     let header =
-        [&REQUIRED_FLOW_COLUMNS[..], &["open_time_s", "close_time_s", "protection", "standing"]]
+        [&Flow::REQUIRED_COLUMNS[..], &["open_time_s", "close_time_s", "protection", "standing"]]
             .concat();
     write_table(&directory.join("flows.csv"), &header, rows)
 }

@@ -1,25 +1,14 @@
 //! The gateway's flows as rows of an inventory's `flows.csv`.
 
-use super::GatewayConfig;
+use flatwire_scenario::Flow;
 
-const COLUMNS: [&str; 10] = [
-    "name",
-    "source",
-    "destinations",
-    "class",
-    "deadline_ms",
-    "max_message_bytes",
-    "burst_messages",
-    "peak_messages_per_second",
-    "protection",
-    "standing",
-];
+use super::GatewayConfig;
 
 impl GatewayConfig {
     /// Writes a header, and a standing flow for each flow that the gateway opens.
     pub fn write_flow_table(&self, output: impl std::io::Write) -> std::io::Result<()> {
         let mut writer = csv::Writer::from_writer(output);
-        writer.write_record(COLUMNS)?;
+        writer.write_record(Flow::REQUIRED_COLUMNS.iter().chain(&["protection", "standing"]))?;
         for service in &self.services {
             let Some(flow) = &service.flow else { continue };
             writer.serialize((
