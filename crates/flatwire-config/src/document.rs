@@ -25,7 +25,7 @@ pub(crate) struct NetworkDocument {
     /// relay's start-up time and memory.
     endpoints: Vec<String>,
     policy: Policy,
-    circuits: CircuitTable,
+    pub circuits: CircuitTable,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
-use flatwire_model::{Network, PublicKey};
+use flatwire_model::{CircuitTable, Network, PublicKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -140,13 +140,22 @@ impl SignedNetwork {
 
     /// Parses the result of [`Self::to_bytes`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, UpdateError> {
+        Self::from_changes(bytes, &CircuitTable::default())
+    }
+
+    /// Parses the result of [`Self::to_changes`], with the omitted circuits taken from `known`. The
+    /// signature covers those too.
+    pub fn from_changes(bytes: &[u8], known: &CircuitTable) -> Result<Self, UpdateError> {
         match postcard::from_bytes::<FileHeader>(bytes)
             .map_err(UpdateError::from_cause)?
             .format_version
         {
             DocumentVersion1::FORMAT_VERSION => Self::verify_version_1(decode_file(bytes)?),
             NetworkDocument::FORMAT_VERSION => {
-                Self::verify_file::<NetworkDocument>(&decode_file(bytes)?)
+                let (mut file, omitted): (NetworkFile<NetworkDocument>, Vec<_>) =
+                    decode_file(bytes)?;
+                file.network.circuits.restore_omitted(&omitted, known);
+                Self::verify_file(&file)
             }
             version => Err(UpdateError::UnsupportedFormat(version)),
         }
@@ -154,11 +163,28 @@ impl SignedNetwork {
 
     /// Returns the compact encoding, for distribution inside cells. It omits the commit proof.
     pub fn to_bytes(&self) -> Vec<u8> {
+        self.to_changes(0)
+    }
+
+    /// Like [`Self::to_bytes`], without the circuits that are unchanged since the table revision
+    /// `known_revision`.
+    pub fn to_changes(&self, known_revision: u64) -> Vec<u8> {
         let bytes = match &self.version_1_file {
             Some(file) => postcard::to_vec(&file.with_commit_proof(None)),
-            None => postcard::to_vec(&self.to_file()),
+            None => {
+                let (changed, omitted) = self.network.circuits.split_changes(known_revision);
+                let mut file = self.to_file();
+                file.network.circuits = changed;
+                postcard::to_vec(&(file, omitted))
+            }
         };
         bytes.expect("a network file is serializable")
+    }
+
+    /// Like [`Self::to_changes`] for a node that has `known`, which need not be a predecessor.
+    pub fn to_changes_from(&self, known: &CircuitTable) -> Vec<u8> {
+        let is_predecessor = self.network.circuits.is_successor_of(known);
+        self.to_changes(if is_predecessor { known.get_revision().number } else { 0 })
     }
 
     /// Returns the network.
@@ -247,7 +273,7 @@ impl SignedNetwork {
     }
 }
 
-fn decode_file<D: DeserializeOwned>(bytes: &[u8]) -> Result<NetworkFile<D>, UpdateError> {
+fn decode_file<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, UpdateError> {
     postcard::from_bytes_exact(bytes).map_err(UpdateError::from_cause)
 }
 

@@ -4,6 +4,7 @@
 //! memory, and decodes it on demand. Clones share the entries.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::de::Error as _;
@@ -187,6 +188,35 @@ impl CircuitTable {
             || self.revision.number > previous.revision.number
                 && self.assigned_count >= previous.assigned_count
                 && self.entries.iter().all(is_derived)
+    }
+
+    /// Splits the table into the entries that changed after `known_revision`, and the identifiers of
+    /// the others. A node with a predecessor of at least that revision has those.
+    pub fn split_changes(&self, known_revision: u64) -> (Self, Vec<RangeInclusive<FlowId>>) {
+        let (mut changed, mut omitted) = (Vec::new(), Vec::<RangeInclusive<FlowId>>::new());
+        for entry in self.entries.iter() {
+            match omitted.last_mut() {
+                _ if entry.revision > known_revision => changed.push(entry.clone()),
+                Some(range) if range.end().0 + 1 == entry.flow.0 => {
+                    *range = *range.start()..=entry.flow
+                }
+                _ => omitted.push(entry.flow..=entry.flow),
+            }
+        }
+        (Self { entries: changed.into(), ..self.clone() }, omitted)
+    }
+
+    /// Reverses [`Self::split_changes`] with the entries of `known`. The result is unverified, and
+    /// incomplete if `known` is no predecessor.
+    pub fn restore_omitted(&mut self, omitted: &[RangeInclusive<FlowId>], known: &Self) {
+        let is_omitted = |entry: &&CircuitEntry| {
+            let index = omitted.partition_point(|range| *range.end() < entry.flow);
+            omitted.get(index).is_some_and(|range| range.contains(&entry.flow))
+        };
+        let restored = known.entries.iter().filter(is_omitted);
+        let mut entries: Vec<_> = restored.chain(self.entries.iter()).cloned().collect();
+        entries.sort_by_key(|entry| entry.flow);
+        self.entries = entries.into();
     }
 
     /// Checks the invariants of a table that was deserialized.

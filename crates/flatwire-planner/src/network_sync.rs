@@ -103,7 +103,7 @@ impl NetworkSync {
             {
                 None
             }
-            Some(archive) => extract_network(&archive).ok(),
+            Some(archive) => extract_network(&archive, &network).ok(),
             // The ledger holds no signature of its initial version.
             None => [Ok(self.current.clone()), self.config.read_installed_network()]
                 .into_iter()

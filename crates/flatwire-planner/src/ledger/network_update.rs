@@ -19,7 +19,7 @@ pub(crate) struct NetworkUpdate {
     pub(super) upload: Vec<u8>,
     /// The latest committed version, or 0 while the ledger has its initial network.
     pub version: u64,
-    /// The compressed signed form of `version`.
+    /// The compressed signed form of `version`, which may omit its unchanged circuits.
     pub archive: Option<Arc<[u8]>>,
     /// The committed network, while the ledger uses its transitional form.
     pub target: Option<Arc<Network>>,
@@ -39,9 +39,11 @@ pub(crate) struct StagedNetwork {
     circuits: Vec<CircuitChange>,
 }
 
-/// Parses a compressed signed network and verifies its signature.
-pub(crate) fn extract_network(archive: &[u8]) -> Result<SignedNetwork, String> {
-    SignedNetwork::from_bytes(&decompress_network(archive)?).map_err(|error| error.to_string())
+/// Parses a compressed signed network and verifies its signature. `known` supplies the circuits that
+/// the archive omits.
+pub(crate) fn extract_network(archive: &[u8], known: &Network) -> Result<SignedNetwork, String> {
+    SignedNetwork::from_changes(&decompress_network(archive)?, &known.circuits)
+        .map_err(|error| error.to_string())
 }
 
 impl LedgerState {
@@ -102,7 +104,8 @@ impl LedgerState {
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
         let archive = std::mem::take(&mut self.network_update.upload);
-        let signed = extract_network(&archive).map_err(Refusal::InvalidRequest)?;
+        let signed =
+            extract_network(&archive, self.get_network()).map_err(Refusal::InvalidRequest)?;
         let continuity = signed.check_continuity(self.get_network());
         continuity.map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
         let network = signed.get_network().clone();
@@ -198,7 +201,7 @@ impl LedgerState {
 
     /// Returns the network in `archive` if it may follow the committed one.
     fn verify_archive(&self, archive: &[u8]) -> Result<Arc<Network>, String> {
-        let next = extract_network(archive)?;
+        let next = extract_network(archive, self.get_network())?;
         next.check_successor(self.get_network()).map_err(|error| error.to_string())?;
         Ok(next.get_network().clone())
     }

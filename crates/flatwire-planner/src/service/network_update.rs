@@ -106,7 +106,7 @@ pub(super) fn check_archive(
     let next = state
         .check_archive(archive, is_forced)
         .map_err(|refusal| {
-            let is_committed = extract_network(archive)
+            let is_committed = extract_network(archive, state.get_network())
                 .is_ok_and(|signed| signed.get_network() == state.get_committed_network());
             if is_committed { OperatorReply::Done } else { describe_refusal(&refusal) }
         })?

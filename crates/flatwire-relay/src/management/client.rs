@@ -116,7 +116,7 @@ impl ManagementClient {
         network: &SignedNetwork,
         is_forced: bool,
     ) -> Result<(), ConnectError> {
-        let archive = compress_network(&network.to_bytes());
+        let archive = self.compress_changes(network).await?;
         self.send_request(ManagementRequest::Publish { archive, is_forced }).await
     }
 
@@ -126,15 +126,20 @@ impl ManagementClient {
         network: &SignedNetwork,
         is_forced: bool,
     ) -> Result<(), ConnectError> {
-        let archive = compress_network(&network.to_bytes());
+        let archive = self.compress_changes(network).await?;
         self.send_request(ManagementRequest::CheckNetwork { archive, is_forced }).await
+    }
+
+    /// Returns the archive of `network` without the circuits that the connected relay has.
+    async fn compress_changes(&self, network: &SignedNetwork) -> Result<Vec<u8>, ConnectError> {
+        Ok(compress_network(&network.to_changes_from(&self.get_network().await?.circuits)))
     }
 
     /// Returns the version in effect at the connected relay, with its signature and commit proof.
     pub async fn fetch_committed_network(&self) -> Result<SignedNetwork, ConnectError> {
         let archive: NetworkArchive =
             self.send_request(ManagementRequest::CommittedNetwork).await?;
-        archive.to_network().map_err(|status| ConnectError::Unreachable {
+        archive.to_network(&Default::default()).map_err(|status| ConnectError::Unreachable {
             address: self.channel.get_address().to_owned(),
             cause: status.message().to_owned(),
         })

@@ -175,11 +175,13 @@ async fn execute_request(
         }
         ManagementRequest::UpdateProgress => encode_reply(&get_update_progress(driver).await?),
         ManagementRequest::CommittedNetwork => {
-            let archive = driver.lock().updates.get_committed().ok_or_else(|| {
-                Status::failed_precondition(
-                    "the relay has no proof yet that its network version is committed",
-                )
-            })?;
+            let updates = driver.lock().updates.clone();
+            let archive =
+                run_blocking(move || Ok(updates.create_archive(0))).await?.ok_or_else(|| {
+                    Status::failed_precondition(
+                        "the relay has no proof yet that its network version is committed",
+                    )
+                })?;
             run_blocking(move || encode_reply(&*archive)).await
         }
         ManagementRequest::CheckNetwork { archive, is_forced } => {

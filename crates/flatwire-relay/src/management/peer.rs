@@ -26,8 +26,10 @@ pub enum PeerRequest {
     Logs(LogCursor),
     /// Answered with the `NetworkId` in effect, if that version is known to be committed.
     CommittedNetwork,
-    /// Answered with that version, compressed.
-    NetworkArchive,
+    /// Answered with that version, compressed, without the circuits that the sender has.
+    NetworkArchive {
+        known_revision: u64,
+    },
     /// Prompts the relay to poll its neighbors for a later version.
     AnnounceNetwork,
     /// Asks whether the key directory holds the private half of this key.
@@ -83,11 +85,10 @@ async fn answer_peer_request(driver: &SharedDriver, request: Option<PeerRequest>
     match request {
         Some(PeerRequest::Status) => encode(&driver.lock().get_status()),
         Some(PeerRequest::Logs(cursor)) => encode(&read_log_page(cursor)),
-        Some(PeerRequest::CommittedNetwork) => {
-            encode(&updates.get_committed().map(|archive| archive.id))
-        }
-        Some(PeerRequest::NetworkArchive) => {
-            updates.get_committed().map_or(Vec::new(), |archive| encode(&*archive))
+        Some(PeerRequest::CommittedNetwork) => encode(&updates.get_committed()),
+        Some(PeerRequest::NetworkArchive { known_revision }) => {
+            let archive = run_blocking(move || Ok(updates.create_archive(known_revision))).await;
+            archive.ok().flatten().map_or(Vec::new(), |archive| encode(&*archive))
         }
         Some(PeerRequest::AnnounceNetwork) => {
             updates.poll_request.notify_one();

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use flatwire_config::{Adoption, SignedNetwork};
-use flatwire_model::{AdminState, NS_PER_S, RelayId};
+use flatwire_model::{AdminState, CircuitTable, NS_PER_S, RelayId};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tonic::Status;
@@ -21,7 +21,8 @@ use crate::management::run_blocking;
 /// Neighbors announce a new version at once; polling covers announcements lost in an outage.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_TIMEOUT_NS: u64 = 2 * NS_PER_S;
-const DOWNLOAD_TIMEOUT_NS: u64 = 30 * NS_PER_S;
+/// Doubles with each failure up to 16 minutes, so that a large version eventually crosses any link.
+const FIRST_DOWNLOAD_TIMEOUT_NS: u64 = 30 * NS_PER_S;
 
 struct Follower {
     driver: SharedDriver,
@@ -31,6 +32,7 @@ struct Follower {
     pending: Option<SignedNetwork>,
     /// The latest version that [`Adoption::Ignore`] applied to, which is not downloaded again.
     ignored_version: Option<u64>,
+    failed_download_count: u32,
     key_probe: KeyProbe,
 }
 
@@ -45,6 +47,7 @@ pub async fn follow_versions(driver: SharedDriver, current: SignedNetwork) -> an
         current,
         pending: None,
         ignored_version: None,
+        failed_download_count: 0,
         key_probe,
     };
     loop {
@@ -101,7 +104,7 @@ impl Follower {
     /// Returns a committed version later than any that this relay has seen a proof of.
     async fn fetch_version(&mut self) -> Result<Option<SignedNetwork>, Status> {
         let pending_version = self.pending.as_ref().map(|network| network.get_network().version);
-        let committed_version = self.state.get_committed().map(|archive| archive.id.version);
+        let committed_version = self.state.get_committed().map(|id| id.version);
         let known_version = pending_version.max(committed_version).max(self.ignored_version);
         let answers = loop {
             let offered = self.state.take_offer();
@@ -127,10 +130,28 @@ impl Follower {
         if let Ok(network) = self.current.with_commit_proof(id.proof) {
             return Ok(Some(network));
         }
+        let known = self.current.get_network().circuits.clone();
+        match self.download_network(neighbor, known).await? {
+            // This relay's circuits may come from a version that was never committed.
+            Err(_) => self.download_network(neighbor, CircuitTable::default()).await?,
+            network => network,
+        }
+        .map(Some)
+    }
+
+    /// Fetches what the version of `neighbor` adds to `known`. The inner error is that of its verification.
+    async fn download_network(
+        &mut self,
+        neighbor: RelayId,
+        known: CircuitTable,
+    ) -> Result<Result<SignedNetwork, Status>, Status> {
+        let request = PeerRequest::NetworkArchive { known_revision: known.get_revision().number };
+        let timeout_ns = FIRST_DOWNLOAD_TIMEOUT_NS << self.failed_download_count.min(5);
+        self.failed_download_count += 1;
         let archive: NetworkArchive =
-            query_relay(&self.driver, neighbor, &PeerRequest::NetworkArchive, DOWNLOAD_TIMEOUT_NS)
-                .await?;
-        run_blocking(move || archive.to_network().map(Some)).await
+            query_relay(&self.driver, neighbor, &request, timeout_ns).await?;
+        self.failed_download_count = 0;
+        run_blocking(move || Ok(archive.to_network(&known))).await
     }
 
     /// Collects the neighbors' committed versions, up to the first that exceeds `known_version` and

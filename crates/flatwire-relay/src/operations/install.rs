@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use flatwire_config::{Adoption, SignedNetwork};
 use tonic::Status;
 
-use super::{NetworkArchive, UpdateState, create_refusal};
+use super::{UpdateState, create_refusal};
 use crate::driver::SharedDriver;
 use crate::faults::set_fault;
 use crate::link_sockets::list_local_links;
@@ -21,13 +21,13 @@ pub async fn install_network(
     let state = driver.lock().updates.clone();
     let relay = driver.lock().core.get_relay_id();
     let (committed, shared_state) = (next.clone(), state.clone());
-    let (adoption, archive, change) = run_blocking(move || {
+    let (adoption, change) = run_blocking(move || {
         let (config, network) = (&shared_state.config, next.get_network());
         let adoption = config.node.select_adoption(&current, &next).map_err(|error| {
             create_refusal(format!("the committed network cannot replace this relay's: {error}"))
         })?;
         let change = match adoption {
-            Adoption::Ignore => return Ok((adoption, None, None)),
+            Adoption::Ignore => return Ok((adoption, None)),
             Adoption::Confirm | Adoption::Restart => None,
             Adoption::Apply => {
                 let key = config
@@ -39,7 +39,7 @@ pub async fn install_network(
             }
         };
         store_network(&shared_state, &next);
-        Ok((adoption, NetworkArchive::from_committed(&next), change))
+        Ok((adoption, change))
     })
     .await?;
     if let Some((private_key, links)) = change {
@@ -49,8 +49,8 @@ pub async fn install_network(
             driver.apply_network(committed.get_network().clone());
         });
     }
-    if let Some(archive) = archive {
-        state.set_committed(committed, archive);
+    if adoption != Adoption::Ignore {
+        state.set_committed(committed);
     }
     Ok(adoption)
 }

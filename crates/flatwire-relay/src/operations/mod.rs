@@ -13,6 +13,7 @@ use std::sync::{Arc, Mutex};
 
 use flatwire_config::{CommitProof, RelayConfig, SignedNetwork};
 use flatwire_control::operator::{compress_network, decompress_network};
+use flatwire_model::CircuitTable;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
@@ -30,6 +31,13 @@ pub struct NetworkId {
     pub proof: CommitProof,
 }
 
+impl NetworkId {
+    /// Returns `None` if `network` has no commit proof.
+    fn from_committed(network: &SignedNetwork) -> Option<Self> {
+        Some(Self { version: network.get_network().version, proof: network.get_commit_proof()? })
+    }
+}
+
 /// A committed version in the form in which it crosses links.
 #[derive(Serialize, Deserialize)]
 pub struct NetworkArchive {
@@ -38,26 +46,18 @@ pub struct NetworkArchive {
 }
 
 impl NetworkArchive {
-    /// Returns `None` if `network` has no commit proof.
-    fn from_committed(network: &SignedNetwork) -> Option<Self> {
-        let id = NetworkId {
-            version: network.get_network().version,
-            proof: network.get_commit_proof()?,
-        };
-        Some(Self { id, compressed: compress_network(&network.to_bytes()) })
-    }
-
-    /// Parses the archive, and verifies its signature and its commit proof.
-    pub fn to_network(&self) -> Result<SignedNetwork, Status> {
-        Self::extract_network(&self.compressed)?
+    /// Parses the archive, and verifies its signature and its commit proof. `known` supplies the
+    /// circuits that it omits.
+    pub fn to_network(&self, known: &CircuitTable) -> Result<SignedNetwork, Status> {
+        Self::extract_network(&self.compressed, known)?
             .with_commit_proof(self.id.proof)
             .map_err(create_refusal)
     }
 
     /// Parses [`Self::compressed`] and verifies its signature.
-    fn extract_network(compressed: &[u8]) -> Result<SignedNetwork, Status> {
+    fn extract_network(compressed: &[u8], known: &CircuitTable) -> Result<SignedNetwork, Status> {
         let bytes = decompress_network(compressed).map_err(create_refusal)?;
-        SignedNetwork::from_bytes(&bytes).map_err(create_refusal)
+        SignedNetwork::from_changes(&bytes, known).map_err(create_refusal)
     }
 }
 
@@ -79,7 +79,8 @@ pub struct UpdateState {
     pub config: RelayConfig,
     /// The version in effect, once it has a commit proof.
     committed: watch::Sender<Option<SignedNetwork>>,
-    archive: Mutex<Option<Arc<NetworkArchive>>>,
+    /// The latest archive that was requested, and the circuit revision that it builds on.
+    archive: Mutex<Option<(u64, Arc<NetworkArchive>)>>,
     /// The latest version that a local planner has sent.
     offer: Mutex<Option<SignedNetwork>>,
     is_store_due: AtomicBool,
@@ -99,8 +100,22 @@ impl UpdateState {
         }
     }
 
-    pub fn get_committed(&self) -> Option<Arc<NetworkArchive>> {
-        self.archive.lock().expect("no holder panics").clone()
+    pub fn get_committed(&self) -> Option<NetworkId> {
+        NetworkId::from_committed(self.committed.borrow().as_ref()?)
+    }
+
+    /// Returns the committed version without the circuits that are unchanged since `known_revision`.
+    /// It blocks while it compresses.
+    pub fn create_archive(&self, known_revision: u64) -> Option<Arc<NetworkArchive>> {
+        let network = self.committed.borrow().clone()?;
+        let id = NetworkId::from_committed(&network)?;
+        let mut cached = self.archive.lock().expect("no holder panics");
+        cached.take_if(|(revision, archive)| (*revision, archive.id) != (known_revision, id));
+        let (_, archive) = cached.get_or_insert_with(|| {
+            let compressed = compress_network(&network.to_changes(known_revision));
+            (known_revision, Arc::new(NetworkArchive { id, compressed }))
+        });
+        Some(archive.clone())
     }
 
     pub fn subscribe_to_committed(&self) -> watch::Receiver<Option<SignedNetwork>> {
@@ -123,8 +138,7 @@ impl UpdateState {
         self.offer.lock().expect("no holder panics").take()
     }
 
-    fn set_committed(&self, network: SignedNetwork, archive: NetworkArchive) {
-        *self.archive.lock().expect("no holder panics") = Some(Arc::new(archive));
+    fn set_committed(&self, network: SignedNetwork) {
         self.committed.send_replace(Some(network));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use flatwire_control::operator::{OperatorReply, OperatorRequest};
+use flatwire_control::operator::{OperatorReply, OperatorRequest, compress_network};
 use flatwire_model::{AdminState, NS_PER_S, Network, PlannerId, RelayId};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -40,7 +40,7 @@ pub async fn publish_network(
     compressed: Vec<u8>,
     is_forced: bool,
 ) -> Result<(), Status> {
-    let (network, signed_network) = parse_archive(compressed).await?;
+    let (network, signed_network) = parse_archive(driver, compressed).await?;
     let operator = format!("{operator} at {}", driver.lock().updates.config.node.name);
     let request =
         OperatorRequest::StageNetwork { signed_network, operator: operator.clone(), is_forced };
@@ -59,14 +59,24 @@ pub async fn check_network(
     compressed: Vec<u8>,
     is_forced: bool,
 ) -> Result<(), Status> {
-    let (network, signed_network) = parse_archive(compressed).await?;
+    let (network, signed_network) = parse_archive(driver, compressed).await?;
     let request = OperatorRequest::CheckNetwork { signed_network, is_forced };
     submit_network(driver, &network, is_forced, &request).await
 }
 
-async fn parse_archive(compressed: Vec<u8>) -> Result<(Arc<Network>, Vec<u8>), Status> {
+/// Returns the network in `compressed`, and its archive for the leader, which omits the circuits that
+/// this relay's committed version already has.
+async fn parse_archive(
+    driver: &SharedDriver,
+    compressed: Vec<u8>,
+) -> Result<(Arc<Network>, Vec<u8>), Status> {
+    let committed = driver.lock().updates.subscribe_to_committed().borrow().clone();
+    let known = driver.lock().core.get_network().circuits.clone();
     run_blocking(move || {
-        Ok((NetworkArchive::extract_network(&compressed)?.get_network().clone(), compressed))
+        let next = NetworkArchive::extract_network(&compressed, &known)?;
+        let committed = committed.map(|committed| committed.get_network().circuits.clone());
+        let changes = next.to_changes_from(&committed.unwrap_or_default());
+        Ok((next.get_network().clone(), compress_network(&changes)))
     })
     .await
 }

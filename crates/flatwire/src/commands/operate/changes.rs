@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use flatwire_model::{AdminState, Link, Network, RelayId};
+use flatwire_model::{AdminState, CircuitEntry, Link, Network, RelayId};
 
 /// Describes each element that `next` adds or changes.
 pub fn describe_changes(current: &Network, next: &Network) -> Vec<String> {
@@ -23,6 +23,7 @@ pub fn describe_changes(current: &Network, next: &Network) -> Vec<String> {
     .chain(compare_elements("endpoint", &current.endpoints, &next.endpoints, |endpoint| {
         (endpoint.name.clone(), endpoint.state)
     }))
+    .chain(compare_circuits(current, next))
     .chain(
         settings
             .iter()
@@ -30,6 +31,30 @@ pub fn describe_changes(current: &Network, next: &Network) -> Vec<String> {
             .map(|(name, _)| format!("change {name}")),
     )
     .collect()
+}
+
+fn compare_circuits(current: &Network, next: &Network) -> Vec<String> {
+    let format_circuit = |network: &Network, entry: &CircuitEntry| {
+        format!("{}/{}", network.get_endpoint(entry.source).name, entry.to_circuit().name)
+    };
+    let mut replaced_names = BTreeSet::new();
+    for entry in current.circuits.get_entries() {
+        if next.circuits.find_entry(entry.flow).is_none() {
+            replaced_names.insert(format_circuit(current, entry));
+        }
+    }
+    let mut changes = Vec::new();
+    for entry in next.circuits.iter_changed_entries(&current.circuits) {
+        let name = format_circuit(next, entry);
+        let verb = match current.circuits.find_entry(entry.flow) {
+            Some(_) => "reroute",
+            None if replaced_names.remove(&name) => "replace",
+            None => "add",
+        };
+        changes.push(format!("{verb} circuit {name}"));
+    }
+    changes.extend(replaced_names.iter().map(|name| format!("remove circuit {name}")));
+    changes
 }
 
 fn compare_elements<T: PartialEq>(
