@@ -33,7 +33,12 @@ pub struct SecretKey {
 impl SecretKey {
     /// Generates a random key.
     pub fn generate(kind: KeyKind) -> Self {
-        Self { format_version: FormatVersion, kind, secret: rand::random() }
+        Self::from_bytes(kind, rand::random())
+    }
+
+    /// Reverses [`Self::to_bytes`].
+    pub fn from_bytes(kind: KeyKind, secret: [u8; 32]) -> Self {
+        Self { format_version: FormatVersion, kind, secret }
     }
 
     /// Generates a key and stores it at `path`. Fails if `path` exists.

@@ -110,6 +110,16 @@ impl Storage {
         backup: Backup,
         network: &SignedNetwork,
     ) -> Result<Vec<String>, PlannerError> {
+        self.restore_backup_at(backup, network, Clock::new(true).read_unix_time_ms())
+    }
+
+    /// Like [`Self::restore_backup`], with `unix_time_ms` in place of the wall clock.
+    pub fn restore_backup_at(
+        &self,
+        backup: Backup,
+        network: &SignedNetwork,
+        unix_time_ms: u64,
+    ) -> Result<Vec<String>, PlannerError> {
         let mut state = LedgerState::from_image(backup.image)?;
         let version = network.get_network().version;
         if version > state.get_network().version {
@@ -122,7 +132,7 @@ impl Storage {
                 return Err(PlannerError::IncompatibleBackup { version, refusal });
             }
         }
-        let term = epoch::select_next_term(backup.term, Clock::new(true).read_unix_time_ms());
+        let term = epoch::select_next_term(backup.term, unix_time_ms);
         self.write_initial_state(&state, term)?;
         Ok(state.get_network_update().closed_flows.clone())
     }

@@ -21,6 +21,7 @@ struct DiskState {
     dirty_sectors: BTreeSet<usize>,
     /// If false, `sync_data` succeeds and persists nothing.
     honors_sync: bool,
+    is_full: bool,
     /// If set, the power fails during the next sync, and this selects the sectors that persist.
     power_loss: Option<Random>,
 }
@@ -60,6 +61,11 @@ impl Disk {
     /// Leaves every later write unsynced.
     pub fn ignore_syncs(&self) {
         self.lock_state().honors_sync = false;
+    }
+
+    /// Makes writes fail or succeed again.
+    pub fn set_full(&self, is_full: bool) {
+        self.lock_state().is_full = is_full;
     }
 
     /// Returns the synced contents.
@@ -124,6 +130,9 @@ impl StorageBackend for Disk {
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         let mut state = self.lock_state();
+        if state.is_full {
+            return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+        }
         get_bytes(&mut state.cache, offset, data.len())?.copy_from_slice(data);
         let offset = offset as usize;
         state

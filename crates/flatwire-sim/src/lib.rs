@@ -2,9 +2,11 @@
 //!
 //! A scenario and a seed determine every event, whatever the number of threads.
 
+mod api_queue;
 mod checks;
 mod clock;
 mod disk;
+pub mod operator;
 mod options;
 mod partition;
 mod planner;

@@ -1,11 +1,13 @@
 //! A planner's host: a disk and, while the planner runs, a tokio runtime with a paused clock.
 
 use std::sync::Arc;
+use std::task::{Context, Waker};
 use std::time::Duration;
 
+use flatwire_config::SignedNetwork;
 use flatwire_crypto::PrivateKey;
-use flatwire_model::{ControlDatagram, NS_PER_MS, Network, PlannerId};
-use flatwire_planner::{PlannerHandle, PlannerOptions, Storage, start_planner};
+use flatwire_model::{ControlDatagram, NS_PER_MS, Network, PlannerId, RelayId};
+use flatwire_planner::{Backup, PlannerHandle, PlannerOptions, Storage, start_planner};
 use rand::{RngExt, SeedableRng};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
@@ -24,6 +26,8 @@ struct Process {
     runtime: Runtime,
     /// The virtual time that the runtime's clock shows.
     clock_ns: u64,
+    /// The latest version that the relay has passed on.
+    informed_version: u64,
 }
 
 impl Process {
@@ -43,9 +47,13 @@ impl Process {
 
 pub(crate) struct PlannerHost {
     pub id: PlannerId,
+    pub relay: RelayId,
     /// The index of the planner's relay in its shard.
     pub relay_index: usize,
     pub is_partitioned: bool,
+    /// Set once the planner has left the group. It never starts again.
+    pub is_retired: bool,
+    is_disk_full: bool,
     /// When [`run_tick`](Self::run_tick) is next due.
     pub wake_ns: u64,
     network: Arc<Network>,
@@ -69,8 +77,11 @@ impl PlannerHost {
             .expect("an empty simulated disk can be initialized");
         Self {
             id,
+            relay: network.planners[id.to_index()].relay,
             relay_index,
             is_partitioned: false,
+            is_retired: false,
+            is_disk_full: false,
             wake_ns: u64::MAX,
             network,
             private_key,
@@ -90,6 +101,9 @@ impl PlannerHost {
         simulation: SimulationOptions,
         random: &mut Random,
     ) {
+        if self.is_retired || self.is_disk_full {
+            return;
+        }
         if simulation.planted_bug == Some(PlantedBug::IgnoredSync) {
             self.disk.ignore_syncs();
         }
@@ -110,7 +124,14 @@ impl PlannerHost {
             let _context = runtime.enter();
             start_planner(options, storage, inbound_receiver, outbound_sender)
         };
-        self.process = Some(Process { handle, inbound, outbound, runtime, clock_ns: now_ns });
+        self.process = Some(Process {
+            handle,
+            inbound,
+            outbound,
+            runtime,
+            clock_ns: now_ns,
+            informed_version: 0,
+        });
         self.wake_ns = now_ns;
     }
 
@@ -125,6 +146,49 @@ impl PlannerHost {
 
     pub fn pause_process(&mut self, resume_ns: u64) {
         self.wake_ns += resume_ns.saturating_sub(self.wake_ns).next_multiple_of(TICK_NS);
+    }
+
+    /// Returns whether the disk was full before.
+    pub fn set_disk_full(&mut self, is_full: bool) -> bool {
+        self.disk.set_full(is_full);
+        std::mem::replace(&mut self.is_disk_full, is_full)
+    }
+
+    /// Returns whether the planner has stopped with an error, on which its daemon exits.
+    pub fn has_failed(&mut self) -> bool {
+        self.process.as_mut().is_some_and(|Process { runtime, handle, .. }| {
+            let _context = runtime.enter();
+            let failure = std::pin::pin!(handle.wait_for_failure());
+            failure.poll(&mut Context::from_waker(Waker::noop())).is_ready()
+        })
+    }
+
+    /// Stores the version that the relay passes on. Returns whether the planner must restart, since
+    /// its boot rule polls the planners of the version with which it started.
+    pub fn adopt_network(&mut self, signed: &SignedNetwork) -> bool {
+        let network = signed.get_network();
+        let is_outdated = |process: &&mut Process| process.informed_version < network.version;
+        let Some(process) = self.process.as_mut().filter(is_outdated) else { return false };
+        process.informed_version = network.version;
+        process.handle.handle_committed_network(signed, None);
+        let previous = std::mem::replace(&mut self.network, network.clone());
+        previous.version < network.version && !process.handle.get_status().is_trusted
+    }
+
+    /// Replaces the state directory of a stopped planner with `signed` and, if given, `backup`.
+    pub fn reinstall_host(
+        &mut self,
+        signed: &SignedNetwork,
+        backup: Option<Backup>,
+        unix_time_ms: u64,
+    ) {
+        self.wipe_disk();
+        self.network = signed.get_network().clone();
+        if let Some(backup) = backup {
+            Storage::open_backend(self.disk.clone())
+                .and_then(|storage| storage.restore_backup_at(backup, signed, unix_time_ms))
+                .expect("a backup of this ledger can be restored");
+        }
     }
 
     pub fn wipe_disk(&mut self) {

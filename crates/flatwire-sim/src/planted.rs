@@ -25,6 +25,8 @@ pub enum PlantedBug {
     IgnoredSync,
     /// Each record that an ingress sends delays its next slot by 1 ms
     LoadDependentSlots,
+    /// Relays ignore the shared-risk groups that a later version adds
+    StaleGroups,
 }
 
 impl PlantedBug {
@@ -33,6 +35,14 @@ impl PlantedBug {
             for link in &mut network.links {
                 link.capacity_bps *= 2;
                 link.schedules.iter_mut().for_each(|schedule| schedule.cells_per_slot *= 2);
+            }
+        }
+    }
+
+    pub(crate) fn alter_relay_network(self, current: &Network, next: &mut Network) {
+        if self == Self::StaleGroups {
+            for (old, new) in current.links.iter().zip(&mut next.links) {
+                new.shared_risk_groups.clone_from(&old.shared_risk_groups);
             }
         }
     }

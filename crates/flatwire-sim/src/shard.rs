@@ -1,11 +1,12 @@
 //! A group of relays with their planners and endpoints, which one thread steps in time order.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
+use flatwire_flow::api::Priority;
 use flatwire_model::{ControlDatagram, DirectedLinkId, Network, NodeId, PlannerId, RelayId};
 use flatwire_replay::{ConnectionId, FaultStep, Replay, ReplayOutput};
 
+use crate::api_queue::ApiQueue;
 use crate::checks::booking::Job;
 use crate::planner::PlannerHost;
 use crate::relay::{ClientInput, RelayHost, RelayInput};
@@ -14,6 +15,7 @@ use crate::{Counters, Random, SimulationOptions};
 
 /// The state that the hosts of a shard share, and their pending output.
 pub(crate) struct Environment {
+    /// The first version.
     pub network: Arc<Network>,
     pub options: SimulationOptions,
     pub random: Random,
@@ -22,7 +24,7 @@ pub(crate) struct Environment {
     pub free_buffers: Vec<Vec<u8>>,
     pub sent_cells: Vec<CellBatch>,
     pub planner_datagrams: Vec<ControlDatagram>,
-    client_inputs: VecDeque<(u64, ConnectionId, ClientInput)>,
+    client_inputs: ApiQueue<(ConnectionId, ClientInput)>,
 }
 
 impl Environment {
@@ -36,7 +38,7 @@ impl Environment {
             free_buffers: Vec::new(),
             sent_cells: Vec::new(),
             planner_datagrams: Vec::new(),
-            client_inputs: VecDeque::new(),
+            client_inputs: ApiQueue::new(),
         }
     }
 
@@ -45,7 +47,13 @@ impl Environment {
     }
 
     pub fn send_to_client(&mut self, now_ns: u64, connection: ConnectionId, input: ClientInput) {
-        self.client_inputs.push_back((self.get_local_arrival_ns(now_ns), connection, input));
+        let priority = match input {
+            ClientInput::Connected => Priority::Urgent,
+            ClientInput::Disconnected => Priority::Normal,
+            ClientInput::Event(_, priority) => priority,
+        };
+        let arrival_ns = self.get_local_arrival_ns(now_ns);
+        self.client_inputs.push_item(arrival_ns, connection, priority, (connection, input));
     }
 }
 
@@ -75,11 +83,7 @@ impl Shard {
             let (relay_ns, relay_index) = relay_wakes.min().unwrap_or((u64::MAX, 0));
             let planner_wakes = self.planners.iter().map(|planner| planner.wake_ns).zip(0..);
             let (planner_ns, planner_index) = planner_wakes.min().unwrap_or((u64::MAX, 0));
-            let client_ns = self
-                .environment
-                .client_inputs
-                .front()
-                .map_or(timer_ns, |input| input.0.min(timer_ns));
+            let client_ns = self.environment.client_inputs.get_next_arrival_ns().min(timer_ns);
             now_ns = relay_ns.min(planner_ns).min(client_ns).max(now_ns);
             if now_ns >= end_ns {
                 return;
@@ -128,11 +132,11 @@ impl Shard {
 
     pub fn run_clients(&mut self, now_ns: u64, is_timer_due: bool) {
         let inputs = &mut self.environment.client_inputs;
-        while let Some((_, connection, input)) = inputs.pop_front_if(|input| input.0 <= now_ns) {
+        while let Some((connection, input)) = inputs.pop_arrived(now_ns) {
             match input {
                 ClientInput::Connected => self.replay.handle_connected(now_ns, connection),
                 ClientInput::Disconnected => self.replay.handle_disconnected(now_ns, connection),
-                ClientInput::Event(event) => self.replay.handle_event(now_ns, connection, event),
+                ClientInput::Event(event, _) => self.replay.handle_event(now_ns, connection, event),
             }
         }
         if is_timer_due {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::random::generate_random_scenario;
 use crate::{
-    HostTiming, PlantedBug, SimulationError, SimulationOptions, SimulationResult, simulate_scenario,
+    HostTiming, PlantedBug, Simulation, SimulationError, SimulationOptions, SimulationResult,
 };
 
 /// Generates and simulates the scenario of `seed`. Two seeds in three have hosts at their limits.
@@ -14,10 +14,12 @@ pub fn simulate_seed(
     planted_bug: Option<PlantedBug>,
 ) -> Result<SimulationResult, SimulationError> {
     let host_timing = if seed.is_multiple_of(3) { HostTiming::Typical } else { HostTiming::Limit };
-    simulate_scenario(
-        Arc::new(generate_random_scenario(seed)),
-        SimulationOptions { seed, host_timing, planted_bug, search_time_us: 0 },
-    )
+    let options = SimulationOptions { seed, host_timing, planted_bug, search_time_us: 0 };
+    let (scenario, plan) = generate_random_scenario(seed);
+    let mut simulation = Simulation::new(Arc::new(scenario), options)?;
+    simulation.open_initial_flows(|_| {})?;
+    simulation.set_operator_plan(plan);
+    Ok(simulation.finish_replay())
 }
 
 /// Totals over the runs of a sweep.

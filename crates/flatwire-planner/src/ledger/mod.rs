@@ -101,6 +101,11 @@ impl LedgerState {
         self.network_update.target.as_ref().unwrap_or(self.get_network())
     }
 
+    /// Returns whether the ledger still withholds new routes from links that a version has changed.
+    pub fn is_transitional(&self) -> bool {
+        self.network_update.target.is_some()
+    }
+
     /// Returns the record of `flow`, unless the flow is released.
     pub fn get_flow(&self, flow: FlowId) -> Option<&FlowRecord> {
         self.flows.get(flow.0)

@@ -1,6 +1,6 @@
 //! Compares the leader's ledger with what the clients were told.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_admission::{Ledger, Purpose};
 use flatwire_model::{Circuit, CircuitEntry, Grant, RelayId};
@@ -10,16 +10,18 @@ use flatwire_scenario::output::{AdmissionOutcome, AdmissionRow};
 
 /// Describes each dropped, duplicated or leaked reservation. Capacity may stay booked for a flow
 /// that has a home relay for which `is_reachable` is false, since that relay cannot confirm.
+/// An operator may have closed or reopened the `affected_flows`.
 pub(crate) fn find_ledger_errors(
     state: &LedgerState,
     scenario: &Scenario,
     admissions: &[AdmissionRow],
+    affected_flows: &BTreeSet<String>,
     is_reachable: impl Fn(RelayId) -> bool,
 ) -> Vec<String> {
     let can_release = |grant: &Grant| {
         let endpoints = grant.spec.destinations.iter().chain([&grant.spec.source]);
         endpoints
-            .flat_map(|&id| &scenario.network.get_endpoint(id).home_relays)
+            .flat_map(|&id| &state.get_network().get_endpoint(id).home_relays)
             .all(|&relay| is_reachable(relay))
     };
     let (mut errors, mut open_flows) = (Vec::new(), BTreeMap::new());
@@ -34,7 +36,12 @@ pub(crate) fn find_ledger_errors(
             errors.push(format!("flow {name} leaks capacity in phase {:?}", record.phase));
         }
     }
-    for (flow, row) in scenario.flows.iter().zip(admissions) {
+    for (flow, row) in scenario
+        .flows
+        .iter()
+        .zip(admissions)
+        .filter(|(flow, _)| !affected_flows.contains(&flow.name))
+    {
         let is_closed =
             flow.close_time_ns.is_some_and(|time_ns| time_ns < scenario.manifest.duration_ns());
         match (row.outcome, is_closed, open_flows.get(flow.name.as_str())) {

@@ -49,6 +49,15 @@ pub(super) fn draw_planner_actions(network: &Network, random: &mut Random) -> Ve
         &[PlannerTarget::Leader, PlannerTarget::One(planner), PlannerTarget::All],
         random,
     );
+    draw_target_actions(target, random)
+}
+
+/// The audit counts a quorum among the first planners, so a run that replaces one names none.
+pub(super) fn draw_leader_actions(_: &Network, random: &mut Random) -> Vec<FaultAction> {
+    draw_target_actions(PlannerTarget::Leader, random)
+}
+
+fn draw_target_actions(target: PlannerTarget, random: &mut Random) -> Vec<FaultAction> {
     match random.random_range(0..4) {
         0 | 1 => vec![CrashPlanner(target), RestartPlanner(target)],
         2 => vec![PartitionPlanner(target), HealPlanner(target)],

@@ -1,6 +1,7 @@
 //! Random scenarios: a seed determines the topology, the schedules, the load and the faults.
 
 mod faults;
+mod operator;
 mod saturation;
 mod topology;
 mod workload;
@@ -11,17 +12,22 @@ use flatwire_model::NS_PER_MS;
 use flatwire_scenario::{Flow, Manifest, Scenario};
 use rand::{RngExt, SeedableRng};
 
-use self::faults::{DrawActions, draw_disk_actions, draw_network_actions, draw_planner_actions};
+use self::faults::{
+    DrawActions, draw_disk_actions, draw_leader_actions, draw_network_actions, draw_planner_actions,
+};
 use crate::Random;
+use crate::operator::OperatorPlan;
 
 const DURATION_S: f64 = 4.5;
+/// Leaves time for reported states to settle between an operator's actions.
+const OPERATOR_DURATION_S: f64 = 9.0;
 /// Faults end this long before the replay does, so that the recovery carries traffic.
 const RECOVERY_NS: u64 = 1_300 * NS_PER_MS;
 const PROBE_COUNT: usize = 5;
 const PROBE_INTERVAL_NS: u64 = 4 * NS_PER_MS;
 
 /// What a random scenario stresses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Profile {
     /// Links filled to the admission limit, worst-case bursts and no fault.
     Saturation,
@@ -34,6 +40,10 @@ pub enum Profile {
     AllFaults,
     /// Several times as many faults, most of which overlap.
     DenseFaults,
+    /// New network versions, backups, restores and full disks.
+    Operations,
+    /// The same, during faults of the network and of the leader.
+    OperationsWithFaults,
 }
 
 impl Profile {
@@ -42,6 +52,8 @@ impl Profile {
         match (seed % 4, seed % 32) {
             (_, 8 | 24) => Self::SaturationWithFaults,
             (_, 15) => Self::DenseFaults,
+            (_, 13 | 29) => Self::Operations,
+            (_, 14 | 30) => Self::OperationsWithFaults,
             (0, _) => Self::Saturation,
             (1, _) => Self::NetworkFaults,
             (2, _) => Self::PlannerFaults,
@@ -58,8 +70,8 @@ fn draw_log_uniform(range: Range<f64>, random: &mut Random) -> f64 {
     random.random_range(range.start.ln()..range.end.ln()).exp()
 }
 
-/// Returns the scenario of `seed`. Its network has schedules.
-pub fn generate_random_scenario(seed: u64) -> Scenario {
+/// Returns the scenario of `seed`, whose network has schedules, and the operator's actions in it.
+pub fn generate_random_scenario(seed: u64) -> (Scenario, OperatorPlan) {
     let random = &mut Random::seed_from_u64(seed);
     let network = topology::generate_network(random);
     let mut scenario = Scenario {
@@ -68,6 +80,7 @@ pub fn generate_random_scenario(seed: u64) -> Scenario {
         manifest: Manifest { duration_s: DURATION_S, ..Manifest::default() },
         ..Scenario::default()
     };
+    let mut plan = OperatorPlan::default();
     match Profile::from_seed(seed) {
         Profile::Saturation => saturation::fill_links(&mut scenario, random),
         profile @ Profile::SaturationWithFaults => {
@@ -76,6 +89,19 @@ pub fn generate_random_scenario(seed: u64) -> Scenario {
             saturation::replace_flows(&mut scenario, PROBE_COUNT, random);
             add_faults(&mut scenario, profile, random);
         }
+        profile @ (Profile::Operations | Profile::OperationsWithFaults) => {
+            scenario.manifest.duration_s = OPERATOR_DURATION_S;
+            operator::name_links(&mut scenario.network);
+            add_load(&mut scenario, random);
+            add_probes(&mut scenario, random);
+            let end_ns = scenario.manifest.duration_ns() - RECOVERY_NS;
+            if profile == Profile::OperationsWithFaults {
+                let sources = [draw_network_actions, draw_network_actions, draw_leader_actions];
+                scenario.faults =
+                    faults::generate_faults(&scenario.network, &sources, end_ns, random);
+            }
+            plan = operator::generate_plan(&mut scenario, end_ns, random);
+        }
         profile => {
             add_load(&mut scenario, random);
             add_faults(&mut scenario, profile, random);
@@ -83,7 +109,7 @@ pub fn generate_random_scenario(seed: u64) -> Scenario {
         }
     }
     scenario.messages.sort_by_key(|message| message.time_ns);
-    scenario
+    (scenario, plan)
 }
 
 fn add_faults(scenario: &mut Scenario, profile: Profile, random: &mut Random) {

@@ -1,6 +1,6 @@
 //! The driver of a [`RelayCore`](flatwire_node::RelayCore): client connections, planner and timers.
 
-use flatwire_flow::api::RelayEvent;
+use flatwire_flow::api::{Priority, RelayEvent};
 use flatwire_model::{ControlDatagram, OutboundRecord};
 use flatwire_node::RelayOutput;
 use flatwire_proto::{ForwarderCommand, ForwarderEvent};
@@ -25,7 +25,7 @@ pub(crate) enum RelayInput {
 pub(crate) enum ClientInput {
     Connected,
     Disconnected,
-    Event(RelayEvent),
+    Event(RelayEvent, Priority),
 }
 
 fn to_core_id(connection: ConnectionId) -> flatwire_node::ConnectionId {
@@ -124,7 +124,7 @@ impl RelayHost {
                 RelayOutput::Forwarder(command) => {
                     self.send_command(process, local_ns, command, environment)
                 }
-                RelayOutput::Client { connection, mut event, .. } => {
+                RelayOutput::Client { connection, mut event, priority } => {
                     let Some(&connection) = process.connections.get(&connection.0) else {
                         continue;
                     };
@@ -133,13 +133,23 @@ impl RelayHost {
                     }
                     trace!(now_ns, relay = self.id.0, endpoint = connection.endpoint.0, ?event);
                     let is_last = matches!(event, RelayEvent::Detached { .. });
-                    environment.send_to_client(now_ns, connection, ClientInput::Event(event));
+                    environment.send_to_client(
+                        now_ns,
+                        connection,
+                        ClientInput::Event(event, priority),
+                    );
                     if is_last {
                         process.close_connection(local_ns, connection);
                         environment.send_to_client(now_ns, connection, ClientInput::Disconnected);
                     }
                 }
                 RelayOutput::Planner(datagram) => environment.planner_datagrams.push(datagram),
+                RelayOutput::QueryResult { query, result } => {
+                    process.operator_call = process.operator_call.take().map(|call| match call {
+                        (id, None) if id == query => (id, Some(result.ok())),
+                        call => call,
+                    });
+                }
                 _ => {}
             }
         }

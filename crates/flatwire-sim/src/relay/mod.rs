@@ -5,16 +5,19 @@ mod pacer;
 mod update;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use flatwire_crypto::PrivateKey;
+use flatwire_flow::api::Priority;
 use flatwire_model::timing::CLOCK_DRIFT_PPM;
-use flatwire_model::{NS_PER_S, PortIndex, RelayId};
-use flatwire_node::RelayCore;
+use flatwire_model::{AdminState, NS_PER_S, Network, PortIndex, RelayId};
+use flatwire_node::{QueryId, QueryReply, RelayCore};
 use flatwire_proto::Forwarder;
-use flatwire_replay::ConnectionId;
+use flatwire_replay::{ConnectionId, ReplayOutput};
 use rand::RngExt;
 
 pub(crate) use self::api::{ClientInput, RelayInput};
+use crate::api_queue::ApiQueue;
 use crate::checks::schedule::ScheduleMonitor;
 use crate::clock::Clock;
 use crate::shard::Environment;
@@ -32,12 +35,18 @@ struct Process {
     overdue_timeout_count: u32,
     /// See [`PlantedBug::LoadDependentSlots`](crate::PlantedBug::LoadDependentSlots).
     planted_delay_ns: u64,
+    /// The operator's latest query and, once it has ended, its reply.
+    operator_call: Option<(QueryId, Option<Option<QueryReply>>)>,
 }
 
 pub(crate) struct RelayHost {
     pub id: RelayId,
     /// Indexed by port.
     pub wires: Vec<Wire>,
+    /// The version that the process runs, or last ran.
+    pub network: Arc<Network>,
+    /// The version with which the next process starts.
+    pub stored_network: Arc<Network>,
     private_key: PrivateKey,
     clock: Clock,
     process: Option<Box<Process>>,
@@ -47,7 +56,7 @@ pub(crate) struct RelayHost {
     next_arrivals_ns: Vec<u64>,
     /// The local time by which the pacer reads its sockets again.
     next_read_ns: u64,
-    inputs: VecDeque<(u64, RelayInput)>,
+    inputs: ApiQueue<RelayInput>,
     /// The end of the latest pause.
     resume_ns: Option<u64>,
     /// When [`run_events`](Self::run_events) is next due.
@@ -65,6 +74,8 @@ impl RelayHost {
         let drift_ppm = environment.options.host_timing.draw_drift_ppm(&mut environment.random);
         Self {
             id,
+            network: environment.network.clone(),
+            stored_network: environment.network.clone(),
             private_key,
             clock: Clock::new(uptime_ns, drift_ppm),
             process: None,
@@ -72,7 +83,7 @@ impl RelayHost {
             next_arrivals_ns: vec![u64::MAX; wires.len()],
             next_read_ns: 0,
             wires,
-            inputs: VecDeque::new(),
+            inputs: ApiQueue::new(),
             resume_ns: None,
             wake_ns: u64::MAX,
         }
@@ -85,6 +96,16 @@ impl RelayHost {
             && self.wires.iter().all(Wire::is_healthy)
     }
 
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// Returns the numbers of degraded and of down flows in the relay's status.
+    pub fn count_impaired_flows(&self) -> Option<[usize; 2]> {
+        let status = self.process.as_ref()?.core.get_edge().get_status();
+        Some([status.degraded_flow_count, status.down_flow_count])
+    }
+
     pub fn is_link_in_service(&self, port: PortIndex) -> bool {
         let statistics =
             self.process.as_ref().and_then(|process| process.forwarder.get_statistics(port));
@@ -92,7 +113,11 @@ impl RelayHost {
     }
 
     pub fn start_process(&mut self, now_ns: u64, environment: &mut Environment) {
-        let Environment { network, random, .. } = environment;
+        self.network = self.stored_network.clone();
+        let (network, random) = (&self.network, &mut environment.random);
+        if network.get_relay(self.id).state == AdminState::Removed {
+            return;
+        }
         let local_ns = self.clock.to_local_ns(now_ns);
         let ports = network.get_relay(self.id).ports.iter();
         self.process = Some(Box::new(Process {
@@ -111,6 +136,7 @@ impl RelayHost {
             timeout_ns: 0,
             overdue_timeout_count: 0,
             planted_delay_ns: 0,
+            operator_call: None,
         }));
         self.wake_ns = now_ns;
     }
@@ -146,9 +172,17 @@ impl RelayHost {
         self.request_wake(now_ns);
     }
 
-    /// Queues `input`, which arrives at `arrival_ns`. Arrival times never decrease.
+    /// Queues `input`, which arrives at `arrival_ns` unless its priority defers it.
     pub fn push_input(&mut self, arrival_ns: u64, input: RelayInput) {
-        self.inputs.push_back((arrival_ns, input));
+        match input {
+            RelayInput::Client(ReplayOutput::Request(connection, _, priority)) => {
+                self.inputs.push_item(arrival_ns, connection, priority, input)
+            }
+            RelayInput::Client(ReplayOutput::Disconnect(connection)) => {
+                self.inputs.push_item(arrival_ns, connection, Priority::Normal, input)
+            }
+            _ => self.inputs.push_urgent(arrival_ns, input),
+        }
         self.request_wake(arrival_ns);
     }
 
@@ -160,13 +194,11 @@ impl RelayHost {
     pub fn run_events(&mut self, now_ns: u64, environment: &mut Environment) {
         let mut process = self.process.take();
         let mut has_input = false;
-        while let Some((_, input)) =
-            self.inputs.pop_front_if(|(arrival_ns, _)| *arrival_ns <= now_ns)
-        {
+        while let Some(input) = self.inputs.pop_arrived(now_ns) {
             self.handle_input(process.as_deref_mut(), now_ns, input, environment);
             has_input = true;
         }
-        self.wake_ns = self.inputs.front().map_or(u64::MAX, |(arrival_ns, _)| *arrival_ns);
+        self.wake_ns = self.inputs.get_next_arrival_ns();
         let Some(mut process) = process else { return };
         let local_ns = self.clock.to_local_ns(now_ns);
         let prepare_ns = self.run_pacer(&mut process, now_ns, environment);

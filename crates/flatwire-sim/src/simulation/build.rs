@@ -40,6 +40,7 @@ pub(super) fn create_shards(
         assign_keys(network.relays.iter_mut().map(|relay| &mut relay.public_key), random);
     let planner_keys =
         assign_keys(network.planners.iter_mut().map(|planner| &mut planner.public_key), random);
+    network.authority_keys = vec![super::operator::create_authority_key().to_public_key()];
     let network = Arc::new(network);
     let create_wire = |&direction: &DirectedLinkId| {
         let loss_rate = scenario.loss_rates.get(direction.to_link().to_index());

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use flatwire_model::{DirectedLinkId, Grant, NS_PER_MS, NS_PER_S, NodeId, RelayId};
+use flatwire_control::monitor::Connectivity;
+use flatwire_model::{AdminState, DirectedLinkId, Grant, NS_PER_MS, NS_PER_S, RelayId};
 use flatwire_planner::LedgerState;
 use flatwire_replay::{History, create_admission_rows, get_drain_timeout_ns};
 use flatwire_report::Check;
@@ -40,6 +41,7 @@ impl Simulation {
             self.advance_time(self.now_ns + POLL_INTERVAL_NS);
         }
         let state_check = self.wait_for_final_state();
+        let flow_state_check = self.states.create_check();
         let (counters, booking_check) = self.stop_relays();
         let schedule_check = Check {
             name: "link schedules".to_owned(),
@@ -49,7 +51,8 @@ impl Simulation {
                 counters.off_schedule_slots, counters.sent_cells
             ),
         };
-        let Self { scenario, options, observations, cold_start_ns, .. } = self;
+        let Self { scenario, options, mut observations, cold_start_ns, .. } = self;
+        observations.sort_by_key(|observation| observation.time_ns);
         let admissions = create_admission_rows(&scenario, &observations);
         let history = audit_history_rows(
             &scenario,
@@ -57,7 +60,7 @@ impl Simulation {
             History::new(&scenario, &observations).iter_rows(),
         )
         .expect("the replay records only flows and messages of the scenario");
-        let checks = vec![schedule_check, booking_check, state_check];
+        let checks = vec![schedule_check, booking_check, state_check, flow_state_check];
         SimulationResult {
             scenario,
             options,
@@ -71,23 +74,26 @@ impl Simulation {
     }
 
     /// Returns whether both ends of the link of `direction` have it in service.
-    fn is_in_service(&self, direction: DirectedLinkId) -> bool {
+    pub(super) fn is_in_service(&self, direction: DirectedLinkId) -> bool {
         let network = &self.scenario.network;
         [direction, direction.to_reverse()].into_iter().all(|direction| {
-            let (shard_index, relay_index) =
-                self.partition.locations[network.get_sender(direction).to_index()];
-            self.shards[shard_index].relays[relay_index]
+            self.get_relay(network.get_sender(direction))
                 .is_link_in_service(network.get_port(direction))
         })
     }
 
     /// Describes what has not recovered although every relay and wire is healthy.
-    fn list_recovery_errors(&self, ledger: &LedgerState) -> Vec<String> {
-        if !self.shards.iter().flat_map(|shard| &shard.relays).all(RelayHost::is_healthy) {
+    fn list_recovery_errors(&self, ledger: &LedgerState, observer: RelayId) -> Vec<String> {
+        let network = self.operator.get_network();
+        let is_listed = |host: &&RelayHost| network.get_relay(host.id).state != AdminState::Removed;
+        let mut relays = self.iter_relays().filter(is_listed);
+        let connectivity = Connectivity::new(network, observer, BTreeSet::new());
+        // A forced removal can split the grid.
+        if !relays.all(|host| host.is_healthy() && connectivity.is_reachable(host.id)) {
             return Vec::new();
         }
-        let network = &self.scenario.network;
         (network.iter_directions())
+            .filter(|&direction| network.get_link(direction).state != AdminState::Removed)
             .filter(|&direction| !self.is_in_service(direction))
             .map(|direction| {
                 format!("link {} stays out of service", network.format_direction(direction))
@@ -97,7 +103,7 @@ impl Simulation {
     }
 
     /// Returns the relays that `start` reaches over links in service.
-    fn find_reachable_relays(&self, start: RelayId) -> BTreeSet<RelayId> {
+    pub(super) fn find_reachable_relays(&self, start: RelayId) -> BTreeSet<RelayId> {
         let network = &self.scenario.network;
         let (mut reachable, mut stack) = (BTreeSet::new(), vec![start]);
         while let Some(relay) = stack.pop() {
@@ -112,29 +118,28 @@ impl Simulation {
 
     /// Returns the errors of the grid's state, or `None` if a fault leaves it without a leader.
     fn inspect_final_state(&mut self) -> Option<Vec<String>> {
-        for shard in &mut self.shards {
-            self.observations.extend(shard.replay.drain_observations());
-        }
-        self.observations.sort_by_key(|observation| observation.time_ns);
-        let get_relay = |id| self.scenario.network.get_host_relay(NodeId::Planner(id));
+        self.collect_observations();
         let Some((_, leader)) = self.find_leader() else {
-            let planners = Vec::from_iter(self.shards.iter().flat_map(|shard| &shard.planners));
-            let reachable = self.find_reachable_relays(get_relay(planners[0].id));
+            let planners = Vec::from_iter(self.iter_planners().filter(|host| !host.is_retired));
+            let reachable = self.find_reachable_relays(planners[0].relay);
             let is_leader_due = planners.iter().all(|planner| {
                 planner.get_handle().is_some()
                     && !planner.is_partitioned
-                    && reachable.contains(&get_relay(planner.id))
+                    && reachable.contains(&planner.relay)
             });
             return is_leader_due
                 .then(|| vec!["all planners are connected, but none leads".to_owned()]);
         };
-        let reachable = self.find_reachable_relays(get_relay(leader.id));
+        let reachable = self.find_reachable_relays(leader.relay);
+        let rollout_errors = self.list_rollout_errors(leader);
+        let affected_flows = &self.operator.plan.affected_flows;
         let admissions = create_admission_rows(&self.scenario, &self.observations);
         Some(leader.get_handle()?.read_state(|state| {
-            let ledger_errors = find_ledger_errors(state, &self.scenario, &admissions, |relay| {
-                reachable.contains(&relay)
-            });
-            [ledger_errors, self.list_recovery_errors(state)].concat()
+            let ledger_errors =
+                find_ledger_errors(state, &self.scenario, &admissions, affected_flows, |relay| {
+                    reachable.contains(&relay)
+                });
+            [ledger_errors, self.list_recovery_errors(state, leader.relay), rollout_errors].concat()
         }))
     }
 
@@ -161,10 +166,10 @@ impl Simulation {
                 None => {
                     break (true, "not checked: the faults leave no leader at the end".to_owned());
                 }
-                Some([]) => {
+                Some([]) if self.states.is_settled() || self.now_ns >= end_ns => {
                     break (true, "no dropped, duplicated or leaked reservation".to_owned());
                 }
-                Some(errors) if self.now_ns >= end_ns + 2 * hold_ns => {
+                Some(errors @ [_, ..]) if self.now_ns >= end_ns + 2 * hold_ns => {
                     break (false, format!("{} errors, such as: {}", errors.len(), errors[0]));
                 }
                 Some(_) => self.advance_time(self.now_ns + RELEASE_POLL_INTERVAL_NS),
@@ -183,7 +188,8 @@ impl Simulation {
             counters.add_shard(&shard.environment.counters);
             jobs.append(&mut shard.environment.jobs);
         }
-        let network = &self.scenario.network;
+        // Later versions only raise schedules.
+        let network = self.operator.get_network();
         let peak = find_peak_load(network, jobs);
         counters.peak_link_load = peak.map_or(0.0, |(_, load)| load);
         counters.leader_count = self.leaders.len();

@@ -2,17 +2,23 @@
 
 mod build;
 mod finish;
+mod operator;
+mod rollout;
+mod states;
 mod update;
 
 use std::sync::Arc;
 
-use flatwire_model::{NS_PER_MS, NS_PER_S, PlannerId};
+use flatwire_model::{NS_PER_MS, NS_PER_S, PlannerId, RelayId};
 use flatwire_replay::{FaultExpander, Observation, ReplayProgress};
 use flatwire_scenario::{FaultAction, Scenario};
 use rayon::prelude::*;
 
+use self::operator::Operator;
+use self::states::StateMonitor;
 use crate::partition::Partition;
 use crate::planner::PlannerHost;
+use crate::relay::RelayHost;
 use crate::shard::Shard;
 use crate::{SimulationOptions, SimulationResult};
 
@@ -51,6 +57,8 @@ pub struct Simulation {
     observations: Vec<Observation>,
     /// Each leader with its term, in order.
     leaders: Vec<(u64, PlannerId)>,
+    operator: Operator,
+    states: StateMonitor,
 }
 
 /// Runs `scenario` from a cold start to the final checks.
@@ -76,8 +84,11 @@ impl Simulation {
         let partition = Partition::new(network);
         let cells_per_second: f64 =
             network.iter_directions().map(|id| network.get_schedule(id).cells_per_second()).sum();
+        let shards = build::create_shards(BOOT_NS, &scenario, &partition, options);
         Ok(Self {
-            shards: build::create_shards(BOOT_NS, &scenario, &partition, options),
+            operator: Operator::new(shards[0].environment.network.clone()),
+            states: StateMonitor::default(),
+            shards,
             is_parallel: cells_per_second * partition.lookahead_ns as f64 / 1e9
                 >= MIN_PARALLEL_CELL_COUNT
                 && rayon::current_thread_index().is_none(),
@@ -135,14 +146,42 @@ impl Simulation {
 
     /// Applies `action` now and records it in the history.
     pub fn inject_fault(&mut self, action: &FaultAction) {
+        self.record_fault(action);
         let (network, leader) =
             (&self.scenario.network, self.leaders.last().map(|leader| leader.1));
-        let detail = action.format_detail(network);
-        tracing::info!(self.now_ns, fault = detail);
-        self.observations.push(Observation::from_fault(self.now_ns, detail));
         for step in self.expander.expand_action(network, action, leader) {
             self.shards.iter_mut().for_each(|shard| shard.apply_fault(self.now_ns, step));
         }
+    }
+
+    fn record_fault(&mut self, action: &FaultAction) {
+        let detail = action.format_detail(&self.scenario.network);
+        tracing::info!(self.now_ns, fault = detail);
+        self.observations.push(Observation::from_fault(self.now_ns, detail));
+        self.states.restart_timers(self.now_ns);
+    }
+
+    fn iter_relays(&self) -> impl Iterator<Item = &RelayHost> + Clone {
+        self.shards.iter().flat_map(|shard| &shard.relays)
+    }
+
+    fn iter_planners(&self) -> impl Iterator<Item = &PlannerHost> {
+        self.shards.iter().flat_map(|shard| &shard.planners)
+    }
+
+    fn get_relay(&self, id: RelayId) -> &RelayHost {
+        let (shard_index, relay_index) = self.partition.locations[id.to_index()];
+        &self.shards[shard_index].relays[relay_index]
+    }
+
+    fn get_relay_mut(&mut self, id: RelayId) -> &mut RelayHost {
+        let (shard_index, relay_index) = self.partition.locations[id.to_index()];
+        &mut self.shards[shard_index].relays[relay_index]
+    }
+
+    fn get_planner_mut(&mut self, id: PlannerId) -> &mut PlannerHost {
+        let mut planners = self.shards.iter_mut().flat_map(|shard| &mut shard.planners);
+        planners.find(|host| host.id == id).expect("the planner has a host")
     }
 
     fn iter_progress(&self) -> impl Iterator<Item = ReplayProgress> {
@@ -151,11 +190,11 @@ impl Simulation {
 
     /// Returns the running, connected planner that leads in the highest term, with that term.
     fn find_leader(&self) -> Option<(u64, &PlannerHost)> {
-        let planners = self.shards.iter().flat_map(|shard| &shard.planners);
-        let leaders = planners.filter(|planner| !planner.is_partitioned).filter_map(|planner| {
-            let handle = planner.get_handle().filter(|handle| handle.is_leader())?;
-            Some((handle.get_status().version.term, planner))
-        });
+        let leaders =
+            self.iter_planners().filter(|planner| !planner.is_partitioned).filter_map(|planner| {
+                let handle = planner.get_handle().filter(|handle| handle.is_leader())?;
+                Some((handle.get_status().version.term, planner))
+            });
         leaders.max_by_key(|(term, _)| *term)
     }
 
@@ -172,6 +211,10 @@ impl Simulation {
             if leader > self.leaders.last().copied() {
                 tracing::info!(self.now_ns, ?leader);
                 self.leaders.extend(leader);
+            }
+            self.run_operator();
+            if self.replay_start_ns > BOOT_NS {
+                self.sample_states();
             }
         }
     }

@@ -15,9 +15,8 @@ impl Simulation {
 
     /// Gives the running `relay` a later `network` with the same links, and its key in that network.
     pub fn update_relay(&mut self, relay: RelayId, network: Arc<Network>, private_key: PrivateKey) {
-        let mut hosts = self.shards.iter_mut().flat_map(|shard| &mut shard.relays);
-        if let Some(host) = hosts.find(|host| host.id == relay) {
-            host.apply_network(self.now_ns, network, private_key);
-        }
+        let now_ns = self.now_ns;
+        self.get_relay_mut(relay).stored_network = network.clone();
+        self.get_relay_mut(relay).apply_network(now_ns, network, Some(private_key));
     }
 }

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use flatwire_lab::plan_with_overrides;
 use flatwire_model::NS_PER_MS;
 use flatwire_scenario::{PlanArguments, Scenario};
+use flatwire_sim::random::Profile;
 use flatwire_sim::sweep::{SweepSummary, simulate_seed};
 use flatwire_sim::{PlantedBug, Simulation, SimulationOptions};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -53,6 +54,9 @@ pub struct SweepArguments {
     /// The number of consecutive seeds
     #[arg(long, default_value_t = 1)]
     seed_count: u64,
+    /// Run only the seeds of this kind; may be repeated
+    #[arg(long, value_enum)]
+    profile: Vec<Profile>,
     /// Write the scenario and the output of each failed seed to DIR/SEED
     #[arg(long, value_name = "DIR")]
     output_directory: Option<PathBuf>,
@@ -114,10 +118,13 @@ fn sweep_seeds(arguments: &SweepArguments) -> anyhow::Result<ExitCode> {
         );
         std::process::exit(1);
     }));
-    let progress = create_progress_bar(arguments.seed_count, "seeds")?;
     let summary = Mutex::new(SweepSummary::default());
     let seeds = arguments.seed..arguments.seed.saturating_add(arguments.seed_count);
-    seeds.par_bridge().try_for_each(|seed| {
+    let is_selected = |seed: &u64| {
+        arguments.profile.is_empty() || arguments.profile.contains(&Profile::from_seed(*seed))
+    };
+    let progress = create_progress_bar(arguments.seed_count, "seeds")?;
+    seeds.inspect(|_| progress.inc(1)).filter(is_selected).par_bridge().try_for_each(|seed| {
         CURRENT_SEED.set(seed);
         let run = simulate_seed(seed, arguments.planted_bug);
         let failures = summary.lock().expect("a panic ends the process").add_run(seed, &run);
@@ -131,7 +138,6 @@ fn sweep_seeds(arguments: &SweepArguments) -> anyhow::Result<ExitCode> {
             result.scenario.write(&directory)?;
             result.write_output(&directory)?;
         }
-        progress.inc(1);
         anyhow::Ok(())
     })?;
     progress.finish_and_clear();
