@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use flatwire_control::monitor::Connectivity;
 use flatwire_model::{AdminState, DirectedLinkId, Grant, NS_PER_MS, NS_PER_S, RelayId};
 use flatwire_planner::LedgerState;
-use flatwire_replay::{History, create_admission_rows, get_drain_timeout_ns};
+use flatwire_replay::{History, ObservationKind, create_admission_rows, get_drain_timeout_ns};
 use flatwire_report::Check;
 use flatwire_report::history::audit_history_rows;
 
@@ -13,6 +13,7 @@ use super::{BOOT_NS, POLL_INTERVAL_NS, Simulation};
 use crate::checks::booking::find_peak_load;
 use crate::checks::ledger::find_ledger_errors;
 use crate::checks::recovery::find_recovery_errors;
+use crate::planner::PlannerHost;
 use crate::relay::RelayHost;
 use crate::{Counters, SimulationResult};
 
@@ -51,7 +52,14 @@ impl Simulation {
                 counters.off_schedule_slots, counters.sent_cells
             ),
         };
-        let Self { scenario, options, mut observations, cold_start_ns, .. } = self;
+        let Self { scenario, options, mut observations, cold_start_ns, operator, .. } = self;
+        // A flow that an operator closes is down until both homes have removed it.
+        observations.retain(|observation| {
+            let ObservationKind::FlowState { flow_index, .. } = observation.kind else {
+                return true;
+            };
+            !operator.plan.affected_flows.contains(&scenario.flows[flow_index as usize].name)
+        });
         observations.sort_by_key(|observation| observation.time_ns);
         let admissions = create_admission_rows(&scenario, &observations);
         let history = audit_history_rows(
@@ -116,10 +124,24 @@ impl Simulation {
         reachable
     }
 
+    /// Returns the leader if a majority of the planners may vote and can reach it.
+    pub(super) fn find_leader_with_quorum(&self) -> Option<&PlannerHost> {
+        let (_, leader) = self.find_leader()?;
+        let (voters, reachable) =
+            (leader.get_handle()?.get_status().voters, self.find_reachable_relays(leader.relay));
+        let supporters = self.iter_planners().filter(|host| {
+            voters.contains(&host.id)
+                && !host.is_partitioned
+                && reachable.contains(&host.relay)
+                && host.get_handle().is_some_and(|handle| handle.get_status().is_trusted)
+        });
+        (supporters.count() * 2 > voters.len()).then_some(leader)
+    }
+
     /// Returns the errors of the grid's state, or `None` if a fault leaves it without a leader.
     fn inspect_final_state(&mut self) -> Option<Vec<String>> {
         self.collect_observations();
-        let Some((_, leader)) = self.find_leader() else {
+        let Some(leader) = self.find_leader_with_quorum() else {
             let planners = Vec::from_iter(self.iter_planners().filter(|host| !host.is_retired));
             let reachable = self.find_reachable_relays(planners[0].relay);
             let is_leader_due = planners.iter().all(|planner| {

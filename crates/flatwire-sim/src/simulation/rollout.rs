@@ -17,6 +17,8 @@ use crate::planner::PlannerHost;
 const FETCH_PROBABILITY: f64 = 0.15;
 /// After this time, the links between the relays that have the version no longer wait for the others.
 const OUTDATED_RELAY_TIMEOUT_NS: u64 = NS_PER_S;
+/// After this time, the operator copies the version to the relays that are cut off.
+const MANUAL_COPY_DELAY_NS: u64 = 3 * NS_PER_S;
 
 impl Simulation {
     pub(super) fn update_hosts(&mut self) {
@@ -67,7 +69,9 @@ impl Simulation {
             return;
         }
         if next.get_relay(relay).state == AdminState::Removed {
-            self.inject_fault(&FaultAction::CrashRelay(relay));
+            if current.get_relay(relay).state != AdminState::Removed {
+                self.inject_fault(&FaultAction::CrashRelay(relay));
+            }
             let host = self.get_relay_mut(relay);
             (host.network, host.stored_network) = (next.clone(), next.clone());
         } else if self.get_relay(relay).is_running() && self.has_version_source(relay, next.version)
@@ -83,7 +87,7 @@ impl Simulation {
         }
     }
 
-    /// Returns whether a local planner or a neighbor can give `version` to `relay`.
+    /// Returns whether a local planner, a neighbor or the operator can give `version` to `relay`.
     fn has_version_source(&self, relay: RelayId, version: u64) -> bool {
         let network = self.operator.get_network();
         let mut handles = self
@@ -92,6 +96,11 @@ impl Simulation {
             .filter_map(PlannerHost::get_handle);
         let mut ports = network.get_relay(relay).ports.iter();
         handles.any(|handle| handle.read_state(|state| state.get_network().version) == version)
+            || self
+                .operator
+                .committed
+                .as_ref()
+                .is_some_and(|(_, commit_ns)| self.now_ns >= commit_ns + MANUAL_COPY_DELAY_NS)
             || ports.any(|&port| {
                 self.is_in_service(port)
                     && self.get_relay(network.get_receiver(port)).network.version == version

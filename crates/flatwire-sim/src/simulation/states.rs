@@ -93,7 +93,7 @@ impl Simulation {
 
     /// Returns `None` while the relays cannot know the ledger's routes or the committed version.
     fn list_mismatches(&self, compared_counts: &mut [u64; 3]) -> Option<BTreeSet<String>> {
-        let (network, (_, leader)) = (self.operator.get_network(), self.find_leader()?);
+        let (network, leader) = (self.operator.get_network(), self.find_leader_with_quorum()?);
         let running = self.iter_relays().filter(|host| host.is_running());
         if running.clone().any(|host| host.network.version != network.version) {
             return None;

@@ -1,8 +1,9 @@
 //! Each planted bug must fail its check in a run that passes without it.
 
-use flatwire_model::Protection;
+use flatwire_model::{LinkId, Protection};
 use flatwire_scenario::FaultAction::*;
 use flatwire_scenario::PlannerTarget::All;
+use flatwire_sim::operator::{NetworkChange, OperatorAction, OperatorPlan};
 use flatwire_sim::sweep::simulate_seed;
 use flatwire_sim::{PlantedBug, SimulationResult};
 
@@ -25,6 +26,20 @@ fn capacity_bugs_are_detected_on_full_links() {
     let cases =
         [(PlantedBug::Overbooking, "link booking"), (PlantedBug::NoSpacing, "link booking")];
     assert_detected(&cases, |bug| simulate_seed(0, bug).unwrap());
+}
+
+#[test]
+fn state_that_ignores_a_new_shared_risk_group_is_detected() {
+    let mut grid = Grid::create_ring(MEDIUM, 3.0);
+    grid.add_flow("a0", "d1", 10);
+    let links = Vec::from_iter((0..grid.scenario.network.links.len()).map(LinkId::from_index));
+    assert_detected(&[(PlantedBug::StaleGroups, "flow states")], |bug| {
+        grid.options.planted_bug = bug;
+        let mut simulation = grid.start_simulation();
+        let actions = vec![(0, OperatorAction::Publish(NetworkChange::ShareRisk(links.clone())))];
+        simulation.set_operator_plan(OperatorPlan { actions, ..OperatorPlan::default() });
+        simulation.finish_replay()
+    });
 }
 
 #[test]

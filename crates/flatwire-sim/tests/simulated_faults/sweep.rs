@@ -12,6 +12,13 @@ fn random_scenarios_keep_every_promise() {
     }
 }
 
+#[test]
+fn operator_actions_keep_every_promise_and_every_reported_state() {
+    for seed in [13, 14, 29, 30] {
+        assert_eq!(simulate_seed(seed, None).unwrap().list_failures(), [], "seed {seed}");
+    }
+}
+
 /// In this seed, the new egress of `alarm133` installs it about 50 ms after the ingress could switch.
 #[test]
 fn unprotected_flow_is_restored_only_after_its_new_egress_has_it() {
