@@ -83,10 +83,9 @@ impl Fence {
         for instruction in instructions {
             match &instruction {
                 Instruction::Install { grant, .. } => {
-                    let is_other_flow = |old: Arc<Grant>| {
-                        (&old.name, &old.spec) != (&grant.name, &grant.spec)
-                            || old.version == grant.version && old != *grant
-                    };
+                    // A restored ledger can give one version other routes, and the flow lives on.
+                    let is_other_flow =
+                        |old: Arc<Grant>| (&old.name, &old.spec) != (&grant.name, &grant.spec);
                     if self.grants.insert(grant.flow, grant.clone()).is_some_and(is_other_flow) {
                         expanded.push(Instruction::Remove(grant.flow));
                     }

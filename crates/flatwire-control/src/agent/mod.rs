@@ -195,8 +195,10 @@ impl Agent {
     ) {
         match notification {
             PlannerNotification::Leader { term } => {
-                if term == self.fence.get_minimum().term {
-                    self.restart_requests(planner);
+                // A planner that starts to lead, even in the same term, has dropped every request.
+                if term >= self.fence.get_minimum().term {
+                    self.outstanding.clear();
+                    self.operations.requeue_all();
                 }
                 self.observe_leader(planner, term);
                 if let Some(handle) = handle {

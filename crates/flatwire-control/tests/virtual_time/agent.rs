@@ -284,3 +284,24 @@ fn a_restarted_relay_is_reported_as_starting_before_its_links_are_up() {
     };
     assert!(relays.contains(&RelayId::from_index(RELAY)) && down_links.is_empty());
 }
+
+#[test]
+fn restored_ledger_may_give_a_grant_version_other_routes() {
+    let (mut grid, _) = create_registered_grid();
+    instruct_relay(&mut grid, 1, 11, vec![create_install(1)]);
+    take_inputs(&mut grid);
+    let mut install = create_install(1);
+    let Instruction::Install { grant, .. } = &mut install else { unreachable!() };
+    Arc::make_mut(grant).legs[0].routes[0].egress = RelayId(4);
+    instruct_relay(&mut grid, 1 << EPOCH_SHIFT, 1, vec![install.clone()]);
+    assert_eq!(take_inputs(&mut grid), [EdgeInput::Instruction(install)]);
+}
+
+#[test]
+fn registration_is_repeated_when_its_planner_starts_a_tenure() {
+    let mut grid = Grid::new(2, 3, 10_000_000);
+    grid.planner_events[0].clear();
+    call_relay(&mut grid, 0, RelayRequest::Notify(PlannerNotification::Leader { term: 1 }));
+    send_page(&mut grid, create_batch(1, 10, vec![]), false);
+    assert_eq!(take_inputs(&mut grid), [EdgeInput::Registered { incarnation: 3 }]);
+}

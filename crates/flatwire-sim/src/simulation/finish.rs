@@ -106,7 +106,12 @@ impl Simulation {
             .map(|direction| {
                 format!("link {} stays out of service", network.format_direction(direction))
             })
-            .chain(find_recovery_errors(ledger, &self.scenario, &self.observations))
+            .chain(find_recovery_errors(
+                ledger,
+                &self.scenario,
+                &self.observations,
+                &self.operator.plan.affected_flows,
+            ))
             .collect()
     }
 
