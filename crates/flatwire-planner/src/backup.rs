@@ -125,7 +125,7 @@ impl Storage {
         if version > state.get_network().version {
             let commands = vec![
                 Command::UploadNetwork { offset: 0, bytes: compress_network(&network.to_bytes()) },
-                Command::AdoptNetwork { version },
+                Command::AdoptNetwork { version, keeps_bookings: false },
             ];
             let applied = state.apply_batch(Arc::new(Batch { commands, ..Batch::default() }), 0);
             if let Some(Err(Rejection::Refused(refusal))) = applied.results.into_iter().last() {

@@ -40,7 +40,7 @@ pub fn run_planner(
     lost_planner_names: &[String],
 ) -> Result<(), PlannerError> {
     let mut network = config.node.load_network()?;
-    let storage = Storage::open_directory(&config.node.state_directory)?;
+    let storage = Storage::open_or_replace(&config.node.state_directory)?;
     let status_file = config.node.state_directory.join(STATUS_FILE_NAME);
     loop {
         write_status(&status_file, &RoleStatus::default())?;

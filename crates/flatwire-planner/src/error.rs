@@ -19,6 +19,8 @@ pub enum PlannerError {
         "planner {0:?} holds another ledger: the planners were initialized from different network files or backups"
     )]
     ForeignLedger(String),
+    #[error("ledger.redb is damaged: {0}")]
+    DamagedLedger(String),
     #[error("the stored {0} is malformed")]
     Malformed(&'static str),
     #[error("a stored flow is invalid")]

@@ -52,7 +52,9 @@ impl LedgerState {
             Command::StageNetwork { is_forced, .. } => {
                 self.stage_network(*is_forced, &mut released)
             }
-            Command::AdoptNetwork { .. } => self.adopt_network(&mut released),
+            Command::AdoptNetwork { keeps_bookings, .. } => {
+                self.adopt_network(*keeps_bookings, &mut released)
+            }
             Command::OpenLinks { version, waiting_relays } => {
                 self.open_links(*version, waiting_relays, &mut released)
             }

@@ -101,6 +101,7 @@ impl LedgerState {
     /// has verified its signer, since the authorities may have changed in those entries too.
     pub(super) fn adopt_network(
         &mut self,
+        keeps_bookings: bool,
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
         let archive = std::mem::take(&mut self.network_update.upload);
@@ -132,7 +133,11 @@ impl LedgerState {
         for record in &records {
             links.overbook_routes(&record.grant.spec, record.iter_booked_routes())?;
         }
-        records.retain(|record| record.phase != FlowPhase::Stopping && !is_listed(record));
+        records.retain(|record| {
+            let is_exempt =
+                is_listed(record) || keeps_bookings && is_permitted(&network, &record.grant);
+            record.phase != FlowPhase::Stopping && !is_exempt
+        });
         let denied_flows = records.iter().map(|record| record.grant.flow).collect();
         self.switch_network(
             archive,

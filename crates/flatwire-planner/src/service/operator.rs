@@ -117,8 +117,10 @@ impl Service {
             "adopting the relays' network version, and closing the flows that do not fit it"
         );
         *adopted_version = known.version;
-        let commands =
-            build_upload_commands(&known.archive, Command::AdoptNetwork { version: known.version });
+        let commands = build_upload_commands(
+            &known.archive,
+            Command::AdoptNetwork { version: known.version, keeps_bookings: false },
+        );
         *update = Some(PendingUpdate::start(None, commands, leader, self.resources.rpc.clone()));
     }
 }

@@ -1,5 +1,6 @@
 //! The redb database that holds one replica's vote, log and snapshot.
 
+mod checksum;
 pub(crate) mod tables;
 mod version_1;
 mod writer;
@@ -14,7 +15,10 @@ use flatwire_config::file::create_private_directory;
 use flatwire_control::messages::{decode, encode};
 use flatwire_model::Network;
 use openraft::impls::Membership;
-use redb::{Builder, Database, ReadableDatabase, ReadableTable, StorageBackend, WriteTransaction};
+use redb::{
+    Builder, Database, DatabaseError, ReadableDatabase, ReadableTable, StorageBackend,
+    WriteTransaction,
+};
 use serde::de::DeserializeOwned;
 
 use crate::PlannerError;
@@ -26,6 +30,7 @@ pub(crate) use writer::Writer;
 /// The version of the tables and of every encoding in them.
 pub const FORMAT_VERSION: u32 = 2;
 const DATABASE_FILE_NAME: &str = "ledger.redb";
+const DAMAGED_FILE_NAME: &str = "ledger.redb.damaged";
 const CACHE_BYTES: usize = 16 << 20;
 
 /// A digest of a ledger's initial snapshot. Replicas with different values never form a group.
@@ -35,6 +40,8 @@ pub(crate) type LedgerId = [u8; 8];
 #[derive(Clone, Debug)]
 pub struct Storage {
     database: Arc<Database>,
+    /// The length of the checksum that ends each row, which is verified when the database is opened.
+    checksum_bytes: usize,
 }
 
 impl Storage {
@@ -44,7 +51,7 @@ impl Storage {
         create_private_directory(state_directory)?;
         let path = state_directory.join(DATABASE_FILE_NAME);
         let database = Builder::new().set_cache_size(CACHE_BYTES).create(path);
-        let storage = Self::from_database(database.map_err(redb::Error::from)?)?;
+        let storage = Self::from_database(database)?;
         // A power loss must not drop the directory entries that lead to the file.
         for directory in [state_directory, &state_directory.join("..")] {
             File::open(directory)?.sync_all()?;
@@ -52,20 +59,52 @@ impl Storage {
         Ok(storage)
     }
 
+    /// Like [`Self::open_directory`], but renames a damaged database and starts empty. The boot rule
+    /// then makes the planner copy the ledger from the others.
+    pub(crate) fn open_or_replace(state_directory: &Path) -> Result<Self, PlannerError> {
+        let error = match Self::open_directory(state_directory) {
+            Err(error @ PlannerError::DamagedLedger(_)) => error,
+            result => return result,
+        };
+        tracing::error!(%error, "keeping the file as {DAMAGED_FILE_NAME}, and copying the ledger from the other planners");
+        std::fs::rename(
+            state_directory.join(DATABASE_FILE_NAME),
+            state_directory.join(DAMAGED_FILE_NAME),
+        )?;
+        Self::open_directory(state_directory)
+    }
+
     /// Opens the database on `backend`, such as a simulated disk.
     pub fn open_backend(backend: impl StorageBackend) -> Result<Self, PlannerError> {
         let database = Builder::new().set_cache_size(CACHE_BYTES).create_with_backend(backend);
-        Self::from_database(database.map_err(redb::Error::from)?)
+        Self::from_database(database)
     }
 
-    fn from_database(database: Database) -> Result<Self, PlannerError> {
-        let storage = Self { database: Arc::new(database) };
-        storage.write_transaction(tables::create_tables_if_empty)?;
-        match storage.read_value(tables::FORMAT_VERSION_KEY)? {
-            Some(FORMAT_VERSION) => Ok(storage),
-            Some(1) => storage.migrate_from_version_1().map(|()| storage),
-            version => Err(PlannerError::UnsupportedFormat(version.unwrap_or(0))),
+    fn from_database(database: Result<Database, DatabaseError>) -> Result<Self, PlannerError> {
+        let verified =
+            database.and_then(|mut database| database.check_integrity().map(|_| database));
+        let database = verified.map_err(|error| match redb::Error::from(error) {
+            redb::Error::Io(error) if error.raw_os_error().is_some() => {
+                PlannerError::Database(error.into())
+            }
+            error @ (redb::Error::Io(_)
+            | redb::Error::Corrupted(_)
+            | redb::Error::UpgradeRequired(_)) => PlannerError::DamagedLedger(error.to_string()),
+            error => error.into(),
+        })?;
+        let unchecked = Self { database: Arc::new(database), checksum_bytes: 0 };
+        unchecked.write_transaction(tables::create_tables_if_empty)?;
+        match unchecked.read_value(tables::FORMAT_VERSION_KEY)? {
+            Some(FORMAT_VERSION) => {}
+            Some(1) => unchecked.migrate_from_version_1()?,
+            version => return Err(PlannerError::UnsupportedFormat(version.unwrap_or(0))),
         }
+        checksum::verify_rows(&unchecked.database.begin_read().map_err(redb::Error::from)?)?;
+        Ok(Self { checksum_bytes: checksum::CHECKSUM_BYTES, ..unchecked })
+    }
+
+    fn strip_checksum<'a>(&self, row: &'a [u8]) -> &'a [u8] {
+        &row[..row.len().saturating_sub(self.checksum_bytes)]
     }
 
     /// Blocks until the threads of a stopped planner have finished their writes and dropped their clones.
@@ -132,14 +171,21 @@ impl Storage {
         key: &'static str,
     ) -> Result<Option<T>, PlannerError> {
         let value = self.read_transaction(|transaction| {
-            Ok(transaction.open_table(METADATA)?.get(key)?.map(|bytes| decode(bytes.value())))
+            Ok(transaction
+                .open_table(METADATA)?
+                .get(key)?
+                .map(|bytes| decode(self.strip_checksum(bytes.value()))))
         })?;
         value.map(|value| value.ok_or(PlannerError::Malformed(key))).transpose()
     }
 
     pub(crate) fn read_entries<T: DeserializeOwned>(&self) -> Result<Vec<T>, PlannerError> {
         let entries: Option<_> = self.read_transaction(|transaction| {
-            transaction.open_table(LOG)?.iter()?.map(|row| Ok(decode(row?.1.value()))).collect()
+            transaction
+                .open_table(LOG)?
+                .iter()?
+                .map(|row| Ok(decode(self.strip_checksum(row?.1.value()))))
+                .collect()
         })?;
         entries.ok_or(PlannerError::Malformed("log"))
     }
@@ -154,7 +200,7 @@ impl Storage {
             let mut image = Vec::new();
             let chunks = transaction.open_table(SNAPSHOT_CHUNKS)?;
             for row in chunks.range((generation, 0)..(generation + 1, 0))? {
-                image.extend_from_slice(row?.1.value());
+                image.extend_from_slice(self.strip_checksum(row?.1.value()));
             }
             Ok(image)
         })?;

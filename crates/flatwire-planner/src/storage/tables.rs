@@ -1,10 +1,11 @@
-//! The tables and the writes to them. Values are encoded with postcard.
+//! The tables and the writes to them. Values are encoded with postcard, and end in a checksum.
 
 use flatwire_control::messages::encode;
 use redb::{Error, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
 use super::FORMAT_VERSION;
+use super::checksum::append_checksum;
 use crate::raft::{Entry, LogId, SnapshotMeta};
 
 pub(super) const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
@@ -36,7 +37,14 @@ pub(super) fn create_tables_if_empty(transaction: &WriteTransaction) -> Result<(
     }
     transaction.open_table(LOG)?;
     transaction.open_table(SNAPSHOT_CHUNKS)?;
-    write_value(transaction, FORMAT_VERSION_KEY, &FORMAT_VERSION)
+    write_format_version(transaction)
+}
+
+pub(super) fn write_format_version(transaction: &WriteTransaction) -> Result<(), Error> {
+    transaction
+        .open_table(METADATA)?
+        .insert(FORMAT_VERSION_KEY, encode(&FORMAT_VERSION).as_slice())?;
+    Ok(())
 }
 
 pub(crate) fn write_value(
@@ -44,7 +52,9 @@ pub(crate) fn write_value(
     key: &str,
     value: &impl Serialize,
 ) -> Result<(), Error> {
-    transaction.open_table(METADATA)?.insert(key, encode(value).as_slice())?;
+    transaction
+        .open_table(METADATA)?
+        .insert(key, append_checksum(&key, &encode(value)).as_slice())?;
     Ok(())
 }
 
@@ -54,7 +64,8 @@ pub(crate) fn append_entries(
 ) -> Result<(), Error> {
     let mut log = transaction.open_table(LOG)?;
     for entry in entries {
-        log.insert(entry.log_id.index, encode(entry).as_slice())?;
+        let index = entry.log_id.index;
+        log.insert(index, append_checksum(&index, &encode(entry)).as_slice())?;
     }
     Ok(())
 }
@@ -84,7 +95,8 @@ pub(crate) fn write_snapshot_chunk(
         // A crash may have left chunks of an incomplete snapshot with this generation.
         chunks.retain_in((generation, 0).., |_, _| false)?;
     }
-    chunks.insert((generation, chunk_index), chunk)?;
+    let key = (generation, chunk_index);
+    chunks.insert(key, append_checksum(&key, chunk).as_slice())?;
     Ok(())
 }
 

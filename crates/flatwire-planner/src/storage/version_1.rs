@@ -9,10 +9,10 @@ use openraft::{EmptyNode, EntryPayload};
 use serde::Deserialize;
 
 use super::tables::{self, SnapshotHeader};
-use super::{FORMAT_VERSION, Storage};
+use super::{FORMAT_VERSION, LedgerId, Storage};
 use crate::PlannerError;
-use crate::ledger::{LedgerImage, version_1};
-use crate::raft::{self, LogId};
+use crate::ledger::{Command, LedgerImage, version_1};
+use crate::raft::{self, LogId, Vote};
 
 #[derive(Deserialize)]
 enum Payload {
@@ -39,10 +39,15 @@ impl From<Entry> for raft::Entry {
 }
 
 impl Storage {
-    /// Rewrites the log and the snapshot in the current format. It is one transaction, so a crash
+    /// Rewrites every row in the current format. It is one transaction, so a crash
     /// leaves either version.
     pub(super) fn migrate_from_version_1(&self) -> Result<(), PlannerError> {
-        let entries: Vec<_> = self.read_entries::<Entry>()?.into_iter().map(Into::into).collect();
+        let mut entries: Vec<_> =
+            self.read_entries::<Entry>()?.into_iter().map(Into::into).collect();
+        fix_network_outcomes(&mut entries);
+        let ledger_id: Option<LedgerId> = self.read_value(tables::LEDGER_ID_KEY)?;
+        let vote: Option<Vote> = self.read_value(tables::VOTE_KEY)?;
+        let purged_log_id: Option<LogId> = self.read_value(tables::PURGED_KEY)?;
         let snapshot = self.read_snapshot()?.map(|(generation, snapshot)| {
             let image = decode::<version_1::LedgerImage>(&snapshot.snapshot);
             let image = image.and_then(|image| LedgerImage::try_from(image).ok());
@@ -51,13 +56,85 @@ impl Storage {
         });
         let snapshot = snapshot.transpose()?;
         self.write_transaction(|transaction| {
+            // A crash may have left the chunks of an incomplete snapshot.
+            transaction.open_table(tables::SNAPSHOT_CHUNKS)?.retain(|_, _| false)?;
+            ledger_id
+                .iter()
+                .try_for_each(|id| tables::write_value(transaction, tables::LEDGER_ID_KEY, id))?;
+            vote.iter()
+                .try_for_each(|vote| tables::write_value(transaction, tables::VOTE_KEY, vote))?;
+            purged_log_id
+                .iter()
+                .try_for_each(|id| tables::write_value(transaction, tables::PURGED_KEY, id))?;
             tables::append_entries(transaction, &entries)?;
             if let Some((header, image)) = &snapshot {
                 tables::write_snapshot(transaction, header, image)?;
             }
-            tables::write_value(transaction, tables::FORMAT_VERSION_KEY, &FORMAT_VERSION)
+            tables::write_format_version(transaction)
         })?;
         tracing::info!("migrated the ledger from format version 1 to {FORMAT_VERSION}");
         Ok(())
+    }
+}
+
+/// Replaces each `StageNetwork` by its outcome, which this release's admission test could change. The
+/// outcome shows in the network version of later batches; without one, the command stays.
+fn fix_network_outcomes(entries: &mut [raft::Entry]) {
+    // The version in effect at the next `StageNetwork`, or else at the end of the log.
+    let mut later_version = None;
+    for entry in entries.iter_mut().rev() {
+        let EntryPayload::Normal(batch) = &mut entry.payload else { continue };
+        let batch = Arc::get_mut(batch).expect("a decoded batch is not shared");
+        for command in &mut batch.commands {
+            let Command::StageNetwork { version, .. } = *command else { continue };
+            match later_version.take() {
+                Some(later) if later >= version => {
+                    *command = Command::AdoptNetwork { version, keeps_bookings: true }
+                }
+                Some(_) => *command = Command::UploadNetwork { offset: 0, bytes: Vec::new() },
+                None => {}
+            }
+        }
+        // The first batch of a tenure has no version.
+        later_version =
+            later_version.or((batch.network_version > 0).then_some(batch.network_version));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::Batch;
+
+    #[test]
+    fn staged_versions_keep_the_outcome_that_later_batches_show() {
+        let create_stage =
+            |version| Command::StageNetwork { version, operator: String::new(), is_forced: false };
+        let batches = [
+            (1, vec![create_stage(2)]),
+            (1, vec![create_stage(2)]),
+            (1, vec![]),
+            (0, vec![]),
+            (2, vec![create_stage(3)]),
+        ];
+        let mut entries = batches.map(|(network_version, commands)| raft::Entry {
+            log_id: LogId::new(raft::LeaderId { term: 1, node_id: PlannerId(0) }, 1),
+            payload: EntryPayload::Normal(Arc::new(Batch {
+                network_version,
+                commands,
+                ..Batch::default()
+            })),
+        });
+        fix_network_outcomes(&mut entries);
+        let commands = entries.iter().flat_map(|entry| match &entry.payload {
+            EntryPayload::Normal(batch) => batch.commands.clone(),
+            _ => Vec::new(),
+        });
+        let expected = [
+            Command::UploadNetwork { offset: 0, bytes: Vec::new() },
+            Command::AdoptNetwork { version: 2, keeps_bookings: true },
+            create_stage(3),
+        ];
+        assert_eq!(Vec::from_iter(commands), expected);
     }
 }
