@@ -1,5 +1,6 @@
 //! The states that both the metrics and the web console show. Only fresh data yields a healthy one.
 
+use flatwire_control::admission_state::PlannerGroup;
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{FlowCounts, LinkReservation};
 use flatwire_model::{AdminState, DirectedLinkId, FlowClass, LinkId, PlannerId, RelayId};
@@ -65,15 +66,11 @@ impl Store {
 
     /// Returns the planner that reports itself as leader, if a majority of the planners agrees.
     pub fn find_leader(&self) -> Option<PlannerId> {
-        let iter_members = || {
-            let planners = (0..self.planners.len()).map(PlannerId::from_index);
-            planners.filter(|id| self.network.planners[id.to_index()].state != AdminState::Removed)
-        };
-        let get_leader = |planner| self.get_planner_status(planner)?.leader;
-        iter_members().find(|&candidate| {
-            let votes = iter_members().filter(|&member| get_leader(member) == Some(candidate));
-            get_leader(candidate) == Some(candidate) && votes.count() * 2 > iter_members().count()
-        })
+        self.get_planner_group().find_leader().map(|(leader, _)| leader)
+    }
+
+    pub fn get_planner_group(&self) -> PlannerGroup<'_> {
+        PlannerGroup::new(&self.network, |planner| self.get_planner_status(planner))
     }
 
     pub fn get_relay_health(&self, relay: RelayId) -> Health {

@@ -4,6 +4,7 @@
 //! link-state flooding, source routing and the planner agent.
 
 pub mod activity;
+pub mod admission_state;
 mod agent;
 pub mod fuzz;
 pub mod messages;

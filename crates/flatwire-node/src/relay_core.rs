@@ -215,8 +215,8 @@ impl RelayCore {
         &self.network
     }
 
-    /// Returns the relay's state and counters.
-    pub fn get_status(&self, now_ns: u64) -> RelayStatus {
+    /// Lists the links that are not removed, in port order.
+    pub fn list_links(&self) -> Vec<LinkStatus> {
         let network = &self.network;
         let relay = network.get_relay(self.relay);
         let directions =
@@ -227,6 +227,13 @@ impl RelayCore {
             let neighbor = network.get_relay(network.get_receiver(direction)).name.clone();
             LinkStatus { neighbor, schedule: network.get_schedule(direction), state, statistics }
         });
+        links.collect()
+    }
+
+    /// Returns the relay's state and counters.
+    pub fn get_status(&self, now_ns: u64) -> RelayStatus {
+        let network = &self.network;
+        let relay = network.get_relay(self.relay);
         let control = self.control.get_status();
         let leader = control.leader.and_then(|leader| network.planners.get(leader.to_index()));
         RelayStatus {
@@ -235,7 +242,7 @@ impl RelayCore {
             network_version: network.version,
             uptime_ns: now_ns.saturating_sub(self.start_ns),
             leader: leader.map(|planner| planner.name.clone()),
-            links: links.collect(),
+            links: self.list_links(),
             control,
             edge: self.edge.get_status(),
         }

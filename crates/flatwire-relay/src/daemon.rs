@@ -31,6 +31,7 @@ use crate::management::peer::serve_peer_requests;
 use crate::operations::{NODE_KEY_RESOURCE, RestartRequest, UpdateState, start_updates};
 use crate::pacer::Pacer;
 use crate::planner_socket::serve_planners;
+use crate::rejected_links::RejectedLinks;
 use crate::state_directory::lock_state_directory;
 
 const STATISTICS_INTERVAL: Duration = Duration::from_secs(1);
@@ -191,8 +192,10 @@ async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
 
 /// Statistics have a fixed interval, so that status queries cause no work on the pacer thread.
 async fn run_periodic_work(driver: SharedDriver) -> anyhow::Result<()> {
+    let mut rejected_links = RejectedLinks::default();
     loop {
         driver.update(|driver| {
+            rejected_links.check_links(driver.core.list_links());
             driver.pacer.send_command(ForwarderCommand::ReportStatistics);
             driver.pacer.check_sockets();
             driver.recorder.expire_trips(driver.clock.now_ns());

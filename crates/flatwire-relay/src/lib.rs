@@ -18,6 +18,7 @@ mod operations;
 mod pacer;
 mod planner_socket;
 mod recent_log;
+mod rejected_links;
 mod report;
 mod state_directory;
 

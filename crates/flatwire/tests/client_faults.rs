@@ -177,7 +177,7 @@ async fn relay_without_planner_says_why_it_cannot_accept() {
     let (sender, receiver) =
         (ring.connect_sender("breaker").await, ring.connect_receiver("scada").await);
     run_fault_test(sender, receiver, async |flow, _| {
-        ring.planner = None;
+        ring.planners[0] = None;
         send_until_confirmed(flow).await;
         ring.restart_relay(2);
         retry_until_ok(async || match flow.send_and_wait("probe").await {

@@ -5,13 +5,13 @@
 
 mod ring;
 
-use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
 use flatwire_client::{Client, Delivery, FlowSender, Outcome};
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork, write_deployment};
-use flatwire_model::{AdminState, DirectedLinkId, Link, Network, PublicKey, RelayId, Schedule};
+use flatwire_model::{AdminState, DirectedLinkId, RelayId, Schedule};
+use ring::updates::*;
 use ring::*;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -65,62 +65,6 @@ impl Traffic {
         println!("{missed_count} of {} trips missed", outcomes.len());
         assert!(missed_count == 0 || std::env::var_os("FLATWIRE_TEST_QUIET_HOST").is_none());
     }
-}
-
-async fn run_in_background(mut command: Command) -> CommandResult {
-    tokio::task::spawn_blocking(move || run_command(&mut command, "")).await.unwrap()
-}
-
-/// Signs the version in effect at r0 with `apply_change` applied, and returns its file.
-async fn write_next_version(ring: &Ring, apply_change: impl FnOnce(&mut Network)) -> PathBuf {
-    let mut network = ring.create_management_client(0).get_network().await.unwrap();
-    network.version += 1;
-    apply_change(&mut network);
-    let key = SecretKey::read(&ring.deployment.authority_key_file, KeyKind::Authority).unwrap();
-    let file = ring.directory.path().join("next.toml");
-    SignedNetwork::sign(&network, &key).unwrap().write(&file).unwrap();
-    file
-}
-
-/// Runs `flatwire COMMAND FILE` at r2, which has no planner.
-async fn try_change(
-    ring: &Ring,
-    command: &str,
-    apply_change: impl FnOnce(&mut Network),
-) -> CommandResult {
-    let mut command = ring.create_client_command(2, command);
-    command.arg(write_next_version(ring, apply_change).await);
-    run_in_background(command).await
-}
-
-async fn publish_change(ring: &Ring, apply_change: impl FnOnce(&mut Network)) {
-    let result = try_change(ring, "publish", apply_change).await;
-    assert_eq!(result.exit_code, 0, "{result:?}");
-}
-
-async fn assert_refused(ring: &Ring, expected: &str, apply_change: impl FnOnce(&mut Network)) {
-    let result = try_change(ring, "publish", apply_change).await;
-    assert!(result.exit_code == 2 && result.stderr.contains(expected), "{result:?}");
-}
-
-async fn wait_for_version(ring: &Ring, relay: usize, version: u64) {
-    let client = ring.create_management_client(relay);
-    retry_until_ok(async || match client.get_status().await {
-        Ok(status) if status.network_version == version => Ok(()),
-        result => Err(format!("{result:?}")),
-    })
-    .await;
-}
-
-fn add_link(network: &mut Network, relays: [u16; 2]) {
-    let addresses = Some([create_loopback_address(), create_loopback_address()]);
-    network
-        .add_link(Link { relays: relays.map(RelayId), addresses, ..network.links[0].clone() })
-        .unwrap();
-}
-
-fn create_key(node: &flatwire_config::NodeConfig) -> PublicKey {
-    SecretKey::create(&node.key_directory.join("next.key"), KeyKind::Node).unwrap().to_public_key()
 }
 
 fn create_drain_command(ring: &Ring, arguments: &str) -> Command {

@@ -125,7 +125,18 @@ impl Overlay for SyntheticOverlay {
 
     async fn fetch_planner_status(&self, planner: &str) -> Result<PlannerStatus> {
         let leader = Some(PlannerId(0));
-        self.send_reply(planner, PlannerStatus { leader, is_trusted: true, ..Default::default() })
+        let voters = (0..self.network.planners.len()).map(PlannerId::from_index).collect();
+        let network_version = self.network.version;
+        self.send_reply(
+            planner,
+            PlannerStatus {
+                leader,
+                is_trusted: true,
+                voters,
+                network_version,
+                ..Default::default()
+            },
+        )
     }
 
     async fn fetch_latency(&self, relay: &str, flow: FlowId) -> Result<FlowLatency> {

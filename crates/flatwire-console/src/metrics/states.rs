@@ -103,6 +103,14 @@ fn write_planners(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
         (health != Health::Removed).then_some((labels, 1.0))
     });
     writer.write_family("planner_state", "1 for the planner's current state.", states)?;
+    let stop = store.get_planner_group().diagnose_stop();
+    let series =
+        stop.iter().map(|stop| (vec![("cause", &*stop.cause), ("remedy", &*stop.remedy)], 1.0));
+    writer.write_family(
+        "admission_stopped",
+        "1 while no flow can be opened or rerouted.",
+        series,
+    )?;
     let has_leader = store.find_leader().is_some();
     writer.write_gauge(
         "planner_has_leader",

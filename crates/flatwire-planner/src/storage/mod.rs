@@ -44,13 +44,20 @@ pub struct Storage {
     checksum_bytes: usize,
 }
 
+/// Without the integrity check, redb trusts the pages of a file that was closed cleanly.
+fn create_builder() -> Builder {
+    let mut builder = Builder::new();
+    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+    builder
+}
+
 impl Storage {
     /// Opens the database in `state_directory`, and creates an empty one if there is none.
     pub fn open_directory(state_directory: impl AsRef<Path>) -> Result<Self, PlannerError> {
         let state_directory = state_directory.as_ref();
         create_private_directory(state_directory)?;
         let path = state_directory.join(DATABASE_FILE_NAME);
-        let database = Builder::new().set_cache_size(CACHE_BYTES).create(path);
+        let database = create_builder().create(path);
         let storage = Self::from_database(database)?;
         // A power loss must not drop the directory entries that lead to the file.
         for directory in [state_directory, &state_directory.join("..")] {
@@ -76,14 +83,12 @@ impl Storage {
 
     /// Opens the database on `backend`, such as a simulated disk.
     pub fn open_backend(backend: impl StorageBackend) -> Result<Self, PlannerError> {
-        let database = Builder::new().set_cache_size(CACHE_BYTES).create_with_backend(backend);
+        let database = create_builder().create_with_backend(backend);
         Self::from_database(database)
     }
 
     fn from_database(database: Result<Database, DatabaseError>) -> Result<Self, PlannerError> {
-        let verified =
-            database.and_then(|mut database| database.check_integrity().map(|_| database));
-        let database = verified.map_err(|error| match redb::Error::from(error) {
+        let database = database.map_err(|error| match redb::Error::from(error) {
             redb::Error::Io(error) if error.raw_os_error().is_some() => {
                 PlannerError::Database(error.into())
             }

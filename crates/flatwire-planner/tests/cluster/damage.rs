@@ -1,5 +1,7 @@
 //! A bit that flips in the database is harmless or detected.
 
+use std::collections::BTreeSet;
+
 use flatwire_planner::{PlannerError, Storage};
 use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 
@@ -42,28 +44,52 @@ async fn flipped_bit_is_detected_or_changes_no_row() {
     let closed = crashed.copy_contents();
     drop(Storage::open_backend(closed.clone()).unwrap());
     let expected = read_rows(closed.copy_contents());
-    for (label, disk) in [("crashed", crashed), ("closed", closed)] {
+    // After a crash, damage to the last transaction looks like an interrupted write, which redb
+    // undoes. The boot rule treats that as any other old disk.
+    for (disk, max_other_state_count) in [(crashed, 1), (closed, 0)] {
         let bytes = disk.to_bytes();
-        let step: usize = std::env::var("STEP").unwrap().parse().unwrap();
-        let used = (0..bytes.len()).filter(|&index| {
-            bytes[index / 16 * 16..][..16] != [0; 16] && bytes[index / 16 * 16..][..16] != [255; 16]
-        });
-        let mut counts = std::collections::BTreeMap::<String, usize>::new();
-        for index in used.step_by(step) {
+        let is_used = |index: &usize| {
+            ![[0; 16], [255; 16]].iter().any(|fill| bytes[index / 16 * 16..][..16] == *fill)
+        };
+        let (mut other_states, mut detection_count) = (BTreeSet::new(), 0);
+        for index in (0..bytes.len()).filter(is_used) {
             let mut damaged = bytes.clone();
             damaged[index] ^= 1 << (index % 8);
             let disk = Disk::from_bytes(&damaged);
-            let r = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-                Storage::open_backend(disk.clone()).map(drop)
-            }));
-            let k = match r {
-                Ok(Ok(())) => format!("ok same={}", read_rows(disk) == expected),
-                Ok(Err(PlannerError::DamagedLedger(_))) => "damaged".into(),
-                Ok(Err(error)) => format!("{error:?}"),
-                Err(_) => "panic".into(),
-            };
-            *counts.entry(k).or_default() += 1;
+            match Storage::open_backend(disk.clone()).map(drop) {
+                Ok(()) => {
+                    other_states.extend(Some(read_rows(disk)).filter(|rows| *rows != expected))
+                }
+                Err(PlannerError::DamagedLedger(_)) => detection_count += 1,
+                Err(error) => panic!("index {index}: {error:?}"),
+            }
         }
-        println!("{label} {} {counts:?}", bytes.len());
+        assert!(detection_count > 1_000 && other_states.len() <= max_other_state_count);
     }
+}
+
+/// redb gives a damaged row a valid page checksum when it rewrites the page for another row.
+#[tokio::test(start_paused = true)]
+async fn damage_under_a_valid_page_checksum_is_detected() {
+    let disk = create_disk().await;
+    let database = redb::Builder::new().create_with_backend(disk.clone()).unwrap();
+    let transaction = database.begin_write().unwrap();
+    let mut log = transaction.open_table(TableDefinition::<u64, &[u8]>::new("log")).unwrap();
+    let rows = log
+        .iter()
+        .unwrap()
+        .map(Result::unwrap)
+        .map(|(index, row)| (index.value(), row.value().to_vec()));
+    let mut matches = Vec::from_iter(rows).into_iter().filter_map(|(index, row)| {
+        let offset =
+            row.windows(FLOW_NAME.len()).position(|window| window == FLOW_NAME.as_bytes())?;
+        Some((index, row, offset))
+    });
+    let (index, mut row, offset) = matches.next().unwrap();
+    row[offset] ^= 1;
+    log.insert(index, row.as_slice()).unwrap();
+    drop(log);
+    transaction.commit().unwrap();
+    drop(database);
+    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::DamagedLedger(_))));
 }

@@ -8,6 +8,7 @@
 #![allow(dead_code, reason = "each test binary uses a part of this module")]
 
 pub mod certificates;
+pub mod updates;
 
 use std::io::Write;
 use std::net::SocketAddr;
@@ -144,7 +145,7 @@ pub fn create_loopback_address() -> SocketAddr {
 
 pub struct Ring {
     pub relays: Vec<Option<Process>>,
-    pub planner: Option<Process>,
+    pub planners: Vec<Option<Process>>,
     pub deployment: Deployment,
     pub directory: TempDir,
 }
@@ -167,20 +168,15 @@ impl Ring {
                 config.search_thread_count = Some(1)
             })
             .unwrap();
-        let result = run_command(
-            create_command()
-                .args(["planner", "init", "--config"])
-                .arg(&deployment.planners[0].config_file),
-            "",
-        );
-        assert_eq!(result.exit_code, 0, "{result:?}");
-        let relays = deployment
-            .relays
-            .iter()
-            .map(|relay| start_daemon("relay", &relay.config_file))
-            .collect();
-        let mut ring = Self { relays, planner: None, deployment, directory };
-        ring.restart_planner();
+        let relays =
+            deployment.relays.iter().map(|relay| start_relay(&relay.config_file)).collect();
+        let mut ring = Self { relays, planners: Vec::new(), deployment, directory };
+        for index in 0..network.planners.len() {
+            let result = run_command(&mut ring.create_planner_command(index, "init"), "");
+            assert_eq!(result.exit_code, 0, "{result:?}");
+            ring.planners.push(None);
+            ring.restart_planner_at(index, "");
+        }
         for index in 0..ring.relays.len() {
             ring.wait_until_ready(index).await;
         }
@@ -189,12 +185,25 @@ impl Ring {
 
     pub fn restart_relay(&mut self, index: usize) {
         self.relays[index] = None;
-        self.relays[index] = start_daemon("relay", &self.deployment.relays[index].config_file);
+        self.relays[index] = start_relay(&self.deployment.relays[index].config_file);
     }
 
     pub fn restart_planner(&mut self) {
-        self.planner = None;
-        self.planner = start_daemon("planner", &self.deployment.planners[0].config_file);
+        self.restart_planner_at(0, "");
+    }
+
+    pub fn restart_planner_at(&mut self, index: usize, arguments: &str) {
+        self.planners[index] = None;
+        self.planners[index] =
+            Some(Process(self.create_planner_command(index, arguments).spawn().unwrap()));
+    }
+
+    /// Returns `flatwire planner ARGUMENTS` for planner `index`, which runs in the ring's directory.
+    pub fn create_planner_command(&self, index: usize, arguments: &str) -> Command {
+        let mut command = create_command();
+        command.current_dir(&self.directory).arg("planner").args(arguments.split_whitespace());
+        command.arg("--config").arg(&self.deployment.planners[index].config_file);
+        command
     }
 
     pub async fn wait_until_ready(&self, index: usize) {
@@ -237,11 +246,11 @@ impl Ring {
     }
 }
 
-fn start_daemon(name: &str, config_file: &Path) -> Option<Process> {
+fn start_relay(config_file: &Path) -> Option<Process> {
     let mut command = create_command();
     // The real-time pacers of concurrent tests would starve the planners and the API.
     flatwire_sys::supervision::deny_realtime_priority(&mut command);
-    Some(Process(command.args([name, "--config"]).arg(config_file).spawn().unwrap()))
+    Some(Process(command.args(["relay", "--config"]).arg(config_file).spawn().unwrap()))
 }
 
 pub async fn connect_client(options: ConnectOptions) -> Client {

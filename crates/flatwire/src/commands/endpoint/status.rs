@@ -3,6 +3,7 @@
 use std::io::{self, Write, stdout};
 use std::process::ExitCode;
 
+use flatwire_control::admission_state::{AdmissionStop, PlannerGroup};
 use flatwire_control::messages::PlannerStatus;
 use flatwire_model::{AdminState, Network, PlannerId};
 use flatwire_relay::{ManagementClient, RelayStatus};
@@ -25,6 +26,8 @@ pub struct Arguments {
 
 #[derive(Serialize)]
 struct PlannerRow {
+    #[serde(skip)]
+    id: PlannerId,
     name: String,
     role: &'static str,
     status: Option<PlannerStatus>,
@@ -37,17 +40,24 @@ pub async fn print_status(arguments: Arguments) -> anyhow::Result<ExitCode> {
         None => client.get_status().await?,
     };
     let network = client.get_network().await?;
-    let planners = query_planners(&client, &network).await;
+    let mut planners = query_planners(&client, &network).await;
+    let group =
+        PlannerGroup::new(&network, |id| planners.iter().find(|row| row.id == id)?.status.as_ref());
+    let (leader, stop) = (group.find_leader().map(|(leader, _)| leader), group.diagnose_stop());
+    for row in planners.iter_mut().filter(|row| row.role == "leader" && Some(row.id) != leader) {
+        row.role = "no quorum";
+    }
+    let is_ready = relay.is_ready() && stop.is_none();
     if arguments.json {
         print_json(
-            &serde_json::json!({ "is_ready": relay.is_ready(), "relay": relay, "planners": planners }),
+            &serde_json::json!({ "is_ready": is_ready, "admission_stop": stop, "relay": relay, "planners": planners }),
         )?;
     } else {
-        print_summary(&relay, &network)?;
+        print_summary(&relay, &network, stop.as_ref())?;
         print_links(&relay)?;
         print_planners(planners)?;
     }
-    Ok(if relay.is_ready() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if is_ready { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 async fn query_planners(client: &ManagementClient, network: &Network) -> Vec<PlannerRow> {
@@ -55,19 +65,26 @@ async fn query_planners(client: &ManagementClient, network: &Network) -> Vec<Pla
     let planners = planners.filter(|(_, planner)| planner.state != AdminState::Removed);
     join_all(planners.map(async |(index, planner)| {
         let status = client.get_planner_status(&planner.name).await.ok();
+        let id = PlannerId::from_index(index);
         let role = match &status {
             None => "unreachable",
             Some(status) if !status.is_trusted => "recovering",
-            Some(status) if status.leader == Some(PlannerId::from_index(index)) => "leader",
+            Some(status) if status.leader == Some(id) => "leader",
+            Some(status) if !status.voters.contains(&id) => "joining",
             Some(_) => "follower",
         };
-        PlannerRow { name: planner.name.clone(), role, status }
+        PlannerRow { id, name: planner.name.clone(), role, status }
     }))
     .await
 }
 
-fn print_summary(relay: &RelayStatus, network: &Network) -> io::Result<()> {
+fn print_summary(
+    relay: &RelayStatus,
+    network: &Network,
+    stop: Option<&AdmissionStop>,
+) -> io::Result<()> {
     let state = match (relay.control.incarnation, &relay.leader) {
+        (Some(_), Some(_)) if stop.is_some() => "carrying its flows, but admission has stopped",
         (Some(_), Some(_)) => "ready",
         (Some(_), None) => "carrying its flows, but no planner leader is reachable",
         (None, _) => "forwarding only, until a planner leader supplies its flows",
@@ -76,6 +93,9 @@ fn print_summary(relay: &RelayStatus, network: &Network) -> io::Result<()> {
     let mut output = stdout().lock();
     let warning = if relay.faults.is_empty() { "" } else { "; its host has faults" };
     writeln!(output, "relay {}: {state}{warning}", relay.name)?;
+    if let Some(AdmissionStop { cause, remedy }) = stop {
+        writeln!(output, "admission has stopped: {cause}\nremedy: {remedy}")?;
+    }
     for fault in &relay.faults {
         writeln!(output, "fault: {}: {}", fault.resource, fault.cause)?;
     }
@@ -128,7 +148,7 @@ fn print_links(relay: &RelayStatus) -> io::Result<()> {
 }
 
 fn print_planners(planners: Vec<PlannerRow>) -> io::Result<()> {
-    let rows = planners.into_iter().map(|PlannerRow { name, role, status }| {
+    let rows = planners.into_iter().map(|PlannerRow { name, role, status, .. }| {
         let format_field = |get_field: fn(&PlannerStatus) -> u64| {
             status.as_ref().map_or("-".to_owned(), |status| get_field(status).to_string())
         };

@@ -1,0 +1,82 @@
+//! Whether the planners admit flows, derived from the status that each reports.
+
+use flatwire_model::{AdminState, Network, PlannerId};
+use serde::Serialize;
+
+use crate::messages::PlannerStatus;
+
+/// Why no flow can be opened or rerouted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct AdmissionStop {
+    pub cause: String,
+    pub remedy: String,
+}
+
+/// The status of each planner that is not removed. It is `None` if the planner does not answer.
+pub struct PlannerGroup<'a> {
+    network: &'a Network,
+    members: Vec<(PlannerId, Option<&'a PlannerStatus>)>,
+}
+
+impl<'a> PlannerGroup<'a> {
+    pub fn new(
+        network: &'a Network,
+        get_status: impl Fn(PlannerId) -> Option<&'a PlannerStatus>,
+    ) -> Self {
+        let ids = (0..network.planners.len()).map(PlannerId::from_index);
+        let ids = ids.filter(|id| network.planners[id.to_index()].state != AdminState::Removed);
+        Self { network, members: ids.map(|id| (id, get_status(id))).collect() }
+    }
+
+    /// Returns the planner that reports itself as leader, if a majority of its voters agrees.
+    pub fn find_leader(&self) -> Option<(PlannerId, &'a PlannerStatus)> {
+        self.members.iter().find_map(|&(candidate, status)| {
+            let status = status.filter(|status| status.leader == Some(candidate))?;
+            let followers = self.members.iter().filter(|(id, follower)| {
+                status.voters.contains(id)
+                    && follower.is_some_and(|follower| follower.leader == Some(candidate))
+            });
+            (2 * followers.count() > status.voters.len()).then_some((candidate, status))
+        })
+    }
+
+    /// Returns `None` while the planners admit flows.
+    pub fn diagnose_stop(&self) -> Option<AdmissionStop> {
+        let silent = self.list_names(|status| status.is_none());
+        let recovering = self.list_names(|status| status.is_some_and(|status| !status.is_trusted));
+        let (silent_names, recovering_names) = (silent.join(", "), recovering.join(", "));
+        let version = self.network.version;
+        let (cause, remedy) = match (self.find_leader(), silent.is_empty(), recovering.is_empty()) {
+            (Some((_, leader)), ..) if leader.network_version >= version => return None,
+            (Some((_, leader)), ..) => (
+                format!("the ledger has network version {}, and this relay has version {version}", leader.network_version),
+                "if that lasts, read the leader's log, or publish the version".into(),
+            ),
+            (None, false, false) if 2 * silent.len() < self.members.len() => (
+                format!("after its restart, {recovering_names} waits for {silent_names}, which does not answer"),
+                format!(
+                    "start {silent_names}; if it is gone for good, restart {recovering_names} with `--lost-planner {}`",
+                    silent.join(" --lost-planner ")
+                ),
+            ),
+            (None, false, _) => (
+                format!("no planner leads a majority, and {silent_names} does not answer"),
+                format!("start or reconnect {silent_names}; if a majority is gone for good, run `flatwire planner restore`"),
+            ),
+            (None, true, false) => (
+                format!("{recovering_names} has not caught up with a ledger"),
+                "if that lasts, run `flatwire planner init` in a new deployment, or else `flatwire planner restore`".into(),
+            ),
+            (None, true, true) => (
+                "the planners have not elected a leader".into(),
+                "if that lasts, check the links between the planners".into(),
+            ),
+        };
+        Some(AdmissionStop { cause, remedy })
+    }
+
+    fn list_names(&self, is_match: impl Fn(Option<&PlannerStatus>) -> bool) -> Vec<&'a str> {
+        let members = self.members.iter().filter(|(_, status)| is_match(*status));
+        members.map(|(id, _)| &*self.network.planners[id.to_index()].name).collect()
+    }
+}

@@ -1,0 +1,65 @@
+//! Signs and publishes the next network version of a [`Ring`].
+
+use std::path::PathBuf;
+use std::process::Command;
+
+use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
+use flatwire_model::{Link, Network, PublicKey, RelayId};
+
+use super::{CommandResult, Ring, create_loopback_address, retry_until_ok, run_command};
+
+pub async fn run_in_background(mut command: Command) -> CommandResult {
+    tokio::task::spawn_blocking(move || run_command(&mut command, "")).await.unwrap()
+}
+
+/// Signs the version in effect at r0 with `apply_change` applied, and returns its file.
+pub async fn write_next_version(ring: &Ring, apply_change: impl FnOnce(&mut Network)) -> PathBuf {
+    let mut network = ring.create_management_client(0).get_network().await.unwrap();
+    network.version += 1;
+    apply_change(&mut network);
+    let key = SecretKey::read(&ring.deployment.authority_key_file, KeyKind::Authority).unwrap();
+    let file = ring.directory.path().join("next.toml");
+    SignedNetwork::sign(&network, &key).unwrap().write(&file).unwrap();
+    file
+}
+
+/// Runs `flatwire COMMAND FILE` at r2, which has no planner.
+pub async fn try_change(
+    ring: &Ring,
+    command: &str,
+    apply_change: impl FnOnce(&mut Network),
+) -> CommandResult {
+    let mut command = ring.create_client_command(2, command);
+    command.arg(write_next_version(ring, apply_change).await);
+    run_in_background(command).await
+}
+
+pub async fn publish_change(ring: &Ring, apply_change: impl FnOnce(&mut Network)) {
+    let result = try_change(ring, "publish", apply_change).await;
+    assert_eq!(result.exit_code, 0, "{result:?}");
+}
+
+pub async fn assert_refused(ring: &Ring, expected: &str, apply_change: impl FnOnce(&mut Network)) {
+    let result = try_change(ring, "publish", apply_change).await;
+    assert!(result.exit_code == 2 && result.stderr.contains(expected), "{result:?}");
+}
+
+pub async fn wait_for_version(ring: &Ring, relay: usize, version: u64) {
+    let client = ring.create_management_client(relay);
+    retry_until_ok(async || match client.get_status().await {
+        Ok(status) if status.network_version == version => Ok(()),
+        result => Err(format!("{result:?}")),
+    })
+    .await;
+}
+
+pub fn add_link(network: &mut Network, relays: [u16; 2]) {
+    let addresses = Some([create_loopback_address(), create_loopback_address()]);
+    network
+        .add_link(Link { relays: relays.map(RelayId), addresses, ..network.links[0].clone() })
+        .unwrap();
+}
+
+pub fn create_key(node: &flatwire_config::NodeConfig) -> PublicKey {
+    SecretKey::create(&node.key_directory.join("next.key"), KeyKind::Node).unwrap().to_public_key()
+}
