@@ -226,7 +226,7 @@ class Cluster:
     def query_relay(self, relay: str, *arguments: str) -> Any:
         """Return the JSON output of a CLI command at `relay`, or None if it printed none."""
         command = [
-            BINARY,
+            self.binaries[relay],
             *arguments,
             "--json",
             "--timeout-s=2",

@@ -17,10 +17,8 @@ PlanTable = dict[str, tuple[Callable[[Cluster], faults.Plan], int]]
 
 # These start on the previous release.
 UPGRADE_PLANS: PlanTable = {
-    "upgrade-relays-first": (partial(upgrades.plan_rolling_upgrade, False), 3),
-    "upgrade-planners-first": (partial(upgrades.plan_rolling_upgrade, True), 3),
-    "upgrade-cold": (upgrades.plan_cold_upgrade, 3),
-    "upgrade-storm": (upgrades.plan_storm_upgrade, 3),
+    "upgrade": (upgrades.plan_upgrade, 3),
+    "upgrade-storm": (upgrades.plan_upgrade_after_storm, 3),
     "upgrade-restore": (upgrades.plan_backup_restore, 3),
 }
 

@@ -1,4 +1,4 @@
-"""Plans that start on the previous release and replace its nodes under load."""
+"""Plans that stop a grid of the previous release, and start it on this one with its stored data."""
 
 import json
 import signal
@@ -6,10 +6,9 @@ import subprocess
 from itertools import product
 from pathlib import Path
 
-from cluster import BINARY, Cluster
+from cluster import BINARY, Cluster, wait_until_empty
 from faults import (
     ALL_ENDPOINTS,
-    DUAL_HOMED,
     Fault,
     Plan,
     apply_fault,
@@ -17,8 +16,8 @@ from faults import (
     run_without_fault,
     sort_planners,
 )
-from grid import EDGE_RELAYS, SENDERS
-from ledger_faults import start_setup_storm, wait_for_snapshot
+from grid import SENDERS
+from ledger_faults import start_setup_storm
 from record import Event
 
 # The rows of each relay and stream.
@@ -63,26 +62,10 @@ def assert_files_are_intact(cluster: Cluster, old_logs: EventLogs) -> None:
         )
 
 
-def upgrade_node(cluster: Cluster, node: str) -> Plan:
-    cluster.binaries[node] = BINARY
-    unaffected = DUAL_HOMED if node in EDGE_RELAYS else ALL_ENDPOINTS
-    yield from inject_fault(
-        cluster, "terminate", [node], Fault("upgraded", unaffected, duration_s=0.5)
-    )
-
-
-def kill_leader(cluster: Cluster) -> Plan:
-    leader = sort_planners(cluster)[0]
-    version = "new" if cluster.binaries[leader] == BINARY else "old"
-    yield from inject_fault(
-        cluster, "kill", [leader], Fault(f"{version} leader", ALL_ENDPOINTS)
-    )
-
-
-def drain_relay(cluster: Cluster, binary: str, *arguments: str) -> Plan:
-    """Publish a network version with `binary`, and wait until relays of both releases run it."""
+def drain_relay(cluster: Cluster, *arguments: str) -> Plan:
+    """Publish a network version, and wait until every relay runs it."""
     run_command(
-        binary,
+        cluster.binaries["c1"],
         "drain",
         *arguments,
         f"--network-file={cluster.summary['network_file']}",
@@ -92,75 +75,68 @@ def drain_relay(cluster: Cluster, binary: str, *arguments: str) -> Plan:
     yield from run_without_fault(f"drain {arguments}", 0.5)
 
 
-def plan_rolling_upgrade(has_planners_first: bool, cluster: Cluster) -> Plan:
-    """Replace one node at a time, and kill the leader in each mix of planner versions."""
-    yield from run_without_fault("old release")
+def wait_for_mismatch(cluster: Cluster, relay: str, resource: str) -> None:
+    def list_missing_faults() -> list[str]:
+        status = cluster.query_relay(relay, "status")
+        is_named = status and any(
+            fault["resource"] == resource and "release mismatch" in fault["cause"]
+            for fault in status["relay"]["faults"]
+        )
+        return [] if is_named else [f"a release mismatch of {resource} at {relay}"]
+
+    wait_until_empty(list_missing_faults)
+
+
+def upgrade_grid(cluster: Cluster, forgotten_nodes: dict[str, tuple[str, str]]) -> Plan:
+    """Stop all nodes and start them on this release.
+
+    Each key of `forgotten_nodes` first starts on the previous release. Its value is the relay
+    and the resource whose fault must name the mismatch.
+    """
+    start_nodes = apply_fault(cluster, "terminate", list(cluster.nodes))
     old_logs = read_event_logs(cluster, cluster.initial_binary)
-    # Each order has a phase with a new ingress and an old egress, and one with the reverse.
-    nodes = [
-        "a1",
-        "b2",
-        "c1",
-        "c2",
-        "t3",
-        "c3",
-        "t1",
-        "b1",
-        "a2",
-        "t2",
-        *cluster.planners,
-    ]
-    for node in reversed(nodes) if has_planners_first else nodes:
-        if node == "t3":
-            yield from drain_relay(cluster, BINARY, node)
-        yield from upgrade_node(cluster, node)
-        if node == "t3":
-            yield from drain_relay(cluster, cluster.initial_binary, node, "--undo")
-        if node in [*cluster.planners, "c2", "c3"]:
-            yield from kill_leader(cluster)
-        if node == cluster.planners[1]:
-            # A planner of each release copies the ledger from the others.
-            for planner in cluster.planners[::2]:
-                yield from inject_fault(
-                    cluster, "wipe", [planner], Fault("mixed", ALL_ENDPOINTS)
-                )
+    cluster.binaries |= dict.fromkeys(cluster.nodes.keys() - forgotten_nodes, BINARY)
+    yield Fault("stop the grid", has_quorum=False, duration_s=0)
+    start_nodes()
+    for node, (relay, resource) in forgotten_nodes.items():
+        wait_for_mismatch(cluster, relay, resource)
+        cluster.binaries[node] = BINARY
+        apply_fault(cluster, "terminate", [node])()
+    yield Fault("start the grid", has_quorum=False, duration_s=0)
+    yield None
+    yield from run_without_fault("new release")
     assert_files_are_intact(cluster, old_logs)
 
 
-def plan_cold_upgrade(cluster: Cluster) -> Plan:
-    """Replace all nodes at once, so that no peer can supply a ledger; then roll back and repeat."""
-    yield from run_without_fault("old release")
-    for binary in [BINARY, cluster.initial_binary, BINARY]:
-        start_nodes = apply_fault(cluster, "kill", list(cluster.nodes))
-        old_logs = read_event_logs(cluster, cluster.initial_binary)
-        cluster.binaries = dict.fromkeys(cluster.nodes, binary)
-        yield Fault(f"restart the grid on {binary}", has_quorum=False, duration_s=0)
-        start_nodes()
-        yield None
-        yield from run_without_fault(f"run {binary}")
-        assert_files_are_intact(cluster, old_logs)
+def kill_leader(cluster: Cluster) -> Plan:
+    fault = Fault("leader", ALL_ENDPOINTS)
+    yield from inject_fault(cluster, "kill", sort_planners(cluster)[:1], fault)
 
 
-def plan_storm_upgrade(cluster: Cluster) -> Plan:
-    """Pass snapshots between the releases, over links and on disk, during a setup storm."""
+def plan_upgrade(cluster: Cluster) -> Plan:
+    """Upgrade a grid that has published a version, and publish the next one afterwards."""
+    yield from drain_relay(cluster, "t3")
+    forgotten_nodes = {
+        "t3": ("a1", "handshake with t3"),
+        "planner-c2": ("c2", "planner socket"),
+    }
+    yield from upgrade_grid(cluster, forgotten_nodes)
+    yield from drain_relay(cluster, "t3", "--undo")
+    yield from kill_leader(cluster)
+
+
+def plan_upgrade_after_storm(cluster: Cluster) -> Plan:
+    """Upgrade ledgers that have a snapshot and a cut log, and copy one to an empty disk."""
     yield from start_setup_storm(cluster)
-    first, second, third = cluster.planners
-    for nodes, wiped in [([first, "c1", "a1"], first), ([second, "b2"], third)]:
-        for node in nodes:
-            yield from upgrade_node(cluster, node)
-        # Both other planners run the release that `wiped` does not.
-        yield from inject_fault(cluster, "wipe", [wiped], Fault("mixed", ALL_ENDPOINTS))
-        yield from kill_leader(cluster)
-    for binary in [BINARY, cluster.initial_binary, BINARY]:
-        yield from wait_for_snapshot(cluster)
-        cluster.binaries = dict.fromkeys(cluster.nodes, binary)
-        fault = Fault(f"grid for {binary}", has_quorum=False, duration_s=0)
-        yield from inject_fault(cluster, "kill", list(cluster.nodes), fault)
+    yield from upgrade_grid(cluster, {})
     cluster.kill_node("setup-sender", signal.SIGTERM)
+    fault = Fault("follower", ALL_ENDPOINTS)
+    yield from inject_fault(cluster, "wipe", sort_planners(cluster)[-1:], fault)
+    yield from kill_leader(cluster)
 
 
 def plan_backup_restore(cluster: Cluster) -> Plan:
-    """Restore the previous release's backup on new planners, under relays that stay old."""
+    """Restore the previous release's backup, with all nodes on this release."""
     yield from run_without_fault("old release")
     # A restore undoes the opens and closes after its backup, so there must be none.
     start_senders = apply_fault(cluster, "terminate", list(SENDERS))
@@ -168,12 +144,12 @@ def plan_backup_restore(cluster: Cluster) -> Plan:
     config = f"--config={cluster.nodes[sort_planners(cluster)[0]]['config_file']}"
     run_command(cluster.initial_binary, "planner", "backup", backup_file, config)
     start_planners = apply_fault(cluster, "wipe", cluster.planners)
-    start_senders()
+    start_relays = apply_fault(cluster, "terminate", cluster.relays)
+    cluster.binaries = dict.fromkeys(cluster.nodes, BINARY)
     run_command(BINARY, "planner", "restore", backup_file, config)
-    cluster.binaries |= dict.fromkeys(cluster.planners, BINARY)
-    yield Fault("restore", has_quorum=False)
-    start_planners()
-    yield Fault("start the restored planners", ALL_ENDPOINTS, duration_s=3)
+    yield Fault("restore", has_quorum=False, duration_s=0)
+    for start_nodes in [start_relays, start_planners, start_senders]:
+        start_nodes()
     yield None
     yield from kill_leader(cluster)
     yield from inject_fault(cluster, "kill", ["t3"], Fault("transit", ALL_ENDPOINTS))

@@ -230,3 +230,19 @@ fn drain_lasts_until_the_state_is_explicitly_active() {
         assert_eq!(network.get_network().relays[0].state, expected);
     }
 }
+
+#[test]
+fn refused_version_leaves_no_trace_in_the_next_one() {
+    let workspace = Workspace::create();
+    let Configuration { network: first, network_file, .. } = workspace.configure_network().unwrap();
+    let schedule_file = workspace.directory.path().join("schedule.csv");
+    let row = "a,b,cell_bytes,period_us,cells_per_slot\ncenter-1,north-1,192,20000,1\n";
+    fs::write(&schedule_file, row).unwrap();
+    assert_eq!(workspace.configure_network().unwrap().network.get_network().version, 2);
+    flatwire_setup::record_refusal(&network_file, &first).unwrap();
+    fs::remove_file(&schedule_file).unwrap();
+    assert_eq!(workspace.configure_network().unwrap().network.get_network(), first.get_network());
+    fs::write(&schedule_file, row).unwrap();
+    workspace.configure_network().unwrap();
+    assert!(!workspace.configure_network().unwrap().is_changed);
+}
