@@ -222,6 +222,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'flatwire_admission_stopped{cause="b waits for c",remedy="start c"}', values: _x5 1x9}
+    alert_rule_test:
+      - {alertname: FlatwireAdmissionStopped, eval_time: 4m}
+      - alertname: FlatwireAdmissionStopped
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, cause: b waits for c, remedy: start c}
+            exp_annotations:
+              summary: "Admission has stopped: b waits for c. Remedy: start c."
+
+  - interval: 1m
+    input_series:
       - {series: 'flatwire_planner_state{planner="a",state="unreachable"}', values: _x6 1x9}
       - {series: 'flatwire_planner_state{planner="b",state="follower"}', values: 1x15}
     alert_rule_test:

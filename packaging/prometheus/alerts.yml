@@ -169,6 +169,13 @@ groups:
         annotations:
           summary: "No planner leads, so no flow can be opened or rerouted."
 
+      - alert: FlatwireAdmissionStopped
+        expr: flatwire_admission_stopped
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Admission has stopped: {{ $labels.cause }}. Remedy: {{ $labels.remedy }}."
+
       - alert: FlatwirePlannerUnavailable
         expr: sum without (state) (flatwire_planner_state{state!~"leader|follower"})
         for: 2m

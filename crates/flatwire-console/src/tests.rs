@@ -118,6 +118,8 @@ async fn leader_without_a_majority_is_not_reported() {
     advance_seconds(5).await;
     let store = context.store.read();
     assert_eq!(store.find_leader(), None);
+    let stop = store.get_planner_group().diagnose_stop().unwrap();
+    assert!(stop.remedy.contains("flatwire planner restore"), "{stop:?}");
     assert_eq!(store.get_planner_health(PlannerId(1)), Health::Unreachable);
     assert_eq!(store.get_flow_counts(), None);
 }

@@ -76,10 +76,15 @@ impl LedgerState {
                 state.tombstones.insert(tombstone);
             }
         }
-        for record in image.flows {
+        let is_stopping = |record: &&FlowRecord| record.phase == FlowPhase::Stopping;
+        for record in image.flows.iter().filter(|record| !is_stopping(record)) {
             state.book_committed_routes(&record.grant, record.iter_booked_routes().collect())?;
-            state.insert_record(record);
         }
+        // A restore closes the flows that do not fit, and their routes exceed the supply until then.
+        for record in image.flows.iter().filter(is_stopping) {
+            state.links.overbook_routes(&record.grant.spec, record.iter_booked_routes())?;
+        }
+        image.flows.into_iter().for_each(|record| state.insert_record(record));
         Ok(state)
     }
 }
