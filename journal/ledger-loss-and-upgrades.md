@@ -39,6 +39,8 @@ constant is noticed. Instead a committed booking is a fact. The leader's specula
 applied one, so within one release the test on apply cannot fail; the leader still repeats it for new
 flows before it instructs a relay. A reroute has lost that second check and gets only a logged error.
 
-Quotas and network updates are still decided on apply, because two requests in flight can race. A
-different decision there is detected from later commands (activation of an unknown flow, or a version
-ahead of the local one), which needs no digest in the log.
+Quotas and network updates are still decided on apply, because two requests in flight can race. Up to 0.3.0 a
+replica detected a different decision from later commands, and exited. Releases no longer share a group, so that
+check is gone. One case remains: a migrated log is replayed by the new release, whose test could accept a version
+that was refused, or the reverse. The migration therefore replaces each `StageNetwork` by the outcome that later
+batches show.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use flatwire_client::{Client, FlowOptions, OperationError, Protection};
 use flatwire_config::{KeyKind, NodeConfig, SecretKey, SignedNetwork};
+use flatwire_control::monitor::{MonitorReply, MonitorRequest};
 use flatwire_model::{AdminState, FlowClass, Network, RelayId, Schedule};
 use ring::updates::*;
 use ring::*;
@@ -81,6 +82,22 @@ async fn fill_links(client: &Client, prefix: &str) -> usize {
     list_flow_names(client).await.len()
 }
 
+/// Waits until the hold time of every closed flow has ended.
+async fn wait_until_unreserved(ring: &Ring) {
+    let client = ring.create_management_client(0);
+    retry_until_ok(async || {
+        match client.query_ledger(MonitorRequest::ListReservations { first_index: 0 }).await {
+            Ok(MonitorReply::Reservations(links))
+                if links.iter().all(|link| link.bytes_per_second == 0) =>
+            {
+                Ok(())
+            }
+            result => Err(result),
+        }
+    })
+    .await;
+}
+
 fn shrink_schedules(network: &mut Network) {
     network.links.iter_mut().for_each(|link| link.schedules = [SMALL_SCHEDULE; 2]);
 }
@@ -104,14 +121,10 @@ async fn a_restored_ledger_adopts_the_relays_version() {
         for name in names {
             retry_until_ok(async || sender.close_flow(&name).await).await;
         }
-        // The closed flows' capacity is free after their hold time.
-        let restrict_network = |network: &mut Network| {
+        wait_until_unreserved(&ring).await;
+        publish_change(&ring, |network| {
             shrink_schedules(network);
             network.policy.rules.iter_mut().for_each(|rule| rule.classes = vec![FlowClass::Trip]);
-        };
-        retry_until_ok(async || {
-            let result = try_change(&ring, "publish", restrict_network).await;
-            (result.exit_code == 0).then_some(()).ok_or(result)
         })
         .await;
         let capacity = fill_links(&sender, "new").await;
@@ -132,9 +145,9 @@ async fn a_restored_ledger_adopts_the_relays_version() {
         ring.restart_planner();
         ring.wait_until_ready(0).await;
         let sender = ring.connect_sender("scada").await;
-        // Budgets differ between the two sets of flows, but the links' rate limits both alike.
         let restored_count = fill_links(&sender, "restored").await;
         assert!((1..=capacity).contains(&restored_count), "{restored_count} of {capacity}");
+        println!("{restored_count} flows after the restore, where {capacity} fit");
         let forbidden =
             FlowOptions { class: FlowClass::Alarm, ..create_flow_options(&["breaker"]) };
         let error = sender.reserve_flow("forbidden", forbidden).await.unwrap_err();
