@@ -69,8 +69,8 @@ pub struct Forwarder {
     links: LinkTable,
     events: EventQueue,
     plaintext: Box<PlaintextBuffer>,
-    /// When a neighbor last showed that the local clock had stood still. The age of a record from
-    /// before then lacks that time, so it is unknown.
+    /// Records up to this origin may have waited while the local clock stood still, so their age is
+    /// unknown.
     clock_pause_ns: u64,
 }
 

@@ -13,7 +13,7 @@ pub enum HostTiming {
     /// Clock drift up to 20 ppm, sends up to 20 µs late, 60 µs between a client and its relay
     #[default]
     Typical,
-    /// Clock drift of ±100 ppm, sends up to 1 ms after the slot time, 300 µs to a client
+    /// Clock drift of ±100 ppm, sends up to 1 ms after the slot time, any declared latency, 300 µs to a client
     Limit,
 }
 

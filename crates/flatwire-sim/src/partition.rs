@@ -18,7 +18,7 @@ pub(crate) struct Partition {
 impl Partition {
     pub fn new(network: &Network) -> Self {
         let mut labels = Vec::from_iter(0..network.relays.len());
-        let fast_links = network.links.iter().filter(|link| link.latency_ns < MIN_LOOKAHEAD_NS);
+        let fast_links = network.links.iter().filter(|link| link.min_latency_ns < MIN_LOOKAHEAD_NS);
         let homes = network.endpoints.iter().filter_map(|endpoint| endpoint.home_relays.as_array());
         for pair in fast_links.map(|link| &link.relays).chain(homes) {
             let [kept, merged] = pair.map(|relay| labels[relay.to_index()]);
@@ -37,7 +37,7 @@ impl Partition {
         }
         let lookahead_ns = (network.links.iter())
             .filter(|link| get_label(&link.relays[0]) != get_label(&link.relays[1]))
-            .map(|link| link.latency_ns)
+            .map(|link| link.min_latency_ns)
             .fold(MAX_LOOKAHEAD_NS, u64::min);
         Self { shards, locations, lookahead_ns }
     }

@@ -1,6 +1,6 @@
 //! One direction of a link: send jitter, serialization, latency and loss.
 
-use flatwire_model::timing::SEND_JITTER_NS;
+use flatwire_model::timing::{HOST_LATENCY_NS, LinkLatency, SEND_JITTER_NS};
 use flatwire_model::{
     DirectedLinkId, NS_PER_MS, NS_PER_S, NS_PER_US, Network, PACKET_OVERHEAD_BYTES, PortIndex,
 };
@@ -46,7 +46,11 @@ pub(crate) struct Wire {
     pub is_cut: bool,
     pub loss_rate: f64,
     pub latency_ns: u64,
-    declared_latency_ns: u64,
+    declared: LinkLatency,
+    /// The latency of the fastest cells, up to the declared floor.
+    base_latency_ns: u64,
+    /// How much less than `latency_ns` the next slot takes.
+    saved_latency_ns: u64,
     /// The lookahead, if the wire leaves its shard.
     min_latency_ns: u64,
     destination: Destination,
@@ -73,7 +77,9 @@ impl Wire {
             is_cut: false,
             loss_rate,
             latency_ns: link.latency_ns,
-            declared_latency_ns: link.latency_ns,
+            declared: LinkLatency::new(link),
+            base_latency_ns: link.floor_latency_ns.unwrap_or(link.latency_ns),
+            saved_latency_ns: 0,
             min_latency_ns: if is_internal { 0 } else { partition.lookahead_ns },
             destination: Destination {
                 shard_index,
@@ -89,10 +95,10 @@ impl Wire {
     }
 
     pub fn is_healthy(&self) -> bool {
-        !self.is_cut && self.loss_rate == 0.0 && self.latency_ns <= self.declared_latency_ns
+        !self.is_cut && self.loss_rate == 0.0 && self.latency_ns <= self.declared.limit_ns
     }
 
-    /// Returns when the host sends `slot`, on its own clock.
+    /// Returns when the host sends `slot`, on its own clock, and draws the latency of its cells.
     pub fn draw_send_time_ns(
         &mut self,
         slot: &Slot,
@@ -105,6 +111,12 @@ impl Wire {
                 Small => [Uniform, Bimodal, Largest][random.random_range(0..3)],
                 _ => Small,
             };
+            let LinkLatency { least_ns, floor_ns, limit_ns } = self.declared;
+            // The clock filter rises during an episode, and must stay under the floor.
+            let slowest_ns = (floor_ns - HOST_LATENCY_NS).min(limit_ns);
+            if self.episode_end_ns == 0 || random.random_bool(0.05) {
+                self.base_latency_ns = if random.random() { least_ns } else { slowest_ns };
+            }
             self.episode_end_ns = slot.slot_time_ns + random.random_range(0..MAX_EPISODE_NS);
         }
         let limit_ns = (slot.slot_time_ns + SEND_JITTER_NS).saturating_sub(slot.release_ns);
@@ -113,6 +125,12 @@ impl Wire {
             Uniform => random.random_range(0..=limit_ns),
             Bimodal => limit_ns * u64::from(random.random::<bool>()),
             Largest => limit_ns,
+        };
+        // The latest sends also have the longest latency.
+        let jitter_ns = self.declared.limit_ns - self.base_latency_ns;
+        self.saved_latency_ns = match self.jitter_pattern {
+            Small => jitter_ns,
+            _ => jitter_ns - jitter_ns * delay_ns / limit_ns.max(1),
         };
         slot.release_ns + delay_ns
     }
@@ -123,8 +141,8 @@ impl Wire {
             (cell_bytes as u64 + PACKET_OVERHEAD_BYTES) * 8 * NS_PER_S / self.capacity_bps;
         let duration_ns = cell_spacing_ns * (buffer.len() / cell_bytes) as u64;
         let start_ns = self.busy_until_ns.max(send_ns);
-        let first_bit_ns =
-            self.last_arrival_ns.max(start_ns + self.latency_ns.max(self.min_latency_ns));
+        let latency_ns = self.latency_ns.saturating_sub(self.saved_latency_ns);
+        let first_bit_ns = self.last_arrival_ns.max(start_ns + latency_ns.max(self.min_latency_ns));
         self.busy_until_ns = start_ns + duration_ns;
         self.last_arrival_ns = first_bit_ns + duration_ns;
         CellBatch {

@@ -47,6 +47,10 @@ const TRIP_METRICS: &[Metric<TripCounters>] = &[
 
 const LINK_METRICS: &[Metric<LinkStatistics>] = &[
     ("round_trip_seconds", "Least round trip; 0 if unknown.", |link| link.round_trip_ns),
+    ("floor_latency_seconds", "Measured floor latency; 0 if unknown.", |link| {
+        link.floor_latency_ns
+    }),
+    ("delayed_cells_total", "Received cells above the latency limit.", |link| link.delayed_cells),
     ("sent_cells_total", "Cells sent to the neighbor.", |link| link.sent_cells),
     ("received_cells_total", "Cells received from the neighbor.", |link| link.received_cells),
     ("lost_cells_total", "Cells of the neighbor that did not arrive.", |link| link.lost_cells),

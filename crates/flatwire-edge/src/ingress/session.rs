@@ -147,6 +147,10 @@ impl Ingress {
         } else {
             Rejection::AwaitingPlanner
         })?;
+        // The sender's clock has run while this one stood still, for longer than the bound.
+        if message.origin_ns >= now_ns + flow.summary.bound_ns {
+            return Err(Rejection::Expired);
+        }
         message.origin_ns = message.origin_ns.min(now_ns);
         // A sole ingress knows of its rejections before the sender does, and links past them.
         if message.predecessor_distance != 0 && context.get_home_relays(client.endpoint).len() == 1

@@ -6,7 +6,7 @@ use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_flow::Outcome::*;
 use flatwire_flow::api::Rejection;
 use flatwire_flow::{EndpointEvent, OperationError};
-use flatwire_model::FlowId;
+use flatwire_model::{FlowId, NS_PER_MS};
 
 use crate::harness::*;
 
@@ -30,6 +30,20 @@ fn contract_violations_are_rejected_and_leave_no_gap() {
     harness.send(SENDER, "conforming").unwrap();
     harness.run_ms(4);
     assert_eq!(harness.get_payloads(RECEIVER).len(), 6);
+}
+
+#[test]
+fn message_sent_while_the_clock_of_the_ingress_stood_still_is_rejected() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.pause_relay(0, 300);
+    harness.relays[0].offset_ns -= 300 * NS_PER_MS;
+    harness.run_ms(200);
+    harness.send(SENDER, "stale").unwrap();
+    harness.run_ms(1_000);
+    assert_eq!(harness.get_rejections(SENDER), [Rejection::Expired]);
+    harness.send(SENDER, "fresh").unwrap();
+    harness.run_ms(10);
+    assert_eq!(harness.get_payloads(RECEIVER), ["fresh"]);
 }
 
 #[test]

@@ -27,7 +27,7 @@ pub struct Link {
     pub queue: SendQueue,
     pub statistics: LinkStatistics,
     pub sessions: SessionTable,
-    /// When a cell last showed that the local clock had stood still.
+    /// Records up to this origin may have waited through a pause of the local clock.
     pub clock_pause_ns: u64,
     port: PortIndex,
     config: LinkConfig,

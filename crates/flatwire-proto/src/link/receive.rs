@@ -1,6 +1,6 @@
 //! The receive path of a link.
 
-use flatwire_model::{ControlPriority, Schedule};
+use flatwire_model::{ControlPriority, NS_PER_MS, Schedule};
 
 use super::Link;
 use super::peer::Peer;
@@ -16,6 +16,9 @@ use crate::wire::timeline::Timeline;
 
 /// A gap counts toward the loss rate with at most this many slots: an outage is not a lossy link.
 const MAX_LOSS_SLOTS_PER_GAP: u64 = 4;
+
+/// After a clock pause, the relay reads what its clients sent during the pause within this time.
+const PAUSE_BACKLOG_NS: u64 = 50 * NS_PER_MS;
 
 /// A record with times on the local clock. `path` starts with the next hop, or is empty.
 #[derive(Clone, Copy, Debug)]
@@ -90,7 +93,7 @@ impl Link {
         }
         let verdict = peer.filter.add_sample(arrival_ns, slot_time_ns, send_delay_ns);
         if verdict.shows_clock_pause {
-            self.clock_pause_ns = self.clock_pause_ns.max(arrival_ns);
+            self.clock_pause_ns = self.clock_pause_ns.max(arrival_ns + PAUSE_BACKLOG_NS);
         }
         // A cell waits for those before it in its slot.
         let queueing_ns = cell_index % u64::from(cells_per_slot) * peer.cell_ns;

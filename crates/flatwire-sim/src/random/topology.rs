@@ -77,6 +77,11 @@ fn add_link(network: &mut Network, relays: [RelayId; 2], random: &mut Random) {
     let cover_bps = schedules[0].wire_bps().max(schedules[1].wire_bps());
     let capacity_bps = cover_bps * choose_item(&[105, 125, 200, 1_000, 10_000], random) / 100;
     let mut link = Link { schedules, ..Link::new(relays, latency_us * NS_PER_US, capacity_bps) };
+    // A function of the other draws, so that a seed's remaining choices do not depend on it.
+    if latency_us % 3 == 0 {
+        link.min_latency_ns = (latency_us / 4).max(150) * NS_PER_US;
+        link.floor_latency_ns = Some(link.min_latency_ns.midpoint(link.latency_ns));
+    }
     if !is_local {
         let link_count = network.links.len();
         let conduit =

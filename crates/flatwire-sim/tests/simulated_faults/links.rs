@@ -1,8 +1,8 @@
 //! Faults of links, and control traffic on slow links.
 
-use flatwire_model::{FlowClass, Protection, Schedule};
+use flatwire_model::{FlowClass, Link, Protection, RelayId, Schedule};
 use flatwire_scenario::FaultAction::{self, *};
-use flatwire_sim::SimulationResult;
+use flatwire_sim::{HostTiming, SimulationResult};
 
 use crate::grid::{FAST, Grid, MEDIUM, MS};
 use crate::results::{assert_no_missed_trip, measure_admission_gap_ms};
@@ -89,6 +89,39 @@ fn no_trip_is_missed_at_1_percent_loss() {
 #[ignore = "slow; .ci/suites/simulation.sh runs it"]
 fn no_trip_in_a_million_is_missed_at_1_percent_loss() {
     send_trips_over_lossy_links(100, 40, FAST);
+}
+
+/// Sends a 96-byte trip each way every 20 ms over 8 hops that are like `line`, with the worst timing.
+fn send_trips_over_eight_hops(line: &Link) {
+    let mut grid = Grid::create_line(9, Schedule::default(), 4.0);
+    grid.options.host_timing = HostTiming::Limit;
+    for link in &mut grid.scenario.network.links {
+        if !link.shared_risk_groups.is_empty() {
+            let shared_risk_groups = link.shared_risk_groups.clone();
+            *link = Link { relays: link.relays, shared_risk_groups, ..line.clone() };
+        }
+    }
+    grid.add_flow("a", "i", 20).spec.max_message_bytes = 96;
+    grid.add_flow("i", "a", 20).spec.max_message_bytes = 96;
+    grid.scenario.messages.iter_mut().for_each(|message| message.size_bytes = 96);
+    let result = grid.run_checked();
+    assert_no_missed_trip(&result);
+    assert_eq!(result.history.get_class("trip").eight_hop_latency.sample_count, 400);
+    assert_eq!(result.counters.overdue_records, 0);
+}
+
+#[test]
+fn trips_cross_eight_e1_lines_in_40_ms() {
+    let schedule = Schedule { cell_bytes: 192, period_us: 1_250, cells_per_slot: 1 };
+    let line = Link::new([RelayId(0); 2], MS / 2, 2_048_000);
+    send_trips_over_eight_hops(&Link { schedules: [schedule; 2], ..line });
+}
+
+#[test]
+fn trips_cross_eight_jittery_lines_in_40_ms() {
+    let line = Link::new([RelayId(0); 2], 2 * MS, 100_000_000);
+    let floor_latency_ns = Some(MS / 2);
+    send_trips_over_eight_hops(&Link { min_latency_ns: 3 * MS / 10, floor_latency_ns, ..line });
 }
 
 #[test]

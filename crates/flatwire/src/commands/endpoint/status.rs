@@ -136,13 +136,25 @@ fn print_links(relay: &RelayStatus) -> io::Result<()> {
             link.schedule.cell_bytes.to_string(),
             format!("{:.0}", link.schedule.cells_per_second()),
             format_ms(link.statistics.round_trip_ns),
+            format_ms(link.statistics.floor_latency_ns),
             link.statistics.lost_cells.to_string(),
+            link.statistics.delayed_cells.to_string(),
             link.statistics.late_slots.to_string(),
         ]
     });
     writeln!(stdout())?;
     print_table(
-        ["NEIGHBOR", "STATE", "CELL_BYTES", "CELLS/S", "ROUND_TRIP_MS", "LOST_CELLS", "LATE_SLOTS"],
+        [
+            "NEIGHBOR",
+            "STATE",
+            "CELL_BYTES",
+            "CELLS/S",
+            "ROUND_TRIP_MS",
+            "FLOOR_MS",
+            "LOST_CELLS",
+            "DELAYED_CELLS",
+            "LATE_SLOTS",
+        ],
         rows,
     )
 }
