@@ -18,6 +18,7 @@ mod repair;
 mod search;
 mod topology;
 mod validation;
+pub mod version_1;
 
 pub use bound::{PathDelay, check_bound, compute_delay_limit_ns, compute_hop_uncertainty_ns};
 pub use circuits::{find_planned_repair, find_standing_legs};

@@ -147,6 +147,11 @@ impl LinkLedger {
             .fold(u64::MAX, u64::min)
     }
 
+    /// Returns whether a record of any size can block the booked demand.
+    pub fn is_extensible(&self) -> bool {
+        self.compute_max_record_bytes(BUDGET_COUNT) > MAX_BLOCKING_BYTES as u64
+    }
+
     /// Returns whether the link has the rate for a path, and room for its records to block others.
     /// Neither depends on the path's budget: a record that is due takes more than one that blocks.
     pub fn can_carry_records(

@@ -192,6 +192,11 @@ impl SignedNetwork {
         &self.network
     }
 
+    /// Returns whether the file was signed in format version 1.
+    pub fn has_format_version_1(&self) -> bool {
+        self.version_1_file.is_some()
+    }
+
     /// Returns the verified proof that the planners committed this version, if it carries one.
     pub fn get_commit_proof(&self) -> Option<CommitProof> {
         self.commit_proof

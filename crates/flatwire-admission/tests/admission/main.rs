@@ -12,3 +12,4 @@ mod planning;
 mod repair;
 mod routes;
 mod support;
+mod version_1;

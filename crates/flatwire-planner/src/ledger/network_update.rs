@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use flatwire_admission::{Ledger, Purpose, check_bound};
+use flatwire_admission::{Ledger, Purpose, check_bound, version_1};
 use flatwire_config::SignedNetwork;
 use flatwire_control::operator::{
     build_partial_network, build_transitional_network, decompress_network,
@@ -87,11 +87,18 @@ impl LedgerState {
         archive: &[u8],
         is_forced: bool,
     ) -> Result<StagedNetwork, Refusal> {
-        let network = self.verify_archive(archive).map_err(Refusal::InvalidRequest)?;
+        let signed = self.verify_archive(archive).map_err(Refusal::InvalidRequest)?;
+        let network = signed.get_network().clone();
         let transitional = build_transitional_network(self.get_network(), &network);
         let mut links = self.links.with_network(Arc::new(transitional))?;
         let denied_flows =
             self.check_flows(&network, is_forced).map_err(Refusal::InvalidRequest)?;
+        if signed.has_format_version_1() {
+            let open = self.iter_flows().filter(|record| record.phase != FlowPhase::Stopping);
+            let kept =
+                open.map(|record| &*record.grant).filter(|grant| is_permitted(&network, grant));
+            version_1::check_network(&self.links, &links, &network, kept)?;
+        }
         let circuits = self.list_circuit_changes(&self.get_network().circuits, &network);
         admit_circuits(&mut links, &circuits)?;
         Ok(StagedNetwork { network, links, denied_flows, circuits })
@@ -205,10 +212,10 @@ impl LedgerState {
     }
 
     /// Returns the network in `archive` if it may follow the committed one.
-    fn verify_archive(&self, archive: &[u8]) -> Result<Arc<Network>, String> {
+    fn verify_archive(&self, archive: &[u8]) -> Result<SignedNetwork, String> {
         let next = extract_network(archive, self.get_network())?;
         next.check_successor(self.get_network()).map_err(|error| error.to_string())?;
-        Ok(next.get_network().clone())
+        Ok(next)
     }
 
     /// Checks that every open flow keeps its bound and, unless `is_forced`, its routes and its
