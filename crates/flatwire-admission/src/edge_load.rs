@@ -1,74 +1,153 @@
 //! The processing time that flows take at the relays where they enter and leave the overlay.
+//!
+//! One event loop does both. It serves trips first and other messages in order of deadline.
 
-use flatwire_model::{AdminState, FlowSpec, Network, Refusal, RelayId, Route};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use flatwire_model::{
+    AdminState, FlowClass, FlowSpec, NS_PER_MS, NS_PER_S, Network, Protection, Refusal, RelayId,
+    Route,
+};
 
 use crate::demand::Traffic;
 
-/// The time that a relay's event loop takes for a record that starts or ends there, in the slowest
-/// bursts of journal/alarm-burst.md.
-const RECORD_COST_NS: u64 = 4_500;
+/// The time of a record that starts or ends at a relay with a `speed_percent` of 100. This and the
+/// next costs are from journal/relay-processing-time.md.
+const RECORD_COST_NS: u64 = 4_250;
+/// The same for a trip, which is logged and is not batched with other records.
+const TRIP_RECORD_COST_NS: u64 = 8_000;
+/// The further time for each byte of a record's body.
+const BYTE_COST_NS: u64 = 2;
 /// The time for one read from, or write to, an endpoint's connection.
-const CONNECTION_COST_NS: u64 = 25_000;
-/// The bound within which each endpoint of a relay is assumed to need its connection once.
-const CONNECTION_BOUND_NS: u64 = 40_000_000;
+const CONNECTION_COST_NS: u64 = 40_000;
+/// The ratio of a relay's time to the time that may be booked.
+const RESERVE_FACTOR: u64 = 2;
+/// The part of the bookable time that flows other than trips may take together.
+const UNRESERVED_PERCENT: u64 = 80;
 /// The part of its bound that a record may wait for the event loop.
 const BOUND_PERCENT: u64 = 80;
-/// Loads are in parts per billion of one event loop.
-const FULL_LOAD_PPB: u64 = 1_000_000_000;
+/// A bound in milliseconds keeps this many significant bits, so that a relay has few windows.
+const SIGNIFICANT_BIT_COUNT: u32 = 4;
 
-/// The other end of the link that a refusal names when a home relay has no processing time left.
-pub const ENDPOINTS_NAME: &str = "(endpoints)";
-
-/// The end of a route.
-#[derive(Clone, Copy)]
-pub(crate) enum Side {
-    Ingress,
-    Egress,
+/// The processing time of some routes.
+#[derive(Clone, Copy, Debug, Default)]
+struct Demand {
+    burst_ns: u64,
+    ns_per_second: u64,
+    route_count: u64,
 }
 
-impl Side {
-    const ALL: [Self; 2] = [Self::Ingress, Self::Egress];
+impl Demand {
+    /// Returns the demand of one end of a route, and the window within which it is due.
+    fn from_spec(spec: &FlowSpec) -> (u64, Self) {
+        let traffic = Traffic::new(spec, 1);
+        let bound_ms = (traffic.bound_ns / NS_PER_MS).max(1);
+        let shift = (bound_ms.ilog2() + 1).saturating_sub(SIGNIFICANT_BIT_COUNT);
+        let window_ns = (bound_ms >> shift << shift) * NS_PER_MS * BOUND_PERCENT / 100;
+        let is_trip = spec.class == FlowClass::Trip;
+        let record_ns = if is_trip { TRIP_RECORD_COST_NS } else { RECORD_COST_NS }
+            + BYTE_COST_NS * traffic.body_bytes as u64;
+        let ns_per_second = (record_ns * traffic.records_per_message * NS_PER_S)
+            .div_ceil(traffic.message_interval_ns);
+        let burst_ns = record_ns * traffic.count_records(0);
+        (window_ns, Self { burst_ns, ns_per_second, route_count: 1 })
+    }
 
-    fn get_relay(self, route: &Route) -> RelayId {
-        [route.ingress, route.egress][self as usize]
+    fn combine_with(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
+        Self {
+            burst_ns: combine(self.burst_ns, other.burst_ns),
+            ns_per_second: combine(self.ns_per_second, other.ns_per_second),
+            route_count: combine(self.route_count, other.route_count),
+        }
+    }
+
+    /// Returns the time for the records that can arrive within `span_ns`.
+    fn compute_work_ns(self, span_ns: u64) -> u64 {
+        let refill_ns = u128::from(self.ns_per_second) * u128::from(span_ns) / u128::from(NS_PER_S);
+        self.burst_ns + refill_ns as u64
     }
 }
 
-/// The load of some routes on one side of a relay.
-#[derive(Clone, Copy, Debug, Default)]
-struct Load {
-    record_ppb: u64,
-    /// Applies if each route has its own endpoint.
-    connection_ppb: u64,
-}
-
-impl Load {
-    fn from_spec(spec: &FlowSpec) -> Self {
-        let connection_ppb = compute_connection_ppb(Traffic::new(spec, 1).bound_ns);
-        Self { record_ppb: compute_load_ppb(spec), connection_ppb }
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default)]
+/// The demand of the routes that start or end at one relay, by window.
+#[derive(Clone, Debug, Default)]
 struct RelayLoad {
-    sides: [Load; 2],
+    trips: BTreeMap<u64, Demand>,
+    others: BTreeMap<u64, Demand>,
     endpoint_count: u64,
 }
 
-/// The summed load of the routes that start at each relay, and of those that end there.
-#[derive(Clone, Debug)]
-pub(crate) struct EdgeLoads(Vec<RelayLoad>);
-
-fn compute_connection_ppb(bound_ns: u64) -> u64 {
-    (FULL_LOAD_PPB * CONNECTION_COST_NS).div_ceil((bound_ns * BOUND_PERCENT / 100).max(1))
+fn sum_demands(demands: &BTreeMap<u64, Demand>) -> Demand {
+    demands.values().fold(Demand::default(), |sum, &item| sum.combine_with(item, u64::strict_add))
 }
 
-/// Returns the load of one route: that of its burst within the bound, or that of its peak rate.
-fn compute_load_ppb(spec: &FlowSpec) -> u64 {
-    let traffic = Traffic::new(spec, 1);
-    let burst_interval_ns = traffic.bound_ns * BOUND_PERCENT / 100 / traffic.burst_messages;
-    let interval_ns = burst_interval_ns.min(spec.message_interval_ns).max(1);
-    (FULL_LOAD_PPB * RECORD_COST_NS * traffic.records_per_message).div_ceil(interval_ns)
+fn compute_speed_percent(work_ns: u64, window_ns: u64) -> u64 {
+    (work_ns.saturating_mul(100 * RESERVE_FACTOR)).div_ceil(window_ns)
+}
+
+impl RelayLoad {
+    fn update_demand(&mut self, spec: &FlowSpec, combine: fn(u64, u64) -> u64) {
+        let (window_ns, change) = Demand::from_spec(spec);
+        let is_trip = spec.class == FlowClass::Trip;
+        let demands = if is_trip { &mut self.trips } else { &mut self.others };
+        let demand = demands.entry(window_ns).or_default();
+        *demand = demand.combine_with(change, combine);
+        if demand.route_count == 0 {
+            demands.remove(&window_ns);
+        }
+    }
+
+    /// Each route is assumed to have its own connection, up to one for each endpoint.
+    fn compute_connection_ns(&self, route_count: u64) -> u64 {
+        route_count.min(self.endpoint_count) * CONNECTION_COST_NS
+    }
+
+    /// Returns the speed at which the flows other than trips keep their windows beside `trips`.
+    fn compute_other_speed_percent(&self, trips: Demand) -> u64 {
+        let total = sum_demands(&self.others).combine_with(trips, u64::strict_add);
+        // A connection's deadlines are unknown until it is read, so all count in every window.
+        let connection_ns = self.compute_connection_ns(total.route_count);
+        let compute_window_speed = |&window_ns: &u64| {
+            let due_ns: u64 = (self.others.range(..=window_ns))
+                .map(|(start_ns, demand)| demand.compute_work_ns(window_ns - start_ns))
+                .sum();
+            let work_ns = due_ns + trips.compute_work_ns(window_ns) + connection_ns;
+            compute_speed_percent(work_ns, window_ns)
+        };
+        let rate_percent = compute_speed_percent(total.ns_per_second, NS_PER_S);
+        self.others.keys().map(compute_window_speed).fold(rate_percent, u64::max)
+    }
+
+    /// Returns the speed at which every flow keeps its window.
+    fn compute_total_speed_percent(&self) -> u64 {
+        let trips = sum_demands(&self.trips);
+        // Trips are served in order of arrival, so all count in the shortest window.
+        let trip_percent = self.trips.keys().next().map_or(0, |&window_ns| {
+            let connection_ns = self.compute_connection_ns(trips.route_count);
+            compute_speed_percent(trips.compute_work_ns(window_ns) + connection_ns, window_ns)
+        });
+        trip_percent.max(self.compute_other_speed_percent(trips))
+    }
+
+    /// Returns the speed at which a relay with this load may have admitted a flow of `class` last.
+    /// Trips take their reserve first, so the order of admission makes no difference.
+    fn compute_required_speed_percent(&self, class: FlowClass) -> u64 {
+        let unreserved_percent = match class {
+            FlowClass::Trip => 0,
+            _ => self.compute_other_speed_percent(Demand::default()),
+        };
+        (unreserved_percent * 100)
+            .div_ceil(UNRESERVED_PERCENT)
+            .max(self.compute_total_speed_percent())
+    }
+}
+
+/// The load of each relay. A clone shares the relays that do not change.
+#[derive(Clone, Debug)]
+pub(crate) struct EdgeLoads(Vec<Arc<RelayLoad>>);
+
+fn create_refusal(network: &Network, relay: RelayId) -> Refusal {
+    Refusal::RelayCapacity { relay: network.get_relay(relay).name.clone() }
 }
 
 impl EdgeLoads {
@@ -78,69 +157,87 @@ impl EdgeLoads {
 
     /// Returns the same loads for a later version of the network, which can have more relays.
     pub fn with_network(&self, network: &Network) -> Self {
-        let mut loads =
-            Vec::from_iter(self.0.iter().map(|&load| RelayLoad { endpoint_count: 0, ..load }));
+        let mut loads = Vec::from_iter(self.0.iter().map(|load| RelayLoad::clone(load)));
         loads.resize(network.relays.len().max(loads.len()), RelayLoad::default());
+        loads.iter_mut().for_each(|load| load.endpoint_count = 0);
         let endpoints =
             network.endpoints.iter().filter(|endpoint| endpoint.state != AdminState::Removed);
         for relay in endpoints.flat_map(|endpoint| &endpoint.home_relays) {
             loads[relay.to_index()].endpoint_count += 1;
         }
-        Self(loads)
+        Self(loads.into_iter().map(Arc::new).collect())
     }
 
-    /// Returns whether `relay` can be the `side` of `route_count` more routes of `spec`.
+    /// Names a relay whose speed in `next` is lower than in `current` and too low for its load.
+    pub fn check_speeds(&self, current: &Network, next: &Network) -> Result<(), Refusal> {
+        let mut relays = current.relays.iter().zip(&next.relays).zip(&self.0);
+        let index = relays.position(|((old, new), load)| {
+            new.speed_percent < old.speed_percent
+                && load.compute_total_speed_percent() > new.speed_percent.into()
+        });
+        index.map_or(Ok(()), |index| Err(create_refusal(next, RelayId::from_index(index))))
+    }
+
+    /// Returns whether `end_count` more routes of `spec` can start or end at `relay`.
     pub fn has_room(
         &self,
+        network: &Network,
         spec: &FlowSpec,
         relay: RelayId,
-        side: Side,
-        route_count: usize,
+        end_count: usize,
     ) -> bool {
-        let RelayLoad { sides, endpoint_count } = self.0[relay.to_index()];
-        let (load, added) = (sides[side as usize], Load::from_spec(spec));
-        let connection_ppb = (load.connection_ppb + route_count as u64 * added.connection_ppb)
-            .min(endpoint_count * compute_connection_ppb(CONNECTION_BOUND_NS));
-        load.record_ppb + route_count as u64 * added.record_ppb + connection_ppb <= FULL_LOAD_PPB
+        let mut load = RelayLoad::clone(&self.0[relay.to_index()]);
+        (0..end_count).for_each(|_| load.update_demand(spec, u64::strict_add));
+        load.compute_required_speed_percent(spec.class)
+            <= network.get_relay(relay).speed_percent.into()
     }
 
-    /// Names an end of `routes` that lacks room for them, as a link between the relay and its
-    /// endpoints.
+    /// Names an end of `routes` that lacks the time for them.
     pub fn check_routes(
         &self,
         network: &Network,
         spec: &FlowSpec,
         routes: &[&Route],
     ) -> Result<(), Refusal> {
-        for side in Side::ALL {
-            let relays = routes.iter().map(|route| side.get_relay(route));
-            let is_full = |&relay: &RelayId| {
-                !self.has_room(spec, relay, side, relays.clone().filter(|&id| id == relay).count())
-            };
-            if let Some(relay) = relays.clone().find(is_full) {
-                let mut ends = [ENDPOINTS_NAME, &network.get_relay(relay).name];
-                ends.rotate_left(side as usize);
-                return Err(Refusal::Capacity { link: ends.join(">") });
-            }
-        }
-        Ok(())
+        let mut ends =
+            Vec::from_iter(routes.iter().flat_map(|route| [route.ingress, route.egress]));
+        ends.sort_unstable();
+        let full_ends = (ends.chunk_by(RelayId::eq))
+            .find(|ends| !self.has_room(network, spec, ends[0], ends.len()));
+        full_ends.map_or(Ok(()), |ends| Err(create_refusal(network, ends[0])))
     }
 
     pub fn add_route(&mut self, spec: &FlowSpec, route: &Route) {
-        self.update_loads(spec, route, |total_ppb, route_ppb| total_ppb + route_ppb);
+        self.update_loads(spec, [route.ingress, route.egress], u64::strict_add);
     }
 
     /// Subtracts a route that was added before.
     pub fn subtract_route(&mut self, spec: &FlowSpec, route: &Route) {
-        self.update_loads(spec, route, |total_ppb, route_ppb| total_ppb - route_ppb);
+        self.update_loads(spec, [route.ingress, route.egress], u64::strict_sub);
     }
 
-    fn update_loads(&mut self, spec: &FlowSpec, route: &Route, combine: impl Fn(u64, u64) -> u64) {
-        let change = Load::from_spec(spec);
-        for side in Side::ALL {
-            let load = &mut self.0[side.get_relay(route).to_index()].sides[side as usize];
-            load.record_ppb = combine(load.record_ppb, change.record_ppb);
-            load.connection_ppb = combine(load.connection_ppb, change.connection_ppb);
+    fn update_loads(&mut self, spec: &FlowSpec, ends: [RelayId; 2], combine: fn(u64, u64) -> u64) {
+        for relay in ends {
+            Arc::make_mut(&mut self.0[relay.to_index()]).update_demand(spec, combine);
         }
     }
+}
+
+/// Returns the least `speed_percent` of each relay at which all of `specs` are admitted together,
+/// whichever home relay a leg of one route chooses.
+pub fn compute_required_speeds<'a>(
+    network: &Network,
+    specs: impl IntoIterator<Item = &'a FlowSpec>,
+) -> Vec<u64> {
+    let mut loads = EdgeLoads::new(network);
+    for spec in specs {
+        let route_count = if spec.protection == Protection::None { 1 } else { 2 };
+        let endpoints = spec.destinations.iter().flat_map(|&endpoint| [spec.source, endpoint]);
+        for homes in endpoints.map(|endpoint| &network.get_endpoint(endpoint).home_relays) {
+            for relay in homes.iter().cycle().take(homes.len().max(route_count)) {
+                Arc::make_mut(&mut loads.0[relay.to_index()]).update_demand(spec, u64::strict_add);
+            }
+        }
+    }
+    loads.0.iter().map(|load| load.compute_required_speed_percent(FlowClass::Other)).collect()
 }

@@ -59,11 +59,12 @@ impl Ledger {
     }
 
     /// Returns the ledger with the same demand on a later version of the network, or names a link
-    /// whose new schedule does not cover its demand. [`check_bound`](crate::check_bound) tells
-    /// whether a grant's bound survives the change.
+    /// or relay whose new schedule or speed does not cover its demand.
+    /// [`check_bound`](crate::check_bound) tells whether a grant's bound survives the change.
     pub fn with_network(&self, network: Arc<Network>) -> Result<Self, Refusal> {
         let mut ledger = Self::new(network);
         ledger.edge_loads = self.edge_loads.with_network(ledger.network());
+        ledger.edge_loads.check_speeds(self.network(), ledger.network())?;
         for (direction, old_link) in self.network().iter_directions().zip(&self.links) {
             let refuse = || self.topology.refuse_capacity(direction);
             let link = ledger.links.get_mut(direction.to_index()).ok_or_else(refuse)?;
@@ -94,17 +95,17 @@ impl Ledger {
         Ok(())
     }
 
-    /// Checks that the ends of `routes` can process them. Relays serve trips first, and a
-    /// replacement route takes over an existing load, so neither is refused for that.
+    /// Checks that the ends of `routes` can process them. A replacement route takes over an
+    /// existing load, so it is not refused for that.
     pub(crate) fn check_edge_loads(
         &self,
         spec: &FlowSpec,
         routes: &[&Route],
         purpose: Purpose,
     ) -> Result<(), Refusal> {
-        match purpose.to_share(spec.class) {
-            Share::Unreserved => self.edge_loads.check_routes(self.network(), spec, routes),
-            _ => Ok(()),
+        match purpose {
+            Purpose::Setup => self.edge_loads.check_routes(self.network(), spec, routes),
+            Purpose::Restoration => Ok(()),
         }
     }
 

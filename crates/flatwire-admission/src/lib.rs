@@ -23,7 +23,7 @@ pub mod version_1;
 pub use bound::{PathDelay, check_bound, compute_delay_limit_ns, compute_hop_uncertainty_ns};
 pub use circuits::{find_planned_repair, find_standing_legs};
 pub use demand::Traffic;
-pub use edge_load::ENDPOINTS_NAME;
+pub use edge_load::compute_required_speeds;
 pub use explain::BoundExplanation;
 pub use ledger::{Ledger, Purpose};
 pub use link::{MAX_RATE_PERCENT, RESERVED_PERCENT};

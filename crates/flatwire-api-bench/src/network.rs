@@ -51,5 +51,6 @@ pub fn create_scenario(substation_count: usize) -> Result<Scenario, NetworkError
     for index in 0..DEVICE_COUNT {
         network.add_endpoint(&format_device(index), &[substations[index % substation_count]])?;
     }
+    network.relays.iter_mut().for_each(|relay| relay.speed_percent = 100);
     Ok(Scenario { loss_rates: vec![0.0; network.links.len()], network, ..Scenario::default() })
 }

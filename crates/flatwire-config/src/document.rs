@@ -34,6 +34,7 @@ struct RelayEntry {
     name: String,
     site: String,
     transit: bool,
+    speed_percent: u16,
     public_key: PublicKey,
     state: AdminState,
 }
@@ -68,6 +69,7 @@ impl NetworkDocument {
             name: relay.name.clone(),
             site: network.sites[relay.site.to_index()].name.clone(),
             transit: relay.transit,
+            speed_percent: relay.speed_percent,
             public_key: relay.public_key,
             state: relay.state,
         });
@@ -123,6 +125,7 @@ impl Document for NetworkDocument {
             let index = network.add_relay(&entry.name, site)?.to_index();
             let relay = &mut network.relays[index];
             relay.transit = entry.transit;
+            relay.speed_percent = entry.speed_percent;
             relay.public_key = entry.public_key;
             relay.state = entry.state;
         }

@@ -109,7 +109,12 @@ impl FlowManager {
             // The new flow may fit only without the old one. That is tried once, since a failure
             // interrupts the service.
             let is_worth_trying = self.fallback_options.is_none()
-                && matches!(error, OperationError::Refused(Refusal::Capacity { .. }))
+                && matches!(
+                    error,
+                    OperationError::Refused(
+                        Refusal::Capacity { .. } | Refusal::RelayCapacity { .. }
+                    )
+                )
                 && self.probe_increment(&old_options).await;
             if !is_worth_trying {
                 return Err(error);
@@ -120,11 +125,9 @@ impl FlowManager {
         let start = Instant::now();
         loop {
             match self.request_flow(&self.options).await {
-                Err(OperationError::Refused(Refusal::Capacity { .. } | Refusal::Overloaded))
-                    if start.elapsed() < RELEASE_TIMEOUT =>
-                {
-                    sleep(RELEASE_POLL_INTERVAL).await
-                }
+                Err(OperationError::Refused(
+                    Refusal::Capacity { .. } | Refusal::RelayCapacity { .. } | Refusal::Overloaded,
+                )) if start.elapsed() < RELEASE_TIMEOUT => sleep(RELEASE_POLL_INTERVAL).await,
                 result => return result,
             }
         }

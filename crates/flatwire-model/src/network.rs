@@ -22,6 +22,10 @@ pub const MAX_ENDPOINT_COUNT: usize = 1_000_000;
 pub const MAX_PLANNER_COUNT: usize = 64;
 /// Longest name of a site, relay, endpoint, planner or flow.
 pub const MAX_NAME_BYTES: usize = 128;
+/// The [`Relay::speed_percent`] that a small two-core virtual machine exceeds.
+pub const DEFAULT_SPEED_PERCENT: u16 = 50;
+/// Highest [`Relay::speed_percent`].
+pub const MAX_SPEED_PERCENT: u16 = 10_000;
 
 /// The X25519 public key of a node, or the Ed25519 public key of an authority.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -81,6 +85,9 @@ pub struct Relay {
     pub site: SiteId,
     /// Whether routes may pass through this relay, as opposed to starting or ending at it.
     pub transit: bool,
+    /// The speed of the host, as `flatwire doctor` measures it. It limits the messages that start
+    /// or end at this relay.
+    pub speed_percent: u16,
     pub public_key: PublicKey,
     pub state: AdminState,
     /// Outgoing link directions, indexed by [`PortIndex`].
@@ -238,6 +245,7 @@ impl Network {
             name: name.to_owned(),
             site,
             transit: true,
+            speed_percent: DEFAULT_SPEED_PERCENT,
             public_key: PublicKey::default(),
             state: AdminState::Active,
             ports: Vec::new(),

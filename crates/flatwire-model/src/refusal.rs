@@ -27,4 +27,6 @@ pub enum Refusal {
         "protection {protection} needs home relay {relay}, which is out of service or draining"
     )]
     HomeUnavailable { relay: String, protection: Protection },
+    #[error("relay {relay} has too little processing time left at its speed_percent")]
+    RelayCapacity { relay: String },
 }

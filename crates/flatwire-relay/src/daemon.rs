@@ -24,6 +24,7 @@ use crate::api::{check_api_config, start_api};
 use crate::driver::{Driver, SharedDriver};
 use crate::event_log::{Recorder, WriterGuard, start_writer};
 use crate::faults::set_fault;
+use crate::host_speed::monitor_speed;
 use crate::interfaces::check_neighbors_file;
 use crate::link_sockets::list_local_links;
 use crate::listener::bind_unix_listener;
@@ -144,6 +145,7 @@ async fn start_tasks(
     tasks.spawn(serve_peer_requests(driver.clone()));
     tasks.spawn(run_core(driver.clone()));
     tasks.spawn(run_periodic_work(driver.clone()));
+    tasks.spawn(monitor_speed(driver.clone()));
     let pacer_status = driver.lock().pacer.handle.status();
     if pacer_status.has_priority && pacer_status.has_own_cpu {
         tokio::spawn(async {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use flatwire_model::{Link, Network, RelayId, Site, SiteId};
+use flatwire_model::{Link, MAX_SPEED_PERCENT, Network, RelayId, Site, SiteId};
 
 use crate::FileError;
 use crate::manifest::convert_to_ns;
@@ -77,7 +77,12 @@ fn add_relay(network: &mut Network, row: &Row<'_>) -> Result<(), FileError> {
     let site = row.resolve_name("site", row.get_text("site")?, |name| network.find_site(name))?;
     let relay =
         network.add_relay(row.get_text("name")?, site).map_err(|error| row.create_error(error))?;
-    network.relays[relay.to_index()].transit = row.get_optional_boolean("transit")?.unwrap_or(true);
+    let relay = &mut network.relays[relay.to_index()];
+    relay.transit = row.get_optional_boolean("transit")?.unwrap_or(true);
+    if row.get_optional_text("speed_percent").is_some() {
+        relay.speed_percent =
+            row.get_integer("speed_percent", 1..=MAX_SPEED_PERCENT.into())? as u16;
+    }
     Ok(())
 }
 
@@ -131,11 +136,19 @@ pub(crate) fn write_inventory(
         (&site.name, kind, site.x_km, site.y_km)
     });
     write_table(&directory.join("sites.csv"), &["name", "kind", "x_km", "y_km"], sites)?;
-    let relays = network
-        .relays
-        .iter()
-        .map(|relay| (&relay.name, &network.sites[relay.site.to_index()].name, relay.transit));
-    write_table(&directory.join("relays.csv"), &["name", "site", "transit"], relays)?;
+    let relays = network.relays.iter().map(|relay| {
+        (
+            &relay.name,
+            &network.sites[relay.site.to_index()].name,
+            relay.transit,
+            relay.speed_percent,
+        )
+    });
+    write_table(
+        &directory.join("relays.csv"),
+        &["name", "site", "transit", "speed_percent"],
+        relays,
+    )?;
     let links = network.links.iter().enumerate().map(|(index, link)| {
         let [a, b] = link.relays.each_ref().map(get_name);
         let loss_rate = loss_rates.get(index).unwrap_or(&0.0);

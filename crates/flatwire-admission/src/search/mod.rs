@@ -24,7 +24,6 @@ use self::view::View;
 
 use crate::bound::compute_max_delay_ns;
 use crate::demand::Traffic;
-use crate::edge_load::Side;
 use crate::ledger::{Ledger, Purpose};
 use crate::link::Share;
 use crate::topology::Outages;
@@ -118,10 +117,9 @@ fn check_edge_loads(
 
 /// A leg of one route can avoid a home relay that has no processing time left.
 fn avoid_full_homes(ledger: &Ledger, spec: &FlowSpec, terminals: &mut Terminals) {
-    for (homes, side) in
-        [(&mut terminals.sources, Side::Ingress), (&mut terminals.targets, Side::Egress)]
-    {
-        let has_room = |&home: &RelayId| ledger.edge_loads.has_room(spec, home, side, 1);
+    for homes in [&mut terminals.sources, &mut terminals.targets] {
+        let has_room =
+            |&home: &RelayId| ledger.edge_loads.has_room(ledger.network(), spec, home, 1);
         if homes.iter().any(has_room) {
             homes.retain(has_room);
         }

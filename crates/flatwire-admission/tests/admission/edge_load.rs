@@ -1,58 +1,104 @@
 //! The limit on the records that start or end at one relay.
 
-use flatwire_admission::Purpose;
+use flatwire_admission::{Ledger, Purpose, compute_required_speeds};
 use flatwire_model::*;
 
 use crate::support::*;
 
-/// Creates a flow that takes almost a quarter of an event loop: 1,750 records of 4.5 µs within 32 ms.
-fn create_heavy_spec(source: EndpointId, destination: EndpointId) -> FlowSpec {
-    let spec = create_spec(source.0, destination.0, Protection::None);
-    FlowSpec { class: FlowClass::Alarm, burst_messages: 1_750, ..spec }
+/// Creates a network whose relay 0 has `endpoint_count` endpoints, and a flow between two of them.
+fn create_local_flow(endpoint_count: usize, speed_percent: u16) -> (Network, FlowSpec) {
+    let mut network = create_network(&[(0, 1, 0)]);
+    network.relays[0].speed_percent = speed_percent;
+    let mut add_endpoint = |index| network.add_endpoint(&format!("e{index}-local"), &[RelayId(0)]);
+    let endpoints = Vec::from_iter((1..endpoint_count).map(|index| add_endpoint(index).unwrap()));
+    (network, create_alarm_spec(EndpointId(0), endpoints[0]))
+}
+
+fn create_alarm_spec(source: EndpointId, destination: EndpointId) -> FlowSpec {
+    FlowSpec {
+        class: FlowClass::Alarm,
+        burst_messages: 10,
+        message_interval_ns: NS_PER_S,
+        ..create_spec(source.0, destination.0, Protection::None)
+    }
+}
+
+/// Admits flows of `spec` until relay 0 has no time left.
+fn fill_relay(ledger: &mut Ledger, spec: &FlowSpec) -> Vec<Grant> {
+    let grants = std::iter::from_fn(|| admit_flow(ledger, spec).ok()).take(100_000).collect();
+    assert_eq!(admit_flow(ledger, spec), Err(Refusal::RelayCapacity { relay: "r0".into() }));
+    grants
+}
+
+fn count_flows(network: &Network, spec: &FlowSpec) -> usize {
+    fill_relay(&mut create_ledger(network), spec).len()
 }
 
 #[test]
-fn full_relay_refuses_alarms_until_a_release_but_no_trip_or_stored_grant() {
-    let mut network = create_network(&[(0, 1, 0)]);
-    let local = network.add_endpoint("local", &[RelayId(0)]).unwrap();
-    let (mut ledger, spec) = (create_ledger(&network), create_heavy_spec(EndpointId(0), local));
-    let grants = Vec::from_iter((0..4).map(|_| admit_flow(&mut ledger, &spec).unwrap()));
+fn full_relay_refuses_every_class_until_a_release_but_keeps_stored_grants() {
+    let (mut network, alarm) = create_local_flow(2, 100);
+    let (mut ledger, trip) =
+        (create_ledger(&network), FlowSpec { class: FlowClass::Trip, ..alarm.clone() });
+    let alarms = fill_relay(&mut ledger, &alarm);
+    assert!(fill_relay(&mut ledger, &trip).len() >= 10, "alarms leave a reserve for trips");
     network.add_relay("added", SiteId(0)).unwrap();
     ledger = ledger.with_network(network.into()).unwrap();
 
-    let refusal = Refusal::Capacity { link: "(endpoints)>r0".into() };
-    assert_eq!(admit_flow(&mut ledger, &spec), Err(refusal.clone()));
-    let book_again = |purpose| ledger.clone().book_routes(&spec, grants[0].iter_routes(), purpose);
-    assert_eq!([Purpose::Setup, Purpose::Restoration].map(book_again), [Err(refusal), Ok(())]);
-    admit_flow(&mut ledger.clone(), &FlowSpec { class: FlowClass::Trip, ..spec.clone() }).unwrap();
+    let book_again = |purpose| ledger.clone().book_routes(&alarm, alarms[0].iter_routes(), purpose);
+    let results = [Purpose::Setup, Purpose::Restoration].map(book_again);
+    assert_eq!(results, [Err(Refusal::RelayCapacity { relay: "r0".into() }), Ok(())]);
+    ledger.release_routes(&alarm, alarms[0].iter_routes());
+    admit_flow(&mut ledger, &alarm).unwrap();
+}
 
-    ledger.release_routes(&spec, grants[0].iter_routes());
-    admit_flow(&mut ledger, &spec).unwrap();
+#[test]
+fn trips_with_a_long_bound_count_in_the_window_of_an_alarm_but_telemetry_does_not() {
+    let (network, alarm) = create_local_flow(2, 100);
+    let count_beside_alarm = |class| {
+        let mut ledger = create_ledger(&network);
+        let grant = admit_flow(&mut ledger, &alarm).unwrap();
+        let spec = FlowSpec { class, deadline_ns: NS_PER_S, ..alarm.clone() };
+        let first_count = fill_relay(&mut ledger, &spec).len();
+        ledger.release_routes(&alarm, grant.iter_routes());
+        (first_count, fill_relay(&mut ledger, &spec).len())
+    };
+    let (trip_count, further_count) = count_beside_alarm(FlowClass::Trip);
+    assert!(further_count > 10 * trip_count, "{trip_count} and {further_count} trips");
+    let (telemetry_count, further_count) = count_beside_alarm(FlowClass::Telemetry);
+    assert!(further_count <= 2 && telemetry_count > 10 * trip_count);
+}
+
+#[test]
+fn supply_follows_the_speed_and_a_version_cannot_take_booked_time_away() {
+    let (mut network, spec) = create_local_flow(2, 100);
+    let mut ledger = create_ledger(&network);
+    let flow_count = fill_relay(&mut ledger, &spec).len();
+    assert_eq!(compute_required_speeds(&network, vec![&spec; flow_count])[0], 100);
+    network.relays[0].speed_percent = 50;
+    assert!(count_flows(&network, &spec).abs_diff(flow_count / 2) <= 1);
+    let refusal = ledger.with_network(network.into()).unwrap_err();
+    assert_eq!(refusal, Refusal::RelayCapacity { relay: "r0".into() });
 }
 
 #[test]
 fn each_endpoint_of_a_relay_takes_the_time_of_one_connection() {
-    for (endpoint_count, expected_count) in [(3, 70), (400, 67)] {
-        let mut network = create_network(&[(0, 1, 0)]);
-        let endpoints =
-            Vec::from_iter((1..endpoint_count).map(|index| {
-                network.add_endpoint(&format!("device-{index}"), &[RelayId(0)]).unwrap()
-            }));
-        let spec =
-            FlowSpec { burst_messages: 100, ..create_heavy_spec(EndpointId(0), endpoints[0]) };
-        let mut ledger = create_ledger(&network);
-        let grants = std::iter::from_fn(|| admit_flow(&mut ledger, &spec).ok());
-        assert_eq!(grants.take(100).count(), expected_count);
-    }
+    let [few_count, many_count] = [30, 2_711].map(|endpoint_count| {
+        let (network, spec) = create_local_flow(endpoint_count, 100);
+        count_flows(&network, &FlowSpec { burst_messages: 1, deadline_ns: 100 * NS_PER_MS, ..spec })
+    });
+    // 2,711 connections took more than 100 ms.
+    assert!(few_count > 2_711 && 2 * many_count < 2_711 / 2, "{few_count} and {many_count} flows");
 }
 
 #[test]
 fn unprotected_flow_avoids_a_full_home_relay() {
-    let mut network = create_network(&[(0, 1, 0)]);
+    let (mut network, local) = create_local_flow(2, 100);
     let [source, destination] =
         ["a", "b"].map(|name| network.add_endpoint(name, &[RelayId(0), RelayId(1)]).unwrap());
-    let (mut ledger, spec) = (create_ledger(&network), create_heavy_spec(source, destination));
-    let grants = std::iter::from_fn(|| admit_flow(&mut ledger, &spec).ok()).take(9);
-    let ingresses = Vec::from_iter(grants.map(|grant| grant.legs[0].routes[0].ingress.0));
-    assert_eq!(ingresses, [0, 0, 0, 0, 1, 1, 1, 1]);
+    let (mut ledger, spec) = (create_ledger(&network), create_alarm_spec(source, destination));
+    let admit_route =
+        |ledger: &mut Ledger| admit_flow(ledger, &spec).unwrap().legs[0].routes[0].ingress;
+    assert_eq!(admit_route(&mut ledger), RelayId(0));
+    fill_relay(&mut ledger, &FlowSpec { burst_messages: 1, ..local });
+    assert_eq!(admit_route(&mut ledger), RelayId(1));
 }

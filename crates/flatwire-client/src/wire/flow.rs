@@ -126,6 +126,7 @@ impl From<Refusal> for proto::Refusal {
     fn from(refusal: Refusal) -> Self {
         use refusal::Kind;
         let mut unavailable_home = String::new();
+        let is_relay_capacity = matches!(refusal, Refusal::RelayCapacity { .. });
         let kind = match refusal {
             Refusal::InvalidRequest(cause) => Kind::InvalidRequest(cause),
             Refusal::Policy(cause) => Kind::Policy(cause),
@@ -134,7 +135,9 @@ impl From<Refusal> for proto::Refusal {
             Refusal::Deadline { least_feasible_ns } => {
                 Kind::LeastFeasibleDeadlineNs(least_feasible_ns)
             }
-            Refusal::Capacity { link } => Kind::Capacity(link),
+            Refusal::Capacity { link: name } | Refusal::RelayCapacity { relay: name } => {
+                Kind::Capacity(name)
+            }
             Refusal::Installation { relay } => Kind::Installation(relay),
             Refusal::Overloaded => Kind::Overloaded(Empty {}),
             Refusal::HomeUnavailable { relay, protection } => {
@@ -142,7 +145,7 @@ impl From<Refusal> for proto::Refusal {
                 Kind::NoRoute(protection.to_wire())
             }
         };
-        Self { kind: Some(kind), unavailable_home }
+        Self { kind: Some(kind), unavailable_home, is_relay_capacity }
     }
 }
 
@@ -167,6 +170,7 @@ impl TryFrom<proto::Refusal> for Refusal {
             Kind::LeastFeasibleDeadlineNs(least_feasible_ns) => {
                 Self::Deadline { least_feasible_ns }
             }
+            Kind::Capacity(relay) if refusal.is_relay_capacity => Self::RelayCapacity { relay },
             Kind::Capacity(link) => Self::Capacity { link },
             Kind::Installation(relay) => Self::Installation { relay },
             Kind::Overloaded(_) => Self::Overloaded,

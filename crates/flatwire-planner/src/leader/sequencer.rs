@@ -99,6 +99,8 @@ impl Sequencer {
                         && context.now_ns < context.outage_change_ns + MAX_TOTAL_POSTPONEMENT_NS
             }
             Refusal::Capacity { .. } => is_urgent && is_unsettled || open.has_moved_flows,
+            // A repair books its new route before the old one is released.
+            Refusal::RelayCapacity { .. } => is_urgent && is_unsettled,
             _ => false,
         };
         let end_ns = open.arrival_ns + MAX_TOTAL_POSTPONEMENT_NS;

@@ -1,6 +1,6 @@
 //! Sizes the links of a generated grid to its load.
 
-use flatwire_admission::{ENDPOINTS_NAME, Plan, PlanOptions, choose_schedules};
+use flatwire_admission::{Plan, PlanOptions, choose_schedules};
 use flatwire_model::{FlowClass, Network, Refusal, RelayId};
 use rand::RngExt;
 
@@ -54,7 +54,7 @@ pub(super) fn size_links(
 
 /// Returns whether `refusal` is for a home relay's processing time, which no link rate changes.
 fn is_relay_limit(refusal: &Refusal) -> bool {
-    matches!(refusal, Refusal::Capacity { link } if link.contains(ENDPOINTS_NAME))
+    matches!(refusal, Refusal::RelayCapacity { .. })
 }
 
 fn check_critical_flows(plan: &Plan, flows: &[Flow]) -> Result<(), GenerateError> {
@@ -100,8 +100,11 @@ mod tests {
         let mut plan =
             choose_schedules(&scenario.network, &forecast, &PlanOptions::default()).unwrap();
         let index = flows.iter().position(|flow| flow.spec.class == FlowClass::Alarm).unwrap();
-        for (link, is_feasible) in [("(endpoints)>a", true), ("a>b", false)] {
-            plan.outcomes[index] = Err(Refusal::Capacity { link: link.into() });
+        for (refusal, is_feasible) in [
+            (Refusal::RelayCapacity { relay: "a".into() }, true),
+            (Refusal::Capacity { link: "a>b".into() }, false),
+        ] {
+            plan.outcomes[index] = Err(refusal);
             assert_eq!(check_critical_flows(&plan, flows).is_ok(), is_feasible);
         }
     }

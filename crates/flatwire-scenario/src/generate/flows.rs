@@ -19,6 +19,8 @@ const REFERENCE_FLOW_COUNTS: [(FlowClass, usize); 4] = [
     (FlowClass::Telemetry, 3_000),
 ];
 const SITE_ZIPF_EXPONENT: f64 = 0.7;
+/// Each endpoint's connection takes processing time, so further ones go to the least used relay.
+const MAX_RELAY_ENDPOINT_COUNT: usize = 120;
 
 /// The endpoints of one site.
 #[derive(Default)]
@@ -98,6 +100,7 @@ fn add_endpoints(
     let Grid { network, site_relays, .. } = grid;
     let endpoint_count = scale_count(REFERENCE_ENDPOINT_COUNT, network.relays.len());
     let site_descriptions = network.sites.clone();
+    let relay_sites = Vec::from_iter(network.relays.iter().map(|relay| relay.site.to_index()));
     let mut add_endpoint =
         |site: usize, role: &str, peers: &mut Vec<EndpointId>, home_relays: &[RelayId]| {
             let name = format!("{}-{role}{}", site_descriptions[site].name, peers.len());
@@ -118,14 +121,17 @@ fn add_endpoints(
     }
     let added_count =
         sites.iter().map(|site| 2 * site.field_devices.len() + site.servers.len()).sum();
+    let mut device_counts = vec![0; relay_sites.len()];
     for _ in added_count..endpoint_count {
         let site = random.sample(site_distribution);
-        add_endpoint(
-            site,
-            "rtu",
-            &mut sites[site].field_devices,
-            &[choose_item(&site_relays[site], random)],
-        );
+        let mut index = choose_item(&site_relays[site], random).to_index();
+        if device_counts[index] >= MAX_RELAY_ENDPOINT_COUNT {
+            let indices = 0..device_counts.len();
+            index = indices.min_by_key(|&index| device_counts[index]).expect("the grid has relays");
+        }
+        device_counts[index] += 1;
+        let site = relay_sites[index];
+        add_endpoint(site, "rtu", &mut sites[site].field_devices, &[RelayId::from_index(index)]);
     }
     sites
 }

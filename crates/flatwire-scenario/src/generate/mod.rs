@@ -3,6 +3,7 @@
 mod blocks;
 mod capacity;
 mod flows;
+mod hosts;
 mod messages;
 mod topology;
 
@@ -138,6 +139,7 @@ pub fn generate_unsized_grid(
     let mut random = Random::seed_from_u64(options.seed);
     let mut grid = topology::generate_grid(options.relay_count, &mut random);
     let flows = flows::generate_flows(&mut grid, options, 0..0, &mut random);
+    hosts::size_hosts(&mut grid.network, &flows);
     Ok((grid.network, flows))
 }
 
@@ -166,6 +168,7 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario, Generate
 
     let mut network = grid.network;
     network.policy = Policy::allow_all();
+    hosts::size_hosts(&mut network, &flows);
     let plan = capacity::size_links(&mut network, &flows, &mut random)?;
     Ok(Scenario {
         loss_rates: vec![options.loss_rate; network.links.len()],

@@ -6,7 +6,7 @@ mod pacing;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use findings::{Severity, check_host, check_pacing};
+use findings::{Severity, check_host, check_pacing, check_speed};
 
 use crate::output::{print_json, print_table};
 
@@ -31,10 +31,15 @@ pub fn run_command(
 ) -> anyhow::Result<ExitCode> {
     eprintln!("Running the pacer on loopback for {duration_s} s.");
     let (pacer, links) = pacing::measure_pacing(cells_per_second, Duration::from_secs(duration_s))?;
-    let findings = Vec::from_iter(check_pacing(&links).into_iter().chain(check_host(pacer)?));
+    let speed_percent = flatwire_relay::measure_speed_percent(pacer)?;
+    let mut findings = Vec::from(check_pacing(&links));
+    findings.push(check_speed(speed_percent));
+    findings.extend(check_host(pacer)?);
     let verdict = findings.iter().map(|finding| finding.severity).max().unwrap_or(Severity::Ok);
     if json {
-        print_json(&serde_json::json!({ "verdict": verdict, "findings": findings }))?;
+        print_json(
+            &serde_json::json!({ "verdict": verdict, "speed_percent": speed_percent, "findings": findings }),
+        )?;
     } else {
         let rows = findings.into_iter().map(|finding| {
             [

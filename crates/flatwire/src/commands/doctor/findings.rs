@@ -3,6 +3,7 @@
 use std::net::UdpSocket;
 
 use flatwire_audit::capture::{CaptureReport, MAX_SCHEDULE_ERROR_NS};
+use flatwire_model::DEFAULT_SPEED_PERCENT;
 use flatwire_pacer::PacerStatus;
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::Serialize;
@@ -67,6 +68,19 @@ pub fn check_pacing(links: &[CaptureReport]) -> [Finding; 2] {
             ),
         },
     ]
+}
+
+/// Warns if the host is slower than an inventory without `speed_percent` assumes.
+pub fn check_speed(speed_percent: u64) -> Finding {
+    let (severity, advice) = if speed_percent >= DEFAULT_SPEED_PERCENT.into() {
+        (Severity::Ok, "may")
+    } else {
+        (Severity::Warning, "must")
+    };
+    let detail = format!(
+        "speed_percent {speed_percent}, which relays.csv {advice} state; the default is {DEFAULT_SPEED_PERCENT}"
+    );
+    Finding { check: "host speed", severity, detail }
 }
 
 /// Warns with `remedy` unless the host has the capability.
