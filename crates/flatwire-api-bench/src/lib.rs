@@ -6,6 +6,7 @@
 extern crate anstream;
 
 mod cores;
+mod limit;
 mod network;
 mod receiver;
 mod trips;
@@ -22,8 +23,9 @@ use flatwire_client::{
     Client, FlowClass, FlowOptions, FlowSender, OperationError, Outcome, Refusal,
 };
 use flatwire_lab::{Cluster, ClusterOptions};
-use flatwire_model::{NS_PER_MS, NodeId};
-use flatwire_sys::thread::set_affinity;
+use flatwire_model::{MAX_SPEED_PERCENT, NS_PER_MS, NodeId};
+use flatwire_scenario::Scenario;
+use flatwire_sys::thread::{get_affinity, set_affinity};
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -31,6 +33,7 @@ use serde::Serialize;
 use tokio::time::{sleep, sleep_until};
 
 use crate::cores::Cores;
+pub use crate::limit::{Case, LimitReport};
 use crate::network::{
     ALARM_RECEIVER, DEVICE_COUNT, LOCAL_RECEIVER, SUBSTATION_COUNT, format_device,
 };
@@ -64,6 +67,15 @@ pub struct Arguments {
     /// Flows that are opened, used once and closed, in each of ten rounds
     #[arg(long, value_name = "N", default_value_t = 20_000)]
     pub flows_per_round: usize,
+    /// Instead, fill relays to their admission limit and send every flow's burst at once [default: every case]
+    #[arg(long, value_name = "CASE", num_args = 0.., conflicts_with_all = ["alarms", "receiver_homes", "substations", "flows_per_round"])]
+    pub at_limit: Option<Vec<Case>>,
+    /// Bursts of each case
+    #[arg(long, value_name = "N", default_value_t = 20, requires = "at_limit", value_parser = clap::value_parser!(u16).range(1..))]
+    pub runs: u16,
+    /// The speed_percent that the network states [default: the measured one]
+    #[arg(long, value_name = "N", requires = "at_limit", value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_SPEED_PERCENT)))]
+    pub speed_percent: Option<u16>,
     /// Run the relays and the planner from this flatwire binary, such as that of another release
     #[arg(long, value_name = "FILE")]
     pub node_executable: Option<PathBuf>,
@@ -108,9 +120,38 @@ pub struct Report {
 /// Runs the benchmark with the `flatwire` binary at `executable`.
 /// Returns `None` if a signal interrupts it.
 pub fn run_benchmark(executable: PathBuf, arguments: Arguments) -> anyhow::Result<Option<Report>> {
+    let scenario = network::create_scenario(arguments.substations.into())?;
+    run_cluster(executable, &arguments, scenario, async |cluster, cores| {
+        measure_cluster(cluster, cores, &arguments).await
+    })
+}
+
+/// Runs `case` at the admission limit. Returns `None` if a signal interrupts it.
+pub fn run_limit_case(
+    executable: PathBuf,
+    arguments: &Arguments,
+    case: Case,
+) -> anyhow::Result<Option<LimitReport>> {
+    let speed_percent = match arguments.speed_percent {
+        Some(speed_percent) => speed_percent,
+        None => flatwire_relay::measure_speed_percent(true)?.try_into()?,
+    };
+    let scenario = case.create_load().create_scenario(speed_percent)?;
+    run_cluster(executable, arguments, scenario, async |cluster, cores| {
+        limit::measure_limit(cluster, cores, case, arguments.runs.into()).await
+    })
+}
+
+fn run_cluster<T>(
+    executable: PathBuf,
+    arguments: &Arguments,
+    scenario: Scenario,
+    measure: impl AsyncFnOnce(Cluster, &Cores) -> anyhow::Result<T>,
+) -> anyhow::Result<Option<T>> {
     // A runtime cannot be dropped inside a future.
     let mut device_runtime = None;
-    flatwire_lab::run_until_interrupted(async {
+    let all_cores = get_affinity()?;
+    let result = flatwire_lab::run_until_interrupted(async {
         let options = ClusterOptions {
             allows_realtime: true,
             has_exclusive_cores: true,
@@ -121,19 +162,19 @@ pub fn run_benchmark(executable: PathBuf, arguments: Arguments) -> anyhow::Resul
                 .transpose()?,
             ..ClusterOptions::new(executable)
         };
-        let cluster =
-            Cluster::start(network::create_scenario(arguments.substations.into())?, options)
-                .await?;
+        let cluster = Cluster::start(scenario, options).await?;
         let cores = Cores::new(cluster.get_core_plan());
         set_affinity(&cores.devices)?;
         let runtime = device_runtime.insert(cores.build_device_runtime()?);
-        let mut measurement = pin!(measure_cluster(cluster, &cores, &arguments));
+        let mut measurement = pin!(measure(cluster, &cores));
         poll_fn(|context| {
             let _guard = runtime.enter();
             measurement.as_mut().poll(context)
         })
         .await
-    })
+    });
+    set_affinity(&all_cores)?;
+    result
 }
 
 async fn measure_cluster(
@@ -143,7 +184,7 @@ async fn measure_cluster(
 ) -> anyhow::Result<Report> {
     let receiver = Receiver::start(
         &cluster,
-        ALARM_RECEIVER,
+        ALARM_RECEIVER.into(),
         arguments.receiver_homes.into(),
         &cores.alarm_receiver,
     )
@@ -152,7 +193,7 @@ async fn measure_cluster(
     for index in 0..DEVICE_COUNT {
         devices.push(cluster.connect_sender(&format_device(index)).await?);
     }
-    let local_receiver = Receiver::start(&cluster, LOCAL_RECEIVER, 1, &cores.trips).await?;
+    let local_receiver = Receiver::start(&cluster, LOCAL_RECEIVER.into(), 1, &cores.trips).await?;
     let local_latency = measure_local_latency(&devices[0], &local_receiver).await?;
     let mut trips = TripProbe::open(&cluster, &local_receiver.client, &cores.trips).await?;
 
@@ -227,10 +268,14 @@ async fn measure_local_latency(device: &Client, receiver: &Receiver) -> anyhow::
 }
 
 /// Repeats the request if the planner is busy, or a stall of the host has taken a link out of service.
-async fn open_alarm_flow(device: &Client, name: &str) -> Result<FlowSender, OperationError> {
+async fn open_flow(
+    device: &Client,
+    name: &str,
+    options: FlowOptions,
+) -> Result<FlowSender, OperationError> {
     let deadline = Instant::now() + OPEN_TIMEOUT;
     loop {
-        match device.open_flow(name, create_alarm_options(ALARM_RECEIVER)).await {
+        match device.open_flow(name, options.clone()).await {
             Err(OperationError::Refused(Refusal::NoRoute { .. } | Refusal::Overloaded))
                 if Instant::now() < deadline =>
             {
@@ -246,7 +291,12 @@ async fn open_alarm_flows(
     indices: Range<usize>,
 ) -> anyhow::Result<Vec<FlowSender>> {
     let opens = stream::iter(indices).map(async |index| {
-        open_alarm_flow(&devices[index % DEVICE_COUNT], &format!("alarm-{index}")).await
+        open_flow(
+            &devices[index % DEVICE_COUNT],
+            &format!("alarm-{index}"),
+            create_alarm_options(ALARM_RECEIVER),
+        )
+        .await
     });
     Ok(opens.buffered(CONCURRENT_OPEN_COUNT).try_collect().await?)
 }
@@ -273,7 +323,7 @@ async fn run_short_lived_flows(devices: &[Client], indices: Range<usize>) -> any
     let tasks = stream::iter(indices).map(|index| {
         let (device, name) = (devices[index % DEVICE_COUNT].clone(), format!("short-{index}"));
         tokio::spawn(async move {
-            let flow = open_alarm_flow(&device, &name).await?;
+            let flow = open_flow(&device, &name, create_alarm_options(ALARM_RECEIVER)).await?;
             flow.send_and_wait(PAYLOAD).await?;
             device.close_flow(&name).await?;
             anyhow::Ok(())

@@ -1,6 +1,8 @@
 //! The benchmark's grid: substations that each link to both relays of one control center.
 
-use flatwire_model::{Link, NS_PER_US, Network, NetworkError, Policy, Schedule, Site};
+use flatwire_model::{
+    Link, MAX_SPEED_PERCENT, NS_PER_US, Network, NetworkError, Policy, RelayId, Schedule, Site,
+};
 use flatwire_scenario::Scenario;
 
 /// The dual-homed endpoint that receives every alarm.
@@ -17,19 +19,18 @@ pub fn format_device(index: usize) -> String {
     format!("device-{index}")
 }
 
-/// Creates the scenario. Its links are short enough to need no emulator. With fewer than
+/// Creates a link that is short enough to need no emulator.
+pub fn create_fast_link(relays: [RelayId; 2], cells_per_slot: u16) -> Link {
+    let capacity_bps = if cells_per_slot <= 16 { 1_000_000_000 } else { 10_000_000_000 };
+    let schedule = Schedule { cell_bytes: 1_472, period_us: 500, cells_per_slot };
+    Link { schedules: [schedule; 2], ..Link::new(relays, 100 * NS_PER_US, capacity_bps) }
+}
+
+/// Creates the scenario. With fewer than
 /// [`SUBSTATION_COUNT`] substations they have the largest slots that one send call takes.
 pub fn create_scenario(substation_count: usize) -> Result<Scenario, NetworkError> {
-    let (cells_per_slot, capacity_bps) = if substation_count == SUBSTATION_COUNT {
-        (16, 1_000_000_000)
-    } else {
-        (44, 10_000_000_000)
-    };
-    let schedule = Schedule { cell_bytes: 1_472, period_us: 500, cells_per_slot };
-    let create_link = |relays| Link {
-        schedules: [schedule; 2],
-        ..Link::new(relays, 100 * NS_PER_US, capacity_bps)
-    };
+    let cells_per_slot = if substation_count == SUBSTATION_COUNT { 16 } else { 44 };
+    let create_link = |relays| create_fast_link(relays, cells_per_slot);
     let mut network = Network::default();
     network.policy = Policy::allow_all();
     let site = Site { name: "site".into(), is_control_center: true, x_km: 0.0, y_km: 0.0 };
@@ -51,6 +52,7 @@ pub fn create_scenario(substation_count: usize) -> Result<Scenario, NetworkError
     for index in 0..DEVICE_COUNT {
         network.add_endpoint(&format_device(index), &[substations[index % substation_count]])?;
     }
-    network.relays.iter_mut().for_each(|relay| relay.speed_percent = 100);
+    // This grid times bursts beyond the admission limit.
+    network.relays.iter_mut().for_each(|relay| relay.speed_percent = MAX_SPEED_PERCENT);
     Ok(Scenario { loss_rates: vec![0.0; network.links.len()], network, ..Scenario::default() })
 }

@@ -21,12 +21,12 @@ pub struct Receiver {
 impl Receiver {
     pub async fn start(
         cluster: &Cluster,
-        endpoint: &'static str,
+        endpoint: String,
         home_count: usize,
         cores: &[usize],
     ) -> anyhow::Result<Self> {
         let sockets: Vec<_> = cluster
-            .get_home_sockets(endpoint)?
+            .get_home_sockets(&endpoint)?
             .into_iter()
             .take(home_count)
             .map(PathBuf::from)
@@ -35,7 +35,7 @@ impl Receiver {
         let (time_sender, delivery_times) = mpsc::channel();
         let (trip_sender, trip_times) = mpsc::channel();
         let connected = runtime.spawn(async move {
-            let options = ConnectOptions::new(endpoint, sockets)?.enable_receiving();
+            let options = ConnectOptions::new(&endpoint, sockets)?.enable_receiving();
             let client = Client::connect(options).await?;
             let receiver = client.clone();
             tokio::spawn(async move {
@@ -57,6 +57,11 @@ impl Receiver {
             runtime.block_on(stopped)
         })?;
         Ok(Self { client: connected.await??, delivery_times, trip_times, _stop: stop })
+    }
+
+    /// Returns the time from `start` to each delivery of a trip since the last call.
+    pub fn take_trip_latencies_ns(&self, start: Instant) -> Vec<u64> {
+        self.trip_times.try_iter().map(|(_, time)| (time - start).as_nanos() as u64).collect()
     }
 
     /// Returns the time from `start` to each other delivery since the last call.

@@ -25,7 +25,7 @@ pub(crate) struct TripProbe {
 
 impl TripProbe {
     pub async fn open(cluster: &Cluster, sender: &Client, cores: &[usize]) -> anyhow::Result<Self> {
-        let receiver = Receiver::start(cluster, TRIP_RECEIVER, 2, cores).await?;
+        let receiver = Receiver::start(cluster, TRIP_RECEIVER.into(), 2, cores).await?;
         let options = FlowOptions {
             burst_messages: TRIPS_PER_BURST,
             peak_messages_per_second: 1.0 / TRIP_INTERVAL.as_secs_f64(),

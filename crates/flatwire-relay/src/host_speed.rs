@@ -8,7 +8,6 @@ use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
 use flatwire_crypto::{Cipher, SymmetricKey};
-use flatwire_pacer::PacerStatus;
 
 use crate::driver::SharedDriver;
 use crate::faults::set_fault;
@@ -25,8 +24,9 @@ const SHARED_CORE_PERCENT: u64 = 60;
 const TOLERATED_PERCENT: u64 = 80;
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Measures the `speed_percent` of a relay with a pacer of `status`, in about 15 ms.
-pub fn measure_speed_percent(status: PacerStatus) -> io::Result<u64> {
+/// Measures the host's `speed_percent` in about 15 ms. `has_own_core` is false if the event loop
+/// shares the pacer's core.
+pub fn measure_speed_percent(has_own_core: bool) -> io::Result<u64> {
     let cipher = Cipher::new(&SymmetricKey::generate());
     let (mut writer, mut reader) = UnixStream::pair()?;
     let (mut buffer, mut nonce) = ([0; WRITE_RECORD_COUNT * RECORD_BYTES], 0);
@@ -43,7 +43,7 @@ pub fn measure_speed_percent(status: PacerStatus) -> io::Result<u64> {
         Ok(start.elapsed())
     };
     let durations = (0..ROUND_COUNT).map(&mut run_round).collect::<io::Result<_>>()?;
-    Ok(compute_speed_percent(durations, status.has_own_cpu))
+    Ok(compute_speed_percent(durations, has_own_core))
 }
 
 /// Uses the fastest tenth of the rounds, so that stalls and preemption have no effect.
@@ -68,14 +68,15 @@ fn check_speed(measured_percent: u64, stated_percent: u16) -> Result<(), String>
 pub(crate) async fn monitor_speed(driver: SharedDriver) -> anyhow::Result<()> {
     let mut best_percent = 0;
     loop {
-        let (stated_percent, status) = {
+        let (stated_percent, has_own_core) = {
             let driver = driver.lock();
             let relay = driver.core.get_network().get_relay(driver.core.get_relay_id());
-            (relay.speed_percent, driver.pacer.handle.status())
+            (relay.speed_percent, driver.pacer.handle.status().has_own_cpu)
         };
         let mut result = check_speed(best_percent, stated_percent);
         if result.is_err() {
-            let measurement = tokio::task::spawn_blocking(move || measure_speed_percent(status));
+            let measurement =
+                tokio::task::spawn_blocking(move || measure_speed_percent(has_own_core));
             result = measurement.await?.map_err(|error| error.to_string()).and_then(|percent| {
                 best_percent = best_percent.max(percent);
                 check_speed(best_percent, stated_percent)

@@ -31,7 +31,7 @@ pub fn run_command(
 ) -> anyhow::Result<ExitCode> {
     eprintln!("Running the pacer on loopback for {duration_s} s.");
     let (pacer, links) = pacing::measure_pacing(cells_per_second, Duration::from_secs(duration_s))?;
-    let speed_percent = flatwire_relay::measure_speed_percent(pacer)?;
+    let speed_percent = flatwire_relay::measure_speed_percent(pacer.has_own_cpu)?;
     let mut findings = Vec::from(check_pacing(&links));
     findings.push(check_speed(speed_percent));
     findings.extend(check_host(pacer)?);

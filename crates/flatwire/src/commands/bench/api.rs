@@ -3,7 +3,8 @@
 use std::process::ExitCode;
 
 use anyhow::Context;
-use flatwire_api_bench::{Arguments, Report, run_benchmark};
+use clap::ValueEnum;
+use flatwire_api_bench::{Arguments, Case, Report, run_benchmark, run_limit_case};
 
 use crate::output::{format_ms, print_json, print_table};
 
@@ -20,10 +21,54 @@ pub enum Command {
 }
 
 pub fn run_command(Command::Api { arguments, json }: Command) -> anyhow::Result<ExitCode> {
+    if let Some(cases) = &arguments.at_limit {
+        let cases = if cases.is_empty() { Case::value_variants() } else { cases };
+        return run_limit_cases(&arguments, cases, json);
+    }
     let report = run_benchmark(std::env::current_exe()?, arguments)?
         .context("the benchmark was interrupted")?;
     if json { print_json(&report) } else { print_report(&report) }?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Fails if a message misses its bound.
+fn run_limit_cases(arguments: &Arguments, cases: &[Case], json: bool) -> anyhow::Result<ExitCode> {
+    let run_case = |&case| {
+        run_limit_case(std::env::current_exe()?, arguments, case)?
+            .context("the benchmark was interrupted")
+    };
+    let reports = cases.iter().map(run_case).collect::<anyhow::Result<Vec<_>>>()?;
+    let rows = reports.iter().map(|report| {
+        let case = report.case.to_possible_value().expect("no case is hidden");
+        [
+            case.get_name().to_owned(),
+            report.speed_percent.to_string(),
+            report.flow_count.to_string(),
+            report.burst_message_count.to_string(),
+            format_ms(report.burst_duration.p50_ns),
+            format_ms(report.burst_duration.max_ns),
+            format_ms(report.ingress_cpu_time.p50_ns),
+            format_ms(report.egress_cpu_time.p50_ns),
+            report.missed_count.to_string(),
+        ]
+    });
+    let columns = [
+        "CASE",
+        "SPEED",
+        "FLOWS",
+        "MESSAGES",
+        "P50 MS",
+        "MAX MS",
+        "INGRESS CPU MS",
+        "EGRESS CPU MS",
+        "MISSED",
+    ];
+    if json {
+        print_json(&serde_json::json!({ "cases": reports }))
+    } else {
+        print_table(columns, rows)
+    }?;
+    Ok(ExitCode::from(u8::from(reports.iter().any(|report| report.missed_count > 0))))
 }
 
 fn print_report(report: &Report) -> std::io::Result<()> {
