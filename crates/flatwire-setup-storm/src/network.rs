@@ -50,6 +50,8 @@ fn add_site(
         y_km: 0.0,
     })?;
     let relay = network.add_relay(name, site)?;
+    // The flows send nothing, so only links limit admission.
+    network.relays[relay.to_index()].speed_percent = flatwire_model::MAX_SPEED_PERCENT;
     network.add_endpoint(name, &[relay])?;
     for &neighbor in neighbors {
         network.add_link(Link {

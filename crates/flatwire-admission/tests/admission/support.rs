@@ -14,6 +14,8 @@ pub fn create_network(links: &[(u16, u16, u64)]) -> Network {
     let site = network.add_site(site).unwrap();
     for index in 0..=links.iter().map(|&(a, b, _)| a.max(b)).max().unwrap() {
         let relay = network.add_relay(&format!("r{index}"), site).unwrap();
+        // Only links limit admission.
+        network.relays[relay.to_index()].speed_percent = MAX_SPEED_PERCENT;
         network.add_endpoint(&format!("e{index}"), &[relay]).unwrap();
     }
     for &(a, b, latency_us) in links {

@@ -29,6 +29,8 @@ pub fn create_network(planner_count: usize, cells_per_slot: u16) -> Network {
         let relay = network.add_relay(&format!("r{index}"), site).unwrap();
         network.relays[relay.to_index()].public_key =
             derive_key(NodeId::Relay(relay)).to_public_key();
+        // Only links limit admission.
+        network.relays[relay.to_index()].speed_percent = flatwire_model::MAX_SPEED_PERCENT;
         network.add_endpoint(&format!("e{index}"), &[relay]).unwrap();
     }
     for (index, step) in (0..RELAY_COUNT).flat_map(|index| [(index, 1), (index, 2)]) {

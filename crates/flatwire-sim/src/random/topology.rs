@@ -41,6 +41,8 @@ fn add_site(network: &mut Network, name: &str, is_control_center: bool, random: 
     let mut relays = Vec::new();
     for index in 0..random.random_range(1..=2) {
         relays.push(network.add_relay(&format!("{name}r{index}"), site).expect(UNIQUE));
+        // The simulator charges no processing time, and must be able to fill links.
+        network.relays[relays[index].to_index()].speed_percent = flatwire_model::MAX_SPEED_PERCENT;
         network.add_endpoint(&format!("{name}e{index}"), &relays[index..]).expect(UNIQUE);
     }
     if relays.len() == 2 {
