@@ -1,11 +1,14 @@
 //! Books the circuits of a staged network version beside the present ones, and puts them into effect
 //! once their relays have the version. Only the circuits that differ are decoded.
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 
 use flatwire_admission::{Ledger, Purpose};
-use flatwire_model::{Circuit, CircuitTable, FlowId, Grant, Network, Refusal, RelayId, Route};
+use flatwire_model::{
+    Circuit, CircuitEntry, CircuitTable, FlowId, Grant, Network, Refusal, RelayId, Route,
+};
 
 use super::network_update::format_flow;
 use super::record::{collect_relays, subtract_multiset};
@@ -118,35 +121,44 @@ impl LedgerState {
         }
     }
 
+    /// Lists the pending changes that need none of `waiting_relays`: each flow with its circuit, and
+    /// then the flows that have none any more.
+    pub(crate) fn list_due_circuits(
+        &self,
+        waiting_relays: &[RelayId],
+    ) -> Vec<(FlowId, Option<Circuit>)> {
+        let network = self.get_network();
+        let is_waiting = |route: &Route| {
+            let relays = route.iter_hops().map(|hop| network.get_receiver(hop.direction));
+            relays.chain([route.ingress]).any(|relay| waiting_relays.contains(&relay))
+        };
+        let (mut due, mut removed_flows, mut waiting_keys) =
+            (Vec::new(), Vec::new(), BTreeSet::new());
+        for &flow in &self.pending_circuits {
+            match network.circuits.find_entry(flow).map(CircuitEntry::to_circuit) {
+                None => removed_flows.extend(self.get_flow(flow)),
+                Some(circuit) if circuit.iter_routes().any(is_waiting) => {
+                    waiting_keys.insert((circuit.spec.source, circuit.name));
+                }
+                circuit => due.push((flow, circuit)),
+            }
+        }
+        // A circuit stays until its successor is due.
+        removed_flows.retain(|record| !waiting_keys.contains(&create_flow_key(&record.grant)));
+        due.extend(removed_flows.iter().map(|record| (record.grant.flow, None)));
+        due
+    }
+
     /// Puts the pending changes into effect, except those that need one of `waiting_relays`.
     pub(super) fn apply_circuits(
         &mut self,
         waiting_relays: &[RelayId],
         released: &mut Vec<Reservation>,
     ) {
-        let network = self.get_network().clone();
-        let (mut removed_flows, mut waiting_keys) = (Vec::new(), Vec::new());
-        for flow in self.pending_circuits.clone() {
-            let Some(entry) = network.circuits.find_entry(flow) else {
-                removed_flows.push(flow);
-                continue;
-            };
-            let circuit = entry.to_circuit();
-            let is_waiting = |route: &Route| {
-                let relays = route.iter_hops().map(|hop| network.get_receiver(hop.direction));
-                relays.chain([route.ingress]).any(|relay| waiting_relays.contains(&relay))
-            };
-            if circuit.iter_routes().any(is_waiting) {
-                waiting_keys.push((circuit.spec.source, circuit.name));
-            } else {
-                self.apply_circuit(flow, &circuit, released);
-            }
-        }
-        waiting_keys.sort_unstable();
-        for flow in removed_flows {
-            let key = self.get_flow(flow).map(|record| create_flow_key(&record.grant));
-            if key.is_some_and(|key| waiting_keys.binary_search(&key).is_err()) {
-                self.remove_circuit(flow, released);
+        for (flow, circuit) in self.list_due_circuits(waiting_relays) {
+            match circuit {
+                Some(circuit) => self.apply_circuit(flow, &circuit, released),
+                None => self.remove_circuit(flow, released),
             }
         }
     }
@@ -187,6 +199,7 @@ impl LedgerState {
 
     fn remove_circuit(&mut self, flow: FlowId, released: &mut Vec<Reservation>) {
         if !self.pending_circuits.contains(&flow) {
+            // Its successor has demoted it.
             return;
         }
         // A forced version may have closed the flow already.

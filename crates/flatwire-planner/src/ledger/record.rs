@@ -46,13 +46,18 @@ pub struct FlowRecord {
 impl FlowRecord {
     /// Iterates over every route for which the flow holds capacity.
     pub fn iter_booked_routes(&self) -> impl Iterator<Item = &Route> {
-        self.standing.iter_routes().chain(self.list_extra_routes()).chain(&self.retired_routes)
+        let unused = subtract_multiset(self.standing.iter_routes(), self.iter_open_routes());
+        self.iter_open_routes().chain(unused).chain(&self.retired_routes)
     }
 
     /// Iterates over the routes that are in use, or may still carry records.
     pub fn iter_used_routes(&self) -> impl Iterator<Item = &Route> {
-        let is_open = self.phase != FlowPhase::Stopping;
-        self.grant.iter_routes().filter(move |_| is_open).chain(self.list_vacated_routes())
+        self.iter_open_routes().chain(self.list_vacated_routes())
+    }
+
+    /// Iterates over the grant's routes, unless the flow is stopping.
+    pub(super) fn iter_open_routes(&self) -> impl Iterator<Item = &Route> {
+        self.grant.iter_routes().filter(|_| self.phase != FlowPhase::Stopping)
     }
 
     /// Returns whether a route of the current grant starts at `relay`.

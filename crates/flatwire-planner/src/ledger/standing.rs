@@ -6,8 +6,8 @@
 use flatwire_model::{Circuit, Grant, Leg, RelayId, Route};
 use serde::{Deserialize, Serialize};
 
+use super::FlowRecord;
 use super::record::subtract_multiset;
-use super::{FlowPhase, FlowRecord};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct StandingRoute {
@@ -87,15 +87,12 @@ impl Standing {
 impl FlowRecord {
     /// Returns the routes of the grant that are booked besides the standing routes.
     pub(crate) fn list_extra_routes(&self) -> Vec<&Route> {
-        match self.phase {
-            FlowPhase::Stopping => Vec::new(),
-            _ => self.standing.list_extra_routes(&self.grant.legs),
-        }
+        subtract_multiset(self.iter_open_routes(), self.standing.iter_routes())
     }
 
     /// Returns the routes that the grant has left, and whose ingresses may not have stopped yet.
     pub(crate) fn list_vacated_routes(&self) -> Vec<&Route> {
-        let mut routes = subtract_multiset(self.standing.iter_routes(), self.grant.iter_routes());
+        let mut routes = subtract_multiset(self.standing.iter_routes(), self.iter_open_routes());
         routes.retain(|route| self.unconfirmed_relays.contains(&route.ingress));
         routes.extend(&self.retired_routes);
         routes

@@ -71,7 +71,10 @@ impl Service {
             OperatorRequest::OpenLinks { version, waiting_relays } => {
                 // Each change of the ledger's network ends the tenure, so a repetition is not logged.
                 match state.build_opened_network(version, &waiting_relays) {
-                    Some(network) if network != **state.get_network() => {
+                    Some(network)
+                        if network != **state.get_network()
+                            || !state.list_due_circuits(&waiting_relays).is_empty() =>
+                    {
                         Ok(vec![Command::OpenLinks { version, waiting_relays }])
                     }
                     _ => Err(OperatorReply::Done),

@@ -1,6 +1,7 @@
 //! Tests of a planner group against the relays' control layer, in virtual time.
 
 mod circuit_rule;
+mod circuits;
 mod damage;
 mod disk;
 mod endpoint;
