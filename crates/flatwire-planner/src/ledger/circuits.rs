@@ -205,6 +205,12 @@ impl LedgerState {
         // A forced version may have closed the flow already.
         _ = self.stop_flow(flow, released);
         let Some(mut record) = self.get_flow(flow).cloned() else { return };
+        let predecessor = self.open_flows.get(&create_flow_key(&record.grant)).copied();
+        if let Some(demoted) =
+            predecessor.filter(|other| other.is_circuit() && record.standing.is_circuit)
+        {
+            _ = self.stop_flow(demoted, released);
+        }
         record.standing.apply_circuit(self.get_network().version, None);
         start_revocation(&mut record, Vec::new());
         self.replace_record(record);
