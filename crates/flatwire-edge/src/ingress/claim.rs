@@ -12,6 +12,9 @@ use crate::context::{Context, RETENTION_NS};
 use crate::receipt::Receipt;
 use crate::{ConnectionId, EdgeOutput};
 
+/// Most receipts of one claim that wait for their messages. The oldest is dropped first.
+const MAX_EARLY_RECEIPT_COUNT: usize = 64;
+
 struct SentMessage {
     sequence: u64,
     /// No earlier than the end of the message's bound.
@@ -73,6 +76,9 @@ pub(super) struct Claim {
     pub last_sequence: Option<u64>,
     /// Accepted messages in sequence order. Policing and [`RETENTION_NS`] limit their number.
     messages: VecDeque<SentMessage>,
+    /// Confirmations, with their egress, of messages that the sender's other home passed on before
+    /// this one has read them. No egress repeats them.
+    early_receipts: VecDeque<(RelayId, Receipt)>,
 }
 
 impl Claim {
@@ -85,6 +91,7 @@ impl Claim {
             reported_status: None,
             last_sequence: None,
             messages: VecDeque::with_capacity(1),
+            early_receipts: VecDeque::new(),
         }
     }
 
@@ -139,6 +146,23 @@ impl Claim {
             }
         }
         self.messages.push_back(message);
+        for _ in 0..self.early_receipts.len() {
+            let Some((egress, receipt)) = self.early_receipts.pop_front() else { break };
+            // This stores it again if it also covers later messages.
+            self.handle_receipt(context, now_ns, egress, receipt);
+        }
+    }
+
+    fn store_early_receipt(&mut self, egress: RelayId, receipt: Receipt) {
+        let end_sequence = receipt.first_sequence.wrapping_add(receipt.count);
+        let is_early = (self.last_sequence)
+            .is_none_or(|last| end_sequence.wrapping_sub(last as u32) as i32 > 1);
+        if is_early && receipt.verdict == Verdict::Delivered {
+            if self.early_receipts.len() == MAX_EARLY_RECEIPT_COUNT {
+                self.early_receipts.pop_front();
+            }
+            self.early_receipts.push_back((egress, receipt));
+        }
     }
 
     pub fn handle_receipt(
@@ -148,6 +172,7 @@ impl Claim {
         egress: RelayId,
         receipt: Receipt,
     ) {
+        self.store_early_receipt(egress, receipt);
         let Some(last_sequence) = self.messages.back().map(|message| message.sequence) else {
             return;
         };

@@ -47,6 +47,19 @@ fn message_sent_while_the_clock_of_the_ingress_stood_still_is_rejected() {
 }
 
 #[test]
+fn slower_ingress_confirms_a_message_whose_receipt_came_first() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    for message_count in 1..=2 {
+        harness.send(SENDER, "trip").unwrap();
+        harness.delay_requests(1, 10);
+        harness.run_ms(200);
+        for relay in &harness.relays[..2] {
+            assert_eq!(relay.edge.get_status().counters.confirmed_message_count, message_count);
+        }
+    }
+}
+
+#[test]
 fn restarted_sender_fences_the_old_one_and_gets_no_fresh_burst() {
     let mut grant = build_dual_homed_grant();
     grant.spec.message_interval_ns *= 100;

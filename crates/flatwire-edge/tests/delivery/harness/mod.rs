@@ -200,6 +200,17 @@ impl Harness {
             self.relays[relay].resume_ns.max(self.now_ns + duration_ms * NS_PER_MS);
     }
 
+    /// Makes `relay` read the requests that clients have just made after `delay_ms`.
+    pub fn delay_requests(&mut self, relay: usize, delay_ms: u64) {
+        self.pause_relay(relay, 1);
+        self.run_tick();
+        for (due_ns, input) in &mut self.relays[relay].inbox {
+            if matches!(input, RelayInput::Request(..) | RelayInput::UrgentRequest(..)) {
+                *due_ns += delay_ms * NS_PER_MS;
+            }
+        }
+    }
+
     pub fn pause_client(&mut self, client: usize, duration_ms: u64) {
         self.clients[client].resume_ns = self.now_ns + duration_ms * NS_PER_MS;
     }
