@@ -34,7 +34,7 @@ impl Inventory {
         let relays_path = directory.join("relays.csv");
         read_table(&relays_path, &["name", "site"], |row| add_relay(&mut network, row))?;
         add_planners(&mut network).map_err(|cause| FileError::new(&relays_path, cause))?;
-        let link_columns = ["a", "b", "latency_ms", "capacity_bps", "shared_risk_group"];
+        let link_columns = ["a", "b", "latency_ms", "capacity_bps"];
         let mut groups = GroupNames::default();
         let loss_rates = read_table(&directory.join("links.csv"), &link_columns, |row| {
             add_link(&mut network, &mut groups, row)?;

@@ -7,6 +7,8 @@ use crate::FileError;
 use crate::table::Row;
 
 const COLUMN: &str = "shared_risk_group";
+/// Parts of a column name that suggest that it was meant as [`COLUMN`].
+const SIMILAR_WORDS: [&str; 7] = ["shared", "risk", "group", "srg", "srlg", "conduit", "duct"];
 
 /// The groups of the rows read so far. The keys are in lower case, with single spaces.
 #[derive(Default)]
@@ -20,6 +22,7 @@ impl GroupNames {
     /// Returns the groups of `row`, each in its first spelling. A comma within one name yields two
     /// groups, which can only overstate the shared risk.
     pub fn read_field(&mut self, row: &Row<'_>) -> Result<Vec<String>, FileError> {
+        check_header(&row.to_header())?;
         let names = row.iter_items(COLUMN).flat_map(|item| item.split([',', '|'])).map(str::trim);
         let groups = names.filter(|name| !name.is_empty()).map(|name| self.insert_name(name));
         groups.collect::<Result<_, _>>().map_err(|cause| row.create_error(cause))
@@ -45,5 +48,21 @@ impl GroupNames {
             self.names_by_word.insert(word.to_owned(), name.to_owned());
         }
         Ok(self.first_spellings.entry(key).or_insert_with(|| name.to_owned()).clone())
+    }
+}
+
+/// The column is optional, and other columns are ignored, so a misnamed one would hide every group.
+fn check_header(header: &Row<'_>) -> Result<(), FileError> {
+    let columns = header.get_columns();
+    let is_similar = |column: &&String| {
+        column.split('_').any(|word| SIMILAR_WORDS.iter().any(|similar| word.starts_with(similar)))
+    };
+    match columns.iter().find(is_similar) {
+        Some(column) if !columns.iter().any(|column| column == COLUMN) => {
+            Err(header.create_error(format!(
+                "the header lacks column {COLUMN} but has {column}; rename that, or add an empty {COLUMN}"
+            )))
+        }
+        _ => Ok(()),
     }
 }

@@ -38,6 +38,7 @@ pub fn normalize_keyword(text: &str) -> String {
 struct Table<'a> {
     path: &'a Path,
     text: &'a str,
+    header: &'a StringRecord,
     columns: Vec<String>,
     decimal_mark: Option<char>,
 }
@@ -53,6 +54,16 @@ impl Row<'_> {
     pub fn create_error(&self, cause: impl Display) -> FileError {
         let offset = self.record.position().map_or(0, |position| position.byte() as usize);
         FileError::at_line(self.table.path, find_row_line(self.table.text, offset), cause)
+    }
+
+    /// Returns the header row of this row's table.
+    pub fn to_header(&self) -> Row<'_> {
+        Row { table: self.table, record: self.table.header }
+    }
+
+    /// Returns the table's column names, in snake case.
+    pub fn get_columns(&self) -> &[String] {
+        &self.table.columns
     }
 
     /// Returns the trimmed field, unless it is empty or the table lacks `column`.
@@ -169,8 +180,13 @@ pub fn parse_table<T>(
     let decimal_mark = iter_rows()
         .find_map(|record| record.iter().find_map(|field| infer_decimal_mark(field.trim())))
         .or((delimiter == b',').then_some('.'));
-    let table =
-        Table { path, text, columns: header.iter().map(normalize_keyword).collect(), decimal_mark };
+    let table = Table {
+        path,
+        text,
+        header: &header,
+        columns: header.iter().map(normalize_keyword).collect(),
+        decimal_mark,
+    };
     validate_header(&Row { table: &table, record: &header }, required_columns)?;
 
     let is_blank = |field: &str| field.trim().is_empty();

@@ -68,6 +68,16 @@ fn list_of_shared_risk_groups_is_split_or_refused() {
 }
 
 #[test]
+fn shared_risk_group_column_is_optional_but_may_not_be_misnamed() {
+    let original = ",shared_risk_group\nr1,r2,1,2e6,süd\nr2,r3,1,2e7,süd\n";
+    read_with_replacement(original, ",product\nr1,r2,1,2e6,E1\nr2,r3,1,2e7,\n").unwrap();
+    for name in ["Shared risk groups", "SRLG", "shard_risk"] {
+        let error = read_with_replacement("shared_risk_group", name).unwrap_err();
+        assert!(error.contains("line 1: the header lacks column shared_risk_group"), "{error}");
+    }
+}
+
+#[test]
 fn mistakes_are_located() {
     for (original, replacement, expected) in [
         (
