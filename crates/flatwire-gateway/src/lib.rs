@@ -1,5 +1,9 @@
 //! Adapters that carry GOOSE, UDP and TCP devices over flows.
 
+// Unlike the standard macro, it ignores a closed pipe.
+#[macro_use(eprintln)]
+extern crate anstream;
+
 mod alarm;
 mod config;
 mod device_socket;
