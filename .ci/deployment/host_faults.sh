@@ -61,6 +61,12 @@ check_interface_faults() {
     run_on north-1 ip address add 10.1.0.2/30 dev wan0
     expect_recovery
 
+    echo "--- An interface goes down and up, and its cells must not take the default route"
+    run_on north-1 sh -c 'ip route add default dev wan1 && ip link set wan0 down'
+    expect_link_fault 'cannot send to 10.1.0.1:7460: No route to host'
+    run_on north-1 sh -c 'ip route delete default && ip link set wan0 up'
+    expect_recovery
+
     echo "--- An interface is deleted and created again"
     run_on north-1 ip link delete wan0
     expect_link_fault 'wan0 does not exist'

@@ -32,7 +32,7 @@ impl InterfaceTable {
             let entry = self.0.iter().find(|entry| entry.interface_name == name);
             let flags = entry.with_context(|| format!("{name} does not exist"))?.flags;
             ensure!(flags.contains(InterfaceFlags::IFF_UP), "{name} is down");
-            ensure!(flags.contains(InterfaceFlags::IFF_RUNNING), "{name} has no carrier");
+            ensure!(flags.contains(InterfaceFlags::IFF_LOWER_UP), "{name} has no carrier");
         }
         ensure!(
             owner.is_some() || address.is_loopback() || address.is_unspecified(),
@@ -65,17 +65,26 @@ impl StaticEntries {
     /// Returns whether the kernel has both the permanent entry and the host route of `neighbor`.
     pub fn contains(&self, neighbor: &StaticNeighbor) -> bool {
         let IpAddr::V4(address) = neighbor.address else { return false };
-        let destination = format!("{:08X}", u32::from_ne_bytes(address.octets()));
         // The flags 0x6 mean complete and permanent.
         let has_entry = iter_rows(&self.neighbors).any(|row| {
             matches!(row[..], [ip, _, "0x6", mac, _, device] if ip.parse() == Ok(address)
                 && mac.parse::<MacAddr6>() == Ok(neighbor.mac) && device == neighbor.interface)
         });
-        let has_route = iter_rows(&self.routes).any(|row| {
+        has_entry && self.has_route(neighbor.address, &neighbor.interface)
+    }
+
+    /// Returns whether the kernel has a route to `address` alone that has no interface.
+    pub fn has_unreachable_route(&self, address: IpAddr) -> bool {
+        self.has_route(address, "*")
+    }
+
+    fn has_route(&self, address: IpAddr, interface: &str) -> bool {
+        let IpAddr::V4(address) = address else { return false };
+        let destination = format!("{:08X}", u32::from_ne_bytes(address.octets()));
+        iter_rows(&self.routes).any(|row| {
             matches!(row[..], [device, target, _, _, _, _, _, "FFFFFFFF", ..]
-                if device == neighbor.interface && target == destination)
-        });
-        has_entry && has_route
+                if device == interface && target == destination)
+        })
     }
 }
 

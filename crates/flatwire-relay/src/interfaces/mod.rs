@@ -112,6 +112,12 @@ impl InterfaceMonitor {
             entries = StaticEntries::read()?;
         }
         for (link, neighbor) in self.links.iter().zip(&neighbors) {
+            let route_result = match neighbor {
+                Some(neighbor) if !entries.has_unreachable_route(neighbor.address) => {
+                    neighbors::install_unreachable_route(neighbor, &mut self.runner)
+                }
+                _ => Ok(()),
+            };
             let interface = neighbor.as_ref().map(|neighbor| neighbor.interface.as_str());
             let result = interfaces.check_link(interface, link.address.local.ip());
             let result = result.and_then(|()| match neighbor {
@@ -124,7 +130,7 @@ impl InterfaceMonitor {
                 }
                 _ => Ok(()),
             });
-            if let Err(error) = result {
+            if let Err(error) = result.and(route_result) {
                 causes
                     .insert(format!("link to {}, interface", link.neighbor), format!("{error:#}"));
             }

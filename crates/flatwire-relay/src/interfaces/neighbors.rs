@@ -92,6 +92,18 @@ pub fn install_neighbor(
     Ok(())
 }
 
+/// Adds the route that applies while the interface of `neighbor` is down. Without it, the link's
+/// cells would follow the default route onto the site's LAN.
+pub fn install_unreachable_route(
+    neighbor: &StaticNeighbor,
+    runner: &mut CommandRunner,
+) -> anyhow::Result<()> {
+    let address = neighbor.address.to_string();
+    let arguments = ["route", "replace", "unreachable", &address, "metric", "65535"];
+    let result = runner.run_command("ip", &arguments, "");
+    result.map(drop).with_context(|| format!("cannot add an unreachable route to {address}"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
