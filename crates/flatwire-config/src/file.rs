@@ -113,8 +113,9 @@ fn commit_file(
     let directory = get_parent_directory(path);
     let write_file = || {
         fs::create_dir_all(directory)?;
-        let mut file = NamedTempFile::new_in(directory)?;
-        file.write_all(content)?;
+        // The errors omit the temporary file's random name, so that a repeated one is recognized.
+        let mut file = NamedTempFile::new_in(directory).map_err(|error| error.kind())?;
+        file.as_file_mut().write_all(content)?;
         file.as_file().set_permissions(Permissions::from_mode(mode))?;
         file.as_file().sync_all()?;
         rename_file(file)?;

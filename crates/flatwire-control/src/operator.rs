@@ -7,11 +7,11 @@
 //! `CompleteNetwork` switches the ledger to the version itself. While some relays lack it,
 //! `OpenLinks` does that for the links between the others.
 
-use flatwire_model::{AdminState, Network, PublicKey, RelayId};
+use flatwire_model::{AdminState, LinkId, Network, PublicKey, RelayId};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::{PlannerReply, encode};
-use crate::monitor::{MonitorReply, MonitorRequest};
+use crate::monitor::{Connectivity, MonitorReply, MonitorRequest};
 
 /// A command for a planner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +101,28 @@ pub fn build_partial_network(
         }
     }
     network
+}
+
+/// Finds the relays that stay connected to `observer` while relays switch from `current` to `next`.
+/// A link that is added or gets other addresses works only once both of its ends have switched.
+pub fn compute_lasting_connectivity(
+    current: &Network,
+    next: &Network,
+    observer: RelayId,
+) -> Connectivity {
+    let is_present = |network: &Network, link: &flatwire_model::Link| {
+        let [a, b] = link.relays.map(|relay| network.get_relay(relay).state);
+        ![link.state, a, b].contains(&AdminState::Removed)
+    };
+    let interrupted = next.links.iter().enumerate().filter(|&(index, link)| {
+        let old = current.links.get(index).filter(|old| is_present(current, old));
+        !is_present(next, link) || old.is_none_or(|old| old.addresses != link.addresses)
+    });
+    Connectivity::new(
+        next,
+        observer,
+        interrupted.map(|(index, _)| LinkId::from_index(index)).collect(),
+    )
 }
 
 impl From<OperatorReply> for PlannerReply {

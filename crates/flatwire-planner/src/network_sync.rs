@@ -112,13 +112,14 @@ impl NetworkSync {
         };
         let Some(signed) = signed else { return Ok(Adoption::Ignore) };
         let key = load_planner_key(&self.config, &network, id);
-        match key.and_then(|key| Ok(signed.certify_commit(&key)?)) {
-            Ok(committed) => self.adopt_version(committed),
+        match key.map(|key| signed.certify_commit(&key)) {
+            Ok(Ok(committed)) => return self.adopt_version(committed),
+            Ok(Err(_)) => tracing::warn!(network.version, "the network has removed this planner"),
             Err(error) => {
-                tracing::error!(network.version, %error, "this planner is not a member of the committed network");
-                Ok(Adoption::Ignore)
+                tracing::error!(network.version, %error, "cannot load this planner's key")
             }
         }
+        Ok(Adoption::Ignore)
     }
 
     fn adopt_version(&mut self, committed: SignedNetwork) -> Result<Adoption, PlannerError> {

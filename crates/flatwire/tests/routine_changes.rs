@@ -245,6 +245,30 @@ async fn a_link_that_is_listed_again_carries_flows() {
 }
 
 #[tokio::test]
+async fn a_relay_gets_new_addresses_one_link_per_version_or_from_a_fetched_file() {
+    let mut ring = Ring::start().await;
+    let readdress_links = |indices: std::ops::Range<usize>| {
+        move |network: &mut Network| {
+            for link in &mut network.links[indices] {
+                link.addresses = Some([create_loopback_address(), create_loopback_address()]);
+            }
+        }
+    };
+    assert_refused(&ring, r#"cannot reach relay "r1""#, readdress_links(0..2)).await;
+    for index in 0..2 {
+        publish_change(&ring, readdress_links(index..index + 1)).await;
+        ring.wait_until_ready(1).await;
+    }
+    ring.relays[1] = None;
+    publish_change(&ring, readdress_links(0..2)).await;
+    let mut fetch = ring.create_client_command(0, "fetch");
+    fetch.arg(&ring.deployment.network_file);
+    assert_eq!(run_in_background(fetch).await.exit_code, 0);
+    ring.restart_relay(1);
+    assert_flow_opens(&ring, "trip").await;
+}
+
+#[tokio::test]
 async fn a_refused_version_fails_the_dry_run_and_no_host_runs_it() {
     let mut ring = Ring::start().await;
     assert_flow_opens(&ring, "trip").await;

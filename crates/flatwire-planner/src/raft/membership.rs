@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use flatwire_control::operator::compute_lasting_connectivity;
 use flatwire_model::{AdminState, Network, PlannerId, RelayId};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, EmptyNode, Instant};
-use pathfinding::prelude::bfs_reach;
 
 use super::{Raft, SharedReplica, list_members};
 
@@ -77,9 +77,9 @@ pub(crate) fn check_quorum_survives(
     let find_host = |id: &PlannerId| find_unchanged_host(current, next, *id, is_forced);
     for voters in metrics.membership_config.get_joint_config() {
         let groups = voters.iter().filter_map(find_host).map(|host| {
-            let relays = list_connected_relays(next, host);
+            let connectivity = compute_lasting_connectivity(current, next, host);
             let is_connected =
-                |id: &PlannerId| find_host(id).is_some_and(|host| relays.contains(&host));
+                |id: &PlannerId| find_host(id).is_some_and(|host| connectivity.is_reachable(host));
             voters.iter().copied().filter(is_connected).collect::<BTreeSet<_>>()
         });
         let count_running = |group: &BTreeSet<_>| group.iter().filter(|id| is_running(id)).count();
@@ -90,11 +90,17 @@ pub(crate) fn check_quorum_survives(
         let list_names = |ids: Vec<&PlannerId>| {
             Vec::from_iter(ids.into_iter().map(|id| &current.planners[id.to_index()].name))
         };
+        let leaving = list_names(voters.difference(&staying).collect());
+        let remedy = match list_names(staying.iter().filter(|id| !is_running(id)).collect()) {
+            silent if silent.is_empty() => {
+                "replace one planner per version, and wait until its successor is a follower"
+                    .to_owned()
+            }
+            silent => format!("{silent:?} do not answer, so start or replace those first"),
+        };
         return Err(format!(
-            "the planners would lose their majority: of {} voters, the version removes, moves or disconnects {:?}, and {:?} do not answer; start those, and replace one planner per version, each once the previous one's successor is a follower",
-            voters.len(),
-            list_names(voters.difference(&staying).collect()),
-            list_names(staying.iter().filter(|id| !is_running(id)).collect()),
+            "the planners would lose their majority: of {} voters, the version removes, moves or disconnects {leaving:?}; {remedy}",
+            voters.len()
         ));
     }
     Ok(())
@@ -112,14 +118,4 @@ fn find_unchanged_host(
     let is_revoked = is_forced && host.public_key != current.get_relay(old.relay).public_key;
     let is_removed = [new.state, host.state].contains(&AdminState::Removed);
     (new.relay == old.relay && !is_removed && !is_revoked).then_some(old.relay)
-}
-
-fn list_connected_relays(network: &Network, start: RelayId) -> BTreeSet<RelayId> {
-    let iter_neighbors = |relay: &RelayId| {
-        let ports = network.get_relay(*relay).ports.iter();
-        let ports = ports.filter(|&&port| network.get_link(port).state != AdminState::Removed);
-        let neighbors = ports.map(|&port| network.get_receiver(port));
-        neighbors.filter(|&neighbor| network.get_relay(neighbor).state != AdminState::Removed)
-    };
-    bfs_reach(start, iter_neighbors).collect()
 }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use flatwire_control::operator::{OperatorReply, OperatorRequest, compress_network};
+use flatwire_control::operator::{
+    OperatorReply, OperatorRequest, compress_network, compute_lasting_connectivity,
+};
 use flatwire_model::{AdminState, NS_PER_S, Network, PlannerId, RelayId};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -10,13 +12,13 @@ use tonic::Status;
 
 use super::planner::{call_leader, call_planner};
 use super::rollout::survey_relays;
-use super::{NetworkArchive, create_refusal};
+use super::{NetworkArchive, NetworkId, create_refusal};
 use crate::driver::SharedDriver;
 use crate::event_log::EventKind;
 use crate::management::peer::{PeerRequest, query_relay};
 use crate::management::run_blocking;
 
-const KEY_QUERY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
+const QUERY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 
 /// How far the latest committed network version has taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,9 +91,41 @@ async fn submit_network(
 ) -> Result<(), Status> {
     if !is_forced {
         check_replaced_keys(driver, network).await?;
+        check_update_paths(driver, network).await?;
     }
     check_planner_keys(driver, network).await?;
     call_leader(driver, request).await.map(drop)
+}
+
+/// Refuses a version that cannot reach a running relay, because it ends every path to it first.
+async fn check_update_paths(driver: &SharedDriver, next: &Network) -> Result<(), Status> {
+    let current = driver.lock().core.get_network().clone();
+    let planners = current.planners.iter().zip(&next.planners);
+    let sources =
+        planners.filter(|(old, new)| ![old.state, new.state].contains(&AdminState::Removed));
+    let sources = sources.filter(|(old, _)| old.relay.to_index() < next.relays.len());
+    let paths = Vec::from_iter(
+        sources.map(|(old, _)| compute_lasting_connectivity(&current, next, old.relay)),
+    );
+    let relays = next.relays.iter().take(current.relays.len()).enumerate();
+    let relays = relays.map(|(index, relay)| (RelayId::from_index(index), relay));
+    // If no planner stays, the leader gives the better reason.
+    let isolated = relays.filter(|&(id, relay)| {
+        relay.state != AdminState::Removed
+            && !paths.is_empty()
+            && !paths.iter().any(|paths| paths.is_reachable(id))
+    });
+    let checks = isolated.map(|(id, relay)| async move {
+        let request = PeerRequest::CommittedNetwork;
+        match query_relay::<Option<NetworkId>>(driver, id, &request, QUERY_TIMEOUT_NS).await {
+            Ok(_) => Err(create_refusal(format!(
+                "the version cannot reach relay {:?}, since it removes or readdresses a link of every path to it; change one path per version, or use --force and copy the result of `flatwire fetch` to the relay",
+                relay.name
+            ))),
+            Err(_) => Ok(()),
+        }
+    });
+    try_join_all(Vec::from_iter(checks)).await.map(drop)
 }
 
 /// Refuses a version that would lock out a running planner, which the leader counts as a voter.
@@ -136,7 +170,7 @@ async fn check_replaced_keys(driver: &SharedDriver, next: &Network) -> Result<()
         }
         checks.push(async move {
             let (relay, request) = (RelayId::from_index(index), PeerRequest::HasKey(new.public_key));
-            match query_relay(driver, relay, &request, KEY_QUERY_TIMEOUT_NS).await {
+            match query_relay(driver, relay, &request, QUERY_TIMEOUT_NS).await {
                 Ok(false) => Err(create_refusal(format!(
                     "relay {:?} is running and lacks the private key for {}; use --force to revoke its present key",
                     new.name, new.public_key
