@@ -14,7 +14,7 @@ mod recent_results;
 mod registration;
 mod release;
 mod repair;
-mod retries;
+mod repair_states;
 mod scan;
 mod search;
 mod sequencer;

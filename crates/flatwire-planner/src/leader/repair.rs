@@ -1,6 +1,6 @@
-//! The flows that need new routes, trips first.
+//! Decides which flows need new routes, and turns the head of their queue into search tasks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use flatwire_admission::{Outages, needs_repair};
@@ -8,7 +8,7 @@ use flatwire_model::{FlowClass, FlowId, FlowState, Grant, assess_flow};
 
 use super::Context;
 use super::circuits::ReturningCircuits;
-use super::retries::{RepairKey, RetryQueue};
+use super::repair_states::{Failures, RepairKey, RepairState, RepairStates, SearchConditions};
 use super::scan::Scanner;
 use super::search::{RepairFailure, RepairTask, SearchTask};
 use super::settling::SettlingFlows;
@@ -21,13 +21,9 @@ const MAX_SHARED_REPAIR_COUNT: usize = 64;
 
 #[derive(Default)]
 pub(super) struct RepairQueue {
-    /// Flows that have not been searched since their routes failed or changed.
-    urgent: BTreeSet<RepairKey>,
+    states: RepairStates,
     /// The active flows that are degraded or down, whether or not a repair can help them.
     impaired: BTreeSet<FlowId>,
-    retries: RetryQueue,
-    /// Flows in a search, or with a proposed reroute that adds the given routes.
-    in_progress: BTreeMap<FlowId, Option<Reservation>>,
     settling: SettlingFlows,
     pub returning: ReturningCircuits,
     trip_priority: TripPriority,
@@ -46,7 +42,7 @@ fn count_live_routes(context: &Context, outages: &Outages, grant: &Grant) -> usi
     grant.iter_routes().filter(|route| outages.is_route_live(network, route)).count()
 }
 
-fn is_degraded(context: &Context, record: &FlowRecord) -> bool {
+fn needs_new_routes(context: &Context, record: &FlowRecord) -> bool {
     record.phase == FlowPhase::Active
         && needs_repair(context.state.get_committed_network(), context.outages, &record.grant)
 }
@@ -64,15 +60,16 @@ impl RepairQueue {
 
     /// Returns whether a flow that takes precedence over new flows awaits its first search.
     pub fn has_urgent_flows(&self, context: &Context) -> bool {
-        self.urgent.first().is_some_and(|&(class, _)| has_precedence(context, class))
+        let first = self.states.find_first(RepairState::Urgent);
+        matches!(first, Some((RepairState::Urgent, (class, _))) if has_precedence(context, class))
     }
 
     pub fn is_in_progress(&self, flow: FlowId) -> bool {
-        self.in_progress.contains_key(&flow)
+        self.states.get_state(flow) == Some(RepairState::InProgress)
     }
 
     pub fn note_release(&mut self) {
-        self.retries.note_release();
+        self.states.note_release();
     }
 
     /// Records that every relay in service has applied the current revision of `flow`.
@@ -91,7 +88,7 @@ impl RepairQueue {
     /// Queues `flow`, which has changed, if it needs new routes.
     pub fn check_flow(&mut self, context: &Context, flow: FlowId) {
         if let Some(record) = context.state.get_flow(flow) {
-            self.retries.remove_flow(create_repair_key(&record.grant));
+            self.states.reset_flow(flow);
             self.check_record(context, record);
         }
     }
@@ -107,21 +104,23 @@ impl RepairQueue {
             self.impaired.remove(&grant.flow);
         }
         self.returning.check_record(context, record);
-        let has_lost_route =
-            |count| count_live_routes(context, context.outages, &record.grant) < count;
-        if !is_degraded(context, record) {
+        let has_lost_route = |failures: Failures| {
+            count_live_routes(context, context.outages, grant)
+                < failures.last_conditions.live_route_count
+        };
+        if !needs_new_routes(context, record) {
             self.remove_flow(key);
-        } else if !self.is_in_progress(key.1)
-            && self.retries.get_live_route_count(key).is_none_or(has_lost_route)
+        } else if !self.is_in_progress(grant.flow)
+            && self.states.get_failures(key.1).is_none_or(has_lost_route)
         {
-            self.retries.remove_flow(key);
-            self.urgent.insert(key);
+            self.states.reset_flow(key.1);
+            self.states.set_state(key, RepairState::Urgent);
         }
     }
 
     /// Removes the state of a flow that needs no repair.
     fn remove_flow(&mut self, key: RepairKey) {
-        self.retries.remove_flow(key);
+        self.states.reset_flow(key.1);
         self.trip_priority.remove_flow(key.1);
     }
 
@@ -136,21 +135,21 @@ impl RepairQueue {
         }
         let current = &self.scanner.outages;
         if !Arc::ptr_eq(&previous, current) {
-            self.retries.retry_infeasible();
+            self.states.retry_infeasible();
             if !previous.directions.is_subset(&current.directions) {
-                self.retries.end_backoffs();
+                self.states.end_backoffs();
             }
         }
         if self.trip_priority.poll_end(context.now_ns) {
-            self.retries.end_backoffs();
+            self.states.end_backoffs();
         }
-        self.retries.handle_timeout(context.now_ns);
+        self.states.handle_timeout(context.now_ns);
     }
 
     pub fn poll_timeout(&self) -> Option<u64> {
         let timeouts_ns = [
             self.scanner.poll_timeout(),
-            self.retries.poll_timeout(),
+            self.states.poll_timeout(),
             self.settling.poll_timeout(),
             self.returning.poll_timeout(),
             self.trip_priority.poll_timeout(),
@@ -161,25 +160,30 @@ impl RepairQueue {
     /// Takes the tasks of a job, trips first: those of urgent flows, or else the due retries.
     pub fn take_tasks(&mut self, context: &Context) -> Vec<SearchTask> {
         self.searched_outages = context.outages.clone();
-        self.searched_release_count = self.retries.release_count;
-        let (is_retry, mut tasks) = (self.urgent.is_empty(), Vec::new());
+        self.searched_release_count = self.states.get_release_count();
+        let has_urgent =
+            matches!(self.states.find_first(RepairState::Urgent), Some((RepairState::Urgent, _)));
+        let taken_state = if has_urgent { RepairState::Urgent } else { RepairState::Due };
+        let mut tasks = Vec::new();
         while tasks.len() < MAX_JOB_REPAIR_COUNT
-            && let Some(&key @ (class, flow)) = self.select_queue(is_retry).first()
-            && (has_precedence(context, class) || self.in_progress.len() < MAX_SHARED_REPAIR_COUNT)
+            && let Some((state, key @ (class, flow))) = self.states.find_first(taken_state)
+            && state == taken_state
+            && (has_precedence(context, class)
+                || self.states.count_in_progress() < MAX_SHARED_REPAIR_COUNT)
             && self.trip_priority.request_search(context.now_ns, class)
         {
-            self.select_queue(is_retry).remove(&key);
-            match context.state.get_flow(flow).filter(|record| is_degraded(context, record)) {
+            match context.state.get_flow(flow).filter(|record| needs_new_routes(context, record)) {
                 Some(record) if self.settling.is_settling(context, record) => {
                     self.defer_flow(context, &record.grant, RepairFailure::Capacity)
                 }
                 Some(record) => {
-                    self.in_progress.insert(flow, None);
+                    self.states.set_state(key, RepairState::InProgress);
+                    let failures = self.states.get_failures(key.1);
                     tasks.push(SearchTask::Repair(RepairTask {
                         grant: record.grant.clone(),
                         standing: record.standing.clone(),
                         circuit: context.state.find_circuit(record).map(Box::new),
-                        wait_ns: self.retries.get_wait_ns(context.now_ns, key),
+                        wait_ns: failures.map(|failures| context.now_ns - failures.first_ns),
                         may_use_reserve: self.trip_priority.request_reserve(context.now_ns, key),
                     }));
                 }
@@ -189,29 +193,28 @@ impl RepairQueue {
         tasks
     }
 
-    fn select_queue(&mut self, is_retry: bool) -> &mut BTreeSet<RepairKey> {
-        if is_retry { &mut self.retries.due } else { &mut self.urgent }
-    }
-
     /// Takes back a task for which its job had no time.
     pub fn requeue_flow(&mut self, context: &Context, grant: &Grant) {
         let key = create_repair_key(grant);
-        self.in_progress.remove(&grant.flow);
-        self.select_queue(self.retries.get_live_route_count(key).is_some()).insert(key);
+        let is_retry = self.states.get_failures(key.1).is_some();
+        self.states.set_state(key, if is_retry { RepairState::Due } else { RepairState::Urgent });
         self.check_missed_scan(context, grant.flow);
     }
 
     /// Records that the search for `grant` found nothing.
     pub fn defer_flow(&mut self, context: &Context, grant: &Grant, failure: RepairFailure) {
         tracing::debug!(context.now_ns, grant.name, ?failure, "no new route fits");
-        self.in_progress.remove(&grant.flow);
         let live_route_count = count_live_routes(context, &self.searched_outages, grant);
         let (key, release_count) = (create_repair_key(grant), self.searched_release_count);
-        self.retries.insert_failure(context.now_ns, key, live_route_count, release_count);
+        self.states.record_failure(
+            context.now_ns,
+            key,
+            SearchConditions { live_route_count, release_count },
+        );
         if failure == RepairFailure::Topology
             && Arc::ptr_eq(&self.searched_outages, context.outages)
         {
-            self.retries.mark_infeasible(key);
+            self.states.set_state(key, RepairState::Infeasible);
             self.trip_priority.remove_flow(grant.flow);
         }
         self.check_missed_scan(context, grant.flow);
@@ -229,13 +232,11 @@ impl RepairQueue {
     pub fn start_reroute(&mut self, added: Reservation, settle_ns: u64) {
         self.settling.insert_flow(added.grant.flow, added.grant.version + 1, settle_ns);
         // A flow that is moved for another may be queued. It is checked again after the reroute.
-        self.urgent.remove(&create_repair_key(&added.grant));
-        self.retries.remove_flow(create_repair_key(&added.grant));
-        self.in_progress.insert(added.grant.flow, Some(added));
+        self.states.start_reroute(create_repair_key(&added.grant), added);
     }
 
     /// Returns the routes that the reroute of `flow` added to the speculative ledger.
     pub fn finish_reroute(&mut self, flow: FlowId) -> Option<Reservation> {
-        self.in_progress.remove(&flow).flatten()
+        self.states.remove_flow(flow)
     }
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flatwire_model::{FlowClass, FlowId, NS_PER_MS, NS_PER_S};
 
-use super::retries::RepairKey;
+use super::repair_states::RepairKey;
 
 /// How long after its first search a trip keeps other classes from the reserved share.
 const PRIORITY_TIMEOUT_NS: u64 = NS_PER_S;

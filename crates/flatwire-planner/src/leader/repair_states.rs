@@ -1,0 +1,228 @@
+//! The state of each flow that needs new routes, and the one queue that orders them. Each flow has
+//! its own backoff, so flows that cannot be repaired take little time from those that can.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flatwire_model::{FlowClass, FlowId, NS_PER_MS, NS_PER_S};
+
+use super::release::LINK_OUTAGE_TIMEOUT_NS;
+use crate::ledger::Reservation;
+
+const FIRST_BACKOFF_NS: u64 = 60 * NS_PER_MS;
+const MAX_TRIP_BACKOFF_NS: u64 = 250 * NS_PER_MS;
+const MAX_BACKOFF_NS: u64 = NS_PER_S;
+/// For this long after a first failure, hold times end and failed routes time out.
+const RECENT_NS: u64 = LINK_OUTAGE_TIMEOUT_NS + 2 * MAX_BACKOFF_NS;
+
+/// Sorts trips first.
+pub(super) type RepairKey = (FlowClass, FlowId);
+const LEAST_KEY: RepairKey = (FlowClass::Trip, FlowId(0));
+
+/// What a flow that needs new routes waits for, in the order of the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RepairState {
+    /// Its first search since its routes failed or changed.
+    Urgent,
+    /// A further search.
+    Due,
+    /// The end of the backoff after a failed search.
+    Backoff { due_ns: u64 },
+    /// A release of capacity.
+    Blocked,
+    /// A change of the outages or the network, since even idle links offer no route.
+    Infeasible,
+    /// The result of its search, or the commit of its reroute.
+    InProgress,
+}
+
+/// What a search for a flow saw.
+#[derive(Clone, Copy)]
+pub(super) struct SearchConditions {
+    /// The flow's routes in service.
+    pub live_route_count: usize,
+    /// The value of [`RepairStates::get_release_count`].
+    pub release_count: u64,
+}
+
+/// The failed searches since the flow's routes last changed.
+#[derive(Clone, Copy)]
+pub(super) struct Failures {
+    pub first_ns: u64,
+    backoff_ns: u64,
+    pub last_conditions: SearchConditions,
+}
+
+struct Entry {
+    class: FlowClass,
+    state: RepairState,
+    failures: Option<Failures>,
+    /// The routes that a proposed reroute has added to the speculative ledger.
+    added: Option<Reservation>,
+}
+
+#[derive(Default)]
+pub(super) struct RepairStates {
+    entries: BTreeMap<FlowId, Entry>,
+    /// Holds each entry once, under its state.
+    queue: BTreeSet<(RepairState, RepairKey)>,
+    in_progress_count: usize,
+    release_count: u64,
+}
+
+impl RepairStates {
+    /// Returns the first flow whose state is `least` or later.
+    pub fn find_first(&self, least: RepairState) -> Option<(RepairState, RepairKey)> {
+        self.queue.range((least, LEAST_KEY)..).next().copied()
+    }
+
+    pub fn get_state(&self, flow: FlowId) -> Option<RepairState> {
+        self.entries.get(&flow).map(|entry| entry.state)
+    }
+
+    pub fn get_failures(&self, flow: FlowId) -> Option<Failures> {
+        self.entries.get(&flow)?.failures
+    }
+
+    pub fn count_in_progress(&self) -> usize {
+        self.in_progress_count
+    }
+
+    pub fn get_release_count(&self) -> u64 {
+        self.release_count
+    }
+
+    pub fn set_state(&mut self, key: RepairKey, state: RepairState) {
+        self.move_entry(key, state);
+    }
+
+    /// Deletes the failures of `flow`, and its entry unless it is in progress.
+    pub fn reset_flow(&mut self, flow: FlowId) {
+        match self.entries.get_mut(&flow) {
+            Some(entry) if entry.state == RepairState::InProgress => entry.failures = None,
+            _ => drop(self.remove_flow(flow)),
+        }
+    }
+
+    /// Deletes `flow`, and returns the routes that its reroute added.
+    pub fn remove_flow(&mut self, flow: FlowId) -> Option<Reservation> {
+        self.take_entry(flow)?.added
+    }
+
+    pub fn start_reroute(&mut self, key: RepairKey, added: Reservation) {
+        let entry = self.move_entry(key, RepairState::InProgress);
+        (entry.failures, entry.added) = (None, Some(added));
+    }
+
+    /// Schedules the search that follows a failed one. The first is due at once.
+    pub fn record_failure(&mut self, now_ns: u64, key: RepairKey, conditions: SearchConditions) {
+        let previous = self.get_failures(key.1);
+        let first_ns = previous.map_or(now_ns, |failures| failures.first_ns);
+        let is_recent_trip = key.0 == FlowClass::Trip && now_ns < first_ns + RECENT_NS;
+        let max_ns = if is_recent_trip { MAX_TRIP_BACKOFF_NS } else { MAX_BACKOFF_NS };
+        let backoff_ns = previous
+            .map_or(0, |failures| (2 * failures.backoff_ns).clamp(FIRST_BACKOFF_NS, max_ns));
+        let state = match previous {
+            Some(_) => RepairState::Backoff { due_ns: now_ns + backoff_ns },
+            None => RepairState::Due,
+        };
+        self.move_entry(key, state).failures =
+            Some(Failures { first_ns, backoff_ns, last_conditions: conditions });
+    }
+
+    pub fn note_release(&mut self) {
+        self.release_count += 1;
+        self.make_due(RepairState::Blocked, RepairState::Blocked);
+    }
+
+    /// Ends every backoff, because a link or the reserved share has become usable.
+    pub fn end_backoffs(&mut self) {
+        self.release_count += 1;
+        self.make_due(RepairState::Backoff { due_ns: 0 }, RepairState::Blocked);
+    }
+
+    pub fn retry_infeasible(&mut self) {
+        self.make_due(RepairState::Infeasible, RepairState::Infeasible);
+    }
+
+    pub fn handle_timeout(&mut self, now_ns: u64) {
+        while let Some((due_ns, key)) = self.find_backoff().filter(|(due_ns, _)| *due_ns <= now_ns)
+        {
+            // A search may also succeed because a failed route has timed out.
+            let is_useful = self.get_failures(key.1).is_none_or(|failures| {
+                failures.last_conditions.release_count < self.release_count
+                    || due_ns <= failures.first_ns + RECENT_NS
+            });
+            self.set_state(key, if is_useful { RepairState::Due } else { RepairState::Blocked });
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<u64> {
+        self.find_backoff().map(|(due_ns, _)| due_ns)
+    }
+
+    fn find_backoff(&self) -> Option<(u64, RepairKey)> {
+        match self.find_first(RepairState::Backoff { due_ns: 0 })? {
+            (RepairState::Backoff { due_ns }, key) => Some((due_ns, key)),
+            _ => None,
+        }
+    }
+
+    /// Moves the flows in the states from `first` to `last` to [`RepairState::Due`].
+    fn make_due(&mut self, first: RepairState, last: RepairState) {
+        while let Some((_, key)) = self.find_first(first).filter(|(state, _)| *state <= last) {
+            self.set_state(key, RepairState::Due);
+        }
+    }
+
+    fn take_entry(&mut self, flow: FlowId) -> Option<Entry> {
+        let entry = self.entries.remove(&flow)?;
+        self.queue.remove(&(entry.state, (entry.class, flow)));
+        self.in_progress_count -= usize::from(entry.state == RepairState::InProgress);
+        Some(entry)
+    }
+
+    fn move_entry(&mut self, key: RepairKey, state: RepairState) -> &mut Entry {
+        let entry = self.take_entry(key.1).unwrap_or(Entry {
+            class: key.0,
+            state,
+            failures: None,
+            added: None,
+        });
+        self.queue.insert((state, key));
+        self.in_progress_count += usize::from(state == RepairState::InProgress);
+        self.entries.entry(key.1).or_insert(Entry { state, ..entry })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::RepairState::*;
+    use super::*;
+
+    const TRIP: RepairKey = (FlowClass::Trip, FlowId(2));
+    const ALARM: RepairKey = (FlowClass::Alarm, FlowId(1));
+
+    #[test]
+    fn first_searches_precede_retries_and_trips_precede_alarms() {
+        let mut states = RepairStates::default();
+        [ALARM, TRIP].into_iter().for_each(|key| states.set_state(key, Urgent));
+        assert_eq!(states.find_first(Urgent), Some((Urgent, TRIP)));
+        states.record_failure(0, TRIP, SearchConditions { live_route_count: 1, release_count: 0 });
+        assert_eq!(states.find_first(Urgent), Some((Urgent, ALARM)));
+        assert_eq!(states.get_state(TRIP.1), Some(Due));
+    }
+
+    #[test]
+    fn flow_that_keeps_failing_waits_for_a_release() {
+        let (mut states, mut now_ns) = (RepairStates::default(), 0);
+        while states.get_state(ALARM.1) != Some(Blocked) {
+            let conditions = SearchConditions { live_route_count: 1, release_count: 0 };
+            states.record_failure(now_ns, ALARM, conditions);
+            now_ns = states.poll_timeout().unwrap_or(now_ns);
+            states.handle_timeout(now_ns);
+        }
+        assert!((RECENT_NS..=RECENT_NS + MAX_BACKOFF_NS).contains(&now_ns));
+        states.note_release();
+        assert_eq!(states.get_state(ALARM.1), Some(Due));
+    }
+}
