@@ -49,7 +49,11 @@ async fn new_shared_risk_group_and_forced_removal_degrade_a_flow_until_it_has_ne
     assert!(flow.get_health().unwrap().tolerance.protection < Protection::Full);
 
     wait_for_version(&ring, 0, 2).await;
-    publish_change(&ring, |network| add_link(network, [0, 2])).await;
+    publish_change(&ring, |network| {
+        add_link(network, [0, 2]);
+        network.links[4].shared_risk_groups.clear();
+    })
+    .await;
     wait_for_label(&ring, &flow, HealthLabel::PartlyProtected).await;
 
     wait_for_version(&ring, 0, 3).await;

@@ -51,6 +51,9 @@ def check_healthy_cluster(page: Page, prometheus: Prometheus) -> None:
     expect_tile(page, "Planners up", "3 / 3", "no faults")
     expect(get_tile(page, "Healthy flows")).to_contain_text("2 / 2")
     expect(get_tile(page, "Cover reserved")).to_contain_text(re.compile(r"[1-9]\d*%of"))
+    expect(get_rows(page).filter(has_text=POLL_FLOW)).to_contain_text(
+        re.compile("partly protectedsurvives any one link.* except")
+    )
     page.get_by_label("Search").fill("BREAK")
     expect(get_rows(page)).to_have_text([re.compile("line-7.*protected")])
     page.get_by_role("link", name="line-7").click()
@@ -108,6 +111,18 @@ def wait_for_alert(
     wait_until(lambda: expected in prometheus.query_labels(expression, label))
 
 
+def check_unanswered_flow_query(page: Page) -> None:
+    """The panel drops a flow's state while the leader does not confirm it."""
+    expect(page.locator("#panel h2 .badge")).to_have_count(1)
+    held_routes = []
+    page.route("**/api/flows/*", lambda route: held_routes.append(route))
+    expect(page.locator("#panel")).to_have_text("Waiting for current data…")
+    for route in held_routes:
+        route.continue_()
+    page.unroute("**/api/flows/*")
+    expect(page.locator("#panel h2 .badge")).to_have_count(1)
+
+
 def check_console_stop(page: Page, console: subprocess.Popen[str]) -> None:
     expect(page.locator(HEALTHY_ELEMENTS)).not_to_have_count(0)
     console.terminate()
@@ -137,6 +152,7 @@ def test_real_cluster_through_crashes(
 
     with open_page(url) as page:
         check_healthy_cluster(page, prometheus)
+        check_unanswered_flow_query(page)
         assert page.request.post(f"{url}api/flows").status == 405
         assert page.request.get(f"{url}api/flows/999").status == 404
         assert page.request.get(f"{url}api/flows?text={'x' * 129}").status == 400

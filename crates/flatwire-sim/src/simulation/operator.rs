@@ -146,7 +146,8 @@ impl Simulation {
                 };
                 self.restore_planners(backup, &sign_network(network));
                 // Flows return to the backup's routes, which may cross links that are removed since.
-                let (first, current) = (self.operator.first_network.clone(), self.operator.get_network().clone());
+                let (first, current) =
+                    (self.operator.first_network.clone(), self.operator.get_network().clone());
                 self.record_removals(&first, &current, None);
             }
             OperatorAction::FillDisk { node, duration_ns } => {
