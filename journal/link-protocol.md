@@ -1,6 +1,7 @@
 # Link protocol
 
-`docs/wire-format.md` states the result. Unless a figure is given, a choice below rests on the argument
+`docs/wire-format.md` states the result. [A later entry](bound-without-double-counting.md) revises blocking, the guard, ages and link state.
+ Unless a figure is given, a choice below rests on the argument
 and on the named test in `crates/flatwire-proto/tests/link`; the alternative was not built.
 
 ## Three byte streams per cell

@@ -1,6 +1,6 @@
 //! Limits on the offset between a client's and a relay's monotonic clocks.
 
-use flatwire_model::timing::CLOCK_DRIFT_PPM;
+use flatwire_model::timing::{CLOCK_DRIFT_PPM, EGRESS_ALLOWANCE_NS};
 
 /// An interval that contains `relay clock - client clock`. Delay only ever widens it, so a stall on
 /// either side cannot make a converted instant look more recent than it is.
@@ -10,6 +10,8 @@ pub(crate) struct ClockOffset {
     upper_ns: i64,
     /// The client time at which the limits hold without allowance for drift.
     measured_ns: u64,
+    /// The relay time at which its clock was last found to have lost time, and `upper_ns` before.
+    pause: Option<(u64, i64)>,
 }
 
 impl ClockOffset {
@@ -20,15 +22,37 @@ impl ClockOffset {
             lower_ns: (relay_ns.wrapping_sub(received_ns) as i64).saturating_sub(drift_ns),
             upper_ns: (relay_ns.wrapping_sub(sent_ns) as i64).saturating_add(drift_ns),
             measured_ns: received_ns,
+            pause: None,
         }
     }
 
     /// Intersects with a newer `sample`. If they are disjoint, a clock has exceeded its drift limit
     /// and the sample replaces the interval.
     pub fn merge(&mut self, sample: Self) {
+        let sample = sample.inherit_pause(*self);
         let (lower_ns, upper_ns) = self.get_limits(sample.measured_ns);
         let (lower_ns, upper_ns) = (lower_ns.max(sample.lower_ns), upper_ns.min(sample.upper_ns));
         *self = if lower_ns <= upper_ns { Self { lower_ns, upper_ns, ..sample } } else { sample };
+    }
+
+    /// Returns this sample with the last pause that it or `earlier` shows of the same relay's clock.
+    pub fn inherit_pause(self, earlier: Self) -> Self {
+        let (lower_ns, upper_ns) = earlier.get_limits(self.measured_ns);
+        let relay_ns = self.measured_ns.saturating_add_signed(self.lower_ns);
+        let pause = (self.upper_ns < lower_ns).then_some((relay_ns, upper_ns));
+        Self { pause: pause.or(earlier.pause), ..self }
+    }
+
+    /// Returns whether a message from `relay_ns` may be older than `bound_ns` because one of the two
+    /// clocks stood still, as in a paused virtual machine.
+    pub fn may_hide_age(&self, now_ns: u64, relay_ns: u64, bound_ns: u64) -> bool {
+        let is_in_future =
+            self.to_earliest_client_ns(now_ns, relay_ns) > (now_ns + EGRESS_ALLOWANCE_NS) as i64;
+        is_in_future
+            || self.pause.is_some_and(|(pause_ns, upper_ns)| {
+                relay_ns <= pause_ns
+                    && relay_ns.saturating_add(bound_ns) <= now_ns.saturating_add_signed(upper_ns)
+            })
     }
 
     pub fn get_uncertainty_ns(&self, client_ns: u64) -> u64 {
@@ -69,6 +93,13 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn an_origin_in_the_future_shows_that_the_client_clock_stood_still() {
+        let offset = ClockOffset::measure(0, 7_000_000_000, 100);
+        assert!(!offset.may_hide_age(1_000, 7_000_001_000, 40_000_000));
+        assert!(offset.may_hide_age(1_000, 7_005_000_000, 40_000_000));
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]

@@ -25,11 +25,12 @@ pub fn scale_by_ppm(duration_ns: u64, ppm: u64) -> i64 {
     duration_ns.saturating_mul(ppm).div_ceil(1_000_000) as i64
 }
 
-/// The declared latencies, and the serialization time of one cell in each direction.
+/// The declared latencies, and the serialization times of a cell and a slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DeclaredDelay {
     pub latency: LinkLatency,
     pub inbound_cell_ns: u64,
+    pub inbound_slot_ns: u64,
     pub outbound_cell_ns: u64,
 }
 
@@ -37,6 +38,12 @@ impl DeclaredDelay {
     /// Returns the round trip of a cell if each direction has `latency_ns`.
     fn compute_round_trip_ns(&self, latency_ns: u64) -> i64 {
         (2 * latency_ns + self.inbound_cell_ns + self.outbound_cell_ns) as i64
+    }
+
+    /// Returns by how much the offsets of two cells can differ while both clocks run.
+    fn max_variation_ns(&self) -> i64 {
+        (SEND_JITTER_NS + self.latency.jitter_ns() + self.inbound_slot_ns) as i64
+            + ROUND_TRIP_MARGIN_NS
     }
 
     fn max_round_trip_ns(&self) -> i64 {
@@ -142,7 +149,7 @@ impl ClockFilter {
             }
             None => SampleVerdict {
                 shows_clock_pause: self.report.is_some()
-                    && self.rate_limited_ns - sample_ns > ROUND_TRIP_MARGIN_NS,
+                    && self.rate_limited_ns - sample_ns > self.declared.max_variation_ns(),
                 ..SampleVerdict::default()
             },
         };
@@ -156,6 +163,14 @@ impl ClockFilter {
 
     /// Stores the outbound offset that the neighbor reported at `peer_time_ns`.
     pub fn add_report(&mut self, offset_ns: i64, peer_time_ns: u64) {
+        // Only a step of the neighbor's filter raises its report this fast.
+        let has_step = self.report.is_some_and(|report| {
+            let slew_ns = scale_by_ppm(peer_time_ns.abs_diff(report.peer_time_ns), FILTER_SLEW_PPM);
+            offset_ns > report.offset_ns + slew_ns + FILTER_ERROR_NS as i64
+        });
+        if has_step {
+            self.forget_round_trips();
+        }
         self.report = Some(Report { offset_ns, peer_time_ns });
         self.update_least_round_trip();
     }
@@ -207,7 +222,7 @@ impl ClockFilter {
         if !self.is_settled() {
             return 0;
         }
-        let DeclaredDelay { latency, inbound_cell_ns, outbound_cell_ns } = self.declared;
+        let DeclaredDelay { latency, inbound_cell_ns, outbound_cell_ns, .. } = self.declared;
         let least_ns = latency.least_ns as i64;
         // A round trip below twice the least latency disproves it, perhaps for this direction alone.
         let latency_ns = least_ns.min(self.least_round_trip_ns - least_ns).max(0);

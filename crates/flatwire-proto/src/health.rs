@@ -27,8 +27,8 @@ pub struct LinkHealth {
     state_changed_ns: u64,
     active_ns: u64,
     last_cell_ns: u64,
-    /// When the first cell after the latest timely one arrived.
-    delayed_since_ns: Option<u64>,
+    /// For how long cells have arrived since the latest timely one. Silence does not count.
+    delayed_ns: u64,
     has_timely_cell: bool,
     /// Doubles with each failure; zero until the first.
     hold_down_ns: u64,
@@ -46,8 +46,8 @@ impl LinkHealth {
     /// Notes a fresh, authentic cell that follows `lost_count` missing ones.
     pub fn record_cell(&mut self, lost_count: u64, is_timely: bool) {
         self.has_timely_cell |= is_timely;
-        self.delayed_since_ns =
-            self.delayed_since_ns.or(Some(self.active_ns)).filter(|_| !is_timely);
+        let gap_ns = (self.active_ns - self.last_cell_ns).min(MIN_SILENCE_TIMEOUT_NS);
+        self.delayed_ns = if is_timely { 0 } else { self.delayed_ns + gap_ns };
         self.last_cell_ns = self.active_ns;
         self.window_received_count += 1;
         self.window_lost_count += lost_count;
@@ -71,9 +71,7 @@ impl LinkHealth {
 
     /// Returns whether no cell has kept the latency limit, either ever or for the timeout.
     pub fn is_delayed(&self) -> bool {
-        self.delayed_since_ns.is_some_and(|since_ns| {
-            !self.has_timely_cell || self.active_ns - since_ns >= HIGH_LATENCY_TIMEOUT_NS
-        })
+        !self.has_timely_cell || self.delayed_ns >= HIGH_LATENCY_TIMEOUT_NS
     }
 
     /// Returns the new state. `failure` is a condition that takes effect at once.

@@ -2,6 +2,7 @@
 //! and the links are scripted.
 
 mod clients;
+mod clock_pause;
 mod harness;
 mod priority;
 mod protocol;

@@ -63,6 +63,8 @@ pub(super) struct Context {
     pub outputs: VecDeque<EndpointOutput>,
     pub events: VecDeque<EndpointEvent>,
     max_ping_interval_ns: u64,
+    /// The latest clock offset of each home, which outlasts its connection.
+    last_offsets: [Option<ClockOffset>; MAX_HOME_COUNT],
 }
 
 impl Context {
@@ -70,7 +72,13 @@ impl Context {
         let max_ping_interval_ns =
             if is_receiver { RECEIVER_PING_INTERVAL_NS } else { SENDER_PING_INTERVAL_NS };
         let homes = (0..home_count.clamp(1, MAX_HOME_COUNT)).map(|_| Home::Connecting).collect();
-        Self { homes, outputs: VecDeque::new(), events: VecDeque::new(), max_ping_interval_ns }
+        Self {
+            homes,
+            outputs: VecDeque::new(),
+            events: VecDeque::new(),
+            max_ping_interval_ns,
+            last_offsets: [None; _],
+        }
     }
 
     /// Returns the clock offset of a home if it is attached.
@@ -146,8 +154,11 @@ impl Context {
     ) {
         let Home::Connected(connection) = &mut self.homes[home_index] else { return };
         let sample = ClockOffset::measure(client_ns, relay_ns, now_ns);
-        let offset = connection.offset.get_or_insert(sample);
+        let last_offset = &mut self.last_offsets[home_index];
+        let first_offset = last_offset.map_or(sample, |earlier| sample.inherit_pause(earlier));
+        let offset = connection.offset.get_or_insert(first_offset);
         offset.merge(sample);
+        *last_offset = Some(*offset);
 
         if offset.get_uncertainty_ns(now_ns) <= TARGET_UNCERTAINTY_NS {
             let interval_ns = self.max_ping_interval_ns;

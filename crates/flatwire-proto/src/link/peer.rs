@@ -73,12 +73,14 @@ impl Peer {
         self.cell_ns = inbound_cell_ns;
         // The filter's minimum includes the least latency and the first cell's serialization.
         let latency = config.latency;
-        let serialization_ns = config.compute_serialization_ns(schedule) - inbound_cell_ns;
+        let inbound_slot_ns = config.compute_serialization_ns(schedule);
+        let serialization_ns = inbound_slot_ns - inbound_cell_ns;
         self.jitter_ns =
             (SEND_JITTER_NS + serialization_ns + latency.jitter_ns() + FILTER_ERROR_NS) as i64;
         self.filter.set_declared_delay(DeclaredDelay {
             latency,
             inbound_cell_ns,
+            inbound_slot_ns,
             outbound_cell_ns,
         });
     }

@@ -10,7 +10,11 @@ use super::{Malformed, read_array};
 pub const INDEX_BYTES: usize = 8;
 /// Size of a segment header.
 pub const SEGMENT_HEADER_BYTES: usize = 3;
-const SEND_DELAY_QUANTUM_NS: u64 = 8 * NS_PER_US;
+/// The first send delay codes are fine steps, for a timely slot. The others are coarse steps up to
+/// the catch-up limit, so that a neighbor does not take a stalled sender for a slow link.
+const FINE_CODE_COUNT: u64 = 128;
+const FINE_STEP_NS: u64 = 8 * NS_PER_US;
+const COARSE_STEP_NS: u64 = 400 * NS_PER_US;
 const LENGTH_BITS: u32 = 11;
 
 // The overhead includes the guaranteed segment's header. The other segments pay for their own.
@@ -42,8 +46,15 @@ pub struct Segment<'a> {
 
 /// Removes the send delay from `plaintext`: a lower bound of send time less slot time.
 pub fn read_send_delay_ns(plaintext: &mut &[u8]) -> Result<u64, Malformed> {
-    let [quanta] = read_array(plaintext)?;
-    Ok(u64::from(quanta) * SEND_DELAY_QUANTUM_NS)
+    let [code] = read_array(plaintext)?.map(u64::from);
+    let fine_count = code.min(FINE_CODE_COUNT);
+    Ok(fine_count * FINE_STEP_NS + (code - fine_count) * COARSE_STEP_NS)
+}
+
+fn encode_send_delay(send_delay_ns: u64) -> u8 {
+    let fine_count = (send_delay_ns / FINE_STEP_NS).min(FINE_CODE_COUNT);
+    let coarse_count = (send_delay_ns - fine_count * FINE_STEP_NS) / COARSE_STEP_NS;
+    u8::try_from(fine_count + coarse_count).unwrap_or(u8::MAX)
 }
 
 /// Removes the next segment from `plaintext`. Returns `None` at the padding.
@@ -69,7 +80,7 @@ impl<'a> CellWriter<'a> {
     /// Pads `plaintext` and writes the send delay, rounded down.
     pub fn new(plaintext: &'a mut [u8], send_delay_ns: u64) -> Self {
         plaintext.fill(0);
-        plaintext[0] = u8::try_from(send_delay_ns / SEND_DELAY_QUANTUM_NS).unwrap_or(u8::MAX);
+        plaintext[0] = encode_send_delay(send_delay_ns);
         Self { remaining: &mut plaintext[1..] }
     }
 

@@ -58,6 +58,8 @@ pub struct Node {
     pub forwarder: Forwarder,
     pub exchange: LinkKeyExchange,
     pub paused_until_ns: u64,
+    /// No slot is released sooner than this after its time.
+    pub lateness_ns: u64,
     pub clock_offset_ns: u64,
     pub drift_ppm: i64,
     pub deliveries: Vec<Delivery>,
@@ -247,6 +249,7 @@ impl Harness {
             forwarder: Forwarder::new(clock_offset_ns + self.now_ns, &self.network, id),
             exchange: LinkKeyExchange::new(self.network.clone(), id, create_private_key(relay)),
             paused_until_ns: 0,
+            lateness_ns: 0,
             clock_offset_ns,
             drift_ppm: 0,
             deliveries: Vec::new(),
@@ -287,7 +290,8 @@ impl Harness {
         let is_due = |slot: &Slot| slot.prepare_ns <= now_ns + 1;
         let Some(slot) = node.forwarder.get_next_slot(port).filter(is_due) else { return };
         let masking_ns = self.rng.random_range(0..(slot.schedule.period_ns() / 4).min(MS / 4));
-        let Some(slot) = node.forwarder.fill_slot(now_ns + masking_ns, port, &mut cells) else {
+        let release_ns = now_ns.max(slot.slot_time_ns + node.lateness_ns) + masking_ns;
+        let Some(slot) = node.forwarder.fill_slot(release_ns, port, &mut cells) else {
             return;
         };
         let send_ns = node.to_global_ns(slot.release_ns);

@@ -162,6 +162,29 @@ fn one_timely_cell_in_500_ms_keeps_the_link_in_service() {
     assert!(harness.get_statistics(1, 0).delayed_cells.abs_diff(4_830) < 30);
 }
 
+#[test]
+fn a_sender_that_is_late_for_seconds_is_not_taken_for_a_slow_link() {
+    let mut harness = connect_pair([300, 500, 1_000], [300; 2]);
+    for lateness_ms in [3, 10, 40] {
+        harness.nodes[0].lateness_ns = lateness_ms * MS;
+        harness.run_for(2_000 * MS);
+    }
+    assert!(harness.nodes.iter().all(|node| node.state_changes.is_empty()));
+}
+
+#[test]
+fn silence_between_two_delayed_cells_is_not_high_latency() {
+    let mut harness = connect_pair([300, 500, 1_000], [300; 2]);
+    set_latency(&mut harness, 0, 1, 5_000);
+    for (loss_rate, duration_ms) in [(0.0, 20), (1.0, 1_000), (0.0, 200)] {
+        harness.get_channel(0, 1).loss_rate = loss_rate;
+        harness.run_for(duration_ms * MS);
+    }
+    let mut changes = harness.nodes.iter().flat_map(|node| &node.state_changes);
+    assert!(changes.all(|(_, state)| *state != LinkState::HighLatency));
+    harness.assert_in_service(0, 1);
+}
+
 /// The delays are those of small virtual machines: at least 0.3 ms, and over 5 ms for 1% of the cells.
 #[test]
 fn jittery_hosts_keep_their_links_in_service_and_overstate_ages_little() {
