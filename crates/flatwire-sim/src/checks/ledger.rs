@@ -27,7 +27,11 @@ pub(crate) fn find_ledger_errors(
     let (mut errors, mut open_flows) = (Vec::new(), BTreeMap::new());
     for record in state.iter_flows() {
         let (name, is_open) = (record.grant.name.as_str(), record.phase != FlowPhase::Stopping);
-        if is_open && open_flows.insert(name, can_release(&record.grant)).is_some() {
+        // A circuit that an operator added runs beside the earlier flow of that name.
+        let is_successor = affected_flows.contains(name)
+            && state.get_network().circuits.find_entry(record.grant.flow).is_some();
+        if is_open && !is_successor && open_flows.insert(name, can_release(&record.grant)).is_some()
+        {
             errors.push(format!("flow {name} is duplicated"));
         }
         let has_retired_routes =

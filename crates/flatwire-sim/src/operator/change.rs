@@ -1,7 +1,7 @@
 //! The differences between consecutive network versions.
 
 use flatwire_crypto::PrivateKey;
-use flatwire_model::{AdminState, LinkId, Network, PlannerId, RelayId};
+use flatwire_model::{AdminState, Circuit, LinkId, Network, PlannerId, RelayId};
 
 /// An edit of the inventory.
 #[derive(Clone, Debug, PartialEq)]
@@ -17,6 +17,7 @@ pub enum NetworkChange {
     RaiseSchedules,
     /// Replaces a planner by a new one behind the given relay.
     ReplacePlanner(PlannerId, RelayId),
+    SetCircuits(Vec<Circuit>),
 }
 
 /// Returns the key of a planner that a [`NetworkChange`] adds.
@@ -47,6 +48,7 @@ impl NetworkChange {
                     link.state = state;
                 }
             }
+            Self::SetCircuits(ref circuits) => network.circuits.set_circuits(circuits.clone()),
             Self::RemoveRelay(relay) => remove_relay(&mut network, relay),
             Self::RaiseSchedules => {
                 for link in &mut network.links {

@@ -4,7 +4,7 @@ mod change;
 
 use std::collections::BTreeSet;
 
-use flatwire_model::NodeId;
+use flatwire_model::{NodeId, RelayId};
 
 pub use self::change::NetworkChange;
 pub(crate) use self::change::derive_planner_key;
@@ -20,6 +20,8 @@ pub enum OperatorAction {
     Restore {
         has_first_version: bool,
     },
+    /// Restarts a running relay with an empty disk, and so with the version of the installation.
+    WipeRelay(RelayId),
     /// A relay with a full disk runs a version without storing it. A planner exits at its next write.
     FillDisk {
         node: NodeId,

@@ -1,5 +1,6 @@
 //! Random scenarios: a seed determines the topology, the schedules, the load and the faults.
 
+mod circuits;
 mod faults;
 mod operator;
 mod saturation;
@@ -12,6 +13,7 @@ use flatwire_model::NS_PER_MS;
 use flatwire_scenario::{Flow, Manifest, Scenario};
 use rand::{RngExt, SeedableRng};
 
+pub use self::circuits::place_circuit;
 use self::faults::{
     DrawActions, draw_disk_actions, draw_leader_actions, draw_network_actions, draw_planner_actions,
 };
@@ -107,6 +109,11 @@ pub fn generate_random_scenario(seed: u64) -> (Scenario, OperatorPlan) {
             add_faults(&mut scenario, profile, random);
             add_probes(&mut scenario, random);
         }
+    }
+    // One block of profiles in four has standing flows.
+    if seed / 32 % 4 == 2 {
+        let end_ns = scenario.manifest.duration_ns() - RECOVERY_NS;
+        circuits::add_circuits(&mut scenario, &mut plan, end_ns, random);
     }
     scenario.messages.sort_by_key(|message| message.time_ns);
     (scenario, plan)

@@ -150,6 +150,12 @@ impl Simulation {
                     (self.operator.first_network.clone(), self.operator.get_network().clone());
                 self.record_removals(&first, &current, None);
             }
+            OperatorAction::WipeRelay(relay) if self.get_relay(relay).is_running() => {
+                self.inject_fault(&FaultAction::CrashRelay(relay));
+                self.get_relay_mut(relay).stored_network = self.operator.first_network.clone();
+                self.inject_fault(&FaultAction::RestartRelay(relay));
+            }
+            OperatorAction::WipeRelay(_) => {}
             OperatorAction::FillDisk { node, duration_ns } => {
                 self.operator.full_disks.push((node, self.now_ns + duration_ns));
             }

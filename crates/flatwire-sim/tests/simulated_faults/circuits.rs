@@ -2,39 +2,30 @@
 
 use std::sync::Arc;
 
-use flatwire_admission::{Ledger, Outages, Purpose, find_placement};
+use flatwire_admission::{Ledger, Outages};
 use flatwire_model::FlowState::Protected;
 use flatwire_model::{
-    BudgetIndex, Circuit, Failure, FlowClass, Grant, Hop, Network, RelayId, Replacement, Route,
+    BudgetIndex, Failure, FlowClass, Grant, Hop, Network, Protection, RelayId, Replacement, Route,
 };
 use flatwire_scenario::FaultAction::*;
 use flatwire_scenario::{Flow, PlannerTarget};
 use flatwire_sim::Simulation;
+use flatwire_sim::operator::{NetworkChange, OperatorAction, OperatorPlan};
+use flatwire_sim::random::place_circuit;
+use flatwire_sim::sweep::simulate_seed;
 
 use crate::grid::{Grid, MEDIUM, MS, finish_checked};
 use crate::results::{assert_no_missed_trip, assert_outage_within, get_states};
-
-/// Returns the circuit that online admission would grant to `flow` during `outages`, and books it.
-fn place_circuit(ledger: &mut Ledger, outages: &Outages, flow: &Flow) -> Circuit {
-    let placement = find_placement(ledger, outages, &flow.spec).unwrap();
-    ledger.book_routes(&flow.spec, placement.iter_routes(), Purpose::Setup).unwrap();
-    let (name, spec) = (flow.name.clone(), flow.spec.clone());
-    Circuit {
-        name,
-        spec,
-        bound_ns: placement.bound_ns,
-        legs: placement.legs,
-        replacements: Vec::new(),
-    }
-}
 
 /// Gives each flow that `grid` has so far a circuit.
 fn add_circuits(grid: &mut Grid) {
     let scenario = &mut grid.scenario;
     let mut ledger = Ledger::new(Arc::new(scenario.network.clone()));
     scenario.flows.iter_mut().for_each(|flow| flow.is_standing = true);
-    let circuits =
-        scenario.flows.iter().map(|flow| place_circuit(&mut ledger, &Outages::default(), flow));
+    let circuits = scenario
+        .flows
+        .iter()
+        .map(|flow| place_circuit(&mut ledger, &Outages::default(), flow).unwrap());
     scenario.network.circuits.set_circuits(circuits);
 }
 
@@ -135,4 +126,68 @@ fn trip_takes_its_planned_replacement_and_returns() {
     assert_no_missed_trip(&result);
     assert_eq!(result.history.get_class("alarm").missed_count, 0);
     assert_eq!(get_states(&result, 0, [400]), [Protected]);
+}
+
+#[test]
+fn circuits_are_added_moved_and_removed_under_traffic_without_a_missed_trip() {
+    let mut grid = Grid::create_ring(MEDIUM, 8.0);
+    grid.add_flow("a", "c", 5);
+    // Its only route moves to the other plane, with another ingress and another egress.
+    grid.add_flow("d", "f", 5).spec.protection = Protection::None;
+    grid.add_flow("e0", "b1", 5);
+    add_circuits(&mut grid);
+    grid.add_flow("a1", "d0", 5);
+    let network = grid.scenario.network.clone();
+    let place_flow = |flow: &Flow, outages: &Outages| {
+        place_circuit(&mut Ledger::new(Arc::new(network.clone())), outages, flow).unwrap()
+    };
+    let (flows, first) = (&grid.scenario.flows, Vec::from_iter(network.circuits.iter_circuits()));
+    let mut moved = Vec::new();
+    for (flow, circuit) in flows.iter().zip(&first) {
+        let mut outages = Outages::default();
+        let mut directions = circuit.legs[0].routes[0].iter_hops().map(|hop| hop.direction);
+        outages.directions.extend(directions.nth(1));
+        moved.push(place_flow(flow, &outages));
+        assert_ne!(moved.last(), Some(circuit));
+    }
+    let ends = [&first[1], &moved[1]]
+        .map(|circuit| &circuit.legs[0].routes[0])
+        .map(|route| (route.ingress, route.egress));
+    assert_ne!(ends[0], ends[1]);
+    let added = place_flow(&Flow { name: "added".into(), ..flows[0].clone() }, &Outages::default());
+    let mut larger = flows[0].clone();
+    larger.spec.burst_messages += 1;
+    // The senders of these two stay on their earlier flows.
+    let successors = [&larger, &flows[3]].map(|flow| place_flow(flow, &Outages::default()));
+    let versions =
+        [[&moved[..], &[added]].concat(), first.clone(), [&first[1..], &successors].concat()];
+    let publish = |circuits| OperatorAction::Publish(NetworkChange::SetCircuits(circuits));
+    let actions =
+        [100 * MS, 2_500 * MS, 5_000 * MS].into_iter().zip(versions.map(publish)).collect();
+
+    let mut simulation = grid.start_simulation();
+    let affected_flows = ["flow0", "flow3"].map(String::from).into();
+    simulation.set_operator_plan(OperatorPlan { actions, affected_flows });
+    for (time_ms, expected, flow_count) in [(2_400, &moved, 5), (4_900, &first, 4)] {
+        simulation.replay_until(time_ms * MS);
+        assert_eq!(simulation.list_grants().len(), flow_count);
+        assert!(
+            expected
+                .iter()
+                .all(|circuit| find_grant(&simulation, &circuit.name).legs == circuit.legs)
+        );
+    }
+    simulation.replay_until(7_500 * MS);
+    assert_eq!(simulation.list_grants().len(), 6);
+    assert_no_missed_trip(&finish_checked(simulation));
+}
+
+/// One seed of each profile.
+#[test]
+fn random_scenarios_with_circuits_keep_every_promise() {
+    for seed in [64, 65, 66, 67, 72, 77, 78, 79] {
+        let result = simulate_seed(seed, None).unwrap();
+        assert!(!result.scenario.network.circuits.get_entries().is_empty(), "seed {seed}");
+        assert_eq!(result.list_failures(), [], "seed {seed}");
+    }
 }
