@@ -1,15 +1,12 @@
 //! The admission test of a standing circuit, and the choice among its precomputed routes.
 
-use flatwire_model::{
-    AdminState, Circuit, Failure, FlowId, FlowState, Grant, Leg, Network, Refusal, Route,
-    assess_flow,
-};
+use flatwire_model::{AdminState, Circuit, Failure, FlowId, Grant, Leg, Network, Refusal, Route};
 
 use crate::validation::validate_route;
 use crate::{Ledger, Outages, Purpose, Repair, check_bound, needs_repair, validate_spec};
 
 impl Ledger {
-    /// Checks the bound and the protection of `circuit`, and books `routes`, which are those of its
+    /// Checks the bound of `circuit`, and books `routes`, which are those of its
     /// routes that are not booked yet. A plan leaves its own reserve, so the whole supply of a link
     /// counts for either `purpose`.
     pub fn book_circuit(
@@ -23,9 +20,6 @@ impl Ledger {
         let grant = Grant { bound_ns, ..circuit.clone().into_grant(FlowId(0)) };
         validate_spec(&network, spec)?;
         grant.iter_routes().try_for_each(|route| validate_route(&network, spec, route))?;
-        if assess_flow(&network, &grant, |_| true).state != FlowState::Protected {
-            return Err(Refusal::NoRoute { protection: spec.protection });
-        }
         check_bound(&network, &grant)?;
         self.check_edge_loads(spec, &Vec::from_iter(routes), purpose)?;
         self.book_routes(spec, routes, Purpose::Restoration)

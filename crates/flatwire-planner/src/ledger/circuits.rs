@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use flatwire_admission::{Ledger, Purpose};
 use flatwire_model::{
-    Circuit, CircuitEntry, CircuitTable, FlowId, Grant, Network, Refusal, RelayId, Route,
+    Circuit, CircuitEntry, CircuitTable, FlowId, FlowState, Grant, Network, Refusal, RelayId,
+    Route, assess_leg,
 };
 
 use super::network_update::format_flow;
@@ -35,6 +36,25 @@ pub(super) fn admit_circuits(links: &mut Ledger, changes: &[CircuitChange]) -> R
                 Refusal::InvalidRequest(format!("circuit {name} is not admitted: {refusal}"))
             },
         )?;
+    }
+    Ok(())
+}
+
+/// Checks that each of `changes` has its requested protection in `network`. A circuit that loses it to
+/// a later version is repaired like any flow, so a new ledger does not check this.
+pub(super) fn check_protection(
+    network: &Network,
+    changes: &[CircuitChange],
+) -> Result<(), Refusal> {
+    for CircuitChange { circuit, record, .. } in changes {
+        let (source, protection) = (circuit.spec.source, circuit.spec.protection);
+        let assess = |leg| assess_leg(network, source, protection, leg, |_| true).state;
+        if circuit.legs.iter().any(|leg| assess(leg) != FlowState::Protected) {
+            let name = format_flow(network, &record.grant);
+            return Err(Refusal::InvalidRequest(format!(
+                "circuit {name} lacks protection {protection}"
+            )));
+        }
     }
     Ok(())
 }

@@ -7,10 +7,12 @@ use flatwire_config::SignedNetwork;
 use flatwire_control::operator::{
     build_partial_network, build_transitional_network, decompress_network,
 };
-use flatwire_model::{AdminState, EndpointId, FlowId, Grant, Network, Refusal, RelayId, Route};
+use flatwire_model::{
+    AdminState, CircuitEntry, EndpointId, FlowId, Grant, Network, Refusal, RelayId, Route,
+};
 use serde::{Deserialize, Serialize};
 
-use super::circuits::{CircuitChange, admit_circuits, overbook_circuits};
+use super::circuits::{CircuitChange, admit_circuits, check_protection, overbook_circuits};
 use super::{FlowPhase, FlowRecord, LedgerState, Rejection, Reservation};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -100,6 +102,7 @@ impl LedgerState {
             version_1::check_network(&self.links, &links, &network, kept)?;
         }
         let circuits = self.list_circuit_changes(&self.get_network().circuits, &network);
+        check_protection(&network, &circuits)?;
         admit_circuits(&mut links, &circuits)?;
         Ok(StagedNetwork { network, links, denied_flows, circuits })
     }
@@ -222,6 +225,9 @@ impl LedgerState {
     /// permission. Returns the flows that `next` no longer permits.
     fn check_flows(&self, next: &Network, is_forced: bool) -> Result<Vec<FlowId>, String> {
         let mut denied_flows = Vec::new();
+        let exceeds_bound = |entry: &CircuitEntry| {
+            check_bound(next, &entry.to_circuit().into_grant(entry.flow)).is_err()
+        };
         for record in self.iter_flows().filter(|record| record.phase != FlowPhase::Stopping) {
             let grant = &record.grant;
             let create_error =
@@ -239,7 +245,9 @@ impl LedgerState {
                     );
                 }
                 denied_flows.push(grant.flow);
-            } else if check_bound(next, grant).is_err() {
+            } else if check_bound(next, grant).is_err()
+                || record.is_displaced() && entry.is_some_and(exceeds_bound)
+            {
                 if !is_replaced {
                     return create_error("would exceed its bound");
                 } else if !is_forced {

@@ -155,9 +155,8 @@ async fn circuit_that_fails_the_admission_test_refuses_its_version() {
         let reply = call_leader(&mut grid.cluster, create_stage(&next, true)).await;
         let is_explained = |text: &str| text.starts_with("circuit e1/") && text.contains(cause);
         assert!(matches!(&reply, OperatorReply::Refused(text) if is_explained(text)), "{reply:?}");
-        assert!(
-            Storage::open_backend(Disk::default()).unwrap().initialize(next.get_network()).is_err()
-        );
+        let result = Storage::open_backend(Disk::default()).unwrap().initialize(next.get_network());
+        assert_eq!(result.is_ok(), cause == "protection");
     }
     grid.assert_only_circuits_remain().await;
 }
