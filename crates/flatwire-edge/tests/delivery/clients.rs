@@ -51,7 +51,7 @@ fn slower_ingress_confirms_a_message_whose_receipt_came_first() {
     let mut harness = Harness::start(build_dual_homed_grant());
     for message_count in 1..=2 {
         harness.send(SENDER, "trip").unwrap();
-        harness.delay_requests(1, 10);
+        harness.delay_requests(1, 25);
         harness.run_ms(200);
         for relay in &harness.relays[..2] {
             assert_eq!(relay.edge.get_status().counters.confirmed_message_count, message_count);
