@@ -222,6 +222,7 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'flatwire_admission_stopped', values: 0x4 stale}
       - {series: 'flatwire_admission_stopped{cause="b waits for c",remedy="start c"}', values: _x5 1x9}
     alert_rule_test:
       - {alertname: FlatwireAdmissionStopped, eval_time: 4m}

@@ -170,7 +170,7 @@ groups:
           summary: "No planner leads, so no flow can be opened or rerouted."
 
       - alert: FlatwireAdmissionStopped
-        expr: flatwire_admission_stopped
+        expr: flatwire_admission_stopped == 1
         for: 30s
         labels: {severity: critical}
         annotations:

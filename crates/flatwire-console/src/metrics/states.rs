@@ -104,8 +104,10 @@ fn write_planners(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
     });
     writer.write_family("planner_state", "1 for the planner's current state.", states)?;
     let stop = store.get_planner_group().diagnose_stop();
-    let series =
-        stop.iter().map(|stop| (vec![("cause", &*stop.cause), ("remedy", &*stop.remedy)], 1.0));
+    let series = [match &stop {
+        Some(stop) => (vec![("cause", &*stop.cause), ("remedy", &*stop.remedy)], 1.0),
+        None => (vec![("cause", ""), ("remedy", "")], 0.0),
+    }];
     writer.write_family(
         "admission_stopped",
         "1 while no flow can be opened or rerouted.",
