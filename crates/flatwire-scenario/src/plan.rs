@@ -1,16 +1,21 @@
 //! The choice of a scenario's schedules, before time zero.
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
 
 use flatwire_admission::{
-    Ledger, Plan, PlanError, PlanOptions, choose_schedules, find_best_protection,
+    FailureHeadroom, Ledger, Plan, PlanError, PlanOptions, ScheduleOrigin, choose_schedules,
+    find_best_protection,
 };
 use flatwire_model::{FlowId, Network};
 
 use crate::FileError;
+use crate::circuit_file::{read_circuits, write_circuits};
 use crate::output::{AdmissionRow, write_admissions, write_schedule};
 use crate::scenario::Scenario;
+use crate::schedule_file::read_previous_schedules;
+use crate::table::read_table;
 use crate::workload::{Flow, create_forecast};
 
 /// The command-line options that affect schedules.
@@ -22,6 +27,12 @@ pub struct PlanArguments {
     /// Lower limit on the period of every link, for hosts that cannot wake more often
     #[arg(long, value_name = "US", value_parser = clap::value_parser!(u32).range(..=50_000))]
     pub min_period_us: Option<u32>,
+    /// Leave no capacity for restoring protection after a relay failure
+    #[arg(long)]
+    pub no_failure_headroom: bool,
+    /// Leave capacity for restoring the protection of every flow, not only of trips
+    #[arg(long, conflicts_with = "no_failure_headroom")]
+    pub full_failure_headroom: bool,
 }
 
 impl PlanArguments {
@@ -30,6 +41,11 @@ impl PlanArguments {
         PlanOptions {
             max_relay_cells_per_second: self.max_relay_cell_rate,
             min_period_us: self.min_period_us.unwrap_or(0),
+            failure_headroom: match (self.no_failure_headroom, self.full_failure_headroom) {
+                (true, _) => FailureHeadroom::None,
+                (false, true) => FailureHeadroom::All,
+                (false, false) => FailureHeadroom::Trips,
+            },
             ..Default::default()
         }
     }
@@ -53,11 +69,38 @@ pub fn resolve_protection(network: &Network, flows: &mut [Flow]) {
     }
 }
 
-/// Writes `schedule.csv` and `admissions.csv`, creating `output_directory` if it is missing.
+/// Gives `network` the schedules and circuits that [`write_plan`] wrote to `directory`, and makes
+/// `options` keep them.
+pub fn read_previous_plan(
+    directory: &Path,
+    network: &mut Network,
+    flows: &[Flow],
+    options: &mut PlanOptions,
+) -> Result<(), FileError> {
+    options.schedule_origins.resize(network.iter_directions().len(), ScheduleOrigin::New);
+    for (direction, schedule) in read_previous_schedules(&directory.join("schedule.csv"), network)?
+    {
+        network.set_schedule(direction, schedule);
+        options.schedule_origins[direction.to_index()] = ScheduleOrigin::Previous;
+    }
+    let circuits = read_circuits(&directory.join("circuits.csv"), network, flows)?;
+    network.circuits.set_circuits(circuits);
+    let names = read_table(&directory.join("admissions.csv"), &["flow", "outcome"], |row| {
+        Ok((row.get_text("outcome")? == "admitted").then_some(row.get_text("flow")?.to_owned()))
+    })?;
+    let admitted_names: HashSet<String> = names.into_iter().flatten().collect();
+    let is_kept =
+        |&index: &usize| !flows[index].is_standing && admitted_names.contains(&flows[index].name);
+    options.kept_indices = (0..flows.len()).filter(is_kept).collect();
+    Ok(())
+}
+
+/// Writes `schedule.csv`, `circuits.csv` and `admissions.csv`, creating `output_directory` if it is missing.
 pub fn write_plan(output_directory: &Path, plan: &Plan, flows: &[Flow]) -> Result<(), FileError> {
     std::fs::create_dir_all(output_directory)
         .map_err(|error| FileError::new(output_directory, error))?;
     write_schedule(output_directory, &plan.network)?;
+    write_circuits(&output_directory.join("circuits.csv"), &plan.network)?;
     let rows = flows.iter().zip(plan.outcomes.clone()).map(|(flow, outcome)| {
         let decision = outcome
             .map(|placement| placement.into_grant(FlowId(0), String::new(), flow.spec.clone()));

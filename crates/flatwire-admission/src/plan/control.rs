@@ -9,6 +9,8 @@ use super::ForecastFlow;
 
 /// Link state, metrics and occasional setups between one relay and the leading planner, in each direction.
 const RELAY_CONTROL_BYTES_PER_SECOND: f64 = 8_000.0;
+/// The setups a second of one relay that the planners can replicate, whatever the forecast.
+const UNFORECAST_SETUP_RATE: f64 = 5.0;
 /// What the opening and closing of one flow sends to each of its home relays, and to each follower.
 const SETUP_BYTES: f64 = 500.0;
 
@@ -27,7 +29,7 @@ fn estimate_relay_rates(network: &Network, forecast: &[ForecastFlow]) -> Vec<f64
     let mut rates = vec![RELAY_CONTROL_BYTES_PER_SECOND; network.relays.len()];
     for host in hosts {
         // A follower receives a log entry for every relay's setups.
-        rates[host.to_index()] = RELAY_CONTROL_BYTES_PER_SECOND * network.relays.len() as f64;
+        rates[host.to_index()] += UNFORECAST_SETUP_RATE * SETUP_BYTES * network.relays.len() as f64;
     }
     for ((index, _), bytes) in setup_bytes {
         rates[index] = rates[index].max(bytes);

@@ -7,7 +7,6 @@ use flatwire_model::{
 use pathfinding::directed::dijkstra::dijkstra_reach;
 use rayon::prelude::*;
 
-use super::reference::find_peak_time_ns;
 use super::{ForecastFlow, Plan};
 use crate::bound::compute_delay_limit_ns;
 use crate::demand::{HopDemand, Traffic};
@@ -43,8 +42,8 @@ impl<'a> CostTable<'a> {
     }
 }
 
-/// Returns a rate, summed over all leased directions, below which no schedules admit the flows that
-/// `plan` admits, whatever their routes and budgets. It allows nothing for failures.
+/// Returns a rate, summed over all leased directions, below which no schedules admit the standing
+/// flows that `plan` admits, whatever their routes and budgets. It allows nothing for failures.
 ///
 /// Each route crosses at least the fewest leased links between its endpoints, and on each of them
 /// its whole burst is due within the slack of the fastest path. For any window, the bursts of the
@@ -53,10 +52,9 @@ pub fn compute_least_cover_bps(plan: &Plan, forecast: &[ForecastFlow]) -> u64 {
     let network = &plan.network;
     let hop_counts = CostTable::new(network, |direction| is_leased(network, direction).into());
     let delays_ns = CostTable::new(network, |direction| compute_least_delay_ns(network, direction));
-    let peak_ns = find_peak_time_ns(forecast);
     let mut bursts = Vec::new();
     for (flow, outcome) in forecast.iter().zip(&plan.outcomes) {
-        if outcome.is_err() || !flow.is_open_at(peak_ns) {
+        if outcome.is_err() || !flow.is_standing {
             continue;
         }
         let (spec, traffic) = (&flow.spec, Traffic::new(&flow.spec, 1));
@@ -80,13 +78,13 @@ pub fn compute_least_cover_bps(plan: &Plan, forecast: &[ForecastFlow]) -> u64 {
 
 /// Returns what `direction` takes from a bound under any schedule: its fixed delay without
 /// serialization, and the clock mapping of its age uncertainty.
-pub(super) fn compute_least_delay_ns(network: &Network, direction: DirectedLinkId) -> u64 {
+fn compute_least_delay_ns(network: &Network, direction: DirectedLinkId) -> u64 {
     let timing = HopTiming::new(network, direction);
     timing.total_ns() - timing.serialization_ns + timing.mapping_ns
 }
 
 /// Returns the least cover that supplies `bytes_per_second` to guaranteed records.
-pub(super) fn convert_to_wire_bps(bytes_per_second: f64) -> u64 {
+fn convert_to_wire_bps(bytes_per_second: f64) -> u64 {
     let largest =
         Schedule { cell_bytes: MAX_CELL_BYTES, cells_per_slot: 16, ..Schedule::default() };
     (bytes_per_second * largest.slot_wire_bits() as f64 / largest.slot_guaranteed_bytes() as f64)

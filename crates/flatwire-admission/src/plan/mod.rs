@@ -1,48 +1,53 @@
-//! Chooses, ahead of time, schedules under which a forecast of flows is admitted.
+//! Solves a forecast of flows ahead of time: the routes and budgets of the standing flows, room for
+//! the others, replacement routes, and the schedules that carry them. `docs/planning.md` has the method.
 
+mod booking;
+mod candidates;
 mod control;
-mod estimate;
-mod failures;
+mod flows;
+mod hop_cost;
+mod link_model;
+mod load;
 mod lower_bound;
-mod orders;
-mod period_costs;
+mod online;
+mod optimizer;
+mod path_fit;
 mod periods;
-mod reference;
-mod refusals;
-mod replay;
-mod rounds;
-mod route_bound;
-mod sizer;
+mod problem;
+mod replacements;
+mod sizing;
 mod slots;
+mod solution;
 mod solver;
+mod transition;
+mod upgrades;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use flatwire_model::{FlowSpec, Network, Refusal, RelayId};
 
 pub use self::lower_bound::compute_least_cover_bps;
+use self::problem::Problem;
 pub use self::slots::fit_schedule;
-use self::solver::Solver;
+pub use self::upgrades::{Upgrades, find_upgrades};
 use crate::search::Placement;
+
+type Outcome = Result<Placement, Refusal>;
 
 /// A flow that schedules are sized for.
 #[derive(Clone, Debug)]
 pub struct ForecastFlow {
+    /// Unique among the flows of `spec.source`.
     pub name: String,
     pub spec: FlowSpec,
-    /// Whether the flow gets a circuit.
+    /// Whether the flow becomes a circuit. Other flows are admitted online.
     pub is_standing: bool,
     pub open_ns: u64,
     pub close_ns: Option<u64>,
 }
 
-impl ForecastFlow {
-    fn is_open_at(&self, time_ns: u64) -> bool {
-        (self.open_ns..=self.close_ns.unwrap_or(u64::MAX)).contains(&time_ns)
-    }
-}
-
-/// The position within one stage of planning. Stages repeat until the schedules stop changing.
+/// The position within one stage of planning. Stages repeat while flows are refused.
 #[derive(Clone, Copy, Debug)]
 pub struct Progress {
     pub stage: &'static str,
@@ -50,53 +55,61 @@ pub struct Progress {
     pub total_count: usize,
 }
 
+/// The flows for which the schedules hold replacement routes after any one relay failure.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FailureHeadroom {
+    None,
+    #[default]
+    Trips,
+    All,
+}
+
+/// Where the schedule of a direction in the input network comes from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ScheduleOrigin {
+    /// It is ignored.
+    #[default]
+    New,
+    /// It is in use. It grows as needed, and changes otherwise only if that admits more flows.
+    Previous,
+    /// It must not change.
+    Fixed,
+}
+
 /// Constraints on a plan.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct PlanOptions {
     /// A cap on the cells a second that one relay emits on all its links.
     pub max_relay_cells_per_second: Option<u64>,
     /// A lower limit on every period, for hosts that cannot wake more often.
     pub min_period_us: u32,
-    /// Whether the schedules leave room to restore protection after any one relay failure.
-    pub has_failure_headroom: bool,
-    /// The most consecutive replays that search all routes anew.
-    pub max_round_count: usize,
-    /// Called from several threads as planning advances.
+    pub failure_headroom: FailureHeadroom,
+    /// By direction. Directions past its end are new.
+    pub schedule_origins: Vec<ScheduleOrigin>,
+    /// The forecast indices of the online flows that the previous plan admitted. Like the flows
+    /// that have a circuit, they go before all others.
+    pub kept_indices: BTreeSet<usize>,
+    /// Called as planning advances.
     pub on_progress: Option<Arc<dyn Fn(Progress) + Send + Sync>>,
 }
 
-impl Default for PlanOptions {
-    fn default() -> Self {
-        Self {
-            max_relay_cells_per_second: None,
-            min_period_us: 0,
-            has_failure_headroom: true,
-            max_round_count: 3,
-            on_progress: None,
-        }
-    }
-}
-
-/// Flows whose protection cannot be restored while `relay` is down.
+/// Flows within the [`FailureHeadroom`] that have no replacement route while `relay` is down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RestorationGap {
     pub relay: RelayId,
     pub flow_count: usize,
-    /// Those of the flows for which faster links would offer a replacement route within the bound.
+    /// Those of the flows that would have one on faster links.
     pub capacity_limited_count: usize,
 }
 
-/// Schedules, and what the planner's admission does under them.
+/// Schedules and circuits, and what becomes of each flow under them.
 #[derive(Clone, Debug)]
 pub struct Plan {
-    /// The input network with the chosen schedules.
+    /// The input network with the chosen schedules and the circuits of the admitted standing flows.
     pub network: Network,
-    /// One outcome for each forecast flow.
+    /// One outcome for each forecast flow. That of an online flow is the result of one replay.
     pub outcomes: Vec<Result<Placement, Refusal>>,
-    /// Empty if [`PlanOptions::has_failure_headroom`] is false.
     pub restoration_gaps: Vec<RestorationGap>,
-    /// No schedules and budgets carry the same routes and repairs with less leased cover than this.
-    pub least_route_cover_bps: u64,
 }
 
 /// The reason why no schedules exist, whatever the flows.
@@ -111,34 +124,19 @@ pub enum PlanError {
     CellRateTooLow { relay: String, max_cell_rate: u64 },
 }
 
-/// Chooses cheap schedules, within the link capacities, under which `forecast` is admitted in the
-/// order of its open times and, for equal times, in its own order. If that refuses a trip for lack
-/// of capacity, trips go first. The result depends only on the arguments.
+/// Returns whether other schedules or faster links might avoid `refusal`.
+fn is_link_limit(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::Capacity { .. } | Refusal::Deadline { .. })
+}
+
+/// Chooses cheap schedules and circuits, within the link capacities, that admit `forecast`. Where
+/// not all flows fit, trips go first and the sites take turns. The circuits of `network` are those
+/// of the previous plan, and stay as they are where possible. The result depends only on the
+/// arguments.
 pub fn choose_schedules(
     network: &Network,
     forecast: &[ForecastFlow],
     options: &PlanOptions,
 ) -> Result<Plan, PlanError> {
-    Solver::new(network, forecast, options)?.find_plan()
-}
-
-/// If `plan` refuses or cannot restore flows for lack of capacity, returns a plan whose network has
-/// the higher link capacities that they need.
-pub fn find_upgrades(
-    plan: &Plan,
-    forecast: &[ForecastFlow],
-    options: &PlanOptions,
-) -> Result<Option<Plan>, PlanError> {
-    let has_refusals = refusals::has_avoidable_refusal(&plan.network, forecast, &plan.outcomes);
-    let gaps = plan.restoration_gaps.iter().filter(|gap| gap.capacity_limited_count > 0);
-    let relays: Vec<RelayId> = gaps.map(|gap| gap.relay).collect();
-    if !has_refusals && relays.is_empty() {
-        return Ok(None);
-    }
-    let solver = Solver::new(&plan.network, forecast, options)?;
-    if !solver.has_upgradable_link()? {
-        return Ok(None);
-    }
-    if has_refusals { solver.find_upgraded_plan() } else { solver.upgrade_for_failures(&relays) }
-        .map(Some)
+    Problem::new(network, forecast, options).find_plan(true)
 }

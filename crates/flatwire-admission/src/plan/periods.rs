@@ -1,188 +1,376 @@
-//! Chooses each direction's period and the largest slot that it may grow to.
+//! Chooses each direction's period for given routes.
+//!
+//! A longer period saves cell headers and wake-ups, but takes slack from every path that crosses
+//! the link. Periods are the base period times a power of two, so that the slots of a relay
+//! coincide. Only a path that would miss its deadline gets a shorter one.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use flatwire_model::budget::BUDGET_GRID_NS;
+use flatwire_model::{AdminState, DirectedLinkId, NS_PER_S, Network, Relay, Schedule};
 
-use flatwire_model::{AdminState, DirectedLinkId, NS_PER_US, Network, Relay};
-
-use super::estimate::estimate_flow_rates;
-use super::period_costs::lengthen_periods;
-use super::reference::ReferencePath;
-use super::slots::{MAX_CELL_PAYLOAD_BYTES, MAX_SLOT_BYTES, PERIODS_US, compute_slot_limit_bytes};
+use super::link_model::LinkModel;
+use super::slots::{SlotRule, compute_slot_limit_bytes, create_schedule, size_schedule};
 use super::{PlanError, PlanOptions};
 
+/// Small hosts spend a large part of a core on waking more often than this.
+const BASE_PERIOD_US: u32 = 1_000;
+/// The shortest period, and the step of all periods that are not multiples of the base period.
+pub(super) const PERIOD_STEP_US: u32 = 250;
+const MAX_PERIOD_US: u32 = 50_000;
 /// A longer period than this slows control traffic noticeably.
-const PREFERRED_PERIOD_US: u64 = 2_000;
-
+const PREFERRED_PERIOD_US: u32 = 2_000;
+/// The same for a link that is nearly full, where cell headers displace flows.
+const FULL_LINK_PERIOD_US: u32 = 8_000;
+/// The leased bytes that one slot less is worth.
+const SLOT_PRICE_BYTES: f64 = 500.0;
+/// A period also coarsens the budgets, so it costs more than its mean wait explains.
+const WORTH_FACTOR: f64 = 3.0;
+/// The part of its slack that the slot waits of a path may take before its periods are shortened.
+pub(super) const MAX_WAIT_SHARE: f64 = 0.9;
+/// The part up to which periods are lengthened, for working and for replacement paths.
+const LENGTHENED_WAIT_SHARES: [f64; 2] = [0.5, 0.7];
 /// Under a cell rate cap, a trip's path counts as this many other paths.
 const TRIP_WEIGHT: f64 = 100.0;
 /// The weight of a replacement path, relative to that of a working path.
-const REPLACEMENT_WEIGHT: f64 = 0.01;
+const REPLACEMENT_WEIGHT: f64 = 0.02;
 
-/// The choices for one direction that sizing does not revise.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct SlotFormat {
-    pub period_us: u32,
-    /// The largest slot payload within the link's capacity and the relay's cell rate.
-    pub limit_bytes: u64,
-    /// The largest slot payload within the relay's cell rate alone.
-    pub upgraded_limit_bytes: u64,
+/// A path, as far as periods matter to it.
+pub(super) struct PeriodPath<'a> {
+    pub directions: &'a [DirectedLinkId],
+    /// What the bound leaves for spacing, budgets and serialization.
+    pub slack_ns: f64,
+    pub record_bytes: u64,
+    pub burst_bytes: f64,
+    pub is_trip: bool,
+    pub is_replacement: bool,
 }
 
-impl SlotFormat {
-    pub fn slots_per_second(&self) -> f64 {
-        1e6 / f64::from(self.period_us)
+/// The delays of one hop or of a whole path that depend on the periods.
+#[derive(Clone, Copy, Default)]
+struct Delay {
+    /// The least budget.
+    wait_ns: f64,
+    serialization_ns: f64,
+}
+
+impl Delay {
+    fn add_change(self, old: Self, new: Self) -> Self {
+        Self {
+            wait_ns: self.wait_ns - old.wait_ns + new.wait_ns,
+            serialization_ns: self.serialization_ns - old.serialization_ns + new.serialization_ns,
+        }
+    }
+
+    fn compute_wait_share(self, slack_ns: f64) -> f64 {
+        self.wait_ns / (slack_ns - self.serialization_ns).max(1.0)
+    }
+
+    fn total_ns(self) -> f64 {
+        self.wait_ns + self.serialization_ns
     }
 }
 
-/// What the forecast asks of one direction.
-struct Need {
-    /// The summed weight of the paths with each slack per hop, in microseconds.
-    slack_weights: BTreeMap<u64, f64>,
-    bytes_per_second: f64,
+/// One period of one direction.
+#[derive(Clone, Copy)]
+struct Format {
+    schedule: Schedule,
+    delay: Delay,
+    /// The cells a second that the flows need, without what is kept for control traffic.
+    needed_cell_rate: f64,
 }
 
-/// Returns the shortest period from `min_period_us` on at which the link of `direction` carries a cell.
-pub(super) fn find_shortest_period_us(
-    network: &Network,
-    direction: DirectedLinkId,
-    min_period_us: u32,
-) -> Result<u32, PlanError> {
-    let capacity_bps = network.get_link(direction).capacity_bps;
-    (PERIODS_US.into_iter())
-        .filter(|&period_us| period_us >= min_period_us)
-        .find(|&period_us| compute_slot_limit_bytes(period_us, capacity_bps).is_some())
-        .ok_or_else(|| PlanError::LinkTooSlow {
-            link: network.format_direction(direction),
-            capacity_bps,
-        })
+struct Direction {
+    /// In increasing order of the period.
+    formats: Vec<Format>,
+    format_index: usize,
+    marginal_cost: f64,
+    path_indices: Vec<usize>,
 }
 
-/// The needs of all directions, from which formats for several scales are chosen.
+impl Direction {
+    fn get_format(&self) -> Format {
+        self.formats[self.format_index]
+    }
+}
+
 pub(super) struct PeriodChooser<'a> {
     network: &'a Network,
-    paths: Arc<[ReferencePath]>,
-    options: &'a PlanOptions,
-    needs: Vec<Need>,
+    links: &'a [LinkModel],
+    paths: &'a [PeriodPath<'a>],
+    directions: Vec<Direction>,
+    path_delays: Vec<Delay>,
+    /// A path's cost is about this, divided by the slack that its periods leave.
+    path_worths: Vec<f64>,
+    /// Replaces [`MAX_WAIT_SHARE`] for trips.
+    trip_wait_share: f64,
+}
+
+/// Lists the periods that a link of `capacity_bps` can have, and the index of the preferred one.
+fn list_periods_us(capacity_bps: u64, record_bytes: u64, min_period_us: u32) -> (Vec<u32>, usize) {
+    let get_slot_bytes = |period_us| {
+        let limit_bytes = compute_slot_limit_bytes(period_us, capacity_bps)?;
+        Some(create_schedule(period_us, limit_bytes).slot_guaranteed_bytes())
+    };
+    let holds_record = |&period_us: &u32| get_slot_bytes(period_us) >= Some(record_bytes);
+    let base_us = BASE_PERIOD_US.max(min_period_us);
+    let multiples = (0..7).map(|exponent| (base_us << exponent).min(MAX_PERIOD_US));
+    let steps = (PERIOD_STEP_US..MAX_PERIOD_US).step_by(PERIOD_STEP_US as usize);
+    let mut periods_us = Vec::from_iter(multiples.clone());
+    periods_us.extend([PERIOD_STEP_US, 2 * PERIOD_STEP_US]);
+    periods_us.extend(steps.filter(|&period_us| period_us >= min_period_us).find(holds_record));
+    periods_us
+        .retain(|&period_us| period_us >= min_period_us && get_slot_bytes(period_us).is_some());
+    periods_us.sort_unstable();
+    periods_us.dedup();
+    let preferred_us = multiples.into_iter().find(holds_record).unwrap_or(MAX_PERIOD_US);
+    let index = periods_us.partition_point(|&period_us| period_us < preferred_us);
+    (periods_us, index)
+}
+
+fn create_format(
+    schedule: Schedule,
+    needed: Schedule,
+    capacity_bps: u64,
+    record_bytes: u64,
+) -> Format {
+    let limit_bytes = compute_slot_limit_bytes(schedule.period_us, capacity_bps);
+    let largest = limit_bytes.map_or(schedule, |bytes| create_schedule(schedule.period_us, bytes));
+    let wait_ns = record_bytes.div_ceil(largest.slot_guaranteed_bytes()) * schedule.period_ns();
+    let delay = Delay {
+        wait_ns: wait_ns.next_multiple_of(BUDGET_GRID_NS[0]) as f64,
+        serialization_ns: (schedule.slot_wire_bits() * NS_PER_S) as f64 / capacity_bps as f64,
+    };
+    Format { schedule, delay, needed_cell_rate: needed.cells_per_second() }
 }
 
 impl<'a> PeriodChooser<'a> {
     pub fn new(
         network: &'a Network,
-        paths: Arc<[ReferencePath]>,
-        options: &'a PlanOptions,
-    ) -> Self {
-        Self { network, options, needs: collect_needs(network, &paths), paths }
+        links: &'a [LinkModel],
+        rules: &[SlotRule],
+        paths: &'a [PeriodPath<'a>],
+        min_period_us: u32,
+        trip_wait_share: f64,
+    ) -> Result<Self, PlanError> {
+        let mut path_indices = vec![Vec::new(); links.len()];
+        for (index, path) in paths.iter().enumerate() {
+            path.directions.iter().for_each(|id| path_indices[id.to_index()].push(index));
+        }
+        let mut directions = Vec::with_capacity(links.len());
+        let mut root_costs = Vec::with_capacity(links.len());
+        for (id, path_indices) in network.iter_directions().zip(path_indices) {
+            let (link, capacity_bps) = (&links[id.to_index()], network.get_link(id).capacity_bps);
+            let records = path_indices.iter().map(|&i| (paths[i].is_trip, paths[i].record_bytes));
+            let record_bytes = records.max().map_or(1, |(_, bytes)| bytes);
+            let (periods_us, format_index) = match rules[id.to_index()].get_least_schedule() {
+                Some(schedule) => (vec![schedule.period_us], 0),
+                None => list_periods_us(capacity_bps, record_bytes, min_period_us),
+            };
+            if periods_us.is_empty() {
+                let link = network.format_direction(id);
+                return Err(PlanError::LinkTooSlow { link, capacity_bps });
+            }
+            let needed_rate = link.compute_needed_rate();
+            let to_format = |period_us| {
+                let [schedule, needed] =
+                    [needed_rate.max(link.min_rate), needed_rate].map(|rate| {
+                        let max_bytes = compute_slot_limit_bytes(period_us, capacity_bps);
+                        let sized = max_bytes.map(|bytes| size_schedule(period_us, rate, bytes));
+                        rules[id.to_index()].constrain_schedule(sized.unwrap_or(link.schedule))
+                    });
+                create_format(schedule, needed, capacity_bps, record_bytes)
+            };
+            let formats = periods_us.into_iter().map(to_format).collect();
+            let marginal_cost = link.compute_marginal_cost();
+            // Below the rate that a direction has anyway, a shorter budget costs almost nothing.
+            let factor = if needed_rate > link.min_rate { 1.0 } else { 0.1 };
+            root_costs.push((factor * marginal_cost).sqrt());
+            directions.push(Direction { formats, format_index, marginal_cost, path_indices });
+        }
+        let sum_delays = |path: &PeriodPath| {
+            let delays =
+                path.directions.iter().map(|id| directions[id.to_index()].get_format().delay);
+            delays.fold(Delay::default(), |sum, delay| sum.add_change(Delay::default(), delay))
+        };
+        let compute_worth = |path: &PeriodPath| {
+            let length: f64 = path.directions.iter().map(|id| root_costs[id.to_index()]).sum();
+            let weight = if path.is_replacement { REPLACEMENT_WEIGHT } else { 1.0 };
+            WORTH_FACTOR * weight * path.burst_bytes * length * length
+        };
+        Ok(Self {
+            path_delays: paths.iter().map(sum_delays).collect(),
+            path_worths: paths.iter().map(compute_worth).collect(),
+            network,
+            links,
+            paths,
+            directions,
+            trip_wait_share,
+        })
     }
 
-    /// Chooses the cheapest periods of which each path's slack holds `2 * scale` a hop, then
-    /// lengthens some where a relay would exceed its cell rate.
-    pub fn choose_formats(&self, scale: u64) -> Result<Vec<SlotFormat>, PlanError> {
-        let Self { network, paths, options, needs } = self;
-        let find_period_us = |id| find_shortest_period_us(network, id, options.min_period_us);
-        let mut periods_us =
-            network.iter_directions().map(find_period_us).collect::<Result<Vec<_>, _>>()?;
-        let rates = Vec::from_iter(needs.iter().map(|need| need.bytes_per_second));
-        lengthen_periods(network, paths, &rates, scale, &mut periods_us);
-        let mut formats = Vec::from_iter(periods_us.into_iter().map(|period_us| SlotFormat {
-            period_us,
-            limit_bytes: 0,
-            upgraded_limit_bytes: MAX_SLOT_BYTES,
-        }));
+    /// Returns the period of each direction. Unless `saves_slots`, only the cell rate cap
+    /// lengthens one.
+    pub fn choose_periods_us(
+        mut self,
+        options: &PlanOptions,
+        saves_slots: bool,
+    ) -> Result<Vec<u32>, PlanError> {
+        (0..self.paths.len()).for_each(|path_index| self.shorten_path(path_index));
+        while saves_slots && self.lengthen_periods() {}
         if let Some(max_cell_rate) = options.max_relay_cells_per_second {
-            for relay in &network.relays {
-                limit_cell_rate(network, relay, needs, max_cell_rate, &mut formats)?;
+            for relay in &self.network.relays {
+                self.limit_cell_rate(relay, max_cell_rate)?;
             }
         }
-        for (direction, format) in network.iter_directions().zip(&mut formats) {
-            let capacity_bps = network.get_link(direction).capacity_bps;
-            format.limit_bytes = compute_slot_limit_bytes(format.period_us, capacity_bps)
-                .expect("the period is no shorter than the link's shortest")
-                .min(format.upgraded_limit_bytes);
-        }
-        Ok(formats)
+        Ok(self.directions.iter().map(|state| state.get_format().schedule.period_us).collect())
     }
-}
 
-fn collect_needs(network: &Network, paths: &[ReferencePath]) -> Vec<Need> {
-    let direction_count = network.iter_directions().len();
-    let periods_ns = vec![u64::from(PERIODS_US[0]) * NS_PER_US; direction_count];
-    let rates =
-        estimate_flow_rates(network, paths, &vec![f64::INFINITY; direction_count], &periods_ns);
-    let create_need = |bytes_per_second| Need { slack_weights: BTreeMap::new(), bytes_per_second };
-    let mut needs: Vec<Need> = rates.into_iter().map(create_need).collect();
-    for path in paths {
-        let class_weight = if path.is_trip { TRIP_WEIGHT } else { 1.0 };
-        // A replacement path is rarely in use, so half as many slots a hop suffice for it.
-        let (slack_factor, weight) =
-            if path.failed_relay.is_some() { (2, REPLACEMENT_WEIGHT) } else { (1, 1.0) };
-        for direction in &path.directions {
-            let hop_slack_us =
-                slack_factor * (path.slack_ns / NS_PER_US / path.directions.len() as u64);
-            let weights = &mut needs[direction.to_index()].slack_weights;
-            *weights.entry(hop_slack_us).or_default() +=
-                class_weight * weight * path.leg_count as f64;
+    fn set_format(&mut self, index: usize, format_index: usize) {
+        let direction = &mut self.directions[index];
+        let (old, new) = (direction.get_format().delay, direction.formats[format_index].delay);
+        direction.format_index = format_index;
+        for &path_index in &direction.path_indices {
+            self.path_delays[path_index] = self.path_delays[path_index].add_change(old, new);
         }
     }
-    needs
-}
 
-/// Gives each link of `relay` one cell a slot, lengthening the periods that matter least until
-/// that fits. The remaining cell rate goes to the links with the most load per cell.
-fn limit_cell_rate(
-    network: &Network,
-    relay: &Relay,
-    needs: &[Need],
-    max_cell_rate: u64,
-    formats: &mut [SlotFormat],
-) -> Result<(), PlanError> {
-    let indices = (relay.ports.iter())
-        .filter(|&&port| network.get_link(port).state != AdminState::Removed)
-        .map(|port| port.to_index());
-    let compute_cell_rate = |format: &SlotFormat| {
-        (format.upgraded_limit_bytes / MAX_CELL_PAYLOAD_BYTES) as f64 * format.slots_per_second()
-    };
-    let compute_spare_rate = |formats: &[SlotFormat]| {
-        max_cell_rate as f64 - indices.clone().map(|i| compute_cell_rate(&formats[i])).sum::<f64>()
-    };
-    indices.clone().for_each(|index| formats[index].upgraded_limit_bytes = MAX_CELL_PAYLOAD_BYTES);
-    while compute_spare_rate(formats) < 0.0 {
-        let rank_change = |index: usize| {
-            let period_us = PERIODS_US.into_iter().find(|&next| next > formats[index].period_us)?;
-            let [old_us, new_us] = [formats[index].period_us, period_us].map(f64::from);
-            let added_cost = needs[index].compute_cost(new_us) - needs[index].compute_cost(old_us);
-            Some((added_cost / (1.0 / old_us - 1.0 / new_us), period_us, index))
-        };
-        let (_, period_us, index) = indices
-            .clone()
-            .filter_map(rank_change)
-            .min_by(|left, right| left.0.total_cmp(&right.0))
-            .ok_or_else(|| PlanError::CellRateTooLow {
-                relay: relay.name.clone(),
-                max_cell_rate,
-            })?;
-        formats[index].period_us = period_us;
+    fn get_max_wait_share(&self, path: &PeriodPath) -> f64 {
+        if path.is_trip { self.trip_wait_share } else { MAX_WAIT_SHARE }
     }
-    loop {
-        let spare_rate = compute_spare_rate(formats);
-        let compute_load = |i: usize| needs[i].bytes_per_second / compute_cell_rate(&formats[i]);
-        let busiest = (indices.clone())
-            .filter(|&index| formats[index].slots_per_second() <= spare_rate)
-            .filter(|&index| formats[index].upgraded_limit_bytes < MAX_SLOT_BYTES)
-            .max_by(|&left, &right| compute_load(left).total_cmp(&compute_load(right)));
-        let Some(index) = busiest else { return Ok(()) };
-        formats[index].upgraded_limit_bytes += MAX_CELL_PAYLOAD_BYTES;
-    }
-}
 
-impl Need {
-    /// Returns the harm of `period_us` to control traffic and to the paths. A path's part rises
-    /// steeply as the period nears its slack per hop.
-    fn compute_cost(&self, period_us: f64) -> f64 {
-        let path_costs = self.slack_weights.iter().map(|(&slack_us, weight)| {
-            let ratio = period_us / slack_us as f64;
-            weight * ratio.min(ratio * ratio * ratio)
+    /// Shortens the longest periods of a working path until its waits fit its slack.
+    fn shorten_path(&mut self, path_index: usize) {
+        let path = &self.paths[path_index];
+        while !path.is_replacement
+            && self.path_delays[path_index].compute_wait_share(path.slack_ns)
+                > self.get_max_wait_share(path)
+        {
+            let find_step = |id: &DirectedLinkId| {
+                let direction = &self.directions[id.to_index()];
+                let Format { schedule, delay, .. } = direction.get_format();
+                let format_index = direction.formats[..direction.format_index]
+                    .iter()
+                    .rposition(|format| format.delay.total_ns() < delay.total_ns())?;
+                Some((schedule.period_us, id.to_index(), format_index))
+            };
+            let Some((_, index, format_index)) = path.directions.iter().filter_map(find_step).max()
+            else {
+                return;
+            };
+            self.set_format(index, format_index);
+        }
+    }
+
+    /// Iterates over the paths of a direction, with their delays before and after its next period.
+    fn iter_changes(&self, index: usize) -> Option<impl Iterator<Item = (usize, [Delay; 2])>> {
+        let direction = &self.directions[index];
+        let (old, new) =
+            (direction.get_format(), direction.formats.get(direction.format_index + 1)?);
+        Some(direction.path_indices.iter().map(move |&path_index| {
+            let delay = self.path_delays[path_index];
+            (path_index, [delay, delay.add_change(old.delay, new.delay)])
+        }))
+    }
+
+    /// Returns what the next period of a direction saves, if that is allowed and positive.
+    fn compute_gain(&self, index: usize) -> Option<f64> {
+        let direction = &self.directions[index];
+        let [old, new] = [0, 1].map(|step| direction.formats.get(direction.format_index + step));
+        let is_full = direction.marginal_cost > 4.0 * self.links[index].weight;
+        let max_period_us = if is_full { FULL_LINK_PERIOD_US } else { PREFERRED_PERIOD_US };
+        if new?.schedule.period_us > max_period_us {
+            return None;
+        }
+        let [old_cost, new_cost] = [old?, new?].map(|&Format { schedule, .. }| {
+            let header_bytes = schedule.slot_wire_bits() / 8 - schedule.slot_payload_bytes();
+            (direction.marginal_cost * header_bytes as f64 + SLOT_PRICE_BYTES)
+                / schedule.period_ns() as f64
         });
-        period_us / PREFERRED_PERIOD_US as f64 + path_costs.sum::<f64>()
+        let mut gain = old_cost - new_cost;
+        for (path_index, delays) in self.iter_changes(index)? {
+            let path = &self.paths[path_index];
+            let max_share = LENGTHENED_WAIT_SHARES[usize::from(path.is_replacement)];
+            if delays[1].compute_wait_share(path.slack_ns)
+                > max_share.min(self.get_max_wait_share(path))
+            {
+                return None;
+            }
+            let [old_ns, new_ns] =
+                delays.map(|delay| path.slack_ns - delay.serialization_ns - delay.wait_ns / 2.0);
+            gain -= self.path_worths[path_index] * (1.0 / new_ns - 1.0 / old_ns);
+        }
+        (gain > 0.0).then_some(gain)
     }
+
+    /// Gives each direction that gains from it its next period, the largest gain first.
+    fn lengthen_periods(&mut self) -> bool {
+        let indices = 0..self.directions.len();
+        let mut gains = Vec::from_iter(indices.filter_map(|i| Some((self.compute_gain(i)?, i))));
+        gains.sort_by(|left, right| right.0.total_cmp(&left.0));
+        for &(_, index) in &gains {
+            if self.compute_gain(index).is_some() {
+                self.set_format(index, self.directions[index].format_index + 1);
+            }
+        }
+        !gains.is_empty()
+    }
+
+    /// Returns how much the next period of a direction endangers its paths for each cell that it
+    /// saves, and the largest wait share that it leads to.
+    fn compute_harm(&self, index: usize, get_cell_rate: fn(&Format) -> f64) -> Option<(f64, f64)> {
+        let direction = &self.directions[index];
+        let (old, new) =
+            (direction.get_format(), direction.formats.get(direction.format_index + 1)?);
+        let saved_rate =
+            Some(get_cell_rate(&old) - get_cell_rate(new)).filter(|&rate| rate > 0.0)?;
+        // The first term stands for control traffic.
+        let mut harm = f64::from(new.schedule.period_us) / f64::from(MAX_PERIOD_US);
+        let mut max_share = 0.0_f64;
+        for (path_index, delays) in self.iter_changes(index)? {
+            let path = &self.paths[path_index];
+            let [old_share, new_share] =
+                delays.map(|delay| delay.compute_wait_share(path.slack_ns));
+            let compute_risk = |share: f64| if share > 1.0 { 2.0 } else { share * share * share };
+            let class_weight = if path.is_trip { TRIP_WEIGHT } else { 1.0 };
+            let weight = if path.is_replacement { REPLACEMENT_WEIGHT } else { 1.0 };
+            harm += class_weight * weight * (compute_risk(new_share) - compute_risk(old_share));
+            max_share = max_share.max(if path.is_replacement { 0.0 } else { new_share });
+        }
+        Some((harm / saved_rate, max_share))
+    }
+
+    /// Lengthens the periods of `relay` that matter least until one cell a slot fits the cap, and
+    /// then, as far as no path suffers much, until the cells that the flows need do.
+    fn limit_cell_rate(&mut self, relay: &Relay, max_cell_rate: u64) -> Result<(), PlanError> {
+        let indices = list_live_ports(self.network, relay);
+        let get_slot_rate: fn(&Format) -> f64 = |format| 1e6 / f64::from(format.schedule.period_us);
+        let passes = [(get_slot_rate, f64::MAX), (|format| format.needed_cell_rate, 0.7)];
+        for (get_cell_rate, share_limit) in passes {
+            let sum_rates = |chooser: &Self| -> f64 {
+                indices.iter().map(|&i| get_cell_rate(&chooser.directions[i].get_format())).sum()
+            };
+            while sum_rates(self) > max_cell_rate as f64 {
+                let steps = indices.iter().filter_map(|&index| {
+                    let (harm, max_share) = self.compute_harm(index, get_cell_rate)?;
+                    (max_share <= share_limit).then_some((harm, index))
+                });
+                match steps.min_by(|left, right| left.0.total_cmp(&right.0)) {
+                    Some((_, index)) => {
+                        self.set_format(index, self.directions[index].format_index + 1);
+                    }
+                    None if share_limit < f64::MAX => break,
+                    None => {
+                        let relay = relay.name.clone();
+                        return Err(PlanError::CellRateTooLow { relay, max_cell_rate });
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Lists the indices of the directions on which `relay` sends cells.
+pub(super) fn list_live_ports(network: &Network, relay: &Relay) -> Vec<usize> {
+    let is_live = |port: &&DirectedLinkId| network.get_link(**port).state != AdminState::Removed;
+    relay.ports.iter().filter(is_live).map(|port| port.to_index()).collect()
 }

@@ -1,8 +1,6 @@
 //! Conversions between slot sizes, link capacities and schedules.
 
-use flatwire_model::{
-    CELL_OVERHEAD_BYTES, DEFAULT_CELL_BYTES, MIN_CELL_BYTES, PACKET_OVERHEAD_BYTES, Schedule,
-};
+use flatwire_model::{CELL_OVERHEAD_BYTES, MIN_CELL_BYTES, PACKET_OVERHEAD_BYTES, Schedule};
 
 /// Large cells spend the least on headers. This size also fits IPv6 and common tunnels.
 const LARGEST_CELL_BYTES: u64 = 1_400;
@@ -12,16 +10,10 @@ const LARGEST_CELL_COUNT: u64 = 46;
 pub(super) const MAX_CELL_PAYLOAD_BYTES: u64 = LARGEST_CELL_BYTES - CELL_OVERHEAD_BYTES as u64;
 /// The payload of the largest slot.
 pub(super) const MAX_SLOT_BYTES: u64 = MAX_CELL_PAYLOAD_BYTES * LARGEST_CELL_COUNT;
-/// The payload of the smallest slot where the capacity allows it. It holds any control record.
-pub(super) const MIN_SLOT_BYTES: u64 = DEFAULT_CELL_BYTES as u64 - CELL_OVERHEAD_BYTES as u64;
+/// The payload of the smallest slot.
+pub(super) const MIN_SLOT_BYTES: u64 = MIN_CELL_BYTES as u64 - CELL_OVERHEAD_BYTES as u64;
 /// The part of a link's capacity that a schedule may take. The rest lets a pacer catch up.
 pub(super) const MAX_CAPACITY_PERCENT: u64 = 95;
-
-/// The periods to choose from. Each is a point of the budget grid, or longer than any that matters.
-pub(super) const PERIODS_US: [u32; 16] = [
-    250, 500, 750, 1_000, 1_250, 1_500, 2_000, 3_000, 4_000, 6_000, 8_000, 12_000, 16_000, 24_000,
-    32_000, 50_000,
-];
 
 /// Returns the schedule with the fewest cells that carries `slot_bytes` of records in each slot.
 pub(super) fn create_schedule(period_us: u32, slot_bytes: u64) -> Schedule {
@@ -48,4 +40,69 @@ pub fn fit_schedule(period_us: u32, wire_bps: u64) -> Option<Schedule> {
 pub(super) fn compute_slot_limit_bytes(period_us: u32, capacity_bps: u64) -> Option<u64> {
     let schedule = fit_schedule(period_us, capacity_bps / 100 * MAX_CAPACITY_PERCENT)?;
     Some(schedule.slot_payload_bytes())
+}
+
+/// Returns the record bytes a second that the ledger may reserve on `schedule`.
+pub(super) fn compute_guaranteed_rate(schedule: Schedule) -> f64 {
+    schedule.slot_guaranteed_bytes() as f64 * 1e6 / f64::from(schedule.period_us)
+}
+
+/// Returns the least slot payload in `MIN_SLOT_BYTES..=max_bytes` whose schedule `is_enough`, or
+/// `max_bytes` if there is none.
+pub(super) fn find_slot_bytes(
+    period_us: u32,
+    max_bytes: u64,
+    is_enough: impl Fn(Schedule) -> bool,
+) -> u64 {
+    let (mut low_bytes, mut high_bytes) = (MIN_SLOT_BYTES, max_bytes);
+    while low_bytes < high_bytes {
+        let middle_bytes = low_bytes.midpoint(high_bytes);
+        if is_enough(create_schedule(period_us, middle_bytes)) {
+            high_bytes = middle_bytes;
+        } else {
+            low_bytes = middle_bytes + 1;
+        }
+    }
+    high_bytes
+}
+
+/// Returns the smallest schedule that guarantees `rate`, or else the one with `max_bytes` a slot.
+pub(super) fn size_schedule(period_us: u32, rate: f64, max_bytes: u64) -> Schedule {
+    let is_enough = |schedule| compute_guaranteed_rate(schedule) >= rate;
+    create_schedule(period_us, find_slot_bytes(period_us, max_bytes, is_enough))
+}
+
+/// What the optimizer may do with the schedule of one direction.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum SlotRule {
+    Free,
+    /// Keeps the period. The slot may grow by `growth` of the distance to its limit.
+    Grow {
+        from: Schedule,
+        growth: f64,
+    },
+    Fixed(Schedule),
+}
+
+impl SlotRule {
+    /// Returns the schedule that the direction has at least.
+    pub fn get_least_schedule(self) -> Option<Schedule> {
+        match self {
+            Self::Free => None,
+            Self::Grow { from: schedule, .. } | Self::Fixed(schedule) => Some(schedule),
+        }
+    }
+
+    /// Returns `schedule`, unless the rule demands another.
+    pub fn constrain_schedule(self, schedule: Schedule) -> Schedule {
+        match self {
+            Self::Grow { from, .. }
+                if from.slot_payload_bytes() >= schedule.slot_payload_bytes() =>
+            {
+                from
+            }
+            Self::Fixed(fixed) => fixed,
+            _ => schedule,
+        }
+    }
 }

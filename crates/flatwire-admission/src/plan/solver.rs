@@ -1,201 +1,224 @@
-//! Tries sets of periods with estimated slot sizes, and keeps the one that admits the most.
+//! Runs the optimizer until every flow is admitted, or keeps the best of a limited number of tries.
 
-use std::sync::Arc;
+use flatwire_model::{DirectedLinkId, FlowClass};
 
-use flatwire_model::{FlowClass, Network, Refusal, RelayId};
-use rayon::prelude::*;
+use super::booking::Booking;
+use super::flows::{FlowState, Role, sort_by_priority};
+use super::hop_cost::Norm;
+use super::online::select_peak_flows;
+use super::optimizer::{Optimizer, Sweep};
+use super::periods::MAX_WAIT_SHARE;
+use super::problem::Problem;
+use super::slots::SlotRule;
+use super::solution::Solution;
+use super::{Plan, PlanError, ScheduleOrigin};
 
-use super::estimate::estimate_slot_bytes;
-use super::orders::grow_for_other_orders;
-use super::periods::{PeriodChooser, SlotFormat};
-use super::reference::{ReferencePath, find_reference_paths};
-use super::refusals::{count_avoidable_refusals, has_avoidable_refusal};
-use super::replay::Outcome;
-use super::rounds::{Rounds, Solution};
-use super::sizer::{Growth, create_network};
-use super::{ForecastFlow, Plan, PlanError, PlanOptions};
-use crate::ledger::Ledger;
-use crate::search::search_placement;
-use crate::topology::Outages;
+/// The norm of each sweep of the first round. A low one lets loads move far, a high one is exact.
+const FIRST_NORMS: [u32; 7] = [8, 8, 16, 16, 32, 64, 128];
+const LATER_NORMS: [u32; 4] = [16, 32, 64, 128];
+/// The slot margins of the later rounds, in turn. The large ones leave room for refused flows.
+const LATER_SLOT_MARGINS: [f64; 4] = [1.02, 1.25, 1.02, 1e3];
+/// The later rounds of one try may together refit about this many flows.
+const LATER_FLOW_COUNT: usize = 40_000;
+/// The parts of their slack that the slot waits of trips may take, in the order of the tries.
+const TRIP_WAIT_SHARES: [f64; 3] = [MAX_WAIT_SHARE, 0.4, 0.15];
+/// How far slots may grow toward their limits around kept circuits, in the order of the tries.
+const GROWTHS: [f64; 3] = [1.0, 0.5, 0.2];
 
-/// The factors by which periods are shortened and estimates raised while flows are refused.
-const SCALES: [u64; 3] = [1, 2, 4];
-/// Another saturated replay is worth its time only with periods that are this much shorter.
-const MIN_SHORTENING_PERCENT: u64 = 25;
-
-pub(super) struct Solver<'a> {
-    network: &'a Network,
-    forecast: &'a [ForecastFlow],
-    options: &'a PlanOptions,
-    paths: Arc<[ReferencePath]>,
-    periods: PeriodChooser<'a>,
-    /// The relays whose failure needs headroom.
-    relays: Vec<RelayId>,
+/// The settings of one run of the optimizer.
+#[derive(Clone, Copy)]
+struct Attempt {
+    trip_wait_share: f64,
+    /// Whether refusals for lack of capacity lead to further rounds.
+    is_thorough: bool,
+    has_only_trips: bool,
 }
 
-/// The result of one scale, before any relay failure.
-struct Attempt<'a> {
-    rounds: Rounds<'a>,
-    solution: Solution,
-    refusal_counts: (usize, usize),
+fn create_sweeps(norms: &[u32], route_sweep_count: usize, fits_replacements: bool) -> Vec<Sweep> {
+    let to_sweep = |(index, &norm)| Sweep {
+        norm: Norm::new(norm),
+        chooses_routes: index < route_sweep_count,
+        chooses_periods: index + 2 > route_sweep_count && index < 2 * route_sweep_count,
+        fits_replacements: fits_replacements && index + 1 >= route_sweep_count,
+    };
+    norms.iter().enumerate().map(to_sweep).collect()
 }
 
-impl<'a> Solver<'a> {
-    pub fn new(
-        network: &'a Network,
-        forecast: &'a [ForecastFlow],
-        options: &'a PlanOptions,
-    ) -> Result<Self, PlanError> {
-        let paths = Arc::from(find_reference_paths(network, forecast, options)?);
-        let periods = PeriodChooser::new(network, Arc::clone(&paths), options);
-        let relays = (0..network.relays.len()).map(RelayId::from_index);
-        let relays = relays.filter(|_| options.has_failure_headroom).collect();
-        Ok(Self { network, forecast, options, paths, periods, relays })
+/// Lets the next round make room for a tenth more flows than the last has admitted.
+fn activate_refused_flows(flows: &mut [FlowState], round: usize) {
+    let retry_count = flows.iter().filter(|flow| flow.is_active).count() / 10 + 1;
+    let mut refused = Vec::from_iter(flows.iter_mut().filter(|flow| !flow.is_active));
+    // The first refused flows may never fit, so each pair of rounds starts further on.
+    let offset = (round / 2 * retry_count).checked_rem(refused.len()).unwrap_or_default();
+    refused.rotate_left(offset);
+    refused.into_iter().take(retry_count).for_each(|flow| flow.is_active = true);
+}
+
+impl<'a> Problem<'a> {
+    /// Returns the best plan. Unless `is_thorough`, it stops after the first booking, and what it
+    /// admits is a lower limit of what the thorough search does.
+    pub fn find_plan(&'a self, is_thorough: bool) -> Result<Plan, PlanError> {
+        let flows = self.list_flows();
+        let attempt =
+            Attempt { trip_wait_share: MAX_WAIT_SHARE, is_thorough, has_only_trips: false };
+        let has_previous = self.options.schedule_origins.contains(&ScheduleOrigin::Previous)
+            || flows.iter().any(|flow| flow.is_kept);
+        let solution = if has_previous {
+            let unchanged = self.solve(
+                flows.clone(),
+                self.list_rules(SlotRule::Fixed),
+                Attempt { is_thorough: false, ..attempt },
+            )?;
+            if unchanged.admits_all() && unchanged.count_missing_replacements() == 0 {
+                unchanged
+            } else {
+                let rules = self.list_rules(|from| SlotRule::Grow { from, growth: 1.0 });
+                self.solve_around_kept(flows, &rules, unchanged, attempt)?
+            }
+        } else {
+            self.solve_trips_first(flows, attempt)?
+        };
+        Ok(solution.into_plan(self))
     }
 
-    /// Tries shorter periods and larger slots for as long as that admits more flows, or may admit
-    /// a refused trip.
-    pub fn find_plan(self) -> Result<Plan, PlanError> {
-        let mut best = self.try_scale(SCALES[0], false)?;
-        let has_trips_first = best.refusal_counts.0 > 0;
-        // Much of a saturated replay is sequential, so the other scales run side by side.
-        let chunk_size = if best.solution.is_saturated() { SCALES.len() } else { 1 };
-        let is_reordered = has_trips_first && best.rounds.order != self.sort_forecast(true);
-        if best.solution.is_saturated() && !is_reordered && !self.can_shorten_periods(&best)? {
-            return Ok(self.add_headroom(best));
+    /// If a trip is refused, plans the trips alone, and then the other flows around them.
+    fn solve_trips_first(
+        &'a self,
+        mut flows: Vec<FlowState<'a>>,
+        attempt: Attempt,
+    ) -> Result<Solution, PlanError> {
+        let rules = self.list_rules(|_| SlotRule::Free);
+        let best = self.solve(flows.clone(), rules.clone(), attempt)?;
+        let trips = Vec::from_iter(flows.iter().filter(|flow| flow.is_trip()).cloned());
+        let indices = self.iter_routable(true).chain(self.iter_routable(false));
+        let trip_count =
+            indices.filter(|&i| self.forecast[i].spec.class == FlowClass::Trip).count();
+        if best.admissions.trip_count == trip_count || !attempt.is_thorough {
+            return Ok(best);
         }
-        let mut has_improved = true;
-        for scales in SCALES[1..].chunks(chunk_size) {
-            if best.refusal_counts == (0, 0)
-                || !(has_improved
-                    || self.can_admit_refused_trip(&best.solution.outcomes, scales[0])?)
-            {
-                break;
-            }
-            let attempts = scales.par_iter().map(|&scale| self.try_scale(scale, has_trips_first));
-            for next in attempts.collect::<Result<Vec<_>, _>>()? {
-                has_improved = next.refusal_counts < best.refusal_counts;
-                if has_improved {
-                    best = next;
+        let mut improved: Option<(Solution, f64)> = None;
+        for trip_wait_share in TRIP_WAIT_SHARES {
+            let known =
+                improved.as_ref().map_or(&best, |improved| &improved.0).admissions.trip_count;
+            if known < trip_count {
+                let next = self.solve(
+                    trips.clone(),
+                    rules.clone(),
+                    Attempt { trip_wait_share, has_only_trips: true, ..attempt },
+                )?;
+                if next.admissions.trip_count > known {
+                    improved = Some((next, trip_wait_share));
                 }
             }
         }
-        Ok(self.add_headroom(best))
-    }
-
-    /// Returns false if the cell rate cap or the least period leaves the periods as they are.
-    fn can_shorten_periods(&self, attempt: &Attempt) -> Result<bool, PlanError> {
-        let shortest = self.periods.choose_formats(SCALES[SCALES.len() - 1])?;
-        let [old_sum_us, new_sum_us] = [&attempt.rounds.formats, &shortest].map(|formats| {
-            let working = self.paths.iter().filter(|path| path.failed_relay.is_none());
-            let directions = working.flat_map(|path| &path.directions);
-            directions.map(|id| u64::from(formats[id.to_index()].period_us)).sum::<u64>()
-        });
-        Ok(new_sum_us * 100 <= old_sum_us * (100 - MIN_SHORTENING_PERCENT))
-    }
-
-    fn try_scale(&self, scale: u64, has_trips_first: bool) -> Result<Attempt<'a>, PlanError> {
-        let formats = self.periods.choose_formats(scale)?;
-        let slot_bytes =
-            estimate_slot_bytes(self.network, self.forecast, &self.paths, &formats, scale as f64);
-        let rounds = self.create_rounds(formats, Growth::WithinCapacity, has_trips_first);
-        let solution = rounds.admit_forecast(slot_bytes);
-        let refusal_counts =
-            count_avoidable_refusals(self.network, self.forecast, &solution.outcomes);
-        Ok(Attempt { rounds, solution, refusal_counts })
-    }
-
-    fn create_rounds(
-        &self,
-        formats: Vec<SlotFormat>,
-        growth: Growth,
-        has_trips_first: bool,
-    ) -> Rounds<'a> {
-        let Self { network, forecast, options, .. } = *self;
-        let order = self.sort_forecast(has_trips_first);
-        Rounds { network, forecast, options, order, formats, growth }
-    }
-
-    /// Returns the indices of the forecast in the order of admission.
-    fn sort_forecast(&self, has_trips_first: bool) -> Vec<usize> {
-        let mut order: Vec<usize> = (0..self.forecast.len()).collect();
-        order.sort_by_key(|&index| {
-            let flow = &self.forecast[index];
-            (flow.open_ns, has_trips_first && flow.spec.class != FlowClass::Trip)
-        });
-        order
-    }
-
-    /// Returns whether the periods of `scale` meet the deadline of a trip that `outcomes` refuse for
-    /// its deadline, even with the largest slots, which take the longest to serialize.
-    fn can_admit_refused_trip(&self, outcomes: &[Outcome], scale: u64) -> Result<bool, PlanError> {
-        let formats = self.periods.choose_formats(scale)?;
-        let slot_bytes: Vec<u64> = formats.iter().map(|format| format.limit_bytes).collect();
-        let ledger = Ledger::new(Arc::new(create_network(self.network, &formats, &slot_bytes)));
-        Ok(self.forecast.par_iter().zip(outcomes).any(|(flow, outcome)| {
-            flow.spec.class == FlowClass::Trip
-                && matches!(outcome, Err(Refusal::Deadline { .. }))
-                && search_placement(&ledger, &Outages::default(), &flow.spec).is_some()
-        }))
-    }
-
-    /// Grows the links for other orders of the requests and for relay failures.
-    fn add_headroom(&self, attempt: Attempt) -> Plan {
-        let Attempt { rounds, solution, refusal_counts } = attempt;
-        let grown = if solution.is_saturated() {
-            rounds.confirm_solution(solution.clone(), &self.relays)
-        } else {
-            rounds.grow_slots(grow_for_other_orders(&rounds, &solution), &self.relays)
-        };
-        // Larger slots take longer to serialize. Headroom must not cost an admission that way.
-        if grown.outcomes == solution.outcomes
-            || count_avoidable_refusals(self.network, self.forecast, &grown.outcomes)
-                <= refusal_counts
-        {
-            return rounds.create_plan(grown);
+        let Some((alone, trip_wait_share)) = improved else { return Ok(best) };
+        let mut is_used = vec![false; rules.len()];
+        for Booking { forecast_index, role, legs, replacements } in &alone.bookings {
+            let (Ok(legs), false) = (legs, *role == Role::Margin) else { continue };
+            let is_same = |flow: &&mut FlowState| {
+                (flow.forecast_index, flow.role) == (*forecast_index, *role)
+            };
+            flows.iter_mut().filter(is_same).for_each(|flow| flow.pin_routes(legs, replacements));
+            let hops = legs.iter().flat_map(|leg| &leg.routes).flat_map(|route| route.iter_hops());
+            hops.for_each(|hop| is_used[hop.direction.to_index()] = true);
         }
-        rounds.create_plan(rounds.replay_forecast(solution, None, &self.relays))
+        let to_rule = |id: DirectedLinkId| match rules[id.to_index()] {
+            SlotRule::Free if is_used[id.to_index()] => {
+                SlotRule::Grow { from: alone.network.get_schedule(id), growth: 1.0 }
+            }
+            rule => rule,
+        };
+        let rules = Vec::from_iter(self.network.iter_directions().map(to_rule));
+        let attempt = Attempt { trip_wait_share, ..attempt };
+        let unchanged = Vec::from_iter(
+            rules
+                .iter()
+                .map(|rule| rule.get_least_schedule().map_or(SlotRule::Free, SlotRule::Fixed)),
+        );
+        let best = best.select_better(self.solve(flows.clone(), unchanged, attempt)?);
+        self.solve_around_kept(flows, &rules, best, attempt)
     }
 
-    /// Grows the network's present schedules, which admit all flows, for restoration after a failure
-    /// of one of `relays`.
-    pub fn upgrade_for_failures(self, relays: &[RelayId]) -> Result<Plan, PlanError> {
-        let schedules = self.network.links.iter().flat_map(|link| link.schedules);
-        for scale in SCALES {
-            let formats = self.periods.choose_formats(scale)?;
-            let periods_us = formats.iter().map(|format| format.period_us);
-            if periods_us.eq(schedules.clone().map(|schedule| schedule.period_us)) {
-                let slot_bytes = schedules.map(|schedule| schedule.slot_payload_bytes()).collect();
-                let rounds = self.create_rounds(formats, Growth::WithUpgrades, false);
-                return Ok(rounds.create_plan(rounds.grow_slots(slot_bytes, relays)));
+    /// Improves on `best` by growing slots, as far as that loses no kept flow. If flows are still
+    /// refused, tries new periods and routes for all.
+    fn solve_around_kept(
+        &'a self,
+        mut flows: Vec<FlowState<'a>>,
+        rules: &[SlotRule],
+        mut best: Solution,
+        attempt: Attempt,
+    ) -> Result<Solution, PlanError> {
+        let map_rules = |get_rule: &dyn Fn(_) -> SlotRule| {
+            Vec::from_iter(rules.iter().map(|&rule| match rule {
+                SlotRule::Grow { from, .. } => get_rule(from),
+                rule => rule,
+            }))
+        };
+        for growth in GROWTHS {
+            let rules = map_rules(&|from| SlotRule::Grow { from, growth });
+            let next = self.solve(flows.clone(), rules, attempt)?;
+            let keeps_all = (next.admissions.kept_count, next.admissions.trip_count)
+                >= (best.admissions.kept_count, best.admissions.trip_count);
+            best = best.select_better(next);
+            if keeps_all {
+                break;
             }
         }
-        self.find_upgraded_plan()
-    }
-
-    /// Returns whether the capacity of any link limits it more than the relay cell rate does.
-    pub fn has_upgradable_link(&self) -> Result<bool, PlanError> {
-        let formats = self.periods.choose_formats(SCALES[0])?;
-        Ok(formats.iter().any(|format| format.limit_bytes < format.upgraded_limit_bytes))
-    }
-
-    pub fn find_upgraded_plan(self) -> Result<Plan, PlanError> {
-        let formats = self.periods.choose_formats(SCALES[1])?;
-        let slot_bytes = estimate_slot_bytes(
-            self.network,
-            self.forecast,
-            &self.paths,
-            &formats,
-            SCALES[1] as f64,
-        );
-        let rounds = self.create_rounds(formats, Growth::WithUpgrades, false);
-        let mut solution = rounds.admit_forecast(slot_bytes);
-        // Where even upgraded links are saturated, no upgrade provides headroom.
-        if !solution.is_saturated()
-            || !has_avoidable_refusal(self.network, self.forecast, &solution.outcomes)
-        {
-            solution = rounds.grow_slots(grow_for_other_orders(&rounds, &solution), &self.relays);
+        if best.admits_all() {
+            return Ok(best);
         }
-        Ok(rounds.create_plan(solution))
+        flows.iter_mut().flat_map(|flow| &mut flow.legs).for_each(|leg| leg.is_pinned = false);
+        let anew = self.solve(flows, map_rules(&|_| SlotRule::Free), attempt)?;
+        Ok(if anew.admissions > best.admissions { anew } else { best })
+    }
+
+    /// Optimizes for all `flows`. While some are refused, later rounds optimize for those that
+    /// were admitted and a few more.
+    fn solve(
+        &'a self,
+        flows: Vec<FlowState<'a>>,
+        rules: Vec<SlotRule>,
+        attempt: Attempt,
+    ) -> Result<Solution, PlanError> {
+        let round_count = (LATER_FLOW_COUNT / flows.len().max(1)).clamp(3, 16);
+        let is_trip = |index: &usize| self.forecast[*index].spec.class == FlowClass::Trip;
+        let mut online_indices = Vec::from_iter(self.iter_routable(false));
+        online_indices.retain(|index| is_trip(index) || !attempt.has_only_trips);
+        online_indices.sort_by_key(|index| {
+            (self.forecast[*index].open_ns, !self.kept_indices.contains(index), !is_trip(index))
+        });
+        let flows = sort_by_priority(self.network, flows);
+        let mut optimizer = Optimizer::new(self, flows, rules, attempt.trip_wait_share)?;
+        let mut sweeps = create_sweeps(&FIRST_NORMS, 2, true);
+        let mut best: Option<Solution> = None;
+        for round in 0..=round_count {
+            optimizer.run_sweeps(&sweeps)?;
+            let solution = Solution::new(&mut optimizer, &online_indices);
+            let is_short =
+                |booking: &Booking| booking.role != Role::Margin && booking.lacks_capacity();
+            let (admits_all, lacks_capacity) =
+                (solution.admits_all(), solution.bookings.iter().any(is_short));
+            let refused = select_peak_flows(self.network, self.forecast, solution.iter_refused());
+            best = best.into_iter().chain([solution]).reduce(Solution::select_better);
+            if admits_all || (lacks_capacity && !attempt.is_thorough) {
+                break;
+            }
+            if lacks_capacity {
+                optimizer.slot_margin = LATER_SLOT_MARGINS[round % LATER_SLOT_MARGINS.len()];
+                optimizer.add_detours();
+                activate_refused_flows(&mut optimizer.flows, round);
+                // Room for replacement routes must not cost an admission.
+                sweeps = create_sweeps(&LATER_NORMS, 1, round % 2 == 1);
+            } else {
+                optimizer.flows.extend(
+                    refused
+                        .into_iter()
+                        .flatten()
+                        .map(|index| self.create_flow(index, Role::Margin)),
+                );
+                sweeps = create_sweeps(&LATER_NORMS[2..], 0, true);
+            }
+        }
+        Ok(best.expect("there is at least one round"))
     }
 }

@@ -22,7 +22,6 @@ use self::routes::RouteRequest;
 use self::terminals::Terminals;
 use self::view::View;
 
-use crate::bound::compute_max_delay_ns;
 use crate::demand::Traffic;
 use crate::ledger::{Ledger, Purpose};
 use crate::link::Share;
@@ -42,11 +41,6 @@ impl Placement {
         self.legs.iter().flat_map(|leg| &leg.routes)
     }
 
-    /// Returns whether every path keeps the bound with the schedules of `network`.
-    pub(crate) fn keeps_bound(&self, network: &Network, spec: &FlowSpec) -> bool {
-        compute_max_delay_ns(network, spec, &self.legs) <= self.bound_ns
-    }
-
     /// Returns the first version of the flow's grant.
     pub fn into_grant(self, flow: FlowId, name: String, spec: FlowSpec) -> Grant {
         Grant { flow, version: 1, name, spec, bound_ns: self.bound_ns, legs: self.legs }
@@ -60,7 +54,7 @@ pub fn find_placement(
     spec: &FlowSpec,
 ) -> Result<Placement, Refusal> {
     validate_spec(ledger.network(), spec)?;
-    let placement = search_legs(ledger, outages, spec, true, RouteRequest::explain_refusal)?;
+    let placement = search_legs(ledger, outages, spec, RouteRequest::explain_refusal)?;
     check_protection(ledger.network(), outages, spec, &placement)?;
     check_edge_loads(ledger, spec, placement)
 }
@@ -95,15 +89,7 @@ pub(crate) fn search_placement(
     spec: &FlowSpec,
 ) -> Option<Placement> {
     validate_spec(ledger.network(), spec).ok()?;
-    check_edge_loads(ledger, spec, search_legs(ledger, outages, spec, true, |_, _| ()).ok()?).ok()
-}
-
-/// Like [`find_placement`] without outages, but does not spend time on finding cheap routes.
-pub(crate) fn check_placement(ledger: &Ledger, spec: &FlowSpec) -> Result<(), Refusal> {
-    validate_spec(ledger.network(), spec)?;
-    let placement =
-        search_legs(ledger, &Outages::default(), spec, false, RouteRequest::explain_refusal)?;
-    check_edge_loads(ledger, spec, placement).map(drop)
+    check_edge_loads(ledger, spec, search_legs(ledger, outages, spec, |_, _| ()).ok()?).ok()
 }
 
 fn check_edge_loads(
@@ -130,7 +116,6 @@ fn search_legs<E>(
     ledger: &Ledger,
     outages: &Outages,
     spec: &FlowSpec,
-    compares_prices: bool,
     explain: impl Fn(&RouteRequest, &View) -> E,
 ) -> Result<Placement, E> {
     let mut view = View::new(ledger, outages, Purpose::Setup.to_share(spec.class));
@@ -139,8 +124,7 @@ fn search_legs<E>(
         if let Some(previous) = legs.last() {
             view.add_routes(spec, &previous.routes);
         }
-        let mut request =
-            RouteRequest { compares_prices, ..RouteRequest::new(&view, spec, destination) };
+        let mut request = RouteRequest::new(&view, spec, destination);
         if request.route_count == 1 {
             avoid_full_homes(ledger, spec, &mut request.terminals);
         }

@@ -1,8 +1,8 @@
 //! The choice of schedules and upgrades.
 
 use flatwire_admission::{
-    ForecastFlow, Plan, PlanError, PlanOptions, choose_schedules, compute_least_cover_bps,
-    find_upgrades,
+    FailureHeadroom, ForecastFlow, Plan, PlanError, PlanOptions, Purpose, ScheduleOrigin,
+    check_bound, choose_schedules, compute_least_cover_bps, find_upgrades,
 };
 use flatwire_model::*;
 
@@ -10,18 +10,56 @@ use crate::repair::apply_repair;
 use crate::routes::create_parallel_paths;
 use crate::support::*;
 
-fn create_forecast(class: FlowClass, flow_count: usize) -> Vec<ForecastFlow> {
-    let spec = FlowSpec { class, ..create_spec(0, 1, Protection::Full) };
-    vec![
-        ForecastFlow { name: String::new(), spec, is_standing: false, open_ns: 0, close_ns: None };
-        flow_count
-    ]
+/// Creates standing flows from endpoint `source` to endpoint `destination`.
+pub fn create_flows(
+    class: FlowClass,
+    [source, destination]: [u32; 2],
+    flow_count: usize,
+) -> Vec<ForecastFlow> {
+    let create_flow = |index| ForecastFlow {
+        name: format!("{class}-{destination}-{index}"),
+        spec: FlowSpec { class, ..create_spec(source, destination, Protection::Full) },
+        is_standing: true,
+        open_ns: 0,
+        close_ns: None,
+    };
+    (0..flow_count).map(create_flow).collect()
 }
 
-fn count_admitted(plan: &Plan) -> usize {
-    for direction in plan.network.iter_directions() {
-        let capacity_bps = plan.network.get_link(direction).capacity_bps;
-        assert!(plan.network.get_schedule(direction).wire_bps() <= capacity_bps);
+fn create_forecast(class: FlowClass, flow_count: usize) -> Vec<ForecastFlow> {
+    create_flows(class, [0, 1], flow_count)
+}
+
+/// Counts the admitted flows, after checking the plan as a planner would: every schedule fits its
+/// link, the circuits fit together, and so do the replacement routes for each failure.
+pub fn count_admitted(plan: &Plan) -> usize {
+    let network = &plan.network;
+    for direction in network.iter_directions() {
+        assert!(
+            network.get_schedule(direction).wire_bps() <= network.get_link(direction).capacity_bps
+        );
+    }
+    network.check_circuits().unwrap();
+    let (circuits, mut ledger) =
+        (Vec::from_iter(network.circuits.iter_circuits()), create_ledger(network));
+    for circuit in &circuits {
+        let routes = Vec::from_iter(circuit.iter_routes().cloned());
+        ledger.book_circuit(circuit, &routes, Purpose::Setup).unwrap();
+    }
+    for relay in (0..network.relays.len()).map(RelayId::from_index) {
+        let mut ledger = ledger.clone();
+        for circuit in &circuits {
+            let mut grant = circuit.clone().into_grant(FlowId(0));
+            for Replacement { failures, leg_index, route_index, route } in &circuit.replacements {
+                if failures.contains(&Failure::Relay(relay)) {
+                    assert!(!list_paths(network, [route]).concat().contains(&relay.0));
+                    ledger.book_routes(&circuit.spec, [route], Purpose::Restoration).unwrap();
+                    grant.legs[usize::from(*leg_index)].routes[usize::from(*route_index)] =
+                        route.clone();
+                }
+            }
+            check_bound(network, &grant).unwrap();
+        }
     }
     plan.outcomes.iter().flatten().count()
 }
@@ -33,11 +71,23 @@ fn sum_cover_bps(plan: &Plan) -> u64 {
         .sum()
 }
 
+fn with_headroom(failure_headroom: FailureHeadroom) -> PlanOptions {
+    PlanOptions { failure_headroom, ..PlanOptions::default() }
+}
+
+/// Plans `forecast` again, starting from the schedules and circuits of `network`.
+pub fn replan(network: &Network, forecast: &[ForecastFlow]) -> Plan {
+    let schedule_origins = vec![ScheduleOrigin::Previous; network.iter_directions().len()];
+    choose_schedules(network, forecast, &PlanOptions { schedule_origins, ..PlanOptions::default() })
+        .unwrap()
+}
+
 #[test]
-fn schedules_admit_the_forecast_and_its_repair_after_any_relay_failure() {
-    let forecast = create_forecast(FlowClass::Alarm, 150);
-    let plan =
-        choose_schedules(&create_parallel_paths(3), &forecast, &PlanOptions::default()).unwrap();
+fn schedules_admit_online_flows_and_their_repair_after_any_relay_failure() {
+    let mut forecast = create_forecast(FlowClass::Alarm, 150);
+    forecast.iter_mut().for_each(|flow| flow.is_standing = false);
+    let options = with_headroom(FailureHeadroom::All);
+    let plan = choose_schedules(&create_parallel_paths(3), &forecast, &options).unwrap();
     assert_eq!((count_admitted(&plan), plan.restoration_gaps.len()), (150, 0));
     let mut ledger = create_ledger(&plan.network);
     let grants: Vec<_> =
@@ -49,6 +99,100 @@ fn schedules_admit_the_forecast_and_its_repair_after_any_relay_failure() {
             assert!(!list_paths(&plan.network, grant.iter_routes()).concat().contains(&relay));
         }
     }
+}
+
+#[test]
+fn replacement_routes_follow_the_failure_headroom_and_share_capacity() {
+    let forecast =
+        [create_forecast(FlowClass::Trip, 100), create_forecast(FlowClass::Alarm, 100)].concat();
+    let covers_bps =
+        [(FailureHeadroom::None, 0), (FailureHeadroom::Trips, 100), (FailureHeadroom::All, 200)]
+            .map(|(headroom, protected_count)| {
+                let plan = choose_schedules(
+                    &create_parallel_paths(3),
+                    &forecast,
+                    &with_headroom(headroom),
+                )
+                .unwrap();
+                assert_eq!(count_admitted(&plan), 200);
+                let circuits = plan.network.circuits.iter_circuits();
+                let counts = Vec::from_iter(circuits.map(|circuit| circuit.replacements.len()));
+                assert_eq!(
+                    counts,
+                    [vec![2; protected_count], vec![0; 200 - protected_count]].concat()
+                );
+                sum_cover_bps(&plan)
+            });
+    // Each of three paths must carry every flow. Without sharing, four copies would be booked.
+    assert!(covers_bps.is_sorted() && covers_bps[2] * 10 < covers_bps[0] * 16, "{covers_bps:?}");
+}
+
+#[test]
+fn plan_does_not_depend_on_the_thread_count() {
+    let forecast =
+        [create_forecast(FlowClass::Trip, 50), create_forecast(FlowClass::Alarm, 3_500)].concat();
+    let [single, parallel] = [1, 4].map(|thread_count| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+        let network = create_parallel_paths(3);
+        pool.install(|| {
+            choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap().network
+        })
+    });
+    assert!(single == parallel);
+}
+
+#[test]
+fn replanning_touches_only_the_circuits_that_must_change() {
+    let mut forecast =
+        [create_forecast(FlowClass::Trip, 20), create_forecast(FlowClass::Alarm, 180)].concat();
+    let first =
+        choose_schedules(&create_parallel_paths(3), &forecast, &PlanOptions::default()).unwrap();
+    assert!(replan(&first.network, &forecast).network == first.network);
+
+    forecast.remove(30);
+    forecast.extend(create_flows(FlowClass::Trip, [0, 2], 10));
+    let second = replan(&first.network, &forecast);
+    assert_eq!(count_admitted(&second), 209);
+    let changed_count =
+        second.network.circuits.iter_changed_entries(&first.network.circuits).count();
+    assert!((10..=30).contains(&changed_count), "{changed_count}");
+    // During the switch, the routes of both plans are booked.
+    let mut ledger = create_ledger(&second.network);
+    let changed = second.network.circuits.iter_changed_entries(&first.network.circuits);
+    for circuit in
+        first.network.circuits.iter_circuits().chain(changed.map(|entry| entry.to_circuit()))
+    {
+        ledger.book_routes(&circuit.spec, circuit.iter_routes(), Purpose::Restoration).unwrap();
+    }
+}
+
+#[test]
+fn circuits_leave_a_draining_link_and_stay_on_a_draining_relay() {
+    let forecast = create_forecast(FlowClass::Alarm, 30);
+    let plan =
+        choose_schedules(&create_parallel_paths(3), &forecast, &PlanOptions::default()).unwrap();
+    let mut network = plan.network.clone();
+    network.relays[2].state = AdminState::Draining;
+    assert!(replan(&network, &forecast).network == network);
+    let uses_first_link = |network: &Network| {
+        let mut circuits = network.circuits.iter_circuits();
+        circuits.any(|circuit| list_paths(network, circuit.iter_routes()).contains(&vec![0, 2, 1]))
+    };
+    network.links[0].state = AdminState::Draining;
+    let moved = replan(&network, &forecast);
+    assert_eq!(count_admitted(&moved), 30);
+    assert!(uses_first_link(&network) && !uses_first_link(&moved.network));
+}
+
+#[test]
+fn fixed_schedules_stay_and_limit_the_admissions() {
+    let network = create_parallel_paths(2);
+    let options =
+        PlanOptions { schedule_origins: vec![ScheduleOrigin::Fixed], ..PlanOptions::default() };
+    let plan =
+        choose_schedules(&network, &create_forecast(FlowClass::Alarm, 200), &options).unwrap();
+    assert_eq!(plan.network.links[0].schedules[0], Schedule::default());
+    assert!((60..110).contains(&count_admitted(&plan)), "{}", count_admitted(&plan));
 }
 
 #[test]
@@ -71,12 +215,12 @@ fn slow_link_keeps_trips_and_is_named_for_upgrade() {
     assert!(count_admitted(&plan) < 108);
     assert!(plan.outcomes[100..].iter().all(Result::is_ok));
 
-    let upgraded_plan = find_upgrades(&plan, &forecast, &PlanOptions::default()).unwrap().unwrap();
-    let mut capacities_bps =
-        Vec::from_iter(upgraded_plan.network.links.iter().map(|link| link.capacity_bps));
+    let upgrades =
+        find_upgrades(&network, &forecast, &PlanOptions::default(), &plan).unwrap().unwrap();
+    let mut capacities_bps = upgrades.required_bps;
     let upgraded_bps = capacities_bps.remove(1);
     assert_eq!(capacities_bps, [network.links[0].capacity_bps; 3]);
-    assert_eq!(count_admitted(&upgraded_plan), 108);
+    assert_eq!(upgrades.admitted_count, 108);
     for (capacity_bps, is_enough) in [(upgraded_bps, true), (upgraded_bps / 2, false)] {
         network.links[1].capacity_bps = capacity_bps;
         let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
@@ -106,6 +250,7 @@ fn relay_cell_rate_is_capped() {
 fn consecutive_flows_reuse_capacity() {
     let (network, mut forecast) =
         (create_parallel_paths(3), create_forecast(FlowClass::Control, 400));
+    forecast.iter_mut().for_each(|flow| flow.is_standing = false);
     let simultaneous = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
     for (flow, index) in forecast.iter_mut().zip(0..) {
         (flow.open_ns, flow.close_ns) = (index * NS_PER_S, Some((index + 1) * NS_PER_S));
@@ -137,7 +282,7 @@ fn every_unrestorable_flow_is_counted_exactly() {
         }
     }
     network.links[..4].iter_mut().for_each(|link| link.capacity_bps = 1_000_000_000);
-    let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
+    let plan = choose_schedules(&network, &forecast, &with_headroom(FailureHeadroom::All)).unwrap();
     assert_eq!(count_admitted(&plan), 60);
     let gaps = plan.restoration_gaps.iter();
     let gaps =
@@ -173,32 +318,18 @@ fn lease_all_links(mut network: Network) -> Network {
 }
 
 #[test]
-fn route_bound_includes_the_replacement_routes() {
-    let network = lease_all_links(create_parallel_paths(3));
-    let forecast = create_forecast(FlowClass::Alarm, 150);
-    let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
-    // Two paths suffice without failures. With them, each of the three must carry every flow.
-    let ratio =
-        plan.least_route_cover_bps as f64 / compute_least_cover_bps(&plan, &forecast) as f64;
-    assert!((1.45..=1.5).contains(&ratio), "{ratio}");
-    assert!(plan.least_route_cover_bps < sum_cover_bps(&plan));
-}
-
-#[test]
-fn periods_are_short_only_where_they_save_leased_cover() {
-    let mut network = create_parallel_paths(2);
+fn periods_are_below_one_millisecond_only_for_a_tight_deadline() {
+    let mut network = lease_all_links(create_parallel_paths(2));
     network.links.iter_mut().for_each(|link| link.capacity_bps = 1_000_000_000);
-    let forecast = create_forecast(FlowClass::Alarm, 1_500);
-    let [site_us, leased_us] = [network.clone(), lease_all_links(network)].map(|network| {
-        let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
+    let find_shortest_period_us = |forecast: &[ForecastFlow]| {
+        let plan = choose_schedules(&network, forecast, &PlanOptions::default()).unwrap();
         assert_eq!(count_admitted(&plan), forecast.len());
-        plan.network
-            .links
-            .iter()
-            .flat_map(|link| link.schedules)
-            .map(|schedule| schedule.period_us)
-            .min()
-    });
-    assert_eq!(site_us, Some(2_000));
-    assert!(leased_us < site_us, "{leased_us:?}");
+        let schedules = plan.network.links.iter().flat_map(|link| link.schedules);
+        schedules.map(|schedule| schedule.period_us).min().unwrap()
+    };
+    assert_eq!(find_shortest_period_us(&create_forecast(FlowClass::Alarm, 5)), 2_000);
+    assert_eq!(find_shortest_period_us(&create_forecast(FlowClass::Alarm, 1_500)), 1_000);
+    let mut forecast = create_forecast(FlowClass::Trip, 1);
+    forecast[0].spec.deadline_ns = 7_300 * NS_PER_US;
+    assert!(find_shortest_period_us(&forecast) < 1_000);
 }

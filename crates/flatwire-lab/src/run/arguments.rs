@@ -1,14 +1,12 @@
 //! The command-line options that `lab run`, `lab up` and `demo` share.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use flatwire_admission::Plan;
-use flatwire_model::{DirectedLinkId, MAX_CELL_BYTES, MIN_CELL_BYTES, Network, Schedule};
-use flatwire_scenario::table::read_table;
-use flatwire_scenario::{FileError, PlanArguments, Scenario, plan_schedules};
+use flatwire_admission::{Plan, ScheduleOrigin};
+use flatwire_model::DirectedLinkId;
+use flatwire_scenario::{PlanArguments, Scenario, plan_schedules, read_schedule_file};
 
 use crate::options::{ClusterOptions, NetworkMode};
 use crate::wiring::declare_min_latency;
@@ -79,53 +77,20 @@ impl ClusterArguments {
     }
 }
 
-/// Chooses the schedules of `scenario`, and replaces those that `schedule_file` lists.
+/// Chooses the schedules of `scenario`, except those that `schedule_file` lists.
 pub fn plan_with_overrides(
     scenario: &mut Scenario,
     arguments: &PlanArguments,
     schedule_file: Option<&Path>,
 ) -> anyhow::Result<Plan> {
     let overrides = schedule_file.map(|path| read_schedule_file(path, &scenario.network));
-    let overrides = BTreeMap::from_iter(overrides.transpose()?.unwrap_or_default());
     let mut options = arguments.to_options();
-    if overrides.len() == scenario.network.iter_directions().len() {
-        // The plan then only ranks the directions for captures.
-        (options.has_failure_headroom, options.max_round_count) = (false, 1);
-    }
-    let plan = plan_schedules(scenario, &options)?;
-    for (direction, schedule) in overrides {
+    options.schedule_origins = vec![ScheduleOrigin::New; scenario.network.iter_directions().len()];
+    for (direction, schedule) in overrides.transpose()?.unwrap_or_default() {
         scenario.network.set_schedule(direction, schedule);
+        options.schedule_origins[direction.to_index()] = ScheduleOrigin::Fixed;
     }
-    Ok(plan)
-}
-
-fn read_schedule_file(
-    path: &Path,
-    network: &Network,
-) -> Result<Vec<(DirectedLinkId, Schedule)>, FileError> {
-    let columns = ["a", "b", "cell_bytes", "period_us", "cells_per_slot"];
-    read_table(path, &columns, |row| {
-        let find_relay = |column| {
-            row.resolve_name("relay", row.get_text(column)?, |name| network.find_relay(name))
-        };
-        let direction = network.find_direction(find_relay("a")?, find_relay("b")?);
-        let direction = direction.ok_or_else(|| row.create_error("relays a and b have no link"))?;
-        let schedule = Schedule {
-            cell_bytes: row
-                .get_integer("cell_bytes", MIN_CELL_BYTES.into()..=MAX_CELL_BYTES.into())?
-                as u16,
-            period_us: row.get_integer("period_us", 1..=u32::MAX.into())? as u32,
-            cells_per_slot: row.get_integer("cells_per_slot", 1..=u16::MAX.into())? as u16,
-        };
-        let (wire_bps, capacity_bps) =
-            (schedule.wire_bps(), network.get_link(direction).capacity_bps);
-        if wire_bps > capacity_bps {
-            return Err(row.create_error(format!(
-                "the schedule takes {wire_bps} bit/s, more than capacity_bps {capacity_bps}"
-            )));
-        }
-        Ok((direction, schedule))
-    })
+    Ok(plan_schedules(scenario, &options)?)
 }
 
 /// Returns the `count` directions that carry the most routes of `plan`.

@@ -1,6 +1,6 @@
 //! Sizes the links of a generated grid to its load.
 
-use flatwire_admission::{Plan, PlanOptions, choose_schedules};
+use flatwire_admission::{FailureHeadroom, Plan, PlanOptions, choose_schedules};
 use flatwire_model::{FlowClass, Network, Refusal, RelayId};
 use rand::RngExt;
 
@@ -27,9 +27,9 @@ pub(super) fn size_links(
     // Transient flows come last. The headroom factors cover them.
     let mut forecast = create_forecast(flows);
     forecast.retain(|flow| flow.close_ns.is_none());
-    let sizing_options = PlanOptions { max_round_count: 1, ..PlanOptions::default() };
-    let checking_options = PlanOptions { has_failure_headroom: false, ..PlanOptions::default() };
-    let unconstrained_plan = choose_schedules(network, &forecast, &sizing_options)?;
+    let checking_options =
+        PlanOptions { failure_headroom: FailureHeadroom::None, ..PlanOptions::default() };
+    let unconstrained_plan = choose_schedules(network, &forecast, &PlanOptions::default())?;
     check_critical_flows(&unconstrained_plan, flows)?;
     for headroom_factor in HEADROOM_FACTORS {
         let mut sized_network = network.clone();

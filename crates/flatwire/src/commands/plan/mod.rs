@@ -12,7 +12,8 @@ use flatwire_admission::{
 };
 
 use flatwire_scenario::{
-    Inventory, PlanArguments, create_forecast, read_flows, resolve_protection, write_plan,
+    Inventory, PlanArguments, create_forecast, read_flows, read_previous_plan, resolve_protection,
+    write_plan,
 };
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -26,7 +27,7 @@ pub enum Command {
 pub struct Arguments {
     /// Directory with sites.csv, relays.csv, links.csv, endpoints.csv and flows.csv
     scenario: PathBuf,
-    /// Directory that receives schedule.csv, admissions.csv, upgrades.csv and restoration_gaps.csv
+    /// Directory that receives schedule.csv, circuits.csv, admissions.csv, upgrades.csv and restoration_gaps.csv
     #[arg(
         long,
         value_name = "DIR",
@@ -36,24 +37,24 @@ pub struct Arguments {
     output_directory: Option<PathBuf>,
     #[command(flatten)]
     limits: PlanArguments,
-    /// Leave no capacity for restoring protection after a relay failure
-    #[arg(long)]
-    no_failure_headroom: bool,
+    /// Output directory of an earlier plan, whose circuits and schedules are kept where possible
+    #[arg(long, value_name = "DIR")]
+    previous: Option<PathBuf>,
     #[command(flatten)]
     request: dry_run::Request,
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let Command::Plan(arguments) = command;
-    let network = Inventory::read(&arguments.scenario)?.network;
+    let mut network = Inventory::read(&arguments.scenario)?.network;
     let mut flows = read_flows(&arguments.scenario, &network)?;
     resolve_protection(&network, &mut flows);
     let forecast = create_forecast(&flows);
 
-    let mut options = PlanOptions {
-        has_failure_headroom: !arguments.no_failure_headroom,
-        ..arguments.limits.to_options()
-    };
+    let mut options = arguments.limits.to_options();
+    if let Some(directory) = &arguments.previous {
+        read_previous_plan(directory, &mut network, &flows, &mut options)?;
+    }
     let progress_bar = attach_progress_bar(&mut options)?;
     let plan = choose_schedules(&network, &forecast, &options)?;
     let Some(output_directory) = arguments.output_directory else {
@@ -61,9 +62,10 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         return dry_run::run_request(&arguments.request, plan, &flows);
     };
     write_plan(&output_directory, &plan, &flows)?;
-    let upgrades = find_upgrades(&plan, &forecast, &options)?;
+    let upgrades = find_upgrades(&network, &forecast, &options, &plan)?;
     progress_bar.finish_and_clear();
-    summary::print_admissions(&plan, &flows, compute_least_cover_bps(&plan, &forecast));
+    summary::print_cover(&plan, compute_least_cover_bps(&plan, &forecast));
+    summary::print_admissions(&plan, &flows);
     summary::report_restoration_gaps(&output_directory, &plan)?;
     summary::report_upgrades(&output_directory, &plan, upgrades.as_ref())?;
     Ok(ExitCode::SUCCESS)

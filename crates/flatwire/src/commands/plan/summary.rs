@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use flatwire_admission::{Plan, is_leased};
-use flatwire_model::Link;
+use flatwire_admission::{Plan, Upgrades, is_leased};
+use flatwire_model::Protection;
 use flatwire_scenario::table::write_table;
 use flatwire_scenario::{FileError, Flow};
 
 const MAX_PRINTED_ROW_COUNT: usize = 10;
 
-pub fn print_admissions(plan: &Plan, flows: &[Flow], least_cover_bps: u64) {
+pub fn print_cover(plan: &Plan, least_cover_bps: u64) {
     let network = &plan.network;
     let (mut leased_bps, mut site_bps, mut max_cell_rate) = (0, 0, 0.0_f64);
     for relay in &network.relays {
@@ -27,19 +27,40 @@ pub fn print_admissions(plan: &Plan, flows: &[Flow], least_cover_bps: u64) {
         format_rate(leased_bps),
         format_rate(site_bps)
     );
-    println!(
-        "lower bound between sites: {} on these routes and their repairs, {} on any routes",
-        format_rate(plan.least_route_cover_bps),
-        format_rate(least_cover_bps)
-    );
-    let mut class_counts: BTreeMap<_, (usize, usize)> = BTreeMap::new();
-    for (flow, outcome) in flows.iter().zip(&plan.outcomes) {
-        let (admitted_count, flow_count) = class_counts.entry(flow.spec.class).or_default();
-        *admitted_count += usize::from(outcome.is_ok());
-        *flow_count += 1;
+    if least_cover_bps > 0 {
+        println!("lower bound between sites for the circuits: {}", format_rate(least_cover_bps));
     }
-    for (class, (admitted_count, flow_count)) in class_counts {
-        println!("{class}: {admitted_count} of {flow_count} flows admitted");
+}
+
+pub fn print_admissions(plan: &Plan, flows: &[Flow]) {
+    let mut classes: BTreeMap<_, Vec<Option<Protection>>> = BTreeMap::new();
+    for (flow, outcome) in flows.iter().zip(&plan.outcomes) {
+        let protection = outcome.is_ok().then_some(flow.spec.protection);
+        classes.entry(flow.spec.class).or_default().push(protection);
+    }
+    for (class, protections) in classes {
+        let count_flows =
+            |protection| protections.iter().filter(|&&own| own == Some(protection)).count();
+        let weaker =
+            [(Protection::Relay, "despite a shared risk"), (Protection::None, "on one route")];
+        let weaker = weaker.map(|(protection, text)| match count_flows(protection) {
+            0 => String::new(),
+            count => format!(", {count} {text}"),
+        });
+        let (full_count, flow_count) = (count_flows(Protection::Full), protections.len());
+        println!(
+            "{class}: {full_count} of {flow_count} flows admitted with full protection{}",
+            weaker.concat()
+        );
+    }
+    let permanent =
+        flows.iter().filter(|flow| flow.open_time_ns == 0 && flow.close_time_ns.is_none());
+    let online_count = permanent.filter(|flow| !flow.is_standing).count();
+    if online_count > 0 {
+        println!(
+            "{online_count} permanent flows are not standing: they need a planner, and up to \
+             twice the cover"
+        );
     }
 }
 
@@ -49,8 +70,8 @@ pub fn report_restoration_gaps(output_directory: &Path, plan: &Plan) -> Result<(
     });
     if let Some((relay, flow_count, limited_count)) = rows.clone().max_by_key(|row| row.1) {
         println!(
-            "{} relay failures leave flows on one route; the worst is {relay} with {flow_count} \
-             flows, {limited_count} of them for lack of capacity (restoration_gaps.csv)",
+            "{} relay failures have no replacement route for some flows; the worst is {relay} with \
+             {flow_count}, {limited_count} of them for lack of capacity (restoration_gaps.csv)",
             rows.len()
         );
     }
@@ -61,28 +82,39 @@ pub fn report_restoration_gaps(output_directory: &Path, plan: &Plan) -> Result<(
 pub fn report_upgrades(
     output_directory: &Path,
     plan: &Plan,
-    upgraded_plan: Option<&Plan>,
+    upgrades: Option<&Upgrades>,
 ) -> Result<(), FileError> {
-    let upgraded_plan = upgraded_plan.unwrap_or(plan);
-    let create_row = |(old, new): (&Link, &Link)| {
-        let [a, b] = old.relays.map(|relay| &plan.network.get_relay(relay).name);
-        (new.capacity_bps > old.capacity_bps).then_some((a, b, old.capacity_bps, new.capacity_bps))
-    };
-    let links = plan.network.links.iter().zip(&upgraded_plan.network.links);
-    let mut rows: Vec<_> = links.filter_map(create_row).collect();
-    rows.sort_by_key(|&(_, _, old_bps, new_bps)| std::cmp::Reverse(new_bps - old_bps));
-    if !rows.is_empty() {
+    let rates_bps = upgrades.iter().flat_map(|all| all.required_bps.iter().zip(&all.headroom_bps));
+    let mut rows = Vec::new();
+    for (link, (&required_bps, &headroom_bps)) in plan.network.links.iter().zip(rates_bps) {
+        let [a, b] = link.relays.map(|relay| &plan.network.get_relay(relay).name);
+        if headroom_bps > link.capacity_bps {
+            rows.push((a, b, link.capacity_bps, required_bps, headroom_bps));
+        }
+    }
+    rows.sort_by_key(|row| std::cmp::Reverse((row.3 - row.2, row.4 - row.2)));
+    if let Some(upgrades) = upgrades {
         println!(
-            "{} link upgrades would admit {} of {} flows (upgrades.csv):",
-            rows.len(),
-            upgraded_plan.outcomes.iter().flatten().count(),
+            "the required rates would admit {} of {} flows; those with headroom also hold the \
+             replacement routes (upgrades.csv):",
+            upgrades.admitted_count,
             plan.outcomes.len()
         );
+        let print_rates = |name: &str, rates_bps: [u64; 3]| {
+            let [present, required, headroom] = rates_bps.map(format_rate);
+            println!("  {name}: now {present}, required {required}, with headroom {headroom}");
+        };
+        let mut totals_bps = [0; 3];
+        for (index, &(a, b, present_bps, required_bps, headroom_bps)) in rows.iter().enumerate() {
+            let rates_bps = [present_bps, required_bps, headroom_bps];
+            totals_bps.iter_mut().zip(rates_bps).for_each(|(total, bps)| *total += bps);
+            if index < MAX_PRINTED_ROW_COUNT {
+                print_rates(&format!("{a} - {b}"), rates_bps);
+            }
+        }
+        print_rates(&format!("total of {} lines", rows.len()), totals_bps);
     }
-    for &(a, b, old_bps, new_bps) in rows.iter().take(MAX_PRINTED_ROW_COUNT) {
-        println!("  {a} - {b}: from {} to {}", format_rate(old_bps), format_rate(new_bps));
-    }
-    let header = ["a", "b", "capacity_bps", "required_capacity_bps"];
+    let header = ["a", "b", "capacity_bps", "required_capacity_bps", "headroom_capacity_bps"];
     write_table(&output_directory.join("upgrades.csv"), &header, rows)
 }
 

@@ -1,0 +1,154 @@
+//! The cost that one more path adds to a link direction, for any budget and spacing.
+//!
+//! A direction needs the largest rate of any window. That maximum does not change until a window
+//! becomes the fullest, so it is replaced by a p-norm, which tends to it as p rises.
+
+use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
+
+use super::link_model::{LinkModel, find_maximum, reduce_curve, select_larger};
+use super::load::{Curve, RATE_COLUMN};
+use crate::demand::{HopDemand, find_interval};
+
+/// Ratios are clamped so that their powers stay within this factor of 1, and so are normal numbers.
+const MAX_POWER: f64 = 1e250;
+/// The rate that a direction has anyway counts as this many windows of the norm.
+const MIN_RATE_WINDOW_COUNT: f64 = 4.0;
+
+/// The p of a norm, which is a power of two. Squares and roots give the same bits on every platform.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Norm {
+    squaring_count: u32,
+    inverse: f64,
+    ratio_range: [f64; 2],
+}
+
+impl Norm {
+    pub fn new(p: u32) -> Self {
+        let max_ratio = (0..p.ilog2()).fold(MAX_POWER, |value, _| value.sqrt());
+        Self {
+            squaring_count: p.ilog2(),
+            inverse: 1.0 / f64::from(p),
+            ratio_range: [1.0 / max_ratio, max_ratio],
+        }
+    }
+
+    fn raise_ratios(self, mut values: Curve, scale: f64) -> Curve {
+        let factor = 1.0 / scale;
+        for value in &mut values {
+            let ratio = select_larger(*value * factor, self.ratio_range[0]);
+            *value = if ratio < self.ratio_range[1] { ratio } else { self.ratio_range[1] };
+        }
+        for _ in 0..self.squaring_count {
+            values.iter_mut().for_each(|value| *value *= *value);
+        }
+        values
+    }
+
+    fn raise_ratio(self, ratio: f64) -> f64 {
+        (0..self.squaring_count)
+            .fold(ratio.clamp(self.ratio_range[0], self.ratio_range[1]), |value, _| value * value)
+    }
+
+    /// Returns the relative growth of the norm if its sum of powers grows by `growth`.
+    #[inline]
+    fn compute_root_growth(self, growth: f64) -> f64 {
+        if growth < 0.1 {
+            return growth * (1.0 - 0.45 * growth) * self.inverse;
+        }
+        (0..self.squaring_count).fold(1.0 + growth, |value, _| value.sqrt()) - 1.0
+    }
+}
+
+/// The demand on a direction without the path that is being fitted.
+pub(super) struct Background {
+    /// The demand that the path adds to.
+    pub shared: Curve,
+    /// The demand in the worst failure, where the path is not part of that.
+    pub worst: Option<Curve>,
+}
+
+/// Consecutive records of a path that are priced as one step.
+#[derive(Clone, Copy)]
+pub(super) struct Level {
+    /// The number of records up to the end of the level.
+    pub record_count: u64,
+    /// The index of the record whose due time stands for the level.
+    pub record_index: u64,
+}
+
+/// Divides the records that can start within the bound of `demand` into at most `max_count` levels.
+pub(super) fn list_levels(demand: &HopDemand, max_count: u64) -> Vec<Level> {
+    let total_count = demand.traffic.count_records(demand.traffic.bound_ns);
+    let stride = (total_count - 1).div_ceil(max_count - 1).max(1);
+    let later_levels = (1..total_count).step_by(stride as usize).map(|start| {
+        let record_count = (start + stride).min(total_count);
+        Level { record_count, record_index: start + (record_count - start - 1) / 2 }
+    });
+    std::iter::once(Level { record_count: 1, record_index: 0 }).chain(later_levels).collect()
+}
+
+pub(super) struct HopCost<'a> {
+    link: &'a LinkModel,
+    norm: Norm,
+    rate: f64,
+    cost: f64,
+    /// The relative growth of the sum of powers that the path's long-term rate causes.
+    rate_growth: f64,
+    /// For each level, the relative growth if it is due from each grid interval on.
+    level_growths: Vec<[f64; BUDGET_COUNT]>,
+}
+
+impl<'a> HopCost<'a> {
+    pub fn new(
+        link: &'a LinkModel,
+        background: &Background,
+        demand: &HopDemand,
+        levels: &[Level],
+        norm: Norm,
+    ) -> Self {
+        let rates =
+            link.compute_rates(background.worst.as_ref().unwrap_or(&background.shared), 0.0);
+        let own_rate = demand.compute_bytes_per_second() as f64 * link.rate_factors[RATE_COLUMN];
+        let burst_bytes = (demand.traffic.count_records(0) * demand.record_bytes) as f64;
+        let burst_rate = burst_bytes * link.rate_factors[find_interval(demand.traffic.bound_ns)];
+        // A path that is larger than the present load would saturate the range of the ratios.
+        let rate = find_maximum(&rates).max(link.min_rate).max(own_rate.max(burst_rate) / 4.0);
+
+        let mut powers = norm.raise_ratios(rates, rate);
+        let sum = reduce_curve(&powers, |left, right| left + right)
+            + MIN_RATE_WINDOW_COUNT * norm.raise_ratio(link.min_rate / rate);
+        let factor = 1.0 / sum.max(1.0);
+        if background.worst.is_some() {
+            powers = norm.raise_ratios(link.compute_rates(&background.shared, 0.0), rate);
+        }
+        let summed_rate =
+            background.shared[RATE_COLUMN] * link.rate_factors[RATE_COLUMN] + own_rate;
+        let rate_growth = (norm.raise_ratio(summed_rate / rate) - powers[RATE_COLUMN]) * factor;
+        let mut level_growths = vec![[0.0; BUDGET_COUNT]; levels.len()];
+        for (growths, level) in level_growths.iter_mut().zip(levels) {
+            let added_bytes = (level.record_count * demand.record_bytes) as f64;
+            let raised =
+                norm.raise_ratios(link.compute_rates(&background.shared, added_bytes), rate);
+            let mut growth = 0.0;
+            for index in (0..BUDGET_COUNT).rev() {
+                growth += (raised[index] - powers[index]) * factor;
+                growths[index] = growth;
+            }
+            powers = raised;
+        }
+        Self { link, norm, rate, cost: link.compute_cost(rate), rate_growth, level_growths }
+    }
+
+    /// Returns the cost of the budget at `budget_index`, where the levels start after `spans_ns`.
+    #[inline]
+    pub fn compute_cost(&self, budget_index: usize, spans_ns: &[u64]) -> f64 {
+        let budget_ns = BUDGET_GRID_NS[budget_index];
+        let mut growth = self.rate_growth;
+        for (growths, span_ns) in self.level_growths.iter().zip(spans_ns) {
+            growth += growths[find_interval(budget_ns + span_ns)];
+        }
+        let rate = self.rate * (1.0 + self.norm.compute_root_growth(growth));
+        // Among budgets that cost nothing, the longest leaves the most room for other flows.
+        self.link.compute_cost(rate) - self.cost - 1e-12 * budget_ns as f64
+    }
+}

@@ -1,0 +1,77 @@
+//! Demand curves in a form that is cheap to add and subtract.
+
+use flatwire_model::budget::BUDGET_COUNT;
+use flatwire_model::{DirectedLinkId, FlowSpec, Route};
+
+use crate::demand::iter_route_demands;
+
+/// The column after those of the grid intervals. It holds bytes a second.
+pub(super) const RATE_COLUMN: usize = BUDGET_COUNT;
+pub(super) const COLUMN_COUNT: usize = BUDGET_COUNT + 1;
+
+/// The bytes that are due within each grid interval, then the long-term rate.
+pub(super) type Curve = [f64; COLUMN_COUNT];
+
+/// The demand of one path on one direction.
+#[derive(Clone, Debug)]
+pub(super) struct HopLoad {
+    pub direction: DirectedLinkId,
+    /// The columns at which the demand rises, with the increase.
+    steps: Vec<(u8, i64)>,
+}
+
+/// Lists the demand of `routes`, as the ledger would book it.
+pub(super) fn list_hop_loads(spec: &FlowSpec, routes: &[Route]) -> Vec<HopLoad> {
+    let demands = routes.iter().flat_map(|route| iter_route_demands(spec, route));
+    Vec::from_iter(demands.map(|(hop, demand)| {
+        let mut steps = vec![(RATE_COLUMN as u8, demand.compute_bytes_per_second() as i64)];
+        let mut previous_bytes = 0;
+        for (indices, bytes) in demand.iter_steps(hop.budget.0.into()) {
+            steps.push((indices.start as u8, bytes as i64 - previous_bytes));
+            previous_bytes = bytes as i64;
+        }
+        HopLoad { direction: hop.direction, steps }
+    }))
+}
+
+/// The summed steps of the hop loads on one direction.
+#[derive(Clone, Debug)]
+pub(super) struct Load([i64; COLUMN_COUNT]);
+
+impl Default for Load {
+    fn default() -> Self {
+        Self([0; COLUMN_COUNT])
+    }
+}
+
+impl Load {
+    pub fn add_hop(&mut self, hop: &HopLoad) {
+        hop.steps.iter().for_each(|&(column, bytes)| self.0[usize::from(column)] += bytes);
+    }
+
+    pub fn subtract_hop(&mut self, hop: &HopLoad) {
+        hop.steps.iter().for_each(|&(column, bytes)| self.0[usize::from(column)] -= bytes);
+    }
+
+    pub fn to_curve(&self) -> Curve {
+        let mut sum = 0;
+        let mut curve = self.0.map(|bytes| {
+            sum += bytes;
+            sum as f64
+        });
+        curve[RATE_COLUMN] = self.0[RATE_COLUMN] as f64;
+        curve
+    }
+}
+
+/// Applies `combine` to each column of two curves.
+#[inline]
+pub(super) fn combine_curves(
+    left: &Curve,
+    right: &Curve,
+    combine: impl Fn(f64, f64) -> f64,
+) -> Curve {
+    let mut result = *left;
+    result.iter_mut().zip(right).for_each(|(left, &right)| *left = combine(*left, right));
+    result
+}

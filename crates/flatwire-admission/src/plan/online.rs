@@ -1,0 +1,115 @@
+//! Room for the flows that are admitted online, and a replay that shows whether it suffices.
+
+use std::collections::BTreeMap;
+
+use flatwire_model::{FlowClass, NS_PER_MS, Network, Route};
+use rayon::prelude::*;
+
+use super::flows::find_end_sites;
+use super::{ForecastFlow, Outcome};
+use crate::demand::Traffic;
+use crate::ledger::{Ledger, Purpose};
+use crate::search::find_placement;
+use crate::topology::Outages;
+
+/// Requests that are searched in parallel against one snapshot. It is constant, so that a plan
+/// does not depend on the number of cores.
+const BATCH_SIZE: usize = 128;
+/// Allowance for the time from a close request until the ingress confirms that it has stopped.
+const STOP_DELAY_NS: u64 = 200 * NS_PER_MS;
+/// Of `n` short-lived flows, the square root of `n` times this get room twice.
+const MARGIN_VARIANCE: usize = 3;
+
+/// Groups the flows at `indices` by their sites and class, and keeps those that are booked when
+/// their group has the largest bursts. The peaks of all groups need not coincide.
+pub(super) fn select_peak_flows(
+    network: &Network,
+    forecast: &[ForecastFlow],
+    indices: impl Iterator<Item = usize>,
+) -> Vec<Vec<usize>> {
+    let mut groups: BTreeMap<_, Vec<usize>> = BTreeMap::new();
+    for index in indices {
+        let spec = &forecast[index].spec;
+        groups.entry((find_end_sites(network, spec), spec.class)).or_default().push(index);
+    }
+    let get_booked_ns = |index: usize| {
+        let ForecastFlow { spec, open_ns, close_ns, .. } = &forecast[index];
+        let hold_ns = STOP_DELAY_NS + 2 * Traffic::new(spec, 1).bound_ns;
+        *open_ns..close_ns.unwrap_or(u64::MAX).saturating_add(hold_ns)
+    };
+    let select_in_group = |mut indices: Vec<usize>| {
+        let mut changes = Vec::from_iter(indices.iter().flat_map(|&index| {
+            let traffic = Traffic::new(&forecast[index].spec, 1);
+            let bytes = (traffic.count_records(0) * traffic.body_bytes as u64) as i64;
+            [(get_booked_ns(index).start, bytes), (get_booked_ns(index).end, -bytes)]
+        }));
+        changes.sort_unstable();
+        let mut booked_bytes = 0;
+        let totals = changes.into_iter().map(|(time_ns, bytes)| {
+            booked_bytes += bytes;
+            (booked_bytes, time_ns)
+        });
+        let (_, peak_ns) = totals.max().unwrap_or_default();
+        indices.retain(|&index| get_booked_ns(index).contains(&peak_ns));
+        indices
+    };
+    groups.into_values().map(select_in_group).collect()
+}
+
+/// Selects the flows of a `group` that get room twice. The online search sees one request at a
+/// time, in an unknown order, and so needs up to twice the cover of the optimizer. The peak of
+/// short-lived flows includes part of that, and varies by about its square root.
+pub(super) fn select_margin_flows(
+    forecast: &[ForecastFlow],
+    group: &[usize],
+) -> impl Iterator<Item = usize> {
+    let has_margin = move |&(position, &index): &(usize, &usize)| {
+        let flow = &forecast[index];
+        flow.spec.class == FlowClass::Trip
+            || flow.open_ns == 0
+            || flow.close_ns.is_none()
+            || position * position < MARGIN_VARIANCE * group.len()
+    };
+    group.iter().enumerate().filter(has_margin).map(|(_, &index)| index)
+}
+
+/// Admits the flows at `indices` with the planner's own search, in that order,
+/// and releases those that close. Returns each index with its outcome.
+pub(super) fn replay_setups(
+    mut ledger: Ledger,
+    forecast: &[ForecastFlow],
+    indices: &[usize],
+    report_progress: impl Fn(usize),
+) -> Vec<(usize, Outcome)> {
+    let mut outcomes = Vec::with_capacity(indices.len());
+    let mut releases: BTreeMap<(u64, usize), Vec<Route>> = BTreeMap::new();
+    let search = |ledger: &Ledger, index: usize| {
+        find_placement(ledger, &Outages::default(), &forecast[index].spec)
+    };
+    for batch in indices.chunks(BATCH_SIZE.min(indices.len() / 100 + 1)) {
+        report_progress(outcomes.len());
+        let now_ns = forecast[batch[0]].open_ns;
+        for ((_, index), routes) in releases.extract_if(..(now_ns, 0), |_, _| true) {
+            ledger.release_routes(&forecast[index].spec, &routes);
+        }
+        let proposals: Vec<_> =
+            batch.par_iter().with_min_len(8).map(|&index| search(&ledger, index)).collect();
+        for (&index, proposal) in batch.iter().zip(proposals) {
+            let ForecastFlow { spec, close_ns, .. } = &forecast[index];
+            let outcome = proposal.and_then(|mut placement| {
+                if ledger.book_routes(spec, placement.iter_routes(), Purpose::Setup).is_err() {
+                    placement = search(&ledger, index)?;
+                    ledger.book_routes(spec, placement.iter_routes(), Purpose::Setup)?;
+                }
+                Ok(placement)
+            });
+            if let (Ok(placement), Some(close_ns)) = (&outcome, close_ns) {
+                let routes = Vec::from_iter(placement.iter_routes().cloned());
+                let hold_ns = STOP_DELAY_NS + ledger.compute_hold_ns(spec, &routes);
+                releases.insert((close_ns.saturating_add(hold_ns), index), routes);
+            }
+            outcomes.push((index, outcome));
+        }
+    }
+    outcomes
+}

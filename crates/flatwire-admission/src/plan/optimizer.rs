@@ -1,0 +1,310 @@
+//! Lowers the cover by coordinate descent: each leg in turn takes the routes, spacing and budgets
+//! that add least to the cost of the links, and the schedules follow the load.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flatwire_model::{DirectedLinkId, FlowSpec, Leg, Network, Route, compute_record_bytes};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use super::PlanError;
+use super::flows::{FlowState, LegState};
+use super::hop_cost::{Background, Norm};
+use super::link_model::LinkModel;
+use super::load::{HopLoad, list_hop_loads};
+use super::path_fit::{PathFitter, Precision, sum_uncertainty_ns};
+use super::periods::{PeriodChooser, PeriodPath};
+use super::problem::Problem;
+use super::slots::SlotRule;
+use crate::bound::compute_max_delay_ns;
+use crate::ledger::Ledger;
+use crate::link::Share;
+
+/// A sweep has this many batches. The legs of a batch are fitted in parallel to one state of the
+/// links, so a plan does not depend on the number of cores.
+const BATCH_COUNT: usize = 256;
+/// Waking threads costs more than fitting this many legs.
+const MIN_TASK_SIZE: usize = 6;
+/// The most times that slots grow after the last sweep.
+const MAX_SETTLING_COUNT: usize = 12;
+/// The most choices of one leg.
+const MAX_CHOICE_COUNT: usize = 12;
+/// The p of the norm after the last sweep. A larger one cannot tell large additions apart.
+pub(super) const FINAL_NORM_P: u32 = 128;
+
+/// What one pass over all legs revises besides spacings and budgets.
+#[derive(Clone, Copy)]
+pub(super) struct Sweep {
+    pub norm: Norm,
+    pub chooses_routes: bool,
+    /// Whether the periods are chosen again afterwards.
+    pub chooses_periods: bool,
+    pub fits_replacements: bool,
+}
+
+/// The index of a flow and of one of its legs.
+type LegIndex = (usize, usize);
+
+pub(super) struct Optimizer<'a> {
+    pub problem: &'a Problem<'a>,
+    pub rules: Vec<SlotRule>,
+    /// The network with the schedules of `links`.
+    pub network: Network,
+    pub links: Vec<LinkModel>,
+    /// In the order of their claim to capacity.
+    pub flows: Vec<FlowState<'a>>,
+    /// The factor by which slots exceed their load, so that small changes break no bound.
+    pub slot_margin: f64,
+    /// The previous circuits whose old routes are part of the loads.
+    pub retired_indices: BTreeSet<usize>,
+    trip_wait_share: f64,
+    random: ChaCha8Rng,
+}
+
+/// Returns whether `routes` keep the bound of `flow` as the routes of one leg.
+pub(super) fn keeps_bound(network: &Network, flow_spec: &FlowSpec, leg: &Leg) -> bool {
+    let bound_ns = crate::demand::Traffic::new(flow_spec, 1).bound_ns;
+    compute_max_delay_ns(network, flow_spec, std::slice::from_ref(leg)) <= bound_ns
+}
+
+impl<'a> Optimizer<'a> {
+    pub fn new(
+        problem: &'a Problem<'a>,
+        flows: Vec<FlowState<'a>>,
+        rules: Vec<SlotRule>,
+        trip_wait_share: f64,
+    ) -> Result<Self, PlanError> {
+        let mut links =
+            Vec::from_iter(problem.weights.iter().map(|&weight| LinkModel::new(weight)));
+        for hop in flows.iter().flat_map(|flow| &flow.legs).flat_map(|leg| &leg.loads) {
+            links[hop.direction.to_index()].load.add_hop(hop);
+        }
+        for (link, rule) in links.iter_mut().zip(&rules) {
+            link.schedule = rule.get_least_schedule().unwrap_or_default();
+            link.set_period(link.schedule.period_us);
+        }
+        let mut optimizer = Self {
+            problem,
+            rules,
+            network: problem.network.clone(),
+            links,
+            flows,
+            slot_margin: 1.02,
+            retired_indices: BTreeSet::new(),
+            trip_wait_share,
+            random: ChaCha8Rng::seed_from_u64(0),
+        };
+        optimizer.choose_periods(false)?;
+        optimizer.load_retired_circuits();
+        Ok(optimizer)
+    }
+
+    /// Runs `sweeps`, and leaves slots that hold the load and routes that keep their bounds.
+    pub fn run_sweeps(&mut self, sweeps: &[Sweep]) -> Result<(), PlanError> {
+        self.clear_replacement_curves();
+        for (index, sweep) in sweeps.iter().enumerate() {
+            self.problem.report_progress("optimizing", index, sweeps.len());
+            let is_movable = |flow: &FlowState, leg: &LegState| {
+                !leg.is_pinned || !keeps_bound(&self.network, flow.spec, &leg.to_leg())
+            };
+            let legs = self.list_legs(is_movable);
+            self.refit_legs(legs, sweep.norm, sweep.chooses_routes);
+            if sweep.fits_replacements {
+                self.fit_replacements(sweep.norm);
+            }
+            self.update_reserves();
+            if sweep.chooses_periods {
+                self.choose_periods(true)?;
+            } else {
+                self.update_slots(true);
+            }
+        }
+        // A larger slot takes longer to serialize, which can break a bound.
+        for _ in 0..MAX_SETTLING_COUNT {
+            let late_legs =
+                self.list_legs(|flow, leg| !keeps_bound(&self.network, flow.spec, &leg.to_leg()));
+            if late_legs.is_empty() {
+                break;
+            }
+            self.refit_legs(late_legs, Norm::new(FINAL_NORM_P), false);
+            self.update_reserves();
+            self.update_slots(false);
+        }
+        Ok(())
+    }
+
+    fn list_legs(&self, is_listed: impl Fn(&FlowState, &LegState) -> bool + Sync) -> Vec<LegIndex> {
+        let active = self.flows.par_iter().enumerate().filter(|(_, flow)| flow.is_active);
+        let is_listed = &is_listed;
+        let indices = active.flat_map_iter(|(flow_index, flow)| {
+            let legs = flow.legs.iter().enumerate().filter(move |(_, leg)| is_listed(flow, leg));
+            legs.map(move |(leg_index, _)| (flow_index, leg_index))
+        });
+        indices.collect()
+    }
+
+    fn refit_legs(&mut self, mut indices: Vec<LegIndex>, norm: Norm, chooses_routes: bool) {
+        indices.shuffle(&mut self.random);
+        for batch in indices.chunks(indices.len().div_ceil(BATCH_COUNT).max(1)) {
+            let propose = |&(flow_index, leg_index): &LegIndex| {
+                let (flow, leg) =
+                    (&self.flows[flow_index], &self.flows[flow_index].legs[leg_index]);
+                let tries_all = chooses_routes && !leg.is_pinned;
+                let (choice_index, routes) = (self.fit_leg(flow, leg, norm, tries_all, None))
+                    .unwrap_or((leg.choice_index, Vec::new()));
+                (routes != leg.routes)
+                    .then(|| (choice_index, list_hop_loads(flow.spec, &routes), routes))
+            };
+            let proposals: Vec<_> =
+                batch.par_iter().with_min_len(MIN_TASK_SIZE).map(propose).collect();
+            for (&(flow_index, leg_index), proposal) in batch.iter().zip(proposals) {
+                let Some((choice_index, loads, routes)) = proposal else { continue };
+                let leg = &mut self.flows[flow_index].legs[leg_index];
+                exchange_loads(&mut self.links, &leg.loads, &loads);
+                (leg.choice_index, leg.loads, leg.routes) = (choice_index, loads, routes);
+            }
+        }
+        self.load_retired_circuits();
+    }
+
+    /// Returns the cheapest choice of `leg` and its routes. Unless `tries_all`, other choices are
+    /// tried only if the present one does not fit.
+    pub fn fit_leg(
+        &self,
+        flow: &FlowState,
+        leg: &LegState,
+        norm: Norm,
+        tries_all: bool,
+        ledger: Option<(&Ledger, Share)>,
+    ) -> Option<(usize, Vec<Route>)> {
+        let get_background = |direction: DirectedLinkId| {
+            let link = &self.links[direction.to_index()];
+            let mut load = link.load.clone();
+            let own_hops = leg.loads.iter().filter(|hop| hop.direction == direction);
+            own_hops.for_each(|hop| load.subtract_hop(hop));
+            Background { shared: link.add_headroom(&load.to_curve()), worst: None }
+        };
+        let fitter = PathFitter {
+            links: &self.links,
+            traffic: flow.traffic,
+            norm,
+            precision: Precision::new(self.flows.len(), flow.traffic.bound_ns),
+            get_background: &get_background,
+            ledger,
+        };
+        let mut best: Option<(f64, usize, Vec<Route>)> = None;
+        let others = (0..leg.choices.len()).filter(|&index| index != leg.choice_index);
+        for index in std::iter::once(leg.choice_index).chain(others) {
+            let cost_limit = best.as_ref().map_or(f64::MAX, |best| best.0);
+            let fit =
+                |uncertainty_ns| fitter.fit_routes(&leg.choices[index], uncertainty_ns, cost_limit);
+            let mut fitted = fit(self.estimate_partner_uncertainty_ns(flow, leg, index));
+            if fitted.is_none() && best.is_none() {
+                fitted = fit(0);
+            }
+            best = fitted.map(|(cost, routes)| (cost, index, routes)).or(best);
+            if best.is_some() && !tries_all {
+                break;
+            }
+        }
+        best.map(|(_, index, routes)| (index, routes))
+    }
+
+    /// Returns the age uncertainty that a choice should allow for. A route keeps its budgets when
+    /// its partner is replaced by a longer one.
+    fn estimate_partner_uncertainty_ns(
+        &self,
+        flow: &FlowState,
+        leg: &LegState,
+        index: usize,
+    ) -> u64 {
+        let own = leg.choices[index].iter().map(|path| &path.directions);
+        let own_ns = own.map(|path| sum_uncertainty_ns(&self.links, path)).fold(0, u64::max);
+        let reserved = leg.replacements.iter().filter(|_| index == leg.choice_index);
+        (reserved.filter_map(|replacement| replacement.get_reserved_path()))
+            .map(|path| sum_uncertainty_ns(&self.links, &path.directions))
+            .fold(own_ns + (own_ns / 4).min(flow.traffic.bound_ns / 64), u64::max)
+    }
+
+    /// Replaces the routes of a leg.
+    pub fn set_routes(&mut self, (flow_index, leg_index): LegIndex, routes: Vec<Route>) {
+        let flow = &mut self.flows[flow_index];
+        let leg = &mut flow.legs[leg_index];
+        if leg.routes != routes {
+            let old_loads = leg.replace_routes(flow.spec, routes);
+            exchange_loads(&mut self.links, &old_loads, &leg.loads);
+        }
+    }
+
+    fn choose_periods(&mut self, saves_slots: bool) -> Result<(), PlanError> {
+        let mut paths = Vec::new();
+        for flow in self.flows.iter().filter(|flow| flow.is_active) {
+            for leg in &flow.legs {
+                let reserved =
+                    leg.replacements.iter().filter_map(|state| state.get_reserved_path());
+                let working = leg.get_choice().iter().map(|path| (path, false));
+                paths.extend(working.chain(reserved.map(|path| (path, true))).map(
+                    |(path, is_replacement)| PeriodPath {
+                        directions: &path.directions,
+                        slack_ns: self.problem.finder.compute_leg_slack_ns(
+                            &path.directions,
+                            leg.get_choice(),
+                            flow.traffic.bound_ns,
+                        ) as f64,
+                        record_bytes: compute_record_bytes(
+                            flow.traffic.body_bytes,
+                            path.directions.len(),
+                        ) as u64,
+                        burst_bytes: flow.compute_burst_bytes() as f64,
+                        is_trip: flow.is_trip(),
+                        is_replacement,
+                    },
+                ));
+            }
+        }
+        let options = self.problem.options;
+        let periods_us = PeriodChooser::new(
+            &self.network,
+            &self.links,
+            &self.rules,
+            &paths,
+            options.min_period_us,
+            self.trip_wait_share,
+        )?
+        .choose_periods_us(options, saves_slots)?;
+        self.links
+            .iter_mut()
+            .zip(periods_us)
+            .for_each(|(link, period_us)| link.set_period(period_us));
+        self.update_slots(true);
+        Ok(())
+    }
+
+    /// Gives each leg a choice that avoids the links that are expensive at present.
+    pub fn add_detours(&mut self) {
+        let costs: Vec<f64> = self.links.par_iter().map(LinkModel::compute_marginal_cost).collect();
+        let finder = self.problem.finder.with_weights(&costs);
+        let get_key =
+            |flow: &FlowState, leg: &LegState| finder.get_terminals(flow.spec, leg.destination);
+        let legs = self.flows.iter().flat_map(|flow| {
+            flow.legs.iter().map(move |leg| (get_key(flow, leg), (flow.spec, leg.destination)))
+        });
+        let detours: BTreeMap<_, _> = (BTreeMap::from_iter(legs).into_par_iter())
+            .map(|(key, (spec, destination))| (key, finder.find_choice(spec, destination)))
+            .collect();
+        for flow in &mut self.flows {
+            for leg in flow.legs.iter_mut().filter(|leg| leg.choices.len() < MAX_CHOICE_COUNT) {
+                if let Some(choice) = &detours[&finder.get_terminals(flow.spec, leg.destination)] {
+                    leg.insert_choice(choice.clone());
+                }
+            }
+        }
+    }
+}
+
+fn exchange_loads(links: &mut [LinkModel], old_loads: &[HopLoad], new_loads: &[HopLoad]) {
+    old_loads.iter().for_each(|hop| links[hop.direction.to_index()].load.subtract_hop(hop));
+    new_loads.iter().for_each(|hop| links[hop.direction.to_index()].load.add_hop(hop));
+}

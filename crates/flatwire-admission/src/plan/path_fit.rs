@@ -1,0 +1,281 @@
+//! Divides a path's slack among its spacing and its hops at the least cost, by dynamic programming.
+
+use flatwire_model::budget::BUDGET_GRID_NS;
+use flatwire_model::{BudgetIndex, DirectedLinkId, Hop, NS_PER_MS, Path, Route};
+
+use super::hop_cost::{Background, HopCost, Norm, list_levels};
+use super::link_model::LinkModel;
+use crate::bound::compute_delay_limit_ns;
+use crate::demand::{HopDemand, Traffic};
+use crate::ledger::Ledger;
+use crate::link::Share;
+use crate::search::paths::Candidate;
+
+/// How finely paths are priced.
+#[derive(Clone, Copy)]
+pub(super) struct Precision {
+    level_count: u64,
+    spacing_count: u64,
+    /// The most units into which the slack is divided.
+    unit_count: u64,
+}
+
+impl Precision {
+    /// Small forecasts can afford more, and so can the flows whose bound is short.
+    pub fn new(flow_count: usize, bound_ns: u64) -> Self {
+        match (flow_count, bound_ns / NS_PER_MS) {
+            (0..100, _) => Self { level_count: 24, spacing_count: 12, unit_count: 64 },
+            (_, 0..=250) => Self { level_count: 5, spacing_count: 4, unit_count: 40 },
+            _ => Self { level_count: 3, spacing_count: 1, unit_count: 16 },
+        }
+    }
+}
+
+/// Fits the paths of one flow.
+pub(super) struct PathFitter<'a> {
+    pub links: &'a [LinkModel],
+    pub traffic: Traffic,
+    pub norm: Norm,
+    pub precision: Precision,
+    pub get_background: &'a dyn Fn(DirectedLinkId) -> Background,
+    /// If present, only budgets that pass this ledger's test are chosen.
+    pub ledger: Option<(&'a Ledger, Share)>,
+}
+
+pub(super) fn sum_uncertainty_ns(links: &[LinkModel], directions: &[DirectedLinkId]) -> u64 {
+    directions.iter().map(|direction| links[direction.to_index()].uncertainty_ns).sum()
+}
+
+/// Returns what `bound_ns` leaves for spacing and budgets on `directions`, or 0.
+pub(super) fn compute_slack_ns(
+    links: &[LinkModel],
+    directions: &[DirectedLinkId],
+    bound_ns: u64,
+    uncertainty_ns: u64,
+) -> u64 {
+    let fixed_ns: u64 = directions.iter().map(|id| links[id.to_index()].fixed_delay_ns).sum();
+    compute_delay_limit_ns(bound_ns, directions.len()).saturating_sub(fixed_ns + uncertainty_ns)
+}
+
+/// A budget that one hop can take.
+#[derive(Clone, Copy)]
+struct BudgetOption {
+    index: usize,
+    unit_count: usize,
+    cost: f64,
+}
+
+impl PathFitter<'_> {
+    /// Fits the disjoint `paths` of a leg, which must also allow for `partner_uncertainty_ns`.
+    /// Returns their cost and routes, unless the cost reaches `cost_limit`.
+    pub fn fit_routes(
+        &self,
+        paths: &[Candidate],
+        partner_uncertainty_ns: u64,
+        cost_limit: f64,
+    ) -> Option<(f64, Vec<Route>)> {
+        let uncertainties_ns =
+            paths.iter().map(|path| sum_uncertainty_ns(self.links, &path.directions));
+        let uncertainty_ns = uncertainties_ns.fold(partner_uncertainty_ns, u64::max);
+        let (mut total_cost, mut routes) = (0.0, Vec::with_capacity(paths.len()));
+        for &Candidate { ingress, egress, ref directions, .. } in paths {
+            let (cost, path) = self.fit_path(directions, uncertainty_ns)?;
+            total_cost += cost;
+            if total_cost >= cost_limit {
+                return None;
+            }
+            routes.push(Route { ingress, egress, paths: vec![path] });
+        }
+        Some((total_cost, routes))
+    }
+
+    fn fit_path(&self, directions: &[DirectedLinkId], uncertainty_ns: u64) -> Option<(f64, Path)> {
+        let slack_ns =
+            compute_slack_ns(self.links, directions, self.traffic.bound_ns, uncertainty_ns);
+        let links = Vec::from_iter(directions.iter().map(|id| &self.links[id.to_index()]));
+        let least_ns = links.iter().map(|link| BUDGET_GRID_NS[link.budget_indices[0]]).sum();
+        let free_ns = slack_ns.checked_sub(least_ns)?;
+        if directions.is_empty() {
+            return Some((0.0, Path { hops: Vec::new(), spacing_ns: 0 }));
+        }
+        let step_ns = self.find_step_ns(&links);
+        let unit_ns = step_ns * free_ns.div_ceil(step_ns * self.precision.unit_count).max(1);
+        let create_demand = |spacing_ns, hop_index| {
+            HopDemand::new(self.traffic, spacing_ns, hop_index, links.len())
+        };
+        let levels = list_levels(&create_demand(0, 0), self.precision.level_count);
+        let mut hop_costs = Vec::new();
+        let mut best: Option<(f64, Path)> = None;
+        let mut options = vec![Vec::new(); links.len()];
+        for spacing_ns in self.list_spacings_ns(&links, free_ns) {
+            let budgets_ns = slack_ns - self.traffic.compute_spacing_delay_ns(spacing_ns);
+            let demands = (0..links.len()).map(|hop_index| create_demand(spacing_ns, hop_index));
+            let Some((least_indices, spare_ns)) =
+                self.find_least_budgets(directions, demands.clone(), budgets_ns)
+            else {
+                continue;
+            };
+            for (hop_index, demand) in demands.enumerate() {
+                let link = links[hop_index];
+                if hop_costs.len() == hop_index {
+                    let background = (self.get_background)(directions[hop_index]);
+                    hop_costs.push(HopCost::new(link, &background, &demand, &levels, self.norm));
+                }
+                let spans_ns = Vec::from_iter(
+                    levels.iter().map(|level| demand.compute_span_ns(level.record_index)),
+                );
+                let least_index = least_indices[hop_index];
+                let larger = link.budget_indices.iter().filter(|&&index| index > least_index);
+                let options = &mut options[hop_index];
+                options.clear();
+                for &index in [&least_index].into_iter().chain(larger) {
+                    let added_ns = BUDGET_GRID_NS[index] - BUDGET_GRID_NS[least_index];
+                    let unit_count = added_ns.div_ceil(unit_ns) as usize;
+                    if unit_count > (spare_ns / unit_ns) as usize {
+                        break;
+                    }
+                    // Of the budgets that take the same units, the last is the cheapest.
+                    options.pop_if(|last: &mut BudgetOption| last.unit_count == unit_count);
+                    options.push(BudgetOption { index, unit_count, cost: 0.0 });
+                }
+                for option in options {
+                    option.cost = hop_costs[hop_index].compute_cost(option.index, &spans_ns);
+                }
+            }
+            let (cost, indices) = choose_budgets(&options, (spare_ns / unit_ns) as usize);
+            if best.as_ref().is_none_or(|best| cost < best.0) {
+                let to_hop = |(&direction, index)| Hop { direction, budget: BudgetIndex(index) };
+                let hops = directions.iter().zip(indices).map(to_hop).collect();
+                best = Some((cost, Path { hops, spacing_ns }));
+            }
+        }
+        best
+    }
+
+    /// Returns the step of which the useful budgets on all `links` are multiples.
+    fn find_step_ns(&self, links: &[&LinkModel]) -> u64 {
+        let periods_ns = links.iter().map(|link| link.schedule.period_ns());
+        let shortest_ns = periods_ns.clone().min().unwrap_or_default();
+        let is_aligned = shortest_ns.is_multiple_of(BUDGET_GRID_NS[0])
+            && periods_ns.into_iter().all(|period_ns| period_ns.is_multiple_of(shortest_ns));
+        if is_aligned { shortest_ns } else { BUDGET_GRID_NS[0] }
+    }
+
+    /// Returns the index of each hop's least budget, and what these leave of `budgets_ns`.
+    fn find_least_budgets(
+        &self,
+        directions: &[DirectedLinkId],
+        demands: impl Iterator<Item = HopDemand>,
+        mut budgets_ns: u64,
+    ) -> Option<(Vec<usize>, u64)> {
+        let mut indices = Vec::with_capacity(directions.len());
+        for (direction, demand) in directions.iter().zip(demands) {
+            let index = match self.ledger {
+                Some((ledger, share)) => {
+                    ledger.links[direction.to_index()].find_least_budget(&demand, share)?
+                }
+                None => self.links[direction.to_index()].budget_indices[0],
+            };
+            budgets_ns = budgets_ns.checked_sub(*BUDGET_GRID_NS.get(index)?)?;
+            indices.push(index);
+        }
+        Some((indices, budgets_ns))
+    }
+
+    /// Lists spacings whose delays divide `free_ns` evenly. One above the shortest period is
+    /// rounded down to whole slots, since a fraction moves no record into a later slot.
+    fn list_spacings_ns(&self, links: &[&LinkModel], free_ns: u64) -> Vec<u64> {
+        let max_spacing_ns = self.traffic.compute_max_spacing_ns();
+        let bisect_spacing_ns = |delay_ns: u64| {
+            let (mut low_ns, mut high_ns) = (0, max_spacing_ns.min(self.traffic.bound_ns) + 1);
+            while high_ns - low_ns > 1_000 {
+                let middle_ns = low_ns.midpoint(high_ns);
+                let is_within = self.traffic.compute_spacing_delay_ns(middle_ns) <= delay_ns;
+                *(if is_within { &mut low_ns } else { &mut high_ns }) = middle_ns;
+            }
+            low_ns
+        };
+        let gap_count = self.traffic.count_records(0) - 1;
+        if gap_count == 0 {
+            return vec![0];
+        }
+        let step_ns = self.find_step_ns(links);
+        let variation_ns = self.traffic.compute_variation_ns(links.len());
+        let largest_ns = bisect_spacing_ns(free_ns);
+        let count = self.precision.spacing_count;
+        let mut spacings_ns = Vec::from_iter((0..=count).map(|index| {
+            let spacing_ns = largest_ns * index / count;
+            // Later hops shrink a spacing by the variation and by less than 1%.
+            let slot_count = spacing_ns.saturating_sub(variation_ns) * 100 / 101 / step_ns;
+            match slot_count {
+                0 if gap_count * spacing_ns < step_ns => 0,
+                _ if slot_count == 0 || gap_count > count => spacing_ns,
+                _ => slot_count * step_ns * 101 / 100 + variation_ns,
+            }
+        }));
+        spacings_ns.dedup();
+        spacings_ns
+    }
+}
+
+/// Returns the least summed cost of one option for each hop within `unit_count` units, and the
+/// budget indices. The first option of each hop takes no unit.
+fn choose_budgets(options: &[Vec<BudgetOption>], unit_count: usize) -> (f64, Vec<u8>) {
+    let width = unit_count + 1;
+    // Row `i` holds the least cost of the first `i` hops within each number of units.
+    let mut table = vec![f64::INFINITY; width * options.len()];
+    table[..width].fill(0.0);
+    for (hop_index, options) in options[..options.len() - 1].iter().enumerate() {
+        let (previous, next) = table[hop_index * width..][..2 * width].split_at_mut(width);
+        for option in options {
+            for (least, cost) in next[option.unit_count..].iter_mut().zip(&*previous) {
+                let cost = cost + option.cost;
+                *least = if cost < *least { cost } else { *least };
+            }
+        }
+    }
+    let (mut total_cost, mut indices) = (0.0, vec![0; options.len()]);
+    let mut remaining_count = unit_count;
+    for (hop_index, options) in options.iter().enumerate().rev() {
+        let sum_cost = |option: &BudgetOption| {
+            table[hop_index * width + remaining_count - option.unit_count] + option.cost
+        };
+        let affordable = options.iter().take_while(|option| option.unit_count <= remaining_count);
+        let option = affordable
+            .min_by(|left, right| sum_cost(left).total_cmp(&sum_cost(right)))
+            .expect("the first option takes no unit");
+        (indices[hop_index], total_cost) = (option.index as u8, total_cost + option.cost);
+        remaining_count -= option.unit_count;
+    }
+    (total_cost, indices)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn chosen_budgets_match_an_exhaustive_search() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for unit_count in 0..12 {
+            let mut create_option =
+                |index| BudgetOption { index, unit_count: index, cost: random.random() };
+            let options: [Vec<_>; 3] =
+                std::array::from_fn(|_| (0..=unit_count).map(&mut create_option).collect());
+            let sum_cost = |indices: [usize; 3]| -> f64 {
+                options.iter().zip(indices).map(|(options, index)| options[index].cost).sum()
+            };
+            let width = unit_count + 1;
+            let least_cost = (0..width.pow(3))
+                .map(|code| [code % width, code / width % width, code / width / width])
+                .filter(|indices| indices.iter().sum::<usize>() <= unit_count)
+                .map(sum_cost)
+                .fold(f64::MAX, f64::min);
+            let (cost, indices) = choose_budgets(&options, unit_count);
+            assert!(indices.iter().map(|&index| usize::from(index)).sum::<usize>() <= unit_count);
+            assert!((cost - least_cost).abs() < 1e-12, "{cost} {least_cost}");
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! The input of one plan, with what all attempts to solve it share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use flatwire_model::{Circuit, FlowSpec, Leg, Network, RelayId, Replacement, Schedule};
+
+use super::candidates::{Choice, RouteFinder};
+use super::control::estimate_control_rates;
+use super::flows::{FlowState, LegState, Role};
+use super::online::{select_margin_flows, select_peak_flows};
+use super::periods::{PERIOD_STEP_US, list_live_ports};
+use super::slots::SlotRule;
+use super::transition::PreviousCircuit;
+use super::{ForecastFlow, PlanOptions, Progress, ScheduleOrigin};
+use crate::demand::Traffic;
+use crate::topology::is_leased;
+
+/// The cost of cover inside a site, relative to leased cover. It takes only processing time.
+const SITE_WEIGHT: f64 = 0.35;
+
+#[derive(Clone)]
+pub(super) struct Problem<'a> {
+    pub network: &'a Network,
+    pub forecast: &'a [ForecastFlow],
+    pub options: &'a PlanOptions,
+    /// The cost of each direction's cover.
+    pub weights: Vec<f64>,
+    pub control_rates: Vec<f64>,
+    pub finder: RouteFinder,
+    pub weighted_finder: RouteFinder,
+    /// Judges the routes of the previous plan.
+    pub previous_finder: RouteFinder,
+    pub previous: Arc<[PreviousCircuit]>,
+    /// Maps forecast indices to indices of `previous`.
+    pub previous_indices: BTreeMap<usize, usize>,
+    /// The forecast indices of the flows that the previous plan admitted.
+    pub kept_indices: BTreeSet<usize>,
+    /// See [`RouteFinder::list_choices`].
+    pub choices: Arc<Vec<Vec<Vec<Choice>>>>,
+}
+
+impl<'a> Problem<'a> {
+    pub fn new(
+        network: &'a Network,
+        forecast: &'a [ForecastFlow],
+        options: &'a PlanOptions,
+    ) -> Self {
+        let get_weight = |id| if is_leased(network, id) { 1.0 } else { SITE_WEIGHT };
+        let weights = Vec::from_iter(network.iter_directions().map(get_weight));
+        let period_us = options.min_period_us.max(PERIOD_STEP_US);
+        let [finder, previous_finder] = [false, true]
+            .map(|keeps_draining| RouteFinder::new(network, period_us, keeps_draining));
+        let standing = forecast.iter().enumerate().filter(|(_, flow)| flow.is_standing);
+        let indices = BTreeMap::from_iter(
+            standing.map(|(index, flow)| ((flow.spec.source, flow.name.as_str()), index)),
+        );
+        let mut kept_indices = options.kept_indices.clone();
+        let previous = Arc::from_iter(network.circuits.iter_circuits().map(|circuit| {
+            let index = indices.get(&(circuit.spec.source, circuit.name.as_str())).copied();
+            kept_indices.extend(index);
+            let forecast_index = index.filter(|&index| forecast[index].spec == circuit.spec);
+            PreviousCircuit { circuit, forecast_index }
+        }));
+        let pairs =
+            previous.iter().zip(0..).filter_map(|(entry, i)| Some((entry.forecast_index?, i)));
+        let mut problem = Self {
+            previous_indices: pairs.collect(),
+            previous,
+            kept_indices,
+            network,
+            forecast,
+            options,
+            control_rates: estimate_control_rates(network, forecast),
+            weighted_finder: finder.with_weights(&weights),
+            finder,
+            previous_finder,
+            weights,
+            choices: Arc::default(),
+        };
+        problem.report_progress("finding routes", 0, 1);
+        let specs = Vec::from_iter(forecast.iter().map(|flow| &flow.spec));
+        problem.choices = Arc::new(problem.finder.list_choices(&specs, &problem.weights));
+        problem
+    }
+
+    pub fn report_progress(&self, stage: &'static str, completed_count: usize, total_count: usize) {
+        if let Some(on_progress) = &self.options.on_progress {
+            on_progress(Progress { stage, completed_count, total_count });
+        }
+    }
+
+    /// Iterates over the indices of the standing or of the online flows that have routes.
+    pub fn iter_routable(&self, is_standing: bool) -> impl Iterator<Item = usize> {
+        (0..self.forecast.len()).filter(move |&index| {
+            self.forecast[index].is_standing == is_standing && !self.choices[index].is_empty()
+        })
+    }
+
+    pub fn create_flow(&self, forecast_index: usize, role: Role) -> FlowState<'a> {
+        let spec = &self.forecast[forecast_index].spec;
+        let legs = spec.destinations.iter().zip(&self.choices[forecast_index]);
+        FlowState {
+            forecast_index,
+            spec,
+            traffic: Traffic::new(spec, 1),
+            role,
+            is_transient: self.forecast[forecast_index].close_ns.is_some(),
+            is_kept: role != Role::Margin && self.kept_indices.contains(&forecast_index),
+            is_active: true,
+            legs: legs.map(|(&id, choices)| LegState::new(id, choices.clone())).collect(),
+        }
+    }
+
+    /// Lists the standing flows, pinned to their previous circuits, and the room for online flows.
+    pub fn list_flows(&self) -> Vec<FlowState<'a>> {
+        let mut flows = Vec::from_iter(self.iter_routable(true).map(|index| {
+            let mut flow = self.create_flow(index, Role::Standing);
+            if let Some(circuit) =
+                self.find_circuit(index).filter(|circuit| self.can_keep_circuit(circuit))
+            {
+                flow.pin_routes(&circuit.legs, &circuit.replacements);
+            }
+            flow
+        }));
+        for group in select_peak_flows(self.network, self.forecast, self.iter_routable(false)) {
+            flows.extend(group.iter().map(|&index| self.create_flow(index, Role::Online)));
+            let margin_indices = select_margin_flows(self.forecast, &group);
+            flows.extend(margin_indices.map(|index| self.create_flow(index, Role::Margin)));
+        }
+        flows
+    }
+
+    /// Finds the previous circuit of a standing flow whose specification is unchanged.
+    pub fn find_circuit(&self, forecast_index: usize) -> Option<&Circuit> {
+        Some(&self.previous[*self.previous_indices.get(&forecast_index)?].circuit)
+    }
+
+    fn can_keep_circuit(&self, circuit: &Circuit) -> bool {
+        circuit.legs.iter().map(|leg| &leg.destination).eq(&circuit.spec.destinations)
+            && circuit
+                .legs
+                .iter()
+                .all(|leg| self.previous_finder.is_valid_leg(&circuit.spec, leg, None))
+    }
+
+    pub fn can_replace_route(
+        &self,
+        spec: &FlowSpec,
+        leg: &Leg,
+        replacement: &Replacement,
+        failed_relay: RelayId,
+    ) -> bool {
+        let mut leg = leg.clone();
+        leg.routes[usize::from(replacement.route_index)] = replacement.route.clone();
+        self.previous_finder.is_valid_leg(spec, &leg, Some(failed_relay))
+    }
+
+    /// Returns the rule of each direction, where `get_previous_rule` gives that of a previous
+    /// schedule. One that the capacity or the options no longer allow is chosen anew.
+    pub fn list_rules(&self, get_previous_rule: impl Fn(Schedule) -> SlotRule) -> Vec<SlotRule> {
+        let Self { network, options, .. } = *self;
+        let is_over_cap = Vec::from_iter(network.relays.iter().map(|relay| {
+            let rates = list_live_ports(network, relay).into_iter().map(|index| {
+                let origin = options.schedule_origins.get(index).copied().unwrap_or_default();
+                let schedule = network.links[index / 2].schedules[index % 2];
+                if origin == ScheduleOrigin::New { 0.0 } else { schedule.cells_per_second() }
+            });
+            let cell_rate: f64 = rates.sum();
+            options.max_relay_cells_per_second.is_some_and(|max_rate| cell_rate > max_rate as f64)
+        }));
+        let to_rule = |id| {
+            let schedule = network.get_schedule(id);
+            let is_allowed = schedule.wire_bps() <= network.get_link(id).capacity_bps
+                && schedule.period_us >= options.min_period_us
+                && !is_over_cap[network.get_sender(id).to_index()];
+            match options.schedule_origins.get(id.to_index()) {
+                Some(ScheduleOrigin::Fixed) => SlotRule::Fixed(schedule),
+                Some(ScheduleOrigin::Previous) if is_allowed => get_previous_rule(schedule),
+                _ => SlotRule::Free,
+            }
+        };
+        network.iter_directions().map(to_rule).collect()
+    }
+}

@@ -1,0 +1,221 @@
+//! Sizes each direction's slot to its load, within the link's capacity and the relay's cell rate.
+
+use std::sync::Arc;
+
+use flatwire_model::timing::HopTiming;
+use flatwire_model::{
+    DirectedLinkId, MAX_BLOCKING_BYTES, MAX_RECORD_BYTES, Network, Relay, Schedule,
+    compute_record_bytes,
+};
+use rayon::prelude::*;
+
+use super::link_model::LinkModel;
+use super::load::RATE_COLUMN;
+use super::optimizer::Optimizer;
+use super::periods::list_live_ports;
+use super::slots::{
+    MAX_CELL_PAYLOAD_BYTES, MIN_SLOT_BYTES, SlotRule, compute_guaranteed_rate,
+    compute_slot_limit_bytes, create_schedule, find_slot_bytes, size_schedule,
+};
+use crate::bound::compute_hop_uncertainty_ns;
+use crate::ledger::Ledger;
+use crate::link::{LinkLedger, RESERVED_PERCENT, Share};
+
+/// Every direction has this many bytes a second for control traffic and unforecast flows.
+const IDLE_RATE: f64 = 225_000.0;
+/// Receipts and acknowledgments take up to this fraction of the opposite direction's rate.
+const REVERSE_RATE_FRACTION: f64 = 1.0 / 16.0;
+/// Traffic without a booking gets at most this part of a slow line, since a larger slot takes
+/// longer to serialize.
+const MAX_UNBOOKED_FRACTION: f64 = 0.7;
+
+/// The bytes a second that circuits leave to trips that were not forecast, and to repairs.
+const SPARE_RATE: f64 = 60_000.0;
+
+/// The working paths that cross one direction.
+#[derive(Clone, Copy, Default)]
+struct Crossings {
+    path_count: usize,
+    max_record_bytes: usize,
+    has_only_trips: bool,
+    needs_blocking_room: bool,
+    /// Whether one stands for a flow that may not use the ledger's reserved share.
+    needs_reserved_share: bool,
+}
+
+/// Lowers the slot limits of `relay` to its cell rate. Each link gets the cells that its rule
+/// demands, and the rest go to the links with the most load for each cell.
+fn divide_cell_rate(
+    network: &Network,
+    relay: &Relay,
+    max_cell_rate: u64,
+    needs: &[(SlotRule, f64)],
+    links: &mut [LinkModel],
+) {
+    let indices = list_live_ports(network, relay);
+    let get_slot_rate = |index: usize| 1e6 / f64::from(links[index].schedule.period_us);
+    let count_least_cells = |index: usize| {
+        needs[index].0.get_least_schedule().map_or(1, |least| u64::from(least.cells_per_slot))
+    };
+    let mut shares = Vec::from_iter(indices.iter().map(|&index| (index, count_least_cells(index))));
+    let mut spare_rate = max_cell_rate as f64
+        - shares.iter().map(|&(index, count)| count as f64 * get_slot_rate(index)).sum::<f64>();
+    let compute_load =
+        |&(index, count): &(usize, u64)| needs[index].1 / (count as f64 * get_slot_rate(index));
+    while let Some((index, count)) = (shares.iter_mut())
+        .filter(|(index, count)| {
+            get_slot_rate(*index) <= spare_rate
+                && *count * MAX_CELL_PAYLOAD_BYTES < links[*index].max_slot_bytes
+        })
+        .max_by(|left, right| compute_load(left).total_cmp(&compute_load(right)))
+    {
+        *count += 1;
+        spare_rate -= get_slot_rate(*index);
+    }
+    for (index, count) in shares {
+        links[index].max_slot_bytes =
+            links[index].max_slot_bytes.min(count * MAX_CELL_PAYLOAD_BYTES);
+    }
+}
+
+impl Optimizer<'_> {
+    /// Derives each direction's reserve and blocking from the paths that cross it.
+    pub fn update_reserves(&mut self) {
+        let mut crossings =
+            vec![Crossings { has_only_trips: true, ..Crossings::default() }; self.links.len()];
+        for (flow, leg) in
+            self.flows.iter().flat_map(|flow| flow.legs.iter().map(move |leg| (flow, leg)))
+        {
+            let record_bytes = compute_record_bytes(flow.traffic.body_bytes, leg.loads.len());
+            for hop in &leg.loads {
+                let entry = &mut crossings[hop.direction.to_index()];
+                entry.path_count += 1;
+                entry.max_record_bytes = entry.max_record_bytes.max(record_bytes);
+                entry.has_only_trips &= flow.is_trip();
+                entry.needs_blocking_room |= flow.get_share() != Share::Whole;
+                entry.needs_reserved_share |= flow.get_share() == Share::Unreserved;
+            }
+        }
+        let reserved_ratio = RESERVED_PERCENT as f64 / (100 - RESERVED_PERCENT) as f64;
+        for (link, crossings) in self.links.iter_mut().zip(crossings) {
+            link.reserve_ratio = match crossings {
+                Crossings { needs_reserved_share: true, .. } => reserved_ratio,
+                Crossings { has_only_trips: true, .. } => 0.0,
+                _ => reserved_ratio.min(SPARE_RATE / compute_guaranteed_rate(link.schedule)),
+            };
+            let is_mixed =
+                crossings.needs_blocking_room || link.replacement_curve[RATE_COLUMN] > 0.0;
+            link.blocking_bytes = match crossings.path_count {
+                _ if is_mixed => MAX_BLOCKING_BYTES as f64,
+                0 | 1 => 0.0,
+                _ => crossings.max_record_bytes as f64,
+            };
+        }
+    }
+
+    /// Gives each direction the slot that its load needs, times `slot_margin`, and updates the
+    /// delays that depend on it. Unless `may_shrink`, a slot that suffices stays as it is.
+    pub fn update_slots(&mut self, may_shrink: bool) {
+        let needed_rates: Vec<f64> =
+            self.links.par_iter().map(LinkModel::compute_needed_rate).collect();
+        if may_shrink {
+            self.update_limits(&needed_rates);
+        }
+        for (id, link) in self.network.iter_directions().zip(&mut self.links) {
+            let (rule, needed_rate) = (self.rules[id.to_index()], needed_rates[id.to_index()]);
+            if may_shrink || needed_rate > compute_guaranteed_rate(link.schedule) {
+                let rate = (needed_rate * self.slot_margin).max(link.min_rate);
+                let sized = size_schedule(link.schedule.period_us, rate, link.max_slot_bytes);
+                link.schedule = rule.constrain_schedule(sized);
+            }
+            self.network.set_schedule(id, link.schedule);
+            link.fixed_delay_ns = HopTiming::new(&self.network, id).total_ns();
+            link.uncertainty_ns = compute_hop_uncertainty_ns(&self.network, id);
+        }
+    }
+
+    fn update_limits(&mut self, needed_rates: &[f64]) {
+        let network = &self.network;
+        for (id, link) in network.iter_directions().zip(&mut self.links) {
+            let capacity_bps = network.get_link(id).capacity_bps;
+            let limit_bytes = compute_slot_limit_bytes(link.schedule.period_us, capacity_bps)
+                .unwrap_or(MIN_SLOT_BYTES);
+            link.max_slot_bytes = match self.rules[id.to_index()] {
+                SlotRule::Free => limit_bytes,
+                SlotRule::Grow { from, growth } => {
+                    let least_bytes = from.slot_payload_bytes();
+                    least_bytes + (limit_bytes.saturating_sub(least_bytes) as f64 * growth) as u64
+                }
+                SlotRule::Fixed(schedule) => schedule.slot_payload_bytes(),
+            };
+        }
+        let compute_unbooked_rate = |id: DirectedLinkId| {
+            let receipt_rate = needed_rates[id.to_reverse().to_index()] * REVERSE_RATE_FRACTION;
+            IDLE_RATE.max(self.problem.control_rates[id.to_index()]).max(receipt_rate)
+        };
+        if let Some(max_cell_rate) = self.problem.options.max_relay_cells_per_second {
+            let needs = Vec::from_iter(network.iter_directions().map(|id| {
+                (
+                    self.rules[id.to_index()],
+                    needed_rates[id.to_index()].max(compute_unbooked_rate(id) / 2.0),
+                )
+            }));
+            for relay in &network.relays {
+                divide_cell_rate(network, relay, max_cell_rate, &needs, &mut self.links);
+            }
+        }
+        for (id, link) in network.iter_directions().zip(&mut self.links) {
+            let rule = self.rules[id.to_index()];
+            let largest = create_schedule(link.schedule.period_us, link.max_slot_bytes);
+            link.max_rate = compute_guaranteed_rate(rule.constrain_schedule(largest));
+            let paid_rate = rule.get_least_schedule().map_or(0.0, compute_guaranteed_rate);
+            link.min_rate =
+                compute_unbooked_rate(id).max(paid_rate).min(link.max_rate * MAX_UNBOOKED_FRACTION);
+        }
+    }
+
+    /// Returns the least slot payload with which the demand of `link` passes the ledger's test.
+    /// If `is_extensible`, a record of any size must be able to join it.
+    pub fn find_needed_bytes(link: &LinkLedger, is_extensible: bool) -> u64 {
+        find_slot_bytes(link.schedule.period_us, link.schedule.slot_payload_bytes(), |schedule| {
+            let resized = LinkLedger::new(schedule, 0, link.pricing);
+            resized.covers_demand_of(link)
+                && (!is_extensible
+                    || resized.with_demand_of(link).is_some_and(|resized| {
+                        resized.can_carry_records(MAX_RECORD_BYTES as u64, 0, Share::Whole)
+                    }))
+        })
+    }
+
+    /// Returns the network of `ledger` with every slot cut to what its demand and reserve
+    /// need, or to `least_bytes`. A smaller slot lengthens no delay.
+    pub fn trim_slots(&self, ledger: &Ledger, least_bytes: &[u64]) -> Network {
+        let trim_slot = |(index, link): (usize, &Arc<LinkLedger>)| -> Schedule {
+            let model = &self.links[index];
+            let booked_bytes = match link.booked_bytes_per_second() {
+                0 => 0,
+                _ => (Self::find_needed_bytes(
+                    link,
+                    model.blocking_bytes >= MAX_BLOCKING_BYTES as f64,
+                ) as f64
+                    * (1.0 + model.reserve_ratio))
+                    .ceil() as u64,
+            };
+            let (period_us, max_bytes) =
+                (link.schedule.period_us, link.schedule.slot_payload_bytes());
+            let unbooked_bytes =
+                size_schedule(period_us, model.min_rate, max_bytes).slot_payload_bytes();
+            let slot_bytes = booked_bytes.max(least_bytes[index]).max(unbooked_bytes);
+            let trimmed =
+                self.rules[index].constrain_schedule(create_schedule(period_us, slot_bytes));
+            let is_smaller = trimmed.slot_wire_bits() < link.schedule.slot_wire_bits();
+            if is_smaller { trimmed } else { link.schedule }
+        };
+        let schedules: Vec<_> = ledger.links.par_iter().enumerate().map(trim_slot).collect();
+        let mut network = self.network.clone();
+        for (id, schedule) in self.network.iter_directions().zip(schedules) {
+            network.set_schedule(id, schedule);
+        }
+        network
+    }
+}

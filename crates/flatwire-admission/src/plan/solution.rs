@@ -1,0 +1,139 @@
+//! The result of one round, and how two results compare.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use flatwire_model::{Circuit, FlowClass, Network};
+
+use super::booking::Booking;
+use super::flows::{Role, find_served_site};
+use super::online::replay_setups;
+use super::optimizer::Optimizer;
+use super::problem::Problem;
+use super::{Outcome, Plan, RestorationGap, is_link_limit};
+use crate::demand::Traffic;
+use crate::ledger::Ledger;
+use crate::search::Placement;
+use crate::topology::is_leased;
+
+/// How much a solution admits. Larger is better, and earlier fields matter more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Admissions {
+    /// The flows that the previous plan admitted too.
+    pub kept_count: usize,
+    pub trip_count: usize,
+    /// The sites that have at least one alarm flow.
+    pub alarm_site_count: usize,
+    pub flow_count: usize,
+}
+
+/// Schedules, with routes that pass the admission test together.
+pub(super) struct Solution {
+    pub network: Network,
+    pub bookings: Vec<Booking>,
+    /// By forecast index: the bookings of the standing flows, and a replay of the others.
+    pub outcomes: BTreeMap<usize, Outcome>,
+    pub gaps: Vec<RestorationGap>,
+    pub admissions: Admissions,
+}
+
+impl Solution {
+    /// Books the flows of `optimizer`, and then admits the flows at `online_indices` as a planner would.
+    pub fn new(optimizer: &mut Optimizer, online_indices: &[usize]) -> Self {
+        let Problem { forecast, .. } = *optimizer.problem;
+        let (network, bookings, gaps) = optimizer.book_flows();
+        let mut ledger = Ledger::new(Arc::new(network.clone()));
+        let mut outcomes = BTreeMap::new();
+        for booking in bookings.iter().filter(|booking| booking.role == Role::Standing) {
+            let spec = &forecast[booking.forecast_index].spec;
+            let bound_ns = Traffic::new(spec, 1).bound_ns;
+            let outcome = booking.legs.clone().map(|legs| Placement { bound_ns, legs });
+            if let (Ok(placement), false) = (&outcome, online_indices.is_empty()) {
+                (ledger.overbook_routes(spec, placement.iter_routes()))
+                    .expect("the routes were booked on the same links");
+            }
+            outcomes.insert(booking.forecast_index, outcome);
+        }
+        let problem = optimizer.problem;
+        // A trip must not depend on the order of the requests, so it needs room of its own.
+        for booking in bookings.iter().filter(|booking| booking.role == Role::Online) {
+            if let (Err(refusal), FlowClass::Trip) =
+                (&booking.legs, forecast[booking.forecast_index].spec.class)
+            {
+                outcomes.insert(booking.forecast_index, Err(refusal.clone()));
+            }
+        }
+        let online_indices = Vec::from_iter(
+            online_indices.iter().copied().filter(|index| !outcomes.contains_key(index)),
+        );
+        let report =
+            |count| problem.report_progress("replaying setups", count, online_indices.len());
+        outcomes.extend(replay_setups(ledger, forecast, &online_indices, report));
+        let admissions = problem.count_admissions(&outcomes);
+        Self { network, bookings, outcomes, gaps, admissions }
+    }
+
+    /// Iterates over the forecast indices of the flows that are refused for a link.
+    pub fn iter_refused(&self) -> impl Iterator<Item = usize> {
+        let is_refused = |outcome: &Outcome| outcome.as_ref().is_err_and(is_link_limit);
+        self.outcomes.iter().filter(move |entry| is_refused(entry.1)).map(|entry| *entry.0)
+    }
+
+    pub fn admits_all(&self) -> bool {
+        self.iter_refused().next().is_none()
+    }
+
+    pub fn count_missing_replacements(&self) -> usize {
+        self.gaps.iter().map(|gap| gap.capacity_limited_count).sum()
+    }
+
+    /// Returns the one that admits more, or else has more replacement routes or less leased cover.
+    pub fn select_better(self, other: Self) -> Self {
+        let [rank, other_rank] = [&self, &other].map(|solution| {
+            let network = &solution.network;
+            let leased = network.iter_directions().filter(|&id| is_leased(network, id));
+            let cover_bps: u64 = leased.map(|id| network.get_schedule(id).wire_bps()).sum();
+            (solution.admissions, Reverse((solution.count_missing_replacements(), cover_bps)))
+        });
+        if other_rank > rank { other } else { self }
+    }
+
+    pub fn into_plan(mut self, problem: &Problem) -> Plan {
+        self.bookings.sort_by_key(|booking| booking.forecast_index);
+        let standing = self.bookings.into_iter().filter(|booking| booking.role == Role::Standing);
+        self.network.circuits.set_circuits(standing.filter_map(|booking| {
+            let flow = &problem.forecast[booking.forecast_index];
+            Some(Circuit {
+                legs: booking.legs.ok()?,
+                name: flow.name.clone(),
+                spec: flow.spec.clone(),
+                bound_ns: Traffic::new(&flow.spec, 1).bound_ns,
+                replacements: booking.replacements,
+            })
+        }));
+        let outcomes = problem.forecast.iter().enumerate().map(|(index, flow)| {
+            let outcome = self.outcomes.remove(&index);
+            outcome.unwrap_or_else(|| Err(problem.finder.explain_refusal(&flow.spec)))
+        });
+        Plan { outcomes: outcomes.collect(), network: self.network, restoration_gaps: self.gaps }
+    }
+}
+
+impl Problem<'_> {
+    fn count_admissions(&self, outcomes: &BTreeMap<usize, Outcome>) -> Admissions {
+        let admitted = outcomes.iter().filter(|entry| entry.1.is_ok()).map(|entry| *entry.0);
+        let iter_specs = |class| {
+            let specs = admitted.clone().map(|index| &self.forecast[index].spec);
+            specs.filter(move |spec| spec.class == class)
+        };
+        let alarm_sites =
+            iter_specs(FlowClass::Alarm).map(|spec| find_served_site(self.network, spec));
+        Admissions {
+            kept_count: admitted.clone().filter(|index| self.kept_indices.contains(index)).count(),
+            trip_count: iter_specs(FlowClass::Trip).count(),
+            alarm_site_count: BTreeSet::from_iter(alarm_sites).len(),
+            flow_count: admitted.count(),
+        }
+    }
+}

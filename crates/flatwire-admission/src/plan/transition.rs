@@ -1,0 +1,74 @@
+//! Room for the switch from the previous plan. A circuit changes make-before-break, so the old
+//! routes of a changed or removed circuit stay booked beside all new ones.
+
+use flatwire_model::{Circuit, Route};
+
+use super::flows::{FlowState, Role};
+use super::load::list_hop_loads;
+use super::optimizer::{Optimizer, keeps_bound};
+use crate::ledger::Ledger;
+
+/// A circuit of the previous plan.
+pub(super) struct PreviousCircuit {
+    pub circuit: Circuit,
+    /// The standing flow with the same name and specification.
+    pub forecast_index: Option<usize>,
+}
+
+impl Optimizer<'_> {
+    /// Returns whether `flow` still has the routes of its previous circuit, and they keep its bound.
+    fn is_unchanged(&self, flow: &FlowState) -> bool {
+        let circuit = self.problem.find_circuit(flow.forecast_index);
+        circuit.filter(|_| flow.role == Role::Standing).is_some_and(|circuit| {
+            flow.legs.iter().map(|leg| &leg.routes).eq(circuit.legs.iter().map(|leg| &leg.routes))
+                && circuit.legs.iter().all(|leg| keeps_bound(&self.network, flow.spec, leg))
+        })
+    }
+
+    /// Returns whether each flow is unchanged, and the indices of the other previous circuits.
+    fn classify_circuits(&self) -> (Vec<bool>, Vec<usize>) {
+        let is_unchanged = Vec::from_iter(self.flows.iter().map(|flow| self.is_unchanged(flow)));
+        let mut stays = vec![false; self.problem.forecast.len()];
+        for (flow, &is_unchanged) in self.flows.iter().zip(&is_unchanged) {
+            stays[flow.forecast_index] |= is_unchanged;
+        }
+        let previous = &self.problem.previous;
+        let is_retired = |&index: &usize| previous[index].forecast_index.is_none_or(|i| !stays[i]);
+        (is_unchanged, (0..previous.len()).filter(is_retired).collect())
+    }
+
+    /// Adds the old routes of the circuits that have changed to the loads, once for each.
+    pub fn load_retired_circuits(&mut self) {
+        for index in self.classify_circuits().1 {
+            let circuit = &self.problem.previous[index].circuit;
+            if self.retired_indices.insert(index) {
+                let routes: Vec<Route> = circuit.iter_routes().cloned().collect();
+                for hop in list_hop_loads(&circuit.spec, &routes) {
+                    self.links[hop.direction.to_index()].load.add_hop(&hop);
+                }
+            }
+        }
+    }
+
+    /// Books the old routes of the changed circuits in the empty `ledger`, and returns the indices
+    /// of all flows in the order in which to book them. If the schedules do not hold the previous
+    /// circuits, no switch is seamless, and nothing is booked.
+    pub fn book_retired_circuits(&self, ledger: &mut Ledger) -> Vec<usize> {
+        let mut order = Vec::from_iter(0..self.flows.len());
+        let circuits = self.problem.previous.iter().map(|previous| &previous.circuit);
+        let overbook = |ledger: &mut Ledger, circuit: &Circuit| {
+            ledger.overbook_routes(&circuit.spec, circuit.iter_routes()).is_ok()
+        };
+        let mut trial = ledger.clone();
+        if circuits.clone().all(|circuit| overbook(&mut trial, circuit))
+            && trial.check_supply(circuits.flat_map(Circuit::iter_routes)).is_ok()
+        {
+            let (is_unchanged, retired_indices) = self.classify_circuits();
+            for index in retired_indices {
+                overbook(ledger, &self.problem.previous[index].circuit);
+            }
+            order.sort_by_key(|&index| !is_unchanged[index]);
+        }
+        order
+    }
+}

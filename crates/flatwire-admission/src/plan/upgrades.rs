@@ -1,0 +1,201 @@
+//! The carrier rates to buy. Every advice has been tried: it is a set of rates on which planning,
+//! which is deterministic, admits as much as on unlimited lines.
+
+use std::collections::BTreeSet;
+
+use flatwire_model::{Failure, FlowClass, Network, Route};
+
+use super::problem::Problem;
+use super::slots::MAX_CAPACITY_PERCENT;
+use super::{ForecastFlow, Plan, PlanError, PlanOptions, is_link_limit};
+
+/// A rate at which no line limits a plan.
+const UNLIMITED_BPS: u64 = 100_000_000_000;
+const RATE_STEP_BPS: u64 = 100_000;
+/// The multiples of its cover on unlimited lines that a line is given, in the order of the tries.
+/// The large ones serve trips that lack the time to serialize a slot.
+const COVER_FACTORS: [f64; 10] = [0.7, 0.85, 1.0, 1.2, 1.5, 2.0, 3.0, 5.0, 10.0, 30.0];
+/// The parts of its upgrade that a line tries to do without, in the order of the tries.
+const REDUCTIONS: [f64; 4] = [1.0, 0.3, 0.15, 0.07];
+/// The tries that lower the rates may together plan about this many flows.
+const REDUCTION_FLOW_COUNT: usize = 30_000;
+const MAX_REDUCTION_COUNT: usize = 60;
+
+/// The rate of each link, none below its present capacity.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Upgrades {
+    /// These rates admit every flow that any rates admit.
+    pub required_bps: Vec<u64>,
+    /// The number of flows that `required_bps` admits.
+    pub admitted_count: usize,
+    /// These rates, none below `required_bps`, also hold the replacement routes.
+    pub headroom_bps: Vec<u64>,
+}
+
+struct Search<'a> {
+    problem: Problem<'a>,
+    /// The plan on unlimited lines.
+    ideal: Plan,
+}
+
+fn count_missing_replacements(plan: &Plan) -> usize {
+    plan.restoration_gaps.iter().map(|gap| gap.capacity_limited_count).sum()
+}
+
+fn round_rate_bps(rate_bps: f64) -> u64 {
+    (rate_bps as u64).next_multiple_of(RATE_STEP_BPS)
+}
+
+impl Problem<'_> {
+    fn plan_with_rates(&self, rates_bps: &[u64], is_thorough: bool) -> Result<Plan, PlanError> {
+        let mut network = self.network.clone();
+        network.links.iter_mut().zip(rates_bps).for_each(|(link, &bps)| link.capacity_bps = bps);
+        Problem { network: &network, ..self.clone() }.find_plan(is_thorough)
+    }
+
+    /// Returns the numbers of admitted trips and of all admitted flows.
+    fn count_admitted(&self, plan: &Plan) -> [usize; 2] {
+        let admitted = self.forecast.iter().zip(&plan.outcomes).filter(|entry| entry.1.is_ok());
+        let trips = admitted.clone().filter(|(flow, _)| flow.spec.class == FlowClass::Trip);
+        [trips.count(), admitted.count()]
+    }
+
+    fn has_link_refusal(&self, plan: &Plan) -> bool {
+        plan.outcomes.iter().zip(self.choices.iter()).any(|(outcome, choices)| {
+            !choices.is_empty() && outcome.as_ref().is_err_and(is_link_limit)
+        })
+    }
+}
+
+impl Search<'_> {
+    fn is_enough(&self, plan: &Plan, has_headroom: bool) -> bool {
+        let [counts, ideal_counts] =
+            [plan, &self.ideal].map(|plan| self.problem.count_admitted(plan));
+        counts.into_iter().zip(ideal_counts).all(|(count, ideal_count)| count >= ideal_count)
+            && (!has_headroom
+                || count_missing_replacements(plan) <= count_missing_replacements(&self.ideal))
+    }
+
+    /// Returns a plan for `rates_bps`. If it is enough, it is the one that the user would get.
+    fn try_rates(&self, rates_bps: &[u64], has_headroom: bool) -> Result<Plan, PlanError> {
+        let plan = self.problem.plan_with_rates(rates_bps, false)?;
+        if self.is_enough(&plan, has_headroom) && self.problem.has_link_refusal(&plan) {
+            return self.problem.plan_with_rates(rates_bps, true);
+        }
+        Ok(plan)
+    }
+
+    /// Lists the links that the ideal plan uses for the flows and the failures that `plan` lacks.
+    fn list_suspects(&self, plan: &Plan, has_headroom: bool) -> BTreeSet<usize> {
+        let circuits = Vec::from_iter(self.ideal.network.circuits.iter_circuits());
+        let refused =
+            self.ideal.outcomes.iter().zip(&plan.outcomes).filter(|entry| entry.1.is_err());
+        let working =
+            refused.flat_map(|entry| entry.0).flat_map(|placement| placement.iter_routes());
+        let gaps = plan
+            .restoration_gaps
+            .iter()
+            .filter(|gap| has_headroom && gap.capacity_limited_count > 0);
+        let failures = Vec::from_iter(gaps.map(|gap| Failure::Relay(gap.relay)));
+        let replacements = (circuits.iter().flat_map(|circuit| &circuit.replacements))
+            .filter(|replacement| replacement.failures.iter().any(|id| failures.contains(id)));
+        let routes = working.chain(replacements.map(|replacement| &replacement.route));
+        let is_full = |index: &usize| {
+            let link = &plan.network.links[*index];
+            link.schedules.iter().any(|schedule| schedule.wire_bps() * 10 > link.capacity_bps * 9)
+        };
+        (routes.flat_map(Route::iter_hops).map(|hop| hop.direction.to_link().to_index()))
+            .chain((0..plan.network.links.len()).filter(is_full))
+            .collect()
+    }
+
+    /// Raises the rates of `plan` until they are enough, and then lowers them line by line.
+    fn upgrade_plan(&self, mut plan: Plan, has_headroom: bool) -> Result<Plan, PlanError> {
+        let least_bps = list_rates_bps(&plan.network);
+        let mut rates_bps = least_bps.clone();
+        for factor in COVER_FACTORS.into_iter().map(Some).chain([None]) {
+            if self.is_enough(&plan, has_headroom) {
+                break;
+            }
+            let Some(factor) = factor else {
+                plan = self.ideal.clone();
+                break;
+            };
+            let old_bps = rates_bps.clone();
+            for index in self.list_suspects(&plan, has_headroom) {
+                let cover_bps = self.ideal.network.links[index].schedules.map(|s| s.wire_bps());
+                let needed_bps = cover_bps[0].max(cover_bps[1]) * 100 / MAX_CAPACITY_PERCENT;
+                rates_bps[index] = rates_bps[index].max(round_rate_bps(factor * needed_bps as f64));
+            }
+            if rates_bps != old_bps {
+                plan = self.try_rates(&rates_bps, has_headroom)?;
+            }
+        }
+        self.lower_rates(plan, &least_bps, has_headroom)
+    }
+
+    fn lower_rates(
+        &self,
+        mut plan: Plan,
+        least_bps: &[u64],
+        has_headroom: bool,
+    ) -> Result<Plan, PlanError> {
+        let flow_count = self.problem.forecast.len().max(1);
+        let try_count = (REDUCTION_FLOW_COUNT / flow_count).min(MAX_REDUCTION_COUNT);
+        let mut tries = 0..try_count;
+        for reduction in REDUCTIONS {
+            for (index, &least_bps) in least_bps.iter().enumerate() {
+                loop {
+                    let mut rates_bps = list_rates_bps(&plan.network);
+                    let kept_bps = (rates_bps[index].saturating_sub(least_bps) as f64
+                        * (1.0 - reduction)) as u64;
+                    let lowered_bps =
+                        ((least_bps + kept_bps) / RATE_STEP_BPS * RATE_STEP_BPS).max(least_bps);
+                    if lowered_bps >= rates_bps[index] || tries.next().is_none() {
+                        break;
+                    }
+                    rates_bps[index] = lowered_bps;
+                    let next = self.try_rates(&rates_bps, has_headroom)?;
+                    if !self.is_enough(&next, has_headroom) {
+                        break;
+                    }
+                    plan = next;
+                }
+            }
+        }
+        Ok(plan)
+    }
+}
+
+fn list_rates_bps(network: &Network) -> Vec<u64> {
+    network.links.iter().map(|link| link.capacity_bps).collect()
+}
+
+/// Returns the rates to buy, if faster lines would give more than `plan`, which is the result of
+/// [`choose_schedules`](super::choose_schedules) for the other arguments.
+pub fn find_upgrades(
+    network: &Network,
+    forecast: &[ForecastFlow],
+    options: &PlanOptions,
+    plan: &Plan,
+) -> Result<Option<Upgrades>, PlanError> {
+    if plan.outcomes.iter().all(Result::is_ok) && count_missing_replacements(plan) == 0 {
+        return Ok(None);
+    }
+    let problem = Problem::new(network, forecast, options);
+    if !problem.has_link_refusal(plan) && count_missing_replacements(plan) == 0 {
+        return Ok(None);
+    }
+    let unlimited_bps = list_rates_bps(network).into_iter().map(|bps| bps.max(UNLIMITED_BPS));
+    let ideal = problem.plan_with_rates(&Vec::from_iter(unlimited_bps), true)?;
+    let search = Search { problem, ideal };
+    if search.is_enough(plan, true) {
+        return Ok(None);
+    }
+    let required = search.upgrade_plan(plan.clone(), false)?;
+    Ok(Some(Upgrades {
+        required_bps: list_rates_bps(&required.network),
+        admitted_count: required.outcomes.iter().flatten().count(),
+        headroom_bps: list_rates_bps(&search.upgrade_plan(required, true)?.network),
+    }))
+}
