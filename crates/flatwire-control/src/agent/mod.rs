@@ -29,6 +29,17 @@ use crate::messages::{
 };
 use crate::{ControlOutput, ControlStatus, EdgeInput, ReplyHandle, RequestId, Transport};
 
+/// Exceeds the requests that a leader has in flight to one relay.
+const MAX_EARLY_BATCH_COUNT: usize = 64;
+
+/// The arguments of [`Agent::handle_batch`] for a batch that needs a later network version.
+struct EarlyBatch {
+    planner: PlannerId,
+    batch: InstructionBatch,
+    results: Vec<(OperationToken, OperationResult)>,
+    handle: Option<ReplyHandle>,
+}
+
 /// Registers the relay, applies the leader's instructions and forwards client operations.
 pub struct Agent {
     relay: RelayId,
@@ -40,6 +51,7 @@ pub struct Agent {
     registration: Registration,
     operations: Operations,
     outstanding: BTreeMap<RequestId, OutstandingRequest>,
+    early_batches: VecDeque<EarlyBatch>,
     pub key_gate: KeyGate,
     pub circuits: StoredCircuits,
 }
@@ -56,6 +68,7 @@ impl Agent {
             registration: Registration::default(),
             operations: Operations::default(),
             outstanding: BTreeMap::new(),
+            early_batches: VecDeque::new(),
             key_gate: KeyGate::default(),
             circuits: StoredCircuits::new(relay),
         }
@@ -75,6 +88,11 @@ impl Agent {
         let is_installed = |flow| self.fence.find_installation(flow).is_some();
         let instructions = self.circuits.handle_network(network, is_installed);
         self.emit_instructions(now_ns, instructions);
+        for EarlyBatch { planner, batch, results, handle } in
+            std::mem::take(&mut self.early_batches)
+        {
+            self.handle_batch(now_ns, planner, batch, results, handle);
+        }
     }
 
     /// Processes the outcome of a query for another relay's circuit revision.
@@ -147,8 +165,11 @@ impl Agent {
         handle: Option<ReplyHandle>,
     ) {
         if !batch.is_defined_in(&self.network) {
-            // The leader has a later network version. It retries when the request times out.
-            return;
+            // The leader has a later network version. Past the limit, its request times out.
+            if self.early_batches.len() == MAX_EARLY_BATCH_COUNT {
+                self.early_batches.pop_front();
+            }
+            return self.early_batches.push_back(EarlyBatch { planner, batch, results, handle });
         }
         let sending_flows = list_sending_flows(&batch);
         self.observe_leader(planner, batch.version.term);

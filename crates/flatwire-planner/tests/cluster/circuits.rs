@@ -304,8 +304,7 @@ async fn random_changes_between_faults_never_send_on_a_released_route() {
         }
         crashed.into_iter().for_each(|relay| grid.cluster.start_relay(relay));
         grid.complete_version().await;
-        // An instruction that an outdated relay left unanswered is repeated after 20 s.
-        grid.cluster.advance_time(20_000).await;
+        grid.cluster.advance_time(1_000).await;
         // A circuit that was removed and added again between two completions has a predecessor.
         for circuit in grid.cluster.network.clone().circuits.iter_circuits() {
             grid.cluster.open_flow(&circuit.name).await;
