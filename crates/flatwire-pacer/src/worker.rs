@@ -216,6 +216,7 @@ impl Worker {
         let slot_sizes = schedules.iter().map(|[_, inbound]| inbound.slot_bytes());
         self.batch.prefault_buffers(slot_sizes.max().unwrap_or(0) as usize);
         self.window = Window::new(&schedules);
+        self.lead_ns = self.window.lead_ns;
         self.channels.load.set_busy_fraction(self.window.busy_fraction);
     }
 }
