@@ -9,6 +9,7 @@ use flatwire_control::operator::{
 };
 use flatwire_model::{
     AdminState, CircuitEntry, EndpointId, FlowId, Grant, Network, Refusal, RelayId, Route,
+    is_route_intact,
 };
 use serde::{Deserialize, Serialize};
 
@@ -295,17 +296,8 @@ fn is_permitted(network: &Network, grant: &Grant) -> bool {
 }
 
 fn count_intact_routes(network: &Network, grant: &Grant) -> usize {
-    let is_present = |relay| network.get_relay(relay).state != AdminState::Removed;
-    let is_home = |endpoint: EndpointId, relay: RelayId| {
-        is_present(relay) && network.get_endpoint(endpoint).home_relays.contains(&relay)
-    };
     let is_intact = |&(destination, route): &(EndpointId, &Route)| {
-        is_home(grant.spec.source, route.ingress)
-            && is_home(destination, route.egress)
-            && route.iter_hops().all(|hop| {
-                network.get_link(hop.direction).state != AdminState::Removed
-                    && is_present(network.get_receiver(hop.direction))
-            })
+        is_route_intact(network, [grant.spec.source, destination], route)
     };
     let routes =
         grant.legs.iter().flat_map(|leg| leg.routes.iter().map(|route| (leg.destination, route)));

@@ -2,13 +2,20 @@
 
 use std::io::{Write, stdout};
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use flatwire_client::{Client, FlowClass, FlowInfo, FlowOptions, OperationError, Protection};
+use flatwire_client::{
+    Client, FlowClass, FlowInfo, FlowOptions, FlowState, OperationError, Protection,
+};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::connection::{EndpointArguments, RelayArguments};
 use crate::output::{format_ms, print_json, print_table};
+
+const SETTLING_TIMEOUT: Duration = Duration::from_secs(1);
+const SETTLING_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -92,7 +99,7 @@ pub async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Open { name, contract, json, connection } => {
             let options = contract.into_options()?;
             let client = Client::connect(connection.to_connect_options()?).await?;
-            match client.reserve_flow(&name, options).await {
+            match reserve_settled_flow(&client, &name, options).await {
                 Ok(flow) if json => print_json(&flow)?,
                 Ok(flow) => print_grant(&flow)?,
                 Err(OperationError::Refused(refusal)) => {
@@ -127,6 +134,23 @@ pub async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The planner can grant a route before the ingress sees it in service, as just after its egress has
+/// started. This reads the flow again for a short time, so that such a state is not printed.
+async fn reserve_settled_flow(
+    client: &Client,
+    name: &str,
+    options: FlowOptions,
+) -> Result<Arc<FlowInfo>, OperationError> {
+    let mut flow = client.reserve_flow(name, options).await?;
+    let deadline = Instant::now() + SETTLING_TIMEOUT;
+    while flow.health.state != FlowState::Protected && Instant::now() < deadline {
+        sleep(SETTLING_POLL_INTERVAL).await;
+        let Ok(Ok(flows)) = timeout_at(deadline, client.list_flows()).await else { break };
+        flow = flows.into_iter().find(|listed| listed.flow == flow.flow).map_or(flow, Arc::new);
+    }
+    Ok(flow)
 }
 
 fn print_grant(flow: &FlowInfo) -> std::io::Result<()> {
