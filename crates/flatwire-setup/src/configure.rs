@@ -11,9 +11,10 @@ use flatwire_model::{Network, PublicKey, RelayId};
 use crate::DeploymentInventory;
 use crate::host_files::{NETWORK_FILE_NAME, escape_file_name, write_host_files};
 use crate::merge::merge_network;
+use crate::planning::plan_network;
 use crate::reachability::check_planner_paths;
 use crate::refusal::{clear_refusal, read_accepted_version};
-use crate::schedules::complete_schedules;
+use crate::schedules::keep_schedules;
 
 /// The parameters of [`configure_network`].
 pub struct ConfigureOptions {
@@ -46,10 +47,10 @@ pub fn configure_network(
     let network_file = output_directory.join(NETWORK_FILE_NAME);
     let previous = read_previous_version(&network_file, &options.authority_key)?;
     let mut warnings = inventory.list_warnings();
-    warnings.extend(complete_schedules(&mut inventory, &previous, &options.plan)?);
-
+    keep_schedules(&mut inventory, &previous)?;
     inventory.keep_drains(&previous);
     let mut network = merge_network(&previous, &inventory.network, &inventory.planners)?;
+    warnings.extend(plan_network(&mut network, &previous, &inventory, &options.plan)?);
     // This is no error here, because revoking one relay may have to cut off another.
     warnings.extend(check_planner_paths(&network).err().map(|error| error.to_string()));
     update_authorities(&mut network.authority_keys, options)?;

@@ -10,6 +10,7 @@ mod inventory;
 mod links;
 mod merge;
 mod nodes;
+mod planning;
 mod reachability;
 mod refusal;
 mod schedules;

@@ -1,13 +1,12 @@
-//! The schedule of each direction: from `schedule.csv`, else from the previous version, else
-//! planned for `flows.csv`. An unrelated edit of the inventory therefore changes no schedule.
+//! The schedule of each direction: from `schedule.csv`, else from the previous version. An
+//! unrelated edit of the inventory therefore changes no schedule.
 
 use std::path::Path;
 
-use anyhow::{Context, anyhow};
-use flatwire_admission::PlanOptions;
+use anyhow::anyhow;
 use flatwire_model::{DirectedLinkId, MAX_CELL_BYTES, MIN_CELL_BYTES, Network, Schedule};
+use flatwire_scenario::FileError;
 use flatwire_scenario::table::read_table;
-use flatwire_scenario::{FileError, Scenario, plan_schedules};
 
 use crate::DeploymentInventory;
 use crate::merge::find_same_direction;
@@ -39,44 +38,22 @@ pub fn read_schedules(path: &Path, network: &mut Network) -> Result<Vec<bool>, F
     Ok(is_scheduled)
 }
 
-/// Decides the schedules that `schedule.csv` omits. Returns a warning for each forecast flow that
-/// planning could not admit.
-pub fn complete_schedules(
+/// Gives the directions that `schedule.csv` omits their schedules of `previous`, where it has them.
+pub fn keep_schedules(
     inventory: &mut DeploymentInventory,
     previous: &Network,
-    options: &PlanOptions,
-) -> anyhow::Result<Vec<String>> {
+) -> anyhow::Result<()> {
     let network = &mut inventory.network;
-    let mut new_directions = Vec::new();
     for direction in
         network.iter_directions().filter(|direction| !inventory.is_scheduled[direction.to_index()])
     {
-        let Some(previous_direction) = find_same_direction(previous, network, direction) else {
-            new_directions.push(direction);
-            continue;
-        };
-        network.set_schedule(direction, previous.get_schedule(previous_direction));
-        check_capacity(network, direction)
-            .map_err(|cause| anyhow!("{cause}; give a new schedule in schedule.csv"))?;
+        if let Some(previous_direction) = find_same_direction(previous, network, direction) {
+            network.set_schedule(direction, previous.get_schedule(previous_direction));
+            check_capacity(network, direction)
+                .map_err(|cause| anyhow!("{cause}; give a new schedule in schedule.csv"))?;
+        }
     }
-    let Some(&first_direction) = new_directions.first() else { return Ok(Vec::new()) };
-    let flows = inventory.flows.clone().with_context(|| {
-        format!(
-            "link {} has no schedule; add a forecast in flows.csv, or a row in schedule.csv",
-            network.format_direction(first_direction)
-        )
-    })?;
-    let mut scenario = Scenario { network: network.clone(), flows, ..Scenario::default() };
-    let plan = plan_schedules(&mut scenario, options)?;
-    for direction in new_directions {
-        network.set_schedule(direction, plan.network.get_schedule(direction));
-    }
-    let outcomes = scenario.flows.iter().zip(plan.outcomes);
-    Ok(outcomes
-        .filter_map(|(flow, outcome)| {
-            Some(format!("flows.csv: flow {:?} would be refused: {}", flow.name, outcome.err()?))
-        })
-        .collect())
+    Ok(())
 }
 
 fn check_capacity(network: &Network, direction: DirectedLinkId) -> Result<(), String> {

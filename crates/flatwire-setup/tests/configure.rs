@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use flatwire_admission::{Ledger, Purpose};
 use flatwire_config::{KeyKind, RelayConfig, SecretKey};
 use flatwire_model::AdminState;
 use flatwire_setup::{
@@ -245,4 +246,71 @@ fn refused_version_leaves_no_trace_in_the_next_one() {
     fs::write(&schedule_file, row).unwrap();
     workspace.configure_network().unwrap();
     assert!(!workspace.configure_network().unwrap().is_changed);
+}
+
+const FLOW_COLUMNS: &str = "name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,peak_messages_per_second,standing";
+
+impl Workspace {
+    /// Replaces the forecast by standing flows from north to center, each with its name and burst.
+    fn configure_circuits(&self, flows: &[(&str, u32)]) -> Configuration {
+        let rows = flows.iter().map(|(name, burst)| {
+            format!("{name},north-gateway,center-gateway,control,60,256,{burst},200,yes\n")
+        });
+        self.edit_table("flows", |_| format!("{FLOW_COLUMNS}\n{}", String::from_iter(rows)));
+        self.configure_network().unwrap()
+    }
+}
+
+fn list_circuits(configuration: &Configuration) -> Vec<(String, u64)> {
+    let entries = configuration.network.get_network().circuits.get_entries().iter();
+    entries.map(|entry| (entry.to_circuit().name, entry.revision)).collect()
+}
+
+#[test]
+fn standing_row_changes_only_its_own_circuit() {
+    let workspace = Workspace::create();
+    let first = workspace.configure_circuits(&[("a", 1), ("b", 1)]);
+    for table in ["relays", "links", "endpoints"] {
+        workspace.edit_table(table, reverse_rows);
+    }
+    assert!(!workspace.configure_circuits(&[("b", 1), ("a", 1)]).is_changed);
+
+    let second = workspace.configure_circuits(&[("a", 1), ("b", 2), ("c", 12)]);
+    second.network.check_successor(first.network.get_network()).unwrap();
+    assert_eq!(list_circuits(&second), [("a".into(), 1), ("b".into(), 2), ("c".into(), 2)]);
+    let networks = [&first, &second].map(|version| version.network.get_network());
+    let mut ledger = Ledger::new(networks[1].clone());
+    let replaced = networks[0].circuits.iter_circuits().filter(|circuit| circuit.name == "b");
+    for circuit in replaced.chain(networks[1].circuits.iter_circuits()) {
+        let routes = Vec::from_iter(circuit.iter_routes().cloned());
+        ledger.book_circuit(&circuit, &routes, Purpose::Setup).unwrap();
+    }
+
+    let third = workspace.configure_circuits(&[("c", 12)]);
+    assert_eq!(list_circuits(&third), [("c".into(), 2)]);
+    assert_eq!(third.network.get_network().links, networks[1].links);
+}
+
+#[test]
+fn circuit_stays_if_no_plan_replaces_it_and_goes_if_the_policy_denies_it() {
+    let workspace = Workspace::create();
+    let first = workspace.configure_circuits(&[("a", 1)]);
+    workspace.edit_table("links", |text| text.replace(text.lines().nth(3).unwrap(), ""));
+    let second = workspace.configure_network().unwrap();
+    assert!(
+        second.warnings.iter().any(|warning| warning.contains("\"a\" keeps its previous circuit")),
+        "{:?}",
+        second.warnings
+    );
+    assert_eq!(second.network.get_network().circuits, first.network.get_network().circuits);
+
+    let third = workspace.configure_circuits(&[("a", 13), ("b", 1)]);
+    for expected in ["\"a\" would be denied by policy", "\"b\" only protection none"] {
+        assert!(
+            third.warnings.iter().any(|warning| warning.contains(expected)),
+            "{:?}",
+            third.warnings
+        );
+    }
+    assert_eq!(list_circuits(&third), [("b".into(), 2)]);
 }

@@ -1,5 +1,6 @@
 //! The directory that every host of a run gets.
 
+use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -7,7 +8,9 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use flatwire_config::file::create_secret_file;
 use flatwire_config::{FormatVersion, write_deployment};
-use flatwire_model::{Credential, DirectedLinkId, NamePattern, Principal, RelayId, Role, Schedule};
+use flatwire_model::{
+    CircuitTable, Credential, DirectedLinkId, NamePattern, Principal, RelayId, Role, Schedule,
+};
 use flatwire_scenario::output::write_json;
 use flatwire_scenario::{PlanArguments, Scenario};
 use flatwire_setup::{create_certificate, read_fingerprint};
@@ -74,6 +77,7 @@ pub(super) struct Layout {
     pub endpoint_hosts: Vec<usize>,
     pub captured_directions: Vec<DirectedLinkId>,
     schedules: Vec<[Schedule; 2]>,
+    circuits: CircuitTable,
     pub network_latency_ns: u64,
     emulates_all_links: bool,
     first_port: u16,
@@ -126,6 +130,7 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<()> {
             arguments.capture,
         ),
         schedules: scenario.network.links.iter().map(|link| link.schedules).collect(),
+        circuits: scenario.network.circuits.clone(),
         network_latency_ns,
         emulates_all_links: arguments.emulate_all_links,
         first_port,
@@ -190,7 +195,7 @@ fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
 pub(super) struct Bundle {
     directory: PathBuf,
     pub layout: Layout,
-    /// Has the planned schedules.
+    /// Has the planned schedules and circuits.
     pub scenario: Arc<Scenario>,
 }
 
@@ -209,6 +214,15 @@ impl Bundle {
             link.schedules = *schedules;
         }
         network.policy.credentials.push(layout.load_credential.clone());
+        network.circuits = layout.circuits.clone();
+        // A flow attaches only with the protection and the exact interval that the plan had.
+        let circuits = layout.circuits.iter_circuits().map(|circuit| (circuit.name, circuit.spec));
+        let mut specs: HashMap<_, _> = circuits.collect();
+        for flow in &mut scenario.flows {
+            if let Some(spec) = specs.remove(&flow.name) {
+                flow.spec = spec;
+            }
+        }
         Ok(Self { directory: directory.to_owned(), layout, scenario: scenario.into() })
     }
 

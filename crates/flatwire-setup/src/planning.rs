@@ -1,0 +1,143 @@
+//! Plans the next version's circuits and missing schedules for `flows.csv`.
+
+use std::collections::HashMap;
+
+use anyhow::Context;
+use flatwire_admission::{PlanOptions, ScheduleOrigin, choose_schedules};
+use flatwire_model::{AdminState, Circuit, EndpointId, Network, Protection, Relay};
+use flatwire_scenario::{Flow, create_forecast, resolve_protection};
+
+use crate::DeploymentInventory;
+use crate::merge::find_same_direction;
+
+/// The previous version's circuits, by source and name.
+type Circuits = HashMap<(EndpointId, String), Circuit>;
+
+fn find_circuit<'a>(circuits: &'a Circuits, flow: &Flow) -> Option<&'a Circuit> {
+    circuits.get(&(flow.spec.source, flow.name.clone())).filter(|_| flow.is_standing)
+}
+
+/// Completes `network`, which is `previous` merged with `inventory`. Returns a warning for each flow
+/// that does not get what its row states.
+pub fn plan_network(
+    network: &mut Network,
+    previous: &Network,
+    inventory: &DeploymentInventory,
+    options: &PlanOptions,
+) -> anyhow::Result<Vec<String>> {
+    let circuits = previous.circuits.iter_circuits();
+    let circuits: Circuits =
+        circuits.map(|circuit| ((circuit.spec.source, circuit.name.clone()), circuit)).collect();
+    let (flows, mut warnings) = list_flows(network, inventory, &circuits);
+    let has_standing_flows = flows.iter().any(|flow| flow.is_standing);
+    let schedule_origins = list_schedule_origins(network, previous, inventory, has_standing_flows);
+    let new_direction = (network.iter_directions().zip(&schedule_origins))
+        .find_map(|(direction, &origin)| (origin == ScheduleOrigin::New).then_some(direction));
+    if let Some(direction) = new_direction {
+        inventory.flows.as_ref().with_context(|| {
+            let link = network.format_direction(direction);
+            format!(
+                "link {link} has no schedule; add a forecast in flows.csv, or a row in schedule.csv"
+            )
+        })?;
+    } else {
+        // Removing circuits needs no plan, so the others stay as they are.
+        let kept = flows.iter().filter(|flow| flow.is_standing).map(|flow| {
+            find_circuit(&circuits, flow).filter(|circuit| circuit.spec == flow.spec).cloned()
+        });
+        let kept: Option<Vec<_>> = kept.collect();
+        if let Some(kept) =
+            kept.filter(|kept| kept.is_empty() || has_same_topology(network, previous))
+        {
+            network.circuits.set_circuits(kept);
+            return Ok(warnings);
+        }
+    }
+
+    let options = PlanOptions { schedule_origins, ..options.clone() };
+    let plan = choose_schedules(network, &create_forecast(&flows), &options)?;
+    let mut planned: Vec<_> = plan.network.circuits.iter_circuits().collect();
+    for (flow, outcome) in flows.iter().zip(plan.outcomes) {
+        let Err(refusal) = outcome else { continue };
+        // The plan has left room for the previous routes, and removing them would stop the flow.
+        let kept = find_circuit(&circuits, flow).filter(|circuit| is_permitted(network, circuit));
+        let result = if kept.is_some() { "keeps its previous circuit" } else { "would be refused" };
+        warnings.push(format!("flows.csv: flow {:?} {result}: {refusal}", flow.name));
+        planned.extend(kept.cloned());
+    }
+    network.links = plan.network.links;
+    network.circuits.set_circuits(planned);
+    Ok(warnings)
+}
+
+fn is_permitted(network: &Network, circuit: &Circuit) -> bool {
+    let is_present = |&id: &EndpointId| network.get_endpoint(id).state != AdminState::Removed;
+    circuit.spec.destinations.iter().all(is_present)
+        && network.check_policy(&circuit.spec, 0).is_ok()
+}
+
+/// Returns the forecast with the identifiers of `network`, and a warning for each standing flow that
+/// gets less protection than a client requests by default.
+fn list_flows(
+    network: &Network,
+    inventory: &DeploymentInventory,
+    circuits: &Circuits,
+) -> (Vec<Flow>, Vec<String>) {
+    let mut flows = inventory.flows.clone().unwrap_or_default();
+    for flow in &mut flows {
+        for id in flow.spec.destinations.iter_mut().chain([&mut flow.spec.source]) {
+            let name = &inventory.network.get_endpoint(*id).name;
+            *id = network.find_endpoint(name).expect("the merged network has every endpoint");
+        }
+        // The inventory's warnings name such a flow.
+        flow.is_standing &= network.check_policy(&flow.spec, 0).is_ok();
+        // Clients attach by specification, so a change of the topology must not change it.
+        if let Some(circuit) =
+            find_circuit(circuits, flow).filter(|_| !flow.has_explicit_protection)
+        {
+            (flow.spec.protection, flow.has_explicit_protection) = (circuit.spec.protection, true);
+        }
+    }
+    resolve_protection(network, &mut flows);
+    let weakened = flows.iter().filter(|flow| {
+        flow.is_standing
+            && !flow.has_explicit_protection
+            && flow.spec.protection != Protection::Full
+    });
+    let warnings = weakened.map(|Flow { name, spec, .. }| {
+        format!("flows.csv: the links offer flow {name:?} only protection {}, which its sender must request", spec.protection)
+    });
+    let warnings = warnings.collect();
+    (flows, warnings)
+}
+
+/// A schedule that is in use grows only in a network with standing flows.
+fn list_schedule_origins(
+    network: &Network,
+    previous: &Network,
+    inventory: &DeploymentInventory,
+    has_standing_flows: bool,
+) -> Vec<ScheduleOrigin> {
+    let origins = network.iter_directions().map(|direction| {
+        let row = find_same_direction(&inventory.network, network, direction);
+        if row.is_none_or(|row| inventory.is_scheduled[row.to_index()]) {
+            ScheduleOrigin::Fixed
+        } else if direction.to_link().to_index() >= previous.links.len() {
+            ScheduleOrigin::New
+        } else if has_standing_flows {
+            ScheduleOrigin::Previous
+        } else {
+            ScheduleOrigin::Fixed
+        }
+    });
+    origins.collect()
+}
+
+/// Returns whether the routes of `previous` are as valid in `network`. Circuits outlast a drain.
+fn has_same_topology(network: &Network, previous: &Network) -> bool {
+    let describe_relay =
+        |relay: &Relay| (relay.transit, relay.speed_percent, relay.state == AdminState::Removed);
+    network.links == previous.links
+        && network.endpoints.starts_with(&previous.endpoints)
+        && network.relays.iter().map(describe_relay).eq(previous.relays.iter().map(describe_relay))
+}
