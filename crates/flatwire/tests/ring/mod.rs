@@ -8,6 +8,7 @@
 #![allow(dead_code, reason = "each test binary uses a part of this module")]
 
 pub mod certificates;
+pub mod traffic;
 pub mod updates;
 
 use std::io::Write;

@@ -87,7 +87,9 @@ fn print_summary(
         (Some(_), Some(_)) if stop.is_some() => "carrying its flows, but admission has stopped",
         (Some(_), Some(_)) => "ready",
         (Some(_), None) => "carrying its flows, but no planner leader is reachable",
-        (None, _) => "forwarding only, until a planner leader supplies its flows",
+        (None, _) => {
+            "forwarding and running circuits, until a planner leader supplies its other flows"
+        }
     };
     let (edge, counters) = (&relay.edge, &relay.edge.counters);
     let mut output = stdout().lock();

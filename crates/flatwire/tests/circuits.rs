@@ -1,0 +1,113 @@
+//! Standing circuits on real processes.
+
+mod ring;
+
+use std::sync::Arc;
+
+use flatwire_admission::{Ledger, Outages, find_placement};
+use flatwire_client::{FlowOptions, OperationError};
+use flatwire_model::{Circuit, FlowSpec, Network, Refusal};
+use ring::traffic::Traffic;
+use ring::updates::*;
+use ring::*;
+
+/// Returns a circuit that `source` attaches to with `options`.
+fn create_circuit(name: &str, source: &str, options: FlowOptions) -> Circuit {
+    let network = Arc::new(create_network());
+    let requested = options.into_spec(source).unwrap();
+    let find_endpoint = |name: &String| network.find_endpoint(name).unwrap();
+    let spec = FlowSpec {
+        source: find_endpoint(&requested.source),
+        destinations: requested.destinations.iter().map(find_endpoint).collect(),
+        class: requested.class,
+        deadline_ns: requested.deadline_ns,
+        max_message_bytes: requested.max_message_bytes,
+        burst_messages: requested.burst_messages,
+        message_interval_ns: requested.message_interval_ns,
+        protection: requested.protection,
+    };
+    let placement = find_placement(&Ledger::new(network), &Outages::default(), &spec).unwrap();
+    let (bound_ns, legs) = (placement.bound_ns, placement.legs);
+    Circuit { name: name.into(), spec, bound_ns, legs, replacements: Vec::new() }
+}
+
+fn create_trip() -> Circuit {
+    create_circuit("trip", "scada", create_flow_options(&["breaker"]))
+}
+
+fn create_reading() -> Circuit {
+    create_circuit("reading", "dual-source", create_flow_options(&["meter"]))
+}
+
+async fn start_ring() -> Ring {
+    let mut network = create_network();
+    network.circuits.set_circuits([create_trip()]);
+    Ring::start_with(network, |_, _| {}).await
+}
+
+async fn publish_circuits(ring: &Ring, circuits: Vec<Circuit>) {
+    publish_change(ring, |network: &mut Network| network.circuits.set_circuits(circuits)).await;
+}
+
+/// Waits until a new client has a message confirmed on the circuit of [`create_reading`].
+async fn send_reading(ring: &Ring) {
+    let receiver = ring.connect_receiver("meter").await;
+    collect_deliveries(&receiver);
+    let sender = ring.connect_sender("dual-source").await;
+    let flow = open_flow(&sender, "reading", create_flow_options(&["meter"])).await;
+    assert!(flow.get_info().flow.is_circuit());
+    send_until_confirmed(&flow).await;
+    receiver.close().await;
+}
+
+#[tokio::test]
+async fn circuits_run_after_a_cold_start_without_a_planner_also_from_empty_disks() {
+    let mut ring = start_ring().await;
+    publish_circuits(&ring, vec![create_trip(), create_reading()]).await;
+    ring.planners.fill_with(|| None);
+    for wiped_relays in [&[][..], &[0, 1, 2]] {
+        ring.relays.fill_with(|| None);
+        for &index in wiped_relays {
+            std::fs::remove_dir_all(&ring.deployment.relays[index].config.node.state_directory)
+                .unwrap();
+        }
+        (0..ring.relays.len()).for_each(|index| ring.restart_relay(index));
+        send_reading(&ring).await;
+        let sender = ring.connect_sender("scada").await;
+        let receiver = ring.connect_receiver("breaker").await;
+        collect_deliveries(&receiver);
+        send_until_confirmed(&open_flow(&sender, "trip", create_flow_options(&["breaker"])).await)
+            .await;
+        receiver.close().await;
+    }
+}
+
+#[tokio::test]
+async fn circuits_are_added_changed_and_removed_under_traffic() {
+    let ring = start_ring().await;
+    let traffic = Traffic::start(&ring).await;
+    let client = ring.connect_sender("scada").await;
+    let result = retry_until_ok(async || match client.close_flow("trip").await {
+        Err(OperationError::Pending) => Err("pending"),
+        result => Ok(result),
+    });
+    assert!(matches!(result.await, Err(OperationError::Refused(Refusal::Policy(_)))));
+
+    let mut faster = create_trip();
+    let paths = faster.legs[0].routes.iter_mut().flat_map(|route| &mut route.paths);
+    paths.for_each(|path| path.hops[0].budget.0 -= 1);
+    publish_circuits(&ring, vec![faster, create_reading()]).await;
+    send_reading(&ring).await;
+
+    let larger = FlowOptions { max_message_bytes: 500, ..create_flow_options(&["breaker"]) };
+    publish_circuits(&ring, vec![create_circuit("trip", "scada", larger.clone())]).await;
+    let predecessor = traffic.flow.get_info().flow;
+    traffic.check_history().await;
+    let successor = open_flow(&client, "trip", larger).await.get_info().flow;
+    assert!(predecessor.is_circuit() && successor > predecessor);
+    retry_until_ok(async || match ring.create_management_client(0).list_flows().await {
+        Ok(flows) if flows.iter().map(|info| info.flow).eq([successor]) => Ok(()),
+        result => Err(format!("{result:?}")),
+    })
+    .await;
+}
