@@ -68,12 +68,16 @@ impl Context {
         self.outputs.push_back(EdgeOutput::Event { connection, event, priority });
     }
 
-    /// Requests the keys that the local routes of `grant` lack, and returns whether there are any.
+    /// Requests the keys that the local routes and spare copies of `grant` lack, and returns whether there are any.
     pub fn request_keys(&mut self, grant: &Grant) -> bool {
         let output_count = self.outputs.len();
         let relay = self.relay;
-        for route in grant.iter_routes().filter(|route| route.ingress == relay) {
-            self.request_key(route.egress);
+        let is_local = |route: &Route| route.ingress == relay;
+        for leg in &grant.legs {
+            let has_copies = grant.spec.class == FlowClass::Trip && leg.routes.iter().any(is_local);
+            for route in leg.routes.iter().filter(|route| has_copies || is_local(route)) {
+                self.request_key(route.egress);
+            }
         }
         self.outputs.len() > output_count
     }
@@ -152,14 +156,16 @@ impl Context {
 
     /// Applies the link state to `route` of `flow`, which is intact.
     pub fn is_route_up(&self, flow: FlowId, route: &Route) -> bool {
-        // A route without hops fails only with its relay, which shows as the loss of all its links.
-        let has_link = |relay: &flatwire_model::Relay| {
-            relay.ports.iter().any(|&port| self.is_link_in_service(port))
-        };
+        // A route without hops fails only with its relay.
         route.paths.iter().all(|path| self.is_path_in_service(path))
             && !self.is_egress_starting(flow, route)
-            && (route.ingress == self.relay
-                || self.network.relays.get(route.ingress.to_index()).is_some_and(has_link))
+            && (route.ingress == self.relay || self.has_link_in_service(route.ingress))
+    }
+
+    /// Returns `false` if `relay` has failed, which shows as the loss of all its links.
+    pub fn has_link_in_service(&self, relay: RelayId) -> bool {
+        let relay = self.network.relays.get(relay.to_index());
+        relay.is_some_and(|relay| relay.ports.iter().any(|&port| self.is_link_in_service(port)))
     }
 
     fn is_link_in_service(&self, direction: DirectedLinkId) -> bool {

@@ -9,20 +9,37 @@ use flatwire_model::{FlowId, RecordBody, RelayId};
 use crate::envelope::{Fragment, HEADER_BYTES, Header};
 use crate::replay::ReplayFilter;
 
-/// The nonce from which a key should be replaced.
-const REKEY_NONCE: u32 = 1 << 31;
+/// The number of nonces of one kind from which a key should be replaced.
+const REKEY_NONCE_COUNT: u32 = 1 << 30;
+/// Set in the nonces of spare copies.
+const COPY_NONCE_FLAG: u32 = 1 << 31;
+
+/// How a fragment travels. Each kind has its own nonces, so a copy never uses up a booked record's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RecordKind {
+    Booked,
+    Copy,
+}
+
+impl RecordKind {
+    pub fn from_header(header: &Header) -> Self {
+        if header.nonce & COPY_NONCE_FLAG == 0 { Self::Booked } else { Self::Copy }
+    }
+}
 
 struct SendKey {
     key_id: u8,
     key: Cipher,
-    next_nonce: u32,
+    /// Indexed by [`RecordKind`].
+    nonce_counts: [u32; 2],
     /// The peer has restarted, perhaps since this key was agreed. The key is still used.
     is_stale: bool,
 }
 
 struct ReceiveKey {
     key: Cipher,
-    nonces: ReplayFilter,
+    /// Indexed by [`RecordKind`].
+    nonces: [ReplayFilter; 2],
 }
 
 #[derive(Default)]
@@ -38,7 +55,7 @@ impl MessageKeys {
             KeyEvent::ReceiveKeyAdded { peer, key_id, key } => {
                 let key = ReceiveKey {
                     key: Cipher::new(&SymmetricKey::from_bytes(key)),
-                    nonces: ReplayFilter::default(),
+                    nonces: Default::default(),
                 };
                 self.receive_keys.insert((peer, key_id), key);
                 false
@@ -54,7 +71,7 @@ impl MessageKeys {
                     SendKey {
                         key_id,
                         key: Cipher::new(&SymmetricKey::from_bytes(key)),
-                        next_nonce: 0,
+                        nonce_counts: [0; 2],
                         is_stale: false,
                     },
                 )
@@ -72,19 +89,25 @@ impl MessageKeys {
     }
 
     pub fn needs_send_key(&self, peer: RelayId) -> bool {
-        self.send_keys.get(&peer).is_none_or(|key| key.is_stale || key.next_nonce >= REKEY_NONCE)
+        self.send_keys.get(&peer).is_none_or(|key| {
+            key.is_stale || key.nonce_counts.iter().any(|&count| count >= REKEY_NONCE_COUNT)
+        })
     }
 
     /// Returns `None` if there is no key for `egress` or its nonces are exhausted.
     pub fn seal(
         &mut self,
         [ingress, egress]: [RelayId; 2],
+        kind: RecordKind,
         flow: FlowId,
         fragment: Fragment,
         payload: &[u8],
     ) -> Option<RecordBody> {
-        let SendKey { key_id, key, next_nonce, .. } = self.send_keys.get_mut(&egress)?;
-        let nonce = std::mem::replace(next_nonce, next_nonce.checked_add(1)?);
+        let SendKey { key_id, key, nonce_counts, .. } = self.send_keys.get_mut(&egress)?;
+        let count =
+            Some(&mut nonce_counts[kind as usize]).filter(|count| **count < COPY_NONCE_FLAG)?;
+        let nonce = *count | if kind == RecordKind::Copy { COPY_NONCE_FLAG } else { 0 };
+        *count += 1;
         let header = Header { ingress, key_id: *key_id, nonce, flow_hint: flow.into(), fragment };
         let associated_data = build_associated_data(&header, flow);
         let mut body = RecordBody::new();
@@ -110,9 +133,10 @@ impl MessageKeys {
 
     /// Records the nonce of an opened fragment and returns whether it is new.
     pub fn record_nonce(&mut self, header: &Header) -> bool {
+        let kind = RecordKind::from_header(header);
         self.receive_keys
             .get_mut(&(header.ingress, header.key_id))
-            .is_some_and(|key| key.nonces.insert(header.nonce))
+            .is_some_and(|key| key.nonces[kind as usize].insert(header.nonce & !COPY_NONCE_FLAG))
     }
 }
 

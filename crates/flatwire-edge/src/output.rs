@@ -75,6 +75,8 @@ pub struct EdgeCounters {
     pub discarded_message_count: u64,
     /// Fragments that another route had already supplied.
     pub duplicate_fragment_count: u64,
+    /// Messages that the egress passed to a receiver before a booked route had supplied them.
+    pub copy_message_count: u64,
     /// Fragments that were past their bound on arrival.
     pub expired_fragment_count: u64,
     /// Fragments that were malformed, replayed, not authentic or for an unknown flow.

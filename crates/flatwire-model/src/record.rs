@@ -4,13 +4,15 @@ use arrayvec::ArrayVec;
 
 use crate::budget::BudgetIndex;
 use crate::datagram::ControlPriority;
-use crate::ids::PortIndex;
+use crate::ids::{PortIndex, RelayId};
 use crate::schedule::Schedule;
 
 /// Most hops of a guaranteed path.
 pub const MAX_HOP_COUNT: usize = 16;
 /// Most hops of a control path.
 pub const MAX_CONTROL_HOP_COUNT: usize = 32;
+/// Most hops of a spare copy.
+pub const MAX_COPY_HOP_COUNT: u8 = 31;
 /// Largest record body.
 pub const MAX_RECORD_BODY_BYTES: usize = 304;
 /// Size of a guaranteed record's header, without its path.
@@ -58,7 +60,17 @@ pub struct HopEntry {
     pub budget: BudgetIndex,
 }
 
-/// A record that originates at this relay. The path is not empty and starts with a local port.
+/// Where a spare copy goes. It has no path: relays flood it toward `egress`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CopyHeader {
+    pub egress: RelayId,
+    /// How many more links the copy may cross, at most [`MAX_COPY_HOP_COUNT`].
+    pub hop_limit: u8,
+    /// Copies of trips precede those of other classes.
+    pub is_trip: bool,
+}
+
+/// A record that originates at this relay. A path is not empty and starts with a local port.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum OutboundRecord {
     Guaranteed {
@@ -67,6 +79,14 @@ pub enum OutboundRecord {
         origin_ns: u64,
         /// The spaced start time on the first hop.
         nominal_start_ns: u64,
+        body: RecordBody,
+    },
+    /// A spare copy, which takes only capacity that would be padding.
+    Copy {
+        header: CopyHeader,
+        origin_ns: u64,
+        /// The age at which relays drop the copy.
+        max_age_ns: u64,
         body: RecordBody,
     },
     Control {
@@ -79,6 +99,7 @@ pub enum OutboundRecord {
 /// A record whose path ends at this relay.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum InboundRecord {
+    /// A fragment of a message, from a booked route or a spare copy. The sealed body tells which.
     Guaranteed {
         /// A local time no later than the one at which the message's age was zero, or 0 if the age
         /// is unknown or above every bound.

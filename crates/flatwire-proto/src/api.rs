@@ -112,6 +112,12 @@ pub struct LinkStatistics {
     pub control_bytes: u64,
     /// Bytes of overdue and retransmitted guaranteed records.
     pub spare_bytes: u64,
+    /// Bytes of spare copies.
+    pub copy_bytes: u64,
+    /// Spare copies received, duplicates included.
+    pub received_copies: u64,
+    /// Spare copies that expired in the queue or met a full one.
+    pub dropped_copies: u64,
     pub overdue_records: u64,
     pub retransmitted_records: u64,
     /// Records that expired or met a full queue.

@@ -9,6 +9,8 @@ use crate::{ForwarderEvent, LinkState};
 
 /// Records are dropped when this many events wait.
 const RECORD_EVENT_LIMIT: usize = 32_768;
+/// Spare copies are dropped when this many events wait.
+const COPY_EVENT_LIMIT: usize = 1_024;
 const EVENT_LIMIT: usize = RECORD_EVENT_LIMIT + 1_024;
 
 #[derive(Debug, Default)]
@@ -28,6 +30,10 @@ impl EventQueue {
             self.0.push_back(event);
         }
         has_space
+    }
+
+    pub fn has_space_for_copy(&self) -> bool {
+        self.0.len() < COPY_EVENT_LIMIT
     }
 
     /// Reports that the link of `port` was removed, even if the queue is full.

@@ -1,16 +1,18 @@
-//! All links of one relay, and the stateless forwarding of records between them.
+//! All links of one relay, and the forwarding of records between them.
 
 use arrayvec::ArrayVec;
 use flatwire_model::timing::CLOCK_DRIFT_PPM;
 use flatwire_model::{
-    BudgetIndex, HOP_ENTRY_BYTES, InboundRecord, MAX_CONTROL_HOP_COUNT, MAX_HOP_COUNT, NS_PER_S,
-    Network, OutboundRecord, PortIndex, RecordBody, RelayId, Schedule,
+    BudgetIndex, CopyHeader, HOP_ENTRY_BYTES, InboundRecord, MAX_CONTROL_HOP_COUNT,
+    MAX_COPY_HOP_COUNT, MAX_HOP_COUNT, NS_PER_S, Network, OutboundRecord, PortIndex, RecordBody,
+    RelayId, Schedule,
 };
 
 use crate::clock_filter::scale_by_ppm;
 use crate::event_queue::EventQueue;
+use crate::flood::{DistanceTable, DuplicateTable};
 use crate::link::{Link, LinkConfig, RoutedRecord};
-use crate::queue::{HopTimes, RecordClass};
+use crate::queue::{CopyClass, HopTimes, RecordClass};
 use crate::session::PlaintextBuffer;
 use crate::wire::record::{Record, Timing};
 use crate::{ForwarderCommand, ForwarderEvent, LinkStatistics, Slot};
@@ -60,6 +62,27 @@ impl LinkTable {
         let link = self.get_link_mut(PortIndex(*port));
         link.map(|link| link.queue.push_record(&record, class)).is_some()
     }
+
+    /// Queues a spare copy on each link that reaches its egress within its hop limit.
+    fn flood_copy(
+        &mut self,
+        distances: &DistanceTable,
+        header: CopyHeader,
+        origin_ns: u64,
+        max_age_ns: u64,
+        body: &[u8],
+    ) {
+        let CopyHeader { egress, hop_limit, is_trip } = header;
+        let header = CopyHeader { hop_limit: hop_limit.saturating_sub(1), ..header };
+        let record = Record::Copy { timing: Timing::default(), header, body };
+        let expiry_ns = origin_ns + max_age_ns;
+        for (port, unused_hop_count) in distances.iter_ports(egress, hop_limit) {
+            if let Some(link) = self.get_link_mut(port) {
+                let class = CopyClass { origin_ns, expiry_ns, is_trip, unused_hop_count };
+                link.queue.push_record(&record, RecordClass::Copy(class));
+            }
+        }
+    }
 }
 
 /// Seals, opens, schedules and forwards the cells of one relay.
@@ -67,6 +90,8 @@ impl LinkTable {
 pub struct Forwarder {
     relay: RelayId,
     links: LinkTable,
+    distances: DistanceTable,
+    recent_copies: DuplicateTable,
     events: EventQueue,
     plaintext: Box<PlaintextBuffer>,
     /// Records up to this origin may have waited while the local clock stood still, so their age is
@@ -80,6 +105,8 @@ impl Forwarder {
         let mut forwarder = Self {
             relay,
             links: LinkTable::default(),
+            distances: DistanceTable::default(),
+            recent_copies: DuplicateTable::default(),
             events: EventQueue::default(),
             plaintext: Box::new([0; _]),
             clock_pause_ns: 0,
@@ -136,13 +163,36 @@ impl Forwarder {
             return;
         };
         let (mut dropped_count, mut unroutable_count) = (0, 0);
-        let route_record = |record: RoutedRecord, events: &mut EventQueue| match convert_to_inbound(
-            record, arrival_ns, port,
-        ) {
-            Some(inbound) => {
-                dropped_count += u64::from(!events.push_event(ForwarderEvent::Record(inbound)));
+        let route_record = |record: RoutedRecord, events: &mut EventQueue| {
+            if let RoutedRecord::Copy { header, origin_ns, max_age_ns, body } = record {
+                let is_local = header.egress == self.relay;
+                // A copy that looks too old is not recorded, so that it suppresses no other.
+                if origin_ns == 0
+                    || origin_ns + max_age_ns <= arrival_ns
+                    || is_local && !events.has_space_for_copy()
+                    || !self
+                        .recent_copies
+                        .insert_copy(body, if is_local { 0 } else { header.hop_limit })
+                {
+                    return;
+                } else if !is_local {
+                    return self.links.flood_copy(
+                        &self.distances,
+                        header,
+                        origin_ns,
+                        max_age_ns,
+                        body,
+                    );
+                }
             }
-            None => unroutable_count += u64::from(!self.links.forward_record(arrival_ns, record)),
+            match convert_to_inbound(record, arrival_ns, port) {
+                Some(inbound) => {
+                    dropped_count += u64::from(!events.push_event(ForwarderEvent::Record(inbound)));
+                }
+                None => {
+                    unroutable_count += u64::from(!self.links.forward_record(arrival_ns, record))
+                }
+            }
         };
         link.handle_cell(arrival_ns, cell, &mut self.plaintext, &mut self.events, route_record);
         self.clock_pause_ns = self.clock_pause_ns.max(link.clock_pause_ns);
@@ -228,6 +278,11 @@ impl Forwarder {
                 let record = RoutedRecord::Guaranteed { nominal_start_ns, origin_ns, path, body };
                 self.links.forward_record(now_ns, record);
             }
+            OutboundRecord::Copy { mut header, origin_ns, max_age_ns, ref body } => {
+                header.hop_limit = header.hop_limit.min(MAX_COPY_HOP_COUNT);
+                self.recent_copies.insert_copy(body, header.hop_limit);
+                self.links.flood_copy(&self.distances, header, origin_ns, max_age_ns, body);
+            }
             OutboundRecord::Control { ref path, priority, ref body } => {
                 let path: &ArrayVec<u8, MAX_CONTROL_HOP_COUNT> =
                     &path.iter().map(|port| port.0).collect();
@@ -237,6 +292,7 @@ impl Forwarder {
     }
 
     fn set_network(&mut self, now_ns: u64, network: &Network) {
+        self.distances = DistanceTable::new(network, self.relay);
         let directions = &network.get_relay(self.relay).ports;
         self.links.0.resize_with(directions.len(), || None);
         for (index, entry) in self.links.0.iter_mut().enumerate() {
@@ -256,11 +312,12 @@ impl Forwarder {
     }
 }
 
-/// Returns the event for `record` if its path ends at this relay.
+/// Returns the event for `record` if it ends at this relay.
 fn convert_to_inbound(record: RoutedRecord, now_ns: u64, port: PortIndex) -> Option<InboundRecord> {
     let copy_body = |body| RecordBody::try_from(body).expect("the decoder limits the body length");
     match record {
-        RoutedRecord::Guaranteed { origin_ns, path: [], body, .. } => {
+        RoutedRecord::Guaranteed { origin_ns, path: [], body, .. }
+        | RoutedRecord::Copy { origin_ns, body, .. } => {
             // Each relay measured its part of the age on a clock that may be slower than this one.
             let drift_ns = scale_by_ppm(now_ns.saturating_sub(origin_ns), 2 * CLOCK_DRIFT_PPM);
             let origin_ns = origin_ns.saturating_sub(drift_ns as u64);

@@ -8,6 +8,7 @@
 mod api;
 mod clock_filter;
 mod event_queue;
+mod flood;
 mod forwarder;
 pub mod fuzz;
 mod health;

@@ -43,6 +43,9 @@ pub struct SimulationOptions {
     /// Virtual time that the leader needs for one route search
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
     pub search_time_us: u16,
+    /// Drop every spare copy at its ingress, to measure the booked routes alone
+    #[arg(long)]
+    pub no_spare_copies: bool,
     /// A defect to inject, which a check must then detect
     #[arg(long, value_enum)]
     pub planted_bug: Option<PlantedBug>,

@@ -21,6 +21,9 @@ pub struct Counters {
     pub off_schedule_slots: u64,
     pub guaranteed_bytes: u64,
     pub control_bytes: u64,
+    pub copy_bytes: u64,
+    pub received_copies: u64,
+    pub dropped_copies: u64,
     pub overdue_records: u64,
     pub retransmitted_records: u64,
     pub dropped_records: u64,
@@ -34,10 +37,14 @@ impl Counters {
     pub(crate) fn add_link(&mut self, link: &LinkStatistics) {
         let LinkStatistics { sent_cells, guaranteed_bytes, control_bytes, .. } = *link;
         let LinkStatistics { overdue_records, retransmitted_records, dropped_records, .. } = *link;
+        let LinkStatistics { copy_bytes, received_copies, dropped_copies, .. } = *link;
         self.add_shard(&Self {
             sent_cells,
             guaranteed_bytes,
             control_bytes,
+            copy_bytes,
+            received_copies,
+            dropped_copies,
             overdue_records,
             retransmitted_records,
             dropped_records,
@@ -50,6 +57,9 @@ impl Counters {
         self.off_schedule_slots += shard.off_schedule_slots;
         self.guaranteed_bytes += shard.guaranteed_bytes;
         self.control_bytes += shard.control_bytes;
+        self.copy_bytes += shard.copy_bytes;
+        self.received_copies += shard.received_copies;
+        self.dropped_copies += shard.dropped_copies;
         self.overdue_records += shard.overdue_records;
         self.retransmitted_records += shard.retransmitted_records;
         self.dropped_records += shard.dropped_records;

@@ -14,7 +14,8 @@ pub fn simulate_seed(
     planted_bug: Option<PlantedBug>,
 ) -> Result<SimulationResult, SimulationError> {
     let host_timing = if seed.is_multiple_of(3) { HostTiming::Typical } else { HostTiming::Limit };
-    let options = SimulationOptions { seed, host_timing, planted_bug, search_time_us: 0 };
+    let options =
+        SimulationOptions { seed, host_timing, planted_bug, ..SimulationOptions::default() };
     let (scenario, plan) = generate_random_scenario(seed);
     let mut simulation = Simulation::new(Arc::new(scenario), options)?;
     simulation.open_initial_flows(|_| {})?;

@@ -11,8 +11,9 @@ use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, PROTOCOL_VERS
 use flatwire_model::{AdminState, EndpointId, FlowId, LinkId, NS_PER_US, Network, RelayId};
 
 use crate::context::{Client, Context};
-use crate::egress::Egress;
+use crate::egress::{Arrival, Egress};
 use crate::ingress::{Ingress, LocalFragment};
+use crate::keys::RecordKind;
 use crate::operations::Operations;
 use crate::receipt::decode_batch;
 use crate::{ConnectionId, EdgeOutput, EdgeStatus, FlowLatency};
@@ -266,7 +267,8 @@ impl Edge {
                 for LocalFragment { flow, origin_ns, fragment, payload } in
                     ingress.local_fragments.drain(..)
                 {
-                    egress.handle_fragment(context, now_ns, origin_ns, flow, fragment, &payload);
+                    let arrival = Arrival { flow, kind: RecordKind::Booked, origin_ns, fragment };
+                    egress.handle_fragment(context, now_ns, arrival, &payload);
                 }
             }
             ClientRequest::Subscribe { session, started_ns } => {

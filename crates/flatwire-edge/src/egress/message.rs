@@ -43,6 +43,8 @@ pub(super) struct EgressMessage {
     pub receiver_session: Option<u64>,
     /// Whether no copy has been passed to a receiver, in this boot or an earlier one.
     pub is_undelivered: bool,
+    /// Whether a booked route has supplied a fragment within the bound.
+    pub is_booked: bool,
     pub was_forwarded: bool,
     pub content: Content,
 }

@@ -1,11 +1,14 @@
 //! The flows that end at this relay: opening, reassembly, duplicate elimination and receipts.
 
+mod copies;
 mod finished;
 mod inline_map;
 mod message;
 mod subscription;
 mod table;
 mod timers;
+
+use std::sync::Arc;
 
 use flatwire_flow::api::{RelayEvent, Verdict};
 use flatwire_model::{EndpointId, FlowId, Grant, RecordBody};
@@ -18,8 +21,18 @@ use self::table::{FlowTable, MessageKey, Source};
 use self::timers::{Timer, Timers};
 use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
 use crate::envelope::{FlowHint, Fragment, Header};
+use crate::keys::RecordKind;
 use crate::receipt::ReceiptBatcher;
 use crate::{EdgeOutput, FlowLatency, WaitLimit};
+
+/// An authentic fragment, without its payload.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub flow: FlowId,
+    pub kind: RecordKind,
+    pub origin_ns: u64,
+    pub fragment: Fragment,
+}
 
 #[derive(Default)]
 pub(crate) struct Egress {
@@ -34,14 +47,16 @@ pub(crate) struct Egress {
 }
 
 impl Egress {
-    pub fn install_flow(&mut self, context: &mut Context, grant: &Grant) {
+    pub fn install_flow(&mut self, context: &mut Context, grant: &Arc<Grant>) {
         let relay = context.relay;
         for (leg_index, leg) in grant.legs.iter().enumerate() {
-            for route in leg.routes.iter().filter(|route| route.egress == relay) {
+            let ends_here = leg.routes.iter().any(|route| route.egress == relay);
+            for route in leg.routes.iter().filter(|_| ends_here) {
                 let source = Source {
                     leg_index: leg_index as u8,
                     ingress: route.ingress,
                     destination: leg.destination,
+                    is_booked: route.egress == relay,
                 };
                 self.flows.add_source(
                     grant,
@@ -89,24 +104,37 @@ impl Egress {
         origin_ns: u64,
         body: &[u8],
     ) {
-        match self.open_record(context, body) {
-            Some((flow, fragment, payload)) => {
-                self.handle_fragment(context, now_ns, origin_ns, flow, fragment, &payload)
-            }
-            None => context.counters.invalid_fragment_count += 1,
+        let Some((id, header, payload)) = self.open_record(context, body) else {
+            context.counters.invalid_fragment_count += 1;
+            return;
+        };
+        let kind = RecordKind::from_header(&header);
+        if kind == RecordKind::Copy
+            && !self
+                .flows
+                .get_flow_mut(id)
+                .is_some_and(|flow| flow.is_copy_fresh(now_ns, origin_ns))
+        {
+            return;
+        }
+        if context.keys.record_nonce(&header) {
+            let arrival = Arrival { flow: id, kind, origin_ns, fragment: header.fragment };
+            self.handle_fragment(context, now_ns, arrival, &payload);
+        } else if kind == RecordKind::Copy {
+            context.counters.duplicate_fragment_count += 1;
+        } else {
+            context.counters.invalid_fragment_count += 1;
         }
     }
 
-    /// Processes an authentic fragment.
     pub fn handle_fragment(
         &mut self,
         context: &mut Context,
         now_ns: u64,
-        origin_ns: u64,
-        id: FlowId,
-        fragment: Fragment,
+        arrival: Arrival,
         payload: &[u8],
     ) {
+        let Arrival { flow: id, kind, origin_ns, fragment } = arrival;
         let Some(flow) = self.flows.get_flow_mut(id) else { return };
         let source = flow.sources.iter().find(|source| source.leg_index == fragment.leg_index);
         let Some(&Source { destination, .. }) = source else {
@@ -115,6 +143,10 @@ impl Egress {
         let (key, bound_ns, origin_ns) =
             ((destination, id, fragment.sequence), flow.bound_ns, origin_ns.min(now_ns));
         context.counters.expired_fragment_count += u64::from(origin_ns + bound_ns <= now_ns);
+        match kind {
+            RecordKind::Booked => flow.copy_state.booked_sequence = fragment.sequence,
+            RecordKind::Copy => flow.copy_state.has_copies = true,
+        }
         if flow.finished.get_arrival_ns((destination, fragment.sequence)).is_some() {
             context.counters.duplicate_fragment_count += 1;
             return;
@@ -133,17 +165,23 @@ impl Egress {
                 // An earlier copy of a message this recent would still have its entry.
                 is_undelivered: origin_ns > context.boot_ns
                     && origin_ns + bound_ns + RETENTION_NS > now_ns,
+                is_booked: false,
                 was_forwarded: false,
                 content: Content::EMPTY,
             }
         });
         message.origin_ns = message.origin_ns.max(origin_ns);
+        message.is_booked |= kind == RecordKind::Booked && origin_ns + bound_ns > now_ns;
         let arena = self.arenas.entry(destination).or_default();
         let is_duplicate =
             !message.content.add_fragment(flow.max_message_bytes, fragment, payload, arena);
         context.counters.duplicate_fragment_count += u64::from(is_duplicate);
-        if !message.was_forwarded {
-            self.forward_message(context, now_ns, key, false);
+        let has_copies = flow.copy_state.has_copies;
+        if !message.was_forwarded
+            && self.forward_message(context, now_ns, key, false).is_some()
+            && has_copies
+        {
+            self.forward_successors(context, now_ns, key);
         }
         if is_new {
             self.timers.set_timer(now_ns + bound_ns, Timer::ExpireMessage(key));
@@ -172,6 +210,9 @@ impl Egress {
                 self.announce_next_flow(context, destination, generation, first_id)
             }
             Timer::ExpireMessage(key) => self.expire_message(context, now_ns, key),
+            Timer::ConfirmCopies { first_key, count, verdict } => {
+                self.confirm_copies(context, now_ns, first_key, count, verdict)
+            }
             Timer::DeleteRange(key) => self.delete_range(now_ns, key),
             Timer::DeleteFlow(id) => self.delete_flow(context, now_ns, id),
         }
@@ -181,7 +222,7 @@ impl Egress {
         &self,
         context: &mut Context,
         body: &[u8],
-    ) -> Option<(FlowId, Fragment, RecordBody)> {
+    ) -> Option<(FlowId, Header, RecordBody)> {
         let (header, ciphertext) = body.split_first_chunk()?;
         let header = Header::decode(header);
         let is_match = |source: &Source| {
@@ -198,11 +239,13 @@ impl Egress {
             context.outputs.push_back(EdgeOutput::MissingKey { peer: header.ingress });
             return None;
         };
-        context.keys.record_nonce(&header).then_some((id, header.fragment, payload))
+        Some((id, header, payload))
     }
 
     fn expire_message(&mut self, context: &mut Context, now_ns: u64, key: MessageKey) {
-        if self.finish_message(key).is_some_and(|message| message.is_undelivered) {
+        let Some(message) = self.finish_message(key) else { return };
+        self.forward_successors(context, now_ns, key);
+        if message.is_undelivered {
             context.counters.discarded_message_count += 1;
             self.send_receipt(context, now_ns, key, 1, Verdict::Discarded);
         }

@@ -33,8 +33,8 @@ impl Subscription {
             flow.announcements.push(announcement);
             let info = IncomingFlow {
                 flow: flow.id,
-                name: flow.name.clone(),
-                source: get_endpoint_name(&context.network, flow.source_endpoint),
+                name: flow.grant.name.clone(),
+                source: get_endpoint_name(&context.network, flow.grant.spec.source),
                 class: flow.class,
                 bound_ns: flow.bound_ns,
             };
@@ -139,6 +139,7 @@ impl Egress {
         }
         let verdict = if is_delivered { Verdict::Delivered } else { Verdict::NotDelivered };
         self.send_receipt(context, now_ns, first_key, count, verdict);
+        self.record_acknowledgement(context, now_ns, first_key, count, verdict);
     }
 
     pub(super) fn send_receipt(
@@ -150,7 +151,9 @@ impl Egress {
         verdict: Verdict,
     ) {
         let Some(flow) = self.flows.get_flow_mut(id) else { return };
-        for source in flow.sources.iter().filter(|source| source.destination == destination) {
+        // An ingress fails a message only once every egress of its copies has discarded it.
+        let sources = flow.sources.iter().filter(|source| source.destination == destination);
+        for source in sources.filter(|source| source.is_booked || verdict == Verdict::Discarded) {
             let (leg_index, first_sequence) = (source.leg_index, sequence as u32);
             let receipt = Receipt { flow: id, leg_index, verdict, first_sequence, count };
             self.receipts.push(context, now_ns, source.ingress, receipt);
@@ -200,6 +203,12 @@ impl Egress {
         let subscription = self.subscriptions.get(&destination)?;
         let connection = subscription.connection?;
         let message = flow.messages.get_mut(&(destination, sequence))?;
+        if !message.is_booked
+            && !flow.can_forward_copy(context, now_ns, subscription.started_ns, key)
+        {
+            return None;
+        }
+        let message = flow.messages.get_mut(&(destination, sequence))?;
         let Content::Complete(payload) = &message.content else { return None };
         // Only this relay's clock measured the wait for the receiver. The margin covers a clock
         // that is up to 1.5% slow.
@@ -217,6 +226,8 @@ impl Egress {
             payload: payload.clone(),
         };
         context.counters.delivered_message_count += u64::from(!message.was_forwarded);
+        context.counters.copy_message_count +=
+            u64::from(!message.was_forwarded && !message.is_booked);
         (message.is_undelivered, message.was_forwarded) = (false, true);
         // A new session need not wait for a message that arrived before it started.
         let predecessor_key = (destination, sequence.wrapping_sub(predecessor_distance.into()));

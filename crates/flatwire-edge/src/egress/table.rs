@@ -5,12 +5,14 @@
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 
 use flatwire_flow::prefetch_entries;
 use flatwire_model::{EndpointId, FlowClass, FlowId, Grant, RelayId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::copies::CopyState;
 use super::finished::FinishedMessages;
 use super::inline_map::InlineMap;
 use super::message::EgressMessage;
@@ -20,18 +22,19 @@ use crate::{FlowLatency, WaitLimit};
 /// Destination, flow and sequence number.
 pub(super) type MessageKey = (EndpointId, FlowId, u64);
 
-/// A route that ends here.
+/// A route that ends here, or the spare copies of its partner route.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Source {
     pub leg_index: u8,
     pub ingress: RelayId,
     pub destination: EndpointId,
+    pub is_booked: bool,
 }
 
 pub(super) struct EgressFlow {
     pub id: FlowId,
-    pub name: String,
-    pub source_endpoint: EndpointId,
+    /// The latest version.
+    pub grant: Arc<Grant>,
     pub class: FlowClass,
     pub bound_ns: u64,
     wait_limit: WaitLimit,
@@ -44,6 +47,7 @@ pub(super) struct EgressFlow {
     /// By destination and sequence number. Ingress policing and the bound limit their count.
     pub messages: InlineMap<(EndpointId, u64), EgressMessage>,
     pub finished: FinishedMessages,
+    pub copy_state: CopyState,
     pub latency: FlowLatency,
     pub last_delivery_ns: u64,
     /// Set once the flow is removed: the time until which it is kept for messages in flight.
@@ -51,11 +55,10 @@ pub(super) struct EgressFlow {
 }
 
 impl EgressFlow {
-    fn new(grant: &Grant) -> Self {
+    fn new(grant: &Arc<Grant>) -> Self {
         Self {
             id: grant.flow,
-            name: grant.name.clone(),
-            source_endpoint: grant.spec.source,
+            grant: grant.clone(),
             class: grant.spec.class,
             bound_ns: grant.bound_ns,
             max_message_bytes: grant.spec.max_message_bytes as usize,
@@ -64,6 +67,7 @@ impl EgressFlow {
             announcements: SmallVec::new(),
             messages: InlineMap::default(),
             finished: FinishedMessages::default(),
+            copy_state: CopyState::default(),
             latency: FlowLatency::default(),
             last_delivery_ns: 0,
             deletion_ns: None,
@@ -80,15 +84,19 @@ pub(super) struct FlowTable {
 }
 
 impl FlowTable {
-    pub fn add_source(&mut self, grant: &Grant, source: Source, wait_limit: WaitLimit) {
+    pub fn add_source(&mut self, grant: &Arc<Grant>, source: Source, wait_limit: WaitLimit) {
         let hinted = self.flows.entry(grant.flow.into()).or_default();
         let index = hinted.iter().position(|flow| flow.id == grant.flow).unwrap_or_else(|| {
             hinted.push(Box::new(EgressFlow::new(grant)));
             hinted.len() - 1
         });
         let flow = &mut hinted[index];
-        (flow.deletion_ns, flow.wait_limit) = (None, wait_limit);
-        if !flow.sources.contains(&source) {
+        (flow.grant, flow.deletion_ns, flow.wait_limit) = (grant.clone(), None, wait_limit);
+        let is_same =
+            |known: &&mut Source| Source { is_booked: source.is_booked, ..**known } == source;
+        if let Some(known) = flow.sources.iter_mut().find(is_same) {
+            known.is_booked |= source.is_booked;
+        } else {
             flow.sources.push(source);
             self.destinations.insert((source.destination, grant.flow));
         }

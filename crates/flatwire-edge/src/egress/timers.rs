@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use flatwire_flow::api::Verdict;
 use flatwire_model::{EndpointId, FlowId, NS_PER_MS};
 
 use super::table::MessageKey;
@@ -19,6 +20,12 @@ pub(super) enum Timer {
         first_id: FlowId,
     },
     ExpireMessage(MessageKey),
+    /// Repeats an acknowledgement's receipt for the ingress of the spare copies.
+    ConfirmCopies {
+        first_key: MessageKey,
+        count: u32,
+        verdict: Verdict,
+    },
     /// Removes the range that starts at this message from the duplicate filter.
     DeleteRange(MessageKey),
     DeleteFlow(FlowId),
@@ -28,6 +35,7 @@ impl Timer {
     pub fn get_flow(&self) -> FlowId {
         let (Self::AnnounceFlows { first_id: id, .. }
         | Self::ExpireMessage((_, id, _))
+        | Self::ConfirmCopies { first_key: (_, id, _), .. }
         | Self::DeleteRange((_, id, _))
         | Self::DeleteFlow(id)) = self;
         *id

@@ -20,7 +20,7 @@ struct SentMessage {
     /// No earlier than the end of the message's bound.
     expiry_ns: u64,
     grant: Arc<GrantSummary>,
-    /// The local routes of `grant` whose copy no egress has discarded.
+    /// The local routes and spare copies of `grant` whose egress has not discarded the message.
     route_mask: u64,
     verdicts: [Option<Verdict>; MAX_DESTINATION_COUNT],
 }

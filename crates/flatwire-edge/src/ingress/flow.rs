@@ -9,6 +9,7 @@ use flatwire_model::timing::{INGRESS_ALLOWANCE_NS, POLICING_TOLERANCE_NS};
 use flatwire_model::{FlowState, Grant, NS_PER_MS, NS_PER_US, Route, assess_flow, is_route_intact};
 
 use super::ClaimKey;
+use super::copies::{SpareCopies, select_copies};
 use super::route::{LocalFragment, LocalRoute};
 use super::summary::GrantSummary;
 use crate::context::Context;
@@ -38,6 +39,7 @@ pub(super) struct IngressFlow {
     /// Makes the nominal arrivals conform to the booked demand, whatever the sender claims.
     shaper: Policer,
     pub routes: Vec<LocalRoute>,
+    copies: SpareCopies,
 }
 
 impl IngressFlow {
@@ -56,6 +58,7 @@ impl IngressFlow {
             policer: build_bucket(POLICING_TOLERANCE_NS + CLOCK_TOLERANCE_NS),
             shaper: build_bucket(POLICING_TOLERANCE_NS),
             routes: Vec::new(),
+            copies: SpareCopies::new(),
             summary: Arc::new(GrantSummary::new(context.relay, &grant)),
             claim_key: (grant.flow, grant.spec.source),
             grant,
@@ -71,6 +74,13 @@ impl IngressFlow {
         }
         self.summary = Arc::new(GrantSummary::new(context.relay, &grant));
         (self.grant, self.routes) = (grant, routes);
+        self.update_state(context);
+    }
+
+    /// Derives the state and the spare copies from the link state and the keys.
+    pub fn update_state(&mut self, context: &Context) {
+        self.state = context.assess_flow(&self.grant).state;
+        self.copies = select_copies(context, &self.grant, self.state);
     }
 
     pub fn is_open(&self) -> bool {
@@ -82,8 +92,8 @@ impl IngressFlow {
         prefetch_value(&self.routes[..]);
     }
 
-    /// Polices `message` and sends it on every local route. Returns the routes that carry it, as a
-    /// mask over `iter_local_routes`.
+    /// Polices `message` and sends it on every local route, then as spare copies. Returns those that
+    /// carry it, as a mask of `GrantSummary::compute_route_mask`.
     pub fn send_message(
         &mut self,
         context: &mut Context,
@@ -113,7 +123,16 @@ impl IngressFlow {
             }
             route.advance_path();
         }
-        if route_mask == 0 { Err(Rejection::NoRoute) } else { Ok(route_mask) }
+        if route_mask == 0 {
+            return Err(Rejection::NoRoute);
+        }
+        for copy in &self.copies {
+            if copy.send_message(context, &self.summary, message) {
+                route_mask |=
+                    self.summary.compute_route_mask(copy.leg_index, Some(copy.header.egress));
+            }
+        }
+        Ok(route_mask)
     }
 
     pub fn compute_status(&self, context: &Context, now_ns: u64) -> IngressStatus {

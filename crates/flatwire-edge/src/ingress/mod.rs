@@ -2,6 +2,7 @@
 
 mod circuits;
 mod claim;
+mod copies;
 mod flow;
 mod route;
 mod session;

@@ -1,5 +1,7 @@
 //! The routes that start at this relay: path selection, fragmentation and spacing.
 
+use std::ops::Range;
+
 use arrayvec::ArrayVec;
 use flatwire_flow::Bytes;
 use flatwire_flow::api::Message;
@@ -13,6 +15,7 @@ use super::summary::GrantSummary;
 use crate::EdgeOutput;
 use crate::context::Context;
 use crate::envelope::Fragment;
+use crate::keys::RecordKind;
 
 /// A fragment on a path without hops, which needs no sealing.
 pub(crate) struct LocalFragment {
@@ -113,17 +116,9 @@ impl LocalRoute {
     ) -> Option<()> {
         let state = &mut self.paths[self.path_index];
         let path = state.hop_entries.as_ref()?;
-        let &Message { flow, sequence, predecessor_distance, origin_ns, ref payload } = message;
-        let fragment_bytes = compute_fragment_payload_bytes(grant.max_message_bytes);
-        for index in 0..payload.len().div_ceil(fragment_bytes).max(1) {
-            let range = index * fragment_bytes..payload.len().min((index + 1) * fragment_bytes);
-            let fragment = Fragment {
-                leg_index: self.leg_index as u8,
-                sequence,
-                predecessor_distance,
-                index: index as u8,
-                is_last: range.end == payload.len(),
-            };
+        let &Message { flow, origin_ns, ref payload, .. } = message;
+        let relays = [context.relay, self.egress];
+        for (fragment, range) in iter_fragments(grant, self.leg_index, message) {
             if path.is_empty() {
                 local_fragments.push(LocalFragment {
                     flow,
@@ -134,7 +129,7 @@ impl LocalRoute {
                 continue;
             }
             let body =
-                context.keys.seal([context.relay, self.egress], flow, fragment, &payload[range])?;
+                context.keys.seal(relays, RecordKind::Booked, flow, fragment, &payload[range])?;
             let nominal_start_ns = arrival_ns.max(state.next_start_ns);
             state.next_start_ns = nominal_start_ns + state.spacing_ns;
             let record = OutboundRecord::Guaranteed {
@@ -147,6 +142,27 @@ impl LocalRoute {
         }
         Some(())
     }
+}
+
+/// Iterates over the fragments of `message` on one leg, each with its range of the payload.
+pub(super) fn iter_fragments(
+    grant: &GrantSummary,
+    leg_index: usize,
+    message: &Message,
+) -> impl Iterator<Item = (Fragment, Range<usize>)> {
+    let fragment_bytes = compute_fragment_payload_bytes(grant.max_message_bytes);
+    let payload_bytes = message.payload.len();
+    (0..payload_bytes.div_ceil(fragment_bytes).max(1)).map(move |index| {
+        let range = index * fragment_bytes..payload_bytes.min((index + 1) * fragment_bytes);
+        let fragment = Fragment {
+            leg_index: leg_index as u8,
+            sequence: message.sequence,
+            predecessor_distance: message.predecessor_distance,
+            index: index as u8,
+            is_last: range.end == payload_bytes,
+        };
+        (fragment, range)
+    })
 }
 
 /// Iterates over the leg index, route index and route of the routes that start at `relay`.

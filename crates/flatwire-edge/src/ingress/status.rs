@@ -81,7 +81,7 @@ impl Ingress {
 
     pub(super) fn update_flow_state(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
         if let Some(flow) = self.flows.get_mut(&id) {
-            flow.state = context.assess_flow(&flow.grant).state;
+            flow.update_state(context);
             let key = (id, flow.grant.spec.source);
             self.report_status(context, now_ns, key);
         }

@@ -11,23 +11,33 @@ pub(super) struct GrantSummary {
     pub bound_ns: u64,
     pub max_message_bytes: usize,
     pub leg_count: usize,
-    /// The leg index and egress of each route that starts at this relay.
+    /// The leg index and egress of each route that starts at this relay, and then those that only
+    /// its spare copies can reach.
     routes: SmallVec<[(u8, RelayId); 4]>,
 }
 
 impl GrantSummary {
     pub fn new(relay: RelayId, grant: &Grant) -> Self {
         let routes = iter_local_routes(relay, grant);
+        let mut routes: SmallVec<_> =
+            routes.map(|(leg_index, _, route)| (leg_index as u8, route.egress)).collect();
+        for (leg_index, _, _) in iter_local_routes(relay, grant) {
+            for route in &grant.legs[leg_index].routes {
+                if !routes.contains(&(leg_index as u8, route.egress)) {
+                    routes.push((leg_index as u8, route.egress));
+                }
+            }
+        }
         Self {
             flow: grant.flow,
             bound_ns: grant.bound_ns,
             max_message_bytes: grant.spec.max_message_bytes as usize,
             leg_count: grant.legs.len(),
-            routes: routes.map(|(leg_index, _, route)| (leg_index as u8, route.egress)).collect(),
+            routes,
         }
     }
 
-    /// Returns the local routes of a leg, or those of them that end at `egress`.
+    /// Returns the local routes and copies of a leg, or those of them that end at `egress`.
     pub fn compute_route_mask(&self, leg_index: usize, egress: Option<RelayId>) -> u64 {
         let routes = self.routes.iter().enumerate().filter(|&(_, &(index, relay))| {
             usize::from(index) == leg_index && egress.is_none_or(|egress| relay == egress)

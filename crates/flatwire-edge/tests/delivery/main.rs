@@ -3,6 +3,7 @@
 
 mod clients;
 mod clock_pause;
+mod copies;
 mod harness;
 mod priority;
 mod protocol;

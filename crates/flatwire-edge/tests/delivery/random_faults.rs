@@ -25,7 +25,7 @@ fn apply_random_fault(harness: &mut Harness, clients: &mut [usize; 2]) {
         (rng.random_range(0..4), rng.random_range(0..2), rng.random_range(1..MAX_PAUSE_MS));
     let client = clients[role];
     let home_index = rng.random_range(0..harness.clients[client].homes.len());
-    match rng.random_range(0..14) {
+    match rng.random_range(0..15) {
         0 => harness.restart_relay(relay),
         1 | 2 => harness.pause_relay(relay, duration_ms),
         3 | 4 if harness.clients[client].resume_ns < harness.now_ns => {
@@ -39,6 +39,14 @@ fn apply_random_fault(harness: &mut Harness, clients: &mut [usize; 2]) {
             }
             clients[role] =
                 if role == SENDER { harness.start_sender() } else { harness.start_receiver() };
+        }
+        10 => {
+            harness.copy_condition = Condition {
+                delay_ms: [1, 5, 30, 1_100][rng.random_range(0..4)],
+                jitter_ms: rng.random_range(0..20),
+                age_error_ms: rng.random_range(0..30),
+                loss_percent: rng.random_range(0..40),
+            };
         }
         _ => {
             harness.conditions[relay % 2][rng.random_range(2..5)] = Condition {
@@ -164,6 +172,11 @@ fn no_fault_causes_a_wrong_delivery_or_outcome() {
             ),
         };
         let mut harness = Harness::start_with_seed(grant, seed);
+        // An egress passes on no copy while the receiver's session is new.
+        if seed % 8 >= 4 {
+            harness.copy_condition = Condition { delay_ms: 2, ..Condition::default() };
+            harness.run_ms(900);
+        }
         let messages = run_workload(&mut harness);
         sent_count += messages.len();
         confirmed_count += check_history(&harness, &messages, seed);

@@ -1,6 +1,6 @@
 //! The receive path of a link.
 
-use flatwire_model::{ControlPriority, NS_PER_MS, Schedule};
+use flatwire_model::{ControlPriority, CopyHeader, NS_PER_MS, Schedule};
 
 use super::Link;
 use super::peer::Peer;
@@ -24,6 +24,7 @@ const PAUSE_BACKLOG_NS: u64 = 50 * NS_PER_MS;
 #[derive(Clone, Copy, Debug)]
 pub enum RoutedRecord<'a> {
     Guaranteed { nominal_start_ns: u64, origin_ns: u64, path: &'a [u8], body: &'a [u8] },
+    Copy { header: CopyHeader, origin_ns: u64, max_age_ns: u64, body: &'a [u8] },
     Control { priority: ControlPriority, path: &'a [u8], body: &'a [u8] },
 }
 
@@ -137,6 +138,15 @@ impl Link {
                     let origin_ns = peer.compute_origin_ns(timing, start_ns);
                     route_record(
                         RoutedRecord::Guaranteed { nominal_start_ns, origin_ns, path, body },
+                        events,
+                    );
+                }
+                Record::Copy { timing, header, body } => {
+                    self.statistics.received_copies += 1;
+                    let origin_ns = peer.compute_origin_ns(timing, start_ns);
+                    let max_age_ns = timing.slack_ns.max(0) as u64;
+                    route_record(
+                        RoutedRecord::Copy { header, origin_ns, max_age_ns, body },
                         events,
                     );
                 }

@@ -1,6 +1,7 @@
 //! The records that wait for one link, and their packing into cells.
 
 mod control;
+mod copies;
 mod deadline;
 mod history;
 mod pool;
@@ -10,7 +11,7 @@ use std::ops::Range;
 
 use flatwire_model::timing::SEND_JITTER_NS;
 use history::SendHistory;
-pub use pool::{HopTimes, RecordClass};
+pub use pool::{CopyClass, HopTimes, RecordClass};
 use pool::{RecordHandle, RecordPool};
 use scheduler::Scheduler;
 
@@ -72,8 +73,12 @@ impl SendQueue {
 
     pub fn update_statistics(&self, statistics: &mut LinkStatistics) {
         self.scheduler.update_statistics(statistics);
-        [statistics.control_bytes, statistics.guaranteed_bytes, statistics.spare_bytes] =
-            self.sent_bytes;
+        [
+            statistics.control_bytes,
+            statistics.guaranteed_bytes,
+            statistics.spare_bytes,
+            statistics.copy_bytes,
+        ] = self.sent_bytes;
     }
 
     /// Forgets the records that end before `cell_index`.
@@ -81,11 +86,12 @@ impl SendQueue {
         self.history.acknowledge_cells(cell_index, &mut self.pool);
     }
 
-    /// Queues again each record that the neighbor discarded because it lost `cells`.
+    /// Queues again each record that the neighbor discarded because it lost `cells`, except copies.
     pub fn retransmit_cells(&mut self, cells: Range<u64>) {
-        let incomplete = self.transmissions.iter_mut().filter_map(|transmission| {
-            transmission.take_if(|transmission| transmission.first_cell_index < cells.end)
-        });
+        let incomplete =
+            self.transmissions[..Stream::Copy as usize].iter_mut().filter_map(|transmission| {
+                transmission.take_if(|transmission| transmission.first_cell_index < cells.end)
+            });
         let complete = self.history.take_records(cells.clone());
         for handle in incomplete.map(|transmission| transmission.handle).chain(complete) {
             self.scheduler.push_record(handle, true, &mut self.pool);
@@ -103,8 +109,10 @@ impl SendQueue {
         self.release_ns = slot.release_ns;
         self.control_quota_bytes = slot.schedule.slot_control_bytes() as usize;
         // A slot that is catching up serves the present, not its own slot time.
-        self.scheduler
-            .start_slot(slot.slot_time_ns.max(slot.release_ns.saturating_sub(SEND_JITTER_NS)));
+        self.scheduler.start_slot(
+            slot.slot_time_ns.max(slot.release_ns.saturating_sub(SEND_JITTER_NS)),
+            slot.schedule,
+        );
         self.history.expire_records(slot.release_ns.saturating_sub(retention_ns), &mut self.pool);
     }
 
@@ -113,7 +121,8 @@ impl SendQueue {
         self.control_quota_bytes = self.control_quota_bytes.saturating_sub(byte_count);
     }
 
-    /// Fills a cell with the control share, guaranteed records and then spare traffic.
+    /// Fills a cell with the control share, guaranteed records and then spare traffic. Copies come
+    /// last, so they replace only padding.
     pub fn fill_cell(&mut self, writer: &mut CellWriter, cell_index: u64, is_control_only: bool) {
         let used_bytes =
             self.write_segment(writer, Stream::Control, cell_index, self.control_quota_bytes);
@@ -123,6 +132,9 @@ impl SendQueue {
             self.write_segment(writer, Stream::Spare, cell_index, usize::MAX);
         }
         self.write_segment(writer, Stream::Control, cell_index, usize::MAX);
+        if !is_control_only {
+            self.write_segment(writer, Stream::Copy, cell_index, usize::MAX);
+        }
     }
 
     /// Writes a segment of at most `limit_bytes`, header included, and returns its size.
@@ -147,17 +159,24 @@ impl SendQueue {
             length += self.copy_record(transmission, stream, cell_index, &mut buffer[length..]);
         }
         self.sent_bytes[stream as usize] += length as u64;
-        writer.commit_segment(Some(stream), length, continuation_length)
+        writer.commit_segment(stream, length, continuation_length)
     }
 
     fn start_transmission(&mut self, stream: Stream, cell_index: u64) -> Option<Transmission> {
         let handle = self.scheduler.pop_record(stream, &mut self.pool)?;
         let record = &mut self.pool[handle];
-        if let RecordClass::Guaranteed(times) = record.class {
-            let slot_time_ns = self.slot_time_ns as i64;
-            let slack_ns = times.deadline_ns as i64 - slot_time_ns;
-            let age_ns = (times.origin_ns > self.clock_pause_ns)
-                .then(|| slot_time_ns - times.origin_ns as i64);
+        let slot_time_ns = self.slot_time_ns as i64;
+        let times = match record.class {
+            RecordClass::Guaranteed(times) => {
+                Some((times.deadline_ns as i64 - slot_time_ns, times.origin_ns))
+            }
+            RecordClass::Copy(copy) => {
+                Some(((copy.expiry_ns - copy.origin_ns) as i64, copy.origin_ns))
+            }
+            _ => None,
+        };
+        if let Some((slack_ns, origin_ns)) = times {
+            let age_ns = (origin_ns > self.clock_pause_ns).then(|| slot_time_ns - origin_ns as i64);
             Timing { slack_ns, age_ns }.write_into(&mut record.bytes);
         }
         Some(Transmission { handle, first_cell_index: cell_index, sent_bytes: 0 })
@@ -178,8 +197,9 @@ impl SendQueue {
         if length < remaining.len() {
             transmission.sent_bytes += length;
             self.transmissions[stream as usize] = Some(transmission);
-        } else if matches!(record.class, RecordClass::Link) {
+        } else if matches!(record.class, RecordClass::Link | RecordClass::Copy(_)) {
             // Link messages are repeated by their senders, and a stale status would be wrong.
+            // A lost copy has others on other links.
             self.pool.free_record(transmission.handle);
         } else {
             let cells = transmission.first_cell_index..cell_index + 1;

@@ -19,10 +19,21 @@ pub struct HopTimes {
     pub origin_ns: u64,
 }
 
+/// The local times and the priority of a spare copy.
+#[derive(Clone, Copy, Debug)]
+pub struct CopyClass {
+    pub origin_ns: u64,
+    pub expiry_ns: u64,
+    pub is_trip: bool,
+    /// The hop limit less the length of the shortest path through this link.
+    pub unused_hop_count: u8,
+}
+
 /// How a record is scheduled.
 #[derive(Clone, Copy, Debug, Default)]
 pub enum RecordClass {
     Guaranteed(HopTimes),
+    Copy(CopyClass),
     Control {
         priority: ControlPriority,
         expiry_ns: u64,

@@ -1,8 +1,10 @@
 //! Assigns each waiting record to a stream, and selects the next record of a stream.
 
+use flatwire_model::Schedule;
 use flatwire_model::timing::MAX_BOUND_NS;
 
 use super::control::ControlQueue;
+use super::copies::CopyQueue;
 use super::deadline::DeadlineQueue;
 use super::pool::{RecordClass, RecordHandle, RecordPool};
 use crate::LinkStatistics;
@@ -18,20 +20,24 @@ pub struct Scheduler {
     guaranteed: DeadlineQueue<GUARANTEED_LIMIT>,
     spare: DeadlineQueue<SPARE_LIMIT>,
     control: ControlQueue,
+    copies: CopyQueue,
     /// Slots up to this time are filled or were lost in a stall.
     served_until_ns: u64,
     overdue_count: u64,
     retransmitted_count: u64,
     dropped_count: u64,
+    dropped_copy_count: u64,
 }
 
 impl Scheduler {
-    pub const LIMIT: usize = GUARANTEED_LIMIT + SPARE_LIMIT + ControlQueue::LIMIT;
+    pub const LIMIT: usize =
+        GUARANTEED_LIMIT + SPARE_LIMIT + ControlQueue::LIMIT + CopyQueue::LIMIT;
 
     pub fn reserve_memory(&mut self, resident_count: usize) {
         self.guaranteed.reserve_memory(resident_count);
         self.spare.reserve_memory(resident_count);
         self.control.reserve_memory();
+        self.copies.reserve_memory();
     }
 
     pub fn count_records(&self, stream: Stream) -> usize {
@@ -39,6 +45,7 @@ impl Scheduler {
             Stream::Control => self.control.record_count(),
             Stream::Guaranteed => self.guaranteed.record_count(),
             Stream::Spare => self.spare.record_count(),
+            Stream::Copy => self.copies.record_count(),
         }
     }
 
@@ -52,6 +59,7 @@ impl Scheduler {
         statistics.overdue_records += self.overdue_count;
         statistics.retransmitted_records += self.retransmitted_count;
         statistics.dropped_records += self.dropped_count;
+        statistics.dropped_copies += self.dropped_copy_count;
     }
 
     /// Queues a record, or frees it if its queue is full. A guaranteed record is overdue if it has
@@ -81,12 +89,20 @@ impl Scheduler {
             RecordClass::Control { priority, .. } => {
                 self.control.push_record(handle, Some(priority), is_retransmission)
             }
+            RecordClass::Copy(class) => self.copies.push_record(handle, class),
             RecordClass::Link => self.control.push_record(handle, None, is_retransmission),
         };
         if !is_queued {
-            self.dropped_count += 1;
-            pool.free_record(handle);
+            self.drop_record(handle, pool);
         }
+    }
+
+    fn drop_record(&mut self, handle: RecordHandle, pool: &mut RecordPool) {
+        match pool[handle].class {
+            RecordClass::Copy(_) => self.dropped_copy_count += 1,
+            _ => self.dropped_count += 1,
+        }
+        pool.free_record(handle);
     }
 
     /// Removes the next record of `stream` that has not expired.
@@ -96,29 +112,31 @@ impl Scheduler {
                 Stream::Control => self.control.pop_record(pool),
                 Stream::Guaranteed => self.guaranteed.pop_record(pool),
                 Stream::Spare => self.spare.pop_record(pool),
+                Stream::Copy => self.copies.pop_record(pool),
             }?;
             let expiry_ns = match pool[handle].class {
                 RecordClass::Guaranteed(times) => times.deadline_ns + MAX_BOUND_NS,
                 RecordClass::Control { expiry_ns, .. } => expiry_ns,
+                RecordClass::Copy(class) => class.expiry_ns,
                 RecordClass::Link => u64::MAX,
             };
             if expiry_ns > self.served_until_ns {
                 return Some(handle);
             }
-            self.dropped_count += 1;
-            pool.free_record(handle);
+            self.drop_record(handle, pool);
         }
     }
 
     /// Notes that the slot at `slot_time_ns` is being filled.
-    pub fn start_slot(&mut self, slot_time_ns: u64) {
+    pub fn start_slot(&mut self, slot_time_ns: u64, schedule: Schedule) {
+        self.copies.start_slot(schedule);
         self.served_until_ns = self.served_until_ns.max(slot_time_ns);
     }
 
     /// Notes that the link gave no service until `time_ns`, and demotes the records that had a
     /// claim on it.
     pub fn demote_records(&mut self, time_ns: u64, pool: &mut RecordPool) {
-        self.start_slot(time_ns);
+        self.served_until_ns = self.served_until_ns.max(time_ns);
         self.guaranteed.remove_eligible(time_ns, |deadline_ns, handle| {
             self.overdue_count += 1;
             if !self.spare.push_record(OVERDUE_KEY_OFFSET + deadline_ns, time_ns, handle) {

@@ -1,4 +1,4 @@
-//! The plaintext of a cell: a send delay, then segments of three byte streams, then zeros.
+//! The plaintext of a cell: a send delay, then segments of four byte streams, then zeros.
 
 use flatwire_crypto::TAG_BYTES;
 use flatwire_model::{CELL_OVERHEAD_BYTES, NS_PER_US};
@@ -16,6 +16,8 @@ const FINE_CODE_COUNT: u64 = 128;
 const FINE_STEP_NS: u64 = 8 * NS_PER_US;
 const COARSE_STEP_NS: u64 = 400 * NS_PER_US;
 const LENGTH_BITS: u32 = 11;
+/// The continuation length that marks a timeline. No segment is that long.
+const TIMELINE_MARKER: usize = (1 << LENGTH_BITS) - 1;
 
 // The overhead includes the guaranteed segment's header. The other segments pay for their own.
 const _: () = assert!(CELL_OVERHEAD_BYTES == INDEX_BYTES + 1 + SEGMENT_HEADER_BYTES + TAG_BYTES);
@@ -27,10 +29,12 @@ pub enum Stream {
     Guaranteed,
     /// Overdue and retransmitted guaranteed records.
     Spare,
+    /// Spare copies.
+    Copy,
 }
 
 impl Stream {
-    pub const ALL: [Self; 3] = [Self::Control, Self::Guaranteed, Self::Spare];
+    pub const ALL: [Self; 4] = [Self::Control, Self::Guaranteed, Self::Spare, Self::Copy];
 }
 
 /// A contiguous part of a cell.
@@ -66,6 +70,9 @@ pub fn read_segment<'a>(plaintext: &mut &'a [u8]) -> Result<Option<Segment<'a>>,
     }
     let mask = (1 << LENGTH_BITS) - 1;
     let bytes = plaintext.split_off(..(header >> LENGTH_BITS & mask)).ok_or(Malformed)?;
+    if header & mask == TIMELINE_MARKER {
+        return Ok(Some(Segment { stream: None, continuation: &[], content: bytes }));
+    }
     let (continuation, content) = bytes.split_at_checked(header & mask).ok_or(Malformed)?;
     let stream = Stream::ALL.get(header >> (2 * LENGTH_BITS)).copied();
     Ok(Some(Segment { stream, continuation, content }))
@@ -88,7 +95,7 @@ impl<'a> CellWriter<'a> {
     pub fn write_timeline(&mut self, timeline: &Timeline) -> usize {
         let bytes = timeline.encode();
         self.get_segment_buffer(usize::MAX)[..bytes.len()].copy_from_slice(&bytes);
-        self.commit_segment(None, bytes.len(), 0)
+        self.commit_segment(Stream::Control, bytes.len(), TIMELINE_MARKER)
     }
 
     /// Returns the space for the next segment's bytes, if the segment and its header may take at
@@ -102,14 +109,14 @@ impl<'a> CellWriter<'a> {
     /// record, and returns its size with the header. An empty segment takes no space.
     pub fn commit_segment(
         &mut self,
-        stream: Option<Stream>,
+        stream: Stream,
         length: usize,
         continuation_length: usize,
     ) -> usize {
         if length == 0 {
             return 0;
         }
-        let kind = stream.map_or(Stream::ALL.len(), |stream| stream as usize);
+        let kind = stream as usize;
         let header = ((kind << LENGTH_BITS | length) << LENGTH_BITS | continuation_length) as u32;
         let total_bytes = SEGMENT_HEADER_BYTES + length;
         let (segment, remaining) = std::mem::take(&mut self.remaining).split_at_mut(total_bytes);

@@ -3,8 +3,8 @@
 use arrayvec::ArrayVec;
 use flatwire_model::timing::{MAX_BOUND_NS, SLACK_QUANTUM_NS};
 use flatwire_model::{
-    ControlPriority, HOP_ENTRY_BYTES, MAX_HOP_COUNT, MAX_RECORD_BODY_BYTES, MAX_RECORD_BYTES,
-    RECORD_HEADER_BYTES,
+    ControlPriority, CopyHeader, HOP_ENTRY_BYTES, MAX_HOP_COUNT, MAX_RECORD_BODY_BYTES,
+    MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RelayId,
 };
 
 use super::{Malformed, read_array};
@@ -14,6 +14,10 @@ const TIMING_BYTES: usize = RECORD_HEADER_BYTES - PREFIX_BYTES;
 const KIND_GUARANTEED: usize = 0;
 const KIND_CONTROL: usize = 1;
 const KIND_LINK: usize = 2;
+const KIND_COPY: usize = 3;
+/// The times, then the trip flag and the egress.
+const COPY_HEADER_BYTES: usize = TIMING_BYTES + 2;
+const TRIP_FLAG: u16 = 1 << 15;
 const TIME_FIELD_BITS: u32 = 20;
 const MAX_TIME_QUANTA: i64 = (1 << (TIME_FIELD_BITS - 1)) - 1;
 const QUANTUM_NS: i64 = SLACK_QUANTUM_NS as i64;
@@ -26,14 +30,14 @@ pub type RecordBytes = ArrayVec<u8, MAX_RECORD_BYTES>;
 /// The times of a guaranteed record, relative to the slot that carries its first byte.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Timing {
-    /// The hop deadline less the slot time.
+    /// The hop deadline less the slot time. In a spare copy, the age at which it is dropped.
     pub slack_ns: i64,
     /// An upper bound of the message's age, or `None` if it is unknown or above every bound.
     pub age_ns: Option<i64>,
 }
 
 impl Timing {
-    /// Overwrites the times of an encoded guaranteed record. Both are rounded up.
+    /// Overwrites the times of an encoded guaranteed record or spare copy. Both are rounded up.
     pub fn write_into(self, record: &mut [u8]) {
         record[PREFIX_BYTES..RECORD_HEADER_BYTES].copy_from_slice(&self.encode());
     }
@@ -66,6 +70,8 @@ impl Timing {
 pub enum Record<'a> {
     /// `path` is a sequence of (port, budget index) pairs.
     Guaranteed { timing: Timing, path: &'a [u8], body: &'a [u8] },
+    /// `header.hop_limit` excludes the link that carries the record.
+    Copy { timing: Timing, header: CopyHeader, body: &'a [u8] },
     /// `path` is a sequence of ports.
     Control { priority: ControlPriority, path: &'a [u8], body: &'a [u8] },
     /// An encoded [`LinkMessage`](super::link_message::LinkMessage).
@@ -87,6 +93,7 @@ impl<'a> Record<'a> {
                 (TIMING_BYTES, hop_count * HOP_ENTRY_BYTES)
             }
             KIND_CONTROL => (1, hop_count),
+            KIND_COPY => (COPY_HEADER_BYTES, 0),
             KIND_LINK if hop_count == 0 => (0, 0),
             _ => return Err(Malformed),
         };
@@ -104,6 +111,13 @@ impl<'a> Record<'a> {
                 let priority = ControlPriority::ALL.get(usize::from(header[0])).ok_or(Malformed)?;
                 Self::Control { priority: *priority, path, body }
             }
+            KIND_COPY => {
+                let timing = Timing::decode(read_array(&mut header)?);
+                let target = u16::from_be_bytes(read_array(&mut header)?);
+                let (egress, is_trip) = (RelayId(target & !TRIP_FLAG), target & TRIP_FLAG != 0);
+                let header = CopyHeader { egress, hop_limit: hop_count as u8, is_trip };
+                Self::Copy { timing, header, body }
+            }
             _ => Self::Link { body },
         }))
     }
@@ -119,6 +133,11 @@ impl<'a> Record<'a> {
             }
             Self::Control { priority, path, body } => {
                 append_parts(output, (KIND_CONTROL, path.len()), [priority as u8], path, body);
+            }
+            Self::Copy { timing, header, body } => {
+                let target = header.egress.0 | if header.is_trip { TRIP_FLAG } else { 0 };
+                let kind = (KIND_COPY, header.hop_limit.into());
+                append_parts(output, kind, timing.encode(), &target.to_be_bytes(), body);
             }
             Self::Link { body } => append_parts(output, (KIND_LINK, 0), [], &[], body),
         }

@@ -167,8 +167,7 @@ impl Harness {
             .sum();
         let path =
             directions.map(|hop| HopEntry { port: self.network.get_port(hop), budget }).collect();
-        let header = [tag, self.now_ns].map(u64::to_be_bytes).into_iter().flatten();
-        let body = header.chain(std::iter::repeat(tag as u8)).take(body_bytes).collect();
+        let body = self.create_body(tag, body_bytes);
         let now_ns = self.nodes[relays[0]].to_local_ns(self.now_ns);
         let record = OutboundRecord::Guaranteed {
             path,
@@ -178,6 +177,12 @@ impl Harness {
         };
         self.nodes[relays[0]].forwarder.handle_command(now_ns, ForwarderCommand::Send(record));
         bound_ns
+    }
+
+    /// Creates a body that states `tag` and the current time.
+    pub fn create_body(&self, tag: u64, body_bytes: usize) -> RecordBody {
+        let header = [tag, self.now_ns].map(u64::to_be_bytes).into_iter().flatten();
+        header.chain(std::iter::repeat(tag as u8)).take(body_bytes).collect()
     }
 
     pub fn send_control(&mut self, relays: &[usize], priority: ControlPriority, body: &[u8]) {

@@ -2,6 +2,7 @@
 
 mod cells;
 mod clock_pause;
+mod copies;
 mod delay_bound;
 mod faults;
 mod harness;

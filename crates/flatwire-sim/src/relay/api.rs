@@ -171,6 +171,11 @@ impl RelayHost {
         mut command: ForwarderCommand,
         environment: &mut Environment,
     ) {
+        if environment.options.no_spare_copies
+            && matches!(command, ForwarderCommand::Send(OutboundRecord::Copy { .. }))
+        {
+            return;
+        }
         if let (ForwarderCommand::Send(record), Some(bug)) =
             (&mut command, environment.options.planted_bug)
             && !bug.alter_record(record, local_ns, &mut process.planted_delay_ns)

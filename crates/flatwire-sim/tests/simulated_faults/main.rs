@@ -2,6 +2,7 @@
 
 mod circuits;
 mod clients;
+mod copies;
 mod grid;
 mod links;
 mod planners;

@@ -52,6 +52,8 @@ fn protocol_bugs_are_detected_under_faults() {
     grid.add_fault(300, SetLatencyMs(grid.get_direction("e1", "f1"), 45.0));
     grid.add_fault(500, CrashRelay(grid.get_relay("e1")));
     grid.add_fault(800, RestartPlanner(All));
+    // A copy would deliver what a planted bug loses or delays.
+    grid.options.no_spare_copies = true;
     let cases = [
         (PlantedBug::MissingRoute, "OwedMiss"),
         (PlantedBug::AgeReset, "LateDelivery"),

@@ -75,6 +75,7 @@ fn unprotected_flow_gets_failure_notices_and_a_new_route() {
     let mut grid = Grid::create_ring(MEDIUM, 2.0);
     grid.add_flow("d0", "f0", 5).spec.protection = Protection::None;
     grid.add_fault(500, CrashRelay(grid.get_relay("e0")));
+    grid.options.no_spare_copies = true;
     assert_outage_within(&grid.run_checked(), 0, 460..750);
 }
 

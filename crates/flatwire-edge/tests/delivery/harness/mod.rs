@@ -78,6 +78,9 @@ pub struct Harness {
     /// Indexed by the first hop's sender and receiver.
     pub conditions: [[Condition; RELAY_COUNT]; RELAY_COUNT],
     pub records: Vec<SentRecord>,
+    /// The behavior of spare copies, which are all lost unless a test changes it.
+    pub copy_condition: Condition,
+    pub copies: Vec<SentRecord>,
     /// Each operation with the relay that submitted it.
     pub operations: Vec<(usize, Operation)>,
     /// The planner's next results, last first.
@@ -104,6 +107,8 @@ impl Harness {
             conditions: [[Condition { delay_ms: 3, ..Condition::default() }; RELAY_COUNT];
                 RELAY_COUNT],
             records: Vec::new(),
+            copy_condition: Condition { loss_percent: 100, ..Condition::default() },
+            copies: Vec::new(),
             operations: Vec::new(),
             scripted_results: Vec::new(),
             unrouted_events: Vec::new(),

@@ -8,7 +8,7 @@ use flatwire_flow::api::{ClientRequest, Priority};
 use flatwire_model::{NS_PER_MS, NS_PER_US, OutboundRecord, RelayId};
 use rand::RngExt;
 
-use super::{FLOW, Harness, RelayInput};
+use super::{Condition, FLOW, Harness, RelayInput, SentRecord};
 
 pub const TICK_NS: u64 = 100 * NS_PER_US;
 
@@ -132,25 +132,34 @@ impl Harness {
     }
 
     fn transmit_record(&mut self, ingress: usize, record: OutboundRecord) {
-        let OutboundRecord::Guaranteed { path, origin_ns, nominal_start_ns, body } = record else {
-            unreachable!()
-        };
         let mut relays = vec![ingress];
-        for hop in path {
-            let direction = self.network.relays[*relays.last().unwrap()].ports[hop.port.to_index()];
-            relays.push(self.network.get_receiver(direction).to_index());
+        match record {
+            OutboundRecord::Guaranteed { path, origin_ns, nominal_start_ns, body } => {
+                for hop in path {
+                    let ports = &self.network.relays[*relays.last().unwrap()].ports;
+                    relays.push(self.network.get_receiver(ports[hop.port.to_index()]).to_index());
+                }
+                let record = SentRecord { relays, nominal_start_ns, body: body.to_vec() };
+                self.queue_record(&record, origin_ns, self.conditions[ingress][record.relays[1]]);
+                self.records.push(record);
+            }
+            OutboundRecord::Copy { header, origin_ns, body, .. } => {
+                relays.push(header.egress.to_index());
+                let record = SentRecord { relays, nominal_start_ns: 0, body: body.to_vec() };
+                self.queue_record(&record, origin_ns, self.copy_condition);
+                self.copies.push(record);
+            }
+            OutboundRecord::Control { .. } => unreachable!(),
         }
-        let condition = self.conditions[ingress][relays[1]];
+    }
+
+    fn queue_record(&mut self, record: &SentRecord, origin_ns: u64, condition: Condition) {
         if self.rng.random_range(0..100) >= condition.loss_percent {
-            let origin_ns =
-                origin_ns - self.relays[ingress].offset_ns - condition.age_error_ms * NS_PER_MS;
+            let offset_ns = self.relays[record.relays[0]].offset_ns;
+            let origin_ns = origin_ns - offset_ns - condition.age_error_ms * NS_PER_MS;
             let delay_ms = condition.delay_ms + self.rng.random_range(0..=condition.jitter_ms);
-            self.queue_input(
-                *relays.last().unwrap(),
-                delay_ms,
-                RelayInput::Record { origin_ns, body: body.to_vec() },
-            );
+            let input = RelayInput::Record { origin_ns, body: record.body.clone() };
+            self.queue_input(*record.relays.last().unwrap(), delay_ms, input);
         }
-        self.records.push(super::SentRecord { relays, nominal_start_ns, body: body.to_vec() });
     }
 }

@@ -1,0 +1,190 @@
+//! Simultaneous failures of one element of each route of a trip flow, on a generated grid.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use flatwire_admission::{compute_delay_limit_ns, compute_hop_uncertainty_ns};
+use flatwire_model::timing::HopTiming;
+use flatwire_model::{Failure, FlowClass, Grant, Network, RelayId, Route};
+use flatwire_replay::ObservationKind;
+use flatwire_scenario::generate::{GenerateOptions, generate_scenario};
+use flatwire_scenario::{FaultAction, Message, Scenario, plan_schedules};
+use flatwire_sim::{Simulation, SimulationOptions};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use super::{print_summary, read_parameter};
+use crate::grid::MS;
+
+/// A trial has trips from 50 ms before its failures until 350 ms after, which covers the trips in
+/// flight, detection and repair. The rest of it is for recovery.
+const TRIAL_NS: u64 = 2_500 * MS;
+const FAILURE_OFFSET_NS: u64 = 1_050 * MS;
+const TRIP_OFFSETS_NS: std::ops::Range<u64> = 1_000 * MS..1_400 * MS;
+const RECOVERY_OFFSET_NS: u64 = 1_800 * MS;
+const TRIALS_PER_RUN: u64 = 8;
+
+/// Generates a grid with its planned schedules, in which only trips are sent, at their peak rates.
+fn create_scenario(relay_count: usize, seed: u64) -> Scenario {
+    let options =
+        GenerateOptions { relay_count, seed, setups_per_second: Some(0), ..Default::default() };
+    let mut scenario = generate_scenario(&options).unwrap();
+    plan_schedules(&mut scenario, &Default::default()).unwrap();
+    scenario.manifest = Default::default();
+    scenario.manifest.duration_s = (TRIALS_PER_RUN * TRIAL_NS) as f64 / 1e9 + 1.0;
+    scenario.faults.clear();
+    scenario.messages.clear();
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    for (flow_index, flow) in (0..).zip(&scenario.flows) {
+        let (interval_ns, size_bytes) =
+            (flow.spec.message_interval_ns, flow.spec.max_message_bytes);
+        for trial in (0..TRIALS_PER_RUN).filter(|_| flow.spec.class == FlowClass::Trip) {
+            let first_ns = TRIP_OFFSETS_NS.start + random.random_range(0..interval_ns);
+            let offsets_ns = (first_ns..TRIP_OFFSETS_NS.end).step_by(interval_ns as usize);
+            scenario.messages.extend(offsets_ns.map(|offset_ns| Message {
+                time_ns: trial * TRIAL_NS + offset_ns,
+                flow_index,
+                size_bytes,
+            }));
+        }
+    }
+    scenario.messages.sort_by_key(|message| message.time_ns);
+    scenario
+}
+
+fn list_elements(network: &Network, route: &Route) -> Vec<Failure> {
+    let hops = route.iter_hops().flat_map(|hop| {
+        [
+            Failure::Link(hop.direction.to_link()),
+            Failure::Relay(network.get_receiver(hop.direction)),
+        ]
+    });
+    hops.chain([Failure::Relay(route.ingress)]).collect()
+}
+
+/// Returns whether a path without `failures` meets the bound of `grant` on otherwise empty links.
+fn has_admissible_path(network: &Network, grant: &Grant, failures: &[Failure]) -> bool {
+    let list_homes = |endpoint| &network.get_endpoint(endpoint).home_relays;
+    let is_running = |relay: &RelayId| !failures.contains(&Failure::Relay(*relay));
+    let sources = list_homes(grant.spec.source).iter().copied().filter(is_running);
+    let mut delays_ns: BTreeMap<_, _> = sources.map(|relay| (relay, 0)).collect();
+    for hop_count in 0..=flatwire_model::MAX_HOP_COUNT {
+        let limit_ns = compute_delay_limit_ns(grant.bound_ns, hop_count);
+        delays_ns.retain(|relay, delay_ns| is_running(relay) && *delay_ns <= limit_ns);
+        if list_homes(grant.legs[0].destination).iter().any(|home| delays_ns.contains_key(home)) {
+            return true;
+        }
+        for (relay, delay_ns) in std::mem::take(&mut delays_ns) {
+            let relay = network.get_relay(relay);
+            for &port in relay.ports.iter().filter(|_| relay.transit || hop_count == 0) {
+                if !failures.contains(&Failure::Link(port.to_link())) {
+                    let delay_ns = delay_ns
+                        + network.get_schedule(port).period_ns()
+                        + HopTiming::new(network, port).total_ns()
+                        + compute_hop_uncertainty_ns(network, port);
+                    let best_ns = delays_ns.entry(network.get_receiver(port)).or_insert(delay_ns);
+                    *best_ns = delay_ns.min(*best_ns);
+                }
+            }
+        }
+    }
+    false
+}
+
+fn apply_failures(simulation: &mut Simulation, failures: &[Failure], is_failed: bool) {
+    for &failure in failures {
+        let actions = match failure {
+            Failure::Relay(relay) if is_failed => vec![FaultAction::CrashRelay(relay)],
+            Failure::Relay(relay) => vec![FaultAction::RestartRelay(relay)],
+            Failure::Link(link) => Vec::from(
+                link.to_directions()
+                    .map(|direction| FaultAction::SetLossRate(direction, is_failed.into())),
+            ),
+        };
+        actions.iter().for_each(|action| simulation.inject_fault(action));
+    }
+}
+
+/// Returns the number of trials that cost a trip of a flow that still had an admissible path.
+fn count_failed_trials(scenario: &Arc<Scenario>, options: SimulationOptions) -> usize {
+    let (network, mut random) = (&scenario.network, ChaCha8Rng::seed_from_u64(options.seed));
+    let mut simulation = Simulation::new(scenario.clone(), options).unwrap();
+    simulation.open_initial_flows(|_| {}).unwrap();
+    let mut trials = Vec::new();
+    for start_ns in (0..TRIALS_PER_RUN).map(|trial| trial * TRIAL_NS) {
+        simulation.replay_until(start_ns + FAILURE_OFFSET_NS);
+        let mut grants = simulation.list_grants();
+        grants.retain(|grant| grant.spec.class == FlowClass::Trip);
+        let failures = loop {
+            let grant = grants.choose(&mut random).unwrap();
+            let failures = Vec::from_iter(
+                grant
+                    .iter_routes()
+                    .map(|route| *list_elements(network, route).choose(&mut random).unwrap()),
+            );
+            if failures.len() == 2 && has_admissible_path(network, grant, &failures) {
+                break failures;
+            }
+        };
+        apply_failures(&mut simulation, &failures, true);
+        simulation.replay_until(start_ns + RECOVERY_OFFSET_NS);
+        apply_failures(&mut simulation, &failures, false);
+        grants.retain(|grant| has_admissible_path(network, grant, &failures));
+        trials.push((failures, grants));
+    }
+    let result = simulation.finish_replay();
+    print_summary(&result);
+    assert_eq!(result.list_failures(), [], "seed {}", options.seed);
+
+    let (mut undelivered, mut failed_trials) = (BTreeMap::new(), BTreeSet::new());
+    for observation in &result.observations {
+        match observation.kind {
+            ObservationKind::Offered { message_index, sequence, .. } => {
+                let message = scenario.messages[message_index as usize];
+                undelivered
+                    .insert((message.flow_index, sequence.unwrap_or(message.time_ns)), message);
+            }
+            ObservationKind::Delivered { flow_index, sequence, .. } => {
+                undelivered.remove(&(flow_index, sequence));
+            }
+            _ => {}
+        }
+    }
+    for message in undelivered.values() {
+        let (trial, flow) =
+            (message.time_ns / TRIAL_NS, &scenario.flows[message.flow_index as usize]);
+        let (failures, grants) = &trials[trial as usize];
+        if grants.iter().any(|grant| grant.name == flow.name) && failed_trials.insert(trial) {
+            println!(
+                "seed {}: {failures:?} cost {} a trip at {} ns",
+                options.seed, flow.name, message.time_ns
+            );
+        }
+    }
+    failed_trials.len()
+}
+
+/// `FLATWIRE_RELAY_COUNT` and `FLATWIRE_RUN_COUNT` set the size.
+#[test]
+#[ignore = "slow; .ci/suites/simulation.sh runs it"]
+fn double_failures_that_leave_an_admissible_path_cost_no_trip() {
+    let (first_seed, run_count) =
+        (read_parameter("FLATWIRE_SEED", 0), read_parameter("FLATWIRE_RUN_COUNT", 2));
+    let scenario =
+        Arc::new(create_scenario(read_parameter("FLATWIRE_RELAY_COUNT", 40) as usize, first_seed));
+    let create_options =
+        |seed, no_spare_copies| SimulationOptions { seed, no_spare_copies, ..Default::default() };
+    let seeds = (first_seed..first_seed + run_count).into_par_iter();
+    let (failed_count, booked_failed_count): (usize, _) = rayon::join(
+        || seeds.map(|seed| count_failed_trials(&scenario, create_options(seed, false))).sum(),
+        || count_failed_trials(&scenario, create_options(first_seed, true)),
+    );
+    let trial_count = (run_count * TRIALS_PER_RUN) as usize;
+    println!(
+        "{failed_count} of {trial_count} trials cost a trip; without copies {booked_failed_count} of {TRIALS_PER_RUN}"
+    );
+    assert!(failed_count * 100 <= trial_count);
+    assert!(booked_failed_count as u64 > TRIALS_PER_RUN / 2);
+}
