@@ -5,7 +5,10 @@
 prepare_work_directory() {
     python3 -m venv "$1/venv"
     "$1/venv/bin/pip" install --quiet --disable-pip-version-check c104==2.2.1
-    ln -s "$(realpath "${FLATWIRE_BINARY:-target/release/flatwire}")" "$1/venv/bin/flatwire"
+    local binary
+    binary=$(realpath "${FLATWIRE_BINARY:-target/release/flatwire}")
+    ln -s "$binary" "$1/venv/bin/flatwire"
+    ln -s "$(dirname "$binary")/flatwired" "$1/venv/bin/flatwired"
     cp -r examples/inventory examples/iec104 "$1"
 }
 

@@ -17,7 +17,7 @@ install_file() {
     install -D -m 644 /dev/stdin "$root/$1"
 }
 
-install -D -s $binary "$root/usr/bin/flatwire"
+install -D -s -t "$root/usr/bin" $binary target/release/flatwired
 for unit in packaging/systemd/*.service; do
     cat packaging/systemd/hardening.conf "$unit" | install_file "usr/lib/systemd/system/${unit##*/}"
 done

@@ -34,7 +34,7 @@ check_monitoring() {
         [protection]="--endpoint protection --relay $(get_socket center-1) --relay $(get_socket east-1)"
     )
     sed -i 's/15s/500ms/' prometheus/prometheus.yml
-    run_on center-1 sh -c 'echo $$ >console.pid && exec flatwire console' >console.log 2>&1 &
+    run_on center-1 sh -c 'echo $$ >console.pid && exec flatwired console' >console.log 2>&1 &
     run_on center-1 sh -c 'echo $$ >prometheus.pid && exec prometheus --web.listen-address 127.0.0.1:9090 \
         --config.file prometheus/prometheus.yml --storage.tsdb.path /var/lib/prometheus' 2>prometheus.log &
     for endpoint in "${!options[@]}"; do

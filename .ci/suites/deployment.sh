@@ -38,7 +38,7 @@ create_host() {
 # Starts the relay of the host $1, under the program that the other arguments name, if any.
 start_relay() {
     rm -f "$1.pid"
-    run_on "$1" "${@:2}" sh -c "echo \$\$ >$1.pid && exec flatwire relay" 2>"$1.log" &
+    run_on "$1" "${@:2}" sh -c "echo \$\$ >$1.pid && exec flatwired relay" 2>"$1.log" &
     wait_until test -s "$1.pid"
 }
 
@@ -65,12 +65,12 @@ for host in "${hosts[@]}"; do
     start_relay "$host"
 done
 run_on center-1 flatwire planner init --config /etc/flatwire/planner.toml
-run_on center-1 flatwire planner --config /etc/flatwire/planner.toml 2>planner.log &
+run_on center-1 flatwired planner --config /etc/flatwire/planner.toml 2>planner.log &
 wait_until run_on north-1 flatwire status
 
 echo "--- 4. Carry an IEC 104 command"
-run_on north-1 flatwire gateway --config iec104/north-gateway.toml 2>north-gateway.log &
-run_on center-1 flatwire gateway --config iec104/center-gateway.toml 2>center-gateway.log &
+run_on north-1 flatwired gateway --config iec104/north-gateway.toml 2>north-gateway.log &
+run_on center-1 flatwired gateway --config iec104/center-gateway.toml 2>center-gateway.log &
 run_on north-1 python iec104/device.py rtu >rtu.log &
 wait_until grep listening rtu.log
 for site in center north; do wait_until grep -m 1 flow_protected "$site-gateway.log"; done

@@ -20,10 +20,14 @@ for file in man/man1/flatwire-flow-open.1.gz bash-completion/completions/flatwir
     dpkg --listfiles flatwire | grep -x "/usr/share/$file"
 done
 for unit in /usr/lib/systemd/system/flatwire-*.service; do
+    read -ra command < <(sed -n 's/^ExecStart=//p' "$unit")
+    [ "${command[0]}" = /usr/bin/flatwired ]
+    "${command[@]}" --help >/dev/null
     systemd-analyze verify --man=no "$unit"
     systemd-analyze security --offline=true --threshold=25 "$unit" | tail -1
 done
 run_demo /usr/bin/flatwire
 
 cargo install --quiet --locked --git "file://$PWD" --root "$work_directory" flatwire
+"$work_directory/bin/flatwired" --version
 run_demo "$work_directory/bin/flatwire"

@@ -91,5 +91,5 @@ run_in_container center-1 systemctl enable --quiet --now flatwire-console
 wait_until run_in_network center-1 sh -c 'curl -fsS --noproxy "*" 127.0.0.1:9470/metrics | grep -m 1 "sent_cells_total{relay=.north-1"'
 
 echo "--- Killed services restart"
-for host in "${hosts[@]}"; do pkill -KILL --parent "${host_pids[$host]}" --exact flatwire; done
+for host in "${hosts[@]}"; do pkill -KILL --parent "${host_pids[$host]}" --exact flatwired; done
 send_command

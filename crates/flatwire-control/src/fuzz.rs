@@ -1,4 +1,5 @@
 //! Entry points for fuzzing the parsers that read from a link. None may panic on any input.
+#![cfg(any(test, fuzzing))]
 
 use std::sync::{Arc, LazyLock};
 
@@ -48,4 +49,27 @@ pub fn fuzz_messages(data: &[u8]) {
     decode::<PlannerNotification>(data);
     decode::<RelayRequest>(data);
     decode::<RelayReply>(data);
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn random_input_causes_no_panic() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for iteration in 0..20_000 {
+            // Small values are valid tags and lengths, so they reach deeper than uniform bytes.
+            let data: Vec<u8> = (0..rng.random_range(0..400))
+                .map(|_| rng.random::<u8>() >> rng.random_range(0..8))
+                .collect();
+            fuzz_frames(&data);
+            fuzz_messages(&data);
+            if iteration % 20 == 0 {
+                fuzz_records(&data);
+            }
+        }
+    }
 }

@@ -1,4 +1,5 @@
 //! Entry points for fuzzing the parsers that read from a link.
+#![cfg(any(test, fuzzing))]
 
 use crate::egress::Content;
 use crate::envelope::Header;

@@ -1,4 +1,5 @@
 //! Entry points for fuzzers.
+#![cfg(any(test, fuzzing))]
 
 use flatwire_control::messages::{decode, encode};
 

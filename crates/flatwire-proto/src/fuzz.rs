@@ -1,4 +1,5 @@
 //! Entry points for the fuzz targets. Each panics only if it finds a bug.
+#![cfg(any(test, fuzzing))]
 
 use flatwire_crypto::{SessionKeys, SymmetricKey};
 use flatwire_model::{

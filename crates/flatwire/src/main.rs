@@ -11,11 +11,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-/// Exit status for bad input and for any other error that prevents a verdict.
-const EXIT_BAD_INPUT: u8 = 2;
-/// What a shell reports for a program that SIGPIPE ended.
-const EXIT_CLOSED_OUTPUT: u8 = 141;
-
 #[derive(Parser)]
 #[command(name = "flatwire", version, about)]
 struct Arguments {
@@ -24,11 +19,5 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    commands::run_command(Arguments::parse().command).unwrap_or_else(|error| {
-        if output::is_closed_output(&error) {
-            return ExitCode::from(EXIT_CLOSED_OUTPUT);
-        }
-        eprintln!("error: {error:#}");
-        ExitCode::from(EXIT_BAD_INPUT)
-    })
+    flatwire_daemon::report_result(commands::run_command(Arguments::parse().command))
 }

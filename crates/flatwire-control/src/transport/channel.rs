@@ -118,6 +118,7 @@ impl Channel {
 
 /// Fuzz entry point: feeds `data`, cut into packets of already opened frames, to a channel that has
 /// a message in flight.
+#[cfg(any(test, fuzzing))]
 pub fn fuzz_frames(data: &[u8]) {
     let mut channel = Channel::default();
     channel.outbox.push(super::outbox::OutgoingMessage {

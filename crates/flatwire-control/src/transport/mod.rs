@@ -25,6 +25,7 @@ use flatwire_model::{
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+#[cfg(any(test, fuzzing))]
 pub use self::channel::fuzz_frames;
 pub use self::event::*;
 use self::peer::Peer;

@@ -1,7 +1,6 @@
 //! Joins real control layers in memory, over modelled links, and jumps the clock.
 
 mod agent;
-mod fuzzing;
 mod grid;
 mod link_state;
 mod sessions;

@@ -91,6 +91,7 @@ fn take_element<'a>(input: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
 }
 
 /// The fuzz target: a VLAN tag changes nothing that is parsed from `frame`.
+#[cfg(any(test, fuzzing))]
 pub fn fuzz_goose_frame(frame: &[u8]) {
     let (addresses, body) = frame.split_at(frame.len().min(super::ADDRESS_BYTES));
     assert_eq!(parse_frame(frame), parse_frame(&[addresses, &[0x81, 0, 0, 7], body].concat()));

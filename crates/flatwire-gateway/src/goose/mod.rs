@@ -11,6 +11,7 @@ use flatwire_client::Bytes;
 use flatwire_model::NS_PER_S;
 use flatwire_sys::ethernet::{get_bound_interface, open_ethernet_socket};
 
+#[cfg(fuzzing)]
 pub use self::frame::fuzz_goose_frame;
 use self::frame::{FrameSummary, format_address, parse_frame};
 use self::scheduler::{Contract, Scheduler, Throttle};

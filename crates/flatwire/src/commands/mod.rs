@@ -2,20 +2,19 @@
 
 mod audit;
 mod bench;
-mod console;
 mod demo;
 mod doctor;
 mod endpoint;
-mod gateway;
 mod lab;
 mod manual;
 mod operate;
 mod plan;
-mod planner;
 mod relay;
 mod setup;
 
 use std::process::ExitCode;
+
+use flatwire_daemon::{console, gateway, planner};
 
 #[derive(clap::Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "one value exists per process")]

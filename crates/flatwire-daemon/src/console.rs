@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use flatwire_console::{ConsoleOptions, DEFAULT_MAX_RATE_KBPS, run_console};
 
-use super::endpoint::connection::{RelayArguments, run_async};
+use crate::connection::{RelayArguments, run_async};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

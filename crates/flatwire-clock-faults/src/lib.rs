@@ -1,9 +1,11 @@
-//! Fault injection that steps the wall clock of one process.
+//! Fault injection that steps the wall clock of one process, or makes its raw clock drift.
 //!
-//! Linux has one wall clock for all namespaces. So this crate replaces the C library's
-//! `clock_gettime`, `recvmsg` and `recvmmsg` in every executable that links it. A step then reaches
+//! Linux has one wall clock and one clock rate for all namespaces. So this crate replaces the C library's
+//! `clock_gettime`, `recvmsg` and `recvmmsg` in every executable that links it. A fault then reaches
 //! each reader in the process, libraries and packet timestamps included, with no hook in its code.
 #![allow(unsafe_code)]
+
+mod drift;
 
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicI64;
@@ -11,7 +13,11 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use libc::{c_int, c_uint, clockid_t, mmsghdr, msghdr, timespec};
 
+use crate::drift::Drift;
+
 const NS_PER_S: i64 = 1_000_000_000;
+
+static DRIFT: Drift = Drift::new();
 
 /// The host's wall time of the latest step, or 0 before the first.
 static STEP_TIME_NS: AtomicI64 = AtomicI64::new(0);
@@ -31,13 +37,28 @@ static HOST_CLOCK_GETTIME: LazyLock<ClockGettime> = LazyLock::new(|| {
 
 /// Steps the wall clock of this process by `step_ns`. Only one thread may call it.
 pub fn step_wall_clock(step_ns: i64) {
-    let mut now = timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: `now` is valid for the duration of the call.
-    unsafe { HOST_CLOCK_GETTIME(libc::CLOCK_REALTIME, &mut now) };
+    let host_time_ns = read_host_time_ns(libc::CLOCK_REALTIME);
     let offset_ns = OFFSETS_NS[1].load(SeqCst);
     OFFSETS_NS[0].store(offset_ns, SeqCst);
-    STEP_TIME_NS.store(convert_to_ns(now), SeqCst);
+    STEP_TIME_NS.store(host_time_ns, SeqCst);
     OFFSETS_NS[1].store(offset_ns.saturating_add(step_ns), SeqCst);
+}
+
+/// Makes `CLOCK_MONOTONIC_RAW`, on which a relay's clock rests, run `drift_ppm` fast in this process
+/// from now on, without a step. Only one thread may call it.
+pub fn set_drift_ppm(drift_ppm: f64) {
+    DRIFT.set_rate(read_host_time_ns(libc::CLOCK_MONOTONIC_RAW), drift_ppm);
+}
+
+fn read_host_time_ns(clock: clockid_t) -> i64 {
+    let mut now = timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `now` is valid for the duration of the call.
+    unsafe { HOST_CLOCK_GETTIME(clock, &mut now) };
+    convert_to_ns(now)
+}
+
+fn convert_from_ns(time_ns: i64) -> timespec {
+    timespec { tv_sec: time_ns / NS_PER_S, tv_nsec: time_ns % NS_PER_S }
 }
 
 fn convert_to_ns(time: timespec) -> i64 {
@@ -49,8 +70,7 @@ fn convert_to_ns(time: timespec) -> i64 {
 fn apply_offset(host_time: timespec) -> timespec {
     let host_ns = convert_to_ns(host_time);
     let offset_ns = OFFSETS_NS[usize::from(host_ns >= STEP_TIME_NS.load(SeqCst))].load(SeqCst);
-    let time_ns = host_ns.saturating_add(offset_ns).max(0);
-    timespec { tv_sec: time_ns / NS_PER_S, tv_nsec: time_ns % NS_PER_S }
+    convert_from_ns(host_ns.saturating_add(offset_ns).max(0))
 }
 
 /// # Safety
@@ -80,6 +100,9 @@ unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) -> c_i
         let result = HOST_CLOCK_GETTIME(clock, time);
         if result == 0 && matches!(clock, libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE) {
             time.write(apply_offset(time.read()));
+        } else if result == 0 && clock == libc::CLOCK_MONOTONIC_RAW {
+            let host_time_ns = convert_to_ns(time.read());
+            time.write(convert_from_ns(host_time_ns + DRIFT.compute_error_ns(host_time_ns)));
         }
         result
     }

@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant, SystemTime};
 
-use flatwire_clock_step::step_wall_clock;
+use flatwire_clock_faults::step_wall_clock;
 use flatwire_sys::udp::{CellSocket, ReceiveBatch};
 
 const DAY_NS: i64 = 86_400_000_000_000;
