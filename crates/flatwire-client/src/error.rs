@@ -1,21 +1,7 @@
 //! The errors of the client library.
 
-use std::path::PathBuf;
-
+pub use flatwire_api::ConnectError;
 use flatwire_flow::api::Rejection;
-
-/// A failure to reach a relay, or a relay's refusal of the caller.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ConnectError {
-    #[error("{}: {cause}", path.display())]
-    File { path: PathBuf, cause: String },
-    #[error("invalid connection options: {0}")]
-    InvalidOptions(String),
-    #[error("the relay at {address} is unreachable: {cause}")]
-    Unreachable { address: String, cause: String },
-    #[error("the relay at {address} refused the request: {cause}")]
-    Refused { address: String, cause: String },
-}
 
 /// The reason why a message was certainly not sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,12 +10,4 @@ pub enum SendError {
     Rejected(#[from] Rejection),
     #[error("the event queue is full; read the earlier outcomes with Client::next_event")]
     EventQueueFull,
-}
-
-/// Returns the text of the innermost source of `error`.
-pub(crate) fn describe_root_cause(mut error: &dyn std::error::Error) -> String {
-    while let Some(source) = error.source() {
-        error = source;
-    }
-    error.to_string()
 }

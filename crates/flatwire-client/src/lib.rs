@@ -1,4 +1,4 @@
-//! The gRPC API definition and the client library.
+//! The client library.
 //!
 //! ```no_run
 //! use flatwire_client::{Client, ConnectOptions, FlowClass, FlowOptions};
@@ -12,7 +12,6 @@
 //! # }
 //! ```
 
-mod channel;
 mod client;
 mod error;
 mod options;
@@ -21,14 +20,13 @@ mod references;
 mod sender;
 mod state;
 mod tasks;
-mod tls;
-pub mod wire;
 
-pub use channel::{
-    EventStream, REQUEST_QUEUE_CAPACITY, RelayAddress, RelayChannel, TLS_SERVER_NAME, TlsAddress,
-};
 pub use client::Client;
 pub use error::{ConnectError, SendError};
+pub use flatwire_api::{
+    EventStream, REQUEST_QUEUE_CAPACITY, RelayAddress, RelayChannel, TLS_SERVER_NAME, TlsAddress,
+    wire,
+};
 pub use flatwire_flow::api::{FlowInfo, IncomingFlow, Rejection, RouteInfo};
 pub use flatwire_flow::{Bytes, Delivery, EndpointEvent, OperationError, Outcome};
 pub use flatwire_model::{

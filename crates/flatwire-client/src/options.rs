@@ -5,8 +5,8 @@ use std::time::Duration;
 use flatwire_flow::EndpointConfig;
 use flatwire_model::{FlowClass, FlowSpec, NS_PER_S, Protection, Refusal};
 
-use crate::channel::{RelayAddress, RelayChannel};
 use crate::error::ConnectError;
+use crate::{RelayAddress, RelayChannel};
 
 /// The parameters of [`Client::connect`](crate::Client::connect).
 #[derive(Clone, Debug)]

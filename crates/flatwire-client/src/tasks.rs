@@ -7,9 +7,9 @@ use flatwire_sys::clock::read_unslewed_time_ns;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::channel::{EventStream, RelayChannel};
 use crate::error::ConnectError;
 use crate::state::{Connection, Shared};
+use crate::{EventStream, RelayChannel};
 
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(3);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -3,8 +3,8 @@
 use flatwire_control::admission_state::PlannerGroup;
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{FlowCounts, LinkReservation};
+use flatwire_management::RelayReport;
 use flatwire_model::{AdminState, DirectedLinkId, FlowClass, LinkId, PlannerId, RelayId};
-use flatwire_relay::RelayReport;
 use serde::Serialize;
 
 use crate::store::{Sample, Store};

@@ -3,8 +3,8 @@
 use anyhow::Result;
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{MonitorReply, MonitorRequest};
+use flatwire_management::{FlowLatency, ManagementClient, RelayReport, RelayStatus};
 use flatwire_model::{FlowId, Network};
-use flatwire_relay::{FlowLatency, ManagementClient, RelayReport, RelayStatus};
 
 /// The read-only queries that the console sends through its local relay. Each must time out.
 pub trait Overlay: Send + Sync + 'static {

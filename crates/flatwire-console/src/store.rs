@@ -7,8 +7,8 @@ use std::time::Duration;
 use flatwire_control::activity::ActivityReport;
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{Connectivity, FlowCounts, LinkReservation};
+use flatwire_management::RelayReport;
 use flatwire_model::{LinkId, Network, PlannerId, RelayId};
-use flatwire_relay::RelayReport;
 use parking_lot::RwLock;
 use tokio::time::Instant;
 

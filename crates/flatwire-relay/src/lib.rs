@@ -20,17 +20,14 @@ mod pacer;
 mod planner_socket;
 mod recent_log;
 mod rejected_links;
-mod report;
 mod scheduling;
 mod state_directory;
 
 pub use api::access::compute_fingerprint;
 pub use daemon::{check_config, run_relay};
-pub use flatwire_edge::FlowLatency;
-pub use flatwire_node::{HostFault, LinkStatus, RelayStatus};
+pub use flatwire_management::{
+    FlowLatency, HostFault, LinkStatus, LogCursor, LogPage, ManagementClient, RelayReport,
+    RelayStatus, TripCounters, UpdateProgress,
+};
 pub use host_speed::measure_speed_percent;
 pub use logging::start_logging;
-pub use management::ManagementClient;
-pub use operations::UpdateProgress;
-pub use recent_log::{LogCursor, LogPage};
-pub use report::{RelayReport, TripCounters};

@@ -4,29 +4,12 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 
-use serde::{Deserialize, Serialize};
+use flatwire_management::{LogCursor, LogPage};
 
 const MAX_RECORD_COUNT: usize = 1_024;
 /// Longer records are truncated.
 const MAX_RECORD_BYTES: usize = 512;
 const MAX_PAGE_RECORD_COUNT: usize = 128;
-
-/// A position in one boot's log. The default value precedes every record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogCursor {
-    boot_id: [u8; 8],
-    record_index: u64,
-}
-
-/// Consecutive log records of one relay.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogPage {
-    /// The records between the requested cursor and `records` that are no longer kept.
-    pub dropped_count: u64,
-    /// Empty at the end of the log.
-    pub records: Vec<String>,
-    pub next: LogCursor,
-}
 
 #[derive(Default)]
 struct RecentLog {

@@ -2,12 +2,12 @@
 
 use std::path::Path;
 
+use flatwire_inventory::{MAX_LATENCY_MS, resolve_relay};
 use flatwire_model::{DirectedLinkId, EndpointId, Network, PlannerId, RelayId, SiteId};
 
 use crate::FileError;
-use crate::inventory::{MAX_LATENCY_MS, resolve_relay};
-use crate::manifest::{MAX_TIME_S, convert_to_ns, convert_to_seconds};
 use crate::table::{Row, normalize_keyword, read_table, write_table};
+use crate::time::{MAX_TIME_S, convert_to_ns, convert_to_seconds};
 
 const MAX_DRIFT_PPM: f64 = 100_000.0;
 /// About 127 years.

@@ -1,23 +1,14 @@
-//! `manifest.json`, and the conversion between file times and nanoseconds.
+//! `manifest.json`.
 
 use std::path::Path;
 
+use flatwire_inventory::time::{MAX_TIME_S, convert_to_ns};
 use serde::{Deserialize, Serialize};
 
 use crate::FileError;
 use crate::table::read_text;
 
-/// Latest time in a scenario: 30 days.
-pub(crate) const MAX_TIME_S: f64 = 30.0 * 86_400.0;
 const FILE_NAME: &str = "manifest.json";
-
-pub(crate) fn convert_to_ns(seconds: f64) -> u64 {
-    (seconds * 1e9).round() as u64
-}
-
-pub(crate) fn convert_to_seconds(time_ns: u64) -> f64 {
-    time_ns as f64 / 1e9
-}
 
 /// The length of the replay and the position of its storm.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -2,13 +2,16 @@
 
 use std::path::Path;
 
+use flatwire_admission::{Plan, PlanError, PlanOptions, choose_schedules};
+use flatwire_inventory::{
+    Flow, Inventory, create_forecast, read_flows, resolve_protection, write_flows, write_inventory,
+};
 use flatwire_model::{Network, Policy};
 
 use crate::FileError;
 use crate::fault::{Fault, read_faults, write_faults};
-use crate::inventory::{Inventory, write_inventory};
 use crate::manifest::Manifest;
-use crate::workload::{Flow, Message, read_flows, read_messages, write_flows, write_messages};
+use crate::messages::{Message, read_messages, write_messages};
 
 /// A grid, its load and its faults.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -55,4 +58,13 @@ impl Scenario {
         write_faults(&directory.join("faults.csv"), &self.network, &self.faults)?;
         self.manifest.write(directory)
     }
+}
+
+/// Gives each flow without an explicit protection the best that the topology offers, then
+/// chooses schedules and stores them in `scenario.network`. Messages and faults are not read.
+pub fn plan_schedules(scenario: &mut Scenario, options: &PlanOptions) -> Result<Plan, PlanError> {
+    resolve_protection(&scenario.network, &mut scenario.flows);
+    let plan = choose_schedules(&scenario.network, &create_forecast(&scenario.flows), options)?;
+    scenario.network = plan.network.clone();
+    Ok(plan)
 }

@@ -3,11 +3,11 @@
 use std::path::Path;
 
 use flatwire_config::file::get_parent_directory;
+use flatwire_inventory::FileError;
+use flatwire_inventory::table::{Row, read_table};
 use flatwire_model::{
     Credential, FlowClass, FlowRule, NamePattern, Network, Principal, RelayId, validate_name,
 };
-use flatwire_scenario::FileError;
-use flatwire_scenario::table::{Row, read_table};
 
 use crate::certificate::read_fingerprint;
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::ensure;
-use flatwire_client::TLS_SERVER_NAME;
+use flatwire_api::TLS_SERVER_NAME;
 use flatwire_config::FileError;
 use flatwire_config::file::{create_secret_file, replace_file};
 use flatwire_relay::compute_fingerprint;

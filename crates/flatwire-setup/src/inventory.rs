@@ -4,9 +4,9 @@ use std::fmt::Display;
 use std::path::Path;
 use std::str::FromStr;
 
+use flatwire_inventory::table::Row;
+use flatwire_inventory::{FileError, Flow, Inventory, read_flows};
 use flatwire_model::{AdminState, Network, Planner};
-use flatwire_scenario::table::Row;
-use flatwire_scenario::{FileError, Flow, Inventory, read_flows};
 
 use crate::access::{UnixUser, read_rules, read_users};
 use crate::links::{Interface, read_link_ends};

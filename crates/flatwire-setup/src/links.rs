@@ -4,10 +4,10 @@ use std::collections::HashSet;
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 
+use flatwire_inventory::FileError;
+use flatwire_inventory::table::{Row, read_table};
 use flatwire_model::Network;
 use flatwire_relay::interfaces::StaticNeighbor;
-use flatwire_scenario::FileError;
-use flatwire_scenario::table::{Row, read_table};
 use macaddr::MacAddr6;
 
 use crate::inventory::parse_field;

@@ -4,9 +4,9 @@ use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::path::Path;
 
+use flatwire_inventory::FileError;
+use flatwire_inventory::table::{Row, read_table};
 use flatwire_model::{AdminState, Network, Planner, PublicKey, RelayId, validate_name};
-use flatwire_scenario::FileError;
-use flatwire_scenario::table::{Row, read_table};
 
 use crate::inventory::parse_optional_field;
 

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use anyhow::Context;
 use flatwire_admission::{PlanOptions, ScheduleOrigin, choose_schedules};
+use flatwire_inventory::{Flow, create_forecast, resolve_protection};
 use flatwire_model::{AdminState, Circuit, EndpointId, Network, Protection, Relay};
-use flatwire_scenario::{Flow, create_forecast, resolve_protection};
 
 use crate::DeploymentInventory;
 use crate::merge::find_same_direction;

@@ -4,9 +4,9 @@
 use std::path::Path;
 
 use anyhow::anyhow;
+use flatwire_inventory::FileError;
+use flatwire_inventory::table::read_table;
 use flatwire_model::{DirectedLinkId, MAX_CELL_BYTES, MIN_CELL_BYTES, Network, Schedule};
-use flatwire_scenario::FileError;
-use flatwire_scenario::table::read_table;
 
 use crate::DeploymentInventory;
 use crate::merge::find_same_direction;

@@ -206,7 +206,7 @@ fn relay_without_a_path_to_a_planner_fails_the_check() {
 fn plan_and_configure_read_the_same_latency_limits() {
     let workspace = Workspace::create();
     workspace.edit_table("links", |text| text.replacen(",2,0,", ",2,1.5,", 1));
-    let planned = flatwire_scenario::Inventory::read(workspace.directory.path()).unwrap().network;
+    let planned = flatwire_inventory::Inventory::read(workspace.directory.path()).unwrap().network;
     let configured = workspace.configure_network().unwrap().network;
     for network in [&planned, &**configured.get_network()] {
         let limits_ns: Vec<_> = network.links.iter().map(|link| link.min_latency_ns).collect();

@@ -11,11 +11,11 @@ use flatwire_control::messages::{PlannerStatus, encode};
 use flatwire_control::monitor::{
     Connectivity, FlowDetail, LinkReservation, MAX_RESERVATION_COUNT, MonitorReply, MonitorRequest,
 };
+use flatwire_management::{FlowLatency, LinkStatus, RelayReport, RelayStatus};
 use flatwire_model::{
     DirectedLinkId, FlowId, Grant, LinkId, NS_PER_S, Network, PlannerId, RelayId,
 };
 use flatwire_proto::{LinkState, LinkStatistics};
-use flatwire_relay::{FlowLatency, LinkStatus, RelayReport, RelayStatus};
 use flatwire_scenario::generate::{GenerateOptions, generate_unsized_grid};
 use parking_lot::Mutex;
 use serde::Serialize;

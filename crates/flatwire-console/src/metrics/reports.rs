@@ -2,9 +2,9 @@
 
 use std::fmt;
 
+use flatwire_management::{RelayStatus, TripCounters};
 use flatwire_model::RelayId;
 use flatwire_proto::LinkStatistics;
-use flatwire_relay::{RelayStatus, TripCounters};
 
 use super::{FamilyWriter, Labels};
 use crate::store::Store;

@@ -1,6 +1,6 @@
 //! The gateway's flows as rows of an inventory's `flows.csv`.
 
-use flatwire_scenario::Flow;
+use flatwire_inventory::Flow;
 
 use super::GatewayConfig;
 

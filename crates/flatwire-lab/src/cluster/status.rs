@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use flatwire_client::RelayChannel;
+use flatwire_management::ManagementClient;
 use flatwire_model::{NodeId, PlannerId, RelayId};
 use flatwire_planner::{RoleStatus, STATUS_FILE_NAME};
-use flatwire_relay::ManagementClient;
 
 use super::Cluster;
 use crate::clock::read_clock_ns;

@@ -1,7 +1,7 @@
 //! The cores on which the relays' pacers run, and the slots that they sent late.
 
+use flatwire_management::RelayStatus;
 use flatwire_model::NodeId;
-use flatwire_relay::RelayStatus;
 use flatwire_report::RelayTiming;
 use nix::sched::{CpuSet, sched_getaffinity};
 use nix::unistd::Pid;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use flatwire_management::RelayStatus;
 use flatwire_model::{NS_PER_MS, NodeId};
-use flatwire_relay::RelayStatus;
 use flatwire_replay::{Observation, ReplayProgress, get_drain_timeout_ns};
 use flatwire_report::{Check, RunInfo};
 use indicatif::ProgressBar;

@@ -8,11 +8,11 @@ mod unix;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flatwire_client::Bytes;
-use flatwire_client::wire::proto::JsonDocument;
-use flatwire_client::wire::service::relay_server::{Relay, RelayServer};
-use flatwire_client::wire::{BatchStream, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, decode_batch};
+use flatwire_api::wire::proto::JsonDocument;
+use flatwire_api::wire::service::relay_server::{Relay, RelayServer};
+use flatwire_api::wire::{BatchStream, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, decode_batch};
 use flatwire_config::ApiConfig;
+use flatwire_flow::Bytes;
 use flatwire_node::ConnectionId;
 use futures_util::TryFutureExt;
 use tokio::sync::Semaphore;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use flatwire_client::wire::{BatchSender, BatchStream, QueueError, QueueSize, create_queue};
+use flatwire_api::wire::{BatchSender, BatchStream, QueueError, QueueSize, create_queue};
 use flatwire_edge::WaitLimit;
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, Priority, RelayEvent};
 use flatwire_node::ConnectionId;

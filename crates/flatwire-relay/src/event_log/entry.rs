@@ -3,73 +3,9 @@
 use std::sync::Arc;
 
 use flatwire_edge::describe_grant;
+pub use flatwire_management::{EventKind, EventRow, EventStream};
 use flatwire_model::{EndpointId, Grant, NS_PER_US, Network};
 use jiff::Timestamp;
-use serde::{Deserialize, Serialize};
-
-/// A part of the record with its own size limit, so that a setup storm cannot evict a trip.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    strum::Display,
-    strum::EnumString,
-    strum::VariantArray,
-)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum EventStream {
-    Trips,
-    Admissions,
-    Changes,
-}
-
-/// What happened.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum EventKind {
-    /// The ingress put a trip on its routes.
-    Accepted,
-    Rejected,
-    Confirmed,
-    NotDelivered,
-    /// This relay did not learn the outcome within 1 s after the bound.
-    Unconfirmed,
-    /// The receiving application told the egress that it took a trip within the bound.
-    Delivered,
-    /// The relay got a flow's grant, or new routes for it.
-    Installed,
-    Removed,
-    Refused,
-    /// A network version, with its schedules, took effect.
-    NetworkApplied,
-    OperatorCommand,
-    /// A forced network version closed a flow that it does not permit.
-    ForcedClose,
-    /// Events were lost because the disk did not keep up.
-    Gap,
-}
-
-/// One stored event.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EventRow {
-    /// The relay's wall clock. No other field depends on it.
-    pub time: Timestamp,
-    pub event: EventKind,
-    pub source: Option<String>,
-    pub flow: Option<String>,
-    pub destination: Option<String>,
-    pub sequence: Option<u64>,
-    /// For `Delivered`, an upper limit of the delay between the two applications.
-    pub age_us: Option<u64>,
-    pub bound_us: Option<u64>,
-    pub network_version: u64,
-    pub detail: String,
-}
 
 /// An event with identifiers. The writer thread looks up the names.
 pub(super) struct Entry {

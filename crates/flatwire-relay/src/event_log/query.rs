@@ -4,78 +4,39 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+pub use flatwire_management::{EventCursor, EventPage, EventQuery};
 use jiff::Timestamp;
-use serde::{Deserialize, Serialize};
 
-use super::entry::{EventKind, EventRow, EventStream};
+use super::entry::{EventKind, EventRow};
 use super::lines::{HEADER_LINE, has_supported_version, parse_row, split_lines};
 use super::segments::{get_stream_directory, list_segments, read_segment};
 
-/// A position in a stream. The default value precedes every row.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct EventCursor {
-    segment_index: u64,
-    offset_bytes: usize,
-}
-
-/// Selects the rows from `cursor` on that match every filter.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct EventQuery {
-    pub stream: EventStream,
-    pub since: Option<Timestamp>,
-    pub until: Option<Timestamp>,
-    pub flow: Option<String>,
-    pub cursor: EventCursor,
-}
-
-/// Rows in the order in which they were stored.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct EventPage {
-    /// May be empty before the end of the stream.
-    pub rows: Vec<EventRow>,
-    /// `None` at the end of the stream.
-    pub next: Option<EventCursor>,
-}
-
-impl EventQuery {
-    fn overlaps(&self, earliest: Timestamp, latest: Timestamp) -> bool {
-        self.since.is_none_or(|since| latest >= since)
-            && self.until.is_none_or(|until| earliest < until)
-    }
-
-    /// A gap may hide rows of any flow.
-    fn matches(&self, row: &EventRow) -> bool {
-        self.overlaps(row.time, row.time)
-            && (self.flow.is_none() || self.flow == row.flow || row.event == EventKind::Gap)
-    }
-
-    /// Returns the row for the damaged `bytes` of the segment at `path`, if the time between the
-    /// intact rows around them overlaps the query's.
-    fn describe_damage(
-        &self,
-        path: &Path,
-        bytes: Range<usize>,
-        [previous, next]: [Option<&EventRow>; 2],
-    ) -> Option<EventRow> {
-        let write_time = path.metadata().and_then(|metadata| metadata.modified()).ok();
-        let latest = next.map(|row| row.time).or_else(|| write_time?.try_into().ok());
-        let earliest = previous.map(|row| row.time);
-        let is_selected =
-            self.overlaps(earliest.unwrap_or(Timestamp::MIN), latest.unwrap_or(Timestamp::MAX));
-        let (name, Range { start, end }) = (path.file_name()?.display(), bytes);
-        is_selected.then(|| EventRow {
-            time: earliest.or(latest).unwrap_or_default(),
-            event: EventKind::Gap,
-            source: None,
-            flow: None,
-            destination: None,
-            sequence: None,
-            age_us: None,
-            bound_us: None,
-            network_version: previous.or(next).map_or(0, |row| row.network_version),
-            detail: format!("bytes {start} to {end} of {name} are damaged"),
-        })
-    }
+/// Returns the row for the damaged `bytes` of the segment at `path`, if the time between the
+/// intact rows around them overlaps the query's.
+fn describe_damage(
+    query: &EventQuery,
+    path: &Path,
+    bytes: Range<usize>,
+    [previous, next]: [Option<&EventRow>; 2],
+) -> Option<EventRow> {
+    let write_time = path.metadata().and_then(|metadata| metadata.modified()).ok();
+    let latest = next.map(|row| row.time).or_else(|| write_time?.try_into().ok());
+    let earliest = previous.map(|row| row.time);
+    let is_selected =
+        query.overlaps(earliest.unwrap_or(Timestamp::MIN), latest.unwrap_or(Timestamp::MAX));
+    let (name, Range { start, end }) = (path.file_name()?.display(), bytes);
+    is_selected.then(|| EventRow {
+        time: earliest.or(latest).unwrap_or_default(),
+        event: EventKind::Gap,
+        source: None,
+        flow: None,
+        destination: None,
+        sequence: None,
+        age_us: None,
+        bound_us: None,
+        network_version: previous.or(next).map_or(0, |row| row.network_version),
+        detail: format!("bytes {start} to {end} of {name} are damaged"),
+    })
 }
 
 /// Reads about `max_row_count` matching rows from one segment. The relay may be running.
@@ -101,7 +62,7 @@ pub fn read_event_page(
     for line in split_lines(bytes.get(offset_bytes..).unwrap_or_default()) {
         if let Some(row) = parse_row(line) {
             rows.extend(damage_start.take().and_then(|start| {
-                query.describe_damage(&path, start..offset_bytes, [previous.as_ref(), Some(&row)])
+                describe_damage(query, &path, start..offset_bytes, [previous.as_ref(), Some(&row)])
             }));
             // A page starts with an intact row, so that a gap after it has a start time.
             if rows.len() >= max_row_count {
@@ -116,7 +77,7 @@ pub fn read_event_page(
         offset_bytes += line.len();
     }
     rows.extend(damage_start.and_then(|start| {
-        query.describe_damage(&path, start..offset_bytes, [previous.as_ref(), None])
+        describe_damage(query, &path, start..offset_bytes, [previous.as_ref(), None])
     }));
     let next = Some(EventCursor { segment_index: segment_index + 1, offset_bytes: 0 });
     Ok(EventPage { rows, next })

@@ -15,7 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::early_acknowledgements::EarlyAcknowledgements;
 use super::entry::{Entry, EventKind, EventStream, Fields};
 use super::writer::EntryQueue;
-use crate::report::TripCounters;
+use crate::TripCounters;
 
 /// How long after its bound a trip waits for its outcome.
 const OUTCOME_TIMEOUT_NS: u64 = NS_PER_S;

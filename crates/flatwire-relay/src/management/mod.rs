@@ -1,97 +1,26 @@
 //! Status queries and operator commands. They reach other nodes inside cells.
 
-mod client;
 pub(crate) mod peer;
 
 use flatwire_control::messages::{
     Operation, OperationResult, PlannerReply, PlannerRequest, PlannerStatus,
 };
 use flatwire_control::monitor::Connectivity;
-use flatwire_control::monitor::MonitorRequest;
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
-use flatwire_flow::api::FlowInfo;
+use flatwire_management::{FlowPage, LogPage, ManagementRequest};
 use flatwire_model::{FlowId, NS_PER_S, Principal, Role};
 use flatwire_node::{Query, QueryReply, RelayStatus};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tonic::Status;
 
-pub use self::client::ManagementClient;
 use self::peer::{PeerRequest, query_peer};
 use crate::driver::SharedDriver;
 use crate::event_log::{EventKind, EventPage, EventQuery, read_event_page};
 use crate::operations::{call_leader, check_network, get_update_progress, publish_network};
-use crate::recent_log::{LogCursor, LogPage};
 use crate::{FlowLatency, RelayReport};
 
 const STATUS_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 const LOG_TIMEOUT_NS: u64 = 10 * NS_PER_S;
-
-/// The JSON document of the `Manage` call.
-#[derive(Debug, Serialize, Deserialize, strum::IntoStaticStr)]
-#[strum(serialize_all = "snake_case")]
-#[serde(tag = "command", rename_all = "snake_case", deny_unknown_fields)]
-enum ManagementRequest {
-    /// Answered with the [`RelayStatus`] of `relay`, by default this one.
-    Status { relay: Option<String> },
-    /// Answered with a [`PlannerStatus`].
-    PlannerStatus { planner: String },
-    /// Answered with the [`Network`](flatwire_model::Network) in effect.
-    Network,
-    /// Answered with a [`FlowPage`].
-    ListFlows { after: Option<FlowId> },
-    /// Answered with a [`LogPage`] of `relay`.
-    Logs { relay: String, cursor: LogCursor },
-    /// Answered with an [`EventPage`] of `relay`, by default this one.
-    Events { relay: Option<String>, query: EventQuery },
-    /// Answered with an [`UpdateProgress`](crate::UpdateProgress).
-    UpdateProgress,
-    /// Answered with the [`RelayReport`] of `relay`.
-    Report { relay: String },
-    /// Answered with the [`FlowLatency`] of `flow` at the egress `relay`.
-    FlowLatency { relay: String, flow: FlowId },
-    /// Answered with the leader's [`MonitorReply`](flatwire_control::monitor::MonitorReply).
-    Monitor { request: MonitorRequest },
-    /// Answered with the committed version in effect, as a `NetworkArchive`.
-    CommittedNetwork,
-    /// Answered like `Publish`, without a change.
-    CheckNetwork {
-        #[serde(with = "hex")]
-        archive: Vec<u8>,
-        is_forced: bool,
-    },
-    /// Commits a compressed signed network.
-    Publish {
-        #[serde(with = "hex")]
-        archive: Vec<u8>,
-        is_forced: bool,
-    },
-}
-
-impl ManagementRequest {
-    fn get_required_role(&self) -> Role {
-        match self {
-            Self::Status { .. }
-            | Self::PlannerStatus { .. }
-            | Self::Network
-            | Self::ListFlows { .. }
-            | Self::Logs { .. }
-            | Self::Events { .. }
-            | Self::Report { .. }
-            | Self::FlowLatency { .. }
-            | Self::Monitor { .. }
-            | Self::CommittedNetwork
-            | Self::CheckNetwork { .. }
-            | Self::UpdateProgress => Role::Observer,
-            Self::Publish { .. } => Role::Operator,
-        }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-struct FlowPage {
-    flows: Vec<FlowInfo>,
-    has_more: bool,
-}
 
 /// Authorizes and executes the request in `json`, and returns the reply in JSON.
 pub(crate) async fn serve_management_request(

@@ -10,10 +10,11 @@ use tokio::sync::mpsc;
 use tonic::Status;
 
 use super::{read_local_events, run_blocking};
+use crate::LogCursor;
+use crate::RelayReport;
 use crate::driver::SharedDriver;
 use crate::event_log::EventQuery;
-use crate::recent_log::{LogCursor, read_log_page};
-use crate::report::RelayReport;
+use crate::recent_log::read_log_page;
 
 /// Most requests that wait for an answer. Further ones are dropped, and time out at their sender.
 const MAX_QUEUED_REQUEST_COUNT: usize = 256;

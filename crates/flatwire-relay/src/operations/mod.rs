@@ -11,55 +11,16 @@ mod rollout;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 
-use flatwire_config::{CommitProof, RelayConfig, SignedNetwork};
-use flatwire_control::operator::{compress_network, decompress_network};
-use flatwire_model::CircuitTable;
-use serde::{Deserialize, Serialize};
+use flatwire_config::{RelayConfig, SignedNetwork};
+use flatwire_control::operator::compress_network;
+use flatwire_management::{NetworkArchive, NetworkId, create_refusal};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
-use tonic::Status;
 
 pub use self::key_probe::NODE_KEY_RESOURCE;
 pub use self::planner::call_leader;
-pub use self::publish::{UpdateProgress, check_network, get_update_progress, publish_network};
+pub use self::publish::{check_network, get_update_progress, publish_network};
 use crate::driver::SharedDriver;
-
-/// Identifies a committed version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NetworkId {
-    pub version: u64,
-    pub proof: CommitProof,
-}
-
-impl NetworkId {
-    /// Returns `None` if `network` has no commit proof.
-    fn from_committed(network: &SignedNetwork) -> Option<Self> {
-        Some(Self { version: network.get_network().version, proof: network.get_commit_proof()? })
-    }
-}
-
-/// A committed version in the form in which it crosses links.
-#[derive(Serialize, Deserialize)]
-pub struct NetworkArchive {
-    pub id: NetworkId,
-    pub compressed: Vec<u8>,
-}
-
-impl NetworkArchive {
-    /// Parses the archive, and verifies its signature and its commit proof. `known` supplies the
-    /// circuits that it omits.
-    pub fn to_network(&self, known: &CircuitTable) -> Result<SignedNetwork, Status> {
-        Self::extract_network(&self.compressed, known)?
-            .with_commit_proof(self.id.proof)
-            .map_err(create_refusal)
-    }
-
-    /// Parses [`Self::compressed`] and verifies its signature.
-    fn extract_network(compressed: &[u8], known: &CircuitTable) -> Result<SignedNetwork, Status> {
-        let bytes = decompress_network(compressed).map_err(create_refusal)?;
-        SignedNetwork::from_changes(&bytes, known).map_err(create_refusal)
-    }
-}
 
 /// The relay runs a version that was never committed, and must start again with this one.
 #[derive(Debug)]
@@ -151,8 +112,4 @@ pub fn start_updates(
 ) {
     tasks.spawn(distribution::follow_versions(driver.clone(), network));
     tasks.spawn(rollout::complete_transitions(driver.clone()));
-}
-
-fn create_refusal(cause: impl ToString) -> Status {
-    Status::failed_precondition(cause.to_string())
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use flatwire_control::operator::{
     OperatorReply, OperatorRequest, compress_network, compute_lasting_connectivity,
 };
+use flatwire_management::UpdateProgress;
 use flatwire_model::{AdminState, NS_PER_S, Network, PlannerId, RelayId};
 use futures_util::future::try_join_all;
-use serde::{Deserialize, Serialize};
 use tonic::Status;
 
 use super::planner::{call_leader, call_planner};
@@ -19,21 +19,6 @@ use crate::management::peer::{PeerRequest, query_relay};
 use crate::management::run_blocking;
 
 const QUERY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
-
-/// How far the latest committed network version has taken effect.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UpdateProgress {
-    pub version: u64,
-    /// Whether the ledger still withholds new routes from added and changed links.
-    pub is_transitional: bool,
-    /// The relays that answer but run an earlier version.
-    pub outdated_relays: Vec<String>,
-    pub unreachable_relays: Vec<String>,
-    /// The flows that still use a draining link or pass through a draining relay.
-    pub undrained_flow_count: u64,
-    /// The first of those flows, as `source/name`.
-    pub undrained_flows: Vec<String>,
-}
 
 /// Has the leader commit the network in `compressed`.
 pub async fn publish_network(

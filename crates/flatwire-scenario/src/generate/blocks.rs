@@ -9,9 +9,10 @@ use rand::{RngExt, SeedableRng};
 
 use super::messages::generate_messages;
 use super::{GenerateOptions, Random};
-use crate::manifest::{Manifest, convert_to_seconds};
+use crate::Flow;
+use crate::manifest::Manifest;
 use crate::scenario::Scenario;
-use crate::workload::Flow;
+use crate::time::convert_to_seconds;
 
 /// Short, so that few close requests fall into the next block.
 const TRANSIENT_LIFETIME_NS: u64 = 100 * NS_PER_MS;

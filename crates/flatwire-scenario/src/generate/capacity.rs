@@ -6,7 +6,7 @@ use rand::RngExt;
 
 use super::topology::PORT_CAPACITY_BPS;
 use super::{GenerateError, Random};
-use crate::workload::{Flow, create_forecast};
+use crate::{Flow, create_forecast};
 
 /// Rates that carriers lease: T1, E1, bonded E1, E3, DS3, STM-1, STM-4 and Ethernet services.
 const LEASED_RATES_KBPS: [u64; 13] = [

@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::topology::{Grid, compute_distances};
 use super::{GenerateOptions, LONG_TRIP_HOP_COUNT, Random, STORM_FACTOR, scale_count};
-use crate::workload::Flow;
+use crate::Flow;
 
 const REFERENCE_ENDPOINT_COUNT: usize = 12_000;
 const REFERENCE_FLOW_COUNTS: [(FlowClass, usize); 4] = [

@@ -3,7 +3,7 @@
 use flatwire_admission::compute_required_speeds;
 use flatwire_model::{DEFAULT_SPEED_PERCENT, MAX_SPEED_PERCENT, NS_PER_S, Network};
 
-use crate::workload::Flow;
+use crate::Flow;
 
 const CONTROL_CENTER_SPEED_PERCENT: u16 = 100;
 /// Stated speeds are multiples of this.

@@ -9,8 +9,8 @@ use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
 
 use super::{GenerateOptions, Random, STORM_FACTOR};
-use crate::manifest::convert_to_seconds;
-use crate::workload::{Flow, Message};
+use crate::time::convert_to_seconds;
+use crate::{Flow, Message};
 
 /// Probability that an event also triggers other flows of the same class and site.
 const CORRELATION_PROBABILITY: f64 = 0.2;

@@ -14,10 +14,11 @@ use flatwire_admission::PlanError;
 use flatwire_model::{FlowClass, NS_PER_S, Network, Policy, RelayId};
 use rand::SeedableRng;
 
+use crate::Flow;
 use crate::fault::{Fault, FaultAction, PlannerTarget};
-use crate::manifest::{Manifest, convert_to_seconds};
+use crate::manifest::Manifest;
 use crate::scenario::Scenario;
-use crate::workload::Flow;
+use crate::time::convert_to_seconds;
 
 /// The grid size that the reference counts apply to.
 const REFERENCE_RELAY_COUNT: usize = 400;

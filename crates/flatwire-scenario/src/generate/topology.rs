@@ -53,7 +53,7 @@ pub(super) fn generate_grid(relay_count: usize, random: &mut Random) -> Grid {
     }
     grid.add_cross_links(random);
     grid.add_access_relays(relay_count, random);
-    crate::inventory::add_planners(&mut grid.network).expect("each site has relays");
+    flatwire_inventory::add_planners(&mut grid.network).expect("each site has relays");
     grid
 }
 

@@ -6,8 +6,8 @@ use std::process::ExitCode;
 
 use flatwire_config::file::read_toml;
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
+use flatwire_inventory::PlanArguments;
 use flatwire_model::{AdminState, Network, PublicKey};
-use flatwire_scenario::PlanArguments;
 use flatwire_setup::{
     ConfigureOptions, check_path, configure_network, create_certificate, read_fingerprint,
 };

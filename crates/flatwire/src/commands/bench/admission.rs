@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Context;
-use flatwire_setup_storm::{Arguments, OpenSummary, Report, run_benchmark};
+use flatwire_bench::admission::{Arguments, OpenSummary, Report, run_benchmark};
 
 use crate::output::{print_json, print_table};
 

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use flatwire_relay_bench::{Options, run_benchmark};
+use flatwire_bench::relay::{Options, run_benchmark};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

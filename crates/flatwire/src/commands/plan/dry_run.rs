@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use flatwire_admission::{BoundExplanation, Ledger, Outages, Plan, Purpose, find_placement};
+use flatwire_inventory::Flow;
 use flatwire_model::{FlowClass, FlowSpec, Network, Protection};
-use flatwire_scenario::Flow;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Dry run")]

@@ -11,7 +11,7 @@ use flatwire_admission::{
     PlanOptions, Progress, choose_schedules, compute_least_cover_bps, find_upgrades,
 };
 
-use flatwire_scenario::{
+use flatwire_inventory::{
     Inventory, PlanArguments, create_forecast, read_flows, read_previous_plan, resolve_protection,
     write_plan,
 };

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use flatwire_admission::{Plan, Upgrades, is_leased};
+use flatwire_inventory::table::write_table;
+use flatwire_inventory::{FileError, Flow};
 use flatwire_model::Protection;
-use flatwire_scenario::table::write_table;
-use flatwire_scenario::{FileError, Flow};
 
 const MAX_PRINTED_ROW_COUNT: usize = 10;
 

@@ -4,9 +4,9 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::block::Block;
-use crate::host::{CpuTicks, ProbeResult};
-use crate::trial::Load;
+use crate::relay::block::Block;
+use crate::relay::host::{CpuTicks, ProbeResult};
+use crate::relay::trial::Load;
 
 /// A rate is sustained if at most this fraction of the cells or records is late or missing.
 const SUSTAINED_TOLERANCE: f64 = 0.01;

@@ -4,7 +4,7 @@ use flatwire_model::Grant;
 use flatwire_node::RelayStatus;
 use serde::{Deserialize, Serialize};
 
-use crate::event_log::EventKind;
+use crate::EventKind;
 
 /// A trip is slow if its age at the egress exceeds this share of its bound.
 const SLOW_TRIP_PERCENT: u64 = 75;
@@ -30,11 +30,12 @@ pub struct TripCounters {
 
 impl TripCounters {
     /// Counts a trip that an egress passes to its receiver at the age of `age_ns`.
-    pub(crate) fn count_arrival(&mut self, grant: &Grant, age_ns: u64) {
+    pub fn count_arrival(&mut self, grant: &Grant, age_ns: u64) {
         self.slow_count += u64::from(age_ns > grant.bound_ns / 100 * SLOW_TRIP_PERCENT);
     }
 
-    pub(crate) fn count_event(&mut self, event: EventKind) {
+    /// Counts the outcome of a trip. Other events are ignored.
+    pub fn count_event(&mut self, event: EventKind) {
         match event {
             EventKind::Rejected => self.rejected_count += 1,
             EventKind::Confirmed => self.confirmed_count += 1,

@@ -2,19 +2,20 @@
 
 use std::time::Duration;
 
-use flatwire_client::{ConnectError, FlowInfo, RelayChannel};
+use flatwire_api::{ConnectError, RelayChannel};
 use flatwire_config::SignedNetwork;
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{MonitorReply, MonitorRequest};
 use flatwire_control::operator::compress_network;
+use flatwire_flow::api::FlowInfo;
 use flatwire_model::{FlowId, Network};
 use flatwire_node::RelayStatus;
 use serde::de::DeserializeOwned;
 
-use super::{FlowPage, ManagementRequest};
-use crate::event_log::{EventPage, EventQuery};
-use crate::operations::NetworkArchive;
-use crate::{FlowLatency, LogCursor, LogPage, RelayReport, UpdateProgress};
+use crate::{
+    EventPage, EventQuery, FlowLatency, FlowPage, LogCursor, LogPage, ManagementRequest,
+    NetworkArchive, RelayReport, UpdateProgress,
+};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
 

@@ -10,8 +10,8 @@ use flatwire_client::{Client, FlowClass, FlowId, FlowInfo, FlowOptions, Operatio
 use flatwire_lab::Cluster;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use crate::network::{CONTENDED_ENDPOINT, SUBSTATION_COUNT, format_substation};
-use crate::samples::Sample;
+use crate::admission::network::{CONTENDED_ENDPOINT, SUBSTATION_COUNT, format_substation};
+use crate::admission::samples::Sample;
 
 const OVERLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 

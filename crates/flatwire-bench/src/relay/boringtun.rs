@@ -14,9 +14,9 @@ use flatwire_lab::Namespace;
 use flatwire_sys::thread::set_affinity;
 use flatwire_sys::udp::{CellSocket, ReceiveBatch};
 
-use crate::host::CpuPlan;
-use crate::wiring::{create_namespaces, get_address};
-use crate::{BLOCK_DURATION, CELL_BYTES, Options, search_maximum};
+use crate::relay::host::CpuPlan;
+use crate::relay::wiring::{create_namespaces, get_address};
+use crate::relay::{BLOCK_DURATION, CELL_BYTES, Options, search_maximum};
 
 /// WireGuard adds 32 bytes, and the inner IP and UDP headers 28.
 const INNER_PAYLOAD_BYTES: usize = CELL_BYTES as usize - 60;

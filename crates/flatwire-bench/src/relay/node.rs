@@ -11,7 +11,7 @@ use flatwire_proto::{
     Forwarder, ForwarderCommand, ForwarderEvent, LinkKeyExchange, LinkStatistics,
 };
 
-use crate::wiring::get_address;
+use crate::relay::wiring::get_address;
 
 /// A sealed 128-byte trip is about this long.
 pub const BODY_BYTES: usize = 160;

@@ -1,18 +1,17 @@
-//! `flows.csv` and `messages.csv`.
+//! `flows.csv`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::path::Path;
 
 use flatwire_admission::ForecastFlow;
 use flatwire_model::{EndpointId, FlowClass, FlowSpec, Network, Protection};
 
 use crate::FileError;
-use crate::manifest::{MAX_TIME_S, convert_to_ns, convert_to_seconds};
 use crate::table::{Row, normalize_keyword, read_table, write_table};
+use crate::time::{MAX_TIME_S, convert_to_ns, convert_to_seconds};
 
 /// Largest size in a scenario. It exceeds the overlay's own limit, so that refusals can be tested.
-const MAX_SCENARIO_MESSAGE_BYTES: u64 = 1 << 24;
-const MESSAGE_COLUMNS: [&str; 3] = ["time_s", "flow", "bytes"];
+pub const MAX_SCENARIO_MESSAGE_BYTES: u64 = 1 << 24;
 
 /// A row of `flows.csv`. Times count from the start of the replay.
 #[derive(Clone, Debug, PartialEq)]
@@ -42,15 +41,6 @@ impl Flow {
         "burst_messages",
         "peak_messages_per_second",
     ];
-}
-
-/// A row of `messages.csv`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Message {
-    pub time_ns: u64,
-    /// The index in [`Scenario::flows`](crate::Scenario::flows).
-    pub flow_index: u32,
-    pub size_bytes: u32,
 }
 
 /// Converts `flows` to the input of [`flatwire_admission::choose_schedules`].
@@ -124,25 +114,8 @@ fn parse_flow(network: &Network, row: &Row<'_>, is_scenario: bool) -> Result<Flo
     })
 }
 
-pub(crate) fn read_messages(path: &Path, flows: &[Flow]) -> Result<Vec<Message>, FileError> {
-    let flow_indices: HashMap<&str, u32> =
-        flows.iter().map(|flow| flow.name.as_str()).zip(0..).collect();
-    read_table(path, &MESSAGE_COLUMNS, |row| {
-        Ok(Message {
-            time_ns: convert_to_ns(row.get_number("time_s", 0.0..=MAX_TIME_S)?),
-            flow_index: row.resolve_name("flow", row.get_text("flow")?, |name| {
-                flow_indices.get(name).copied()
-            })?,
-            size_bytes: row.get_integer("bytes", 0..=MAX_SCENARIO_MESSAGE_BYTES)? as u32,
-        })
-    })
-}
-
-pub(crate) fn write_flows(
-    directory: &Path,
-    network: &Network,
-    flows: &[Flow],
-) -> Result<(), FileError> {
+/// Writes `flows.csv` in `directory`.
+pub fn write_flows(directory: &Path, network: &Network, flows: &[Flow]) -> Result<(), FileError> {
     let get_name = |endpoint: &EndpointId| network.get_endpoint(*endpoint).name.as_str();
     let rows = flows.iter().map(|flow| {
         let spec = &flow.spec;
@@ -165,19 +138,4 @@ pub(crate) fn write_flows(
         [&Flow::REQUIRED_COLUMNS[..], &["open_time_s", "close_time_s", "protection", "standing"]]
             .concat();
     write_table(&directory.join("flows.csv"), &header, rows)
-}
-
-pub(crate) fn write_messages(
-    path: &Path,
-    flows: &[Flow],
-    messages: &[Message],
-) -> Result<(), FileError> {
-    let rows = messages.iter().map(|message| {
-        (
-            convert_to_seconds(message.time_ns),
-            &flows[message.flow_index as usize].name,
-            message.size_bytes,
-        )
-    });
-    write_table(path, &MESSAGE_COLUMNS, rows)
 }

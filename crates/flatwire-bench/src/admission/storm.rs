@@ -9,9 +9,9 @@ use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::clients::Clients;
-use crate::network::{CONTENDED_ENDPOINT, CONTENDED_SCHEDULE, format_substation};
-use crate::samples::{OpenOutcome, OpenSummary, Sample, summarize_samples, to_ms};
+use crate::admission::clients::Clients;
+use crate::admission::network::{CONTENDED_ENDPOINT, CONTENDED_SCHEDULE, format_substation};
+use crate::admission::samples::{OpenOutcome, OpenSummary, Sample, summarize_samples, to_ms};
 
 const SETUPS_PER_SECOND: u32 = 2_000;
 /// One trip is opened over the slow link for this many other setups.

@@ -1,10 +1,6 @@
 //! `flatwire bench admission`: real clients open flows through real relays and three durable
 //! planners, with all control traffic inside cells. `docs/performance/admission.md` has the figures.
 
-// Unlike the standard macro, it ignores a closed pipe.
-#[macro_use(eprintln)]
-extern crate anstream;
-
 mod affinity;
 mod clients;
 mod etcd;

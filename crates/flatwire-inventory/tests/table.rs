@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use flatwire_scenario::table::{parse_table, read_text};
+use flatwire_inventory::table::{parse_table, read_text};
 use proptest::prelude::*;
 
 fn parse_links(text: &str) -> Result<Vec<(String, f64)>, String> {

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use flatwire_proto::LinkStatistics;
 
-use crate::host::{CpuTicks, ProbeResult};
+use crate::relay::host::{CpuTicks, ProbeResult};
 
 /// The cumulative counters at one instant.
 pub struct Snapshot {

@@ -9,7 +9,7 @@ use flatwire_sys::interrupts::sort_quietest_last;
 use flatwire_sys::thread::{get_affinity, set_affinity};
 use serde::Serialize;
 
-use crate::LINK_COUNT;
+use crate::relay::LINK_COUNT;
 
 #[derive(Clone, Debug)]
 pub struct CpuPlan {

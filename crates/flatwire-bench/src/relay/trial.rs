@@ -12,12 +12,12 @@ use flatwire_model::{
 use flatwire_pacer::{Activity, PacerOptions, RelayClock};
 use serde::Serialize;
 
-use crate::block::{Block, Snapshot};
-use crate::host::{CpuPlan, read_cpu_ticks, run_probe};
-use crate::node::{BODY_BYTES, Node};
-use crate::report::Trial;
-use crate::wiring::create_namespaces;
-use crate::{BLOCK_DURATION, CELL_BYTES, LINK_COUNT, Options};
+use crate::relay::block::{Block, Snapshot};
+use crate::relay::host::{CpuPlan, read_cpu_ticks, run_probe};
+use crate::relay::node::{BODY_BYTES, Node};
+use crate::relay::report::Trial;
+use crate::relay::wiring::create_namespaces;
+use crate::relay::{BLOCK_DURATION, CELL_BYTES, LINK_COUNT, Options};
 
 /// Length of each of the two phases before the measurement: connecting, and filling the queues.
 const WARM_UP_DURATION: Duration = Duration::from_millis(150);

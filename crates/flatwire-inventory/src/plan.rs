@@ -1,22 +1,20 @@
-//! The choice of a scenario's schedules, before time zero.
+//! The options of offline planning, and the files of a plan.
 
 use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
 
 use flatwire_admission::{
-    FailureHeadroom, Ledger, Plan, PlanError, PlanOptions, ScheduleOrigin, choose_schedules,
-    find_best_protection,
+    FailureHeadroom, Ledger, Plan, PlanOptions, ScheduleOrigin, find_best_protection,
 };
 use flatwire_model::{FlowId, Network};
 
 use crate::FileError;
 use crate::circuit_file::{read_circuits, write_circuits};
 use crate::output::{AdmissionRow, write_admissions, write_schedule};
-use crate::scenario::Scenario;
 use crate::schedule_file::read_previous_schedules;
 use crate::table::read_table;
-use crate::workload::{Flow, create_forecast};
+use crate::workload::Flow;
 
 /// The command-line options that affect schedules.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -51,17 +49,8 @@ impl PlanArguments {
     }
 }
 
-/// Gives each flow without an explicit protection the best that the topology offers, then
-/// chooses schedules and stores them in `scenario.network`. Messages and faults are not read.
-pub fn plan_schedules(scenario: &mut Scenario, options: &PlanOptions) -> Result<Plan, PlanError> {
-    resolve_protection(&scenario.network, &mut scenario.flows);
-    let plan = choose_schedules(&scenario.network, &create_forecast(&scenario.flows), options)?;
-    scenario.network = plan.network.clone();
-    Ok(plan)
-}
-
 /// Gives each flow without an explicit protection the strongest that the topology offers. Call it
-/// before [`create_forecast`], or no capacity is planned for such flows.
+/// before [`create_forecast`](crate::create_forecast), or no capacity is planned for such flows.
 pub fn resolve_protection(network: &Network, flows: &mut [Flow]) {
     let ledger = Ledger::new(Arc::new(network.clone()));
     for flow in flows.iter_mut().filter(|flow| !flow.has_explicit_protection) {

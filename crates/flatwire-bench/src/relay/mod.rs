@@ -1,9 +1,5 @@
 //! `flatwire bench relay`: one relay on one core, with eight neighbors behind veth links.
 
-// Unlike the standard macro, it ignores a closed pipe.
-#[macro_use(eprintln)]
-extern crate anstream;
-
 mod block;
 mod boringtun;
 mod host;

@@ -5,12 +5,12 @@ use std::path::Path;
 use flatwire_model::{Link, MAX_SPEED_PERCENT, Network, RelayId, Site, SiteId};
 
 use crate::FileError;
-use crate::manifest::convert_to_ns;
 use crate::shared_risk::GroupNames;
 use crate::table::{Row, normalize_keyword, read_table, write_table};
+use crate::time::convert_to_ns;
 
 /// Largest one-way latency of a link.
-pub(crate) const MAX_LATENCY_MS: f64 = 10_000.0;
+pub const MAX_LATENCY_MS: f64 = 10_000.0;
 const MAX_COORDINATE_KM: f64 = 1e6;
 const CONTROL_CENTER_KIND: &str = "control_center";
 
@@ -52,11 +52,8 @@ impl Inventory {
     }
 }
 
-pub(crate) fn resolve_relay(
-    network: &Network,
-    row: &Row<'_>,
-    name: &str,
-) -> Result<RelayId, FileError> {
+/// Returns the relay that `column` of `row` names.
+pub fn resolve_relay(network: &Network, row: &Row<'_>, name: &str) -> Result<RelayId, FileError> {
     row.resolve_name("relay", name, |name| network.find_relay(name))
 }
 
@@ -87,7 +84,7 @@ fn add_relay(network: &mut Network, row: &Row<'_>) -> Result<(), FileError> {
 }
 
 /// Attaches a planner to the first relay of each control center.
-pub(crate) fn add_planners(network: &mut Network) -> Result<(), String> {
+pub fn add_planners(network: &mut Network) -> Result<(), String> {
     for (site_index, site) in
         network.sites.clone().iter().enumerate().filter(|(_, site)| site.is_control_center)
     {
@@ -125,7 +122,8 @@ fn add_link(
     network.add_link(link).map(drop).map_err(|error| row.create_error(error))
 }
 
-pub(crate) fn write_inventory(
+/// Writes the tables that [`Inventory::read`] reads.
+pub fn write_inventory(
     directory: &Path,
     network: &Network,
     loss_rates: &[f64],

@@ -1,0 +1,110 @@
+//! The rows of a relay's event log, and queries for them.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+/// A part of the record with its own size limit, so that a setup storm cannot evict a trip.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum EventStream {
+    Trips,
+    Admissions,
+    Changes,
+}
+
+/// What happened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EventKind {
+    /// The ingress put a trip on its routes.
+    Accepted,
+    Rejected,
+    Confirmed,
+    NotDelivered,
+    /// This relay did not learn the outcome within 1 s after the bound.
+    Unconfirmed,
+    /// The receiving application told the egress that it took a trip within the bound.
+    Delivered,
+    /// The relay got a flow's grant, or new routes for it.
+    Installed,
+    Removed,
+    Refused,
+    /// A network version, with its schedules, took effect.
+    NetworkApplied,
+    OperatorCommand,
+    /// A forced network version closed a flow that it does not permit.
+    ForcedClose,
+    /// Events were lost because the disk did not keep up.
+    Gap,
+}
+
+/// One stored event.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EventRow {
+    /// The relay's wall clock. No other field depends on it.
+    pub time: Timestamp,
+    pub event: EventKind,
+    pub source: Option<String>,
+    pub flow: Option<String>,
+    pub destination: Option<String>,
+    pub sequence: Option<u64>,
+    /// For `Delivered`, an upper limit of the delay between the two applications.
+    pub age_us: Option<u64>,
+    pub bound_us: Option<u64>,
+    pub network_version: u64,
+    pub detail: String,
+}
+
+/// A position in a stream. The default value precedes every row.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct EventCursor {
+    /// The file of the stream.
+    pub segment_index: u64,
+    /// The start of a row in that file.
+    pub offset_bytes: usize,
+}
+
+/// Selects the rows from `cursor` on that match every filter.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EventQuery {
+    pub stream: EventStream,
+    pub since: Option<Timestamp>,
+    pub until: Option<Timestamp>,
+    pub flow: Option<String>,
+    pub cursor: EventCursor,
+}
+
+/// Rows in the order in which they were stored.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct EventPage {
+    /// May be empty before the end of the stream.
+    pub rows: Vec<EventRow>,
+    /// `None` at the end of the stream.
+    pub next: Option<EventCursor>,
+}
+
+impl EventQuery {
+    /// Returns whether the query selects any time from `earliest` to `latest`.
+    pub fn overlaps(&self, earliest: Timestamp, latest: Timestamp) -> bool {
+        self.since.is_none_or(|since| latest >= since)
+            && self.until.is_none_or(|until| earliest < until)
+    }
+
+    /// Returns whether the query selects `row`. A gap may hide rows of any flow.
+    pub fn matches(&self, row: &EventRow) -> bool {
+        self.overlaps(row.time, row.time)
+            && (self.flow.is_none() || self.flow == row.flow || row.event == EventKind::Gap)
+    }
+}

@@ -1,0 +1,17 @@
+//! The requests and replies of a relay's `Manage` call, and its typed client.
+
+mod client;
+mod events;
+mod logs;
+mod report;
+mod request;
+mod update;
+
+pub use client::ManagementClient;
+pub use events::{EventCursor, EventKind, EventPage, EventQuery, EventRow, EventStream};
+pub use flatwire_edge::FlowLatency;
+pub use flatwire_node::{HostFault, LinkStatus, RelayStatus};
+pub use logs::{LogCursor, LogPage};
+pub use report::{RelayReport, TripCounters};
+pub use request::{FlowPage, ManagementRequest};
+pub use update::{NetworkArchive, NetworkId, UpdateProgress, create_refusal};

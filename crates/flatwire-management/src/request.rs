@@ -1,0 +1,77 @@
+//! The requests of the `Manage` call.
+
+use flatwire_control::monitor::MonitorRequest;
+use flatwire_flow::api::FlowInfo;
+use flatwire_model::{FlowId, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::{EventQuery, LogCursor};
+
+/// The JSON document of the `Manage` call.
+#[derive(Debug, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+#[serde(tag = "command", rename_all = "snake_case", deny_unknown_fields)]
+pub enum ManagementRequest {
+    /// Answered with the [`RelayStatus`](crate::RelayStatus) of `relay`, by default this one.
+    Status { relay: Option<String> },
+    /// Answered with a [`PlannerStatus`](flatwire_control::messages::PlannerStatus).
+    PlannerStatus { planner: String },
+    /// Answered with the [`Network`](flatwire_model::Network) in effect.
+    Network,
+    /// Answered with a [`FlowPage`].
+    ListFlows { after: Option<FlowId> },
+    /// Answered with a [`LogPage`](crate::LogPage) of `relay`.
+    Logs { relay: String, cursor: LogCursor },
+    /// Answered with an [`EventPage`](crate::EventPage) of `relay`, by default this one.
+    Events { relay: Option<String>, query: EventQuery },
+    /// Answered with an [`UpdateProgress`](crate::UpdateProgress).
+    UpdateProgress,
+    /// Answered with the [`RelayReport`](crate::RelayReport) of `relay`.
+    Report { relay: String },
+    /// Answered with the [`FlowLatency`](crate::FlowLatency) of `flow` at the egress `relay`.
+    FlowLatency { relay: String, flow: FlowId },
+    /// Answered with the leader's [`MonitorReply`](flatwire_control::monitor::MonitorReply).
+    Monitor { request: MonitorRequest },
+    /// Answered with the committed version in effect, as a `NetworkArchive`.
+    CommittedNetwork,
+    /// Answered like `Publish`, without a change.
+    CheckNetwork {
+        #[serde(with = "hex")]
+        archive: Vec<u8>,
+        is_forced: bool,
+    },
+    /// Commits a compressed signed network.
+    Publish {
+        #[serde(with = "hex")]
+        archive: Vec<u8>,
+        is_forced: bool,
+    },
+}
+
+impl ManagementRequest {
+    /// Returns the least role that may make the request.
+    pub fn get_required_role(&self) -> Role {
+        match self {
+            Self::Status { .. }
+            | Self::PlannerStatus { .. }
+            | Self::Network
+            | Self::ListFlows { .. }
+            | Self::Logs { .. }
+            | Self::Events { .. }
+            | Self::Report { .. }
+            | Self::FlowLatency { .. }
+            | Self::Monitor { .. }
+            | Self::CommittedNetwork
+            | Self::CheckNetwork { .. }
+            | Self::UpdateProgress => Role::Observer,
+            Self::Publish { .. } => Role::Operator,
+        }
+    }
+}
+
+/// Consecutive flows of the ledger.
+#[derive(Serialize, Deserialize)]
+pub struct FlowPage {
+    pub flows: Vec<FlowInfo>,
+    pub has_more: bool,
+}
