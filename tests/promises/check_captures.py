@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from statistics import median_high
 
-from record import Event, is_storm, select_events
+from record import Event, get_schedule_factor, is_storm, select_events
 
 HEADER_BYTES = 14 + 20 + 8
 
@@ -66,13 +66,14 @@ def check_cell_size(events: list[Event]) -> Iterator[str]:
 def check_cell_rate(events: list[Event]) -> Iterator[str]:
     """The median second of calm, and that of storm, has the scheduled cell count within 1%.
 
-    Seconds in which the sending relay was stopped or started are left out.
+    Seconds in which the sending relay was stopped or started, or had a larger schedule, are left out.
     """
     actions = [
         event
         for event in events
         if event.get("action") in ["kill", "terminate", "start", "pause", "resume"]
     ]
+    enlargements = select_events(events, "enlargement")
     for capture in select_events(events, "capture"):
         excluded = {
             int(action["time"]) for action in actions if action["node"] == capture["a"]
@@ -81,7 +82,9 @@ def check_cell_rate(events: list[Event]) -> Iterator[str]:
             counts = [
                 count
                 for second, count in capture["counts"].items()
-                if is_storm(second) == storm and second not in excluded
+                if is_storm(second) == storm
+                and second not in excluded
+                and get_schedule_factor(enlargements, second, second + 1) == 1
             ]
             rate, expected = median_high(counts or [0]), capture["cells_per_second"]
             if abs(rate - expected) > 0.01 * expected:

@@ -5,8 +5,9 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import combinations, pairwise, product
 
+from check_circuits import is_revoked
 from grid import SHARED_RISK_LINKS
-from record import Event, select_events
+from record import Event, get_schedule_factor, select_events
 
 # The default operation timeout of the clients.
 ANSWER_TIMEOUT_S = 15
@@ -51,7 +52,7 @@ def check_ledger_contents(events: list[Event]) -> Iterator[str]:
             format_flow_name(flow): flow["bound_ns"] / 1e6 for flow in ledger["flows"]
         }
         for name in bounds.keys() - operations.keys():
-            if "/probe-" not in name:
+            if "/probe-" not in name and "/circuit-" not in name:
                 yield f"{name} is listed but was never requested"
         for name, history in operations.items():
             index = bisect_left(
@@ -90,7 +91,7 @@ def check_flow_identity(events: list[Event]) -> Iterator[str]:
 def check_spurious_close(events: list[Event]) -> Iterator[str]:
     """Senders read the state only between a grant and their own close request."""
     for event in select_events(events, "state"):
-        if event["state"] == "closed":
+        if event["state"] == "closed" and not is_revoked(events, event, "start"):
             yield f"{event} without a close request"
 
 
@@ -123,6 +124,7 @@ def check_booked_rate(events: list[Event]) -> Iterator[str]:
     schedules = {
         (event["a"], event["b"]): event for event in select_events(events, "schedule")
     }
+    enlargements = select_events(events, "enlargement")
     for ledger in select_events(events, "ledger"):
         rates: dict[tuple[str, str], float] = defaultdict(float)
         for flow in ledger["flows"]:
@@ -136,10 +138,13 @@ def check_booked_rate(events: list[Event]) -> Iterator[str]:
                     link for path in route["paths"] for link in pairwise(path)
                 ):
                     rates[link] += rate / len(route["paths"])
+        factor = get_schedule_factor(enlargements, ledger["start"], ledger["time"])
         for link, rate in rates.items():
             if (
                 rate
-                > schedules[link]["cell_bytes"] * schedules[link]["cells_per_second"]
+                > factor
+                * schedules[link]["cell_bytes"]
+                * schedules[link]["cells_per_second"]
             ):
                 yield f"{rate:.0f} bytes/s are booked on {schedules[link]}"
 
@@ -182,4 +187,11 @@ def check_reservation_leak(events: list[Event]) -> Iterator[str]:
 def check_capacity_leak(events: list[Event]) -> Iterator[str]:
     for before, after in pairwise(select_events(events, "capacity")):
         if after["flow_count"] < before["flow_count"]:
+            yield f"the empty grid admitted {before} before the faults and {after} after them"
+
+
+def check_capacity_excess(events: list[Event]) -> Iterator[str]:
+    """Both probes ran under the same schedules, so a higher count means outdated ones."""
+    for before, after in pairwise(select_events(events, "capacity")):
+        if after["flow_count"] > before["flow_count"]:
             yield f"the empty grid admitted {before} before the faults and {after} after them"

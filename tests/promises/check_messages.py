@@ -3,12 +3,12 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from grid import ALARM_FLOWS, PERMANENT_FLOWS
+from grid import ALARM_FLOWS, CIRCUITS, PERMANENT_FLOWS
 from record import Event, select_events
 
 # Allowance of the timing checks for the scheduling delay of the recording process.
 TOLERANCE_S = 0.25
-LONG_LIVED_FLOWS = PERMANENT_FLOWS | ALARM_FLOWS
+LONG_LIVED_FLOWS = PERMANENT_FLOWS | ALARM_FLOWS | CIRCUITS
 
 
 def index_messages(events: list[Event], kind: str) -> dict[str, Event]:
@@ -145,6 +145,7 @@ def check_owed_delivery(events: list[Event]) -> Iterator[str]:
             if (
                 fault["start"] <= offer["time"] <= end
                 and {source, destination} <= set(fault["unaffected"])
+                and name.startswith(fault["owed_prefix"])
                 and LONG_LIVED_FLOWS.get(name, {}).get("protection")
                 in ["full", "relay"]
                 and offer["bound_s"] > TOLERANCE_S
@@ -161,13 +162,15 @@ def check_flow_states(events: list[Event]) -> Iterator[str]:
     changes = select_events(events, "state")
     for fault in select_events(events, "fault"):
         states = {
-            event["flow"]: event["state"]
-            for event in changes
-            if event["time"] < fault["time"]
+            event["flow"]: event for event in changes if event["time"] < fault["time"]
         }
-        for flow, expected in fault["expected_states"].items():
-            if states.get(flow) != expected:
-                yield f"{fault['name']}: {flow} is {states.get(flow)}, expected {expected}"
+        for key, expected_values in [
+            ("state", fault["expected_states"]),
+            ("survives", fault["expected_tolerances"]),
+        ]:
+            for flow, expected in expected_values.items():
+                if (actual := states.get(flow, {}).get(key)) != expected:
+                    yield f"{fault['name']}: {flow} has {key} {actual}, expected {expected}"
 
 
 def check_recovery(events: list[Event]) -> Iterator[str]:

@@ -37,6 +37,21 @@ def wait_for_exit(pidfd: int, timeout_s: float) -> bool:
     return bool(select.select([pidfd], [], [], timeout_s)[0])
 
 
+def replace_directory(source: Path, target: Path) -> None:
+    if target.exists():
+        shutil.rmtree(target)
+    sockets = [path.name for path in source.iterdir() if path.is_socket()]
+    shutil.copytree(source, target, ignore=shutil.ignore_patterns(*sockets))
+
+
+def run_command(*command: str | Path) -> str:
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert result.returncode == 0, (
+        f"{command} exited with {result.returncode}: {result.stdout[-500:]}{result.stderr}"
+    )
+    return result.stdout
+
+
 class Cluster:
     def __init__(
         self, directory: Path, planner_count: int, seed: int, initial_binary: str
@@ -49,6 +64,7 @@ class Cluster:
             "--network=netns",
             "--capture=6",
             "--share-cores",
+            f"--schedule={directory}/scenario/schedule.csv",
             "--max-relay-cell-rate=4000",
         ]
         with (directory / "lab.log").open("w") as log:
@@ -182,6 +198,16 @@ class Cluster:
             if item["ifname"] != "lo"
         ]
 
+    def remove_rate_limits(self) -> None:
+        """Let every link carry more than the capacity with which the lab created it."""
+        for relay in self.relays:
+            prefix = self.get_namespace_prefix(relay)
+            for qdisc in json.loads(run_command(*prefix, "tc", "-j", "qdisc")):
+                if qdisc.get("root") and qdisc["kind"] != "noqueue":
+                    run_command(
+                        *prefix, "tc", "qdisc", "del", "dev", qdisc["dev"], "root"
+                    )
+
     def partition_relays(self, side: list[str]) -> None:
         """Drop every cell between the relays in `side` and the others, in both directions."""
         addresses = ",".join(
@@ -204,19 +230,17 @@ class Cluster:
     def get_state_directory(self, node: str) -> Path:
         return Path(self.nodes[node]["config_file"]).with_name("state")
 
-    def save_disk(self, planner: str) -> None:
-        """Copy the ledger of `planner`, which must not be running."""
-        shutil.copy(
-            self.get_state_directory(planner) / "ledger.redb",
-            self.directory / f"{planner}.redb",
+    def save_disk(self, node: str) -> None:
+        """Copy the state directory of `node`, which must not be running."""
+        replace_directory(
+            self.get_state_directory(node), self.directory / "disks" / node
         )
 
-    def revert_disk(self, planner: str) -> None:
-        shutil.copy(
-            self.directory / f"{planner}.redb",
-            self.get_state_directory(planner) / "ledger.redb",
+    def revert_disk(self, node: str) -> None:
+        replace_directory(
+            self.directory / "disks" / node, self.get_state_directory(node)
         )
-        self.record_action("revert", planner)
+        self.record_action("revert", node)
 
     def wipe_disk(self, node: str) -> None:
         shutil.rmtree(self.get_state_directory(node))

@@ -31,6 +31,11 @@ def compute_digest(payload: bytes) -> str:
     return hashlib.sha256(payload).hexdigest()[:16]
 
 
+def list_survived_failures(flow: flatwire.Flow) -> list[str]:
+    """The upgrade plans use the previous release's client, which lacks `Flow.survives`."""
+    return sorted(getattr(flow, "survives", []))
+
+
 class Endpoint:
     def __init__(
         self, directory: Path, name: str, session: int, seed: str, sockets: list[str]
@@ -136,11 +141,13 @@ class Endpoint:
         self, flow: flatwire.Flow, spec: dict[str, Any], end: float, rng: random.Random
     ) -> None:
         """Send bursts, some of which exceed the contract, until monotonic time `end`."""
-        name, state = f"{self.name}/{flow.info.name}", None
+        name, health = f"{self.name}/{flow.info.name}", None
         with ThreadPoolExecutor(1) as result_executor:
             while time.monotonic() < end and not self.stop.is_set():
-                if state != (state := flow.state):
-                    self.record.append_event("state", flow=name, state=state)
+                if health != (health := (flow.state, list_survived_failures(flow))):
+                    self.record.append_event(
+                        "state", flow=name, state=health[0], survives=health[1]
+                    )
                 for _ in range(rng.choice([1, 1, 1, 1, 2, 3, 5])):
                     self.send_message(flow, spec, rng, result_executor)
                 rate = spec["peak_messages_per_second"] / (

@@ -10,8 +10,16 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
+import flatwire
 from endpoint import Endpoint, create_endpoint, run_threads
-from grid import ALARM_FLOWS, BURST_FLOWS, BURST_INTERVAL_S, EXTRA_SENDERS, create_spec
+from grid import (
+    ALARM_FLOWS,
+    BURST_FLOWS,
+    BURST_INTERVAL_S,
+    CIRCUITS,
+    EXTRA_SENDERS,
+    create_spec,
+)
 
 SETUP_THREAD_COUNT = 32
 OPEN_FLOWS_PER_THREAD = 3
@@ -69,6 +77,22 @@ def fill_links(endpoint: Endpoint) -> None:
         endpoint.close_flow(name)
 
 
+def run_circuit(endpoint: Endpoint, name: str, spec: dict[str, Any]) -> None:
+    """Send on circuit `name`. An open would create the revocable one again, so it is only attached."""
+    while not endpoint.stop.wait(0.05):
+        try:
+            if name == "circuit-revocable":
+                flow = endpoint.client.attach_flow(name)
+            else:
+                flow = endpoint.client.open_flow(name, **spec)
+        except flatwire.FlatwireError as error:
+            key = f"{endpoint.name}/{name}"
+            endpoint.record.append_event("retry", flow=key, reason=str(error))
+            continue
+        rng = random.Random(f"{endpoint.seed}/{endpoint.session}/{name}")
+        endpoint.send_messages(flow, spec, float("inf"), rng)
+
+
 if __name__ == "__main__":
     sender = create_endpoint(EXTRA_SENDERS[sys.argv[2]])
     tasks = {
@@ -80,6 +104,9 @@ if __name__ == "__main__":
         ],
         "setup-sender": [
             partial(run_setups, sender, index) for index in range(SETUP_THREAD_COUNT)
+        ],
+        "circuit-sender": [
+            partial(run_circuit, sender, *item) for item in CIRCUITS.items()
         ],
         "filling-sender": [partial(fill_links, sender)],
     }

@@ -24,6 +24,10 @@ class Fault:
     has_quorum: bool = True
     duration_s: float = 1.5
     expected_states: dict[str, str] = field(default_factory=dict)
+    # The value of `Flow.survives` for each flow.
+    expected_tolerances: dict[str, list[str]] = field(default_factory=dict)
+    # Only flows whose name starts with this are owed their deliveries.
+    owed_prefix: str = ""
 
 
 Plan = Iterator[Fault | None]

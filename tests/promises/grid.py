@@ -1,6 +1,6 @@
 """The topology, endpoints and permanent flows of the check."""
 
-from itertools import combinations, product
+from itertools import combinations, permutations, product
 from pathlib import Path
 from typing import Any
 
@@ -14,8 +14,10 @@ EXTRA_SENDERS = {
     "alarm-sender": "dual-sender",
     "setup-sender": "dual-sender",
     "filling-sender": "dual-sender",
+    "circuit-sender": "dual-sender",
 }
 SHARED_RISK_LINKS = [{"a1", "t1"}, {"a2", "t2"}]
+HOMES = {name: homes.split(";") for name, homes in (SENDERS | RECEIVERS).items()}
 
 
 def create_spec(
@@ -63,6 +65,34 @@ ALARM_FLOWS = {
     for index, flow_class in enumerate(["alarm", "alarm", "alarm", "trip"] * 2)
 }
 
+# Standing flows of dual-sender. A version lists some of them, and may revoke the last.
+CIRCUITS = {
+    "circuit-control": create_spec(["dual-receiver"], "control", 400, 100),
+    "circuit-multicast": create_spec(list(RECEIVERS), "alarm", 400, 60),
+    "circuit-trip": create_spec(["dual-receiver"], "trip", 400, 40),
+    "circuit-revocable": create_spec(["dual-receiver"], "trip", 400, 60),
+}
+
+
+def get_cell_bytes(sender: str, receiver: str) -> int:
+    """Return the size of the one cell that a link direction sends every 2 ms."""
+    return 884 if sender[0] + receiver[0] in ["at", "tb"] else 512
+
+
+def write_tables(directory: Path, tables: dict[str, list[str]]) -> None:
+    directory.mkdir(exist_ok=True)
+    for name, rows in tables.items():
+        (directory / f"{name}.csv").write_text("\n".join(rows) + "\n")
+
+
+def format_schedules(links: list[tuple[str, str]], data_cell_count: int) -> list[str]:
+    """Return schedule.csv, with `data_cell_count` cells per slot on the links of EDGE_RELAYS."""
+    return ["a,b,cell_bytes,period_us,cells_per_slot"] + [
+        f"{a},{b},{get_cell_bytes(a, b)},2000,{data_cell_count if {a, b} & set(EDGE_RELAYS) else 1}"
+        for link in links
+        for a, b in permutations(link)
+    ]
+
 
 def write_scenario(directory: Path, planner_count: int) -> None:
     centers = [f"c{index + 1}" for index in range(planner_count)]
@@ -85,15 +115,15 @@ def write_scenario(directory: Path, planner_count: int) -> None:
         "endpoints": ["name,home_relays"]
         + [f"{name},{homes}" for name, homes in (SENDERS | RECEIVERS).items()],
         "flows": [
-            "name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,peak_messages_per_second"
+            "name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,peak_messages_per_second,standing"
         ]
         + [
-            f"forecast-{index},dual-sender,dual-receiver,trip,40,200,3,100"
+            f"forecast-{index},dual-sender,dual-receiver,trip,40,200,3,100,no"
             for index in range(12)
         ],
         "messages": ["time_s,flow,bytes"],
+        # Fixed schedules keep the load on the links the same in every release.
+        "schedule": format_schedules(links, 1),
     }
-    directory.mkdir()
-    for name, rows in tables.items():
-        (directory / f"{name}.csv").write_text("\n".join(rows) + "\n")
+    write_tables(directory, tables)
     (directory / "manifest.json").write_text('{"duration_s": 1}')

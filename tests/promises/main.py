@@ -8,8 +8,10 @@ from functools import partial
 from pathlib import Path
 
 import check_captures
+import check_circuits
 import check_ledger
 import check_messages
+import check_states
 from cluster import BINARY
 from plans import PLANS, UPGRADE_PLANS
 from record import Record, select_events
@@ -18,6 +20,8 @@ from recorder import record_run
 # These hold under any host stall.
 SAFETY_CHECKS = [
     check_captures.check_cell_size,
+    check_circuits.check_listed_circuits,
+    check_circuits.check_revoked_circuits,
     check_ledger.check_grants,
     check_ledger.check_ledger_contents,
     check_ledger.check_flow_identity,
@@ -33,10 +37,12 @@ SAFETY_CHECKS = [
     check_messages.check_outcomes,
     check_messages.check_silent_loss,
     check_messages.check_recovery,
+    check_states.check_listed_health,
 ]
 TIMING_CHECKS = [
     check_captures.check_cell_rate,
     check_ledger.check_admission_delay,
+    check_ledger.check_capacity_excess,
     check_ledger.check_capacity_leak,
     check_messages.check_result_delay,
     check_messages.check_owed_delivery,
@@ -101,7 +107,7 @@ if __name__ == "__main__":
     parser.add_argument("--plans", nargs="+", choices=list(PLANS))
     parser.add_argument(
         "--old-binary",
-        help="the previous release, on which the upgrade plans start; they are omitted without it",
+        help="selects the upgrade plans, which start on this executable of the previous release",
     )
     parser.add_argument(
         "--seed", type=int, default=1, help="seeds the load and the random plan"
@@ -117,11 +123,11 @@ if __name__ == "__main__":
     )
     arguments = parser.parse_args()
     available_plans = [
-        name for name in PLANS if arguments.old_binary or name not in UPGRADE_PLANS
+        name for name in PLANS if bool(arguments.old_binary) == (name in UPGRADE_PLANS)
     ]
     arguments.plans = arguments.plans or available_plans
     if not set(arguments.plans) <= set(available_plans):
-        parser.error("the upgrade plans need --old-binary")
+        parser.error("the upgrade plans, and only those, need --old-binary")
     with ProcessPoolExecutor(arguments.jobs) as executor:
         verdicts = list(executor.map(partial(check_plan, arguments), arguments.plans))
     sys.exit(0 if all(verdicts) else 1)

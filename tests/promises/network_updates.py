@@ -1,11 +1,11 @@
-"""A plan that publishes network versions for which every planner needs longer Raft timers."""
+"""Plans that publish network versions: longer Raft timers, and a restore of an earlier version's ledger."""
 
-import shutil
+import itertools
 import signal
-import tomllib
-from pathlib import Path
+import time
 
-from cluster import BINARY, Cluster
+import flatwire
+from cluster import BINARY, RECOVERY_TIMEOUT_S, Cluster, run_command
 from faults import (
     ALL_ENDPOINTS,
     Fault,
@@ -14,88 +14,15 @@ from faults import (
     run_without_fault,
     sort_planners,
 )
-from grid import SENDERS
-from upgrades import run_command
-
-
-def write_inventory(
-    cluster: Cluster, directory: Path, center_latency_ms: float
-) -> None:
-    """Describe the running network, with `center_latency_ms` and no transit at the control centers."""
-    network = tomllib.loads(Path(cluster.summary["network_file"]).read_text())[
-        "network"
-    ]
-    links = [
-        (
-            "a,b,a_address,b_address,latency_ms,min_latency_ms,capacity_bps,shared_risk_group,"
-            "a_interface,a_mac,b_interface,b_mac"
-        )
-    ]
-    for index, link in enumerate(network["links"]):
-        has_center = any(
-            f"planner-{relay}" in cluster.planners for relay in link["relays"]
-        )
-        latency_ms = center_latency_ms if has_center else link["latency_ns"] / 1e6
-        links.append(
-            f"{','.join(link['relays'] + link['addresses'])},{latency_ms},0,"
-            f"{link['capacity_bps']},{';'.join(link['shared_risk_groups'])},"
-            # Only the firewall files, which this plan does not load, use these columns.
-            f"link{index},02:00:00:00:{index:02x}:01,link{index},02:00:00:00:{index:02x}:02"
-        )
-    tables = {
-        "links": links,
-        "policy": [
-            "sources,destinations,classes,max_flows,max_message_bytes,max_burst_messages,max_messages_per_second",
-            "*,*,trip;alarm;control;telemetry;other,100000,16384,1000,1000",
-        ],
-    }
-    for relay in network["relays"]:
-        relay["transit"] = (
-            "false" if f"planner-{relay['name']}" in cluster.planners else "true"
-        )
-    for table, columns in [
-        ("relays", ["name", "site", "public_key", "transit"]),
-        ("planners", ["name", "relay", "public_key"]),
-    ]:
-        tables[table] = [",".join(columns)] + [
-            ",".join(node[column] for column in columns) for node in network[table]
-        ]
-    directory.mkdir(exist_ok=True)
-    for table, rows in tables.items():
-        (directory / f"{table}.csv").write_text("\n".join(rows) + "\n")
-    for file_name in ["sites.csv", "endpoints.csv"]:
-        shutil.copy(cluster.directory / "scenario" / file_name, directory)
-
-
-def publish_network(cluster: Cluster, center_latency_ms: float) -> None:
-    inventory, deployment = (
-        cluster.directory / "inventory",
-        cluster.directory / "deployment",
-    )
-    if not deployment.exists():
-        deployment.mkdir()
-        shutil.copy(cluster.summary["network_file"], deployment)
-    write_inventory(cluster, inventory, center_latency_ms)
-    run_command(
-        BINARY,
-        "configure",
-        inventory,
-        f"--authority-key={cluster.summary['authority_key_file']}",
-        f"--output-directory={deployment}",
-    )
-    run_command(
-        BINARY,
-        "publish",
-        deployment / "network.toml",
-        f"--relay={cluster.nodes['c1']['socket']}",
-    )
+from grid import SENDERS, create_spec
+from versions import Version, publish_version
 
 
 def plan_slower_networks(cluster: Cluster) -> Plan:
     """Raise the declared latency between planners in a setup storm, and fail the leader meanwhile."""
     # A version that slows a flow's route is refused, so no route may cross a control center.
     start_senders = apply_fault(cluster, "terminate", list(SENDERS))
-    publish_network(cluster, 0.1)
+    publish_version(cluster, Version(center_transit=False))
     start_senders()
     yield None
     cluster.start_node("setup-sender")
@@ -107,7 +34,9 @@ def plan_slower_networks(cluster: Cluster) -> Plan:
         (100, "wipe", 1),
     ]:
         leaders = sort_planners(cluster)[:leader_count]
-        publish_network(cluster, latency_ms)
+        publish_version(
+            cluster, Version(center_transit=False, center_latency_ms=latency_ms)
+        )
         undo_fault = apply_fault(cluster, method, leaders)
         yield Fault(
             f"publish {latency_ms=} and {method} {leaders}", ALL_ENDPOINTS, duration_s=3
@@ -115,3 +44,65 @@ def plan_slower_networks(cluster: Cluster) -> Plan:
         undo_fault()
         yield None
     cluster.kill_node("setup-sender", signal.SIGTERM)
+
+
+def open_probes(client: flatwire.Client) -> int:
+    """Open idle flows until one is refused, and return their count."""
+    spec = create_spec(["dual-receiver"], "control", 100, 250)
+    for flow_count in itertools.count():
+        try:
+            client.open_flow(f"probe-{flow_count}", **spec)
+        except flatwire.RefusedError:
+            break
+    return flow_count
+
+
+def close_probes(client: flatwire.Client) -> None:
+    for flow in client.list_flows():
+        if flow.name.startswith("probe-"):
+            client.close_flow(flow.name)
+
+
+def plan_late_restores(cluster: Cluster) -> Plan:
+    """Back up full links, publish half the cells and a stricter policy, and restore the backup.
+
+    `booked_rate` and `capacity_excess` then show which schedules the restored ledger uses.
+    """
+    large_spec = create_spec(["single-receiver"], "other", 2500, 3000, "none", 1)
+    sockets = cluster.summary["endpoints"]["dual-sender"]
+    config = f"--config={cluster.nodes['planner-c1']['config_file']}"
+    cluster.remove_rate_limits()
+    for index, stopped_relays in enumerate([[], ["c1"]]):
+        # A restore undoes the opens and closes after its backup, so the senders must make none.
+        start_senders = apply_fault(cluster, "terminate", list(SENDERS))
+        backup_file = cluster.directory / f"ledger-{index}.backup"
+        with flatwire.Client(
+            "dual-sender", sockets, timeout_s=RECOVERY_TIMEOUT_S
+        ) as client:
+            start = time.monotonic()
+            publish_version(cluster, Version(data_cell_count=2))
+            client.open_flow("probe-large", **large_spec)
+            assert open_probes(client), "the larger schedules admitted no flow"
+            run_command(BINARY, "planner", "backup", backup_file, config)
+            close_probes(client)
+            # Closed flows stay booked for their hold time, which refuses the version meanwhile.
+            publish_version(cluster, Version(max_message_bytes=2500), True)
+            cluster.record.append_event("enlargement", start=start, cell_count=2)
+            start_planners = apply_fault(cluster, "wipe", cluster.planners)
+            start_relays = apply_fault(cluster, "kill", stopped_relays)
+            run_command(BINARY, "planner", "restore", backup_file, config)
+            yield Fault(f"restore without {stopped_relays}", [], False, 0)
+            start_relays()
+            start_planners()
+            try:
+                client.open_flow("probe-large", **large_spec)
+            except flatwire.RefusedError as error:
+                assert "policy" in str(error), f"probe-large was refused with: {error}"
+            else:
+                raise AssertionError("the restored ledger granted a forbidden flow")
+            open_probes(client)
+            yield Fault("restored ledger on full links", duration_s=1)
+            close_probes(client)
+        start_senders()
+        yield None
+        yield from run_without_fault("restored ledger", 1)

@@ -3,12 +3,14 @@
 from collections.abc import Callable
 from functools import partial
 
+import circuit_faults
 import faults
 import ledger_faults
 import network_updates
 import planner_faults
 import receiver_faults
 import relay_faults
+import state_faults
 import upgrades
 from cluster import Cluster
 
@@ -57,5 +59,10 @@ PLANS: PlanTable = {
     "power-loss": (ledger_faults.plan_power_losses, 3),
     "full-links": (ledger_faults.plan_full_link_repairs, 3),
     "slower-network": (network_updates.plan_slower_networks, 3),
+    "late-restore": (network_updates.plan_late_restores, 3),
+    "frozen-routes": (state_faults.plan_frozen_routes, 3),
+    "weaker-network": (state_faults.plan_weaker_networks, 3),
+    "circuits": (circuit_faults.plan_cold_starts, 3),
+    "circuit-disks": (circuit_faults.plan_relay_disk_faults, 3),
     **UPGRADE_PLANS,
 }

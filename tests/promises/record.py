@@ -41,6 +41,33 @@ def get_flow_states(events: list[Event]) -> dict[str, str]:
     return {event["flow"]: event["state"] for event in select_events(events, "state")}
 
 
+def list_confirmed_flows(events: list[Event], start: float) -> set[str]:
+    """Return the flows with a message that was offered after `start` and confirmed everywhere."""
+    recent = [event for event in events if event["time"] > start]
+    confirmed = {
+        event["message"]
+        for event in recent
+        if set(event.get("outcomes", [])) == {"confirmed"}
+    }
+    return {
+        event["flow"]
+        for event in select_events(recent, "offer")
+        if event["message"] in confirmed
+    }
+
+
+def get_schedule_factor(enlargements: list[Event], start: float, end: float) -> int:
+    """Return the most cells per slot that a version allowed between `start` and `end`."""
+    return max(
+        (
+            event["cell_count"]
+            for event in enlargements
+            if event["start"] < end and start < event["time"]
+        ),
+        default=1,
+    )
+
+
 def is_storm(time_s: float) -> bool:
     """Return whether the senders offer twentyfold load at monotonic time `time_s`."""
     return int(time_s) % 3 == 0

@@ -15,7 +15,7 @@ from cluster import BINARY, RECOVERY_TIMEOUT_S, SUPERVISOR, Cluster, wait_until_
 from faults import Plan
 from grid import PERMANENT_FLOWS, RECEIVERS, SENDERS, create_spec
 from plans import PLANS
-from record import get_flow_states, select_events
+from record import get_flow_states, list_confirmed_flows, select_events
 
 
 def wait_for_recovery(cluster: Cluster) -> None:
@@ -26,16 +26,7 @@ def wait_for_recovery(cluster: Cluster) -> None:
         events = cluster.record.read_events()
         states = get_flow_states(events)
         recent = [event for event in events if event["time"] > start]
-        confirmed = {
-            event["message"]
-            for event in recent
-            if set(event.get("outcomes", [])) == {"confirmed"}
-        }
-        working = {
-            event["flow"]
-            for event in select_events(recent, "offer")
-            if event["message"] in confirmed
-        }
+        working = list_confirmed_flows(recent, start)
         conditions = [] if select_events(recent, "grant") else ["a new grant"]
         for sender, name in itertools.product(SENDERS, PERMANENT_FLOWS):
             flow = f"{sender}/{name}"

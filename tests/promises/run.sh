@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Checks the promises on real clusters under faults. Run it as root from the repository root, after
 # `cargo build --release`. Needs e2fsprogs, iproute2, nftables and util-linux. Arguments go to main.py.
-# The upgrade plans need the previous release's client: set CLIENT_SOURCE to its crates/flatwire-python.
+# The upgrade plans need the previous release's client: set CLIENT_SOURCE to its wheel or its crates/flatwire-python.
 set -euo pipefail
 environment=target/python-client-venv
 output_directory=target/promises

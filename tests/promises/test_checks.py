@@ -16,6 +16,7 @@ FLOW, RECEIVER = "dual-sender/control", "dual-receiver"
 def create_listed_flow(second_path: str = "a2 t3 b2", **fields: object) -> Event:
     spec = {
         "source": "dual-sender",
+        "destinations": [RECEIVER],
         "protection": "full",
         "max_message_bytes": 200,
         "message_interval_ns": 1e7,
@@ -30,6 +31,14 @@ def create_listed_flow(second_path: str = "a2 t3 b2", **fields: object) -> Event
         "bound_ns": 4e8,
         "spec": spec,
         "routes": routes,
+        "health": {
+            "state": "protected",
+            "tolerance": {
+                "protection": "full",
+                "survives_source_home": True,
+                "survives_destination_home": True,
+            },
+        },
         **fields,
     }
 
@@ -46,7 +55,7 @@ def create_record() -> dict[str, Event]:
             "protection": "full",
             "spec": {"deadline_ms": 400, "protection": "full"},
         },
-        "state": {"time": 2, "flow": FLOW, "state": "degraded"},
+        "state": {"time": 2, "flow": FLOW, "state": "degraded", "survives": []},
         "fault": {
             "time": 9,
             "start": 3,
@@ -56,8 +65,11 @@ def create_record() -> dict[str, Event]:
             "has_quorum": False,
             "unaffected": ["dual-sender", RECEIVER],
             "expected_states": {FLOW: "degraded"},
+            "expected_tolerances": {FLOW: []},
+            "owed_prefix": "",
         },
         "recovery": {"time": 10},
+        "circuits": {"start": 0, "time": 1, "flows": [], "revoked": []},
         "request:close": {"time": 11, "flow": FLOW},
         "close": {"time": 30, "flow": FLOW},
         "ledger:empty": {"start": 31, "time": 32, "flows": []},
@@ -110,6 +122,15 @@ PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
     ("cell_size", "capture", None),
     ("cell_rate", "capture", {"counts": {3: 1020, 4: 1000}}),
     ("cell_rate", "capture", {"counts": {3: 1000, 4: 980}}),
+    ("listed_circuits", "circuits", {"flows": ["dual-sender/circuit-trip"]}),
+    ("listed_circuits", "ledger:5", {"flows": [create_listed_flow(name="circuit-a")]}),
+    ("revoked_circuits", "circuits", {"revoked": [FLOW]}),
+    ("listed_health", "ledger:5", {"flows": [create_listed_flow("a2 t2 b2")]}),
+    ("listed_health", "ledger:5", {"flows": [create_listed_flow("a1 t3 b2")]}),
+    ("listed_health", "ledger:5", {"flows": [create_listed_flow("a2 t3 b1")]}),
+    ("listed_health", "ledger:5", {"flows": [create_listed_flow(routes=[])]}),
+    ("capacity_excess", "capacity:5", {"flow_count": 21}),
+    ("flow_states", "state", {"survives": ["link"]}),
     ("grants", "grant", {"bound_ms": 401}),
     ("grants", "grant", {"protection": "relay"}),
     ("grants", "refusal", {"reason": ""}),

@@ -2,11 +2,9 @@
 
 import json
 import signal
-import subprocess
 from itertools import product
-from pathlib import Path
 
-from cluster import BINARY, Cluster, wait_until_empty
+from cluster import BINARY, Cluster, run_command, wait_until_empty
 from faults import (
     ALL_ENDPOINTS,
     Fault,
@@ -22,14 +20,6 @@ from record import Event
 
 # The rows of each relay and stream.
 EventLogs = dict[tuple[str, str], list[Event]]
-
-
-def run_command(*command: str | Path) -> str:
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
-    assert result.returncode == 0, (
-        f"{command} exited with {result.returncode}: {result.stdout[-500:]}{result.stderr}"
-    )
-    return result.stdout
 
 
 def read_event_logs(cluster: Cluster, binary: str) -> EventLogs:
