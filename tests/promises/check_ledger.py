@@ -6,11 +6,13 @@ from collections.abc import Iterator
 from itertools import combinations, pairwise, product
 
 from check_circuits import is_revoked
-from grid import SHARED_RISK_LINKS
+from grid import HOMES, SHARED_RISK_LINKS
 from record import Event, get_schedule_factor, select_events
 
 # The default operation timeout of the clients.
 ANSWER_TIMEOUT_S = 15
+# The time in which the leader learns of a crashed relay.
+DETECTION_TIME_S = 0.5
 
 
 def format_flow_name(flow: Event) -> str:
@@ -88,6 +90,16 @@ def check_flow_identity(events: list[Event]) -> Iterator[str]:
                 yield f"{key} has identifiers {identifiers[key]} and {flow['flow']}"
 
 
+def check_close_results(events: list[Event]) -> Iterator[str]:
+    """One call of `close_flow` after a grant finds the flow open, whatever the library repeats."""
+    retried = {event["flow"] for event in select_events(events, "retry")}
+    for name, history in group_operations(events).items():
+        for grant, close in zip(history, history[2:]):
+            is_close = (grant["kind"], close["kind"]) == ("grant", "close")
+            if is_close and name not in retried and close.get("was_open") is False:
+                yield f"{close} follows {grant}"
+
+
 def check_spurious_close(events: list[Event]) -> Iterator[str]:
     """Senders read the state only between a grant and their own close request."""
     for event in select_events(events, "state"):
@@ -162,6 +174,26 @@ def check_minority(events: list[Event]) -> Iterator[str]:
                     and answer["time"] < fault["time"]
                 ):
                     yield f"{fault['name']}: {answer} without a majority"
+
+
+def check_dead_homes(events: list[Event]) -> Iterator[str]:
+    """No new flow gets protection while one of an endpoint's two homes has been dead for a while."""
+    outages, kill_times = [], {}
+    for action in select_events(events, "action"):
+        if action["action"] in ["kill", "terminate"]:
+            kill_times[action["node"]] = action["time"]
+        elif action["action"] == "start" and action["node"] in kill_times:
+            start = kill_times.pop(action["node"]) + DETECTION_TIME_S
+            outages.append((action["node"], start, action["time"]))
+    for name, history in group_operations(events).items():
+        for request, grant in pairwise(history):
+            if grant["kind"] != "grant" or grant["protection"] == "none":
+                continue
+            endpoints = [name.split("/")[0], *grant["spec"]["destinations"]]
+            for relay, start, end in outages:
+                is_home = any(relay in HOMES[endpoint] for endpoint in endpoints)
+                if is_home and start < request["time"] and grant["time"] < end:
+                    yield f"{grant} while {relay} was dead"
 
 
 def check_admission_delay(events: list[Event]) -> Iterator[str]:

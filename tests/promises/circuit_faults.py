@@ -3,9 +3,11 @@
 import signal
 import time
 from collections.abc import Callable
+from itertools import product
 
-from cluster import BINARY, Cluster, run_command, wait_until_empty
-from faults import DUAL_HOMED, Fault, Plan, apply_fault
+import flatwire
+from cluster import BINARY, RECOVERY_TIMEOUT_S, Cluster, run_command, wait_until_empty
+from faults import DUAL_HOMED, Fault, Plan, apply_fault, assert_refused
 from grid import CIRCUITS, EDGE_RELAYS, SENDERS, TRANSIT_RELAYS
 from record import get_flow_states, list_confirmed_flows
 from versions import Version, publish_version
@@ -86,6 +88,31 @@ def plan_cold_starts(cluster: Cluster) -> Plan:
         yield Fault(f"return of {relay}", DUAL_HOMED, False, 0, owed_prefix="circuit-")
     start_planners()
     yield None
+    yield from remove_circuits(cluster)
+
+
+def plan_circuit_changes(cluster: Cluster) -> Plan:
+    """Move circuits off each link of a home, which must cost them no message."""
+    publish_circuits(cluster, KEPT_CIRCUITS)
+    sockets = cluster.summary["endpoints"]["dual-sender"]
+    with flatwire.Client(
+        "dual-sender", sockets, timeout_s=RECOVERY_TIMEOUT_S
+    ) as client:
+        spec = CIRCUITS["circuit-trip"] | {"max_message_bytes": 41}
+        assert_refused(
+            lambda: client.open_flow("circuit-trip", **spec), "specification"
+        )
+        assert_refused(lambda: client.close_flow("circuit-trip"), "circuit")
+    cluster.start_node(CIRCUIT_SENDER)
+    start_senders = apply_fault(cluster, "terminate", list(SENDERS))
+    wait_for_circuits(cluster, KEPT_CIRCUITS, ["protected"])
+    yield Fault("stop the other senders", duration_s=0)
+    for home, relay in product(["a1", "b2"], TRANSIT_RELAYS):
+        version = Version(draining_links=[{home, relay}], circuits=KEPT_CIRCUITS)
+        publish_version(cluster, version, may_be_refused=True)
+        yield Fault(f"drain {home}-{relay}", DUAL_HOMED)
+    wait_for_circuits(cluster, KEPT_CIRCUITS, ["protected"])
+    start_senders()
     yield from remove_circuits(cluster)
 
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import product
 
+import flatwire
 from cluster import Cluster, wait_until_empty
 from grid import EDGE_RELAYS, RECEIVERS, SENDERS, TRANSIT_RELAYS
 from record import get_flow_states, is_storm
@@ -77,6 +78,15 @@ def inject_fault(cluster: Cluster, method: str, nodes: list[str], fault: Fault) 
 def run_without_fault(name: str, duration_s: float = 3) -> Plan:
     yield Fault(name, ALL_ENDPOINTS, duration_s=duration_s)
     yield None
+
+
+def assert_refused(request: Callable[[], object], expected: str) -> None:
+    try:
+        request()
+    except flatwire.RefusedError as error:
+        assert expected in str(error), f"expected {expected!r} in the refusal: {error}"
+    else:
+        raise AssertionError(f"expected a refusal with {expected!r}")
 
 
 def sort_planners(cluster: Cluster) -> list[str]:

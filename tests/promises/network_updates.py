@@ -3,6 +3,7 @@
 import itertools
 import signal
 import time
+from functools import partial
 
 import flatwire
 from cluster import BINARY, RECOVERY_TIMEOUT_S, Cluster, run_command
@@ -11,6 +12,7 @@ from faults import (
     Fault,
     Plan,
     apply_fault,
+    assert_refused,
     run_without_fault,
     sort_planners,
 )
@@ -47,8 +49,8 @@ def plan_slower_networks(cluster: Cluster) -> Plan:
 
 
 def open_probes(client: flatwire.Client) -> int:
-    """Open idle flows until one is refused, and return their count."""
-    spec = create_spec(["dual-receiver"], "control", 100, 250)
+    """Fill the links with flows of the class that a restore closes first, and return their count."""
+    spec = create_spec(["dual-receiver"], "other", 100, 250)
     for flow_count in itertools.count():
         try:
             client.open_flow(f"probe-{flow_count}", **spec)
@@ -94,12 +96,9 @@ def plan_late_restores(cluster: Cluster) -> Plan:
             yield Fault(f"restore without {stopped_relays}", [], False, 0)
             start_relays()
             start_planners()
-            try:
-                client.open_flow("probe-large", **large_spec)
-            except flatwire.RefusedError as error:
-                assert "policy" in str(error), f"probe-large was refused with: {error}"
-            else:
-                raise AssertionError("the restored ledger granted a forbidden flow")
+            assert_refused(
+                partial(client.open_flow, "probe-large", **large_spec), "policy"
+            )
             open_probes(client)
             yield Fault("restored ledger on full links", duration_s=1)
             close_probes(client)

@@ -63,6 +63,7 @@ PLANS: PlanTable = {
     "frozen-routes": (state_faults.plan_frozen_routes, 3),
     "weaker-network": (state_faults.plan_weaker_networks, 3),
     "circuits": (circuit_faults.plan_cold_starts, 3),
+    "circuit-changes": (circuit_faults.plan_circuit_changes, 3),
     "circuit-disks": (circuit_faults.plan_relay_disk_faults, 3),
     **UPGRADE_PLANS,
 }

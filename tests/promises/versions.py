@@ -22,6 +22,7 @@ class Version:
     # Links that share one more risk group.
     river_links: list[set[str]] = field(default_factory=list)
     removed_links: list[set[str]] = field(default_factory=list)
+    draining_links: list[set[str]] = field(default_factory=list)
     circuits: list[str] = field(default_factory=list)
 
 
@@ -45,7 +46,7 @@ def write_inventory(cluster: Cluster, directory: Path, version: Version) -> None
     pairs = []
     links = [
         (
-            "a,b,a_address,b_address,latency_ms,min_latency_ms,capacity_bps,shared_risk_group,"
+            "a,b,a_address,b_address,latency_ms,min_latency_ms,capacity_bps,shared_risk_group,state,"
             "a_interface,a_mac,b_interface,b_mac"
         )
     ]
@@ -61,6 +62,7 @@ def write_inventory(cluster: Cluster, directory: Path, version: Version) -> None
         links.append(
             f"{','.join(link['relays'] + link['addresses'])},{latency_ms},0,"
             f"{link['capacity_bps'] * version.data_cell_count},{';'.join(groups)},"
+            f"{'draining' if ends in version.draining_links else 'active'},"
             # Only the firewall files, which no plan loads, use these columns.
             f"link{index},02:00:00:00:{index:02x}:01,link{index},02:00:00:00:{index:02x}:02"
         )
