@@ -60,8 +60,8 @@ pub struct CorePlan {
     pub process_cores: Vec<usize>,
     /// The cores of everything else. They include `pacer_cores` unless the host has many.
     pub shared_cores: Vec<usize>,
-    /// The first `shared_cores`, one for the other threads of each relay, or none if there are too
-    /// few. A real-time thread that is not pinned migrates whenever it is preempted.
+    /// For the other threads of each relay: one of `shared_cores`, its pacer's core, or none if there
+    /// are too few. A real-time thread that is not pinned migrates whenever it is preempted.
     pub event_loop_cores: Vec<usize>,
     /// Whether the cells alone may take every core.
     pub is_overloaded: bool,
@@ -145,14 +145,15 @@ impl CorePlan {
         }
     }
 
-    /// Gives the emulator up to a quarter of the cores. Each pacer gets a core to itself if at
-    /// least as many, and 3, remain for the other threads.
+    /// Gives the emulator up to a quarter of the cores. Each relay gets two cores or one to itself
+    /// if enough remain for the load driver and the planners.
     fn divide_cores(
         all_cores: Vec<usize>,
         relay_count: usize,
         emulator_thread_count: usize,
     ) -> Self {
         const MIN_LOAD_DRIVER_CORE_COUNT: usize = 4;
+        const MIN_CORE_COUNT_BESIDE_WHOLE_RELAYS: usize = 8;
         let mut plan = Self::share_cores(all_cores);
         let shared_cores = &mut plan.shared_cores;
         if 4 * emulator_thread_count <= shared_cores.len() {
@@ -161,11 +162,13 @@ impl CorePlan {
         }
         if let Some(remaining_count) = shared_cores.len().checked_sub(relay_count) {
             plan.pacer_cores = shared_cores[remaining_count..].to_vec();
-            if remaining_count >= relay_count.max(3) {
-                shared_cores.truncate(remaining_count);
-            }
             if remaining_count >= relay_count + MIN_LOAD_DRIVER_CORE_COUNT {
                 plan.event_loop_cores = shared_cores[..relay_count].to_vec();
+            } else if remaining_count >= MIN_CORE_COUNT_BESIDE_WHOLE_RELAYS {
+                plan.event_loop_cores = plan.pacer_cores.clone();
+            }
+            if remaining_count >= relay_count.clamp(3, MIN_CORE_COUNT_BESIDE_WHOLE_RELAYS) {
+                shared_cores.truncate(remaining_count);
             }
         }
         plan
@@ -237,7 +240,7 @@ mod tests {
     #[test]
     fn pacers_have_separate_cores_only_where_other_threads_keep_enough_cores() {
         for (core_count, relay_count, shared_count, expected) in
-            [(32, 12, 18, true), (32, 24, 30, false), (2, 18, 2, false), (2, 1, 2, true)]
+            [(32, 12, 18, true), (32, 18, 12, true), (32, 24, 30, false), (2, 18, 2, false)]
         {
             let plan = CorePlan::divide_cores((0..core_count).collect(), relay_count, 2);
             assert_eq!(plan.shared_cores.len(), shared_count);
@@ -246,6 +249,11 @@ mod tests {
                 expected
             );
         }
+    }
+
+    #[test]
+    fn a_relay_with_a_host_of_its_own_has_the_default_configuration() {
+        assert!(CorePlan::divide_cores(vec![0, 1], 1, 2).create_pacer_config(0).is_automatic());
     }
 
     #[test]

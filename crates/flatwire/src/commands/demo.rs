@@ -16,7 +16,7 @@ const DURATION_S: f64 = 15.0;
 /// With fewer cores, the demo lengthens the slot periods, and with them the bound.
 const MIN_FULL_RATE_CORE_COUNT: usize = 12;
 /// With fewer cores the relays share some, so a leak test would say nothing about them.
-const MIN_LEAK_TEST_CORE_COUNT: usize = 2 * RELAY_COUNT + 4;
+const MIN_LEAK_TEST_CORE_COUNT: usize = RELAY_COUNT + 12;
 const LEAK_BLOCK_COUNT: u16 = 24;
 const REDUCED_CELL_RATE: u64 = 400;
 const REDUCED_RATE_DEADLINE_NS: u64 = 250 * NS_PER_MS;

@@ -65,6 +65,8 @@ pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Exp
         !flow.spec.destinations.iter().chain([&flow.spec.source]).any(is_at_transit_relay)
     });
     let mut options = arguments.cluster.plan_cluster(&mut scenario, 0)?;
+    // The changes below would invalidate the planned circuits, so every flow is admitted online.
+    scenario.network.circuits = Default::default();
     // Latency does not affect send times. Links of 0.1 ms need no emulator, and it polls the
     // others once per latency.
     for link in &mut scenario.network.links {
