@@ -11,7 +11,6 @@ pub mod messages;
 pub mod monitor;
 pub mod operator;
 mod output;
-mod rate_limit;
 mod relay_control;
 mod router;
 mod transport;

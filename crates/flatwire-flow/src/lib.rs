@@ -3,11 +3,9 @@
 pub mod api;
 mod clock;
 mod endpoint;
-mod policer;
 mod prefetch;
 mod resequencer;
 
 pub use bytes::Bytes;
 pub use endpoint::*;
-pub use policer::Policer;
 pub use prefetch::{PREFETCH_BATCH_SIZE, prefetch_entries, prefetch_shared, prefetch_value};

@@ -15,6 +15,7 @@ pub mod record;
 pub mod refusal;
 pub mod schedule;
 pub mod timing;
+pub mod token_bucket;
 pub mod units;
 pub mod version_1;
 
@@ -31,4 +32,5 @@ pub use policy::*;
 pub use record::*;
 pub use refusal::*;
 pub use schedule::*;
+pub use token_bucket::TokenBucket;
 pub use units::*;

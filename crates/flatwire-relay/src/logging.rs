@@ -2,8 +2,9 @@
 
 use std::collections::HashMap;
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
 
+use flatwire_model::{NS_PER_S, TokenBucket};
+use flatwire_sys::clock::read_unslewed_time_ns;
 use tracing::callsite::Identifier;
 use tracing::{Event, Subscriber};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -18,7 +19,7 @@ use crate::recent_log::RecentLogWriter;
 /// Lines that one log statement may write at once.
 const BURST_LINE_COUNT: u32 = 64;
 /// After its burst, a log statement writes one line in this time.
-const LINE_INTERVAL: Duration = Duration::from_secs(10);
+const LINE_INTERVAL_NS: u64 = 10 * NS_PER_S;
 const DEFAULT_FILTER: &str = "info,openraft=warn";
 const QUEUE_LINE_COUNT: usize = 1_024;
 
@@ -38,7 +39,7 @@ pub fn start_logging() -> WorkerGuard {
 }
 
 #[derive(Default)]
-struct RateLimitedFormat(Mutex<HashMap<Identifier, TokenBucket>>);
+struct RateLimitedFormat(Mutex<HashMap<Identifier, LineLimit>>);
 
 impl<S, N> FormatEvent<S, N> for RateLimitedFormat
 where
@@ -51,10 +52,10 @@ where
         mut writer: Writer<'_>,
         event: &Event<'_>,
     ) -> std::fmt::Result {
-        let now = Instant::now();
+        let now_ns = read_unslewed_time_ns();
         let mut buckets = self.0.lock().map_err(|_| std::fmt::Error)?;
-        let bucket = buckets.entry(event.metadata().callsite()).or_insert(TokenBucket::new(now));
-        let Some(suppressed_count) = bucket.take_token(now) else { return Ok(()) };
+        let bucket = buckets.entry(event.metadata().callsite()).or_insert(LineLimit::new());
+        let Some(suppressed_count) = bucket.take_token(now_ns) else { return Ok(()) };
         drop(buckets);
         Format::default().with_target(false).format_event(context, writer.by_ref(), event)?;
         if suppressed_count > 0 {
@@ -64,24 +65,25 @@ where
     }
 }
 
-struct TokenBucket {
-    full_at: Instant,
+struct LineLimit {
+    bucket: TokenBucket,
     suppressed_count: u64,
 }
 
-impl TokenBucket {
-    fn new(now: Instant) -> Self {
-        Self { full_at: now, suppressed_count: 0 }
+impl LineLimit {
+    fn new() -> Self {
+        Self {
+            bucket: TokenBucket::new(BURST_LINE_COUNT, LINE_INTERVAL_NS, 0),
+            suppressed_count: 0,
+        }
     }
 
     /// Returns the number of lines suppressed since the last token, or `None` if there is no token.
-    fn take_token(&mut self, now: Instant) -> Option<u64> {
-        let full_at = self.full_at.max(now) + LINE_INTERVAL;
-        if full_at > now + LINE_INTERVAL * BURST_LINE_COUNT {
+    fn take_token(&mut self, now_ns: u64) -> Option<u64> {
+        if !self.bucket.try_take_token(now_ns) {
             self.suppressed_count += 1;
             return None;
         }
-        self.full_at = full_at;
         Some(std::mem::take(&mut self.suppressed_count))
     }
 }
@@ -92,10 +94,10 @@ mod tests {
 
     #[test]
     fn hour_of_flooding_writes_few_lines_and_counts_the_rest() {
-        let start = Instant::now();
-        let mut bucket = TokenBucket::new(start);
-        let times = (0..=360_000).map(|index| start + Duration::from_millis(10) * index);
-        let suppressed_counts: Vec<u64> = times.filter_map(|now| bucket.take_token(now)).collect();
+        let mut bucket = LineLimit::new();
+        let times = (0..=360_000).map(|index| index * NS_PER_S / 100);
+        let suppressed_counts: Vec<u64> =
+            times.filter_map(|now_ns| bucket.take_token(now_ns)).collect();
         assert_eq!(suppressed_counts.len(), 64 + 360);
         assert_eq!(suppressed_counts.iter().sum::<u64>(), 360_001 - 64 - 360);
     }

@@ -10,14 +10,13 @@ use std::sync::Arc;
 
 use flatwire_model::{
     ControlDatagram, ControlPriority, LinkId, NS_PER_MS, Network, OutboundRecord, PortIndex,
-    RelayId,
+    RelayId, TokenBucket,
 };
 
 use self::flood::{Flood, iter_port_links};
 use self::routes::Routes;
 pub use self::wire::{ControlBody, FloodPacket, NeighborState, decode_body};
 use crate::messages::encode;
-use crate::rate_limit::RateLimit;
 use crate::{ControlOutput, EdgeInput};
 
 /// The route index for each route variant, modulo the table's length, which divides 256.
@@ -27,7 +26,7 @@ const MIN_REPORT_INTERVAL_NS: u64 = 5 * NS_PER_MS;
 /// Limits the searches for alternative routes, which share a thread with the ingress and egress. A
 /// search visits up to every link, so the mean interval grows with their number.
 const SEARCH_INTERVAL_PER_LINK_NS: u64 = 50_000;
-const SEARCH_BURST_COUNT: u64 = 64;
+const SEARCH_BURST_COUNT: u32 = 64;
 
 pub struct Router {
     relay: RelayId,
@@ -37,7 +36,7 @@ pub struct Router {
     down_links: Arc<[LinkId]>,
     starting_relays: Arc<[RelayId]>,
     next_report_ns: u64,
-    search_limit: RateLimit,
+    search_limit: TokenBucket,
 }
 
 impl Router {
@@ -51,7 +50,7 @@ impl Router {
             down_links: Arc::default(),
             starting_relays: Arc::default(),
             next_report_ns: 0,
-            search_limit: RateLimit::new(search_interval_ns, SEARCH_BURST_COUNT),
+            search_limit: TokenBucket::new(SEARCH_BURST_COUNT, search_interval_ns, 0),
         }
     }
 
@@ -103,7 +102,7 @@ impl Router {
         let route_index = ROUTE_INDICES[usize::from(datagram.route_variant) % ROUTE_INDICES.len()];
         let is_available = priority == ControlPriority::Consensus
             || self.routes.is_cached(host, route_index)
-            || self.search_limit.try_acquire(now_ns);
+            || self.search_limit.try_take_token(now_ns);
         let path = self.routes.find_path(
             &self.network,
             host,

@@ -21,6 +21,7 @@ use std::sync::Arc;
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{
     AdminState, ControlDatagram, ControlPriority, NS_PER_MS, NS_PER_US, Network, NodeId, PublicKey,
+    TokenBucket,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -30,12 +31,12 @@ pub use self::channel::fuzz_frames;
 pub use self::event::*;
 use self::peer::Peer;
 use crate::ControlCounters;
-use crate::rate_limit::RateLimit;
 
 /// Largest body of a request, reply or notification.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// Spreads the Diffie-Hellman work of a node that connects to every relay at once.
-const INITIATION_LIMIT: RateLimit = RateLimit::new(400 * NS_PER_US, 8);
+const INITIATION_INTERVAL_NS: u64 = 400 * NS_PER_US;
+const INITIATION_BURST_COUNT: u32 = 8;
 const MAX_RECONNECT_JITTER_NS: u64 = 30 * NS_PER_MS;
 
 /// The state that all peers of a transport share.
@@ -45,7 +46,7 @@ struct Context {
     private_key: PrivateKey,
     boot_id: u64,
     rng: ChaCha20Rng,
-    initiation_limit: RateLimit,
+    initiation_limit: TokenBucket,
     events: VecDeque<TransportEvent>,
     counters: ControlCounters,
 }
@@ -103,7 +104,11 @@ impl Transport {
                 private_key,
                 boot_id: rng.random(),
                 rng,
-                initiation_limit: INITIATION_LIMIT,
+                initiation_limit: TokenBucket::new(
+                    INITIATION_BURST_COUNT,
+                    INITIATION_INTERVAL_NS,
+                    0,
+                ),
                 events: VecDeque::new(),
                 counters: ControlCounters::default(),
             },

@@ -5,7 +5,7 @@
 
 use flatwire_crypto::{Initiator, Responder};
 use flatwire_model::timing::MAX_BOUND_NS;
-use flatwire_model::{NS_PER_MS, NS_PER_S, NodeId};
+use flatwire_model::{NS_PER_MS, NS_PER_S, NodeId, TokenBucket};
 use rand::RngExt;
 
 use super::handshake_timer::HandshakeTimer;
@@ -13,11 +13,11 @@ use super::session::{Hello, Session};
 use super::wire::Header;
 use super::{Context, find_public_key};
 use crate::messages::{decode, encode};
-use crate::rate_limit::RateLimit;
 
 /// Most established sessions, and most unconfirmed ones.
 const MAX_SESSION_COUNT: usize = 3;
-const RESPONSE_LIMIT: RateLimit = RateLimit::new(25 * NS_PER_MS, 4);
+const RESPONSE_INTERVAL_NS: u64 = 25 * NS_PER_MS;
+const RESPONSE_BURST_COUNT: u32 = 4;
 const REPLACED_KEY_LIFETIME_NS: u64 = 30 * NS_PER_S;
 /// Once the new static key has a session, the old sessions only open messages that are in flight.
 const SUPERSEDED_KEY_LIFETIME_NS: u64 = MAX_BOUND_NS + NS_PER_S;
@@ -45,7 +45,7 @@ pub struct Sessions {
     is_initiation_reserved: bool,
     /// A route variant and a payload.
     unsent_response: Option<(u8, Vec<u8>)>,
-    response_limit: RateLimit,
+    response_limit: TokenBucket,
     next_key_id: u8,
     /// The sessions made with a replaced static key, and the time at which they end.
     expiring: Option<(u64, Vec<u8>)>,
@@ -69,7 +69,7 @@ impl Sessions {
             initiation: None,
             is_initiation_reserved: false,
             unsent_response: None,
-            response_limit: RESPONSE_LIMIT,
+            response_limit: TokenBucket::new(RESPONSE_BURST_COUNT, RESPONSE_INTERVAL_NS, 0),
             next_key_id: context.rng.random(),
             expiring: None,
         }
@@ -109,7 +109,7 @@ impl Sessions {
             if matches!(self.peer, NodeId::Relay(_))
                 && !std::mem::take(&mut self.is_initiation_reserved)
             {
-                let reserved_ns = context.initiation_limit.reserve_token(now_ns);
+                let reserved_ns = context.initiation_limit.take_token(now_ns);
                 if reserved_ns > now_ns {
                     self.is_initiation_reserved = true;
                     self.timer.defer_initiation(reserved_ns);
@@ -150,7 +150,7 @@ impl Sessions {
         route_variant: u8,
         context: &mut Context,
     ) -> Option<()> {
-        self.response_limit.try_acquire(now_ns).then_some(())?;
+        self.response_limit.try_take_token(now_ns).then_some(())?;
         if let Some(known) = self.unconfirmed.iter().find(|entry| entry.initiation == message) {
             self.unsent_response = Some((route_variant, known.response.clone()));
             return Some(());

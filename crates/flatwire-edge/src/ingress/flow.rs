@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use flatwire_flow::api::{IngressStatus, Message, Rejection, RouteHealth};
-use flatwire_flow::{Policer, prefetch_shared, prefetch_value};
+use flatwire_flow::{prefetch_shared, prefetch_value};
 use flatwire_model::envelope::compute_policed_interval_ns;
 use flatwire_model::timing::{INGRESS_ALLOWANCE_NS, POLICING_TOLERANCE_NS};
-use flatwire_model::{FlowState, Grant, NS_PER_MS, NS_PER_US, Route, assess_flow, is_route_intact};
+use flatwire_model::{
+    FlowState, Grant, NS_PER_MS, NS_PER_US, Route, TokenBucket, assess_flow, is_route_intact,
+};
 
 use super::ClaimKey;
 use super::copies::{SpareCopies, select_copies};
@@ -35,9 +37,9 @@ pub(super) struct IngressFlow {
     /// The time by which the records of this relay's previous boot have drained.
     pub drained_ns: u64,
     /// Judges the sender's own timestamps, so that a stall of this relay rejects nothing.
-    pub policer: Policer,
+    pub policer: TokenBucket,
     /// Makes the nominal arrivals conform to the booked demand, whatever the sender claims.
-    shaper: Policer,
+    shaper: TokenBucket,
     pub routes: Vec<LocalRoute>,
     copies: SpareCopies,
 }
@@ -46,7 +48,7 @@ impl IngressFlow {
     pub fn new(context: &Context, grant: Arc<Grant>) -> Self {
         let interval_ns = compute_policed_interval_ns(grant.spec.message_interval_ns);
         let build_bucket =
-            |tolerance_ns| Policer::new(grant.spec.burst_messages, interval_ns, tolerance_ns);
+            |tolerance_ns| TokenBucket::new(grant.spec.burst_messages, interval_ns, tolerance_ns);
         let refill_ns = interval_ns.saturating_mul(grant.spec.burst_messages.into());
         let max_wait_ns = if grant.flow.is_circuit() { MAX_REFILL_WAIT_NS } else { 0 };
         let restart_delay_ns = grant.bound_ns.max(refill_ns.min(max_wait_ns));

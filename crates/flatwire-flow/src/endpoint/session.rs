@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use flatwire_model::timing::{CLOCK_DRIFT_PPM, POLICING_TOLERANCE_NS};
-use flatwire_model::{FlowHealth, FlowState, NS_PER_MS, NS_PER_S};
+use flatwire_model::{FlowHealth, FlowState, NS_PER_MS, NS_PER_S, TokenBucket};
 
 use super::home::Context;
 use super::{MAX_HOME_COUNT, SESSION_MARGIN_NS};
-use crate::Policer;
 use crate::api::{ClientRequest, FlowInfo, IngressStatus, RequestId, RouteHealth};
 use crate::clock::ClockOffset;
 
@@ -39,7 +38,7 @@ pub(super) struct Session {
     /// Random, so it also identifies the session.
     pub first_sequence: u64,
     pub next_sequence: u64,
-    pub policer: Policer,
+    pub policer: TokenBucket,
     pub reported_health: FlowHealth,
     /// The highest grant version that a home has reported.
     grant_version: u32,
@@ -58,7 +57,7 @@ impl Session {
         let drift_ns = info.spec.message_interval_ns / (1_000_000 / (2 * CLOCK_DRIFT_PPM));
         let interval_ns = info.spec.message_interval_ns - drift_ns;
         Self {
-            policer: Policer::new(info.spec.burst_messages, interval_ns, POLICING_TOLERANCE_NS),
+            policer: TokenBucket::new(info.spec.burst_messages, interval_ns, POLICING_TOLERANCE_NS),
             reported_health: FlowHealth { state: FlowState::Protected, ..info.health },
             info,
             phase: Phase::Starting { requests: Vec::new(), timeout_ns: now_ns },

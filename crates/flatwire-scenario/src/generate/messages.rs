@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use flatwire_model::{FlowClass, NS_PER_MS, NS_PER_US, Network, SiteId};
+use flatwire_model::{FlowClass, NS_PER_MS, NS_PER_US, Network, SiteId, TokenBucket};
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
@@ -125,13 +125,12 @@ impl MessageGenerator<'_> {
     /// Delays each message until its flow's token bucket has a token.
     fn enforce_contracts(&mut self) {
         self.messages.sort_unstable();
-        let mut bucket_full_times_ns = vec![0_u64; self.flows.len()];
+        let create_bucket = |flow: &Flow| {
+            TokenBucket::new(flow.spec.burst_messages, flow.spec.message_interval_ns, 0)
+        };
+        let mut buckets: Vec<_> = self.flows.iter().map(create_bucket).collect();
         for message in &mut self.messages {
-            let spec = &self.flows[message.flow_index as usize].spec;
-            let full_time_ns = &mut bucket_full_times_ns[message.flow_index as usize];
-            let burst_credit_ns = u64::from(spec.burst_messages - 1) * spec.message_interval_ns;
-            message.time_ns = message.time_ns.max(full_time_ns.saturating_sub(burst_credit_ns));
-            *full_time_ns = message.time_ns.max(*full_time_ns) + spec.message_interval_ns;
+            message.time_ns = buckets[message.flow_index as usize].take_token(message.time_ns);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Publishers in virtual time, against the client library's policer and the default profile.
 
-use flatwire_flow::Policer;
+use flatwire_model::TokenBucket;
 
 use super::*;
 use crate::goose::frame::parse_frame;
@@ -36,7 +36,7 @@ fn publish_states(reference: u8, change_times_ms: &[u64], offsets_ms: &[u64]) ->
 fn find_dropped_frames(device_count: u32, mut frames: Vec<Frame>) -> Vec<Frame> {
     let (burst, rate) = (8 * device_count, 100 * device_count);
     let contract = Contract { burst: burst.into(), rate_per_second: rate.into() };
-    let mut policer = Policer::new(burst, 1_000_000_000 / u64::from(rate), 0);
+    let mut policer = TokenBucket::new(burst, 1_000_000_000 / u64::from(rate), 0);
     let mut scheduler = Scheduler::new(device_count as usize);
     frames.sort();
     frames.retain(|&Frame { time_us, publisher, reference, state, repeat }| {

@@ -1,17 +1,17 @@
 //! A token bucket in virtual scheduling form (the generic cell rate algorithm).
 
-use flatwire_model::MAX_REFILL_NS;
+use crate::MAX_REFILL_NS;
 
 /// Admits a burst of messages at once, and one more for each interval.
 #[derive(Clone, Copy, Debug)]
-pub struct Policer {
+pub struct TokenBucket {
     interval_ns: u64,
     /// How long before `full_ns` the bucket has its first token.
     lead_ns: u64,
     full_ns: u64,
 }
 
-impl Policer {
+impl TokenBucket {
     /// Creates a full bucket that admits messages up to `tolerance_ns` early. It refills within
     /// [`MAX_REFILL_NS`] whatever `interval_ns`, since a saturated instant would admit every message.
     pub fn new(burst_messages: u32, interval_ns: u64, tolerance_ns: u64) -> Self {
@@ -37,6 +37,15 @@ impl Policer {
         conforming_ns
     }
 
+    /// Removes a token if there is one at `time_ns`, and returns whether there was.
+    pub fn try_take_token(&mut self, time_ns: u64) -> bool {
+        let is_available = time_ns >= self.get_conforming_ns();
+        if is_available {
+            self.take_token(time_ns);
+        }
+        is_available
+    }
+
     /// Removes tokens so that the bucket is not full before `full_ns`.
     pub fn delay_refill(&mut self, full_ns: u64) {
         self.full_ns = self.full_ns.max(full_ns);
@@ -51,16 +60,16 @@ mod tests {
 
     #[test]
     fn admits_a_burst_and_then_one_message_per_interval() {
-        let mut policer = Policer::new(3, 100, 10);
-        let times: Vec<u64> = (0..5).map(|_| policer.take_token(1_000)).collect();
+        let mut bucket = TokenBucket::new(3, 100, 10);
+        let times: Vec<u64> = (0..5).map(|_| bucket.take_token(1_000)).collect();
         assert_eq!(times, [1_000, 1_000, 1_000, 1_090, 1_190]);
     }
 
     #[test]
     fn admits_only_the_burst_at_the_longest_interval() {
         for burst_messages in [1, 3, 100_000] {
-            let mut policer = Policer::new(burst_messages, u64::MAX, 10);
-            let times = (0..burst_messages + 2).map(|_| policer.take_token(1_000));
+            let mut bucket = TokenBucket::new(burst_messages, u64::MAX, 10);
+            let times = (0..burst_messages + 2).map(|_| bucket.take_token(1_000));
             assert_eq!(times.filter(|&time_ns| time_ns == 1_000).count(), burst_messages as usize);
         }
     }
@@ -69,9 +78,9 @@ mod tests {
         #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
         #[test]
         fn token_times_obey_the_arrival_curve(burst in 1u32..6, gaps in prop::collection::vec(0u64..250, 1..60)) {
-            let mut policer = Policer::new(burst, 100, 30);
+            let mut bucket = TokenBucket::new(burst, 100, 30);
             let mut now_ns = 0;
-            let times: Vec<u64> = gaps.iter().map(|gap| { now_ns += gap; policer.take_token(now_ns) }).collect();
+            let times: Vec<u64> = gaps.iter().map(|gap| { now_ns += gap; bucket.take_token(now_ns) }).collect();
             for (first, start_ns) in times.iter().enumerate() {
                 for (offset, end_ns) in times[first..].iter().enumerate() {
                     prop_assert!((offset as u64) < u64::from(burst) + (end_ns - start_ns + 30) / 100);
