@@ -10,7 +10,7 @@ pub(crate) struct RecordSizes {
 }
 
 impl RecordSizes {
-    pub fn add_path(&mut self, budget_index: usize, record_bytes: u64) {
+    pub(crate) fn add_path(&mut self, budget_index: usize, record_bytes: u64) {
         match self.find_entry(budget_index, record_bytes) {
             Ok(index) => self.path_counts[index].1 += 1,
             Err(index) => {
@@ -19,7 +19,7 @@ impl RecordSizes {
         }
     }
 
-    pub fn remove_path(&mut self, budget_index: usize, record_bytes: u64) {
+    pub(crate) fn remove_path(&mut self, budget_index: usize, record_bytes: u64) {
         let index =
             self.find_entry(budget_index, record_bytes).expect("released demand was not booked");
         self.path_counts[index].1 -= 1;
@@ -30,7 +30,7 @@ impl RecordSizes {
 
     /// Returns, for each grid interval, all but one byte of the largest record whose budget exceeds
     /// it. A path with a smaller budget blocks by no more than its own demand, which is then absent.
-    pub fn compute_blocking_bytes(&self) -> [u16; BUDGET_COUNT] {
+    pub(crate) fn compute_blocking_bytes(&self) -> [u16; BUDGET_COUNT] {
         let mut blocking_bytes = [0; BUDGET_COUNT];
         for &((budget_index, record_bytes), _) in &self.path_counts {
             // The largest record of each budget comes last.

@@ -39,8 +39,11 @@ pub(crate) fn find_interval(window_ns: u64) -> usize {
 pub struct Traffic {
     /// Size of the largest record body.
     pub body_bytes: usize,
+    /// The records into which the largest message is split.
     pub records_per_message: u64,
+    /// The depth of the flow's token bucket.
     pub burst_messages: u64,
+    /// The refill interval of one token.
     pub message_interval_ns: u64,
     /// Number of paths among which the route's messages alternate.
     pub path_count: u64,
@@ -124,7 +127,12 @@ pub(crate) struct HopDemand {
 }
 
 impl HopDemand {
-    pub fn new(traffic: Traffic, spacing_ns: u64, hop_index: usize, hop_count: usize) -> Self {
+    pub(crate) fn new(
+        traffic: Traffic,
+        spacing_ns: u64,
+        hop_index: usize,
+        hop_count: usize,
+    ) -> Self {
         Self {
             traffic,
             record_bytes: compute_record_bytes(traffic.body_bytes, hop_count - hop_index) as u64,
@@ -135,7 +143,7 @@ impl HopDemand {
     }
 
     /// Returns the shortest window that holds more than `record_count` nominal starts.
-    pub fn compute_span_ns(&self, record_count: u64) -> u64 {
+    pub(crate) fn compute_span_ns(&self, record_count: u64) -> u64 {
         let spaced_ns = record_count.saturating_mul(self.spacing_ns);
         let fragment_ns = record_count % self.traffic.records_per_message * self.spacing_ns;
         let policed_ns = self.traffic.compute_span_ns(record_count).saturating_add(fragment_ns);
@@ -165,13 +173,16 @@ impl HopDemand {
     }
 
     /// Returns the value at the last grid point of a line that stays above the staircase.
-    pub fn count_tail_records(&self) -> u64 {
+    pub(crate) fn count_tail_records(&self) -> u64 {
         let ingress_ns = self.to_ingress_window_ns(BUDGET_GRID_NS[TAIL_INDEX]);
         self.traffic.count_records(ingress_ns) + self.traffic.records_per_message
     }
 
     /// Iterates over runs of grid intervals with the bytes that are due within each of them.
-    pub fn iter_steps(&self, budget_index: usize) -> impl Iterator<Item = (Range<usize>, u64)> {
+    pub(crate) fn iter_steps(
+        &self,
+        budget_index: usize,
+    ) -> impl Iterator<Item = (Range<usize>, u64)> {
         let mut end = budget_index;
         std::iter::from_fn(move || {
             let start = Some(end).filter(|&start| start < BUDGET_COUNT)?;
@@ -183,21 +194,21 @@ impl HopDemand {
     }
 
     /// Returns the bytes that are due within each grid interval.
-    pub fn compute_due_bytes(&self, budget_index: usize) -> [u64; BUDGET_COUNT] {
+    pub(crate) fn compute_due_bytes(&self, budget_index: usize) -> [u64; BUDGET_COUNT] {
         let mut due_bytes = [0; BUDGET_COUNT];
         self.iter_steps(budget_index).for_each(|(indices, bytes)| due_bytes[indices].fill(bytes));
         due_bytes
     }
 
     /// Returns the long-term rate, rounded up.
-    pub fn compute_bytes_per_second(&self) -> u64 {
+    pub(crate) fn compute_bytes_per_second(&self) -> u64 {
         let message_bytes = self.record_bytes * self.traffic.records_per_message;
         let interval_ns = self.traffic.message_interval_ns.saturating_mul(self.traffic.path_count);
         (message_bytes * (NS_PER_S * PPM).div_ceil(self.scale_ppm)).div_ceil(interval_ns)
     }
 
     /// Returns the most by which the nominal starts in any window exceed the long-term rate.
-    pub fn compute_burst_bytes(&self) -> u64 {
+    pub(crate) fn compute_burst_bytes(&self) -> u64 {
         let Traffic { burst_messages, message_interval_ns, path_count, .. } = self.traffic;
         let message_bytes = self.record_bytes * self.traffic.records_per_message;
         let lead_ns = self.to_ingress_window_ns(0) + 1 + POLICING_TOLERANCE_NS;

@@ -12,8 +12,11 @@ use crate::demand::Traffic;
 
 /// Displays one table for each path of a flow.
 pub struct BoundExplanation<'a> {
+    /// Supplies the links' latencies and schedules.
     pub network: &'a Network,
+    /// The flow's contract.
     pub spec: &'a FlowSpec,
+    /// The routes to explain.
     pub legs: &'a [Leg],
 }
 

@@ -68,7 +68,7 @@ pub(crate) struct LinkLedger {
 }
 
 impl LinkLedger {
-    pub fn new(schedule: Schedule, fixed_delay_ns: u64, pricing: Pricing) -> Self {
+    pub(crate) fn new(schedule: Schedule, fixed_delay_ns: u64, pricing: Pricing) -> Self {
         let slot_bytes = schedule.slot_guaranteed_bytes();
         let supply_bytes = std::array::from_fn(|index| {
             // One slot less puts the tail on a line that stays below the staircase.
@@ -91,14 +91,14 @@ impl LinkLedger {
         }
     }
 
-    pub fn covers_demand_of(&self, other: &Self) -> bool {
+    pub(crate) fn covers_demand_of(&self, other: &Self) -> bool {
         other.demand_bytes_per_second <= self.compute_rate_limit(Share::Whole)
             && (0..BUDGET_COUNT)
                 .all(|index| other.get_needed_bytes(index) <= self.supply_bytes[index])
     }
 
     /// Returns the least supply for the booked demand of the grid interval `index`.
-    pub fn get_needed_bytes(&self, index: usize) -> u32 {
+    pub(crate) fn get_needed_bytes(&self, index: usize) -> u32 {
         match self.demand_bytes[index] {
             0 => 0,
             due_bytes => due_bytes.saturating_add(self.blocking_bytes[index].into()),
@@ -106,7 +106,7 @@ impl LinkLedger {
     }
 
     /// Returns this link with the demand of `other`, if its supply is the same or covers that.
-    pub fn with_demand_of(&self, other: &Self) -> Option<Self> {
+    pub(crate) fn with_demand_of(&self, other: &Self) -> Option<Self> {
         let is_covered = self.schedule == other.schedule || self.covers_demand_of(other);
         is_covered.then(|| Self {
             demand_bytes_per_second: other.demand_bytes_per_second,
@@ -119,7 +119,7 @@ impl LinkLedger {
         })
     }
 
-    pub fn booked_bytes_per_second(&self) -> u64 {
+    pub(crate) fn booked_bytes_per_second(&self) -> u64 {
         self.demand_bytes_per_second
     }
 
@@ -127,7 +127,7 @@ impl LinkLedger {
         share.scale_supply(self.supply_bytes_per_second * MAX_RATE_PERCENT / 100)
     }
 
-    pub fn has_free_rate(&self, bytes_per_second: u64, share: Share) -> bool {
+    pub(crate) fn has_free_rate(&self, bytes_per_second: u64, share: Share) -> bool {
         self.demand_bytes_per_second + bytes_per_second <= self.compute_rate_limit(share)
     }
 
@@ -148,13 +148,13 @@ impl LinkLedger {
     }
 
     /// Returns whether a record of any size can block the booked demand.
-    pub fn is_extensible(&self) -> bool {
+    pub(crate) fn is_extensible(&self) -> bool {
         self.compute_max_record_bytes(BUDGET_COUNT) > MAX_BLOCKING_BYTES as u64
     }
 
     /// Returns whether the link has the rate for a path, and room for its records to block others.
     /// Neither depends on the path's budget: a record that is due takes more than one that blocks.
-    pub fn can_carry_records(
+    pub(crate) fn can_carry_records(
         &self,
         record_bytes: u64,
         bytes_per_second: u64,
@@ -165,7 +165,7 @@ impl LinkLedger {
     }
 
     /// The admission test. Adds `demand` and returns true if it passes.
-    pub fn try_add_demand(
+    pub(crate) fn try_add_demand(
         &mut self,
         demand: &HopDemand,
         budget_index: usize,
@@ -184,13 +184,13 @@ impl LinkLedger {
     }
 
     /// Adds `demand` without the admission test.
-    pub fn add_demand(&mut self, demand: &HopDemand, budget_index: usize) {
+    pub(crate) fn add_demand(&mut self, demand: &HopDemand, budget_index: usize) {
         self.record_sizes.add_path(budget_index, demand.record_bytes);
         self.update_demand(demand, &demand.compute_due_bytes(budget_index), u64::checked_add);
     }
 
     /// Subtracts a demand that was added before.
-    pub fn subtract_demand(&mut self, demand: &HopDemand, budget_index: usize) {
+    pub(crate) fn subtract_demand(&mut self, demand: &HopDemand, budget_index: usize) {
         self.record_sizes.remove_path(budget_index, demand.record_bytes);
         self.update_demand(demand, &demand.compute_due_bytes(budget_index), u64::checked_sub);
     }
@@ -214,7 +214,7 @@ impl LinkLedger {
 
     /// Returns the longest time for which records can keep the link busy if they arrive at their
     /// nominal starts. Earlier arrivals add no demand to any window.
-    pub fn compute_busy_period_ns(&self) -> u64 {
+    pub(crate) fn compute_busy_period_ns(&self) -> u64 {
         let backlog_bytes =
             self.burst_bytes + MAX_BLOCKING_BYTES as u64 + self.schedule.slot_guaranteed_bytes();
         // Only an overbooked link exceeds the limit. Its capacity must still be released in finite time.
@@ -226,12 +226,12 @@ impl LinkLedger {
     }
 
     /// Returns whether `bytes` are free in the grid interval `index` and all later ones.
-    pub fn has_free_bytes(&self, bytes: u64, index: usize, share: Share) -> bool {
+    pub(crate) fn has_free_bytes(&self, bytes: u64, index: usize, share: Share) -> bool {
         bytes <= self.profile().headroom_bytes[share as usize][index].into()
     }
 
     /// Returns the first grid interval from which `bytes` are free in every interval.
-    pub fn find_free_interval(&self, bytes: u64, share: Share) -> Option<usize> {
+    pub(crate) fn find_free_interval(&self, bytes: u64, share: Share) -> Option<usize> {
         let headroom = &self.profile().headroom_bytes[share as usize];
         // The result is usually small, so a scan touches fewer cache lines than a bisection.
         let mut index = 0;
@@ -246,13 +246,13 @@ impl LinkLedger {
     }
 
     /// Returns the index of the smallest budget with which `demand` passes the admission test.
-    pub fn find_least_budget(&self, demand: &HopDemand, share: Share) -> Option<usize> {
+    pub(crate) fn find_least_budget(&self, demand: &HopDemand, share: Share) -> Option<usize> {
         let budget_ns = self.find_least_budget_ns(demand, share)?;
         Some(BUDGET_GRID_NS.partition_point(|&point_ns| point_ns < budget_ns))
     }
 
     /// Like [`Self::find_least_budget`], before rounding up to the grid.
-    pub fn find_least_budget_ns(&self, demand: &HopDemand, share: Share) -> Option<u64> {
+    pub(crate) fn find_least_budget_ns(&self, demand: &HopDemand, share: Share) -> Option<u64> {
         let headroom = &self.profile().headroom_bytes[share as usize];
         let count_free_records = |index: usize| u64::from(headroom[index]) / demand.record_bytes;
         let tail_count = demand.count_tail_records();
@@ -276,7 +276,7 @@ impl LinkLedger {
     }
 
     /// Returns the price of booking `demand` with the budget at `budget_index`.
-    pub fn compute_price(&self, demand: &HopDemand, budget_index: usize) -> f32 {
+    pub(crate) fn compute_price(&self, demand: &HopDemand, budget_index: usize) -> f32 {
         let prices = &self.profile().prices;
         let (mut price, mut priced_bytes) = (0.0, 0);
         // Later steps hardly depend on the budget or the spacing.
@@ -290,7 +290,7 @@ impl LinkLedger {
         price
     }
 
-    pub fn profile(&self) -> &Profile {
+    pub(crate) fn profile(&self) -> &Profile {
         self.profile.get_or_init(|| self.compute_profile())
     }
 

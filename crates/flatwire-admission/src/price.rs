@@ -25,7 +25,7 @@ pub(crate) enum Pricing {
 }
 
 impl Pricing {
-    pub fn new(network: &Network) -> Self {
+    pub(crate) fn new(network: &Network) -> Self {
         let leased = network.iter_directions().filter(|&direction| is_leased(network, direction));
         let (mut cover_bps, mut capacity_bps) = (0, 0_u64);
         for direction in leased {
@@ -42,7 +42,7 @@ impl Pricing {
     /// Returns the price of the whole supply of the grid interval `index`. It is steep at every
     /// `utilization`, so the fullest link of a path gets most of the slack long before it is full.
     #[inline]
-    pub fn compute_window_price(self, index: usize, utilization: f32) -> f32 {
+    pub(crate) fn compute_window_price(self, index: usize, utilization: f32) -> f32 {
         let compute_ratio = |limit_ns| (BUDGET_GRID_NS[index] as f32 / limit_ns as f32).min(1.0);
         // The cap keeps the price of an overbooked link finite.
         let utilization = utilization.min(2.0);

@@ -18,7 +18,9 @@ use crate::topology::Outages;
 pub struct Repair {
     /// All legs of the flow. A route that is kept has the same index as before.
     pub legs: Vec<Leg>,
+    /// The routes that `legs` has and the grant had not.
     pub added: Vec<Route>,
+    /// The routes that the grant had and `legs` has not.
     pub removed: Vec<Route>,
     /// Least time from this repair's installation at the ingress to the flow's next repair. It is
     /// nonzero if budgets were cut, since messages under the old budgets are that much slower.

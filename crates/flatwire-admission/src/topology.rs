@@ -20,7 +20,9 @@ pub fn is_leased(network: &Network, direction: DirectedLinkId) -> bool {
 /// Relays and link directions that are out of service.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outages {
+    /// The relays that forward nothing.
     pub relays: BTreeSet<RelayId>,
+    /// The directions that carry nothing.
     pub directions: BTreeSet<DirectedLinkId>,
 }
 
@@ -90,7 +92,7 @@ pub(crate) struct Distance {
 
 impl Distance {
     /// Exceeds every bound, and can be added to without overflow.
-    pub const UNREACHABLE: Self = Self { delay_ns: 1 << 50, hop_count: MAX_HOP_COUNT };
+    pub(crate) const UNREACHABLE: Self = Self { delay_ns: 1 << 50, hop_count: MAX_HOP_COUNT };
 }
 
 /// The part of a ledger that bookings do not change.
@@ -105,7 +107,7 @@ pub(crate) struct Topology {
 }
 
 impl Topology {
-    pub fn new(network: Arc<Network>, idle_links: Vec<Arc<LinkLedger>>) -> Self {
+    pub(crate) fn new(network: Arc<Network>, idle_links: Vec<Arc<LinkLedger>>) -> Self {
         let first_group = network.relays.len() + network.links.len();
         let mut groups = BTreeMap::new();
         let create_edge = |direction: DirectedLinkId| {
@@ -142,7 +144,7 @@ impl Topology {
     }
 
     /// Returns the distance from each relay to `target`, computed on first use.
-    pub fn get_distances(&self, target: RelayId) -> &[Distance] {
+    pub(crate) fn get_distances(&self, target: RelayId) -> &[Distance] {
         let find_costs = |get_cost: fn(&GraphEdge) -> u64| {
             dijkstra_all(&target, |&relay| {
                 self.network.get_relay(relay).ports.iter().map(move |port| {
@@ -164,16 +166,16 @@ impl Topology {
     }
 
     /// Returns whether new routes may pass through `relay`.
-    pub fn is_transit(&self, relay: RelayId) -> bool {
+    pub(crate) fn is_transit(&self, relay: RelayId) -> bool {
         let relay = self.network.get_relay(relay);
         relay.transit && relay.state == AdminState::Active
     }
 
-    pub fn get_link_resource(&self, direction: DirectedLinkId) -> Resource {
+    pub(crate) fn get_link_resource(&self, direction: DirectedLinkId) -> Resource {
         self.edges[direction.to_index()].resources[1]
     }
 
-    pub fn refuse_capacity(&self, direction: DirectedLinkId) -> Refusal {
+    pub(crate) fn refuse_capacity(&self, direction: DirectedLinkId) -> Refusal {
         Refusal::Capacity { link: self.network.format_direction(direction) }
     }
 }

@@ -17,7 +17,7 @@ pub(crate) struct Cores {
 
 impl Cores {
     /// Divides the cores that no relay has to itself. On a small host the applications share them.
-    pub fn new(plan: &CorePlan) -> Self {
+    pub(crate) fn new(plan: &CorePlan) -> Self {
         match &plan.shared_cores[plan.event_loop_cores.len()..] {
             [alarm_receiver, trips, devices @ ..] if devices.len() >= SUBSTATION_COUNT => Self {
                 devices: devices.to_vec(),
@@ -33,7 +33,7 @@ impl Cores {
     }
 
     /// Real devices share no processor, so they get one pinned thread for each substation.
-    pub fn build_device_runtime(&self) -> std::io::Result<Runtime> {
+    pub(crate) fn build_device_runtime(&self) -> std::io::Result<Runtime> {
         let (cores, thread_count) = (self.devices.clone(), AtomicUsize::new(0));
         let pin_thread = move || {
             let index = thread_count.fetch_add(1, Ordering::Relaxed);

@@ -6,21 +6,21 @@ use flatwire_model::{
 use flatwire_scenario::Scenario;
 
 /// The dual-homed endpoint that receives every alarm.
-pub const ALARM_RECEIVER: &str = "scada";
+pub(crate) const ALARM_RECEIVER: &str = "scada";
 /// Another endpoint at the same two relays, which receives only trips.
-pub const TRIP_RECEIVER: &str = "breaker";
+pub(crate) const TRIP_RECEIVER: &str = "breaker";
 /// An endpoint at the relay of the first device. It also sends the trips.
-pub const LOCAL_RECEIVER: &str = "local-receiver";
-pub const DEVICE_COUNT: usize = 400;
-pub const SUBSTATION_COUNT: usize = 8;
+pub(crate) const LOCAL_RECEIVER: &str = "local-receiver";
+pub(crate) const DEVICE_COUNT: usize = 400;
+pub(crate) const SUBSTATION_COUNT: usize = 8;
 
 /// Returns the name of a sending endpoint.
-pub fn format_device(index: usize) -> String {
+pub(crate) fn format_device(index: usize) -> String {
     format!("device-{index}")
 }
 
 /// Creates a link that is short enough to need no emulator.
-pub fn create_fast_link(relays: [RelayId; 2], cells_per_slot: u16) -> Link {
+pub(crate) fn create_fast_link(relays: [RelayId; 2], cells_per_slot: u16) -> Link {
     let capacity_bps = if cells_per_slot <= 16 { 1_000_000_000 } else { 10_000_000_000 };
     let schedule = Schedule { cell_bytes: 1_472, period_us: 500, cells_per_slot };
     Link { schedules: [schedule; 2], ..Link::new(relays, 100 * NS_PER_US, capacity_bps) }
@@ -28,7 +28,7 @@ pub fn create_fast_link(relays: [RelayId; 2], cells_per_slot: u16) -> Link {
 
 /// Creates the scenario. With fewer than
 /// [`SUBSTATION_COUNT`] substations they have the largest slots that one send call takes.
-pub fn create_scenario(substation_count: usize) -> Result<Scenario, NetworkError> {
+pub(crate) fn create_scenario(substation_count: usize) -> Result<Scenario, NetworkError> {
     let cells_per_slot = if substation_count == SUBSTATION_COUNT { 16 } else { 44 };
     let create_link = |relays| create_fast_link(relays, cells_per_slot);
     let mut network = Network::default();

@@ -10,7 +10,7 @@ use flatwire_sys::thread::set_affinity;
 use tokio::sync::oneshot;
 
 /// Records the time at which the application takes each message. Dropping it ends the thread.
-pub struct Receiver {
+pub(crate) struct Receiver {
     pub client: Client,
     delivery_times: mpsc::Receiver<Instant>,
     /// The sequence number and delivery time of each trip.
@@ -19,7 +19,7 @@ pub struct Receiver {
 }
 
 impl Receiver {
-    pub async fn start(
+    pub(crate) async fn start(
         cluster: &Cluster,
         endpoint: String,
         home_count: usize,
@@ -60,12 +60,12 @@ impl Receiver {
     }
 
     /// Returns the time from `start` to each delivery of a trip since the last call.
-    pub fn take_trip_latencies_ns(&self, start: Instant) -> Vec<u64> {
+    pub(crate) fn take_trip_latencies_ns(&self, start: Instant) -> Vec<u64> {
         self.trip_times.try_iter().map(|(_, time)| (time - start).as_nanos() as u64).collect()
     }
 
     /// Returns the time from `start` to each other delivery since the last call.
-    pub fn take_latencies_ns(&self, start: Instant) -> Vec<u64> {
+    pub(crate) fn take_latencies_ns(&self, start: Instant) -> Vec<u64> {
         self.delivery_times.try_iter().map(|time| (time - start).as_nanos() as u64).collect()
     }
 }

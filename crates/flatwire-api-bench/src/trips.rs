@@ -24,7 +24,11 @@ pub(crate) struct TripProbe {
 }
 
 impl TripProbe {
-    pub async fn open(cluster: &Cluster, sender: &Client, cores: &[usize]) -> anyhow::Result<Self> {
+    pub(crate) async fn open(
+        cluster: &Cluster,
+        sender: &Client,
+        cores: &[usize],
+    ) -> anyhow::Result<Self> {
         let receiver = Receiver::start(cluster, TRIP_RECEIVER.into(), 2, cores).await?;
         let options = FlowOptions {
             burst_messages: TRIPS_PER_BURST,
@@ -40,7 +44,7 @@ impl TripProbe {
     }
 
     /// Sends one burst's trips from `start` on, and waits for their outcomes.
-    pub async fn send_trips(&mut self, start: Instant) -> anyhow::Result<()> {
+    pub(crate) async fn send_trips(&mut self, start: Instant) -> anyhow::Result<()> {
         let flow = self.flow.clone();
         let send_trip = move |index| {
             let due_time: Instant = start + TRIP_INTERVAL * index;
@@ -61,7 +65,7 @@ impl TripProbe {
     }
 
     /// Reports the trips to `alarm_receiver`, and those to the other receiver.
-    pub fn create_reports(&self, alarm_receiver: &Receiver) -> [BurstReport; 2] {
+    pub(crate) fn create_reports(&self, alarm_receiver: &Receiver) -> [BurstReport; 2] {
         [alarm_receiver, &self.receiver].map(|receiver| {
             let latencies = receiver
                 .trip_times

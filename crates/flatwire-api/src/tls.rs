@@ -42,7 +42,7 @@ pub(crate) struct PinnedVerifier {
 }
 
 impl PinnedVerifier {
-    pub fn new(certificate_file: &Path) -> Result<Arc<Self>, ConnectError> {
+    pub(crate) fn new(certificate_file: &Path) -> Result<Arc<Self>, ConnectError> {
         read_certificates(certificate_file)?;
         Ok(Arc::new(Self {
             certificate_file: std::path::absolute(certificate_file)

@@ -7,10 +7,15 @@ use serde::{Deserialize, Serialize};
 /// Nearest-rank quantiles. Every field is zero if there is no sample.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quantiles {
+    /// The number of samples.
     pub sample_count: u64,
+    /// The median.
     pub p50_ns: u64,
+    /// The 99th percentile.
     pub p99_ns: u64,
+    /// The 99.99th percentile.
     pub p99_99_ns: u64,
+    /// The largest sample.
     pub max_ns: u64,
 }
 

@@ -27,7 +27,7 @@ fn admit_flow(ledger: &mut Ledger, spec: &FlowSpec) -> Option<Vec<Route>> {
 }
 
 impl<'a> Experiment<'a> {
-    pub fn new(instance: &'a Instance, network: Network) -> Self {
+    pub(crate) fn new(instance: &'a Instance, network: Network) -> Self {
         let fixed_delays = FixedDelays::new(&network);
         Self {
             requests: &instance.requests,
@@ -37,7 +37,7 @@ impl<'a> Experiment<'a> {
     }
 
     /// Counts the admissions of the production search, after `change_spec` has edited each request.
-    pub fn count_flows(&self, change_spec: impl Fn(&Request, &mut FlowSpec)) -> usize {
+    pub(crate) fn count_flows(&self, change_spec: impl Fn(&Request, &mut FlowSpec)) -> usize {
         let mut ledger = self.idle_ledger.clone();
         let is_admitted = |request: &&Request| {
             let mut spec = request.spec.clone();
@@ -60,14 +60,14 @@ impl<'a> Experiment<'a> {
     }
 
     /// Fitted budgets on the fastest route pair only.
-    pub fn count_flows_without_route_choice(&self) -> usize {
+    pub(crate) fn count_flows_without_route_choice(&self) -> usize {
         self.count_bookings(|ledger, request| {
             Vec::from_iter(refit_routes(ledger, &request.spec, &request.candidates[0]))
         })
     }
 
     /// The slack divided equally among the hops and the gaps of the burst, on the fastest pair.
-    pub fn count_flows_with_equal_budgets(&self) -> usize {
+    pub(crate) fn count_flows_with_equal_budgets(&self) -> usize {
         self.count_bookings(|_, request| {
             let gap_count = request.traffic.count_records(0) - 1;
             vec![self.assign_budgets(request, &request.candidates[0], |slack_ns, hop_count| {
@@ -78,7 +78,7 @@ impl<'a> Experiment<'a> {
     }
 
     /// The whole slack as the budget of every hop. No scheduler keeps the bounds that this admits.
-    pub fn count_yardstick_flows(&self) -> usize {
+    pub(crate) fn count_yardstick_flows(&self) -> usize {
         self.count_bookings(|ledger, request| {
             let compute_price = |hop: &Hop| {
                 let wire_bps = ledger.network().get_schedule(hop.direction).wire_bps();
@@ -117,7 +117,7 @@ impl<'a> Experiment<'a> {
 
     /// Periodically searches every admitted flow again and moves it make-before-break. Hold times
     /// are not charged, so the result is optimistic.
-    pub fn count_flows_with_moves(&self) -> usize {
+    pub(crate) fn count_flows_with_moves(&self) -> usize {
         let mut ledger = self.idle_ledger.clone();
         let mut flows: Vec<(&FlowSpec, Vec<Route>)> = Vec::new();
         for requests in self.requests.chunks(self.requests.len() / MOVE_ROUND_COUNT + 1) {
@@ -135,7 +135,7 @@ impl<'a> Experiment<'a> {
 
     /// Alarms between the same relays share one spaced reservation, which is searched again
     /// whenever one joins. The change is free and the rate is not summed, so the result is optimistic.
-    pub fn count_flows_with_shared_reservations(&self) -> usize {
+    pub(crate) fn count_flows_with_shared_reservations(&self) -> usize {
         let mut ledger = self.idle_ledger.clone();
         let network = self.idle_ledger.network();
         let mut trunks: BTreeMap<_, (u32, FlowSpec, Vec<Route>)> = BTreeMap::new();

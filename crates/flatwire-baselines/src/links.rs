@@ -16,7 +16,7 @@ pub(crate) struct CellLinks {
 }
 
 impl CellLinks {
-    pub fn new(instance: &Instance, cell_bytes: u16, is_packed: bool) -> Self {
+    pub(crate) fn new(instance: &Instance, cell_bytes: u16, is_packed: bool) -> Self {
         let schedule = Schedule { cell_bytes, ..Schedule::default() };
         let network = instance.create_network(|_| schedule);
         let long_slot = Schedule { cells_per_slot: 1_024, ..schedule };
@@ -36,7 +36,7 @@ impl CellLinks {
 
     /// Returns the cells of one message. Baselines keep flow state at each hop, so their records
     /// carry no path. Without packing, no two messages share a cell.
-    pub fn count_message_cells(&self, request: &Request) -> f64 {
+    pub(crate) fn count_message_cells(&self, request: &Request) -> f64 {
         let cell_count =
             compute_record_bytes(request.traffic.body_bytes, 0) as f64 / self.payload_bytes;
         if self.is_packed { cell_count } else { cell_count.ceil() }

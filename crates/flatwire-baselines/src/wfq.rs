@@ -49,7 +49,7 @@ pub(crate) fn count_wfq_flows(instance: &Instance, features: WfqFeatures) -> usi
 }
 
 impl<'a> Wfq<'a> {
-    pub fn new(
+    pub(crate) fn new(
         instance: &Instance,
         links: &'a CellLinks,
         load_exponent: f64,
@@ -62,7 +62,7 @@ impl<'a> Wfq<'a> {
     }
 
     /// Reserves rates for `request`, and returns its share of the direction of each hop.
-    pub fn admit_flow(
+    pub(crate) fn admit_flow(
         &mut self,
         request: &Request,
         candidate_count: usize,

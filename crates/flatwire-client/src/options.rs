@@ -48,14 +48,19 @@ impl ConnectOptions {
 /// The traffic contract and the guarantees of a flow.
 #[derive(Clone, Debug, PartialEq)]
 pub struct FlowOptions {
+    /// The names of the receiving endpoints.
     pub destinations: Vec<String>,
+    /// Sets the priority of admission and restoration.
     pub class: FlowClass,
     /// The request is refused unless the worst-case delay is at most this.
     pub deadline: Duration,
+    /// Longer messages are rejected.
     pub max_message_bytes: u32,
     /// Most messages that may be sent at once.
     pub burst_messages: u32,
+    /// The rate at which the burst allowance refills.
     pub peak_messages_per_second: f64,
+    /// The failures that the flow must survive without a loss.
     pub protection: Protection,
 }
 

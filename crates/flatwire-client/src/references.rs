@@ -22,13 +22,13 @@ pub(crate) struct SessionReferences {
 }
 
 impl SessionReferences {
-    pub fn start_open(&mut self, request: RequestId, name: &str) {
+    pub(crate) fn start_open(&mut self, request: RequestId, name: &str) {
         self.pending_opens.insert(request, name.to_owned());
         self.update_entry(name, |entry| entry.pending_open_count += 1);
     }
 
     /// Converts `request`, if it was started here, to a reference to `opened_flow`.
-    pub fn complete_open(&mut self, request: RequestId, opened_flow: Option<FlowId>) {
+    pub(crate) fn complete_open(&mut self, request: RequestId, opened_flow: Option<FlowId>) {
         let Some(name) = self.pending_opens.remove(&request) else { return };
         self.update_entry(&name, |entry| {
             entry.pending_open_count -= 1;
@@ -38,22 +38,22 @@ impl SessionReferences {
         });
     }
 
-    pub fn is_pending_open(&self, request: RequestId) -> bool {
+    pub(crate) fn is_pending_open(&self, request: RequestId) -> bool {
         self.pending_opens.contains_key(&request)
     }
 
-    pub fn add_reference(&mut self, name: &str, flow: FlowId) {
+    pub(crate) fn add_reference(&mut self, name: &str, flow: FlowId) {
         self.update_entry(name, |entry| *entry.sender_counts.entry(flow).or_default() += 1);
     }
 
-    pub fn remove_reference(&mut self, name: &str, flow: FlowId) {
+    pub(crate) fn remove_reference(&mut self, name: &str, flow: FlowId) {
         self.update_entry(name, |entry| {
             entry.sender_counts.entry(flow).and_modify(|count| *count -= 1);
         });
     }
 
     /// Returns the next flow whose session must be released.
-    pub fn pop_unreferenced_flow(&mut self) -> Option<FlowId> {
+    pub(crate) fn pop_unreferenced_flow(&mut self) -> Option<FlowId> {
         self.unreferenced_flows.pop()
     }
 

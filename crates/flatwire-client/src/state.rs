@@ -68,7 +68,7 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(config: EndpointConfig, addresses: impl Iterator<Item = String>) -> Self {
+    pub(crate) fn new(config: EndpointConfig, addresses: impl Iterator<Item = String>) -> Self {
         let state = State {
             is_receiving: config.is_receiver,
             core: EndpointCore::new(read_unslewed_time_ns(), config, rand::random()),
@@ -93,19 +93,19 @@ impl Shared {
         }
     }
 
-    pub fn lock_state(&self) -> MutexGuard<'_, State> {
+    pub(crate) fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no thread panics while it holds the client state")
     }
 
     /// Applies `change` at the current time, acts on the core's outputs and wakes all waiters.
-    pub fn update_state<T>(&self, change: impl FnOnce(&mut State, u64) -> T) -> T {
+    pub(crate) fn update_state<T>(&self, change: impl FnOnce(&mut State, u64) -> T) -> T {
         let result = self.drive_core(change);
         self.changed.notify_waiters();
         result
     }
 
     /// Calls `poll` after each change until it returns a value, or `None` once the client is closed.
-    pub async fn wait_until<T>(
+    pub(crate) async fn wait_until<T>(
         &self,
         mut poll: impl FnMut(&mut State, u64) -> Option<T>,
     ) -> Option<T> {
@@ -122,7 +122,7 @@ impl Shared {
     /// Takes a waiting message, and leaves its acknowledgement to the timer task, so that those of a
     /// burst share a request. After `Ready(None)` the caller must drive the core, and after
     /// `Pending` it must first yield to the runtime.
-    pub fn poll_queued_delivery(&self) -> Poll<Option<Delivery>> {
+    pub(crate) fn poll_queued_delivery(&self) -> Poll<Option<Delivery>> {
         let mut state = self.lock_state();
         if state.is_closed
             || !state.core.has_delivery()
@@ -143,7 +143,7 @@ impl Shared {
     }
 
     /// Stops the background tasks. The streams end after their queued requests.
-    pub fn close(&self) {
+    pub(crate) fn close(&self) {
         self.closed.cancel();
         let mut state = self.lock_state();
         state.is_closed = true;
@@ -181,7 +181,7 @@ impl Shared {
 
 impl State {
     /// Closes the stream to a home relay, if it is open.
-    pub fn disconnect_home(&mut self, now_ns: u64, home_index: usize) {
+    pub(crate) fn disconnect_home(&mut self, now_ns: u64, home_index: usize) {
         if self.homes[home_index].connection.take().is_some() {
             self.core.handle_disconnected(now_ns, home_index);
         }

@@ -12,7 +12,9 @@ use crate::{ApiConfig, KeyKind, NodeConfig, PlannerConfig, RelayConfig, SecretKe
 /// A configuration file and its content.
 #[derive(Clone, Debug)]
 pub struct NodeFiles<C> {
+    /// The path of the file.
     pub config_file: PathBuf,
+    /// What was written to it.
     pub config: C,
 }
 
@@ -21,7 +23,9 @@ pub struct NodeFiles<C> {
 pub struct Deployment {
     /// The network, with the generated public keys.
     pub network: SignedNetwork,
+    /// The signed network.
     pub network_file: PathBuf,
+    /// The key that signed it.
     pub authority_key_file: PathBuf,
     /// Indexed by [`RelayId`].
     pub relays: Vec<NodeFiles<RelayConfig>>,

@@ -164,11 +164,13 @@ impl NodeConfig {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PlannerConfig {
+    /// The version of the file's format.
     pub format_version: FormatVersion,
     /// The `planner_socket` of the local relay.
     pub relay_socket: PathBuf,
     /// Threads that search routes; by default the planner derives it from the core count.
     pub search_thread_count: Option<usize>,
+    /// The `[node]` table.
     pub node: NodeConfig,
 }
 

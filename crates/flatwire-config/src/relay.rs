@@ -19,11 +19,16 @@ pub const NEIGHBORS_FILE_NAME: &str = "neighbors.ip";
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RelayConfig {
+    /// The version of the file's format.
     pub format_version: FormatVersion,
+    /// The `[node]` table.
     pub node: NodeConfig,
+    /// The `[api]` table.
     pub api: ApiConfig,
+    /// The `[pacer]` table.
     #[serde(default)]
     pub pacer: PacerConfig,
+    /// The `[[link_overrides]]` tables.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub link_overrides: Vec<LinkOverride>,
     /// The path of [`NEIGHBORS_FILE_NAME`], which [`Self::read`] sets.
@@ -42,6 +47,7 @@ pub struct ApiConfig {
     /// The accounts, by name or numeric ID, that may use `socket` besides root and the relay's own.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unix_users: Vec<Principal>,
+    /// `None` if the API is served only on its Unix socket.
     pub tls: Option<TlsConfig>,
 }
 
@@ -49,8 +55,11 @@ pub struct ApiConfig {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsConfig {
+    /// An address on the site LAN.
     pub listen_address: SocketAddr,
+    /// The relay's certificate, in PEM.
     pub certificate_file: PathBuf,
+    /// Its private key, in PEM.
     pub private_key_file: PathBuf,
 }
 
@@ -81,7 +90,9 @@ impl PacerConfig {
 pub struct LinkOverride {
     /// The name of the relay at the other end.
     pub neighbor: String,
+    /// The address to which the link's socket is bound.
     pub local_address: SocketAddr,
+    /// The address to which cells are sent.
     pub remote_address: SocketAddr,
 }
 

@@ -20,19 +20,27 @@ use crate::{CommitProof, FileError};
 
 /// The reason why a signed network is not accepted.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum UpdateError {
+    /// The content is inconsistent.
     #[error("invalid network: {0}")]
     Invalid(String),
+    /// The file has a format version that this release does not read.
     #[error("unsupported format_version {0}: this release reads versions 1 and 2")]
     UnsupportedFormat(u32),
+    /// The content was changed after it was signed.
     #[error("the signature does not match the content; edit the inventory and sign it again")]
     BadSignature,
+    /// No planner of this version made the commit proof.
     #[error("commit_proof is not the signature of one of this version's planners")]
     BadCommitProof,
+    /// The signer is not an authority of the current version.
     #[error("the signing key {0} is not among the trusted authority_keys")]
     UntrustedSigner(PublicKey),
+    /// The version is not later than the current one.
     #[error("version {offered} does not exceed the current version {current}")]
     NotNewer { offered: u64, current: u64 },
+    /// Identifiers of the named kind would change their meaning.
     #[error("the new version omits or reorders {0}, whose indices must not change")]
     ChangedIdentifiers(&'static str),
 }

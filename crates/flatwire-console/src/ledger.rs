@@ -13,14 +13,14 @@ use crate::rate_limit::RateLimiter;
 
 const UNEXPECTED_REPLY: &str = "the planner leader's reply does not match the request";
 
-pub struct LedgerClient<'a, O> {
+pub(crate) struct LedgerClient<'a, O> {
     pub overlay: &'a O,
     pub limiter: &'a RateLimiter,
 }
 
 impl<O: Overlay> LedgerClient<'_, O> {
     /// Repeats `scan` until it has covered every flow.
-    pub async fn search_flows(&self, mut scan: FlowScan) -> Result<FlowScanResult> {
+    pub(crate) async fn search_flows(&self, mut scan: FlowScan) -> Result<FlowScanResult> {
         let mut result = FlowScanResult::default();
         loop {
             match self.send_request(MonitorRequest::ScanFlows(scan.clone())).await? {
@@ -36,7 +36,7 @@ impl<O: Overlay> LedgerClient<'_, O> {
         }
     }
 
-    pub async fn fetch_flow(&self, flow: FlowId) -> Result<Option<FlowDetail>> {
+    pub(crate) async fn fetch_flow(&self, flow: FlowId) -> Result<Option<FlowDetail>> {
         match self.send_request(MonitorRequest::GetFlow(flow)).await? {
             MonitorReply::Flow(detail) => Ok(detail),
             _ => bail!(UNEXPECTED_REPLY),
@@ -44,7 +44,7 @@ impl<O: Overlay> LedgerClient<'_, O> {
     }
 
     /// Returns the reservation of every link direction.
-    pub async fn fetch_reservations(&self) -> Result<Vec<LinkReservation>> {
+    pub(crate) async fn fetch_reservations(&self) -> Result<Vec<LinkReservation>> {
         let mut reservations = Vec::new();
         loop {
             let first_index = reservations.len();
@@ -59,7 +59,7 @@ impl<O: Overlay> LedgerClient<'_, O> {
     }
 
     /// Returns the leader and the totals of its activities.
-    pub async fn fetch_activities(&self) -> Result<(PlannerId, ActivityReport)> {
+    pub(crate) async fn fetch_activities(&self) -> Result<(PlannerId, ActivityReport)> {
         match self.send_request(MonitorRequest::GetActivities).await? {
             MonitorReply::Activities(leader, report) => Ok((leader, report)),
             _ => bail!(UNEXPECTED_REPLY),

@@ -13,7 +13,7 @@ use crate::store::SharedStore;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Binds a loopback address at once, and any other once the network is known not to use it.
-pub async fn bind_listener(
+pub(crate) async fn bind_listener(
     address: SocketAddr,
     store: &SharedStore,
 ) -> anyhow::Result<TcpListener> {
@@ -32,7 +32,7 @@ pub async fn bind_listener(
 }
 
 /// Returns once a network version assigns `address` to a link.
-pub async fn wait_for_conflict(address: SocketAddr, store: &SharedStore) -> anyhow::Error {
+pub(crate) async fn wait_for_conflict(address: SocketAddr, store: &SharedStore) -> anyhow::Error {
     loop {
         if let Err(error) = check_address(address, &store.read().network) {
             return error;
@@ -41,7 +41,7 @@ pub async fn wait_for_conflict(address: SocketAddr, store: &SharedStore) -> anyh
     }
 }
 
-pub fn check_address(address: SocketAddr, network: &Network) -> anyhow::Result<()> {
+pub(crate) fn check_address(address: SocketAddr, network: &Network) -> anyhow::Result<()> {
     const ADVICE: &str = "use a loopback or site LAN address";
     let ip = address.ip().to_canonical();
     ensure!(!ip.is_unspecified(), "listen address {address} includes the watched links; {ADVICE}");

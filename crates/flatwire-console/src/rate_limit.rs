@@ -9,11 +9,11 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
 
 /// Allowance for the request, headers and acknowledgements of one query.
-pub const QUERY_OVERHEAD_BYTES: usize = 128;
+pub(crate) const QUERY_OVERHEAD_BYTES: usize = 128;
 
 /// One limiter for each kind of query, so that no kind starves another.
 #[derive(Debug)]
-pub struct RateLimits {
+pub(crate) struct RateLimits {
     pub relays: RateLimiter,
     pub planners: RateLimiter,
     pub reservations: RateLimiter,
@@ -21,7 +21,7 @@ pub struct RateLimits {
 }
 
 impl RateLimits {
-    pub fn new(total_kbps: NonZeroU32) -> Self {
+    pub(crate) fn new(total_kbps: NonZeroU32) -> Self {
         let create_limiter = |share: f64, burst_s| RateLimiter {
             bytes_per_second: f64::from(total_kbps.get()) * 125.0 * share,
             burst: Duration::from_secs(burst_s),
@@ -38,7 +38,7 @@ impl RateLimits {
 
 /// A leaky bucket of bytes. The size of a reply is charged on arrival and delays later queries.
 #[derive(Debug)]
-pub struct RateLimiter {
+pub(crate) struct RateLimiter {
     bytes_per_second: f64,
     burst: Duration,
     /// The time at which the bucket is empty.
@@ -46,23 +46,23 @@ pub struct RateLimiter {
 }
 
 impl RateLimiter {
-    pub fn compute_transfer_time(&self, byte_count: usize) -> Duration {
+    pub(crate) fn compute_transfer_time(&self, byte_count: usize) -> Duration {
         Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second)
     }
 
     /// Adds `byte_count` to the bucket, and returns the time from which that is within the burst.
-    pub fn charge_bytes(&self, byte_count: usize) -> Instant {
+    pub(crate) fn charge_bytes(&self, byte_count: usize) -> Instant {
         let (mut drain_time, now) = (self.drain_time.lock(), Instant::now());
         *drain_time = now.max(*drain_time) + self.compute_transfer_time(byte_count);
         now + (*drain_time - now).saturating_sub(self.burst)
     }
 
-    pub async fn acquire_bytes(&self, byte_count: usize) {
+    pub(crate) async fn acquire_bytes(&self, byte_count: usize) {
         sleep_until(self.charge_bytes(byte_count)).await;
     }
 
     /// Waits for capacity, runs `query` and charges its reply.
-    pub async fn run_query<T: Serialize>(
+    pub(crate) async fn run_query<T: Serialize>(
         &self,
         query: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {

@@ -12,11 +12,11 @@ use flatwire_model::{LinkId, Network, PlannerId, RelayId};
 use parking_lot::RwLock;
 use tokio::time::Instant;
 
-pub type SharedStore = Arc<RwLock<Store>>;
+pub(crate) type SharedStore = Arc<RwLock<Store>>;
 
 /// The result of a repeated query. The value is readable only while it is fresh.
 #[derive(Clone, Debug)]
-pub struct Sample<T> {
+pub(crate) struct Sample<T> {
     /// The answer to the last query, and its expiry time.
     value: Option<(T, Instant)>,
     success_time: Option<Instant>,
@@ -31,26 +31,26 @@ impl<T> Default for Sample<T> {
 }
 
 impl<T> Sample<T> {
-    pub fn record_result(&mut self, result: anyhow::Result<T>, max_age: Duration) {
+    pub(crate) fn record_result(&mut self, result: anyhow::Result<T>, max_age: Duration) {
         let now = Instant::now();
         self.error = result.as_ref().err().map(|error| format!("{error:#}"));
         self.success_time = result.is_ok().then_some(now).or(self.success_time);
         self.value = result.ok().map(|value| (value, now + max_age));
     }
 
-    pub fn get_fresh(&self) -> Option<&T> {
+    pub(crate) fn get_fresh(&self) -> Option<&T> {
         let (value, expiry_time) = self.value.as_ref()?;
         (Instant::now() <= *expiry_time).then_some(value)
     }
 
     /// Returns the time since the last successful query.
-    pub fn get_age(&self) -> Option<Duration> {
+    pub(crate) fn get_age(&self) -> Option<Duration> {
         self.success_time.map(|time| time.elapsed())
     }
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct RelayEntry {
+pub(crate) struct RelayEntry {
     pub report: Sample<RelayReport>,
     /// Whether links in service connect it to the local relay.
     pub is_reachable: bool,
@@ -62,7 +62,7 @@ pub struct RelayEntry {
 
 /// The vectors are indexed by the identifiers of `network`.
 #[derive(Debug, Default)]
-pub struct Store {
+pub(crate) struct Store {
     pub network: Arc<Network>,
     pub local_relay: Option<RelayId>,
     /// The flooded link state, as the local relay has it.
@@ -76,14 +76,14 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn set_network(&mut self, network: Network) {
+    pub(crate) fn set_network(&mut self, network: Network) {
         self.relays.resize_with(network.relays.len(), RelayEntry::default);
         self.planners.resize_with(network.planners.len(), Sample::default);
         self.network = Arc::new(network);
     }
 
     /// Recomputes reachability, and prioritizes the polling of the relays whose links changed.
-    pub fn set_link_state(
+    pub(crate) fn set_link_state(
         &mut self,
         local_relay: RelayId,
         down_links: BTreeSet<LinkId>,

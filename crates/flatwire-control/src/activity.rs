@@ -36,9 +36,11 @@ impl Activity {
 /// The totals of one activity since the planner started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ActivityTotals {
+    /// How often it ran.
     pub count: u64,
     /// How many took at least [`SLOW_ACTIVITY_DURATION`].
     pub slow_count: u64,
+    /// The time that it took.
     pub duration: Duration,
 }
 

@@ -8,7 +8,9 @@ use crate::messages::PlannerStatus;
 /// Why no flow can be opened or rerouted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct AdmissionStop {
+    /// What is wrong, for an operator.
     pub cause: String,
+    /// What the operator can do about it.
     pub remedy: String,
 }
 
@@ -19,6 +21,7 @@ pub struct PlannerGroup<'a> {
 }
 
 impl<'a> PlannerGroup<'a> {
+    /// Collects the planners that are not removed. `get_status` gives `None` for one that does not answer.
     pub fn new(
         network: &'a Network,
         get_status: impl Fn(PlannerId) -> Option<&'a PlannerStatus>,

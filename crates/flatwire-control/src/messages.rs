@@ -50,7 +50,9 @@ pub struct OperationToken(pub u64);
 
 /// A client's request to the ledger. Each is idempotent, and may be submitted more than once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum Operation {
+    /// Opens the flow `name` of `spec.source`.
     Open {
         name: String,
         spec: FlowSpec,
@@ -59,6 +61,7 @@ pub enum Operation {
         /// The client's request epoch, which it increments when it abandons an attempt.
         epoch: u64,
     },
+    /// Closes the flow `name` of `source`.
     Close {
         source: EndpointId,
         name: String,
@@ -74,34 +77,29 @@ pub enum Operation {
 
 /// The outcome of an [`Operation`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum OperationResult {
     /// The flow is durable and installed, so the submitting relay already holds its grant.
     Granted(FlowId),
+    /// The operation changed nothing.
     Refused(Refusal),
     /// A generation later than the open's `closed_flow` was closed recently, so the open may be a
     /// delayed duplicate. A client that still needs the flow repeats the open with this value.
-    StaleGeneration {
-        closed_flow: FlowId,
-    },
+    StaleGeneration { closed_flow: FlowId },
     /// The flow is closed, or was not open.
-    Closed {
-        was_open: bool,
-    },
-    Listed {
-        grants: Vec<Arc<Grant>>,
-        has_more: bool,
-    },
+    Closed { was_open: bool },
+    /// One page of flows.
+    Listed { grants: Vec<Arc<Grant>>, has_more: bool },
     /// No leader answered within the timeout. The operation may still take effect.
     Pending,
     /// The source has used the higher request epoch `epoch`, so the operation may be an abandoned
     /// attempt. A client that still awaits its result repeats it with this value.
-    StaleEpoch {
-        epoch: u64,
-    },
+    StaleEpoch { epoch: u64 },
 }
 
 /// The state that a flow must have on one relay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum Instruction {
     /// Creates or replaces the flow. The relay acts as egress at once, and as ingress only if
     /// `is_ingress_enabled`.
@@ -124,9 +122,11 @@ impl Instruction {
 /// version, so batches may be pipelined, duplicated and reordered.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InstructionBatch {
+    /// The ledger state that the instructions were derived from.
     pub version: LedgerVersion,
     /// The earliest network version whose schedules supply what the ledger has booked.
     pub network_version: u64,
+    /// What each flow's state on the relay must be.
     pub instructions: Vec<Instruction>,
 }
 
@@ -157,13 +157,17 @@ impl InstructionBatch {
 /// removes the flows in the page's range that the page omits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowPage {
+    /// The number that the ledger has committed for this boot of the relay.
     pub incarnation: u64,
+    /// Installs the flows of the page.
     pub batch: InstructionBatch,
+    /// Whether another page follows.
     pub has_more: bool,
 }
 
 /// A request from a relay to a planner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum PlannerRequest {
     /// Commits an incarnation for `boot_id` unless it has one, and reads the relay's flows past
     /// `after`. Answered with [`PlannerReply::Registered`]. Like `Submit`, it waits while the ledger
@@ -192,42 +196,50 @@ pub enum PlannerRequest {
 
 /// A planner's answer to a [`PlannerRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum PlannerReply {
+    /// The planner has taken the request.
     Accepted,
     /// The request needs the leader, which is `leader` as far as this planner knows.
-    NotLeader {
-        leader: Option<PlannerId>,
-    },
+    NotLeader { leader: Option<PlannerId> },
     /// The leader cannot serve the request yet; the relay retries.
     Unavailable,
+    /// Answers [`PlannerRequest::Register`].
     Registered(FlowPage),
+    /// Answers [`PlannerRequest::Status`].
     Status(PlannerStatus),
+    /// Answers [`PlannerRequest::Operator`].
     Operator(Vec<u8>),
     /// The planner leads in `term`, which is later than that of the [`PlannerRequest::Submit`].
-    StaleTerm {
-        term: u64,
-    },
+    StaleTerm { term: u64 },
 }
 
 /// One planner's view of the Raft group and the ledger.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlannerStatus {
+    /// `None` while this planner knows of no leader.
     pub leader: Option<PlannerId>,
+    /// The ledger state that it has applied.
     pub version: LedgerVersion,
     /// Whether the planner has passed the boot check and may vote.
     pub is_trusted: bool,
     /// The planners whose votes count. Empty until the planner has a clearance.
     pub voters: Vec<PlannerId>,
+    /// The flows in its ledger.
     pub flow_count: u64,
+    /// Those that are degraded.
     pub degraded_flow_count: u64,
+    /// The network version in its ledger.
     pub network_version: u64,
 }
 
 /// A one-way message from the leader to a relay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum PlannerNotification {
     /// Sent to every relay by a new leader, so that relays resubmit without waiting for a timeout.
     Leader { term: u64 },
+    /// The outcomes of submitted operations.
     Results {
         /// The `boot_id` of the [`PlannerRequest::Submit`].
         boot_id: u64,
@@ -253,14 +265,14 @@ pub enum RelayRequest {
 
 /// A relay's answer to a [`RelayRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum RelayReply {
     /// Each flow of the batch is in the instructed state or a later one.
     Applied,
     /// Nothing was applied: the relay accepts only versions from `minimum` on. A leader whose term
     /// is not below `minimum.term` derives the batch again.
-    Stale {
-        minimum: LedgerVersion,
-    },
+    Stale { minimum: LedgerVersion },
+    /// The answer to a management request, which the control layer does not interpret.
     Management(Vec<u8>),
     /// The answer to [`PlannerNotification::Leader`].
     Position(RelayPosition),

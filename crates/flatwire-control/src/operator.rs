@@ -15,6 +15,7 @@ use crate::monitor::{Connectivity, MonitorReply, MonitorRequest};
 
 /// A command for a planner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum OperatorRequest {
     /// For the leader. Refused if the signature is not an authority's or an admitted flow would
     /// lose its bound or a route. Repeating it for the committed version succeeds.
@@ -46,20 +47,21 @@ pub enum OperatorRequest {
 
 /// A planner's answer to an [`OperatorRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum OperatorReply {
+    /// The command succeeded.
     Done,
     /// The command changed nothing, for this reason.
     Refused(String),
     /// The latest committed network.
-    Network {
-        version: u64,
-        is_transitional: bool,
-    },
+    Network { version: u64, is_transitional: bool },
+    /// A count of flows, and the names of some or all.
     Flows {
         flow_count: u64,
         /// Each is `source/name`.
         names: Vec<String>,
     },
+    /// Answers [`OperatorRequest::Monitor`].
     Monitor(MonitorReply),
 }
 

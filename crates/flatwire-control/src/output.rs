@@ -12,6 +12,7 @@ use crate::transport::{KeyEvent, ReplyHandle, RequestError, RequestId};
 /// effect in order: the record that confirms an instruction follows that instruction.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(clippy::large_enum_variant, reason = "records are the most frequent variant")]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum ControlOutput {
     /// For the forwarder.
     Record(OutboundRecord),
@@ -20,48 +21,32 @@ pub enum ControlOutput {
     /// For the ingress and egress.
     Edge(EdgeInput),
     /// Answered with [`RelayControl::send_management_reply`](crate::RelayControl::send_management_reply).
-    ManagementRequest {
-        handle: ReplyHandle,
-        body: Vec<u8>,
-    },
-    ManagementReply {
-        request: RequestId,
-        result: Result<Vec<u8>, RequestError>,
-    },
+    ManagementRequest { handle: ReplyHandle, body: Vec<u8> },
+    /// The outcome of a management request to another relay.
+    ManagementReply { request: RequestId, result: Result<Vec<u8>, RequestError> },
     /// The outcome of [`RelayControl::send_planner_request`](crate::RelayControl::send_planner_request).
-    PlannerReply {
-        request: RequestId,
-        result: Result<PlannerReply, RequestError>,
-    },
+    PlannerReply { request: RequestId, result: Result<PlannerReply, RequestError> },
 }
 
 /// What the control layer tells the ingress and egress.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum EdgeInput {
     /// An instruction that has passed fencing.
     Instruction(Instruction),
     /// The relay has an incarnation, and every flow of its own has been installed. Reported once
     /// after boot, and again after the ledger is restored from a backup.
-    Registered {
-        incarnation: u64,
-    },
+    Registered { incarnation: u64 },
     /// Reported exactly once for each submitted operation.
-    OperationResult {
-        token: OperationToken,
-        result: OperationResult,
-    },
+    OperationResult { token: OperationToken, result: OperationResult },
     /// Every link of the network that is out of service, in increasing order. Initially none.
-    LinkState {
-        down_links: Arc<[LinkId]>,
-    },
+    LinkState { down_links: Arc<[LinkId]> },
     /// The relays that forward but cannot deliver messages yet, in increasing order. Initially none.
     /// A restarted relay is listed before its links are reported in service.
     StartingRelays(Arc<[RelayId]>),
     /// The body of a peer's [`RelayControl::send_to_relay`](crate::RelayControl::send_to_relay).
-    PeerMessage {
-        peer: RelayId,
-        body: Vec<u8>,
-    },
+    PeerMessage { peer: RelayId, body: Vec<u8> },
+    /// A change to the keys that seal messages.
     Key(KeyEvent),
 }
 
@@ -72,20 +57,29 @@ pub struct ControlStatus {
     pub incarnation: Option<u64>,
     /// The planner that last acted as leader, unless it has stopped answering.
     pub leader: Option<PlannerId>,
+    /// The latest Raft term that the relay knows of.
     pub term: u64,
+    /// The links of the whole network that are out of service.
     pub down_links: Vec<LinkId>,
+    /// The nodes with which a control session is established.
     pub connected_peer_count: usize,
+    /// The operations that await a result from the leader.
     pub pending_operation_count: usize,
+    /// Totals since boot.
     pub counters: ControlCounters,
 }
 
 /// Totals since boot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControlCounters {
+    /// The control datagrams that originated here.
     pub sent_datagram_count: u64,
+    /// Their size.
     pub sent_bytes: u64,
+    /// The packets that the transport declared lost.
     pub lost_packet_count: u64,
     /// Datagrams that were malformed, replayed or not authentic.
     pub rejected_datagram_count: u64,
+    /// The handshakes of control sessions.
     pub handshake_count: u64,
 }

@@ -6,22 +6,22 @@ use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use crate::{AuthenticationError, SymmetricKey, TAG_BYTES};
 
 #[derive(Debug)]
-pub struct Avx2Cipher(Box<LessSafeKey>);
+pub(crate) struct Avx2Cipher(Box<LessSafeKey>);
 
 impl Avx2Cipher {
     /// Returns whether this implementation is the faster one on this CPU. It is correct on all.
-    pub fn is_preferred() -> bool {
+    pub(crate) fn is_preferred() -> bool {
         #[cfg(target_arch = "x86_64")]
         return is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f");
         #[cfg(not(target_arch = "x86_64"))]
         false
     }
 
-    pub fn new(key: &SymmetricKey) -> Self {
+    pub(crate) fn new(key: &SymmetricKey) -> Self {
         Self(Box::new(expand_key(key.as_bytes())))
     }
 
-    pub fn seal_in_place(
+    pub(crate) fn seal_in_place(
         &self,
         nonce: [u8; NONCE_LEN],
         associated_data: &[u8],
@@ -34,7 +34,7 @@ impl Avx2Cipher {
         tag_buffer.copy_from_slice(tag.as_ref());
     }
 
-    pub fn open_in_place<'a>(
+    pub(crate) fn open_in_place<'a>(
         &self,
         nonce: [u8; NONCE_LEN],
         associated_data: &[u8],

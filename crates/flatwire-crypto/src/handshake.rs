@@ -14,7 +14,9 @@ pub const HANDSHAKE_OVERHEAD_BYTES: usize = 32 + TAG_BYTES;
 /// The result of a handshake. One side's `send` key is the other side's `receive` key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SessionKeys {
+    /// Seals what this side sends.
     pub send: SymmetricKey,
+    /// Opens what this side receives.
     pub receive: SymmetricKey,
 }
 

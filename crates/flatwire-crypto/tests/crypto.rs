@@ -1,3 +1,5 @@
+//! Handshakes and sealing, through the public interface.
+
 use flatwire_crypto::{Cipher, Initiator, PrivateKey, Responder, SymmetricKey};
 use flatwire_model::PublicKey;
 

@@ -8,6 +8,7 @@ use flatwire_client::{ConnectOptions, RelayAddress, RelayChannel, TlsAddress};
 use flatwire_config::DEFAULT_API_SOCKET;
 use flatwire_relay::ManagementClient;
 
+/// The relays that a command connects to, and its credentials.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct RelayArguments {

@@ -8,7 +8,9 @@ use flatwire_console::{ConsoleOptions, DEFAULT_MAX_RATE_KBPS, run_console};
 
 use crate::connection::{RelayArguments, run_async};
 
+/// The subcommand of the console.
 #[derive(clap::Subcommand)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum Command {
     /// Serve Prometheus metrics and a read-only web console for the whole network
     Console {
@@ -29,6 +31,7 @@ pub enum Command {
     },
 }
 
+/// Serves the console until the process is stopped.
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let Command::Console { listen, allowed_host, max_rate_kbps, relay } = command;
     let options =

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use flatwire_gateway::{GatewayConfig, run_gateway};
 
+/// The subcommand of the gateway.
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Carry GOOSE, UDP and TCP devices over flows
@@ -21,6 +22,7 @@ pub enum Command {
     },
 }
 
+/// Runs the gateway, or checks its file.
 pub fn run_command(Command::Gateway { config, check, csv }: Command) -> anyhow::Result<ExitCode> {
     let config = GatewayConfig::read(&config)?;
     if csv {

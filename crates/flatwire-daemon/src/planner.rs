@@ -8,7 +8,9 @@ use flatwire_config::PlannerConfig;
 use flatwire_config::file::create_secret_file;
 use flatwire_planner::{Backup, Storage, select_ledger_network};
 
+/// The subcommand of the planner.
 #[derive(clap::Subcommand)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum Command {
     /// Run a planner until SIGTERM or SIGINT, or manage its ledger
     Planner {
@@ -28,6 +30,7 @@ pub enum Command {
     },
 }
 
+/// A command on the planner's ledger.
 #[derive(clap::Subcommand)]
 pub enum Action {
     /// Create the empty ledger of a new deployment; a planner that joins a running group needs none
@@ -48,6 +51,7 @@ pub enum Action {
     },
 }
 
+/// Runs the planner, or an action on its ledger.
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let Command::Planner { config, lost_planner, action } = command;
     let config = PlannerConfig::read(&config)?;

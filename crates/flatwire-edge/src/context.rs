@@ -43,7 +43,7 @@ pub(crate) struct Context {
 
 impl Context {
     /// Sends an event that is about no incoming flow.
-    pub fn send_event(&mut self, connection: ConnectionId, event: RelayEvent) {
+    pub(crate) fn send_event(&mut self, connection: ConnectionId, event: RelayEvent) {
         use RelayEvent::*;
         let priority = match event {
             // A receiver's lease requires that no `Pong` overtakes `ReceiverFenced`.
@@ -55,7 +55,7 @@ impl Context {
     }
 
     /// Sends an event about an incoming flow of `class`.
-    pub fn send_flow_event(
+    pub(crate) fn send_flow_event(
         &mut self,
         connection: ConnectionId,
         class: FlowClass,
@@ -69,7 +69,7 @@ impl Context {
     }
 
     /// Requests the keys that the local routes and spare copies of `grant` lack, and returns whether there are any.
-    pub fn request_keys(&mut self, grant: &Grant) -> bool {
+    pub(crate) fn request_keys(&mut self, grant: &Grant) -> bool {
         let output_count = self.outputs.len();
         let relay = self.relay;
         let is_local = |route: &Route| route.ingress == relay;
@@ -83,22 +83,22 @@ impl Context {
     }
 
     /// Requests the key for a route to `peer` if it is missing or due for replacement.
-    pub fn request_key(&mut self, peer: RelayId) {
+    pub(crate) fn request_key(&mut self, peer: RelayId) {
         if peer != self.relay && self.keys.needs_send_key(peer) {
             self.outputs.push_back(EdgeOutput::MissingKey { peer });
         }
     }
 
     /// Returns whether this relay can seal a message for `egress`.
-    pub fn has_key(&self, egress: RelayId) -> bool {
+    pub(crate) fn has_key(&self, egress: RelayId) -> bool {
         egress == self.relay || self.keys.has_send_key(egress)
     }
 
-    pub fn is_home(&self, endpoint: EndpointId, relay: RelayId) -> bool {
+    pub(crate) fn is_home(&self, endpoint: EndpointId, relay: RelayId) -> bool {
         self.get_home_relays(endpoint).contains(&relay)
     }
 
-    pub fn get_home_relays(&self, endpoint: EndpointId) -> &[RelayId] {
+    pub(crate) fn get_home_relays(&self, endpoint: EndpointId) -> &[RelayId] {
         self.network
             .endpoints
             .get(endpoint.to_index())
@@ -106,7 +106,7 @@ impl Context {
     }
 
     /// A relay that enters the list has lost its keys.
-    pub fn set_starting_relays(&mut self, relays: Arc<[RelayId]>) {
+    pub(crate) fn set_starting_relays(&mut self, relays: Arc<[RelayId]>) {
         for &peer in relays.iter() {
             if !self.is_starting(peer) {
                 self.keys.invalidate_send_key(peer);
@@ -120,7 +120,7 @@ impl Context {
     }
 
     /// Returns whether links in service lead to the relay of some planner.
-    pub fn can_reach_planner(&mut self) -> bool {
+    pub(crate) fn can_reach_planner(&mut self) -> bool {
         let network = &self.network;
         let is_reachable = self.is_planner_reachable.unwrap_or_else(|| {
             let iter_neighbors = |&relay: &RelayId| {
@@ -138,24 +138,24 @@ impl Context {
         *self.is_planner_reachable.insert(is_reachable)
     }
 
-    pub fn is_path_in_service(&self, path: &Path) -> bool {
+    pub(crate) fn is_path_in_service(&self, path: &Path) -> bool {
         path.hops.iter().all(|hop| self.is_link_in_service(hop.direction))
     }
 
     /// Returns the health of `grant` according to this relay's link state.
-    pub fn assess_flow(&self, grant: &Grant) -> FlowHealth {
+    pub(crate) fn assess_flow(&self, grant: &Grant) -> FlowHealth {
         assess_flow(&self.network, grant, |route| self.is_route_up(grant.flow, route))
     }
 
     /// Returns whether the egress of `route` has restarted and cannot deliver `flow` yet. A circuit
     /// needs no planner there, so a key from after the restart suffices.
-    pub fn is_egress_starting(&self, flow: FlowId, route: &Route) -> bool {
+    pub(crate) fn is_egress_starting(&self, flow: FlowId, route: &Route) -> bool {
         self.is_starting(route.egress)
             && (!flow.is_circuit() || route.ingress == self.relay && !self.has_key(route.egress))
     }
 
     /// Applies the link state to `route` of `flow`, which is intact.
-    pub fn is_route_up(&self, flow: FlowId, route: &Route) -> bool {
+    pub(crate) fn is_route_up(&self, flow: FlowId, route: &Route) -> bool {
         // A route without hops fails only with its relay.
         route.paths.iter().all(|path| self.is_path_in_service(path))
             && !self.is_egress_starting(flow, route)
@@ -163,7 +163,7 @@ impl Context {
     }
 
     /// Returns `false` if `relay` has failed, which shows as the loss of all its links.
-    pub fn has_link_in_service(&self, relay: RelayId) -> bool {
+    pub(crate) fn has_link_in_service(&self, relay: RelayId) -> bool {
         let relay = self.network.relays.get(relay.to_index());
         relay.is_some_and(|relay| relay.ports.iter().any(|&port| self.is_link_in_service(port)))
     }

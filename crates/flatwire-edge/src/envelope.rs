@@ -20,12 +20,12 @@ pub(crate) const MAX_PREDECESSOR_DISTANCE: u8 = 31;
 pub(crate) struct FlowHint(u32);
 
 impl FlowHint {
-    pub fn to_index(self) -> usize {
+    pub(crate) fn to_index(self) -> usize {
         self.0 as usize
     }
 
     /// Reads the hint from the header of a record's `body`.
-    pub fn read(body: &[u8]) -> Option<Self> {
+    pub(crate) fn read(body: &[u8]) -> Option<Self> {
         Some(FlowId(u64::from_be_bytes(*body.first_chunk()?) >> 24).into())
     }
 }
@@ -56,7 +56,7 @@ pub(crate) struct Header {
 }
 
 impl Header {
-    pub fn encode(&self) -> [u8; HEADER_BYTES] {
+    pub(crate) fn encode(&self) -> [u8; HEADER_BYTES] {
         let fragment = &self.fragment;
         let fields = u64::from(self.ingress.0) << 44
             | u64::from(self.key_id) << 36
@@ -72,7 +72,7 @@ impl Header {
         bytes
     }
 
-    pub fn decode(bytes: &[u8; HEADER_BYTES]) -> Self {
+    pub(crate) fn decode(bytes: &[u8; HEADER_BYTES]) -> Self {
         let read_word =
             |offset: usize| u64::from_be_bytes(std::array::from_fn(|index| bytes[offset + index]));
         let fields = read_word(0) >> 8;

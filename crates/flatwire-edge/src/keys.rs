@@ -22,7 +22,7 @@ pub(crate) enum RecordKind {
 }
 
 impl RecordKind {
-    pub fn from_header(header: &Header) -> Self {
+    pub(crate) fn from_header(header: &Header) -> Self {
         if header.nonce & COPY_NONCE_FLAG == 0 { Self::Booked } else { Self::Copy }
     }
 }
@@ -50,7 +50,7 @@ pub(crate) struct MessageKeys {
 
 impl MessageKeys {
     /// Returns whether the event gives a peer a usable send key where it had none.
-    pub fn handle_event(&mut self, event: KeyEvent) -> bool {
+    pub(crate) fn handle_event(&mut self, event: KeyEvent) -> bool {
         match event {
             KeyEvent::ReceiveKeyAdded { peer, key_id, key } => {
                 let key = ReceiveKey {
@@ -79,23 +79,23 @@ impl MessageKeys {
         }
     }
 
-    pub fn has_send_key(&self, peer: RelayId) -> bool {
+    pub(crate) fn has_send_key(&self, peer: RelayId) -> bool {
         self.send_keys.get(&peer).is_some_and(|key| !key.is_stale)
     }
 
     /// Records that `peer` has restarted.
-    pub fn invalidate_send_key(&mut self, peer: RelayId) {
+    pub(crate) fn invalidate_send_key(&mut self, peer: RelayId) {
         self.send_keys.entry(peer).and_modify(|key| key.is_stale = true);
     }
 
-    pub fn needs_send_key(&self, peer: RelayId) -> bool {
+    pub(crate) fn needs_send_key(&self, peer: RelayId) -> bool {
         self.send_keys.get(&peer).is_none_or(|key| {
             key.is_stale || key.nonce_counts.iter().any(|&count| count >= REKEY_NONCE_COUNT)
         })
     }
 
     /// Returns `None` if there is no key for `egress` or its nonces are exhausted.
-    pub fn seal(
+    pub(crate) fn seal(
         &mut self,
         [ingress, egress]: [RelayId; 2],
         kind: RecordKind,
@@ -119,7 +119,12 @@ impl MessageKeys {
     }
 
     /// Returns the payload if `ciphertext` is authentic for `flow`.
-    pub fn open(&self, header: &Header, flow: FlowId, ciphertext: &[u8]) -> Option<RecordBody> {
+    pub(crate) fn open(
+        &self,
+        header: &Header,
+        flow: FlowId,
+        ciphertext: &[u8],
+    ) -> Option<RecordBody> {
         let key = &self.receive_keys.get(&(header.ingress, header.key_id))?.key;
         let mut payload = RecordBody::new();
         payload.try_extend_from_slice(ciphertext).ok()?;
@@ -132,7 +137,7 @@ impl MessageKeys {
     }
 
     /// Records the nonce of an opened fragment and returns whether it is new.
-    pub fn record_nonce(&mut self, header: &Header) -> bool {
+    pub(crate) fn record_nonce(&mut self, header: &Header) -> bool {
         let kind = RecordKind::from_header(header);
         self.receive_keys
             .get_mut(&(header.ingress, header.key_id))

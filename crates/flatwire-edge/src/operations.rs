@@ -32,7 +32,7 @@ pub(crate) struct Operations {
 }
 
 impl Operations {
-    pub fn handle_request(
+    pub(crate) fn handle_request(
         &mut self,
         context: &mut Context,
         ingress: &Ingress,
@@ -118,7 +118,7 @@ impl Operations {
         OperationToken(self.token_count - 1)
     }
 
-    pub fn handle_result(
+    pub(crate) fn handle_result(
         &mut self,
         context: &mut Context,
         ingress: &Ingress,

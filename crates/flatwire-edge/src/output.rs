@@ -12,6 +12,7 @@ pub struct ConnectionId(pub u64);
 /// An output of [`Edge::poll_output`](crate::Edge::poll_output).
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(clippy::large_enum_variant, reason = "boxing would allocate for each record")]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum EdgeOutput {
     /// For the forwarder.
     Record(OutboundRecord),
@@ -31,13 +32,17 @@ pub enum EdgeOutput {
 /// A summary of the edge's state, for status output and metrics.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EdgeStatus {
+    /// The clients that are connected.
     pub connection_count: usize,
+    /// The installed flows for which this relay is an ingress.
     pub ingress_flow_count: usize,
+    /// The installed flows for which it is an egress.
     pub egress_flow_count: usize,
     /// Ingress flows with fewer routes in service than requested, but one to each destination.
     pub degraded_flow_count: usize,
     /// Ingress flows with a destination that has no route in service.
     pub down_flow_count: usize,
+    /// Totals since boot.
     pub counters: EdgeCounters,
 }
 
@@ -45,9 +50,13 @@ pub struct EdgeStatus {
 /// installed there. An age is an upper limit of the time since the application sent the message.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct FlowLatency {
+    /// The messages that were passed on.
     pub message_count: u64,
+    /// The sum of their ages.
     pub total_age_ns: u64,
+    /// The largest age.
     pub max_age_ns: u64,
+    /// The age of the latest message.
     pub last_age_ns: u64,
     /// Time since the last message.
     pub idle_ns: u64,
@@ -65,7 +74,9 @@ impl FlowLatency {
 /// Totals since boot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EdgeCounters {
+    /// The messages that the ingress put on their routes.
     pub accepted_message_count: u64,
+    /// The messages that it rejected.
     pub rejected_message_count: u64,
     /// Receipts at the ingress that confirm a message for one destination.
     pub confirmed_message_count: u64,
@@ -81,5 +92,6 @@ pub struct EdgeCounters {
     pub expired_fragment_count: u64,
     /// Fragments that were malformed, replayed, not authentic or for an unknown flow.
     pub invalid_fragment_count: u64,
+    /// The size of the receipts that the egress sent.
     pub sent_receipt_bytes: u64,
 }

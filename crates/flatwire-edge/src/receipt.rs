@@ -86,7 +86,13 @@ pub(crate) struct ReceiptBatcher {
 }
 
 impl ReceiptBatcher {
-    pub fn push(&mut self, context: &mut Context, now_ns: u64, peer: RelayId, receipt: Receipt) {
+    pub(crate) fn push(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        peer: RelayId,
+        receipt: Receipt,
+    ) {
         let batch = self.batches.entry(peer).or_default();
         if batch.receipts.is_empty() {
             self.timeouts.insert((batch.earliest_flush_ns.max(now_ns + HOLD_NS), peer));
@@ -97,7 +103,7 @@ impl ReceiptBatcher {
         }
     }
 
-    pub fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
         while self.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns)
             && let Some((_, peer)) = self.timeouts.pop_first()
         {
@@ -105,7 +111,7 @@ impl ReceiptBatcher {
         }
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.timeouts.first().map(|(timeout_ns, _)| *timeout_ns)
     }
 

@@ -19,7 +19,7 @@ pub(crate) struct ReplayFilter {
 
 impl ReplayFilter {
     /// Records an authenticated `nonce` and returns whether it is new.
-    pub fn insert(&mut self, nonce: u32) -> bool {
+    pub(crate) fn insert(&mut self, nonce: u32) -> bool {
         let (index, remainders) = if self.highest_nonce < Some(nonce) {
             let start = self.highest_nonce.replace(nonce).map_or(0, |highest| highest + 1);
             (self.gaps.len(), [0..0, start..nonce])

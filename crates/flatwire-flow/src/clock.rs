@@ -16,7 +16,7 @@ pub(crate) struct ClockOffset {
 
 impl ClockOffset {
     /// Measures a round trip from `sent_ns` to `received_ns` that the relay stamped with `relay_ns`.
-    pub fn measure(sent_ns: u64, relay_ns: u64, received_ns: u64) -> Self {
+    pub(crate) fn measure(sent_ns: u64, relay_ns: u64, received_ns: u64) -> Self {
         let drift_ns = compute_drift_ns(sent_ns.abs_diff(received_ns));
         Self {
             lower_ns: (relay_ns.wrapping_sub(received_ns) as i64).saturating_sub(drift_ns),
@@ -28,7 +28,7 @@ impl ClockOffset {
 
     /// Intersects with a newer `sample`. If they are disjoint, a clock has exceeded its drift limit
     /// and the sample replaces the interval.
-    pub fn merge(&mut self, sample: Self) {
+    pub(crate) fn merge(&mut self, sample: Self) {
         let sample = sample.inherit_pause(*self);
         let (lower_ns, upper_ns) = self.get_limits(sample.measured_ns);
         let (lower_ns, upper_ns) = (lower_ns.max(sample.lower_ns), upper_ns.min(sample.upper_ns));
@@ -36,7 +36,7 @@ impl ClockOffset {
     }
 
     /// Returns this sample with the last pause that it or `earlier` shows of the same relay's clock.
-    pub fn inherit_pause(self, earlier: Self) -> Self {
+    pub(crate) fn inherit_pause(self, earlier: Self) -> Self {
         let (lower_ns, upper_ns) = earlier.get_limits(self.measured_ns);
         let relay_ns = self.measured_ns.saturating_add_signed(self.lower_ns);
         let pause = (self.upper_ns < lower_ns).then_some((relay_ns, upper_ns));
@@ -45,7 +45,7 @@ impl ClockOffset {
 
     /// Returns whether a message from `relay_ns` may be older than `bound_ns` because one of the two
     /// clocks stood still, as in a paused virtual machine.
-    pub fn may_hide_age(&self, now_ns: u64, relay_ns: u64, bound_ns: u64) -> bool {
+    pub(crate) fn may_hide_age(&self, now_ns: u64, relay_ns: u64, bound_ns: u64) -> bool {
         let is_in_future =
             self.to_earliest_client_ns(now_ns, relay_ns) > (now_ns + EGRESS_ALLOWANCE_NS) as i64;
         is_in_future
@@ -55,25 +55,25 @@ impl ClockOffset {
             })
     }
 
-    pub fn get_uncertainty_ns(&self, client_ns: u64) -> u64 {
+    pub(crate) fn get_uncertainty_ns(&self, client_ns: u64) -> u64 {
         let (lower_ns, upper_ns) = self.get_limits(client_ns);
         upper_ns.abs_diff(lower_ns)
     }
 
-    pub fn to_earliest_relay_ns(self, client_ns: u64) -> u64 {
+    pub(crate) fn to_earliest_relay_ns(self, client_ns: u64) -> u64 {
         client_ns.saturating_add_signed(self.get_limits(client_ns).0)
     }
 
-    pub fn to_latest_relay_ns(self, client_ns: u64) -> u64 {
+    pub(crate) fn to_latest_relay_ns(self, client_ns: u64) -> u64 {
         client_ns.saturating_add_signed(self.get_limits(client_ns).1)
     }
 
     /// The result is negative for an instant before the zero of the client's clock.
-    pub fn to_earliest_client_ns(self, now_ns: u64, relay_ns: u64) -> i64 {
+    pub(crate) fn to_earliest_client_ns(self, now_ns: u64, relay_ns: u64) -> i64 {
         (relay_ns as i64).saturating_sub(self.get_limits(now_ns).1)
     }
 
-    pub fn to_latest_client_ns(self, now_ns: u64, relay_ns: u64) -> i64 {
+    pub(crate) fn to_latest_client_ns(self, now_ns: u64, relay_ns: u64) -> i64 {
         (relay_ns as i64).saturating_sub(self.get_limits(now_ns).0)
     }
 

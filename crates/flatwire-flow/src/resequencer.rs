@@ -29,13 +29,13 @@ pub(crate) struct Arrival {
 }
 
 impl Arrival {
-    pub fn to_gap(&self) -> Gap {
+    pub(crate) fn to_gap(&self) -> Gap {
         let sequences = self.sequence..self.sequence.saturating_add(1);
         Gap { sequences, earliest_origin_ns: *self.origin_ns.start() }
     }
 
     /// Returns the time at which this message stops waiting for its predecessors.
-    pub fn get_release_ns(&self) -> u64 {
+    pub(crate) fn get_release_ns(&self) -> u64 {
         self.expiry_ns.saturating_sub(EGRESS_ALLOWANCE_NS)
     }
 }
@@ -141,7 +141,7 @@ pub(crate) struct Resequencer {
 impl Resequencer {
     /// Adds a copy, all of whose duplicates have expired by `retention_ns`. If the message has to
     /// wait, returns the time at which the caller must call [`Self::handle_timeout`] for it.
-    pub fn insert(
+    pub(crate) fn insert(
         &mut self,
         now_ns: u64,
         retention_ns: u64,
@@ -177,7 +177,12 @@ impl Resequencer {
     }
 
     /// Fails the gaps before `sequence` if that message is still waiting and can wait no longer.
-    pub fn handle_timeout(&mut self, now_ns: u64, sequence: u64, mut emit: impl FnMut(Release)) {
+    pub(crate) fn handle_timeout(
+        &mut self,
+        now_ns: u64,
+        sequence: u64,
+        mut emit: impl FnMut(Release),
+    ) {
         let Some(index) = self.find_session(sequence) else { return };
         let session = &mut self.sessions[index];
         if session.waiting.get(&sequence).is_some_and(|arrival| arrival.get_release_ns() <= now_ns)

@@ -97,7 +97,7 @@ pub(crate) struct Alarms {
 }
 
 impl Alarms {
-    pub fn new() -> Arc<Self> {
+    pub(crate) fn new() -> Arc<Self> {
         let (history, alarm_counts, message_counts, flow_states, lan_states, is_active) =
             Default::default();
         let channel = broadcast::Sender::new(HISTORY_CAPACITY);
@@ -113,11 +113,11 @@ impl Alarms {
     }
 
     /// Raises an alarm about the gateway as a whole.
-    pub fn raise(&self, kind: AlarmKind, detail: impl Display) {
+    pub(crate) fn raise(&self, kind: AlarmKind, detail: impl Display) {
         self.raise_for_device("", kind, "", detail);
     }
 
-    pub fn raise_for_device(
+    pub(crate) fn raise_for_device(
         &self,
         service: &str,
         kind: AlarmKind,
@@ -153,22 +153,22 @@ impl Alarms {
     }
 
     /// Returns the recent alarms and a receiver for the later ones.
-    pub fn subscribe(&self) -> (VecDeque<Alarm>, broadcast::Receiver<Alarm>) {
+    pub(crate) fn subscribe(&self) -> (VecDeque<Alarm>, broadcast::Receiver<Alarm>) {
         let history = self.history.lock().expect("no holder of the lock panics");
         (history.alarms.clone(), self.channel.subscribe())
     }
 
     /// Returns the counter of the messages that `service` has `sent` or `received`.
-    pub fn get_message_counter(&self, service: &str, direction: &str) -> Counter {
+    pub(crate) fn get_message_counter(&self, service: &str, direction: &str) -> Counter {
         self.message_counts
             .get_or_create_owned(&[("service", service.into()), ("direction", direction.into())])
     }
 
-    pub fn set_lan_state(&self, service: &str, is_up: bool) {
+    pub(crate) fn set_lan_state(&self, service: &str, is_up: bool) {
         self.lan_states.get_or_create(&[("service", service.into())]).set(is_up.into());
     }
 
-    pub fn build_registry(&self) -> Registry {
+    pub(crate) fn build_registry(&self) -> Registry {
         let mut registry = Registry::with_prefix("flatwire_gateway");
         registry.register("alarms", "Alarms by service and kind", self.alarm_counts.clone());
         registry.register(
@@ -191,7 +191,7 @@ impl Alarms {
     }
 
     /// Starts a thread that copies each alarm to syslog and to standard error, which may block.
-    pub fn start_logger(&self, syslog_socket: PathBuf) -> std::io::Result<()> {
+    pub(crate) fn start_logger(&self, syslog_socket: PathBuf) -> std::io::Result<()> {
         const DAEMON_WARNING: u8 = 28;
         const DAEMON_NOTICE: u8 = 29;
         let socket = UnixDatagram::unbound()?;

@@ -42,20 +42,20 @@ pub(crate) struct DeviceSocket {
 }
 
 impl DeviceSocket {
-    pub fn new(socket: Socket) -> io::Result<Self> {
+    pub(crate) fn new(socket: Socket) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
         socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         Ok(Self { socket: UdpSocket::from_std(socket.into())?, reported_drop_count: 0.into() })
     }
 
-    pub fn get_socket(&self) -> SockRef<'_> {
+    pub(crate) fn get_socket(&self) -> SockRef<'_> {
         SockRef::from(&self.socket)
     }
 
     /// Waits for a packet. The errors of a receive call refer to an earlier event, such as the
     /// interface going down, which the LAN monitor or [`Self::report_losses`] reports.
-    pub async fn receive_packet(&self, buffer: &mut [u8]) -> PacketInfo {
+    pub(crate) async fn receive_packet(&self, buffer: &mut [u8]) -> PacketInfo {
         loop {
             // A flood on one socket must not starve the other services.
             tokio::task::consume_budget().await;
@@ -68,7 +68,11 @@ impl DeviceSocket {
 
     /// Sends a packet without blocking. The first call after an asynchronous error only returns
     /// that error, so a failed call is repeated once.
-    pub fn send_packet(&self, packet: &[u8], destination: Option<SocketAddr>) -> io::Result<()> {
+    pub(crate) fn send_packet(
+        &self,
+        packet: &[u8],
+        destination: Option<SocketAddr>,
+    ) -> io::Result<()> {
         let send = || match destination {
             Some(address) => self.get_socket().send_to(packet, &address.into()),
             None => self.get_socket().send(packet),
@@ -78,7 +82,7 @@ impl DeviceSocket {
 
     /// Raises alarms for the packets that overflowed the receive buffer, and for the datagrams that
     /// an ICMP error or a failed address resolution shows to be lost.
-    pub fn report_losses(&self, uplink: &Uplink) {
+    pub(crate) fn report_losses(&self, uplink: &Uplink) {
         if let Ok(total_count) = get_drop_count(&self.get_socket()) {
             let count =
                 total_count.wrapping_sub(self.reported_drop_count.swap(total_count, Relaxed));

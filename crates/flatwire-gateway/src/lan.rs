@@ -52,13 +52,13 @@ pub(crate) struct LanStatus {
 }
 
 impl LanStatus {
-    pub fn get_fault(&self) -> Option<String> {
+    pub(crate) fn get_fault(&self) -> Option<String> {
         self.state.borrow().fault.clone()
     }
 
     /// Asks the kernel whether the port can send now. A send call on an interface without carrier
     /// succeeds, and discards the packet.
-    pub fn check_carrier(&self) -> anyhow::Result<()> {
+    pub(crate) fn check_carrier(&self) -> anyhow::Result<()> {
         match &*self.state.borrow() {
             PortState { interface: Some(name), .. } => check_interface(&self.socket, name),
             PortState { fault: Some(cause), .. } => Err(anyhow!(cause.clone())),
@@ -66,7 +66,7 @@ impl LanStatus {
         }
     }
 
-    pub async fn wait_for_change(&mut self, timeout: Duration) {
+    pub(crate) async fn wait_for_change(&mut self, timeout: Duration) {
         let _ = tokio::time::timeout(timeout, self.state.changed()).await;
     }
 }
@@ -81,7 +81,7 @@ pub(crate) struct LanMonitor {
 
 impl LanMonitor {
     /// Starts a thread that raises `lan_down` and `lan_up`, because listing the addresses can block.
-    pub fn start(config: &GatewayConfig, alarms: Arc<Alarms>) -> io::Result<Arc<Self>> {
+    pub(crate) fn start(config: &GatewayConfig, alarms: Arc<Alarms>) -> io::Result<Arc<Self>> {
         let socket = Socket::new(Domain::from(libc::AF_NETLINK), Type::RAW, None)?;
         bind(socket.as_raw_fd(), &NetlinkAddr::new(0, NOTIFICATION_GROUPS as u32))?;
         socket.set_read_timeout(Some(UPDATE_INTERVAL))?;
@@ -121,19 +121,19 @@ impl LanMonitor {
     }
 
     /// Iterates in the order of the configuration's services.
-    pub fn iter_statuses(&self) -> impl Iterator<Item = LanStatus> {
+    pub(crate) fn iter_statuses(&self) -> impl Iterator<Item = LanStatus> {
         self.ports
             .iter()
             .map(|port| LanStatus { state: port.state.subscribe(), socket: self.socket.clone() })
     }
 
     /// Returns the sum of the weights of the services whose port has a fault.
-    pub fn get_fault_weight(&self) -> u32 {
+    pub(crate) fn get_fault_weight(&self) -> u32 {
         self.iter_faulty_ports().map(|port| port.fault_weight).sum()
     }
 
     /// Returns whether every service has lost its port, or one has and so have the heartbeats.
-    pub fn is_isolated(&self) -> bool {
+    pub(crate) fn is_isolated(&self) -> bool {
         let fault_weight = self.get_fault_weight();
         fault_weight > 0
             && (fault_weight == self.ports.iter().map(|port| port.fault_weight).sum::<u32>()

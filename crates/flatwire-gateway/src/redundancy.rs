@@ -64,7 +64,7 @@ pub(crate) struct Partner {
 }
 
 impl Partner {
-    pub fn open(
+    pub(crate) fn open(
         config: RedundancyConfig,
         lan: Arc<LanMonitor>,
         alarms: Arc<Alarms>,
@@ -90,7 +90,7 @@ impl Partner {
     }
 
     /// Stays on standby until the partner is no longer active, or has lost more of its LAN.
-    pub async fn wait_for_takeover(&mut self, was_fenced: bool) {
+    pub(crate) async fn wait_for_takeover(&mut self, was_fenced: bool) {
         let (mut inactive_count, mut is_partner_unheard) =
             (0, was_fenced && self.silent_count > PARTNER_LOST_INTERVAL_COUNT);
         loop {
@@ -123,7 +123,7 @@ impl Partner {
     }
 
     /// Sends a heartbeat, waits one interval and reads the partner's.
-    pub async fn exchange_heartbeats(&mut self, is_active: bool) {
+    pub(crate) async fn exchange_heartbeats(&mut self, is_active: bool) {
         let heartbeat = Heartbeat { is_active, fault_weight: self.lan.get_fault_weight() };
         let _ = self.socket.try_send_to(heartbeat.encode().as_bytes(), self.address);
         self.interval.tick().await;

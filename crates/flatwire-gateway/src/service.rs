@@ -38,14 +38,14 @@ pub(crate) struct RunningService {
 }
 
 impl RunningService {
-    pub fn new(service: Service, lan: LanStatus, alarms: &Arc<Alarms>) -> Arc<Self> {
+    pub(crate) fn new(service: Service, lan: LanStatus, alarms: &Arc<Alarms>) -> Arc<Self> {
         let received_count = alarms.get_message_counter(&service.name, "received");
         let uplink = Uplink::new(service, alarms.clone());
         Arc::new(Self { uplink, lan, adapter: watch::Sender::new(None), received_count })
     }
 
     /// Returns whether `message` was passed to the LAN.
-    pub fn inject_message(&self, message: &Bytes) -> bool {
+    pub(crate) fn inject_message(&self, message: &Bytes) -> bool {
         self.received_count.inc();
         let Some(adapter) = self.adapter.borrow().clone() else {
             let cause = self.lan.get_fault().unwrap_or("the socket is not open".into());
@@ -57,7 +57,7 @@ impl RunningService {
     }
 
     /// Keeps the service's socket open. Never returns.
-    pub async fn maintain_adapter(self: Arc<Self>, config: Arc<GatewayConfig>) {
+    pub(crate) async fn maintain_adapter(self: Arc<Self>, config: Arc<GatewayConfig>) {
         let mut lan = self.lan.clone();
         loop {
             let mut tasks = JoinSet::new();

@@ -22,7 +22,7 @@ pub(crate) struct UdpAdapter {
 }
 
 impl UdpAdapter {
-    pub fn open(
+    pub(crate) fn open(
         listen: Option<SocketAddr>,
         connect: Option<SocketAddr>,
         uplink: Arc<Uplink>,
@@ -44,7 +44,7 @@ impl UdpAdapter {
     }
 
     /// Sends the device's datagrams to the peers. Never returns.
-    pub async fn forward_datagrams(self: Arc<Self>) {
+    pub(crate) async fn forward_datagrams(self: Arc<Self>) {
         let mut buffer = vec![0; PACKET_BUFFER_BYTES];
         loop {
             let info = self.socket.receive_packet(&mut buffer).await;

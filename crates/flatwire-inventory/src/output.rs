@@ -45,7 +45,9 @@ pub fn format_paths(network: &Network, grant: &Grant) -> String {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AdmissionOutcome {
+    /// The flow was granted.
     Admitted,
+    /// The flow was refused.
     Refused,
     /// The run ended before the request had an answer.
     Pending,
@@ -54,14 +56,21 @@ pub enum AdmissionOutcome {
 /// A row of `admissions.csv`. Times are on the history's clock.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AdmissionRow {
+    /// The name of the flow.
     pub flow: String,
+    /// The final answer.
     pub outcome: AdmissionOutcome,
+    /// The text of the refusal, or empty.
     pub reason: String,
+    /// The granted bound, rounded up.
     pub bound_us: Option<u64>,
+    /// The granted protection.
     pub protection: Option<Protection>,
     /// See [`format_paths`].
     pub paths: String,
+    /// The time of the first request.
     pub requested_ns: u64,
+    /// The time of the answer.
     pub decided_ns: u64,
 }
 

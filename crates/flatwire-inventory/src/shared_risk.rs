@@ -21,7 +21,7 @@ pub(crate) struct GroupNames {
 impl GroupNames {
     /// Returns the groups of `row`, each in its first spelling. A comma within one name yields two
     /// groups, which can only overstate the shared risk.
-    pub fn read_field(&mut self, row: &Row<'_>) -> Result<Vec<String>, FileError> {
+    pub(crate) fn read_field(&mut self, row: &Row<'_>) -> Result<Vec<String>, FileError> {
         check_header(&row.to_header())?;
         let names = row.iter_items(COLUMN).flat_map(|item| item.split([',', '|'])).map(str::trim);
         let groups = names.filter(|name| !name.is_empty()).map(|name| self.insert_name(name));

@@ -18,12 +18,14 @@ pub const MAX_SCENARIO_MESSAGE_BYTES: u64 = 1 << 24;
 pub struct Flow {
     /// Unique in a scenario; in an inventory, among the flows of its source.
     pub name: String,
+    /// The flow's contract.
     pub spec: FlowSpec,
     /// If false, `spec.protection` is `Full`, and the load driver requests less only where the
     /// topology has no such routes.
     pub has_explicit_protection: bool,
     /// Zero means before the replay.
     pub open_time_ns: u64,
+    /// `None` if the flow stays open.
     pub close_time_ns: Option<u64>,
     /// Whether the network reserves a circuit for the flow.
     pub is_standing: bool,

@@ -32,7 +32,7 @@ pub(crate) struct DatagramBatch {
 pub(crate) struct DatagramTap(pub mpsc::Sender<DatagramBatch>);
 
 impl DatagramTap {
-    pub fn record_datagrams(&self, received: &Received<'_>) {
+    pub(crate) fn record_datagrams(&self, received: &Received<'_>) {
         let Received { timestamp_ns, segment_bytes, data, .. } = *received;
         // The receiver is gone once the capture has finished.
         self.0.send(DatagramBatch { timestamp_ns, segment_bytes, data: data.to_vec() }).ok();

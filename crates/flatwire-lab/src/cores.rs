@@ -51,6 +51,7 @@ pub(crate) fn configure_thread(role: ThreadRole, cores: &[usize]) {
 /// journal/lab-core-layout.md compares the layouts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CorePlan {
+    /// The lab's own affinity.
     pub all_cores: Vec<usize>,
     /// One for each thread of the emulator, or none if there are too few.
     pub emulator_cores: Vec<usize>,

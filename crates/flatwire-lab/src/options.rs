@@ -26,6 +26,7 @@ pub struct ClusterOptions {
     pub executable: PathBuf,
     /// Another `flatwire` binary for the relays and planners.
     pub node_executable: Option<PathBuf>,
+    /// How the links are made.
     pub network_mode: NetworkMode,
     /// Holds configuration, keys, sockets and state. The default is a temporary directory.
     pub work_directory: Option<PathBuf>,
@@ -54,6 +55,7 @@ pub struct ClusterOptions {
     pub max_probe_count: usize,
     /// Runs after the lab's own settings, so it can pin a relay.
     pub edit_relay: ConfigEditor<RelayId, RelayConfig>,
+    /// Changes each planner's configuration before it is written.
     pub edit_planner: ConfigEditor<PlannerId, PlannerConfig>,
 }
 

@@ -42,7 +42,7 @@ pub(crate) struct Evaluation {
 
 impl Detectors {
     /// Prepares the detectors. `dataset` has at least [`FOLD_COUNT`] blocks.
-    pub fn new(dataset: Dataset) -> Self {
+    pub(crate) fn new(dataset: Dataset) -> Self {
         let Dataset { matrix, block_rows, .. } = &dataset;
         let sums: Vec<_> =
             block_rows.iter().map(|rows| matrix.rows_range(rows.clone()).row_sum_tr()).collect();
@@ -85,7 +85,7 @@ impl Detectors {
     }
 
     /// Trains and scores the detectors on `block_labels`.
-    pub fn evaluate_labels(&self, block_labels: &[bool]) -> Evaluation {
+    pub(crate) fn evaluate_labels(&self, block_labels: &[bool]) -> Evaluation {
         let mut scores = [Vec::new(), Vec::new()];
         for fold in &self.folds {
             let held_out = self.dataset.matrix.rows_range(fold.rows.clone());

@@ -47,7 +47,7 @@ fn subtract_adjacent_blocks(values: &[f64], block_rows: &[Range<usize>]) -> Vec<
 impl Dataset {
     /// Extracts the windows of `blocks`, each of which has at least one. Returns `None` if every
     /// feature is constant.
-    pub fn new(
+    pub(crate) fn new(
         trace: &Trace,
         siblings: &[&Trace],
         blocks: &[Window],
@@ -87,7 +87,7 @@ impl Dataset {
     }
 
     /// Repeats each block's label for each of its rows.
-    pub fn iter_row_labels<'a>(
+    pub(crate) fn iter_row_labels<'a>(
         &'a self,
         block_labels: &'a [bool],
     ) -> impl Iterator<Item = bool> + 'a {

@@ -23,6 +23,7 @@ const MAX_SHUFFLE_COUNT: usize = 5;
 /// The late cells of one link in the calm blocks or in the storm blocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct LateCellCounts {
+    /// The blocks that were counted.
     pub block_count: usize,
     /// Blocks with at least one late cell.
     pub late_block_count: usize,
@@ -33,8 +34,11 @@ pub struct LateCellCounts {
 /// The result for one link.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct LateCellResult {
+    /// The name of the capture.
     pub link: String,
+    /// The counts in the calm blocks.
     pub calm: LateCellCounts,
+    /// The counts in the storm blocks.
     pub storm: LateCellCounts,
     /// Corrected over all links.
     pub corrected_p_value: f64,
@@ -43,9 +47,11 @@ pub struct LateCellResult {
 /// The result for a set of captures.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct LateCellReport {
+    /// The conclusion over all links.
     pub verdict: LeakVerdict,
     /// The smallest corrected p-value.
     pub p_value: Option<f64>,
+    /// One for each link that was tested.
     pub results: Vec<LateCellResult>,
     /// The fewest storm blocks in which one more late slot would have been reported.
     pub smallest_detected_block_count: Option<usize>,

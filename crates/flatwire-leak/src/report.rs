@@ -11,7 +11,9 @@ use crate::permutation::MIN_BLOCK_COUNT;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LeakVerdict {
+    /// The captures distinguish storm from calm.
     Leak,
+    /// The test found no difference, within its sensitivity.
     NoLeakFound,
     /// No leak was found, but at least one link had too few blocks to be tested.
     InsufficientData,
@@ -20,19 +22,26 @@ pub enum LeakVerdict {
 /// A held-out area under the ROC curve, with its 95% interval. Chance is 0.5.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Auc {
+    /// The estimate.
     pub value: f64,
+    /// The lower end of the interval.
     pub low: f64,
+    /// The upper end of the interval.
     pub high: f64,
 }
 
 /// The result for one link at one window length.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct LinkResult {
+    /// The name of the capture.
     pub link: String,
+    /// The length of one sample.
     pub window_s: f64,
+    /// The calm and storm blocks that the samples come from.
     pub block_count: usize,
     /// Of ridge regression on all features.
     pub auc: Auc,
+    /// The result of the best feature alone.
     pub single_feature_auc: Auc,
     /// The feature that correlates most with the storm, significantly or not.
     pub best_feature: String,
@@ -51,6 +60,7 @@ pub struct LeakReport {
     pub p_value: Option<f64>,
     /// A window length is absent where too few blocks are that long.
     pub results: Vec<LinkResult>,
+    /// The captures that could not be tested.
     pub untested_links: Vec<String>,
     /// See [`find_smallest_detected_shift_ns`](crate::find_smallest_detected_shift_ns).
     pub smallest_detected_shift_ns: Option<u64>,

@@ -18,5 +18,6 @@ pub struct LogPage {
     pub dropped_count: u64,
     /// Empty at the end of the log.
     pub records: Vec<String>,
+    /// The cursor for the following page.
     pub next: LogCursor,
 }

@@ -11,6 +11,7 @@ use crate::{EventQuery, LogCursor};
 #[derive(Debug, Serialize, Deserialize, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 #[serde(tag = "command", rename_all = "snake_case", deny_unknown_fields)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum ManagementRequest {
     /// Answered with the [`RelayStatus`](crate::RelayStatus) of `relay`, by default this one.
     Status { relay: Option<String> },
@@ -72,6 +73,8 @@ impl ManagementRequest {
 /// Consecutive flows of the ledger.
 #[derive(Serialize, Deserialize)]
 pub struct FlowPage {
+    /// In increasing order of identifier.
     pub flows: Vec<FlowInfo>,
+    /// Whether another page follows.
     pub has_more: bool,
 }

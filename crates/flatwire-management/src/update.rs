@@ -9,7 +9,9 @@ use tonic::Status;
 /// Identifies a committed version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NetworkId {
+    /// The number of the version.
     pub version: u64,
+    /// A planner's signature, made after the commit.
     pub proof: CommitProof,
 }
 
@@ -23,7 +25,9 @@ impl NetworkId {
 /// A committed version in the form in which it crosses links.
 #[derive(Serialize, Deserialize)]
 pub struct NetworkArchive {
+    /// Identifies the version, and proves its commit.
     pub id: NetworkId,
+    /// The signed network, without the circuits that the recipient has.
     pub compressed: Vec<u8>,
 }
 
@@ -49,11 +53,13 @@ impl NetworkArchive {
 /// How far the latest committed network version has taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UpdateProgress {
+    /// The number of that version.
     pub version: u64,
     /// Whether the ledger still withholds new routes from added and changed links.
     pub is_transitional: bool,
     /// The relays that answer but run an earlier version.
     pub outdated_relays: Vec<String>,
+    /// The relays that do not answer.
     pub unreachable_relays: Vec<String>,
     /// The flows that still use a draining link or pass through a draining relay.
     pub undrained_flow_count: u64,

@@ -14,6 +14,7 @@ use crate::network::{Network, validate_name};
 pub struct Circuit {
     /// Unique among the circuits of `spec.source`.
     pub name: String,
+    /// The flow's contract.
     pub spec: FlowSpec,
     /// Worst-case delay between the two applications.
     pub bound_ns: u64,
@@ -91,14 +92,19 @@ impl Network {
 pub struct Replacement {
     /// The schedules have room for `route` while any one of these is out of service.
     pub failures: Vec<Failure>,
+    /// An index into the circuit's legs.
     pub leg_index: u8,
+    /// An index into that leg's routes.
     pub route_index: u8,
+    /// The substitute.
     pub route: Route,
 }
 
 /// A network element that is out of service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Failure {
+    /// A relay, with all its links.
     Relay(RelayId),
+    /// Both directions of a link.
     Link(LinkId),
 }

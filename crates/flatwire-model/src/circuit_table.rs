@@ -33,6 +33,7 @@ pub struct CircuitEntry {
     pub flow: FlowId,
     /// The revision of the table that last changed this circuit.
     pub revision: u64,
+    /// The sender of the circuit's flow.
     pub source: EndpointId,
     egresses: Box<[RelayId]>,
     encoding: Box<[u8]>,

@@ -13,11 +13,17 @@ pub const MAX_DATAGRAM_BYTES: usize = MAX_RECORD_BODY_BYTES - 5;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[repr(u8)]
 pub enum ControlPriority {
+    /// Announcements of which links are in service.
     LinkState,
+    /// The outcomes of messages.
     Receipt,
+    /// Raft traffic between planners.
     Consensus,
+    /// Traffic that restores the routes of admitted flows.
     Restoration,
+    /// Requests for flows, and their answers.
     Setup,
+    /// Status, metrics and logs.
     Telemetry,
 }
 
@@ -36,10 +42,14 @@ impl ControlPriority {
 /// An unreliable datagram that travels in one control record. The payload is sealed end to end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControlDatagram {
+    /// The node that sealed it.
     pub source: NodeId,
+    /// The node that can open it.
     pub destination: NodeId,
+    /// Selects its queue on every link.
     pub priority: ControlPriority,
     /// Selects among alternative routes, so that a retry avoids a failure not yet in the link state.
     pub route_variant: u8,
+    /// The sealed bytes.
     pub payload: Vec<u8>,
 }

@@ -29,9 +29,13 @@ pub const MAX_DESTINATION_COUNT: usize = 16;
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case", ascii_case_insensitive)]
 pub enum FlowClass {
+    /// A command of a protection relay.
     Trip,
+    /// A report of an abnormal condition.
     Alarm,
+    /// An operator's command to a device.
     Control,
+    /// Periodic measurements.
     Telemetry,
     /// Any other label.
     Other,
@@ -69,15 +73,21 @@ pub enum Protection {
 /// name in the client API, an [`EndpointId`] inside the overlay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowSpec<E = EndpointId> {
+    /// The sender.
     pub source: E,
+    /// The receivers, each of which gets every message.
     pub destinations: Vec<E>,
+    /// Sets the priority of admission and restoration.
     pub class: FlowClass,
+    /// The longest delay that the sender accepts.
     pub deadline_ns: u64,
+    /// Longer messages are rejected.
     pub max_message_bytes: u32,
     /// Depth of the policer's token bucket.
     pub burst_messages: u32,
     /// Refill interval of one token: the reciprocal of `peak_messages_per_second`, rounded down.
     pub message_interval_ns: u64,
+    /// The failures that the flow must survive without a loss.
     pub protection: Protection,
 }
 

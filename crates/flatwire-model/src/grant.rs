@@ -9,11 +9,13 @@ use crate::ids::{DirectedLinkId, EndpointId, FlowId, RelayId};
 /// A reservation, as the ledger stores it and as ingress and egress relays install it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
+    /// Identifies this generation of the flow.
     pub flow: FlowId,
     /// Increases whenever the routes change.
     pub version: u32,
     /// Unique among the open flows of `spec.source`.
     pub name: String,
+    /// The contract that was granted.
     pub spec: FlowSpec,
     /// Worst-case delay between the two applications. It never changes after admission.
     pub bound_ns: u64,
@@ -42,14 +44,18 @@ impl Grant {
 /// [`assess_flow`](crate::assess_flow) shows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leg {
+    /// The receiving endpoint.
     pub destination: EndpointId,
+    /// One or two.
     pub routes: Vec<Route>,
 }
 
 /// Capacity for the whole flow from a home relay of the source to one of the destination.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
+    /// A home relay of the source.
     pub ingress: RelayId,
+    /// A home relay of the destination.
     pub egress: RelayId,
     /// Consecutive messages take these paths in strict round-robin order.
     pub paths: Vec<Path>,
@@ -65,6 +71,7 @@ impl Route {
 /// A sequence of links. `hops` is empty where the ingress is also the egress.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Path {
+    /// In order, from the ingress.
     pub hops: Vec<Hop>,
     /// Least time between the nominal starts of consecutive records on this path, whatever their
     /// size: `start = max(policing time + a constant, previous start + spacing_ns)`.
@@ -74,6 +81,8 @@ pub struct Path {
 /// A link direction and the queueing delay reserved on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hop {
+    /// The link, and the direction in which it is crossed.
     pub direction: DirectedLinkId,
+    /// The longest time that a record waits for this direction.
     pub budget: BudgetIndex,
 }

@@ -69,7 +69,9 @@ impl fmt::Display for FaultTolerance {
 /// A flow's state, and what it survives in that state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowHealth {
+    /// The state that clients are told.
     pub state: FlowState,
+    /// The failures that cost no message.
     pub tolerance: FaultTolerance,
 }
 
@@ -86,7 +88,9 @@ pub enum HealthLabel {
     PartlyProtected,
     /// Has the one route that it requested.
     Unprotected,
+    /// The flow delivers, but has lost protection that it was granted.
     Degraded,
+    /// A destination has no working route.
     Down,
 }
 

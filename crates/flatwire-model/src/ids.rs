@@ -97,6 +97,8 @@ impl DirectedLinkId {
 /// A party to an end-to-end control session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum NodeId {
+    /// A relay.
     Relay(RelayId),
+    /// A planner, behind its relay.
     Planner(PlannerId),
 }

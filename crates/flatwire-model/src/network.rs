@@ -61,6 +61,7 @@ impl std::str::FromStr for PublicKey {
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum AdminState {
+    /// In normal use.
     #[default]
     Active,
     /// Keeps running, but receives no new route.
@@ -72,23 +73,31 @@ pub enum AdminState {
 /// A substation or control center.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Site {
+    /// Unique among the sites.
     pub name: String,
+    /// False for a substation.
     pub is_control_center: bool,
+    /// The horizontal position on a map.
     pub x_km: f64,
+    /// The vertical position on a map.
     pub y_km: f64,
 }
 
 /// A relay process.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Relay {
+    /// Unique among the relays.
     pub name: String,
+    /// Where it is installed.
     pub site: SiteId,
     /// Whether routes may pass through this relay, as opposed to starting or ending at it.
     pub transit: bool,
     /// The speed of the host, as `flatwire doctor` measures it. It limits the messages that start
     /// or end at this relay.
     pub speed_percent: u16,
+    /// Authenticates its links and control sessions.
     pub public_key: PublicKey,
+    /// The operator's intent.
     pub state: AdminState,
     /// Outgoing link directions, indexed by [`PortIndex`].
     pub ports: Vec<DirectedLinkId>,
@@ -97,6 +106,7 @@ pub struct Relay {
 /// A bidirectional link. The arrays are indexed by [`DirectedLinkId::to_side`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Link {
+    /// The two ends.
     pub relays: [RelayId; 2],
     /// The UDP address of each end; absent in a network that is only planned or simulated.
     pub addresses: Option<[SocketAddr; 2]>,
@@ -112,6 +122,7 @@ pub struct Link {
     pub capacity_bps: u64,
     /// Links that have a group in common can fail together.
     pub shared_risk_groups: Vec<String>,
+    /// The operator's intent.
     pub state: AdminState,
 }
 
@@ -135,37 +146,52 @@ impl Link {
 /// An application that attaches to one or two relays.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Endpoint {
+    /// Unique among the endpoints.
     pub name: String,
+    /// The one or two relays that it attaches to.
     pub home_relays: Vec<RelayId>,
+    /// The operator's intent.
     pub state: AdminState,
 }
 
 /// A planner replica, which reaches the network through `relay`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Planner {
+    /// Unique among the planners.
     pub name: String,
+    /// The relay on the same host.
     pub relay: RelayId,
+    /// Authenticates its control sessions.
     pub public_key: PublicKey,
+    /// The operator's intent.
     pub state: AdminState,
 }
 
 /// The reason why an element cannot be added to a [`Network`].
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum NetworkError {
+    /// Another element of this kind has the name.
     #[error("{kind} name {name:?} is already defined")]
     DuplicateName { kind: &'static str, name: String },
+    /// The name is not valid.
     #[error(
         "{kind} name {name:?} must have 1 to {MAX_NAME_BYTES} bytes and no control character, ';', '>' or '|'"
     )]
     InvalidName { kind: &'static str, name: String },
+    /// The network has the most elements of this kind that it can hold.
     #[error("{kind} count exceeds the limit of {limit}")]
     LimitExceeded { kind: &'static str, limit: usize },
+    /// Both ends of the link are the named relay.
     #[error("link connects relay {0:?} to itself")]
     SelfLink(String),
+    /// The named relays already have a link.
     #[error("relays {0:?} and {1:?} already have a link")]
     DuplicateLink(String, String),
+    /// The named relay has the most links that it can have.
     #[error("relay {0:?} exceeds the limit of {MAX_PORT_COUNT} links")]
     TooManyPorts(String),
+    /// The named endpoint has no home relay, a repeated one, or more than two.
     #[error("endpoint {0:?} must have one home relay or two different ones")]
     InvalidHomeRelays(String),
 }
@@ -213,10 +239,15 @@ impl NameIndex {
 pub struct Network {
     /// Increases with each published change.
     pub version: u64,
+    /// Indexed by [`SiteId`].
     pub sites: Vec<Site>,
+    /// Indexed by [`RelayId`].
     pub relays: Vec<Relay>,
+    /// Indexed by [`LinkId`].
     pub links: Vec<Link>,
+    /// Indexed by [`EndpointId`].
     pub endpoints: Vec<Endpoint>,
+    /// Indexed by [`PlannerId`].
     pub planners: Vec<Planner>,
     /// Who may attach and open flows. The default denies everything.
     pub policy: Policy,

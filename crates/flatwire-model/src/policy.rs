@@ -69,10 +69,12 @@ pub enum Role {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Principal {
+    /// Appears in logs and in the event log.
     pub name: String,
     /// The endpoints as which the principal may attach.
     #[serde(default)]
     pub endpoints: Vec<NamePattern>,
+    /// What it may do through the management API.
     #[serde(default)]
     pub role: Role,
 }
@@ -91,6 +93,7 @@ pub struct Credential {
     /// SHA-256 of the certificate's DER encoding.
     #[serde(with = "hex")]
     pub fingerprint: [u8; 32],
+    /// The user that the certificate stands for.
     pub principal: Principal,
 }
 
@@ -98,13 +101,19 @@ pub struct Credential {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FlowRule {
+    /// Patterns for the name of the sender.
     pub sources: Vec<NamePattern>,
+    /// Patterns for the names of the receivers.
     pub destinations: Vec<NamePattern>,
+    /// The classes that the rule permits.
     pub classes: Vec<FlowClass>,
     /// Most open flows of one source in one class.
     pub max_flows: Option<u32>,
+    /// The quota on a flow's `max_message_bytes`.
     pub max_message_bytes: Option<u32>,
+    /// The quota on a flow's `burst_messages`.
     pub max_burst_messages: Option<u32>,
+    /// The quota on a flow's peak rate.
     pub max_messages_per_second: Option<u32>,
 }
 
@@ -155,7 +164,9 @@ impl FlowRule {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
+    /// The flows that may be opened.
     pub rules: Vec<FlowRule>,
+    /// The clients that may connect with TLS.
     pub credentials: Vec<Credential>,
 }
 

@@ -56,13 +56,16 @@ pub type RecordBody = ArrayVec<u8, MAX_RECORD_BODY_BYTES>;
 /// One hop of a guaranteed path, as records carry it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HopEntry {
+    /// The link on which the record leaves a relay.
     pub port: PortIndex,
+    /// The longest time that it may wait for that link.
     pub budget: BudgetIndex,
 }
 
 /// Where a spare copy goes. It has no path: relays flood it toward `egress`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CopyHeader {
+    /// The relay that can open the copy.
     pub egress: RelayId,
     /// How many more links the copy may cross, at most [`MAX_COPY_HOP_COUNT`].
     pub hop_limit: u8,
@@ -72,7 +75,9 @@ pub struct CopyHeader {
 
 /// A record that originates at this relay. A path is not empty and starts with a local port.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum OutboundRecord {
+    /// Part of a message, within a reservation.
     Guaranteed {
         path: ArrayVec<HopEntry, MAX_HOP_COUNT>,
         /// The local time at which the message's age was zero.
@@ -89,6 +94,7 @@ pub enum OutboundRecord {
         max_age_ns: u64,
         body: RecordBody,
     },
+    /// Part of the control traffic.
     Control {
         path: ArrayVec<PortIndex, MAX_CONTROL_HOP_COUNT>,
         priority: ControlPriority,
@@ -98,6 +104,7 @@ pub enum OutboundRecord {
 
 /// A record whose path ends at this relay.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum InboundRecord {
     /// A fragment of a message, from a booked route or a spare copy. The sealed body tells which.
     Guaranteed {
@@ -106,6 +113,7 @@ pub enum InboundRecord {
         origin_ns: u64,
         body: RecordBody,
     },
+    /// Part of the control traffic.
     Control {
         /// The port on which the record arrived.
         port: PortIndex,

@@ -17,8 +17,11 @@ pub const PACKET_OVERHEAD_BYTES: u64 = 66;
 /// Every `period_us`, the sender emits `cells_per_slot` UDP datagrams of `cell_bytes` each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Schedule {
+    /// The UDP payload of each cell.
     pub cell_bytes: u16,
+    /// The time between two slots.
     pub period_us: u32,
+    /// The cells that each slot sends.
     pub cells_per_slot: u16,
 }
 

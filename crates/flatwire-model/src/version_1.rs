@@ -3,6 +3,7 @@
 //! Never change a type here: signatures and stored files depend on its encoding. A new field of a
 //! current type gets its initial value in the conversion. The types that this module imports are
 //! still those of version 1; copy one here before changing it, except to append an enum variant.
+#![expect(missing_docs, reason = "the current types document these fields")]
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

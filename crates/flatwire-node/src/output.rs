@@ -14,15 +14,13 @@ use flatwire_proto::ForwarderCommand;
 #[derive(Debug)]
 #[non_exhaustive]
 #[allow(clippy::large_enum_variant, reason = "boxing would allocate for each record")]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum RelayOutput {
+    /// For the pacer's forwarder.
     Forwarder(ForwarderCommand),
     /// The driver never drops an event: it closes a connection whose queue is full, and closes the
     /// connection after [`RelayEvent::Detached`].
-    Client {
-        connection: ConnectionId,
-        event: RelayEvent,
-        priority: Priority,
-    },
+    Client { connection: ConnectionId, event: RelayEvent, priority: Priority },
     /// For the local planner that is the datagram's destination.
     Planner(ControlDatagram),
     /// An instruction that the edge has applied, for the event log.
@@ -30,19 +28,14 @@ pub enum RelayOutput {
     /// A [`RelayEvent::Receipt`] whose sender has disconnected, for the event log.
     UnreportedReceipt(RelayEvent),
     /// Reported exactly once for each [`Query`].
-    QueryResult {
-        query: QueryId,
-        result: Result<QueryReply, RequestError>,
-    },
+    QueryResult { query: QueryId, result: Result<QueryReply, RequestError> },
     /// Answered with [`RelayCore::send_management_reply`](crate::RelayCore::send_management_reply).
-    ManagementRequest {
-        handle: ReplyHandle,
-        body: Vec<u8>,
-    },
+    ManagementRequest { handle: ReplyHandle, body: Vec<u8> },
 }
 
 /// A request that the driver sends through the overlay on behalf of an operator.
 #[derive(Debug)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum Query {
     /// Retried across leaders, with the control layer's own timeout.
     Ledger(Operation),
@@ -55,14 +48,19 @@ pub enum Query {
 /// The answer to the [`Query`] variant of the same name.
 #[derive(Debug)]
 pub enum QueryReply {
+    /// The outcome of an operation on the ledger.
     Ledger(OperationResult),
+    /// A planner's answer.
     Planner(PlannerReply),
+    /// Another relay's answer.
     Relay(Vec<u8>),
 }
 
 /// Identifies a [`Query`] within one boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum QueryId {
+    /// A query that is an operation on the ledger.
     Operation(OperationToken),
+    /// A query that is a request to one node.
     Request(RequestId),
 }

@@ -9,14 +9,19 @@ use serde::{Deserialize, Serialize};
 /// The state and counters of one relay.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RelayStatus {
+    /// The name of the relay.
     pub name: String,
+    /// The version in effect.
     pub network_version: u64,
+    /// The time since the relay started.
     pub uptime_ns: u64,
     /// The name of `control.leader`.
     pub leader: Option<String>,
     /// The links that are not removed, in port order.
     pub links: Vec<LinkStatus>,
+    /// Its view of the planners and of the other links.
     pub control: ControlStatus,
+    /// Its clients and flows.
     pub edge: EdgeStatus,
     /// The daemon fills this in.
     pub faults: Vec<HostFault>,
@@ -25,16 +30,20 @@ pub struct RelayStatus {
 /// A resource of the relay's host that does not work, such as an interface or a disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostFault {
+    /// What has failed.
     pub resource: String,
+    /// The error, for an operator.
     pub cause: String,
 }
 
 /// One link of a relay.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LinkStatus {
+    /// The name of the relay at the other end.
     pub neighbor: String,
     /// The schedule on which this relay sends.
     pub schedule: Schedule,
+    /// Whether routes may rely on the link.
     pub state: LinkState,
     /// As of the latest `ForwarderCommand::ReportStatistics`, which the daemon sends each second.
     pub statistics: LinkStatistics,

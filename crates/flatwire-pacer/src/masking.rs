@@ -16,7 +16,7 @@ const MIN_WIDTH_FRACTION: f64 = 0.2;
 /// The tail has two bands, each one range long. These are their largest probabilities.
 const MAX_TAIL_PROBABILITIES: [f64; 2] = [0.08, 0.04];
 /// No delay exceeds this multiple of the range.
-pub const MAX_DELAY_FACTOR: u64 = 1 + MAX_TAIL_PROBABILITIES.len() as u64;
+pub(crate) const MAX_DELAY_FACTOR: u64 = 1 + MAX_TAIL_PROBABILITIES.len() as u64;
 
 /// A value between 0 and 1 with a 1/f spectrum. It varies about equally on every time scale from
 /// 50 ms to several minutes, so an observer gains little by averaging over a longer interval.
@@ -49,7 +49,7 @@ impl Wander {
 
 /// A random delay whose mean, width and tail wander independently.
 #[derive(Debug)]
-pub struct MaskingDelay {
+pub(crate) struct MaskingDelay {
     rng: ChaCha12Rng,
     mean: Wander,
     width: Wander,
@@ -59,7 +59,7 @@ pub struct MaskingDelay {
 
 impl MaskingDelay {
     /// Creates source number `stream` of the secret `seed`. Streams are independent.
-    pub fn new(seed: [u8; 32], stream: u64) -> Self {
+    pub(crate) fn new(seed: [u8; 32], stream: u64) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
         rng.set_stream(stream);
         let [mean, width, tails @ ..] = [(); 4].map(|()| Wander::new(&mut rng));
@@ -67,7 +67,7 @@ impl MaskingDelay {
     }
 
     /// Returns a delay for `time_ns`. It is below `range_ns`, except in the tail.
-    pub fn sample_delay_ns(&mut self, time_ns: u64, range_ns: u64) -> u64 {
+    pub(crate) fn sample_delay_ns(&mut self, time_ns: u64, range_ns: u64) -> u64 {
         let elapsed_ns = time_ns.saturating_sub(std::mem::replace(&mut self.previous_ns, time_ns));
         let rng = &mut self.rng;
         let mean = self.mean.sample_value(elapsed_ns, rng);
@@ -87,7 +87,7 @@ impl MaskingDelay {
     }
 
     /// Returns a secret index below `count`.
-    pub fn sample_index(&mut self, count: usize) -> usize {
+    pub(crate) fn sample_index(&mut self, count: usize) -> usize {
         self.rng.random_range(0..count)
     }
 }

@@ -10,7 +10,7 @@ use crate::clock::read_wall_time_ns;
 use crate::port_reader::{PortReader, ReadContext};
 
 #[derive(Debug)]
-pub struct Port {
+pub(crate) struct Port {
     pub index: PortIndex,
     /// The slot whose sealed cells wait in `cells`.
     filled_slot: Option<Slot>,
@@ -20,20 +20,20 @@ pub struct Port {
 }
 
 impl Port {
-    pub fn new(index: PortIndex, socket: CellSocket) -> Self {
+    pub(crate) fn new(index: PortIndex, socket: CellSocket) -> Self {
         // Without timestamps, a gap starts with its call.
         let _ = socket.enable_transmit_timestamps();
         Self { index, filled_slot: None, cells: Vec::new(), socket, reader: PortReader::default() }
     }
 
     /// Takes over everything but the socket from `previous`.
-    pub fn inherit_state(&mut self, previous: &mut Self) {
+    pub(crate) fn inherit_state(&mut self, previous: &mut Self) {
         std::mem::swap(self, previous);
         std::mem::swap(&mut self.socket, &mut previous.socket);
     }
 
     /// Fills the next slot, whose cells must not leave before `release_ns`.
-    pub fn fill_slot(&mut self, release_ns: u64, forwarder: &mut Forwarder) {
+    pub(crate) fn fill_slot(&mut self, release_ns: u64, forwarder: &mut Forwarder) {
         self.filled_slot = forwarder.fill_slot(release_ns, self.index, &mut self.cells);
         let is_behind = self.filled_slot.is_some_and(|slot| {
             release_ns > slot.prepare_ns + slot.schedule.period_ns() + SEND_JITTER_NS
@@ -42,7 +42,7 @@ impl Port {
     }
 
     /// Sends the filled slot, if there is one, and returns it.
-    pub fn send_slot(&mut self, now_ns: u64, forwarder: &mut Forwarder) -> Option<Slot> {
+    pub(crate) fn send_slot(&mut self, now_ns: u64, forwarder: &mut Forwarder) -> Option<Slot> {
         let slot = self.filled_slot.take()?;
         let result = self.socket.send_cells(&self.cells, slot.schedule.cell_bytes.into());
         forwarder.record_send(&slot, now_ns, result.is_err());
@@ -50,7 +50,7 @@ impl Port {
     }
 
     /// Returns when the first cell of the latest send call reached the device, if the driver says.
-    pub fn read_transmit_time_ns(
+    pub(crate) fn read_transmit_time_ns(
         &self,
         clock: &RelayClock,
         batch: &mut ReceiveBatch,
@@ -62,7 +62,7 @@ impl Port {
     }
 
     /// Passes waiting cells to the forwarder.
-    pub fn receive_cells(&mut self, context: &mut ReadContext) {
+    pub(crate) fn receive_cells(&mut self, context: &mut ReadContext) {
         self.reader.read_cells(self.index, &self.socket, context);
     }
 }

@@ -14,7 +14,7 @@ const RECEIVE_LIMIT_MARGIN: u64 = 32;
 const MAX_ENQUEUE_DELAY_NS: u64 = 100 * NS_PER_US;
 
 /// What one read of all ports shares.
-pub struct ReadContext<'a> {
+pub(crate) struct ReadContext<'a> {
     pub clock: &'a RelayClock,
     /// Relay time less wall time.
     pub wall_offset_ns: i64,
@@ -23,7 +23,7 @@ pub struct ReadContext<'a> {
 }
 
 #[derive(Debug, Default)]
-pub struct PortReader {
+pub(crate) struct PortReader {
     /// Cells that may still be read before the next slot is filled.
     cell_budget: u64,
     /// How many cells GRO merged into the latest datagram.
@@ -36,7 +36,7 @@ pub struct PortReader {
 
 impl PortReader {
     /// Sets the budget of a slot during which the neighbor sends `expected_count` cells.
-    pub fn start_slot(&mut self, expected_count: u64, is_behind: bool) {
+    pub(crate) fn start_slot(&mut self, expected_count: u64, is_behind: bool) {
         // A pacer that lacks CPU time reads about as much as it sends. Reading ahead would move the
         // backlog into the record pool, whose cache misses and page faults slow it down further.
         self.cell_budget = if is_behind {
@@ -47,7 +47,12 @@ impl PortReader {
     }
 
     /// Passes the cells that wait in `socket` to the forwarder.
-    pub fn read_cells(&mut self, port: PortIndex, socket: &CellSocket, context: &mut ReadContext) {
+    pub(crate) fn read_cells(
+        &mut self,
+        port: PortIndex,
+        socket: &CellSocket,
+        context: &mut ReadContext,
+    ) {
         while self.cell_budget > 0 {
             let max_count = ReceiveBatch::CAPACITY
                 .min(self.cell_budget.div_ceil(self.cells_per_datagram.max(1)) as usize);

@@ -33,7 +33,7 @@ pub struct PacerStatus {
 
 /// Applies `options` to the calling thread. Missing privileges are not an error. The returned file
 /// holds the claim on an automatically chosen CPU.
-pub fn configure_thread(options: PacerOptions) -> io::Result<(PacerStatus, Option<File>)> {
+pub(crate) fn configure_thread(options: PacerOptions) -> io::Result<(PacerStatus, Option<File>)> {
     let has_priority = set_realtime_priority(REALTIME_PRIORITY).is_ok();
     // At normal priority, a pinned thread could not escape a busy neighbor.
     let needs_cpu = options.cpu.is_none() && has_priority;

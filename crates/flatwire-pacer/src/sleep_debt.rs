@@ -9,7 +9,7 @@ const MIN_SLEEP_PERCENT: u64 = 7;
 const HORIZON_NS: u64 = 4 * NS_PER_MS;
 
 #[derive(Debug, Default)]
-pub struct SleepDebt {
+pub(crate) struct SleepDebt {
     /// The time up to which past sleeps satisfy [`MIN_SLEEP_PERCENT`].
     credit_end_ns: u64,
 }
@@ -17,7 +17,7 @@ pub struct SleepDebt {
 impl SleepDebt {
     /// Returns the end of a sleep that starts at `now_ns`: `wake_ns`, or later if the thread has
     /// slept too little.
-    pub fn plan_sleep(&mut self, now_ns: u64, wake_ns: u64) -> u64 {
+    pub(crate) fn plan_sleep(&mut self, now_ns: u64, wake_ns: u64) -> u64 {
         let start_ns = self.credit_end_ns.max(now_ns - HORIZON_NS);
         let is_overdue = start_ns + HORIZON_NS <= now_ns;
         let forced_ns = if is_overdue { HORIZON_NS * MIN_SLEEP_PERCENT / 100 } else { 0 };

@@ -8,22 +8,22 @@ const READ_COST_NS: u64 = 50;
 thread_local!(static TIME_NS: Cell<Option<u64>> = const { Cell::new(None) });
 
 /// Advances the calling thread's virtual time. The first call starts it at `duration_ns`.
-pub fn advance_time(duration_ns: u64) {
+pub(crate) fn advance_time(duration_ns: u64) {
     TIME_NS.set(Some(TIME_NS.get().unwrap_or(0) + duration_ns));
 }
 
-pub fn read_unslewed_time_ns() -> u64 {
+pub(crate) fn read_unslewed_time_ns() -> u64 {
     read_virtual_time_ns().unwrap_or_else(flatwire_sys::clock::read_unslewed_time_ns)
 }
 
-pub fn sleep_for(duration_ns: u64) {
+pub(crate) fn sleep_for(duration_ns: u64) {
     match TIME_NS.get() {
         Some(_) => advance_time(duration_ns),
         None => flatwire_sys::clock::sleep_for(duration_ns),
     }
 }
 
-pub fn read_wall_time_ns() -> u64 {
+pub(crate) fn read_wall_time_ns() -> u64 {
     read_virtual_time_ns().unwrap_or_else(flatwire_sys::clock::read_wall_time_ns)
 }
 

@@ -12,7 +12,7 @@ pub(crate) struct ActivityRecorder(Arc<Mutex<ActivityReport>>);
 
 impl ActivityRecorder {
     /// Records an `activity` that began at `start` and ends now, and logs it if it was slow.
-    pub fn record_activity(&self, activity: Activity, start: Instant) {
+    pub(crate) fn record_activity(&self, activity: Activity, start: Instant) {
         let duration = start.elapsed();
         let is_slow = duration >= SLOW_ACTIVITY_DURATION;
         // Distant planners make every commit slow.
@@ -26,7 +26,7 @@ impl ActivityRecorder {
         totals.duration += duration;
     }
 
-    pub fn get_report(&self) -> ActivityReport {
+    pub(crate) fn get_report(&self) -> ActivityReport {
         self.0.lock().clone()
     }
 }

@@ -151,7 +151,7 @@ pub(crate) struct BackupServer {
 
 impl BackupServer {
     /// The caller holds the database's lock, so an existing socket file is stale.
-    pub fn bind(state_directory: &Path) -> io::Result<Self> {
+    pub(crate) fn bind(state_directory: &Path) -> io::Result<Self> {
         let directory = File::open(state_directory)?;
         let path = format_socket_path(&directory);
         fs::remove_file(&path).ok();
@@ -159,7 +159,7 @@ impl BackupServer {
     }
 
     /// Waits for an authorized connection.
-    pub async fn accept_client(&self) -> io::Result<tokio::net::UnixStream> {
+    pub(crate) async fn accept_client(&self) -> io::Result<tokio::net::UnixStream> {
         loop {
             let (stream, _) = self.listener.accept().await?;
             let uid = stream.peer_cred()?.uid();

@@ -12,17 +12,17 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
-    pub fn new(has_wall_clock: bool) -> Self {
+    pub(crate) fn new(has_wall_clock: bool) -> Self {
         Self { origin: Instant::now(), has_wall_clock }
     }
 
     /// Returns the time since the planner started.
-    pub fn read_ns(&self) -> u64 {
+    pub(crate) fn read_ns(&self) -> u64 {
         self.origin.elapsed().as_nanos() as u64
     }
 
     /// Returns the Unix time, or the time since the start in a simulation.
-    pub fn read_unix_time_ms(&self) -> u64 {
+    pub(crate) fn read_unix_time_ms(&self) -> u64 {
         if self.has_wall_clock {
             SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
         } else {
@@ -31,7 +31,7 @@ impl Clock {
     }
 
     /// Sleeps until `deadline_ns`, or forever if there is none.
-    pub async fn sleep_until(self, deadline_ns: Option<u64>) {
+    pub(crate) async fn sleep_until(self, deadline_ns: Option<u64>) {
         match deadline_ns {
             Some(deadline_ns) => {
                 tokio::time::sleep_until(self.origin + Duration::from_nanos(deadline_ns)).await;

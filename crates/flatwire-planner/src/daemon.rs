@@ -30,6 +30,7 @@ pub struct RoleStatus {
     pub is_leader: bool,
     /// Whether the planner has passed the boot rule.
     pub is_trusted: bool,
+    /// The Raft term.
     pub term: u64,
 }
 

@@ -8,47 +8,65 @@ use crate::storage::FORMAT_VERSION;
 
 /// The reason why a planner cannot run, or why an offline command failed.
 #[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum PlannerError {
+    /// The ledger or backup has a format version that this release does not read.
     #[error(
         "the stored format has version {0}, but this program reads only versions 1 to {FORMAT_VERSION}"
     )]
     UnsupportedFormat(u32),
+    /// A command that creates a ledger found one.
     #[error("the state directory already holds a ledger")]
     AlreadyInitialized,
+    /// The named planner's ledger has another origin.
     #[error(
         "planner {0:?} holds another ledger: the planners were initialized from different network files or backups"
     )]
     ForeignLedger(String),
+    /// The ledger's file fails a check.
     #[error("ledger.redb is damaged: {0}")]
     DamagedLedger(String),
+    /// The named stored value cannot be decoded.
     #[error("the stored {0} is malformed")]
     Malformed(&'static str),
+    /// A stored flow cannot be booked.
     #[error("a stored flow is invalid")]
     InvalidFlow(#[from] Refusal),
+    /// A circuit of the network file cannot be booked.
     #[error("the network file cannot be used: {0}")]
     InvalidCircuit(Refusal),
+    /// The file is not an intact backup.
     #[error("the file is not a ledger backup, or is truncated or damaged")]
     InvalidBackup,
+    /// The backup cannot be restored on the given network version.
     #[error("the backup does not fit network version {version}: {refusal}")]
     IncompatibleBackup { version: u64, refusal: Refusal },
+    /// The ledger and the relay have different committed versions.
     #[error(
         "the ledger, the stored network and the relay disagree on the committed version; restore the ledger while the relay runs"
     )]
     ConflictingNetwork(#[from] flatwire_config::UpdateError),
+    /// No planner listens in the state directory.
     #[error("cannot connect to the running planner")]
     NotRunning(#[source] io::Error),
+    /// The running planner declined to send a backup.
     #[error(
         "the planner sent no backup: it has not caught up with a leader, or the caller is neither root nor the owner of the state directory"
     )]
     BackupRefused,
+    /// The database failed.
     #[error("database error")]
     Database(#[from] redb::Error),
+    /// Raft has stopped on a fatal error.
     #[error("consensus stopped: {0}")]
     Consensus(String),
+    /// The configured name is not in the network.
     #[error("the network file has no planner named {0:?}")]
     UnknownPlanner(String),
+    /// A configuration, key or network file cannot be used.
     #[error(transparent)]
     Config(#[from] flatwire_config::FileError),
+    /// A system call failed.
     #[error(transparent)]
     Io(#[from] io::Error),
 }

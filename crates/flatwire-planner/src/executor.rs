@@ -15,7 +15,7 @@ pub(crate) struct Executor {
 }
 
 impl Executor {
-    pub fn with_threads(thread_count: usize) -> Self {
+    pub(crate) fn with_threads(thread_count: usize) -> Self {
         let builder = ThreadPoolBuilder::new().num_threads(thread_count.max(1));
         let pool = builder.thread_name(|index| format!("planner-search-{index}")).build();
         Self {
@@ -24,20 +24,20 @@ impl Executor {
         }
     }
 
-    pub fn without_threads(simulated_search_time: Duration) -> Self {
+    pub(crate) fn without_threads(simulated_search_time: Duration) -> Self {
         Self { pool: None, simulated_search_time }
     }
 
-    pub fn has_threads(&self) -> bool {
+    pub(crate) fn has_threads(&self) -> bool {
         self.pool.is_some()
     }
 
-    pub fn count_threads(&self) -> usize {
+    pub(crate) fn count_threads(&self) -> usize {
         self.pool.as_ref().map_or(1, |pool| pool.current_num_threads())
     }
 
     /// Runs `work` without blocking the runtime's other tasks.
-    pub async fn run_blocking<T: Send + 'static>(
+    pub(crate) async fn run_blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
@@ -53,7 +53,7 @@ impl Executor {
     }
 
     /// Runs `work` on a thread of the pool, from which [`Self::map_items`] has the least overhead.
-    pub async fn run_in_pool<T: Send + 'static>(
+    pub(crate) async fn run_in_pool<T: Send + 'static>(
         self,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
@@ -64,7 +64,7 @@ impl Executor {
     }
 
     /// Applies `map` to every item, in parallel if there is a pool.
-    pub fn map_items<T: Sync, U: Send>(
+    pub(crate) fn map_items<T: Sync, U: Send>(
         &self,
         items: &[T],
         map: impl Fn(&T) -> U + Send + Sync,

@@ -56,7 +56,7 @@ pub(crate) struct NetworkSync {
 
 impl NetworkSync {
     /// Spawns the task that stays connected to the relay.
-    pub fn start(config: &PlannerConfig, current: SignedNetwork) -> Self {
+    pub(crate) fn start(config: &PlannerConfig, current: SignedNetwork) -> Self {
         let (to_relay, local) = watch::channel(Some(current.clone()));
         let (remote, from_relay) = watch::channel(None);
         let relay_socket = config.relay_socket.clone();
@@ -78,13 +78,13 @@ impl NetworkSync {
     }
 
     /// Adopts the version that the relay sent last.
-    pub fn adopt_relay_version(&mut self) -> Result<Adoption, PlannerError> {
+    pub(crate) fn adopt_relay_version(&mut self) -> Result<Adoption, PlannerError> {
         let committed = self.from_relay.borrow_and_update().clone();
         committed.map_or(Ok(Adoption::Ignore), |committed| self.adopt_version(committed))
     }
 
     /// Signs the commit proof of the ledger's version once, and adopts that version.
-    pub fn certify_ledger_version(
+    pub(crate) fn certify_ledger_version(
         &mut self,
         planner: &PlannerHandle,
         id: PlannerId,
@@ -137,7 +137,7 @@ impl NetworkSync {
     }
 
     /// Passes the current version to `planner`, if it is known to be committed.
-    pub fn inform_planner(&self, planner: &PlannerHandle, id: PlannerId) {
+    pub(crate) fn inform_planner(&self, planner: &PlannerHandle, id: PlannerId) {
         if self.current.get_commit_proof().is_some() {
             let key = load_planner_key(&self.config, self.current.get_network(), id);
             planner

@@ -39,9 +39,11 @@ const MAX_QUEUED_HINT_COUNT: usize = 16;
 
 /// The identity and settings of a planner.
 pub struct PlannerOptions {
+    /// Its position in the network's planners.
     pub id: PlannerId,
     /// Used to reach other nodes until the ledger holds a later version.
     pub network: Arc<Network>,
+    /// The key that the network lists for it.
     pub private_key: PrivateKey,
     /// The source of all randomness. It must be secret and differ on each boot.
     pub seed: [u8; 32],

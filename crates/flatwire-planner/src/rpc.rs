@@ -36,7 +36,7 @@ pub(crate) struct RpcClient(mpsc::UnboundedSender<Action>);
 
 impl RpcClient {
     /// Sends a request, and calls `callback` with its outcome unless the planner stops first.
-    pub fn send_request(
+    pub(crate) fn send_request(
         &self,
         peer: NodeId,
         priority: ControlPriority,
@@ -49,7 +49,7 @@ impl RpcClient {
     }
 
     /// Sends a request and waits for its outcome.
-    pub async fn call_node(
+    pub(crate) async fn call_node(
         &self,
         peer: NodeId,
         priority: ControlPriority,
@@ -62,17 +62,17 @@ impl RpcClient {
     }
 
     /// See [`Transport::get_round_trip_limit_ns`]. The priority is that of Raft's heartbeats.
-    pub async fn read_round_trip_limit(&self, peer: NodeId) -> Option<Duration> {
+    pub(crate) async fn read_round_trip_limit(&self, peer: NodeId) -> Option<Duration> {
         let (sender, receiver) = oneshot::channel();
         let _ = self.0.send(Action::ReadRoundTripLimit(peer, sender));
         receiver.await.ok()?.map(Duration::from_nanos)
     }
 
-    pub fn send_reply(&self, handle: ReplyHandle, body: Vec<u8>) {
+    pub(crate) fn send_reply(&self, handle: ReplyHandle, body: Vec<u8>) {
         let _ = self.0.send(Action::Reply(handle, body));
     }
 
-    pub fn set_network(&self, network: Arc<Network>, private_key: Option<PrivateKey>) {
+    pub(crate) fn set_network(&self, network: Arc<Network>, private_key: Option<PrivateKey>) {
         let _ = self.0.send(Action::SetNetwork(network, private_key));
     }
 }
@@ -87,7 +87,11 @@ pub(crate) struct RpcDriver {
 }
 
 impl RpcDriver {
-    pub fn new(transport: Transport, network_version: u64, clock: Clock) -> (Self, RpcClient) {
+    pub(crate) fn new(
+        transport: Transport,
+        network_version: u64,
+        clock: Clock,
+    ) -> (Self, RpcClient) {
         let (sender, actions) = mpsc::unbounded_channel();
         (
             Self { transport, network_version, clock, actions, callbacks: BTreeMap::new() },
@@ -96,7 +100,7 @@ impl RpcDriver {
     }
 
     /// Exchanges datagrams, and passes each incoming request to `handle_request`.
-    pub async fn run(
+    pub(crate) async fn run(
         mut self,
         mut inbound: mpsc::Receiver<ControlDatagram>,
         outbound: mpsc::Sender<ControlDatagram>,

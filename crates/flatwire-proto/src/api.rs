@@ -23,6 +23,7 @@ pub enum ForwarderCommand {
 
 /// A notification to the rest of the relay.
 #[derive(Debug)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum ForwarderEvent {
     /// A record whose path ends here.
     Record(InboundRecord),
@@ -41,6 +42,7 @@ pub enum LinkState {
     /// The first round trip with this run of the neighbor is not complete.
     #[default]
     Connecting,
+    /// Routes may rely on the link.
     InService,
     /// No cell arrives.
     Silent,
@@ -66,7 +68,9 @@ impl LinkState {
 /// One send slot of a link. All times are on the relay's clock and independent of the payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slot {
+    /// The link.
     pub port: PortIndex,
+    /// Gives the size and number of the slot's cells.
     pub schedule: Schedule,
     /// The slot's time in the published schedule.
     pub slot_time_ns: u64,
@@ -80,13 +84,17 @@ pub struct Slot {
 /// Counters of one link since it was added, and its current condition.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkStatistics {
+    /// Whether routes may rely on the link.
     pub state: LinkState,
     /// The filtered least round trip, or 0 if it is unknown.
     pub round_trip_ns: u64,
     /// The measured counterpart of the declared floor latency, or 0 if it is unknown.
     pub floor_latency_ns: u64,
+    /// The records that wait now.
     pub queued_records: u64,
+    /// The cells that were sent.
     pub sent_cells: u64,
+    /// The cells that were received.
     pub received_cells: u64,
     /// Received cells whose estimated latency exceeded the declared limit.
     pub delayed_cells: u64,
@@ -103,12 +111,15 @@ pub struct LinkStatistics {
     pub late_slots: u64,
     /// Slots never sent because a stall exceeded the catch-up limit.
     pub skipped_slots: u64,
+    /// The longest time by which a slot was sent late.
     pub max_lateness_ns: u64,
     /// Slots in which the socket refused a cell.
     pub send_errors: u64,
     /// Slots in which more datagrams arrived than the receive limit allows.
     pub receive_limited_slots: u64,
+    /// The bytes of guaranteed records that were sent.
     pub guaranteed_bytes: u64,
+    /// The bytes of control records that were sent.
     pub control_bytes: u64,
     /// Bytes of overdue and retransmitted guaranteed records.
     pub spare_bytes: u64,
@@ -118,7 +129,9 @@ pub struct LinkStatistics {
     pub received_copies: u64,
     /// Spare copies that expired in the queue or met a full one.
     pub dropped_copies: u64,
+    /// The records that left after their deadline.
     pub overdue_records: u64,
+    /// The records that were sent again after a loss.
     pub retransmitted_records: u64,
     /// Records that expired or met a full queue.
     pub dropped_records: u64,

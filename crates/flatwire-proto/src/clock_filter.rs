@@ -21,13 +21,13 @@ const RELAXATION_PPM: u64 = 20;
 const MAX_RATE_ERROR_PPM: u64 = 250_000;
 
 /// Returns `ppm` millionths of `duration_ns`, rounded up.
-pub fn scale_by_ppm(duration_ns: u64, ppm: u64) -> i64 {
+pub(crate) fn scale_by_ppm(duration_ns: u64, ppm: u64) -> i64 {
     duration_ns.saturating_mul(ppm).div_ceil(1_000_000) as i64
 }
 
 /// The declared latencies, and the serialization times of a cell and a slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct DeclaredDelay {
+pub(crate) struct DeclaredDelay {
     pub latency: LinkLatency,
     pub inbound_cell_ns: u64,
     pub inbound_slot_ns: u64,
@@ -53,7 +53,7 @@ impl DeclaredDelay {
 
 /// What the arrival time of one cell shows.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct SampleVerdict {
+pub(crate) struct SampleVerdict {
     /// Nothing proves that the cell, or the outbound direction, exceeded the latency limit.
     pub is_timely: bool,
     /// The cell's latency, if the two directions have the same minimum.
@@ -70,7 +70,7 @@ struct Report {
 }
 
 #[derive(Debug)]
-pub struct ClockFilter {
+pub(crate) struct ClockFilter {
     /// The minimum inbound offset. It falls at once and rises with a bounded slew.
     minimum_ns: i64,
     /// Follows `minimum_ns` with a bounded slew in both directions.
@@ -92,7 +92,7 @@ pub struct ClockFilter {
 
 impl ClockFilter {
     /// Starts from the first cell. `send_ns` is on the neighbor's clock.
-    pub fn new(arrival_ns: u64, send_ns: u64) -> Self {
+    pub(crate) fn new(arrival_ns: u64, send_ns: u64) -> Self {
         let offset_ns = arrival_ns as i64 - send_ns as i64;
         Self {
             minimum_ns: offset_ns,
@@ -108,7 +108,7 @@ impl ClockFilter {
         }
     }
 
-    pub fn set_declared_delay(&mut self, declared: DeclaredDelay) {
+    pub(crate) fn set_declared_delay(&mut self, declared: DeclaredDelay) {
         if declared != self.declared {
             // A larger cell takes longer at once. The next sample corrects an excess.
             let added_ns = declared.inbound_cell_ns.saturating_sub(self.declared.inbound_cell_ns);
@@ -122,7 +122,7 @@ impl ClockFilter {
 
     /// Adds a cell that left no earlier than `send_delay_ns` after `slot_time_ns`, and arrived no
     /// later than `arrival_ns`.
-    pub fn add_sample(
+    pub(crate) fn add_sample(
         &mut self,
         arrival_ns: u64,
         slot_time_ns: u64,
@@ -162,7 +162,7 @@ impl ClockFilter {
     }
 
     /// Stores the outbound offset that the neighbor reported at `peer_time_ns`.
-    pub fn add_report(&mut self, offset_ns: i64, peer_time_ns: u64) {
+    pub(crate) fn add_report(&mut self, offset_ns: i64, peer_time_ns: u64) {
         // Only a step of the neighbor's filter raises its report this fast.
         let has_step = self.report.is_some_and(|report| {
             let slew_ns = scale_by_ppm(peer_time_ns.abs_diff(report.peer_time_ns), FILTER_SLEW_PPM);
@@ -176,39 +176,39 @@ impl ClockFilter {
     }
 
     /// Until the filter has settled, each age includes a whole round trip.
-    pub fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         self.timely_sample_count >= SETTLED_SAMPLE_COUNT
     }
 
-    pub fn has_report(&self) -> bool {
+    pub(crate) fn has_report(&self) -> bool {
         self.report.is_some()
     }
 
     /// Returns the inbound offset to report, allowing for drift since the last cell.
-    pub fn compute_report_ns(&self, now_ns: u64) -> i64 {
+    pub(crate) fn compute_report_ns(&self, now_ns: u64) -> i64 {
         self.minimum_ns + scale_by_ppm(now_ns.saturating_sub(self.updated_ns), 2 * CLOCK_DRIFT_PPM)
     }
 
     /// Returns the filtered round trip, unless it is unknown or impossible.
-    pub fn round_trip_ns(&self) -> Option<i64> {
+    pub(crate) fn round_trip_ns(&self) -> Option<i64> {
         let round_trip_ns = self.minimum_ns + self.report?.offset_ns;
         (round_trip_ns >= -(FILTER_ERROR_NS as i64)).then_some(round_trip_ns.max(0))
     }
 
     /// Returns the mean of the two directions' filtered latencies, without serialization.
-    pub fn compute_floor_latency_ns(&self) -> Option<u64> {
+    pub(crate) fn compute_floor_latency_ns(&self) -> Option<u64> {
         let latencies_ns = self.round_trip_ns()? - self.declared.compute_round_trip_ns(0);
         Some(latencies_ns.max(0) as u64 / 2)
     }
 
     /// Returns the local time at which a cell sent at `peer_time_ns` arrives if nothing delays it.
-    pub fn map_to_arrival_ns(&self, peer_time_ns: u64) -> i64 {
+    pub(crate) fn map_to_arrival_ns(&self, peer_time_ns: u64) -> i64 {
         peer_time_ns as i64 + self.smoothed_ns
     }
 
     /// Returns a local time no later than the instant `peer_time_ns`, provided that the outbound
     /// direction is no faster than its least latency.
-    pub fn map_to_lower_bound_ns(&self, peer_time_ns: u64) -> Option<i64> {
+    pub(crate) fn map_to_lower_bound_ns(&self, peer_time_ns: u64) -> Option<i64> {
         self.round_trip_ns()?;
         let report = self.report?;
         let drift_ns =

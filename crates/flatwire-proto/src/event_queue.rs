@@ -14,16 +14,16 @@ const COPY_EVENT_LIMIT: usize = 1_024;
 const EVENT_LIMIT: usize = RECORD_EVENT_LIMIT + 1_024;
 
 #[derive(Debug, Default)]
-pub struct EventQueue(VecDeque<ForwarderEvent>);
+pub(crate) struct EventQueue(VecDeque<ForwarderEvent>);
 
 impl EventQueue {
     /// Allocates the whole capacity, and makes the storage of `resident_count` events resident.
-    pub fn reserve_memory(&mut self, resident_count: usize) {
+    pub(crate) fn reserve_memory(&mut self, resident_count: usize) {
         reserve_deque(&mut self.0, EVENT_LIMIT, resident_count, || create_removal(PortIndex(0)));
     }
 
     /// Returns `false` if the queue is full.
-    pub fn push_event(&mut self, event: ForwarderEvent) -> bool {
+    pub(crate) fn push_event(&mut self, event: ForwarderEvent) -> bool {
         let is_record = matches!(event, ForwarderEvent::Record(_));
         let has_space = self.0.len() < if is_record { RECORD_EVENT_LIMIT } else { EVENT_LIMIT };
         if has_space {
@@ -32,16 +32,16 @@ impl EventQueue {
         has_space
     }
 
-    pub fn has_space_for_copy(&self) -> bool {
+    pub(crate) fn has_space_for_copy(&self) -> bool {
         self.0.len() < COPY_EVENT_LIMIT
     }
 
     /// Reports that the link of `port` was removed, even if the queue is full.
-    pub fn push_removal(&mut self, port: PortIndex) {
+    pub(crate) fn push_removal(&mut self, port: PortIndex) {
         self.0.push_back(create_removal(port));
     }
 
-    pub fn pop_event(&mut self) -> Option<ForwarderEvent> {
+    pub(crate) fn pop_event(&mut self) -> Option<ForwarderEvent> {
         let event = self.0.pop_front();
         if self.0.is_empty() {
             // Restarts the ring at its first entry, so that the rest never becomes resident.

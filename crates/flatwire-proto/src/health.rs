@@ -22,7 +22,7 @@ const HIGH_LOSS_ENTER_PERCENT: u64 = 25;
 const HIGH_LOSS_EXIT_PERCENT: u64 = 15;
 
 #[derive(Debug, Default)]
-pub struct LinkHealth {
+pub(crate) struct LinkHealth {
     state: LinkState,
     state_changed_ns: u64,
     active_ns: u64,
@@ -39,12 +39,12 @@ pub struct LinkHealth {
 }
 
 impl LinkHealth {
-    pub fn advance_time(&mut self, elapsed_ns: u64) {
+    pub(crate) fn advance_time(&mut self, elapsed_ns: u64) {
         self.active_ns += elapsed_ns;
     }
 
     /// Notes a fresh, authentic cell that follows `lost_count` missing ones.
-    pub fn record_cell(&mut self, lost_count: u64, is_timely: bool) {
+    pub(crate) fn record_cell(&mut self, lost_count: u64, is_timely: bool) {
         self.has_timely_cell |= is_timely;
         let gap_ns = (self.active_ns - self.last_cell_ns).min(MIN_SILENCE_TIMEOUT_NS);
         self.delayed_ns = if is_timely { 0 } else { self.delayed_ns + gap_ns };
@@ -64,18 +64,18 @@ impl LinkHealth {
     }
 
     /// Returns whether a neighbor that sends every `period_ns` has exceeded the silence timeout.
-    pub fn is_silent(&self, period_ns: u64) -> bool {
+    pub(crate) fn is_silent(&self, period_ns: u64) -> bool {
         let timeout_ns = MIN_SILENCE_TIMEOUT_NS.max(SILENCE_TIMEOUT_PERIODS * period_ns);
         self.active_ns - self.last_cell_ns > timeout_ns
     }
 
     /// Returns whether no cell has kept the latency limit, either ever or for the timeout.
-    pub fn is_delayed(&self) -> bool {
+    pub(crate) fn is_delayed(&self) -> bool {
         !self.has_timely_cell || self.delayed_ns >= HIGH_LATENCY_TIMEOUT_NS
     }
 
     /// Returns the new state. `failure` is a condition that takes effect at once.
-    pub fn update_state(&mut self, failure: Option<LinkState>) -> LinkState {
+    pub(crate) fn update_state(&mut self, failure: Option<LinkState>) -> LinkState {
         let was_in_service = self.state.is_in_service();
         let state_age_ns = self.active_ns - self.state_changed_ns;
         // Only a received cell ends the hold-down: the link may be dead again before its timeout.

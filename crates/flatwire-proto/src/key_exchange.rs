@@ -16,9 +16,9 @@ use crate::link::LinkConfig;
 use crate::session::{KeyRole, Session};
 
 /// Size of a handshake message, whose payload is the sender's boot identifier.
-pub const HANDSHAKE_MESSAGE_BYTES: usize = HANDSHAKE_OVERHEAD_BYTES + 8;
+pub(crate) const HANDSHAKE_MESSAGE_BYTES: usize = HANDSHAKE_OVERHEAD_BYTES + 8;
 
-pub type HandshakeMessage = [u8; HANDSHAKE_MESSAGE_BYTES];
+pub(crate) type HandshakeMessage = [u8; HANDSHAKE_MESSAGE_BYTES];
 
 /// An opaque instruction from [`LinkKeyExchange`] to the forwarder.
 #[derive(Debug)]
@@ -28,7 +28,7 @@ pub struct KeyExchangeCommand {
 }
 
 #[derive(Debug)]
-pub enum KeyAction {
+pub(crate) enum KeyAction {
     Install(KeyRole, Box<Session>),
     Send { message: HandshakeMessage, nonce: u64 },
 }
@@ -41,7 +41,7 @@ pub struct KeyExchangeEvent {
 }
 
 #[derive(Debug)]
-pub enum KeyRequest {
+pub(crate) enum KeyRequest {
     Initiate,
     Read(HandshakeMessage),
     /// Frees a session, which the pacer thread must not do.

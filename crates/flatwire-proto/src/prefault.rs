@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 /// Raises the capacity of `vector` to `capacity`, and writes to the storage of its first
 /// `resident_count` entries. Its content is unchanged.
-pub fn reserve_vector<T>(
+pub(crate) fn reserve_vector<T>(
     vector: &mut Vec<T>,
     capacity: usize,
     resident_count: usize,
@@ -20,7 +20,7 @@ pub fn reserve_vector<T>(
 }
 
 /// Like [`reserve_vector`], for a ring buffer.
-pub fn reserve_deque<T>(
+pub(crate) fn reserve_deque<T>(
     deque: &mut VecDeque<T>,
     capacity: usize,
     resident_count: usize,

@@ -6,7 +6,7 @@ use crate::wire::record::{Record, RecordBytes};
 
 /// Holds the start of a record that continues in a later segment.
 #[derive(Debug, Default)]
-pub struct Reassembler {
+pub(crate) struct Reassembler {
     partial: RecordBytes,
     /// The sender's time of the slot that carried the first byte of `partial`.
     slot_time_ns: u64,
@@ -14,13 +14,13 @@ pub struct Reassembler {
 
 impl Reassembler {
     /// Discards the incomplete record after a lost cell.
-    pub fn discard_partial(&mut self) {
+    pub(crate) fn discard_partial(&mut self) {
         self.partial.clear();
     }
 
     /// Calls `handle_record` with each record that ends in `segment`, and the time of the slot in
     /// which the record started.
-    pub fn read_segment(
+    pub(crate) fn read_segment(
         &mut self,
         segment: &Segment,
         slot_time_ns: u64,

@@ -10,11 +10,11 @@ use crate::wire::cell::INDEX_BYTES;
 const NONCE_BYTES: usize = 8;
 
 /// Scratch space for the plaintext of any cell.
-pub type PlaintextBuffer = [u8; MAX_CELL_BYTES as usize];
+pub(crate) type PlaintextBuffer = [u8; MAX_CELL_BYTES as usize];
 
 /// A key for each direction. It is created and freed off the pacer thread.
 #[derive(Debug)]
-pub struct Session {
+pub(crate) struct Session {
     send: Cipher,
     receive: Cipher,
     /// Identifies the run of the neighbor, and thus its clock and cell indices.
@@ -23,7 +23,7 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(keys: &SessionKeys, peer_boot_id: u64) -> Box<Self> {
+    pub(crate) fn new(keys: &SessionKeys, peer_boot_id: u64) -> Box<Self> {
         let (send, receive) = (Cipher::new(&keys.send), Cipher::new(&keys.receive));
         Box::new(Self { send, receive, peer_boot_id, expiry_ns: u64::MAX })
     }
@@ -31,7 +31,7 @@ impl Session {
 
 /// The purpose of a [`Session`] in the [`SessionTable`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum KeyRole {
+pub(crate) enum KeyRole {
     /// Seals outgoing cells.
     Current,
     /// Still used by a responder that has not yet received a cell under the current keys.
@@ -43,29 +43,29 @@ pub enum KeyRole {
 }
 
 /// The content of an authentic cell.
-pub enum OpenedCell<'a> {
+pub(crate) enum OpenedCell<'a> {
     Session { role: KeyRole, cell_index: u64, plaintext: &'a [u8] },
     Handshake(HandshakeMessage),
 }
 
 #[derive(Debug)]
-pub struct SessionTable {
+pub(crate) struct SessionTable {
     sessions: [Option<Box<Session>>; 4],
     /// Seals padding while there is no current session. Nobody else has this key.
     throwaway: Cipher,
 }
 
 impl SessionTable {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { sessions: Default::default(), throwaway: Cipher::new(&SymmetricKey::generate()) }
     }
 
-    pub fn get_session(&self, role: KeyRole) -> Option<&Session> {
+    pub(crate) fn get_session(&self, role: KeyRole) -> Option<&Session> {
         self.sessions[role as usize].as_deref()
     }
 
     /// Stores `session` as `role` and returns the session that it displaces.
-    pub fn replace_session(
+    pub(crate) fn replace_session(
         &mut self,
         role: KeyRole,
         session: Option<Box<Session>>,
@@ -74,26 +74,26 @@ impl SessionTable {
     }
 
     /// Limits the lifetime of all present sessions.
-    pub fn limit_lifetime(&mut self, expiry_ns: u64) {
+    pub(crate) fn limit_lifetime(&mut self, expiry_ns: u64) {
         for session in self.sessions.iter_mut().flatten() {
             session.expiry_ns = session.expiry_ns.min(expiry_ns);
         }
     }
 
     /// Removes one session that has expired at `now_ns`.
-    pub fn take_expired(&mut self, now_ns: u64) -> Option<Box<Session>> {
+    pub(crate) fn take_expired(&mut self, now_ns: u64) -> Option<Box<Session>> {
         self.sessions
             .iter_mut()
             .find_map(|entry| entry.take_if(|session| session.expiry_ns <= now_ns))
     }
 
     /// Returns the part of `cell` that [`Self::seal_cell`] encrypts.
-    pub fn get_plaintext(cell: &mut [u8]) -> &mut [u8] {
+    pub(crate) fn get_plaintext(cell: &mut [u8]) -> &mut [u8] {
         let end = cell.len() - TAG_BYTES;
         &mut cell[INDEX_BYTES..end]
     }
 
-    pub fn seal_cell(&self, cell_index: u64, cell: &mut [u8]) {
+    pub(crate) fn seal_cell(&self, cell_index: u64, cell: &mut [u8]) {
         let session = self.get_session(KeyRole::Current);
         let cipher = session.map_or(&self.throwaway, |session| &session.send);
         let (index, sealed) = cell.split_at_mut(INDEX_BYTES);
@@ -102,7 +102,7 @@ impl SessionTable {
     }
 
     /// Makes `cell` a handshake cell. `nonce` must be random.
-    pub fn seal_handshake_cell(
+    pub(crate) fn seal_handshake_cell(
         &self,
         cell_index: u64,
         nonce: u64,
@@ -120,7 +120,7 @@ impl SessionTable {
     }
 
     /// Tries each key on `cell`. Returns `None` if the cell is not authentic.
-    pub fn open_cell<'a>(
+    pub(crate) fn open_cell<'a>(
         &self,
         cell: &[u8],
         buffer: &'a mut PlaintextBuffer,

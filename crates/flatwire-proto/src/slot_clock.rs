@@ -15,7 +15,7 @@ const MAX_BACKLOG_NS: u64 = 50 * NS_PER_MS;
 const MAX_CATCH_UP_NS: u64 = 250 * NS_PER_MS;
 
 #[derive(Debug)]
-pub struct SlotClock {
+pub(crate) struct SlotClock {
     timeline: Timeline,
     next_slot_index: u64,
     next_slot: Slot,
@@ -27,7 +27,7 @@ pub struct SlotClock {
 impl SlotClock {
     /// Starts at the first slot after `now_ns`. The slot index follows the clock, so a restarted
     /// process continues the numbering.
-    pub fn new(now_ns: u64, port: PortIndex, config: &LinkConfig) -> Self {
+    pub(crate) fn new(now_ns: u64, port: PortIndex, config: &LinkConfig) -> Self {
         let schedule = config.schedule;
         let slot_time_ns = config.align_slot_time_ns(now_ns + START_DELAY_NS);
         let next_slot_index = slot_time_ns / schedule.period_ns();
@@ -43,7 +43,7 @@ impl SlotClock {
     }
 
     /// Applies `config` from the next slot on. Cell indices keep increasing, as they are nonces.
-    pub fn set_config(&mut self, config: &LinkConfig) {
+    pub(crate) fn set_config(&mut self, config: &LinkConfig) {
         let schedule = config.schedule;
         self.serialization_ns = config.compute_serialization_ns(schedule);
         let slot_time_ns = config.align_slot_time_ns(self.next_slot.slot_time_ns);
@@ -58,20 +58,20 @@ impl SlotClock {
         self.advance_slots(0);
     }
 
-    pub fn timeline(&self) -> Timeline {
+    pub(crate) fn timeline(&self) -> Timeline {
         self.timeline
     }
 
-    pub fn next_slot(&self) -> Slot {
+    pub(crate) fn next_slot(&self) -> Slot {
         self.next_slot
     }
 
-    pub fn next_cell_index(&self) -> u64 {
+    pub(crate) fn next_cell_index(&self) -> u64 {
         self.next_slot_index * u64::from(self.next_slot.schedule.cells_per_slot)
     }
 
     /// Skips the slots that are too late to catch up, and returns their count.
-    pub fn skip_expired_slots(&mut self, now_ns: u64) -> u64 {
+    pub(crate) fn skip_expired_slots(&mut self, now_ns: u64) -> u64 {
         let lateness_ns = now_ns.saturating_sub(self.next_slot.slot_time_ns + SEND_JITTER_NS);
         if lateness_ns == 0 {
             return 0;
@@ -87,7 +87,7 @@ impl SlotClock {
     }
 
     /// Skips the slots whose time has passed, without counting them.
-    pub fn skip_past_slots(&mut self, now_ns: u64) {
+    pub(crate) fn skip_past_slots(&mut self, now_ns: u64) {
         let elapsed_ns = now_ns.saturating_sub(self.next_slot.slot_time_ns + SEND_JITTER_NS / 2);
         if elapsed_ns > 0 {
             self.advance_slots(elapsed_ns.div_ceil(self.next_slot.schedule.period_ns()));
@@ -95,7 +95,7 @@ impl SlotClock {
     }
 
     /// Consumes the next slot. Its release time is not before `now_ns`.
-    pub fn take_slot(&mut self, now_ns: u64) -> Slot {
+    pub(crate) fn take_slot(&mut self, now_ns: u64) -> Slot {
         let slot = Slot { release_ns: self.next_slot.release_ns.max(now_ns), ..self.next_slot };
         let start_ns = self.busy_until_ns.max(slot.release_ns.saturating_sub(SEND_JITTER_NS));
         // A schedule above the declared capacity must not make the link fall behind without end.

@@ -27,14 +27,14 @@ impl Wake for ThreadWaker {
     }
 }
 
-pub fn convert_duration(parameter: &str, seconds: f64) -> PyResult<Duration> {
+pub(crate) fn convert_duration(parameter: &str, seconds: f64) -> PyResult<Duration> {
     Duration::try_from_secs_f64(seconds)
         .map_err(|error| PyValueError::new_err(format!("{parameter}: {error}")))
 }
 
 /// Waits for `future` without the interpreter lock, but polls it with the lock held. A message's
 /// age is thus checked after the wait for the lock, however long another thread keeps it.
-pub fn run_future<T>(
+pub(crate) fn run_future<T>(
     python: Python<'_>,
     timeout_s: Option<f64>,
     future: impl Future<Output = T>,

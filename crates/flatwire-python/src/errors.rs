@@ -10,7 +10,7 @@ create_exception!(flatwire, RefusedError, FlatwireError);
 create_exception!(flatwire, PendingError, FlatwireError);
 create_exception!(flatwire, RejectedError, FlatwireError);
 
-pub fn convert_operation_error(error: OperationError) -> PyErr {
+pub(crate) fn convert_operation_error(error: OperationError) -> PyErr {
     match error {
         OperationError::Refused(refusal) => RefusedError::new_err(refusal.to_string()),
         OperationError::Pending => PendingError::new_err(error.to_string()),
@@ -19,6 +19,6 @@ pub fn convert_operation_error(error: OperationError) -> PyErr {
     }
 }
 
-pub fn convert_rejection(rejection: Rejection) -> PyErr {
+pub(crate) fn convert_rejection(rejection: Rejection) -> PyErr {
     RejectedError::new_err(rejection.to_string())
 }

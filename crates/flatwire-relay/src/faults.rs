@@ -14,7 +14,7 @@ fn lock_faults() -> MutexGuard<'static, BTreeMap<String, String>> {
 }
 
 /// Stores why `resource` fails, or that it works if `cause` is `None`. Only a change is logged.
-pub fn set_fault(resource: &str, cause: Option<impl Display>) {
+pub(crate) fn set_fault(resource: &str, cause: Option<impl Display>) {
     let Some(cause) = cause.map(|cause| format!("{cause:#}")) else {
         if lock_faults().remove(resource).is_some() {
             tracing::info!("fault cleared: {resource}");
@@ -28,20 +28,20 @@ pub fn set_fault(resource: &str, cause: Option<impl Display>) {
 }
 
 /// Returns the current faults, ordered by resource.
-pub fn list_faults() -> Vec<HostFault> {
+pub(crate) fn list_faults() -> Vec<HostFault> {
     let faults = lock_faults().clone();
     faults.into_iter().map(|(resource, cause)| HostFault { resource, cause }).collect()
 }
 
 /// The faults of a set of resources that changes, such as the relay's links.
 #[derive(Default)]
-pub struct FaultGroup {
+pub(crate) struct FaultGroup {
     resources: Vec<String>,
 }
 
 impl FaultGroup {
     /// Replaces the group's faults with `causes`, which is keyed by resource.
-    pub fn replace_faults(&mut self, causes: BTreeMap<String, String>) {
+    pub(crate) fn replace_faults(&mut self, causes: BTreeMap<String, String>) {
         for resource in self.resources.iter().chain(causes.keys()) {
             set_fault(resource, causes.get(resource));
         }

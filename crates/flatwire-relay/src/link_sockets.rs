@@ -13,7 +13,7 @@ use crate::faults::{FaultGroup, set_fault};
 
 /// One link, as this host sees it.
 #[derive(Clone, Debug)]
-pub struct LocalLink {
+pub(crate) struct LocalLink {
     pub neighbor: String,
     /// The addresses after `link_overrides`.
     pub address: PortAddress,
@@ -23,7 +23,7 @@ pub struct LocalLink {
 }
 
 /// Returns each link of `relay` that is not removed.
-pub fn list_local_links(
+pub(crate) fn list_local_links(
     config: &RelayConfig,
     network: &Network,
     relay: RelayId,
@@ -48,7 +48,7 @@ pub fn list_local_links(
 }
 
 /// Tracks which links the pacer has a working socket for.
-pub struct LinkSockets {
+pub(crate) struct LinkSockets {
     links: Vec<LocalLink>,
     /// What the pacer was last given.
     addresses: Vec<PortAddress>,
@@ -57,7 +57,7 @@ pub struct LinkSockets {
 
 impl LinkSockets {
     /// Returns the tracker, and the addresses with which to start the pacer.
-    pub fn new(links: Vec<LocalLink>) -> (Self, Vec<PortAddress>) {
+    pub(crate) fn new(links: Vec<LocalLink>) -> (Self, Vec<PortAddress>) {
         let mut sockets = Self { links, addresses: Vec::new(), faults: FaultGroup::default() };
         let (addresses, causes) = sockets.select_addresses();
         sockets.faults.replace_faults(causes);
@@ -66,13 +66,13 @@ impl LinkSockets {
     }
 
     /// Replaces the set of links.
-    pub fn set_links(&mut self, links: Vec<LocalLink>, pacer: &mut PacerHandle) {
+    pub(crate) fn set_links(&mut self, links: Vec<LocalLink>, pacer: &mut PacerHandle) {
         self.links = links;
         self.check_sockets(pacer);
     }
 
     /// Binds the addresses that have become free, and reports the send errors since the last call.
-    pub fn check_sockets(&mut self, pacer: &mut PacerHandle) {
+    pub(crate) fn check_sockets(&mut self, pacer: &mut PacerHandle) {
         let (addresses, mut causes) = self.select_addresses();
         let mut update_error = None;
         if addresses != self.addresses {

@@ -15,7 +15,9 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Listens at `path`, in place of a socket that a crashed process left there. Any user can
 /// connect, so the caller checks each peer's credentials.
-pub fn bind_unix_listener(path: &Path) -> anyhow::Result<impl Stream<Item = UnixStream> + use<>> {
+pub(crate) fn bind_unix_listener(
+    path: &Path,
+) -> anyhow::Result<impl Stream<Item = UnixStream> + use<>> {
     let bind_socket = || -> io::Result<UnixListener> {
         fs::create_dir_all(get_parent_directory(path))?;
         if is_stale_socket(path) {
@@ -39,7 +41,9 @@ fn is_stale_socket(path: &Path) -> bool {
 }
 
 /// Repeats `accept` until it succeeds. The delay keeps a full descriptor table from causing a busy loop.
-pub async fn retry_accept<T, F: Future<Output = io::Result<T>>>(accept: impl Fn() -> F) -> T {
+pub(crate) async fn retry_accept<T, F: Future<Output = io::Result<T>>>(
+    accept: impl Fn() -> F,
+) -> T {
     loop {
         match accept().await {
             Ok(connection) => return connection,

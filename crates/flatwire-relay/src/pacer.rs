@@ -16,7 +16,7 @@ use crate::link_sockets::{LinkSockets, LocalLink, list_local_links};
 const MAX_BACKLOG_COUNT: usize = 65_536;
 
 /// The pacer's handle, with a queue for bursts that exceed its command ring.
-pub struct Pacer {
+pub(crate) struct Pacer {
     pub handle: PacerHandle,
     backlog: VecDeque<ForwarderCommand>,
     sockets: LinkSockets,
@@ -25,7 +25,7 @@ pub struct Pacer {
 
 impl Pacer {
     /// Sets up the relay's interfaces, binds its link sockets and starts sending cells.
-    pub fn start(
+    pub(crate) fn start(
         config: &RelayConfig,
         network: &Network,
         relay: RelayId,
@@ -54,18 +54,18 @@ impl Pacer {
     }
 
     /// Applies the links of a later network version to the sockets and the firewall.
-    pub fn set_links(&mut self, links: Vec<LocalLink>) {
+    pub(crate) fn set_links(&mut self, links: Vec<LocalLink>) {
         let _ = self.interface_monitor.send(links.clone());
         self.sockets.set_links(links, &mut self.handle);
     }
 
     /// Retries the addresses that could not be bound, and reports failed sends.
-    pub fn check_sockets(&mut self) {
+    pub(crate) fn check_sockets(&mut self) {
         self.sockets.check_sockets(&mut self.handle);
     }
 
     /// Sends `command` after all earlier ones.
-    pub fn send_command(&mut self, command: ForwarderCommand) {
+    pub(crate) fn send_command(&mut self, command: ForwarderCommand) {
         if self.backlog.is_empty() {
             if let Err(command) = self.handle.send_command(command) {
                 self.backlog.push_back(command);
@@ -83,12 +83,12 @@ impl Pacer {
     }
 
     /// Returns whether commands wait for room in the ring.
-    pub fn has_backlog(&self) -> bool {
+    pub(crate) fn has_backlog(&self) -> bool {
         !self.backlog.is_empty()
     }
 
     /// Moves waiting commands into the ring. Returns whether none is left.
-    pub fn flush_backlog(&mut self) -> bool {
+    pub(crate) fn flush_backlog(&mut self) -> bool {
         while let Some(command) = self.backlog.pop_front() {
             if let Err(command) = self.handle.send_command(command) {
                 self.backlog.push_front(command);

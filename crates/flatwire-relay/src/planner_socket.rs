@@ -20,7 +20,7 @@ use crate::faults::set_fault;
 const MAX_BATCH_DATAGRAM_COUNT: usize = 256;
 
 /// Serves each of `connections` in its own task.
-pub async fn serve_planners(
+pub(crate) async fn serve_planners(
     connections: impl Stream<Item = UnixStream>,
     driver: SharedDriver,
 ) -> anyhow::Result<()> {

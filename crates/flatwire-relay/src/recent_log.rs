@@ -55,12 +55,12 @@ fn lock_log() -> MutexGuard<'static, RecentLog> {
 }
 
 /// Returns the records from `cursor` on. A cursor of an earlier boot reads from the start.
-pub fn read_log_page(cursor: LogCursor) -> LogPage {
+pub(crate) fn read_log_page(cursor: LogCursor) -> LogPage {
     lock_log().read_page(cursor)
 }
 
 /// Stores each non-empty write as one record.
-pub struct RecentLogWriter;
+pub(crate) struct RecentLogWriter;
 
 impl io::Write for RecentLogWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {

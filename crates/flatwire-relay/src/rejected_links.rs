@@ -14,7 +14,7 @@ use crate::faults::FaultGroup;
 const MIN_REJECTING_CHECK_COUNT: u32 = 5;
 
 #[derive(Default)]
-pub struct RejectedLinks {
+pub(crate) struct RejectedLinks {
     /// By neighbor: the rejected cells at the previous check, and the consecutive checks that found more.
     counts: BTreeMap<String, (u64, u32)>,
     faults: FaultGroup,
@@ -22,7 +22,7 @@ pub struct RejectedLinks {
 
 impl RejectedLinks {
     /// Call it once for each report of the link statistics.
-    pub fn check_links(&mut self, links: Vec<LinkStatus>) {
+    pub(crate) fn check_links(&mut self, links: Vec<LinkStatus>) {
         let previous_counts = std::mem::take(&mut self.counts);
         let mut causes = BTreeMap::new();
         for LinkStatus { neighbor, state, statistics, .. } in links {

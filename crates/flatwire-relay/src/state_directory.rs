@@ -11,7 +11,7 @@ use flatwire_config::file::create_private_directory;
 ///
 /// Forwarding needs no disk, so a full or read-only one is no error; the event log reports it. If
 /// the directory cannot even be created, there is no lock, and the API socket stops a second relay.
-pub fn lock_state_directory(directory: &Path) -> anyhow::Result<Option<File>> {
+pub(crate) fn lock_state_directory(directory: &Path) -> anyhow::Result<Option<File>> {
     let format_context = || format!("cannot use state_directory {}", directory.display());
     if let Err(error) = create_private_directory(directory) {
         match error.kind() {

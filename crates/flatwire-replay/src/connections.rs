@@ -13,7 +13,12 @@ const MIN_RECONNECT_DELAY_NS: u64 = 20 * NS_PER_MS;
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 
 impl Endpoint {
-    pub fn handle_input(&mut self, now_ns: u64, input: EndpointInput, context: &mut Context) {
+    pub(crate) fn handle_input(
+        &mut self,
+        now_ns: u64,
+        input: EndpointInput,
+        context: &mut Context,
+    ) {
         if self.resume_ns.is_some() {
             return self.deferred_inputs.push_back(input);
         }
@@ -55,7 +60,7 @@ impl Endpoint {
         self.drain_core(now_ns, context);
     }
 
-    pub fn handle_timeout(&mut self, now_ns: u64, context: &mut Context) {
+    pub(crate) fn handle_timeout(&mut self, now_ns: u64, context: &mut Context) {
         self.resume_ns = None;
         while let Some(input) = self.deferred_inputs.pop_front() {
             self.handle_input(now_ns, input, context);
@@ -80,7 +85,7 @@ impl Endpoint {
         }
     }
 
-    pub fn drain_core(&mut self, now_ns: u64, context: &mut Context) {
+    pub(crate) fn drain_core(&mut self, now_ns: u64, context: &mut Context) {
         while let Some(delivery) = self.core.take_delivery(now_ns) {
             self.record_delivery(now_ns, &delivery, context);
         }

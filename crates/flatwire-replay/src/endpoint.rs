@@ -13,7 +13,9 @@ use crate::timeline::Action;
 /// One attempt to connect an endpoint to a home relay, and the stream that results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId {
+    /// The endpoint that attaches.
     pub endpoint: EndpointId,
+    /// One of its home relays.
     pub relay: RelayId,
     /// Increases with each attempt. Inputs for an earlier generation are ignored.
     pub generation: u32,
@@ -24,6 +26,7 @@ pub struct ConnectionId {
 pub enum ReplayOutput {
     /// Open a stream, and answer with `handle_connected` or `handle_disconnected`.
     Connect(ConnectionId),
+    /// Write the request to the connection's stream.
     Request(ConnectionId, ClientRequest, Priority),
     /// Close the stream. No answer is needed.
     Disconnect(ConnectionId),
@@ -72,7 +75,7 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    pub fn new(
+    pub(crate) fn new(
         now_ns: u64,
         network: &Network,
         id: EndpointId,
@@ -101,11 +104,11 @@ impl Endpoint {
         }
     }
 
-    pub fn find_home(&self, connection: ConnectionId) -> Option<usize> {
+    pub(crate) fn find_home(&self, connection: ConnectionId) -> Option<usize> {
         self.homes.iter().position(|home| home.connection == connection)
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let connect_times = self.homes.iter().filter_map(|home| home.connect_ns);
         let release_times = self.held_offers.values().map(|held| held.release_ns);
         self.resume_ns

@@ -5,41 +5,26 @@ use flatwire_scenario::{FaultAction, PlannerTarget};
 
 /// A change to one process, disk or link direction.
 #[derive(Clone, Copy, Debug, PartialEq)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum FaultStep {
     /// Kills the process, if it runs.
     Crash(NodeId),
     /// Starts the process, after killing it if it runs.
     Restart(NodeId),
-    Pause {
-        node: NodeId,
-        duration_ns: u64,
-    },
-    SetClockDrift {
-        relay: RelayId,
-        drift_ppm: f64,
-    },
-    StepWallClock {
-        relay: RelayId,
-        step_ms: f64,
-    },
+    /// Stops a process for `duration_ns`.
+    Pause { node: NodeId, duration_ns: u64 },
+    /// Makes a relay's clock run `drift_ppm` fast.
+    SetClockDrift { relay: RelayId, drift_ppm: f64 },
+    /// Moves a relay's wall clock by `step_ms`.
+    StepWallClock { relay: RelayId, step_ms: f64 },
     /// A direction is cut while any of its shared-risk groups is.
-    SetCut {
-        direction: DirectedLinkId,
-        is_cut: bool,
-    },
-    SetLossRate {
-        direction: DirectedLinkId,
-        loss_rate: f64,
-    },
-    SetLatency {
-        direction: DirectedLinkId,
-        latency_ns: u64,
-    },
+    SetCut { direction: DirectedLinkId, is_cut: bool },
+    /// Makes a direction lose this fraction of its packets.
+    SetLossRate { direction: DirectedLinkId, loss_rate: f64 },
+    /// Sets the one-way latency of a direction.
+    SetLatency { direction: DirectedLinkId, latency_ns: u64 },
     /// Blocks or restores the traffic between a planner and its relay.
-    SetPartitioned {
-        planner: PlannerId,
-        is_partitioned: bool,
-    },
+    SetPartitioned { planner: PlannerId, is_partitioned: bool },
     /// Empties the disk of a planner. It follows `Crash`.
     WipeDisk(PlannerId),
     /// Saves a crash-consistent copy of the disk of a planner, which may be running.
@@ -47,10 +32,7 @@ pub enum FaultStep {
     /// Replaces the disk of a planner with the saved copy. It follows `Crash`.
     RevertDisk(PlannerId),
     /// For [`Replay::handle_fault`](crate::Replay::handle_fault).
-    PauseEndpoint {
-        endpoint: EndpointId,
-        duration_ns: u64,
-    },
+    PauseEndpoint { endpoint: EndpointId, duration_ns: u64 },
     /// For [`Replay::handle_fault`](crate::Replay::handle_fault).
     ReconnectEndpoint(EndpointId),
 }

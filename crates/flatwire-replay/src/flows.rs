@@ -24,7 +24,7 @@ pub(crate) enum FlowPhase {
 }
 
 impl Endpoint {
-    pub fn perform_action(
+    pub(crate) fn perform_action(
         &mut self,
         now_ns: u64,
         scheduled_ns: u64,
@@ -83,7 +83,7 @@ impl Endpoint {
         }
     }
 
-    pub fn record_delivery(&self, now_ns: u64, delivery: &Delivery, context: &mut Context) {
+    pub(crate) fn record_delivery(&self, now_ns: u64, delivery: &Delivery, context: &mut Context) {
         // A flow that an outside client opened is no part of the scenario's history.
         let Some(&flow_index) = self.flow_indices.get(&delivery.flow.flow) else { return };
         let (sequence, crc32) = (delivery.sequence, crc32fast::hash(&delivery.payload));
@@ -91,7 +91,12 @@ impl Endpoint {
         context.progress.delivered_count += 1;
     }
 
-    pub fn handle_core_event(&mut self, now_ns: u64, event: EndpointEvent, context: &mut Context) {
+    pub(crate) fn handle_core_event(
+        &mut self,
+        now_ns: u64,
+        event: EndpointEvent,
+        context: &mut Context,
+    ) {
         match event {
             EndpointEvent::Ready if !self.is_ready => {
                 self.is_ready = true;

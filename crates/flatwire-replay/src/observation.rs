@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 /// One event on the driver's clock.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Observation {
+    /// When the driver saw it.
     pub time_ns: u64,
+    /// What it saw.
     pub kind: ObservationKind,
 }
 
@@ -26,56 +28,29 @@ impl Observation {
 
 /// The content of an [`Observation`]. It holds no instant, so only `time_ns` depends on the clock.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum ObservationKind {
     /// The first request to open the flow.
-    Requested {
-        flow_index: u32,
-    },
+    Requested { flow_index: u32 },
     /// The final answer to that request. The times in `row` are zero.
-    Decided {
-        flow_index: u32,
-        row: Box<AdmissionRow>,
-    },
+    Decided { flow_index: u32, row: Box<AdmissionRow> },
     /// `delay_ns` counts from the scheduled time. `sequence` is absent if the library rejected the
     /// message.
-    Offered {
-        message_index: u32,
-        crc32: u32,
-        delay_ns: u64,
-        sequence: Option<u64>,
-    },
-    Accepted {
-        message_index: u32,
-    },
-    Rejected {
-        message_index: u32,
-        rejection: Rejection,
-    },
+    Offered { message_index: u32, crc32: u32, delay_ns: u64, sequence: Option<u64> },
+    /// An ingress put the message on its routes.
+    Accepted { message_index: u32 },
+    /// The message was certainly not sent.
+    Rejected { message_index: u32, rejection: Rejection },
     /// The receiver knows only the sequence number; `Offered` maps it to the message.
-    Delivered {
-        flow_index: u32,
-        sequence: u64,
-        endpoint: EndpointId,
-        crc32: u32,
-    },
-    Confirmed {
-        message_index: u32,
-        endpoint: EndpointId,
-    },
+    Delivered { flow_index: u32, sequence: u64, endpoint: EndpointId, crc32: u32 },
+    /// The sender learned that `endpoint` took the message.
+    Confirmed { message_index: u32, endpoint: EndpointId },
     /// `is_certain` distinguishes `not_delivered` from `unconfirmed`.
-    Failed {
-        message_index: u32,
-        endpoint: EndpointId,
-        is_certain: bool,
-    },
-    FlowState {
-        flow_index: u32,
-        state: FlowState,
-    },
+    Failed { message_index: u32, endpoint: EndpointId, is_certain: bool },
+    /// The sender learned a new state of its flow.
+    FlowState { flow_index: u32, state: FlowState },
+    /// The description of an injected fault.
     Fault(Box<str>),
     /// The paths in the admission row no longer apply.
-    Rerouted {
-        flow_index: u32,
-        state: FlowState,
-    },
+    Rerouted { flow_index: u32, state: FlowState },
 }

@@ -31,7 +31,7 @@ pub(crate) struct HeldOffers {
 }
 
 impl Endpoint {
-    pub fn offer_message(&mut self, now_ns: u64, offer: Offer, context: &mut Context) {
+    pub(crate) fn offer_message(&mut self, now_ns: u64, offer: Offer, context: &mut Context) {
         let Offer { scheduled_ns, message_index } = offer;
         let message = context.scenario.messages[message_index as usize];
         let flow_index = message.flow_index;
@@ -82,7 +82,7 @@ impl Endpoint {
         }
     }
 
-    pub fn release_held_offers(&mut self, now_ns: u64, context: &mut Context) {
+    pub(crate) fn release_held_offers(&mut self, now_ns: u64, context: &mut Context) {
         let due =
             Vec::from_iter(self.held_offers.extract_if(.., |_, held| held.release_ns <= now_ns));
         for offer in due.into_iter().flat_map(|(_, held)| held.offers) {

@@ -43,8 +43,11 @@ pub struct ReplayProgress {
     pub scheduled_count: usize,
     /// Opens and messages that lack their final answer.
     pub outstanding_count: usize,
+    /// The requests for flows that have a final answer.
     pub decided_count: usize,
+    /// The messages that were offered.
     pub offered_count: usize,
+    /// The deliveries to its receivers.
     pub delivered_count: usize,
 }
 
@@ -77,11 +80,11 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn get_flow(&self, flow_index: u32) -> &Flow {
+    pub(crate) fn get_flow(&self, flow_index: u32) -> &Flow {
         &self.scenario.flows[flow_index as usize]
     }
 
-    pub fn record(&mut self, time_ns: u64, kind: ObservationKind) {
+    pub(crate) fn record(&mut self, time_ns: u64, kind: ObservationKind) {
         self.observations.push_back(Observation { time_ns, kind });
     }
 }

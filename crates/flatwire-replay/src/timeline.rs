@@ -23,7 +23,7 @@ pub(crate) enum Action {
 }
 
 impl Action {
-    pub fn get_source(self, scenario: &Scenario) -> EndpointId {
+    pub(crate) fn get_source(self, scenario: &Scenario) -> EndpointId {
         let flow_index = match self {
             Self::Open(flow_index) | Self::Close(flow_index) => flow_index,
             Self::Offer(message_index) => scenario.messages[message_index as usize].flow_index,
@@ -39,11 +39,11 @@ pub(crate) struct OpenWindow {
 }
 
 impl OpenWindow {
-    pub fn contains_rank(&self, rank: usize) -> bool {
+    pub(crate) fn contains_rank(&self, rank: usize) -> bool {
         rank < self.end_rank.load(Ordering::Relaxed)
     }
 
-    pub fn advance_end(&self) {
+    pub(crate) fn advance_end(&self) {
         self.end_rank.fetch_add(1, Ordering::Relaxed);
     }
 }

@@ -98,7 +98,9 @@ pub fn list_captures(directory: &Path) -> Result<Vec<PathBuf>, FileError> {
 /// The schedule check of each capture, keyed by `A__B`, and the leak test over all of them.
 #[derive(Clone, Debug, serde::Serialize)]
 pub struct CaptureAudit {
+    /// The result of each schedule check.
     pub captures: BTreeMap<String, CaptureReport>,
+    /// The result over all captures.
     pub leak_test: LeakReport,
 }
 

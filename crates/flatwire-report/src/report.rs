@@ -23,9 +23,13 @@ const MAX_REPORTED_STALL_COUNT: usize = 100;
 /// The content of `report.json`. `Display` gives the summary for a terminal.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
+    /// One for each promise.
     pub verdicts: Verdicts,
+    /// The relays of the scenario.
     pub relay_count: usize,
+    /// The endpoints of the scenario.
     pub endpoint_count: usize,
+    /// The audit of what the clients saw.
     pub history: HistoryReport,
     /// Keyed by the capture name `A__B`.
     pub captures: BTreeMap<String, LinkReport>,
@@ -34,6 +38,7 @@ pub struct Report {
     pub leak_test: Option<LeakReport>,
     /// Whether a captured relay shared cores with another. The report then claims nothing about leaks.
     pub shares_cores: bool,
+    /// The conditions of the run.
     pub run: RunInfo,
 }
 

@@ -9,9 +9,11 @@ use crate::captures::is_sender;
 /// The lateness of periodic wake-ups on one or several cores.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProbeResult {
+    /// The wake-ups that were measured.
     pub tick_count: u64,
     /// Ticks that were served more than 1 ms late.
     pub late_tick_count: u64,
+    /// The lateness of the latest one.
     pub max_lateness_ns: u64,
     /// From the due time to the wake-up of each late tick, in capture time.
     pub stalls: Vec<Range<u64>>,
@@ -35,13 +37,16 @@ impl std::iter::Sum for ProbeResult {
 pub struct CoreProbe {
     /// Zero in a run on one host.
     pub host_index: usize,
+    /// The kernel's number of the core.
     pub core: usize,
+    /// The lateness on that core.
     pub result: ProbeResult,
 }
 
 /// Where one relay's pacer ran, and how it kept its schedules during the replay.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayTiming {
+    /// The name of the relay.
     pub name: String,
     /// Zero in a run on one host.
     pub host_index: usize,
@@ -58,18 +63,24 @@ pub struct RelayTiming {
 /// The resources that one relay or planner used.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ProcessUsage {
+    /// The name of the node.
     pub name: String,
+    /// False for a relay.
     pub is_planner: bool,
     /// The mean over the replay.
     pub cpu_cores: f64,
+    /// The peak resident size.
     pub peak_memory_bytes: u64,
 }
 
 /// A check on internal state. A failed check fails the run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Check {
+    /// What was checked.
     pub name: String,
+    /// Whether the state was as expected.
     pub has_passed: bool,
+    /// What was found.
     pub detail: String,
 }
 
@@ -78,15 +89,21 @@ pub struct Check {
 pub struct RunInfo {
     /// How links were provided, such as `loopback`, `netns` or `simulated`.
     pub mode: String,
+    /// The cores that the run could use.
     pub core_count: usize,
     /// The largest error of a time difference between two endpoints; zero on one host.
     pub clock_error_ns: u64,
     /// The sum of `core_probes`.
     pub timer_probe: Option<ProbeResult>,
+    /// The timer probe of each core that had one.
     pub core_probes: Vec<CoreProbe>,
+    /// How each relay kept its schedules.
     pub relay_timings: Vec<RelayTiming>,
+    /// The time from the launch until flows could be admitted, if it was measured.
     pub cold_start_ns: Option<u64>,
+    /// The resources of each relay and planner.
     pub processes: Vec<ProcessUsage>,
+    /// The checks on internal state.
     pub checks: Vec<Check>,
     /// Further figures, copied to `report.json`.
     pub details: serde_json::Value,

@@ -22,7 +22,7 @@ pub struct StallAudit {
 
 impl<'a> SenderStalls<'a> {
     /// Selects the probes of the relay that sends the direction with the capture name `A__B`.
-    pub fn new(run: &'a RunInfo, capture_name: &str) -> Self {
+    pub(crate) fn new(run: &'a RunInfo, capture_name: &str) -> Self {
         let probes =
             run.find_sender(capture_name).into_iter().flat_map(|relay| run.iter_probes(relay));
         Self(probes.map(|probe| &probe.stalls[..]).collect())
@@ -42,7 +42,7 @@ impl<'a> SenderStalls<'a> {
     }
 
     /// Compares the late cells, skipped slots and silences of a capture with the stalls.
-    pub fn audit_segments(
+    pub(crate) fn audit_segments(
         &self,
         segments: &[Segment<'_>],
         schedule: &Schedule,

@@ -19,9 +19,11 @@ use crate::stalls::{SenderStalls, StallAudit};
 pub enum Verdict {
     /// The run recorded nothing to check the promise against.
     NotChecked,
+    /// The run kept the promise.
     Held,
     /// Cells were over 1 ms off schedule, and stalls of the sender's cores account for each.
     HostLimited,
+    /// The run broke the promise.
     Violated,
 }
 
@@ -34,8 +36,10 @@ impl Verdict {
 /// The audit of one captured link direction.
 #[derive(Clone, Debug, Serialize)]
 pub struct LinkReport {
+    /// The check against the schedule.
     #[serde(flatten)]
     pub capture: CaptureReport,
+    /// Which deviations the stalls of the host explain.
     #[serde(flatten)]
     pub stalls: StallAudit,
 }
@@ -97,9 +101,13 @@ impl LinkReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "UPPERCASE")]
 pub struct Verdicts {
+    /// Every link keeps its schedule.
     pub p1: Verdict,
+    /// A grant is never weaker than the request.
     pub p2: Verdict,
+    /// Exactly once, in order and within the bound, or an explicit failure.
     pub p3: Verdict,
+    /// Reservations survive planner failures.
     pub p4: Verdict,
 }
 

@@ -16,7 +16,9 @@ const MAX_CLOCK_STEP_MS: f64 = 4e12;
 /// A row of `faults.csv`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Fault {
+    /// Counts from the start of the replay.
     pub time_ns: u64,
+    /// What fails, and how.
     pub action: FaultAction,
 }
 
@@ -25,7 +27,9 @@ pub struct Fault {
 pub enum PlannerTarget {
     /// The current leader; in a restart or heal, the planner that the last such fault selected.
     Leader,
+    /// Every planner.
     All,
+    /// The planner with this identifier.
     One(PlannerId),
 }
 
@@ -33,28 +37,47 @@ pub enum PlannerTarget {
 #[derive(Clone, Debug, PartialEq, strum::IntoStaticStr, strum::VariantNames)]
 #[strum(serialize_all = "snake_case")]
 pub enum FaultAction {
+    /// Kills the relay.
     CrashRelay(RelayId),
+    /// Starts the relay again.
     RestartRelay(RelayId),
+    /// Stops the relay for this many milliseconds.
     PauseRelayMs(RelayId, f64),
+    /// Makes the relay's clock run fast by this many parts in a million.
     SetClockDriftPpm(RelayId, f64),
+    /// Moves the relay's wall clock by this many milliseconds.
     StepClockMs(RelayId, f64),
+    /// Kills the processes of the site.
     CrashSite(SiteId),
+    /// Starts the processes of the site again.
     RestartSite(SiteId),
+    /// Cuts every link of the shared-risk group.
     CutGroup(String),
+    /// Restores every link of the shared-risk group.
     RestoreGroup(String),
+    /// Sets the fraction of packets that are lost.
     SetLossRate(DirectedLinkId, f64),
+    /// Sets the one-way latency, in milliseconds.
     SetLatencyMs(DirectedLinkId, f64),
+    /// Kills the planners.
     CrashPlanner(PlannerTarget),
+    /// Starts the planners again.
     RestartPlanner(PlannerTarget),
+    /// Stops the planners for this many milliseconds.
     PausePlannerMs(PlannerTarget, f64),
+    /// Cuts the planners off from the network.
     PartitionPlanner(PlannerTarget),
+    /// Ends their partition.
     HealPlanner(PlannerTarget),
+    /// Deletes their stored state.
     WipePlanner(PlannerTarget),
     /// Saves a copy of the planner's disk.
     CopyPlannerDisk(PlannerTarget),
     /// Crashes the planner and replaces its disk with the saved copy.
     RevertPlannerDisk(PlannerTarget),
+    /// Stops the endpoint's application for this many milliseconds.
     PauseEndpointMs(EndpointId, f64),
+    /// Makes the endpoint connect to its relays again.
     ReconnectEndpoint(EndpointId),
 }
 

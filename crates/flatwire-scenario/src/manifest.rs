@@ -13,9 +13,12 @@ const FILE_NAME: &str = "manifest.json";
 /// The length of the replay and the position of its storm.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The length of the replay.
     pub duration_s: f64,
+    /// The start of the storm.
     #[serde(default)]
     pub storm_start_s: f64,
+    /// The end of the storm.
     #[serde(default)]
     pub storm_end_s: f64,
     /// For the leak test: whether each of the replay's first seconds is a storm, in random order.

@@ -14,9 +14,11 @@ const MESSAGE_COLUMNS: [&str; 3] = ["time_s", "flow", "bytes"];
 /// A row of `messages.csv`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Message {
+    /// Counts from the start of the replay.
     pub time_ns: u64,
     /// The index in [`Scenario::flows`](crate::Scenario::flows).
     pub flow_index: u32,
+    /// The size of the payload.
     pub size_bytes: u32,
 }
 

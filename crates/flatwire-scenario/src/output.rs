@@ -29,8 +29,11 @@ pub fn write_history<S: Serialize>(
 /// A row of `windows.csv`, in capture time.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct WindowRow {
+    /// The start of the window.
     pub start_s: f64,
+    /// The end of the window.
     pub end_s: f64,
+    /// False for a calm window.
     pub is_storm: bool,
 }
 

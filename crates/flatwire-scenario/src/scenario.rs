@@ -26,6 +26,7 @@ pub struct Scenario {
     pub messages: Vec<Message>,
     /// In time order.
     pub faults: Vec<Fault>,
+    /// The length of the replay and the position of its storm.
     pub manifest: Manifest,
 }
 

@@ -23,13 +23,13 @@ const RULE_COLUMNS: [&str; 7] = [
 ];
 
 /// An account that may use the Unix socket of `relay`.
-pub struct UnixUser {
+pub(crate) struct UnixUser {
     pub relay: RelayId,
     pub principal: Principal,
 }
 
 /// Reads the flow rules.
-pub fn read_rules(path: &Path, network: &Network) -> Result<Vec<FlowRule>, FileError> {
+pub(crate) fn read_rules(path: &Path, network: &Network) -> Result<Vec<FlowRule>, FileError> {
     read_table(path, &RULE_COLUMNS, |row| {
         let read_endpoints = |column| {
             row.get_text(column).and_then(|_| read_endpoint_patterns(row, column, network))
@@ -52,7 +52,7 @@ pub fn read_rules(path: &Path, network: &Network) -> Result<Vec<FlowRule>, FileE
 }
 
 /// Stores the users that have a certificate in `network`, and returns those that have an account.
-pub fn read_users(path: &Path, network: &mut Network) -> Result<Vec<UnixUser>, FileError> {
+pub(crate) fn read_users(path: &Path, network: &mut Network) -> Result<Vec<UnixUser>, FileError> {
     let mut unix_users = Vec::new();
     if !path.exists() {
         return Ok(unix_users);

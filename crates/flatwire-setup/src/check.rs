@@ -14,7 +14,9 @@ use crate::reachability::check_planner_paths;
 /// The description of a valid input.
 #[derive(Debug)]
 pub struct CheckReport {
+    /// One line on what the input contains.
     pub summary: String,
+    /// What is allowed but probably not intended.
     pub warnings: Vec<String>,
 }
 

@@ -24,15 +24,19 @@ pub struct ConfigureOptions {
     pub added_authorities: Vec<PublicKey>,
     /// Keys that may not sign later versions.
     pub removed_authorities: Vec<PublicKey>,
+    /// The constraints on the schedules.
     pub plan: PlanOptions,
 }
 
 /// The result of [`configure_network`].
 pub struct Configuration {
+    /// The version that the inventory describes.
     pub network: SignedNetwork,
+    /// The file that holds it.
     pub network_file: PathBuf,
     /// Whether the network differs from the previous version.
     pub is_changed: bool,
+    /// What is allowed but probably not intended.
     pub warnings: Vec<String>,
 }
 

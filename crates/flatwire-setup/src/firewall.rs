@@ -7,7 +7,10 @@ use crate::DeploymentInventory;
 
 /// Returns the content of `firewall.nft` and of `neighbors.ip` for the links of `relay` that name
 /// an interface.
-pub fn format_interface_files(inventory: &DeploymentInventory, relay: RelayId) -> [String; 2] {
+pub(crate) fn format_interface_files(
+    inventory: &DeploymentInventory,
+    relay: RelayId,
+) -> [String; 2] {
     let directions = inventory.network.get_relay(relay).ports.iter();
     let links = directions.filter_map(|&direction| {
         let (addresses, reverse) =

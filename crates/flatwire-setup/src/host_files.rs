@@ -13,11 +13,11 @@ use crate::DeploymentInventory;
 use crate::firewall::format_interface_files;
 
 /// The name of the signed network file, in the output directory and on each host.
-pub const NETWORK_FILE_NAME: &str = "network.toml";
+pub(crate) const NETWORK_FILE_NAME: &str = "network.toml";
 const PLANNER_SOCKET: &str = "/run/flatwire/planner.sock";
 
 /// Writes the configuration and firewall of `relay`, and of its planner, into `directory`.
-pub fn write_host_files(
+pub(crate) fn write_host_files(
     directory: &Path,
     inventory: &DeploymentInventory,
     relay: RelayId,
@@ -61,7 +61,7 @@ pub fn write_host_files(
 }
 
 /// Converts a relay's name to one path component. Different names give different results.
-pub fn escape_file_name(name: &str) -> String {
+pub(crate) fn escape_file_name(name: &str) -> String {
     let name = name.replace('%', "%25").replace('/', "%2F");
     name.strip_prefix('.').map_or(name.clone(), |rest| format!("%2E{rest}"))
 }

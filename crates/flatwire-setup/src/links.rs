@@ -18,14 +18,14 @@ const DEFAULT_LINK_PORT: u16 = 7_460;
 
 /// The Ethernet interface at one end of a watched link.
 #[derive(Clone, Debug)]
-pub struct Interface {
+pub(crate) struct Interface {
     pub name: String,
     /// The address to which the other end sends its frames.
     pub mac: MacAddr6,
 }
 
 /// Stores each link's addresses and state in `network`, and returns the interface of each direction.
-pub fn read_link_ends(
+pub(crate) fn read_link_ends(
     path: &Path,
     network: &mut Network,
 ) -> Result<Vec<Option<Interface>>, FileError> {

@@ -8,7 +8,7 @@ use flatwire_model::{
 };
 
 /// Returns `previous` with the content of `inventory` and `planners`. The version is unchanged.
-pub fn merge_network(
+pub(crate) fn merge_network(
     previous: &Network,
     inventory: &Network,
     planners: &[Planner],
@@ -40,7 +40,7 @@ pub fn merge_network(
 }
 
 /// Finds in `target`, removed links included, what is `direction` in `source`.
-pub fn find_same_direction(
+pub(crate) fn find_same_direction(
     target: &Network,
     source: &Network,
     direction: DirectedLinkId,

@@ -11,13 +11,13 @@ use flatwire_model::{AdminState, Network, Planner, PublicKey, RelayId, validate_
 use crate::inventory::parse_optional_field;
 
 /// What a row of `relays.csv` says beyond the network description.
-pub struct RelaySettings {
+pub(crate) struct RelaySettings {
     pub tls_address: Option<SocketAddr>,
     pub has_explicit_state: bool,
 }
 
 /// Reads each relay's key and state into `network`. The result is indexed by `RelayId`.
-pub fn read_relay_settings(
+pub(crate) fn read_relay_settings(
     path: &Path,
     network: &mut Network,
 ) -> Result<Vec<RelaySettings>, FileError> {
@@ -40,7 +40,7 @@ pub fn read_relay_settings(
 }
 
 /// Reads the planners, of which each relay's host runs at most one.
-pub fn read_planners(path: &Path, network: &Network) -> Result<Vec<Planner>, FileError> {
+pub(crate) fn read_planners(path: &Path, network: &Network) -> Result<Vec<Planner>, FileError> {
     let mut used_keys = network.relays.iter().map(|relay| relay.public_key).collect();
     let (mut names, mut relays) = (HashSet::new(), HashSet::new());
     let planners = read_table(path, &["name", "relay", "public_key"], |row| {
@@ -64,12 +64,16 @@ pub fn read_planners(path: &Path, network: &Network) -> Result<Vec<Planner>, Fil
 }
 
 /// Looks up the relay that `column` names.
-pub fn resolve_relay(row: &Row<'_>, column: &str, network: &Network) -> Result<RelayId, FileError> {
+pub(crate) fn resolve_relay(
+    row: &Row<'_>,
+    column: &str,
+    network: &Network,
+) -> Result<RelayId, FileError> {
     row.resolve_name("relay", row.get_text(column)?, |name| network.find_relay(name))
 }
 
 /// Reads the optional `state` column. An element is removed by deleting its row.
-pub fn read_state(row: &Row<'_>) -> Result<AdminState, FileError> {
+pub(crate) fn read_state(row: &Row<'_>) -> Result<AdminState, FileError> {
     match row.get_optional_text("state").map(str::to_lowercase).as_deref() {
         None | Some("active") => Ok(AdminState::Active),
         Some("draining") => Ok(AdminState::Draining),

@@ -19,7 +19,7 @@ fn find_circuit<'a>(circuits: &'a Circuits, flow: &Flow) -> Option<&'a Circuit> 
 
 /// Completes `network`, which is `previous` merged with `inventory`. Returns a warning for each flow
 /// that does not get what its row states.
-pub fn plan_network(
+pub(crate) fn plan_network(
     network: &mut Network,
     previous: &Network,
     inventory: &DeploymentInventory,

@@ -4,7 +4,7 @@ use flatwire_model::{AdminState, Network, RelayId};
 
 /// Fails with the name of the first relay that no path of links and transit relays joins to one of
 /// the planners.
-pub fn check_planner_paths(network: &Network) -> anyhow::Result<()> {
+pub(crate) fn check_planner_paths(network: &Network) -> anyhow::Result<()> {
     for planner in network.planners.iter().filter(|planner| planner.state != AdminState::Removed) {
         let is_reached = find_reached_relays(network, planner.relay);
         let mut relays = network.relays.iter().zip(is_reached);

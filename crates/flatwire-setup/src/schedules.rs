@@ -13,7 +13,7 @@ use crate::merge::find_same_direction;
 use crate::nodes::resolve_relay;
 
 /// Applies the optional table at `path` to `network`. Returns whether it lists each direction.
-pub fn read_schedules(path: &Path, network: &mut Network) -> Result<Vec<bool>, FileError> {
+pub(crate) fn read_schedules(path: &Path, network: &mut Network) -> Result<Vec<bool>, FileError> {
     let mut is_scheduled = vec![false; network.iter_directions().len()];
     if !path.exists() {
         return Ok(is_scheduled);
@@ -39,7 +39,7 @@ pub fn read_schedules(path: &Path, network: &mut Network) -> Result<Vec<bool>, F
 }
 
 /// Gives the directions that `schedule.csv` omits their schedules of `previous`, where it has them.
-pub fn keep_schedules(
+pub(crate) fn keep_schedules(
     inventory: &mut DeploymentInventory,
     previous: &Network,
 ) -> anyhow::Result<()> {

@@ -20,17 +20,17 @@ pub(crate) struct ApiQueue<T> {
 }
 
 impl<T> ApiQueue<T> {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { items: BTreeMap::new(), deferred: BTreeMap::new(), item_count: 0 }
     }
 
     /// Queues an item that overtakes, and is on no stream or depends on nothing before it.
-    pub fn push_urgent(&mut self, arrival_ns: u64, item: T) {
+    pub(crate) fn push_urgent(&mut self, arrival_ns: u64, item: T) {
         self.insert_item(arrival_ns, false, item);
     }
 
     /// Queues `item`, which arrives at `arrival_ns` unless it is deferred.
-    pub fn push_item(
+    pub(crate) fn push_item(
         &mut self,
         arrival_ns: u64,
         stream: ConnectionId,
@@ -55,11 +55,11 @@ impl<T> ApiQueue<T> {
         }
     }
 
-    pub fn get_next_arrival_ns(&self) -> u64 {
+    pub(crate) fn get_next_arrival_ns(&self) -> u64 {
         self.items.first_key_value().map_or(u64::MAX, |(key, _)| key.0)
     }
 
-    pub fn pop_arrived(&mut self, now_ns: u64) -> Option<T> {
+    pub(crate) fn pop_arrived(&mut self, now_ns: u64) -> Option<T> {
         self.items.first_entry().filter(|entry| entry.key().0 <= now_ns).map(|entry| entry.remove())
     }
 

@@ -11,28 +11,28 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
-    pub fn new(initial_local_ns: u64, drift_ppm: f64) -> Self {
+    pub(crate) fn new(initial_local_ns: u64, drift_ppm: f64) -> Self {
         Self { anchor_ns: 0, anchor_local_ns: initial_local_ns, rate_error: drift_ppm / 1e6 }
     }
 
     /// Changes the rate from virtual time `now_ns` on, without a step.
-    pub fn set_drift(&mut self, now_ns: u64, drift_ppm: f64) {
+    pub(crate) fn set_drift(&mut self, now_ns: u64, drift_ppm: f64) {
         *self = Self { anchor_ns: now_ns, ..Self::new(self.to_local_ns(now_ns), drift_ppm) };
     }
 
-    pub fn get_drift_ppm(self) -> f64 {
+    pub(crate) fn get_drift_ppm(self) -> f64 {
         self.rate_error * 1e6
     }
 
     /// Returns the reading at virtual time `time_ns`.
-    pub fn to_local_ns(self, time_ns: u64) -> u64 {
+    pub(crate) fn to_local_ns(self, time_ns: u64) -> u64 {
         let elapsed_ns = time_ns.wrapping_sub(self.anchor_ns) as i64;
         let drift_ns = (elapsed_ns as f64 * self.rate_error) as i64;
         self.anchor_local_ns.saturating_add_signed(elapsed_ns + drift_ns)
     }
 
     /// Returns a virtual time at most a few nanoseconds after the clock reaches `local_ns`.
-    pub fn to_virtual_ns(self, local_ns: u64) -> u64 {
+    pub(crate) fn to_virtual_ns(self, local_ns: u64) -> u64 {
         let elapsed_ns = local_ns.saturating_sub(self.anchor_local_ns) as f64;
         self.anchor_ns.saturating_add((elapsed_ns / (1.0 + self.rate_error) + 3.0) as u64)
     }

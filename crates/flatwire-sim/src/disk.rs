@@ -44,7 +44,7 @@ impl DiskState {
 pub(crate) struct Disk(Arc<Mutex<DiskState>>);
 
 impl Disk {
-    pub fn new(image: Vec<u8>) -> Self {
+    pub(crate) fn new(image: Vec<u8>) -> Self {
         let state = DiskState {
             cache: image.clone(),
             medium: image,
@@ -59,22 +59,22 @@ impl Disk {
     }
 
     /// Leaves every later write unsynced.
-    pub fn ignore_syncs(&self) {
+    pub(crate) fn ignore_syncs(&self) {
         self.lock_state().honors_sync = false;
     }
 
     /// Makes writes fail or succeed again.
-    pub fn set_full(&self, is_full: bool) {
+    pub(crate) fn set_full(&self, is_full: bool) {
         self.lock_state().is_full = is_full;
     }
 
     /// Returns the synced contents.
-    pub fn copy_image(&self) -> Vec<u8> {
+    pub(crate) fn copy_image(&self) -> Vec<u8> {
         self.lock_state().medium.clone()
     }
 
     /// Makes the next sync persist a random part of its sectors, and later syncs nothing.
-    pub fn interrupt_next_sync(&self, random: Random) {
+    pub(crate) fn interrupt_next_sync(&self, random: Random) {
         self.lock_state().power_loss = Some(random);
     }
 }

@@ -16,7 +16,7 @@ pub(crate) struct Partition {
 }
 
 impl Partition {
-    pub fn new(network: &Network) -> Self {
+    pub(crate) fn new(network: &Network) -> Self {
         let mut labels = Vec::from_iter(0..network.relays.len());
         let fast_links = network.links.iter().filter(|link| link.min_latency_ns < MIN_LOOKAHEAD_NS);
         let homes = network.endpoints.iter().filter_map(|endpoint| endpoint.home_relays.as_array());

@@ -65,7 +65,7 @@ pub(crate) struct PlannerHost {
 
 impl PlannerHost {
     /// Creates a host whose disk holds the empty ledger.
-    pub fn new(
+    pub(crate) fn new(
         id: PlannerId,
         relay_index: usize,
         network: Arc<Network>,
@@ -91,11 +91,11 @@ impl PlannerHost {
         }
     }
 
-    pub fn get_handle(&self) -> Option<&PlannerHandle> {
+    pub(crate) fn get_handle(&self) -> Option<&PlannerHandle> {
         self.process.as_ref().map(|process| &process.handle)
     }
 
-    pub fn start_process(
+    pub(crate) fn start_process(
         &mut self,
         now_ns: u64,
         simulation: SimulationOptions,
@@ -136,7 +136,7 @@ impl PlannerHost {
     }
 
     /// Cuts the power. If the pending input causes a commit, that commit is torn.
-    pub fn crash_process(&mut self, random: &mut Random) {
+    pub(crate) fn crash_process(&mut self, random: &mut Random) {
         let Some(mut process) = self.process.take() else { return };
         self.disk.interrupt_next_sync(Random::from_seed(random.random()));
         process.run_tick(process.clock_ns);
@@ -144,18 +144,18 @@ impl PlannerHost {
         self.wake_ns = u64::MAX;
     }
 
-    pub fn pause_process(&mut self, resume_ns: u64) {
+    pub(crate) fn pause_process(&mut self, resume_ns: u64) {
         self.wake_ns += resume_ns.saturating_sub(self.wake_ns).next_multiple_of(TICK_NS);
     }
 
     /// Returns whether the disk was full before.
-    pub fn set_disk_full(&mut self, is_full: bool) -> bool {
+    pub(crate) fn set_disk_full(&mut self, is_full: bool) -> bool {
         self.disk.set_full(is_full);
         std::mem::replace(&mut self.is_disk_full, is_full)
     }
 
     /// Returns whether the planner has stopped with an error, on which its daemon exits.
-    pub fn has_failed(&mut self) -> bool {
+    pub(crate) fn has_failed(&mut self) -> bool {
         self.process.as_mut().is_some_and(|Process { runtime, handle, .. }| {
             let _context = runtime.enter();
             let failure = std::pin::pin!(handle.wait_for_failure());
@@ -165,7 +165,7 @@ impl PlannerHost {
 
     /// Stores the version that the relay passes on. Returns whether the planner must restart, since
     /// its boot rule polls the planners of the version with which it started.
-    pub fn adopt_network(&mut self, signed: &SignedNetwork) -> bool {
+    pub(crate) fn adopt_network(&mut self, signed: &SignedNetwork) -> bool {
         let network = signed.get_network();
         let is_outdated = |process: &&mut Process| process.informed_version < network.version;
         let Some(process) = self.process.as_mut().filter(is_outdated) else { return false };
@@ -176,7 +176,7 @@ impl PlannerHost {
     }
 
     /// Replaces the state directory of a stopped planner with `signed` and, if given, `backup`.
-    pub fn reinstall_host(
+    pub(crate) fn reinstall_host(
         &mut self,
         signed: &SignedNetwork,
         backup: Option<Backup>,
@@ -191,27 +191,27 @@ impl PlannerHost {
         }
     }
 
-    pub fn wipe_disk(&mut self) {
+    pub(crate) fn wipe_disk(&mut self) {
         self.disk = Disk::new(Vec::new());
     }
 
-    pub fn copy_disk(&mut self) {
+    pub(crate) fn copy_disk(&mut self) {
         self.saved_image = self.disk.copy_image();
     }
 
-    pub fn revert_disk(&mut self) {
+    pub(crate) fn revert_disk(&mut self) {
         self.disk = Disk::new(self.saved_image.clone());
     }
 
     /// Queues `datagram` for the next tick. A partition, a crash or a full queue drops it.
-    pub fn push_datagram(&mut self, datagram: ControlDatagram) {
+    pub(crate) fn push_datagram(&mut self, datagram: ControlDatagram) {
         if let Some(process) = self.process.as_ref().filter(|_| !self.is_partitioned) {
             process.inbound.try_send(datagram).ok();
         }
     }
 
     /// Runs the planner and passes its output to `send_datagram`.
-    pub fn run_tick(&mut self, now_ns: u64, mut send_datagram: impl FnMut(ControlDatagram)) {
+    pub(crate) fn run_tick(&mut self, now_ns: u64, mut send_datagram: impl FnMut(ControlDatagram)) {
         let Some(process) = &mut self.process else { return };
         let _span = tracing::info_span!("planner", id = self.id.0, now_ns).entered();
         process.run_tick(now_ns);

@@ -16,16 +16,27 @@ use crate::SimulationOptions;
 /// Totals over all relays, from the cold start to the end of the checks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize)]
 pub struct Counters {
+    /// The simulated time.
     pub virtual_time_ns: u64,
+    /// The cells that were sent.
     pub sent_cells: u64,
+    /// The slots that did not keep their schedule.
     pub off_schedule_slots: u64,
+    /// The bytes of guaranteed records that were sent.
     pub guaranteed_bytes: u64,
+    /// The bytes of control records that were sent.
     pub control_bytes: u64,
+    /// The bytes of spare copies that were sent.
     pub copy_bytes: u64,
+    /// The spare copies that were received.
     pub received_copies: u64,
+    /// The spare copies that were dropped.
     pub dropped_copies: u64,
+    /// The records that left after their deadline.
     pub overdue_records: u64,
+    /// The records that were sent again after a loss.
     pub retransmitted_records: u64,
+    /// The records that were dropped.
     pub dropped_records: u64,
     /// The number of terms that had a leader.
     pub leader_count: usize,
@@ -68,14 +79,19 @@ impl Counters {
 
 /// What the clients saw, and the verdict of every check.
 pub struct SimulationResult {
+    /// The input of the run.
     pub scenario: Arc<Scenario>,
+    /// The options of the run.
     pub options: SimulationOptions,
     /// In time order.
     pub observations: Vec<Observation>,
     /// One for each flow of the scenario.
     pub admissions: Vec<AdmissionRow>,
+    /// The audit of what the clients saw.
     pub history: HistoryReport,
+    /// The checks on internal state.
     pub checks: Vec<Check>,
+    /// Totals over all relays.
     pub counters: Counters,
     /// From the start of all processes to the first answer to a flow request.
     pub cold_start_ns: Option<u64>,

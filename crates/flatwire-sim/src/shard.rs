@@ -28,7 +28,7 @@ pub(crate) struct Environment {
 }
 
 impl Environment {
-    pub fn new(network: Arc<Network>, options: SimulationOptions, random: Random) -> Self {
+    pub(crate) fn new(network: Arc<Network>, options: SimulationOptions, random: Random) -> Self {
         Self {
             network,
             options,
@@ -46,7 +46,12 @@ impl Environment {
         now_ns + self.options.host_timing.get_local_latency_ns()
     }
 
-    pub fn send_to_client(&mut self, now_ns: u64, connection: ConnectionId, input: ClientInput) {
+    pub(crate) fn send_to_client(
+        &mut self,
+        now_ns: u64,
+        connection: ConnectionId,
+        input: ClientInput,
+    ) {
         let priority = match input {
             ClientInput::Connected => Priority::Urgent,
             ClientInput::Disconnected => Priority::Normal,
@@ -73,7 +78,7 @@ pub(crate) struct Shard {
 
 impl Shard {
     /// Runs every event from `now_ns` up to, but not including, `end_ns`.
-    pub fn run_until(&mut self, mut now_ns: u64, end_ns: u64) {
+    pub(crate) fn run_until(&mut self, mut now_ns: u64, end_ns: u64) {
         for batch in self.inbound_cells.drain(..) {
             self.relays[batch.destination.relay_index].push_cells(batch);
         }
@@ -130,7 +135,7 @@ impl Shard {
         });
     }
 
-    pub fn run_clients(&mut self, now_ns: u64, is_timer_due: bool) {
+    pub(crate) fn run_clients(&mut self, now_ns: u64, is_timer_due: bool) {
         let inputs = &mut self.environment.client_inputs;
         while let Some((connection, input)) = inputs.pop_arrived(now_ns) {
             match input {
@@ -188,7 +193,7 @@ impl Shard {
     }
 
     /// Applies `step` if its target is in this shard.
-    pub fn apply_fault(&mut self, now_ns: u64, step: FaultStep) {
+    pub(crate) fn apply_fault(&mut self, now_ns: u64, step: FaultStep) {
         use FaultStep::*;
         use NodeId::{Planner, Relay};
         if let Restart(node) = step {

@@ -26,15 +26,23 @@ pub fn simulate_seed(
 /// Totals over the runs of a sweep.
 #[derive(Debug, Default, serde::Serialize)]
 pub struct SweepSummary {
+    /// The runs.
     pub seed_count: u64,
     /// The seeds that failed each check.
     pub failed_seeds: BTreeMap<String, Vec<u64>>,
+    /// The simulated time.
     pub virtual_time_ns: u64,
+    /// The cells that were sent.
     pub sent_cells: u64,
+    /// The faults that were injected.
     pub fault_count: usize,
+    /// The flows that were granted.
     pub admitted_flow_count: u64,
+    /// The messages that were offered.
     pub offered_message_count: u64,
+    /// Those whose delivery the promises owe.
     pub owed_message_count: u64,
+    /// The highest load of a link in any run.
     pub peak_link_load: f64,
 }
 

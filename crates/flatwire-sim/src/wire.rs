@@ -62,7 +62,7 @@ pub(crate) struct Wire {
 }
 
 impl Wire {
-    pub fn new(
+    pub(crate) fn new(
         network: &Network,
         direction: DirectedLinkId,
         loss_rate: f64,
@@ -94,12 +94,12 @@ impl Wire {
         }
     }
 
-    pub fn is_healthy(&self) -> bool {
+    pub(crate) fn is_healthy(&self) -> bool {
         !self.is_cut && self.loss_rate == 0.0 && self.latency_ns <= self.declared.limit_ns
     }
 
     /// Returns when the host sends `slot`, on its own clock, and draws the latency of its cells.
-    pub fn draw_send_time_ns(
+    pub(crate) fn draw_send_time_ns(
         &mut self,
         slot: &Slot,
         timing: HostTiming,
@@ -136,7 +136,12 @@ impl Wire {
     }
 
     /// Puts the cells in `buffer` on the wire at virtual time `send_ns`. Cells stay in order.
-    pub fn send_cells(&mut self, send_ns: u64, cell_bytes: usize, buffer: Vec<u8>) -> CellBatch {
+    pub(crate) fn send_cells(
+        &mut self,
+        send_ns: u64,
+        cell_bytes: usize,
+        buffer: Vec<u8>,
+    ) -> CellBatch {
         let cell_spacing_ns =
             (cell_bytes as u64 + PACKET_OVERHEAD_BYTES) * 8 * NS_PER_S / self.capacity_bps;
         let duration_ns = cell_spacing_ns * (buffer.len() / cell_bytes) as u64;

@@ -37,8 +37,11 @@ pub fn get_bound_interface(socket: &Socket) -> io::Result<Option<u32>> {
 /// Whether an interface can send frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InterfaceState {
+    /// It is administratively down.
     Down,
+    /// It is up, but has no link.
     NoCarrier,
+    /// It can send.
     Running,
 }
 

@@ -7,8 +7,11 @@ use std::path::{Path, PathBuf};
 #[derive(Debug, thiserror::Error)]
 #[error("{}{}: {cause}", .path.display(), .line.map(|line| format!(", line {line}")).unwrap_or_default())]
 pub struct FileError {
+    /// The file.
     pub path: PathBuf,
+    /// `None` if the cause concerns the whole file.
     pub line: Option<u64>,
+    /// What is wrong, for the user.
     pub cause: String,
 }
 

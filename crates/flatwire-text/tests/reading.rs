@@ -1,3 +1,5 @@
+//! Text files as people save them.
+
 use flatwire_text::{FileError, read_text};
 
 fn read_bytes(bytes: &[u8], max_bytes: u64) -> Result<String, FileError> {

@@ -5,12 +5,12 @@ use std::io::{self, Write};
 use tabwriter::TabWriter;
 
 /// Prints `value` as one line of JSON. A closed pipe is an error, which ends a stream of lines.
-pub fn print_json(value: &impl serde::Serialize) -> io::Result<()> {
+pub(crate) fn print_json(value: &impl serde::Serialize) -> io::Result<()> {
     writeln!(io::stdout(), "{}", serde_json::to_string(value)?)
 }
 
 /// Prints `header` and `rows` in aligned columns. Like `println!`, it ignores a closed pipe.
-pub fn print_table<const N: usize>(
+pub(crate) fn print_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> io::Result<()> {
@@ -25,6 +25,6 @@ pub fn print_table<const N: usize>(
 }
 
 /// Formats a duration as milliseconds.
-pub fn format_ms(duration_ns: u64) -> String {
+pub(crate) fn format_ms(duration_ns: u64) -> String {
     format!("{:.3}", duration_ns as f64 / 1e6)
 }

@@ -66,7 +66,7 @@ pub(super) struct RouteFinder {
 impl RouteFinder {
     /// Circuits outlast maintenance, so a draining relay stays a home relay. Routes pass through it
     /// only if `keeps_draining_relays`.
-    pub fn new(network: &Network, period_us: u32, keeps_draining_relays: bool) -> Self {
+    pub(crate) fn new(network: &Network, period_us: u32, keeps_draining_relays: bool) -> Self {
         let mut network = network.clone();
         for link in &mut network.links {
             link.schedules = [create_schedule(period_us, MAX_SLOT_BYTES); 2];
@@ -80,7 +80,7 @@ impl RouteFinder {
     }
 
     /// Returns a finder that prefers the directions whose cover has a low weight.
-    pub fn with_weights(&self, weights: &[f64]) -> Self {
+    pub(crate) fn with_weights(&self, weights: &[f64]) -> Self {
         self.with_costs(|index| HOP_COST_NS * weights[index].sqrt())
     }
 
@@ -96,7 +96,7 @@ impl RouteFinder {
 
     /// Returns what `bound_ns` leaves at best for spacing and budgets on `directions`, in a leg
     /// whose other paths are `partners`.
-    pub fn compute_leg_slack_ns(
+    pub(crate) fn compute_leg_slack_ns(
         &self,
         directions: &[DirectedLinkId],
         partners: &[Candidate],
@@ -128,25 +128,25 @@ impl RouteFinder {
     }
 
     /// Returns why a flow without choices is refused.
-    pub fn explain_refusal(&self, spec: &FlowSpec) -> Refusal {
+    pub(crate) fn explain_refusal(&self, spec: &FlowSpec) -> Refusal {
         let outcome = find_placement(&self.ledger, &Outages::default(), spec);
         outcome.err().unwrap_or(Refusal::NoRoute { protection: spec.protection })
     }
 
     /// Returns the ends and the protection of a leg, which decide its choices.
-    pub fn get_terminals(&self, spec: &FlowSpec, destination: EndpointId) -> Terminals {
+    pub(crate) fn get_terminals(&self, spec: &FlowSpec, destination: EndpointId) -> Terminals {
         self.search_routes(spec, destination, None, |request, _| request.terminals)
     }
 
     /// Finds cheap disjoint paths, whatever the deadline.
-    pub fn find_choice(&self, spec: &FlowSpec, destination: EndpointId) -> Option<Choice> {
+    pub(crate) fn find_choice(&self, spec: &FlowSpec, destination: EndpointId) -> Option<Choice> {
         self.search_routes(spec, destination, None, |request, view| {
             request.find_topological_paths(view).map(Choice::from)
         })
     }
 
     /// Finds a path that takes the place of a route of `leg` while `failed_relay` is down.
-    pub fn find_replacement(
+    pub(crate) fn find_replacement(
         &self,
         spec: &FlowSpec,
         leg: &Leg,
@@ -164,7 +164,12 @@ impl RouteFinder {
 
     /// Returns whether `leg` has all its routes, in service and as disjoint as `spec` demands, while
     /// `failed_relay` is down.
-    pub fn is_valid_leg(&self, spec: &FlowSpec, leg: &Leg, failed_relay: Option<RelayId>) -> bool {
+    pub(crate) fn is_valid_leg(
+        &self,
+        spec: &FlowSpec,
+        leg: &Leg,
+        failed_relay: Option<RelayId>,
+    ) -> bool {
         let network = self.ledger.network();
         let placement = Placement { bound_ns: 0, legs: vec![leg.clone()] };
         let grant = placement.into_grant(FlowId(0), String::new(), spec.clone());
@@ -202,7 +207,11 @@ impl RouteFinder {
 
     /// Returns the choices of each leg of each of `specs`, the cheapest first. The list of a flow
     /// is empty if no schedules and no capacities can admit it.
-    pub fn list_choices(&self, specs: &[&FlowSpec], weights: &[f64]) -> Vec<Vec<Vec<Choice>>> {
+    pub(crate) fn list_choices(
+        &self,
+        specs: &[&FlowSpec],
+        weights: &[f64],
+    ) -> Vec<Vec<Vec<Choice>>> {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
         let mut finders = vec![self.with_costs(|_| 0.0), self.with_weights(weights)];
         finders.extend(PERTURBED_COST_FACTORS.map(|factor| {

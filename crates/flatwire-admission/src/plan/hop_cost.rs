@@ -23,7 +23,7 @@ pub(super) struct Norm {
 }
 
 impl Norm {
-    pub fn new(p: u32) -> Self {
+    pub(crate) fn new(p: u32) -> Self {
         let max_ratio = (0..p.ilog2()).fold(MAX_POWER, |value, _| value.sqrt());
         Self {
             squaring_count: p.ilog2(),
@@ -99,7 +99,7 @@ pub(super) struct HopCost<'a> {
 }
 
 impl<'a> HopCost<'a> {
-    pub fn new(
+    pub(crate) fn new(
         link: &'a LinkModel,
         background: &Background,
         demand: &HopDemand,
@@ -141,7 +141,7 @@ impl<'a> HopCost<'a> {
 
     /// Returns the cost of the budget at `budget_index`, where the levels start after `spans_ns`.
     #[inline]
-    pub fn compute_cost(&self, budget_index: usize, spans_ns: &[u64]) -> f64 {
+    pub(crate) fn compute_cost(&self, budget_index: usize, spans_ns: &[u64]) -> f64 {
         let budget_ns = BUDGET_GRID_NS[budget_index];
         let mut growth = self.rate_growth;
         for (growths, span_ns) in self.level_growths.iter().zip(spans_ns) {

@@ -46,7 +46,7 @@ pub(super) struct LinkModel {
 }
 
 impl LinkModel {
-    pub fn new(weight: f64) -> Self {
+    pub(crate) fn new(weight: f64) -> Self {
         Self {
             schedule: Schedule::default(),
             fixed_delay_ns: 0,
@@ -64,7 +64,7 @@ impl LinkModel {
         }
     }
 
-    pub fn set_period(&mut self, period_us: u32) {
+    pub(crate) fn set_period(&mut self, period_us: u32) {
         self.schedule.period_us = period_us;
         let period_ns = self.schedule.period_ns();
         self.budget_indices.clear();
@@ -82,7 +82,7 @@ impl LinkModel {
 
     /// Returns the demand that the direction must supply if `working` is that of its working
     /// routes. Replacement routes may use the reserve.
-    pub fn add_headroom(&self, working: &Curve) -> Curve {
+    pub(crate) fn add_headroom(&self, working: &Curve) -> Curve {
         combine_curves(working, &self.replacement_curve, |bytes, replacement_bytes| {
             bytes + select_larger(replacement_bytes, bytes * self.reserve_ratio)
         })
@@ -90,7 +90,7 @@ impl LinkModel {
 
     /// Returns the rate that each column of `demand` needs with `added_bytes` more in each window.
     #[inline]
-    pub fn compute_rates(&self, demand: &Curve, added_bytes: f64) -> Curve {
+    pub(crate) fn compute_rates(&self, demand: &Curve, added_bytes: f64) -> Curve {
         let mut rates = combine_curves(demand, &self.rate_factors, |bytes, factor| {
             let bytes = bytes + added_bytes;
             if bytes > 0.0 { (bytes + self.blocking_bytes) * factor } else { 0.0 }
@@ -100,13 +100,13 @@ impl LinkModel {
     }
 
     /// Returns the rate that the present load needs.
-    pub fn compute_needed_rate(&self) -> f64 {
+    pub(crate) fn compute_needed_rate(&self) -> f64 {
         find_maximum(&self.compute_rates(&self.add_headroom(&self.load.to_curve()), 0.0))
     }
 
     /// Returns the cost of supplying `rate`.
     #[inline]
-    pub fn compute_cost(&self, rate: f64) -> f64 {
+    pub(crate) fn compute_cost(&self, rate: f64) -> f64 {
         if rate < MAX_FREE_UTILIZATION * self.max_rate {
             return self.weight * rate;
         }
@@ -119,7 +119,7 @@ impl LinkModel {
     }
 
     /// Returns the cost of one more byte a second, taking an overloaded direction as full.
-    pub fn compute_marginal_cost(&self) -> f64 {
+    pub(crate) fn compute_marginal_cost(&self) -> f64 {
         let rate = self.compute_needed_rate().min(self.max_rate);
         self.compute_cost(rate + 1.0) - self.compute_cost(rate)
     }

@@ -45,15 +45,15 @@ impl Default for Load {
 }
 
 impl Load {
-    pub fn add_hop(&mut self, hop: &HopLoad) {
+    pub(crate) fn add_hop(&mut self, hop: &HopLoad) {
         hop.steps.iter().for_each(|&(column, bytes)| self.0[usize::from(column)] += bytes);
     }
 
-    pub fn subtract_hop(&mut self, hop: &HopLoad) {
+    pub(crate) fn subtract_hop(&mut self, hop: &HopLoad) {
         hop.steps.iter().for_each(|&(column, bytes)| self.0[usize::from(column)] -= bytes);
     }
 
-    pub fn to_curve(&self) -> Curve {
+    pub(crate) fn to_curve(&self) -> Curve {
         let mut sum = 0;
         let mut curve = self.0.map(|bytes| {
             sum += bytes;

@@ -40,27 +40,36 @@ type Outcome = Result<Placement, Refusal>;
 pub struct ForecastFlow {
     /// Unique among the flows of `spec.source`.
     pub name: String,
+    /// The flow's contract.
     pub spec: FlowSpec,
     /// Whether the flow becomes a circuit. Other flows are admitted online.
     pub is_standing: bool,
+    /// The time at which the flow is requested.
     pub open_ns: u64,
+    /// `None` if the flow stays open.
     pub close_ns: Option<u64>,
 }
 
 /// The position within one stage of planning. Stages repeat while flows are refused.
 #[derive(Clone, Copy, Debug)]
 pub struct Progress {
+    /// A short name for a progress bar.
     pub stage: &'static str,
+    /// The steps of this stage that are done.
     pub completed_count: usize,
+    /// The steps that this stage has.
     pub total_count: usize,
 }
 
 /// The flows for which the schedules hold replacement routes after any one relay failure.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum FailureHeadroom {
+    /// No flow.
     None,
+    /// Flows of the trip class.
     #[default]
     Trips,
+    /// Every protected flow.
     All,
 }
 
@@ -83,6 +92,7 @@ pub struct PlanOptions {
     pub max_relay_cells_per_second: Option<u64>,
     /// A lower limit on every period, for hosts that cannot wake more often.
     pub min_period_us: u32,
+    /// Which flows get capacity for a replacement route.
     pub failure_headroom: FailureHeadroom,
     /// By direction. Directions past its end are new.
     pub schedule_origins: Vec<ScheduleOrigin>,
@@ -96,7 +106,9 @@ pub struct PlanOptions {
 /// Flows within the [`FailureHeadroom`] that have no replacement route while `relay` is down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RestorationGap {
+    /// The relay whose failure is assumed.
     pub relay: RelayId,
+    /// The flows left without a replacement.
     pub flow_count: usize,
     /// Those of the flows that would have one on faster links.
     pub capacity_limited_count: usize,
@@ -109,14 +121,18 @@ pub struct Plan {
     pub network: Network,
     /// One outcome for each forecast flow. That of an online flow is the result of one replay.
     pub outcomes: Vec<Result<Placement, Refusal>>,
+    /// The relay failures after which protection cannot be fully restored.
     pub restoration_gaps: Vec<RestorationGap>,
 }
 
 /// The reason why no schedules exist, whatever the flows.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum PlanError {
+    /// A link cannot carry even the slowest schedule.
     #[error("link {link} has capacity_bps {capacity_bps}, too little for a cell every 50 ms")]
     LinkTooSlow { link: String, capacity_bps: u64 },
+    /// The cap on a relay's cell rate is below that of the slowest schedules of its links.
     #[error(
         "a cell rate of {max_cell_rate} a second is too low for relay {relay}, which sends at \
          least 20 a second on each link"

@@ -22,7 +22,7 @@ pub(super) struct Precision {
 
 impl Precision {
     /// Small forecasts can afford more, and so can the flows whose bound is short.
-    pub fn new(flow_count: usize, bound_ns: u64) -> Self {
+    pub(crate) fn new(flow_count: usize, bound_ns: u64) -> Self {
         match (flow_count, bound_ns / NS_PER_MS) {
             (0..100, _) => Self { level_count: 24, spacing_count: 12, unit_count: 64 },
             (_, 0..=250) => Self { level_count: 5, spacing_count: 4, unit_count: 40 },
@@ -68,7 +68,7 @@ struct BudgetOption {
 impl PathFitter<'_> {
     /// Fits the disjoint `paths` of a leg, which must also allow for `partner_uncertainty_ns`.
     /// Returns their cost and routes, unless the cost reaches `cost_limit`.
-    pub fn fit_routes(
+    pub(crate) fn fit_routes(
         &self,
         paths: &[Candidate],
         partner_uncertainty_ns: u64,

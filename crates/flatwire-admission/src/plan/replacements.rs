@@ -43,7 +43,7 @@ pub(super) struct ReplacementState {
 }
 
 impl ReplacementState {
-    pub fn get_reserved_path(&self) -> Option<&Candidate> {
+    pub(crate) fn get_reserved_path(&self) -> Option<&Candidate> {
         self.path.as_ref().filter(|_| self.is_reserved)
     }
 }
@@ -264,12 +264,12 @@ fn collect_cases<'a>(
 }
 
 impl Optimizer<'_> {
-    pub fn clear_replacement_curves(&mut self) {
+    pub(crate) fn clear_replacement_curves(&mut self) {
         self.links.iter_mut().for_each(|link| link.replacement_curve = [0.0; COLUMN_COUNT]);
     }
 
     /// Refits all reserved replacement routes, and gives each direction the room for them.
-    pub fn fit_replacements(&mut self, norm: Norm) {
+    pub(crate) fn fit_replacements(&mut self, norm: Norm) {
         let context = Context::new(&self.network, &self.links, self.flows.len());
         let loads: Vec<_> = (collect_cases(self.problem, &mut self.flows).into_par_iter())
             .map(|(_, mut cases)| context.refit_failure(&mut cases, norm))
@@ -283,7 +283,7 @@ impl Optimizer<'_> {
 
     /// Keeps the replacement routes that pass the test of `ledger`, which holds the working routes.
     /// Returns the slot payload that each direction needs for them, and the failures without one.
-    pub fn book_replacements(&mut self, ledger: &Ledger) -> (Vec<u64>, Vec<RestorationGap>) {
+    pub(crate) fn book_replacements(&mut self, ledger: &Ledger) -> (Vec<u64>, Vec<RestorationGap>) {
         let context = Context::new(&self.network, &self.links, self.flows.len());
         let book = |(relay, mut cases): (RelayId, Vec<Case>)| {
             let slot_bytes = context.book_failure(&mut cases, ledger.clone());

@@ -86,7 +86,7 @@ pub(super) enum SlotRule {
 
 impl SlotRule {
     /// Returns the schedule that the direction has at least.
-    pub fn get_least_schedule(self) -> Option<Schedule> {
+    pub(crate) fn get_least_schedule(self) -> Option<Schedule> {
         match self {
             Self::Free => None,
             Self::Grow { from: schedule, .. } | Self::Fixed(schedule) => Some(schedule),
@@ -94,7 +94,7 @@ impl SlotRule {
     }
 
     /// Returns `schedule`, unless the rule demands another.
-    pub fn constrain_schedule(self, schedule: Schedule) -> Schedule {
+    pub(crate) fn constrain_schedule(self, schedule: Schedule) -> Schedule {
         match self {
             Self::Grow { from, .. }
                 if from.slot_payload_bytes() >= schedule.slot_payload_bytes() =>

@@ -38,7 +38,7 @@ impl Optimizer<'_> {
     }
 
     /// Adds the old routes of the circuits that have changed to the loads, once for each.
-    pub fn load_retired_circuits(&mut self) {
+    pub(crate) fn load_retired_circuits(&mut self) {
         for index in self.classify_circuits().1 {
             let circuit = &self.problem.previous[index].circuit;
             if self.retired_indices.insert(index) {
@@ -53,7 +53,7 @@ impl Optimizer<'_> {
     /// Books the old routes of the changed circuits in the empty `ledger`, and returns the indices
     /// of all flows in the order in which to book them. If the schedules do not hold the previous
     /// circuits, no switch is seamless, and nothing is booked.
-    pub fn book_retired_circuits(&self, ledger: &mut Ledger) -> Vec<usize> {
+    pub(crate) fn book_retired_circuits(&self, ledger: &mut Ledger) -> Vec<usize> {
         let mut order = Vec::from_iter(0..self.flows.len());
         let circuits = self.problem.previous.iter().map(|previous| &previous.circuit);
         let overbook = |ledger: &mut Ledger, circuit: &Circuit| {

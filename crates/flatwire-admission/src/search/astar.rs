@@ -51,7 +51,7 @@ pub(super) struct Run<'a> {
 
 impl Run<'_> {
     /// Returns the cheapest path, and the number of relays that were settled.
-    pub fn search_graph(&self, frontier: &mut Frontier) -> (RunResult, usize) {
+    pub(crate) fn search_graph(&self, frontier: &mut Frontier) -> (RunResult, usize) {
         frontier.clear();
         for &source in &self.terminals.sources {
             let attachment = self.terminals.get_attachment(self.topology, 0, source);

@@ -31,7 +31,7 @@ pub(crate) struct BudgetProblem<'a> {
 
 impl BudgetProblem<'_> {
     /// Finds the spacing and budgets with the lowest price that keep the bound.
-    pub fn fit_path(&self) -> Option<FittedPath> {
+    pub(crate) fn fit_path(&self) -> Option<FittedPath> {
         let hop_count = self.directions.len();
         if compute_bound_ns(self.sum_fixed_ns(), hop_count) > self.traffic.bound_ns {
             return None;
@@ -51,7 +51,7 @@ impl BudgetProblem<'_> {
     }
 
     /// Returns the least bound that the path can keep, unless a link lacks the long-term rate.
-    pub fn compute_least_bound_ns(&self) -> Option<u64> {
+    pub(crate) fn compute_least_bound_ns(&self) -> Option<u64> {
         let compute_delay_ns = |spacing_ns| {
             let budgets_ns = sum_budgets_ns(&self.find_least_budgets(spacing_ns)?);
             Some(budgets_ns + self.traffic.compute_spacing_delay_ns(spacing_ns))
@@ -62,7 +62,7 @@ impl BudgetProblem<'_> {
     }
 
     /// Returns the link whose demand lengthens the least budget the most, after that increase.
-    pub fn find_bottleneck(&self) -> Option<(u64, DirectedLinkId)> {
+    pub(crate) fn find_bottleneck(&self) -> Option<(u64, DirectedLinkId)> {
         let idle_view = self.view.to_idle();
         let compute_increase_ns = |(direction, demand)| {
             let find_budget_ns = |view: &View| {

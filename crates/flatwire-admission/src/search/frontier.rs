@@ -26,7 +26,7 @@ pub(super) struct Frontier {
 }
 
 impl Frontier {
-    pub fn new(relay_count: usize) -> Self {
+    pub(crate) fn new(relay_count: usize) -> Self {
         Self {
             label_indices: vec![0; relay_count],
             labels: Vec::with_capacity(128),
@@ -35,7 +35,7 @@ impl Frontier {
     }
 
     /// Prepares a run.
-    pub fn clear(&mut self) {
+    pub(crate) fn clear(&mut self) {
         self.label_indices.fill(0);
         self.labels.clear();
         self.labels.push(UNREACHED);
@@ -43,13 +43,13 @@ impl Frontier {
     }
 
     #[inline]
-    pub fn get_label(&self, relay: RelayId) -> &Label {
+    pub(crate) fn get_label(&self, relay: RelayId) -> &Label {
         &self.labels[self.label_indices[usize::from(relay.0)] as usize]
     }
 
     /// Records a cheaper path to `relay`, through which a target costs about `total_cost`.
     #[inline]
-    pub fn push_label(&mut self, relay: RelayId, label: Label, total_cost: u64) {
+    pub(crate) fn push_label(&mut self, relay: RelayId, label: Label, total_cost: u64) {
         self.label_indices[usize::from(relay.0)] = self.labels.len() as u32;
         self.labels.push(label);
         self.queue.push(Reverse(u128::from(total_cost) << 64 | u128::from(relay.0)));
@@ -57,7 +57,7 @@ impl Frontier {
 
     /// Settles the next relay through which a target may cost less than `cost_limit`.
     #[inline]
-    pub fn pop_below(&mut self, cost_limit: u64) -> Option<(RelayId, Label)> {
+    pub(crate) fn pop_below(&mut self, cost_limit: u64) -> Option<(RelayId, Label)> {
         loop {
             let Reverse(key) = self.queue.pop().filter(|key| key.0 >> 64 < cost_limit.into())?;
             let relay = RelayId(key as u16);

@@ -31,7 +31,9 @@ use crate::validation::validate_spec;
 /// The routes and bound found for a request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
+    /// The worst-case delay over all routes.
     pub bound_ns: u64,
+    /// One for each destination.
     pub legs: Vec<Leg>,
 }
 

@@ -45,7 +45,12 @@ pub(super) struct PathFinder<'a> {
 }
 
 impl<'a> PathFinder<'a> {
-    pub fn new(view: &'a View, terminals: &'a Terminals, traffic: Traffic, metric: Metric) -> Self {
+    pub(crate) fn new(
+        view: &'a View,
+        terminals: &'a Terminals,
+        traffic: Traffic,
+        metric: Metric,
+    ) -> Self {
         Self {
             view,
             terminals,
@@ -56,7 +61,7 @@ impl<'a> PathFinder<'a> {
         }
     }
 
-    pub fn has_reached_work_limit(&self) -> bool {
+    pub(crate) fn has_reached_work_limit(&self) -> bool {
         let is_saturated = self.weights.has_met_full_link.get() && !self.terminals.is_trip;
         let work_limit = match self.weights.metric {
             Metric::Price { .. } => PRICE_WORK_LIMIT,
@@ -68,7 +73,7 @@ impl<'a> PathFinder<'a> {
 
     /// Finds the cheapest path that uses no `excluded` resource. A repeated call returns the stored
     /// result and counts its steps again, so that the work limit also bounds the number of calls.
-    pub fn find_path(&mut self, excluded: &[Resource]) -> RunResult {
+    pub(crate) fn find_path(&mut self, excluded: &[Resource]) -> RunResult {
         if let Some((result, step_count)) = self.known_paths.get(excluded) {
             self.work_count += step_count;
             return result.clone();
@@ -80,7 +85,7 @@ impl<'a> PathFinder<'a> {
     }
 
     /// Finds the cheapest path that uses no `excluded` resource and the fewest `avoided` ones.
-    pub fn find_detour(&mut self, excluded: &[Resource], avoided: &[Resource]) -> RunResult {
+    pub(crate) fn find_detour(&mut self, excluded: &[Resource], avoided: &[Resource]) -> RunResult {
         let topology = self.view.topology;
         let mut access = vec![Access::Free; topology.resource_count + ATTACHMENT_COUNT];
         for &resource in avoided {
@@ -103,7 +108,7 @@ impl<'a> PathFinder<'a> {
     }
 
     /// Lists the resources of `path` that the leg's other route must not use.
-    pub fn list_resources(&self, path: &Candidate) -> Vec<Resource> {
+    pub(crate) fn list_resources(&self, path: &Candidate) -> Vec<Resource> {
         let directions = path.directions.iter().copied();
         self.terminals.list_resources(self.view.topology, [path.ingress, path.egress], directions)
     }

@@ -22,19 +22,19 @@ const PROBE_TRAFFIC: Traffic = Traffic {
 
 impl RouteRequest {
     /// Finds disjoint paths regardless of demand and deadline.
-    pub fn find_topological_paths(&self, view: &View) -> Option<Vec<Candidate>> {
+    pub(crate) fn find_topological_paths(&self, view: &View) -> Option<Vec<Candidate>> {
         self.find_idle_paths(view, MAX_BOUND_NS)
     }
 
     /// Finds disjoint paths on which idle links would carry the smallest flow within `bound_ns`.
-    pub fn find_idle_paths(&self, view: &View, bound_ns: u64) -> Option<Vec<Candidate>> {
+    pub(crate) fn find_idle_paths(&self, view: &View, bound_ns: u64) -> Option<Vec<Candidate>> {
         let probe = Self { traffic: Traffic { bound_ns, ..PROBE_TRAFFIC }, ..self.clone() };
         probe.search_paths(&view.to_idle(), Metric::Delay, |paths| Ok(paths.to_vec()))
     }
 
     /// Blames the topology if it has no such routes, the deadline if idle links cannot meet it,
     /// and otherwise the most congested link of the routes that an idle network would grant.
-    pub fn explain_refusal(&self, view: &View) -> Refusal {
+    pub(crate) fn explain_refusal(&self, view: &View) -> Refusal {
         let no_route = Refusal::NoRoute { protection: self.terminals.protection };
         let Some(mut paths) = self.find_topological_paths(view) else { return no_route };
         let idle_view = view.to_idle();

@@ -39,7 +39,7 @@ pub(crate) struct PricedRoutes {
 
 impl RouteRequest {
     /// Requests all routes from the source of `spec` to `destination`.
-    pub fn new(view: &View, spec: &FlowSpec, destination: EndpointId) -> Self {
+    pub(crate) fn new(view: &View, spec: &FlowSpec, destination: EndpointId) -> Self {
         let [sources, targets] = [spec.source, destination]
             .map(|endpoint| view.outages.select_home_relays(&view.topology.network, endpoint));
         let is_local = sources.len() == 1 && sources == targets;
@@ -60,14 +60,14 @@ impl RouteRequest {
     }
 
     /// Finds the requested routes. They are split only if no single paths have room.
-    pub fn find_routes(&self, view: &View) -> Option<Vec<Route>> {
+    pub(crate) fn find_routes(&self, view: &View) -> Option<Vec<Route>> {
         match self.find_unsplit_routes(view) {
             Some(priced) => Some(priced.routes),
             None => self.find_split_routes(view),
         }
     }
 
-    pub fn find_unsplit_routes(&self, view: &View) -> Option<PricedRoutes> {
+    pub(crate) fn find_unsplit_routes(&self, view: &View) -> Option<PricedRoutes> {
         let search = |metric| self.search_paths(view, metric, |paths| self.fit_routes(view, paths));
         let fastest = search(Metric::Delay)?;
         let cheapest = derive_price_metric(view, &fastest.routes)
@@ -77,7 +77,7 @@ impl RouteRequest {
     }
 
     /// Returns the first result of `evaluate` for disjoint candidates.
-    pub fn search_paths<T>(
+    pub(crate) fn search_paths<T>(
         &self,
         view: &View,
         metric: Metric,
@@ -88,14 +88,14 @@ impl RouteRequest {
     }
 
     /// Excludes the resources of `route`, which is another route of the same leg.
-    pub fn exclude_route(&mut self, view: &View, route: &Route) {
+    pub(crate) fn exclude_route(&mut self, view: &View, route: &Route) {
         let directions = route.iter_hops().map(|hop| hop.direction);
         let ends = [route.ingress, route.egress];
         self.excluded.extend(self.terminals.list_resources(view.topology, ends, directions));
     }
 
     /// Makes the new routes and `route` tolerate each other's age uncertainty within the bound.
-    pub fn allow_for_route(&mut self, view: &View, route: &Route) {
+    pub(crate) fn allow_for_route(&mut self, view: &View, route: &Route) {
         let uncertainty_ns = compute_route_uncertainty_ns(&view.topology.network, route);
         self.other_uncertainty_ns = self.other_uncertainty_ns.max(uncertainty_ns);
         let traffic = Traffic { path_count: route.paths.len() as u64, ..self.traffic };
@@ -110,7 +110,7 @@ impl RouteRequest {
     }
 
     /// Iterates over the budget problems of `paths`, which together form the new routes.
-    pub fn iter_problems<'a>(
+    pub(crate) fn iter_problems<'a>(
         &self,
         view: &'a View,
         paths: &'a [Candidate],
@@ -126,7 +126,7 @@ impl RouteRequest {
     }
 
     /// Fits new spacing and budgets to the first path of each of `routes`.
-    pub fn refit_routes<'a>(
+    pub(crate) fn refit_routes<'a>(
         &self,
         view: &View,
         routes: impl IntoIterator<Item = &'a Route>,

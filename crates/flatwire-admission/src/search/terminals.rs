@@ -18,7 +18,7 @@ pub(crate) struct Terminals {
 
 impl Terminals {
     /// Lists the resources of a route that the leg's other route must not use.
-    pub fn list_resources(
+    pub(crate) fn list_resources(
         &self,
         topology: &Topology,
         [ingress, egress]: [RelayId; 2],
@@ -41,7 +41,7 @@ impl Terminals {
     }
 
     /// Returns the attachment of a dual-homed source (`side` 0) or destination (1) to `relay`.
-    pub fn get_attachment(
+    pub(crate) fn get_attachment(
         &self,
         topology: &Topology,
         side: usize,
@@ -54,7 +54,7 @@ impl Terminals {
 
     /// Returns the resources of a hop that matter at this protection.
     #[inline]
-    pub fn get_hop_resources<'a>(&self, edge: &'a GraphEdge) -> &'a [Resource] {
+    pub(crate) fn get_hop_resources<'a>(&self, edge: &'a GraphEdge) -> &'a [Resource] {
         if self.protection == Protection::Full { &edge.resources } else { &edge.resources[..2] }
     }
 }

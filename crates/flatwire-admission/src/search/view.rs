@@ -21,22 +21,22 @@ pub(crate) struct View<'a> {
 }
 
 impl<'a> View<'a> {
-    pub fn new(ledger: &'a Ledger, outages: &'a Outages, share: Share) -> Self {
+    pub(crate) fn new(ledger: &'a Ledger, outages: &'a Outages, share: Share) -> Self {
         let Ledger { topology, links, .. } = ledger;
         Self { topology, outages, share, links, changed_links: BTreeMap::new() }
     }
 
     /// Returns the same view without any demand.
-    pub fn to_idle(&self) -> Self {
+    pub(crate) fn to_idle(&self) -> Self {
         Self { links: &self.topology.idle_links, changed_links: BTreeMap::new(), ..*self }
     }
 
-    pub fn get_link(&self, direction: DirectedLinkId) -> &LinkLedger {
+    pub(crate) fn get_link(&self, direction: DirectedLinkId) -> &LinkLedger {
         self.changed_links.get(&direction).unwrap_or(&self.links[direction.to_index()])
     }
 
     /// Adds the demand of routes whose budgets were fitted to this view.
-    pub fn add_routes(&mut self, spec: &FlowSpec, routes: &[Route]) {
+    pub(crate) fn add_routes(&mut self, spec: &FlowSpec, routes: &[Route]) {
         for route in routes {
             for path in &route.paths {
                 self.add_path(Traffic::new(spec, route.paths.len()), path);
@@ -45,7 +45,7 @@ impl<'a> View<'a> {
     }
 
     /// Adds the demand of a path whose budgets were fitted to this view.
-    pub fn add_path(&mut self, traffic: Traffic, path: &Path) {
+    pub(crate) fn add_path(&mut self, traffic: Traffic, path: &Path) {
         for (hop, demand) in traffic.iter_demands(path) {
             let link = (self.changed_links.entry(hop.direction))
                 .or_insert_with(|| Arc::clone(&self.links[hop.direction.to_index()]));

@@ -58,7 +58,12 @@ pub(super) struct LinkWeights<'a> {
 }
 
 impl<'a> LinkWeights<'a> {
-    pub fn new(view: &'a View, targets: &[RelayId], traffic: Traffic, metric: Metric) -> Self {
+    pub(crate) fn new(
+        view: &'a View,
+        targets: &[RelayId],
+        traffic: Traffic,
+        metric: Metric,
+    ) -> Self {
         let [delay_limit_ns, longest_path_limit_ns] =
             [0, MAX_HOP_COUNT].map(|hop_count| compute_delay_limit_ns(traffic.bound_ns, hop_count));
         Self {
@@ -86,7 +91,7 @@ impl<'a> LinkWeights<'a> {
 
     /// Estimates the cost from `relay` to a target, if one is within the limit after `delay_ns`.
     #[inline]
-    pub fn estimate_cost(&self, relay: RelayId, delay_ns: u64) -> Option<u64> {
+    pub(crate) fn estimate_cost(&self, relay: RelayId, delay_ns: u64) -> Option<u64> {
         let remaining_ns = self.get_distance(relay).delay_ns;
         let factor = if matches!(self.metric, Metric::Delay) { 1 } else { 2 };
         (delay_ns + remaining_ns <= self.delay_limit_ns).then_some(remaining_ns * factor)
@@ -94,7 +99,7 @@ impl<'a> LinkWeights<'a> {
 
     /// Returns the weight of `direction`, unless it cannot carry the traffic.
     #[inline]
-    pub fn get_weight(&self, direction: DirectedLinkId) -> Option<LinkWeight> {
+    pub(crate) fn get_weight(&self, direction: DirectedLinkId) -> Option<LinkWeight> {
         *self.weights[direction.to_index()].get_or_init(|| self.weigh_link(direction))
     }
 

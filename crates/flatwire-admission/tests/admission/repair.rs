@@ -12,7 +12,7 @@ fn fail_relays(relays: &[u16]) -> Outages {
     Outages { relays: relays.iter().copied().map(RelayId).collect(), ..Outages::default() }
 }
 
-pub fn apply_repair(
+pub(crate) fn apply_repair(
     ledger: &mut Ledger,
     failed_relays: &[u16],
     grant: &mut Grant,

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::support::*;
 
 /// Creates `count` parallel two-hop paths from `r0` to `r1`, the fastest through `r2`.
-pub fn create_parallel_paths(count: u16) -> Network {
+pub(crate) fn create_parallel_paths(count: u16) -> Network {
     let links = (2..2 + count).flat_map(|relay| [(0, relay, u64::from(relay)), (relay, 1, 0)]);
     create_network(&Vec::from_iter(links))
 }

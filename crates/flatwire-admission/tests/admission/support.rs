@@ -8,7 +8,7 @@ use flatwire_model::envelope::compute_policed_interval_ns;
 use flatwire_model::*;
 
 /// Creates relays `r0`, `r1`, ... joined by `(a, b, latency_us)`. Endpoint `i` is at relay `i`.
-pub fn create_network(links: &[(u16, u16, u64)]) -> Network {
+pub(crate) fn create_network(links: &[(u16, u16, u64)]) -> Network {
     let mut network = Network::default();
     let site = Site { name: "site".into(), is_control_center: false, x_km: 0.0, y_km: 0.0 };
     let site = network.add_site(site).unwrap();
@@ -25,12 +25,12 @@ pub fn create_network(links: &[(u16, u16, u64)]) -> Network {
     network
 }
 
-pub fn create_ledger(network: &Network) -> Ledger {
+pub(crate) fn create_ledger(network: &Network) -> Ledger {
     Ledger::new(Arc::new(network.clone()))
 }
 
 /// Creates a 40 ms trip flow of one 100-byte message a second.
-pub fn create_spec(source: u32, destination: u32, protection: Protection) -> FlowSpec {
+pub(crate) fn create_spec(source: u32, destination: u32, protection: Protection) -> FlowSpec {
     FlowSpec {
         source: EndpointId(source),
         destinations: vec![EndpointId(destination)],
@@ -44,12 +44,12 @@ pub fn create_spec(source: u32, destination: u32, protection: Protection) -> Flo
 }
 
 /// Returns the `message_interval_ns` for which the policer enforces exactly `policed_ns`.
-pub fn find_contract_interval_ns(policed_ns: u64) -> u64 {
+pub(crate) fn find_contract_interval_ns(policed_ns: u64) -> u64 {
     (0..8).fold(policed_ns, |ns, _| ns + policed_ns - compute_policed_interval_ns(ns))
 }
 
 /// Creates a route along the chain `r0`, `r1`, ... that starts at `first_relay`.
-pub fn create_chain_route(first_relay: usize, budgets_ns: &[u64], spacing_ns: u64) -> Route {
+pub(crate) fn create_chain_route(first_relay: usize, budgets_ns: &[u64], spacing_ns: u64) -> Route {
     let create_hop = |(index, budget_ns)| Hop {
         direction: LinkId::from_index(first_relay + index).to_directions()[0],
         budget: BudgetIndex(BUDGET_GRID_NS.binary_search(budget_ns).unwrap() as u8),
@@ -65,7 +65,7 @@ pub fn create_chain_route(first_relay: usize, budgets_ns: &[u64], spacing_ns: u6
 }
 
 /// Searches and books `spec`. Whatever the search finds must pass the recheck and keep its bound.
-pub fn admit_flow(ledger: &mut Ledger, spec: &FlowSpec) -> Result<Grant, Refusal> {
+pub(crate) fn admit_flow(ledger: &mut Ledger, spec: &FlowSpec) -> Result<Grant, Refusal> {
     let placement = find_placement(ledger, &Outages::default(), spec)?;
     let grant = placement.into_grant(FlowId(1), "flow".into(), spec.clone());
     ledger.book_routes(spec, grant.iter_routes(), Purpose::Setup).unwrap();
@@ -75,7 +75,7 @@ pub fn admit_flow(ledger: &mut Ledger, spec: &FlowSpec) -> Result<Grant, Refusal
 }
 
 /// Lists the relay indices of every path of `routes`, sorted.
-pub fn list_paths<'a>(
+pub(crate) fn list_paths<'a>(
     network: &Network,
     routes: impl IntoIterator<Item = &'a Route>,
 ) -> Vec<Vec<u16>> {
@@ -92,7 +92,11 @@ pub fn list_paths<'a>(
 
 /// Creates a chain whose links supply exactly `record_count` records of `spec` within one slot,
 /// after all but one byte of a record that blocks them.
-pub fn create_counted_chain(link_count: u16, spec: &FlowSpec, record_count: usize) -> Network {
+pub(crate) fn create_counted_chain(
+    link_count: u16,
+    spec: &FlowSpec,
+    record_count: usize,
+) -> Network {
     let body_bytes = flatwire_admission::Traffic::new(spec, 1).body_bytes;
     let bytes = (record_count + 1) * compute_record_bytes(body_bytes, link_count.into()) - 1;
     let schedule = (MIN_CELL_BYTES..)

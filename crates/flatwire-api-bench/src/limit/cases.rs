@@ -33,7 +33,7 @@ pub enum Case {
 
 /// Flows with one contract.
 #[derive(Clone, Copy)]
-pub struct FlowGroup {
+pub(crate) struct FlowGroup {
     pub class: FlowClass,
     pub deadline: Duration,
     pub message_bytes: u32,
@@ -43,7 +43,7 @@ pub struct FlowGroup {
 
 impl FlowGroup {
     /// With one route, each booked record is a message that no second copy can replace.
-    pub fn create_options(&self, destination: &str) -> FlowOptions {
+    pub(crate) fn create_options(&self, destination: &str) -> FlowOptions {
         FlowOptions {
             deadline: self.deadline,
             max_message_bytes: self.message_bytes,
@@ -56,7 +56,7 @@ impl FlowGroup {
 }
 
 /// The endpoints and flows of a [`Case`]. Flows take the endpoints in turn.
-pub struct Load {
+pub(crate) struct Load {
     pub ingress_count: usize,
     pub sender_count: usize,
     pub receiver_count: usize,
@@ -64,7 +64,7 @@ pub struct Load {
     pub groups: Vec<FlowGroup>,
 }
 
-pub fn format_receiver(index: usize) -> String {
+pub(crate) fn format_receiver(index: usize) -> String {
     format!("receiver-{index}")
 }
 
@@ -99,7 +99,7 @@ impl Case {
 
 impl Load {
     /// Creates a star whose center, relay 0, is the egress.
-    pub fn create_scenario(&self, speed_percent: u16) -> Result<Scenario, NetworkError> {
+    pub(crate) fn create_scenario(&self, speed_percent: u16) -> Result<Scenario, NetworkError> {
         let mut network = Network::default();
         network.policy = Policy::allow_all();
         let site = Site { name: "site".into(), is_control_center: true, x_km: 0.0, y_km: 0.0 };

@@ -26,12 +26,15 @@ const OPEN_BATCH_SIZE: usize = 32;
 /// The result of one [`Case`].
 #[derive(Debug, Serialize)]
 pub struct LimitReport {
+    /// The case that was run.
     pub case: Case,
     /// What the network states for every relay.
     pub speed_percent: u16,
     /// The relay that refused the next flow.
     pub limiting_relay: String,
+    /// The flows that were admitted.
     pub flow_count: usize,
+    /// The messages of one burst.
     pub burst_message_count: usize,
     /// The time from the instant at which a burst was due to its last delivery.
     pub burst_duration: Quantiles,
@@ -40,6 +43,7 @@ pub struct LimitReport {
     pub missed_count: usize,
     /// The CPU time of the first ingress's event loop for a burst and its receipts.
     pub ingress_cpu_time: Quantiles,
+    /// The processor time of the egress relay for one burst.
     pub egress_cpu_time: Quantiles,
 }
 

@@ -33,10 +33,13 @@ pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// The reason why a gRPC message is invalid.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
+    /// The named field is missing or out of range.
     #[error("field {0} is missing or out of range")]
     Field(&'static str),
+    /// The batch exceeds [`MAX_BATCH_ITEM_COUNT`].
     #[error("a batch holds at most {MAX_BATCH_ITEM_COUNT} items")]
     TooManyItems,
+    /// The bytes are not a protobuf message of the expected type.
     #[error(transparent)]
     Protobuf(#[from] prost::DecodeError),
 }

@@ -22,15 +22,19 @@ const FULL_BATCH_BYTES: usize = 32 << 10;
 /// The content of a queue, or its limit.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct QueueSize {
+    /// Requests or events.
     pub item_count: usize,
+    /// Their size in bytes.
     pub byte_count: usize,
 }
 
 /// The reason why an item was not queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum QueueError {
+    /// The queue is at its limit.
     #[error("the stream's queue is full")]
     Full,
+    /// The stream has ended.
     #[error("the stream has ended")]
     Closed,
 }

@@ -9,8 +9,11 @@ use etherparse::{LaxNetSlice, UdpSlice};
 pub struct PacketFields {
     /// A hash of the IP header fields that should be the same in every cell.
     pub header_hash: u16,
+    /// The identification field of the IP header.
     pub ip_id: u16,
+    /// The checksum field of the UDP header.
     pub udp_checksum: u16,
+    /// The fraction of the bits that are 1.
     pub one_bit_fraction: f32,
     /// The probability that two different positions hold the same byte.
     pub byte_collision_rate: f32,

@@ -14,14 +14,19 @@ const LINK_TYPE_MASK: u32 = 0xFFFF;
 /// The reason why a capture cannot be read.
 #[derive(Debug, thiserror::Error)]
 pub enum CaptureError {
+    /// The start of the file cannot be read.
     #[error("cannot read the file header: {0}")]
     Header(#[from] io::Error),
+    /// The pcap reader failed.
     #[error("not a valid pcap or pcapng file: {0}")]
     Pcap(#[from] PcapReadError),
+    /// The pcapng reader failed.
     #[error("not a valid pcapng file: {0}")]
     PcapNg(#[from] PcapNgReadError),
+    /// The link-layer header type is not supported.
     #[error("the link type is {0:?}; expected Ethernet, Linux SLL, Linux SLL2 or raw IP")]
     LinkType(DataLink),
+    /// A pcapng packet has no usable timestamp or interface.
     #[error("a packet is not in an enhanced packet block of a described interface")]
     PacketBlock,
 }

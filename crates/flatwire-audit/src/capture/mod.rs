@@ -19,15 +19,21 @@ pub use report::{
 /// A row of `schedule.csv`. Every field is positive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Schedule {
+    /// The UDP payload of each cell.
     pub cell_bytes: u64,
+    /// The time between two slots.
     pub period_ns: u64,
+    /// The cells that each slot sends.
     pub cells_per_slot: u64,
 }
 
 /// A row of `windows.csv`, in capture time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Window {
+    /// The start of the window.
     pub start_ns: u64,
+    /// The end of the window.
     pub end_ns: u64,
+    /// False for a calm window.
     pub is_storm: bool,
 }

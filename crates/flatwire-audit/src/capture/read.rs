@@ -14,10 +14,13 @@ const UDP_HEADER_BYTES: u16 = 8;
 /// A UDP datagram between the link's two sockets.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Cell {
+    /// The capture time.
     pub time_ns: u64,
+    /// The counter with which the payload starts.
     pub cell_index: u64,
     /// The size of the UDP payload on the wire, whatever the capture's snapshot length.
     pub size_bytes: u16,
+    /// What else an observer sees of the packet.
     pub fields: PacketFields,
 }
 
@@ -26,6 +29,7 @@ pub struct Cell {
 pub struct Capture {
     /// In time order.
     pub cells: Vec<Cell>,
+    /// The packets that are not cells of this link.
     pub foreign_packet_count: u64,
     /// The sender's socket, if there is a cell.
     pub source: Option<SocketAddr>,

@@ -20,8 +20,11 @@ const MAX_BIN_COUNT: u64 = 2_000;
 /// The cells within a set of windows, outside the outages of the sender.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PeriodReport {
+    /// The total length of the windows.
     pub duration_ns: u64,
+    /// The cells within them.
     pub cell_count: u64,
+    /// The mean rate within them.
     pub cells_per_second: f64,
     /// Whether `cell_count` is within 1% of the schedule, plus rounding at the window edges.
     pub has_scheduled_rate: bool,
@@ -34,6 +37,7 @@ pub struct PeriodReport {
 /// The result of checking one capture.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CaptureReport {
+    /// The published schedule that the capture is checked against.
     pub schedule: Schedule,
     /// The sender's socket.
     pub source: Option<SocketAddr>,
@@ -41,12 +45,15 @@ pub struct CaptureReport {
     pub is_truncated: bool,
     /// Packets that are not UDP datagrams between the link's two sockets.
     pub foreign_packet_count: u64,
+    /// The cells whose size is not the schedule's.
     pub wrong_size_count: u64,
     /// Indices that are absent: skipped slots, or losses before the capture point.
     pub missing_cell_count: u64,
+    /// The cells whose index had already appeared.
     pub repeated_cell_count: u64,
     /// Intervals without a cell that no outage of the sender accounts for.
     pub silence_count: u64,
+    /// The longest time without a cell.
     pub max_silence_ns: u64,
     /// Whether outages of the sender cover all windows.
     pub is_sender_down: bool,
@@ -54,11 +61,15 @@ pub struct CaptureReport {
     pub restart_count: u64,
     /// The fitted rate error of the longest segment.
     pub rate_error_ppm: f64,
+    /// The whole capture.
     pub total: PeriodReport,
+    /// The calm windows.
     pub calm: PeriodReport,
+    /// The storm windows.
     pub storm: PeriodReport,
     /// The capture time of the first cell.
     pub start_ns: u64,
+    /// The length of one interval of the plotted series.
     pub bin_ns: u64,
     /// Cells in each complete interval of `bin_ns` from `start_ns`.
     pub cell_counts: Vec<u64>,

@@ -82,7 +82,11 @@ pub(super) struct FaultTimeline {
 }
 
 impl FaultTimeline {
-    pub fn new(topology: &Topology<'_>, rows: &[(u64, String)], replay_start_ns: u64) -> Self {
+    pub(crate) fn new(
+        topology: &Topology<'_>,
+        rows: &[(u64, String)],
+        replay_start_ns: u64,
+    ) -> Self {
         let mut timeline = Self::default();
         for (index, link) in topology.scenario.links.iter().enumerate() {
             for sender in link.relays {
@@ -112,46 +116,49 @@ impl FaultTimeline {
         timeline
     }
 
-    pub fn get_impairments(&self, element: Element) -> &[Impairment] {
+    pub(crate) fn get_impairments(&self, element: Element) -> &[Impairment] {
         self.impairments.get(&element).map_or(&[], Vec::as_slice)
     }
 
     /// Returns whether `element` was impaired at any time in `time_ns`.
-    pub fn is_impaired(&self, element: Element, time_ns: &Range<u64>) -> bool {
+    pub(crate) fn is_impaired(&self, element: Element, time_ns: &Range<u64>) -> bool {
         let mut impairments = self.get_impairments(element).iter();
         impairments.any(|impairment| has_overlap(&impairment.time_ns, time_ns))
     }
 
     /// Returns whether `element` was paused at any time in `time_ns`.
-    pub fn is_paused(&self, element: Element, time_ns: &Range<u64>) -> bool {
+    pub(crate) fn is_paused(&self, element: Element, time_ns: &Range<u64>) -> bool {
         let mut impairments = self.get_impairments(element).iter();
         impairments.any(|other| other.cause == Cause::Pause && has_overlap(&other.time_ns, time_ns))
     }
 
     /// Returns whether any relay or link was paused, drifting, slow or lossy in `time_ns`.
-    pub fn has_partial_failure(&self, time_ns: &Range<u64>) -> bool {
+    pub(crate) fn has_partial_failure(&self, time_ns: &Range<u64>) -> bool {
         self.iter_partial_failures(time_ns).chain(self.iter_light_losses(time_ns)).next().is_some()
     }
 
     /// Iterates over the relays and links that were paused, drifting, slow or lossy in `time_ns`,
     /// light loss apart. An element can occur several times.
-    pub fn iter_partial_failures(&self, time_ns: &Range<u64>) -> impl Iterator<Item = Element> {
+    pub(crate) fn iter_partial_failures(
+        &self,
+        time_ns: &Range<u64>,
+    ) -> impl Iterator<Item = Element> {
         iter_overlapping(&self.partial_failures, time_ns)
     }
 
     /// Iterates over the links that had any loss in `time_ns`.
-    pub fn iter_light_losses(&self, time_ns: &Range<u64>) -> impl Iterator<Item = Element> {
+    pub(crate) fn iter_light_losses(&self, time_ns: &Range<u64>) -> impl Iterator<Item = Element> {
         iter_overlapping(&self.light_losses, time_ns)
     }
 
     /// Returns whether a relay crashed or restarted, or a link was cut or restored, in `time_ns`.
-    pub fn has_topology_change(&self, time_ns: &Range<u64>) -> bool {
+    pub(crate) fn has_topology_change(&self, time_ns: &Range<u64>) -> bool {
         let index = self.topology_changes_ns.partition_point(|&ns| ns < time_ns.start);
         self.topology_changes_ns.get(index).is_some_and(|&ns| ns <= time_ns.end)
     }
 
     /// Lists the intervals in which a relay was crashed or paused.
-    pub fn list_relay_outages(&self, scenario: &Scenario) -> Vec<RelayOutage> {
+    pub(crate) fn list_relay_outages(&self, scenario: &Scenario) -> Vec<RelayOutage> {
         let outages = self.list_impairments(|cause| matches!(cause, Cause::Crash | Cause::Pause));
         let outages = outages.into_iter().filter_map(|(element, time_ns)| {
             let Element::Relay(index) = element else { return None };

@@ -18,19 +18,19 @@ pub(super) struct FlowAudit<'a> {
 
 impl FlowAudit<'_> {
     /// Returns the last state that the sender saw before `time_ns`.
-    pub fn get_state(&self, time_ns: u64) -> Event {
+    pub(crate) fn get_state(&self, time_ns: u64) -> Event {
         let changes = &self.record.state_changes;
         let count = changes.partition_point(|(change_ns, _)| *change_ns < time_ns);
         changes[..count].last().map_or(Event::Protected, |(_, state)| *state)
     }
 
     /// Returns one entry for each destination, or none if the flow was not admitted.
-    pub fn analyze_legs(&self) -> Vec<LegSurvival<'_>> {
+    pub(crate) fn analyze_legs(&self) -> Vec<LegSurvival<'_>> {
         let Some(grant) = &self.record.grant else { return Vec::new() };
         (0..grant.legs.len()).map(|index| LegSurvival::new(self, grant, index)).collect()
     }
 
-    pub fn check_flow(&self, violations: &mut Violations, statistics: &mut Statistics<'_>) {
+    pub(crate) fn check_flow(&self, violations: &mut Violations, statistics: &mut Statistics<'_>) {
         let FlowRecord { requested_ns, decided_ns, is_refused, ref grant, .. } = *self.record;
         let name = &self.flow.name;
         let latency_ns =

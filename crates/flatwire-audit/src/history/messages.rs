@@ -60,7 +60,11 @@ impl Transfer {
 }
 
 impl FlowAudit<'_> {
-    pub fn check_messages(&self, violations: &mut Violations, statistics: &mut Statistics<'_>) {
+    pub(crate) fn check_messages(
+        &self,
+        violations: &mut Violations,
+        statistics: &mut Statistics<'_>,
+    ) {
         let legs = self.analyze_legs();
         let mut contract = Contract { flow: self.flow, full_ns: 0 };
         let mut delayed_contract = Contract { ..contract };

@@ -23,7 +23,7 @@ pub(super) struct LegSurvival<'a> {
 }
 
 impl<'a> LegSurvival<'a> {
-    pub fn new(audit: &'a FlowAudit<'a>, grant: &'a Grant, leg_index: usize) -> Self {
+    pub(crate) fn new(audit: &'a FlowAudit<'a>, grant: &'a Grant, leg_index: usize) -> Self {
         let leg = &grant.legs[leg_index];
         let iter_failures_ns = |counts_light_loss| {
             leg.paths.iter().map(move |path| find_first_failure_ns(audit, path, counts_light_loss))
@@ -43,7 +43,7 @@ impl<'a> LegSurvival<'a> {
     }
 
     /// Returns whether a message that was offered at `offered_ns` had to arrive within the bound.
-    pub fn is_owed(&self, offered_ns: u64) -> bool {
+    pub(crate) fn is_owed(&self, offered_ns: u64) -> bool {
         let end_ns =
             offered_ns.saturating_add(self.grant.bound_ns + self.audit.auditor.clock_error_ns);
         let window_ns = offered_ns.saturating_sub(CONVERGENCE_NS)..end_ns;
@@ -55,7 +55,7 @@ impl<'a> LegSurvival<'a> {
 
     /// Returns whether a route was intact to the end, and had no link that the relays had to take
     /// out of service for its latency at `time_ns`.
-    pub fn has_usable_route(&self, time_ns: u64) -> bool {
+    pub(crate) fn has_usable_route(&self, time_ns: u64) -> bool {
         let window_ns = time_ns.saturating_sub(CONVERGENCE_NS)..time_ns;
         let is_slow =
             |&link: &usize| self.audit.timeline.is_impaired(Element::RoundTrip(link), &window_ns);

@@ -17,11 +17,13 @@ pub enum MissCause {
     Refused,
     /// It was rejected while its flow's request awaited the grant.
     SetupPending,
+    /// It was rejected for another reason.
     Rejected,
     /// It was neither delivered nor reported as failed.
     Lost,
     /// It was not delivered, and the sender received a failure notice.
     Failed,
+    /// It was delivered, but not on time.
     Late,
     /// It was delivered on time, but the sender received a failure notice.
     Unconfirmed,
@@ -30,7 +32,9 @@ pub enum MissCause {
 /// The figures of one flow class.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClassReport {
+    /// The flows of the class in the scenario.
     pub flow_count: u64,
+    /// Those that were granted.
     pub admitted_flow_count: u64,
     /// Flows that were admitted with full protection.
     pub fully_protected_flow_count: u64,
@@ -38,17 +42,21 @@ pub struct ClassReport {
     pub lost_protection_flow_count: u64,
     /// Those of them that were still so when they closed or the run ended.
     pub permanently_lost_protection_flow_count: u64,
+    /// Those that were refused.
     pub refused_flow_count: u64,
+    /// The messages that were offered.
     pub offered_count: u64,
     /// Offered messages within their flow's size, rate and lifetime.
     pub conforming_count: u64,
     /// Conforming messages that were missed at one or more destinations.
     pub missed_count: u64,
+    /// The missed messages, by cause.
     pub miss_counts: BTreeMap<MissCause, u64>,
     /// Conforming messages for which a route to every destination is known to have survived.
     pub owed_count: u64,
     /// From `offered` to `delivered`.
     pub latency: Quantiles,
+    /// The latencies during the storm.
     pub storm_latency: Quantiles,
     /// Deliveries whose shortest admitted path has at least 8 hops.
     pub eight_hop_latency: Quantiles,
@@ -56,6 +64,7 @@ pub struct ClassReport {
     pub eight_hop_latency_above_propagation: Quantiles,
     /// Messages in flight at a crash or cut, or offered in the second after it.
     pub after_crash_latency: Quantiles,
+    /// The largest bound that was granted.
     pub max_bound_ns: u64,
     /// The largest ratio of a latency to its flow's bound.
     pub max_latency_to_bound: f64,
@@ -68,26 +77,35 @@ pub struct ClassReport {
 /// The load of one interval of [`HistoryReport::bin_ns`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrafficBin {
+    /// The messages that were offered.
     pub offered_count: u64,
+    /// Their payload.
     pub offered_bytes: u64,
+    /// The trips that were missed.
     pub missed_trip_count: u64,
+    /// The longest latency of a trip.
     pub max_trip_latency_ns: u64,
 }
 
 /// One trip, for diagnosis.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TripSample {
+    /// The name of its flow.
     pub flow: String,
+    /// Its row of `messages.csv`, counted from zero.
     pub message_index: u64,
     /// From the start of the replay.
     pub scheduled_ns: u64,
+    /// `None` if it was not delivered.
     pub latency_ns: Option<u64>,
+    /// `None` if it was not missed.
     pub miss_cause: Option<MissCause>,
 }
 
 /// An interval in which a fault had crashed or paused a relay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayOutage {
+    /// The name of the relay.
     pub relay: String,
     /// On the history's clock. It ends at `u64::MAX` if the relay never returned.
     pub time_ns: Range<u64>,
@@ -96,10 +114,13 @@ pub struct RelayOutage {
 /// Verdicts and figures of a history.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HistoryReport {
+    /// The rows of `history.csv`.
     pub row_count: u64,
     /// The start of the replay on the history's clock.
     pub replay_start_ns: u64,
+    /// The clauses of the promises that were broken.
     pub violations: Violations,
+    /// The figures, by the name of the class.
     pub classes: BTreeMap<String, ClassReport>,
     /// The `detail` of `rejected` rows, with counts.
     pub rejection_counts: BTreeMap<String, u64>,
@@ -109,6 +130,7 @@ pub struct HistoryReport {
     pub refusal_latency: Quantiles,
     /// How long after its scheduled time the load driver offered each message.
     pub offer_lag: Quantiles,
+    /// The length of one [`TrafficBin`].
     pub bin_ns: u64,
     /// Consecutive intervals from the start of the replay.
     pub traffic: Vec<TrafficBin>,
@@ -116,6 +138,7 @@ pub struct HistoryReport {
     pub missed_trips: Vec<TripSample>,
     /// The slowest trips, slowest first.
     pub slowest_trips: Vec<TripSample>,
+    /// The crashes and pauses of relays.
     pub relay_outages: Vec<RelayOutage>,
 }
 

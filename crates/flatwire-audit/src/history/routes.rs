@@ -32,7 +32,7 @@ pub(super) struct Topology<'a> {
 }
 
 impl<'a> Topology<'a> {
-    pub fn new(scenario: &'a Scenario) -> Self {
+    pub(crate) fn new(scenario: &'a Scenario) -> Self {
         let directions = scenario.links.iter().enumerate().flat_map(|(index, link)| {
             let [a, b] = link.relays;
             [([a, b], index), ([b, a], index)]
@@ -44,12 +44,12 @@ impl<'a> Topology<'a> {
         }
     }
 
-    pub fn find_relay(&self, name: &str) -> Option<usize> {
+    pub(crate) fn find_relay(&self, name: &str) -> Option<usize> {
         self.relay_indices.get(name.trim()).copied()
     }
 
     /// Parses `a>b>c`.
-    pub fn parse_path(&self, text: &str) -> Option<Path> {
+    pub(crate) fn parse_path(&self, text: &str) -> Option<Path> {
         let relays: Vec<_> =
             text.split('>').map(|name| self.find_relay(name)).collect::<Option<_>>()?;
         let links = relays.windows(2).map(|pair| self.link_indices.get(pair).copied());
@@ -59,7 +59,7 @@ impl<'a> Topology<'a> {
     }
 
     /// Assigns the paths in `text` to the destinations of `flow`, and reports invalid ones.
-    pub fn parse_legs(
+    pub(crate) fn parse_legs(
         &self,
         flow: &Flow,
         protection: Protection,

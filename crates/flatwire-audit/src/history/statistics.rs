@@ -62,7 +62,7 @@ pub(super) struct Statistics<'a> {
 }
 
 impl<'a> Statistics<'a> {
-    pub fn new(scenario: &'a Scenario) -> Self {
+    pub(crate) fn new(scenario: &'a Scenario) -> Self {
         let end_ns = scenario.messages.iter().map(|message| message.time_ns).max().unwrap_or(0);
         let bin_ns = (end_ns / MAX_BIN_COUNT + 1).next_multiple_of(MIN_BIN_NS);
         let mut classes = BTreeMap::new();
@@ -81,7 +81,7 @@ impl<'a> Statistics<'a> {
         }
     }
 
-    pub fn get_class_mut(&mut self, class: &str) -> &mut ClassStatistics {
+    pub(crate) fn get_class_mut(&mut self, class: &str) -> &mut ClassStatistics {
         self.classes.get_mut(class).expect("the constructor adds the class of every flow")
     }
 
@@ -94,7 +94,7 @@ impl<'a> Statistics<'a> {
     }
 
     /// Counts a message that was offered `offered_ns` after the start of the replay.
-    pub fn add_offer(&mut self, message: &Message, offered_ns: u64) {
+    pub(crate) fn add_offer(&mut self, message: &Message, offered_ns: u64) {
         self.get_class_mut(&self.get_flow(message).class).report.offered_count += 1;
         self.offer_lags_ns.push(offered_ns.saturating_sub(message.time_ns));
         let bin = self.get_bin_mut(message);
@@ -102,7 +102,7 @@ impl<'a> Statistics<'a> {
         bin.offered_bytes += u64::from(message.size_bytes);
     }
 
-    pub fn add_conforming(
+    pub(crate) fn add_conforming(
         &mut self,
         message_index: usize,
         is_owed: bool,
@@ -125,7 +125,7 @@ impl<'a> Statistics<'a> {
         }
     }
 
-    pub fn add_delivery(&mut self, flow: &Flow, bound_ns: u64, sample: LatencySample) {
+    pub(crate) fn add_delivery(&mut self, flow: &Flow, bound_ns: u64, sample: LatencySample) {
         if flow.class == TRIP_CLASS {
             let bin = self.get_bin_mut(&self.scenario.messages[sample.message_index]);
             bin.max_trip_latency_ns = bin.max_trip_latency_ns.max(sample.latency_ns);
@@ -158,7 +158,7 @@ impl<'a> Statistics<'a> {
         slowest.collect()
     }
 
-    pub fn into_report(self) -> HistoryReport {
+    pub(crate) fn into_report(self) -> HistoryReport {
         HistoryReport {
             slowest_trips: self.find_slowest_trips(),
             classes: (self.classes.into_iter())

@@ -21,17 +21,25 @@ pub enum Promise {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ViolationKind {
+    /// A granted bound exceeds the requested deadline.
     BoundAboveDeadline,
+    /// A grant has less protection than was requested.
     WeakerProtection,
     /// A path does not follow links from a home relay of the source to one of a destination.
     InvalidPath,
+    /// The routes of a grant share what its protection forbids.
     RoutesNotDisjoint,
+    /// A refusal gives no cause.
     RefusalWithoutCause,
+    /// A receiver took a message twice.
     Duplicate,
+    /// A receiver took a message after a later one of its flow.
     Reordering,
+    /// The delivered payload differs from the offered one.
     Corruption,
     /// A delivery of a message that was rejected, not yet offered or not addressed to the receiver.
     UnexpectedDelivery,
+    /// A message was delivered after its bound.
     LateDelivery,
     /// A message of the scenario has no `offered` row, so the history is incomplete.
     MissingOffer,
@@ -39,6 +47,7 @@ pub enum ViolationKind {
     SilentLoss,
     /// A second answer or outcome, or an outcome for a rejected message or another endpoint.
     ConflictingOutcome,
+    /// The sender learned an outcome too late.
     LateOutcome,
     /// `confirmed` without a delivery, or `not_delivered` with one.
     FalseOutcome,
@@ -51,6 +60,7 @@ pub enum ViolationKind {
     /// A flow ended `down`, or rejected every message after a planner fault, with a route intact.
     /// Messages that had verifiably expired count neither as rejected nor as accepted.
     DroppedFlow,
+    /// A flow was granted while the planners had no majority.
     MinorityGrant,
 }
 
@@ -76,6 +86,7 @@ impl ViolationKind {
 /// The occurrences of one kind of violation.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Occurrences {
+    /// How often it occurred.
     pub count: u64,
     /// Descriptions of the first few.
     pub examples: Vec<String>,

@@ -7,7 +7,7 @@ use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
 /// Restores the threads' affinity on drop, so that etcd and its clients get all cores.
-pub struct AffinityGuard {
+pub(crate) struct AffinityGuard {
     original: CpuSet,
     restricted: CpuSet,
 }
@@ -15,7 +15,7 @@ pub struct AffinityGuard {
 impl AffinityGuard {
     /// Restricts the unpinned threads of this process to the cores without a real-time thread. The
     /// clients stand for other machines, which share no core with a pacer.
-    pub fn new(plan: &CorePlan) -> io::Result<Self> {
+    pub(crate) fn new(plan: &CorePlan) -> io::Result<Self> {
         let (original, mut restricted) = (sched_getaffinity(Pid::this())?, CpuSet::new());
         for &core in &plan.shared_cores[plan.event_loop_cores.len()..] {
             restricted.set(core)?;

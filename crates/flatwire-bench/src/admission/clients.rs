@@ -17,14 +17,14 @@ const OVERLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// One client for each endpoint that opens flows.
 #[derive(Clone)]
-pub struct Clients {
+pub(crate) struct Clients {
     substations: Vec<Client>,
     pub contended: Client,
 }
 
 impl Clients {
     /// Connects the clients. Those of substations confirm every message that they receive.
-    pub async fn connect(cluster: &Cluster) -> anyhow::Result<Self> {
+    pub(crate) async fn connect(cluster: &Cluster) -> anyhow::Result<Self> {
         let mut substations = Vec::new();
         for index in 0..SUBSTATION_COUNT {
             let client = cluster.connect_receiver(&format_substation(index)).await?;
@@ -35,7 +35,7 @@ impl Clients {
     }
 
     /// Returns the source and options of a protected flow. Indices cycle through all pairs.
-    pub fn select_request(&self, index: usize) -> (Client, FlowOptions) {
+    pub(crate) fn select_request(&self, index: usize) -> (Client, FlowOptions) {
         let offset = 1 + index / SUBSTATION_COUNT % (SUBSTATION_COUNT - 1);
         let options = FlowOptions {
             deadline: Duration::from_secs(1),
@@ -48,7 +48,7 @@ impl Clients {
     }
 
     /// Opens a long-lived flow for each of `indices`, all at once.
-    pub async fn open_flows(
+    pub(crate) async fn open_flows(
         &self,
         indices: Range<usize>,
     ) -> anyhow::Result<(Vec<Sample>, Vec<Arc<FlowInfo>>)> {
@@ -67,7 +67,7 @@ impl Clients {
     }
 
     /// Opens `flow_count` long-lived flows, and repeats the opens that are refused as overloaded.
-    pub async fn fill_ledger(
+    pub(crate) async fn fill_ledger(
         &self,
         flow_count: usize,
         concurrency: usize,
@@ -89,7 +89,7 @@ impl Clients {
     }
 
     /// Fails unless the ledger lists each of `grants` once, and no other flow.
-    pub async fn check_ledger(&self, grants: &[Arc<FlowInfo>]) -> anyhow::Result<()> {
+    pub(crate) async fn check_ledger(&self, grants: &[Arc<FlowInfo>]) -> anyhow::Result<()> {
         let mut missing: BTreeSet<FlowId> = grants.iter().map(|grant| grant.flow).collect();
         ensure!(missing.len() == grants.len(), "two grants have the same flow identifier");
         for client in self.substations.iter().chain([&self.contended]) {

@@ -56,18 +56,23 @@ pub struct Arguments {
 /// The results, in the order of measurement.
 #[derive(Debug, Serialize)]
 pub struct Report {
+    /// The flows that stay open during the storms.
     pub live_flow_count: usize,
     /// The mean rate while the ledger grows from empty to `live_flow_count`.
     pub grants_per_second: f64,
     /// From request to usable flow, for the granted setups of `storm`.
     pub p99_ms_at_2000: Option<f64>,
+    /// A setup storm without a fault.
     pub storm: StormReport,
+    /// A setup storm in which the leader crashes.
     pub storm_with_leader_crash: StormReport,
     /// The largest peak resident size of a planner up to this point.
     pub planner_peak_memory_mib: u64,
     /// From starting all three crashed planners to the next grant.
     pub full_restart_ms: f64,
+    /// More opens at once than the planner queues.
     pub overload: OpenSummary,
+    /// `None` if etcd was not measured.
     pub etcd: Option<EtcdReport>,
 }
 

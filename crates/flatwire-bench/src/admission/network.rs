@@ -3,22 +3,22 @@
 use flatwire_model::{Link, NS_PER_MS, Network, NetworkError, Policy, RelayId, Schedule, Site};
 use flatwire_scenario::Scenario;
 
-pub const SUBSTATION_COUNT: usize = 6;
+pub(crate) const SUBSTATION_COUNT: usize = 6;
 /// The endpoint whose flows all cross the slow link.
-pub const CONTENDED_ENDPOINT: &str = "contended";
-pub const CONTENDED_SCHEDULE: Schedule =
+pub(crate) const CONTENDED_ENDPOINT: &str = "contended";
+pub(crate) const CONTENDED_SCHEDULE: Schedule =
     Schedule { cell_bytes: 1_472, period_us: 1_000, cells_per_slot: 1 };
 const SCHEDULE: Schedule = Schedule { cells_per_slot: 8, ..CONTENDED_SCHEDULE };
 const LATENCY_NS: u64 = 2 * NS_PER_MS;
 const CAPACITY_BPS: u64 = 100_000_000;
 
 /// Returns the name of a substation's site, relay and endpoint.
-pub fn format_substation(index: usize) -> String {
+pub(crate) fn format_substation(index: usize) -> String {
     format!("substation-{}", index % SUBSTATION_COUNT)
 }
 
 /// Creates the scenario. The control centers form a triangle, and each substation links to two.
-pub fn create_scenario() -> Result<Scenario, NetworkError> {
+pub(crate) fn create_scenario() -> Result<Scenario, NetworkError> {
     let mut network = Network::default();
     network.policy = Policy::allow_all();
     let mut centers = Vec::new();

@@ -6,7 +6,7 @@ use flatwire_client::{OperationError, Refusal};
 use serde::Serialize;
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum OpenOutcome {
+pub(crate) enum OpenOutcome {
     Granted,
     /// Refused for any cause but overload.
     Refused,
@@ -16,13 +16,13 @@ pub enum OpenOutcome {
 }
 
 #[derive(Clone, Copy)]
-pub struct Sample {
+pub(crate) struct Sample {
     pub outcome: OpenOutcome,
     pub latency: Duration,
 }
 
 impl Sample {
-    pub fn new<T>(result: &Result<T, OperationError>, latency: Duration) -> Self {
+    pub(crate) fn new<T>(result: &Result<T, OperationError>, latency: Duration) -> Self {
         let outcome = match result {
             Ok(_) => OpenOutcome::Granted,
             Err(OperationError::Refused(Refusal::Overloaded)) => OpenOutcome::Overloaded,
@@ -36,26 +36,34 @@ impl Sample {
 /// The opens that had one outcome. The quantiles are absent if there were none.
 #[derive(Debug, Serialize)]
 pub struct LatencySummary {
+    /// The number of opens.
     pub count: usize,
+    /// The median latency.
     pub p50_ms: Option<f64>,
+    /// The 99th percentile.
     pub p99_ms: Option<f64>,
+    /// The longest latency.
     pub max_ms: Option<f64>,
 }
 
 /// A set of opens by outcome.
 #[derive(Debug, Serialize)]
 pub struct OpenSummary {
+    /// The opens that were granted.
     pub granted: LatencySummary,
+    /// The opens that were refused for another reason than overload.
     pub refused: LatencySummary,
+    /// The opens that were refused because the planner's queue was full.
     pub overloaded: LatencySummary,
+    /// The opens without a final answer.
     pub unanswered_count: usize,
 }
 
-pub fn to_ms(duration: Duration) -> f64 {
+pub(crate) fn to_ms(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1e3
 }
 
-pub fn summarize_samples(samples: &[Sample]) -> OpenSummary {
+pub(crate) fn summarize_samples(samples: &[Sample]) -> OpenSummary {
     let summarize_outcome = |outcome| {
         let matching = samples.iter().filter(|sample| sample.outcome == outcome);
         let mut latencies: Vec<_> = matching.map(|sample| sample.latency).collect();

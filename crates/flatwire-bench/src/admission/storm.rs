@@ -23,7 +23,9 @@ const CONTENDED_MESSAGE_BYTES: u32 = 250;
 /// The results of one storm. Latencies count from the time at which an open was due.
 #[derive(Debug, Serialize)]
 pub struct StormReport {
+    /// The opens that make up the storm.
     pub setups: OpenSummary,
+    /// The opens of trip flows during the storm.
     pub trips: OpenSummary,
     /// The granted trip flows whose first message, sent at once, was confirmed.
     pub confirmed_trip_count: usize,
@@ -49,7 +51,7 @@ struct Setup {
 }
 
 /// Runs a storm for `duration`, and waits until its flows are closed. `prefix` starts their names.
-pub async fn run_storm(
+pub(crate) async fn run_storm(
     clients: &Clients,
     prefix: &str,
     duration: Duration,

@@ -7,7 +7,7 @@ use flatwire_proto::LinkStatistics;
 use crate::relay::host::{CpuTicks, ProbeResult};
 
 /// The cumulative counters at one instant.
-pub struct Snapshot {
+pub(crate) struct Snapshot {
     pub time: Instant,
     pub links: Vec<LinkStatistics>,
     pub cells_per_slot: u64,
@@ -20,7 +20,7 @@ pub struct Snapshot {
 }
 
 /// The difference between two snapshots.
-pub struct Block {
+pub(crate) struct Block {
     pub duration_ns: u64,
     pub sent_cell_count: u64,
     pub received_cell_count: u64,
@@ -33,7 +33,7 @@ pub struct Block {
 }
 
 impl Block {
-    pub fn new(start: &Snapshot, end: &Snapshot, probe: Option<ProbeResult>) -> Self {
+    pub(crate) fn new(start: &Snapshot, end: &Snapshot, probe: Option<ProbeResult>) -> Self {
         let count = |get: fn(&LinkStatistics) -> u64| {
             end.links.iter().map(get).sum::<u64>() - start.links.iter().map(get).sum::<u64>()
         };

@@ -44,7 +44,7 @@ impl Drop for Process {
 
 /// Returns the highest rate per direction that any offered rate delivered, whatever its loss, or
 /// `None` if the program is not installed.
-pub fn measure_rate(options: &Options, cpus: &CpuPlan) -> anyhow::Result<Option<f64>> {
+pub(crate) fn measure_rate(options: &Options, cpus: &CpuPlan) -> anyhow::Result<Option<f64>> {
     let version = Command::new(&options.boringtun).arg("--version").output();
     if version.is_err_and(|error| error.kind() == ErrorKind::NotFound) {
         eprintln!(

@@ -12,7 +12,7 @@ use serde::Serialize;
 use crate::relay::LINK_COUNT;
 
 #[derive(Clone, Debug)]
-pub struct CpuPlan {
+pub(crate) struct CpuPlan {
     /// Runs only the system under test.
     pub measured: usize,
     /// One per neighbor, or none if the host has too few.
@@ -22,7 +22,7 @@ pub struct CpuPlan {
 
 impl CpuPlan {
     /// Assigns the CPUs, and confines the calling thread and its children to the remaining ones.
-    pub fn new() -> anyhow::Result<Self> {
+    pub(crate) fn new() -> anyhow::Result<Self> {
         let mut cpus = get_affinity()?;
         ensure!(cpus.len() >= 2, "the benchmark needs 2 CPUs, but may use only {}", cpus.len());
         // A relay chooses its pacer's CPU in the same way.
@@ -37,9 +37,9 @@ impl CpuPlan {
 }
 
 /// The ticks of one CPU: user, system, softirq, and idle or stolen.
-pub type CpuTicks = [u64; 4];
+pub(crate) type CpuTicks = [u64; 4];
 
-pub fn read_cpu_ticks(cpu: usize) -> anyhow::Result<CpuTicks> {
+pub(crate) fn read_cpu_ticks(cpu: usize) -> anyhow::Result<CpuTicks> {
     let text = std::fs::read_to_string("/proc/stat")?;
     let line = text.lines().find_map(|line| line.strip_prefix(&format!("cpu{cpu} ")));
     let fields = line.unwrap_or_default().split_whitespace().map(str::parse);
@@ -51,7 +51,7 @@ pub fn read_cpu_ticks(cpu: usize) -> anyhow::Result<CpuTicks> {
 
 /// What a thread that only reads the clock experiences: the floor for a single pacer thread.
 #[derive(Clone, Copy, Debug, Serialize)]
-pub struct ProbeResult {
+pub(crate) struct ProbeResult {
     /// Millionths of the time at which a timer would have fired more than 1 ms late.
     pub late_per_million: f64,
     pub max_lateness_us: u64,
@@ -59,7 +59,7 @@ pub struct ProbeResult {
 
 impl ProbeResult {
     /// Combines the `results` of equally long intervals, or returns `None` if there are none.
-    pub fn merge_results(results: impl Iterator<Item = Self> + Clone) -> Option<Self> {
+    pub(crate) fn merge_results(results: impl Iterator<Item = Self> + Clone) -> Option<Self> {
         let max_lateness_us = results.clone().map(|result| result.max_lateness_us).max()?;
         let late_sum = results.clone().map(|result| result.late_per_million).sum::<f64>();
         Some(Self { late_per_million: late_sum / results.count() as f64, max_lateness_us })
@@ -67,7 +67,7 @@ impl ProbeResult {
 }
 
 /// Moves the calling thread to `cpu` and spins for `duration`.
-pub fn run_probe(cpu: usize, duration: Duration) -> anyhow::Result<ProbeResult> {
+pub(crate) fn run_probe(cpu: usize, duration: Duration) -> anyhow::Result<ProbeResult> {
     set_affinity(&[cpu])?;
     let start_ns = read_unslewed_time_ns();
     let (mut now_ns, mut late_ns, mut max_gap_ns) = (start_ns, 0, 0);

@@ -14,9 +14,9 @@ use flatwire_proto::{
 use crate::relay::wiring::get_address;
 
 /// A sealed 128-byte trip is about this long.
-pub const BODY_BYTES: usize = 160;
+pub(crate) const BODY_BYTES: usize = 160;
 
-pub struct Node {
+pub(crate) struct Node {
     pub pacer: PacerHandle,
     /// Indexed by port.
     pub statistics: Vec<LinkStatistics>,
@@ -32,7 +32,7 @@ pub struct Node {
 
 impl Node {
     /// Starts the pacer of `relay` in the calling thread's network namespace.
-    pub fn start(
+    pub(crate) fn start(
         network: &Arc<Network>,
         relay: RelayId,
         private_key: PrivateKey,
@@ -59,12 +59,12 @@ impl Node {
         })
     }
 
-    pub fn request_statistics(&mut self) {
+    pub(crate) fn request_statistics(&mut self) {
         self.needs_statistics = true;
         self.pending_statistics_count = self.statistics.len();
     }
 
-    pub fn process_events(&mut self) {
+    pub(crate) fn process_events(&mut self) {
         while let Some(event) = self.pacer.poll_event() {
             match event {
                 ForwarderEvent::Record(_) => self.delivered_record_count += 1,
@@ -92,7 +92,7 @@ impl Node {
 
     /// Offers records, which leave the measured relay through `exit_port`, until `total_count` have
     /// been offered or the ring is full.
-    pub fn offer_records(&mut self, now_ns: u64, exit_port: PortIndex, total_count: u64) {
+    pub(crate) fn offer_records(&mut self, now_ns: u64, exit_port: PortIndex, total_count: u64) {
         let path = [PortIndex(0), exit_port].map(|port| HopEntry { port, budget: BudgetIndex(63) });
         let record = OutboundRecord::Guaranteed {
             path: path.into_iter().collect(),

@@ -27,7 +27,7 @@ struct CpuPercent {
 
 /// The result of all blocks with one load. Cell rates are per direction, summed over the links.
 #[derive(Clone, Debug, Serialize)]
-pub struct Trial {
+pub(crate) struct Trial {
     load: Load,
     scheduled_cells_per_second: f64,
     sent_cells_per_second: f64,
@@ -47,7 +47,7 @@ pub struct Trial {
 
 impl Trial {
     /// `rates` are the scheduled cells and the offered records per second.
-    pub fn new(load: Load, rates: [f64; 2], blocks: &[Block]) -> Self {
+    pub(crate) fn new(load: Load, rates: [f64; 2], blocks: &[Block]) -> Self {
         let sum = |get: fn(&Block) -> u64| blocks.iter().map(get).sum::<u64>();
         let duration_s = sum(|block| block.duration_ns) as f64 / 1e9;
         let to_rate = |count: u64| (count as f64 / duration_s).round();
@@ -71,7 +71,7 @@ impl Trial {
         }
     }
 
-    pub fn is_sustained(&self) -> bool {
+    pub(crate) fn is_sustained(&self) -> bool {
         let least_cell_rate = self.sent_cells_per_second.min(self.received_cells_per_second);
         self.late_cells_per_million <= SUSTAINED_TOLERANCE * 1e6
             && least_cell_rate >= self.scheduled_cells_per_second * (1.0 - SUSTAINED_TOLERANCE)

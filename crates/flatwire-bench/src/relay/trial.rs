@@ -26,25 +26,25 @@ const POLL_INTERVAL: Duration = Duration::from_micros(100);
 /// What the cells carry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Load {
+pub(crate) enum Load {
     Empty,
     /// Transit records fill the whole guaranteed share of every link, in both directions.
     Full,
 }
 
-pub struct Testbed<'a> {
+pub(crate) struct Testbed<'a> {
     options: &'a Options,
     cpus: &'a CpuPlan,
     namespaces: [Namespace; 2],
 }
 
 impl<'a> Testbed<'a> {
-    pub fn create(options: &'a Options, cpus: &'a CpuPlan) -> anyhow::Result<Self> {
+    pub(crate) fn create(options: &'a Options, cpus: &'a CpuPlan) -> anyhow::Result<Self> {
         Ok(Self { options, cpus, namespaces: create_namespaces(LINK_COUNT, !options.no_gro)? })
     }
 
     /// Measures one block with `load`.
-    pub fn run_trial(&self, cells_per_second: f64, load: Load) -> anyhow::Result<Trial> {
+    pub(crate) fn run_trial(&self, cells_per_second: f64, load: Load) -> anyhow::Result<Trial> {
         let mut star = self.start_star(cells_per_second)?;
         star.set_load(load);
         star.run_for(WARM_UP_DURATION);
@@ -55,7 +55,7 @@ impl<'a> Testbed<'a> {
 
     /// Measures `block_count` empty and as many full blocks on one relay, in alternation and without
     /// gaps, so that a change in the host affects both loads alike.
-    pub fn run_interleaved_trials(
+    pub(crate) fn run_interleaved_trials(
         &self,
         cells_per_second: f64,
         block_count: u32,

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use flatwire_lab::Namespace;
 
 /// Returns the address of `side` (0 is the system under test) on the veth pair `link_index`.
-pub fn get_address(link_index: usize, side: usize) -> SocketAddr {
+pub(crate) fn get_address(link_index: usize, side: usize) -> SocketAddr {
     SocketAddr::from(([10, 0, link_index as u8, 1 + side as u8], 4_790))
 }
 
@@ -16,7 +16,10 @@ pub fn get_address(link_index: usize, side: usize) -> SocketAddr {
 /// `gso_max_segs 1` makes the sender's kernel split each GSO batch in software, as for a network
 /// card without UDP segmentation. With `has_gro` the receiver's kernel may merge the packets again,
 /// as it does behind any network card.
-pub fn create_namespaces(link_count: usize, has_gro: bool) -> anyhow::Result<[Namespace; 2]> {
+pub(crate) fn create_namespaces(
+    link_count: usize,
+    has_gro: bool,
+) -> anyhow::Result<[Namespace; 2]> {
     let namespaces = [Namespace::create()?, Namespace::create()?];
     let peer_path = namespaces[1].format_path();
     for link_index in 0..link_count {

@@ -23,20 +23,20 @@ const RESERVATION_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_AGE_CYCLE_COUNT: u32 = 3;
 
 /// What the polling loops and the HTTP handlers share.
-pub struct Context<O> {
+pub(crate) struct Context<O> {
     pub overlay: O,
     pub limits: RateLimits,
     pub store: SharedStore,
 }
 
 impl<O> Context<O> {
-    pub fn new(overlay: O, limits: RateLimits) -> Self {
+    pub(crate) fn new(overlay: O, limits: RateLimits) -> Self {
         Self { overlay, limits, store: SharedStore::default() }
     }
 }
 
 /// Polls until the future is dropped.
-pub async fn run_collector(context: &Context<impl Overlay>) {
+pub(crate) async fn run_collector(context: &Context<impl Overlay>) {
     let Context { overlay, limits, store } = context;
     let count_flows = || async {
         let ledger = LedgerClient { overlay, limiter: &limits.planners };

@@ -11,14 +11,14 @@ use crate::Overlay;
 use crate::rate_limit::QUERY_OVERHEAD_BYTES;
 use crate::store::Store;
 
-pub const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Least time between two queries of a relay whose links do not change.
 const MIN_QUERY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_QUERY_COUNT: usize = 32;
 /// The assumed size of a relay's first report, and of each link in it.
 const ESTIMATED_SECTION_BYTES: usize = 64;
 
-pub async fn poll_relays(context: &Context<impl Overlay>) {
+pub(crate) async fn poll_relays(context: &Context<impl Overlay>) {
     let queries = stream::repeat(()).then(|()| schedule_query(context));
     queries
         .for_each_concurrent(MAX_CONCURRENT_QUERY_COUNT, |query| run_query(context, query))

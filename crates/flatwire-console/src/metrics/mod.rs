@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 
 use crate::store::SharedStore;
 
-pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type Labels<'a> = Vec<(&'static str, &'a str)>;
 
@@ -29,7 +29,7 @@ impl Collector for StoreCollector {
     }
 }
 
-pub fn format_metrics(store: SharedStore) -> String {
+pub(crate) fn format_metrics(store: SharedStore) -> String {
     let mut registry = Registry::with_prefix("flatwire");
     registry.register_collector(Box::new(StoreCollector(store)));
     let mut output = String::new();

@@ -48,7 +48,7 @@ fn take_route(routes: &mut Vec<Route>, route: &Route) -> bool {
 }
 
 /// Derives the edge's instructions from network versions, witnesses and the leader's instructions.
-pub struct StoredCircuits {
+pub(crate) struct StoredCircuits {
     relay: RelayId,
     network: Arc<Network>,
     circuits: BTreeMap<FlowId, LocalCircuit>,
@@ -57,7 +57,7 @@ pub struct StoredCircuits {
 }
 
 impl StoredCircuits {
-    pub fn new(relay: RelayId) -> Self {
+    pub(crate) fn new(relay: RelayId) -> Self {
         Self {
             relay,
             network: Arc::default(),
@@ -69,7 +69,7 @@ impl StoredCircuits {
 
     /// Applies the circuits that differ in `network`. A registered relay only prepares for those
     /// that no leader has installed, since their ingress may restart before a leader does.
-    pub fn handle_network(
+    pub(crate) fn handle_network(
         &mut self,
         network: Arc<Network>,
         is_installed: impl Fn(FlowId) -> bool,
@@ -151,7 +151,7 @@ impl StoredCircuits {
     }
 
     /// Processes the outcome of a query of [`Self::witnesses`].
-    pub fn handle_answer(
+    pub(crate) fn handle_answer(
         &mut self,
         request: RequestId,
         answer: Option<CircuitRevision>,
@@ -162,7 +162,7 @@ impl StoredCircuits {
     }
 
     /// Returns what the edge may apply of the leader's `instruction`.
-    pub fn filter_instruction(&mut self, instruction: Instruction) -> Instruction {
+    pub(crate) fn filter_instruction(&mut self, instruction: Instruction) -> Instruction {
         let (relay, flow) = (self.relay, instruction.get_flow());
         match &instruction {
             _ if !flow.is_circuit() => {}
@@ -180,7 +180,7 @@ impl StoredCircuits {
     }
 
     /// Hands every circuit over to the leader. `find_instruction` returns its latest installation.
-    pub fn handle_registration(
+    pub(crate) fn handle_registration(
         &mut self,
         find_instruction: impl Fn(FlowId) -> Option<Instruction>,
     ) -> Vec<Instruction> {

@@ -30,7 +30,7 @@ impl From<&Instruction> for Stage {
 }
 
 #[derive(Default)]
-pub struct Fence {
+pub(crate) struct Fence {
     minimum: LedgerVersion,
     flows: BTreeMap<FlowId, (LedgerVersion, Stage)>,
     tombstones: VecDeque<FlowId>,
@@ -38,12 +38,12 @@ pub struct Fence {
 }
 
 impl Fence {
-    pub fn get_minimum(&self) -> LedgerVersion {
+    pub(crate) fn get_minimum(&self) -> LedgerVersion {
         self.minimum
     }
 
     /// Returns the latest instruction for `flow`, if that installed it.
-    pub fn find_installation(&self, flow: FlowId) -> Option<Instruction> {
+    pub(crate) fn find_installation(&self, flow: FlowId) -> Option<Instruction> {
         let (_, Stage::Installed { is_ingress_enabled, .. }) = *self.flows.get(&flow)? else {
             return None;
         };
@@ -51,12 +51,12 @@ impl Fence {
     }
 
     /// Rejects all terms below `term` from now on.
-    pub fn observe_term(&mut self, term: u64) {
+    pub(crate) fn observe_term(&mut self, term: u64) {
         self.minimum = self.minimum.max(LedgerVersion { term, log_index: 0 });
     }
 
     /// Returns the instructions of `batch` that change a flow, or `None` if the batch is stale.
-    pub fn apply_batch(&mut self, batch: InstructionBatch) -> Option<Vec<Instruction>> {
+    pub(crate) fn apply_batch(&mut self, batch: InstructionBatch) -> Option<Vec<Instruction>> {
         let InstructionBatch { version, mut instructions, .. } = batch;
         if version < self.minimum {
             return None;
@@ -99,7 +99,7 @@ impl Fence {
 
     /// Like [`Self::apply_batch`] for the page that starts past `after`, with a removal for each
     /// flow in its range that it omits.
-    pub fn apply_page(
+    pub(crate) fn apply_page(
         &mut self,
         after: Option<FlowId>,
         page: FlowPage,

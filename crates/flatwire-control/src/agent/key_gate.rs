@@ -9,7 +9,7 @@ use crate::messages::OperationToken;
 use crate::{ReplyHandle, Transport};
 
 /// An answer that implies that flows are usable.
-pub enum Answer {
+pub(crate) enum Answer {
     Granted { token: OperationToken, flow: FlowId },
     Applied(ReplyHandle),
 }
@@ -21,7 +21,7 @@ struct HeldAnswer {
 }
 
 #[derive(Default)]
-pub struct KeyGate {
+pub(crate) struct KeyGate {
     /// For each flow, the egresses with which a handshake is in progress.
     missing_keys: BTreeMap<FlowId, Vec<NodeId>>,
     held_answers: Vec<HeldAnswer>,
@@ -40,7 +40,7 @@ fn is_connecting(transport: &Transport, peer: NodeId) -> bool {
 
 impl KeyGate {
     /// Connects `relay` to the other end of each of its routes in `grant`.
-    pub fn connect_routes(
+    pub(crate) fn connect_routes(
         &mut self,
         now_ns: u64,
         relay: RelayId,
@@ -64,7 +64,7 @@ impl KeyGate {
     }
 
     /// Holds `answer` if one of `flows` lacks a key, and returns it otherwise.
-    pub fn filter_answer(
+    pub(crate) fn filter_answer(
         &mut self,
         now_ns: u64,
         answer: Answer,
@@ -83,16 +83,16 @@ impl KeyGate {
     }
 
     /// Schedules a check for now, because a session was established.
-    pub fn handle_connected(&mut self, now_ns: u64) {
+    pub(crate) fn handle_connected(&mut self, now_ns: u64) {
         self.check_ns = self.check_ns.and(Some(now_ns));
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.check_ns
     }
 
     /// Returns the answers that need to wait no longer.
-    pub fn release_answers(&mut self, now_ns: u64, transport: &Transport) -> Vec<Answer> {
+    pub(crate) fn release_answers(&mut self, now_ns: u64, transport: &Transport) -> Vec<Answer> {
         if self.check_ns.is_none_or(|check_ns| check_ns > now_ns) {
             return Vec::new();
         }

@@ -9,7 +9,7 @@ const FIRST_BACKOFF_NS: u64 = 25 * NS_PER_MS;
 const MAX_BACKOFF_NS: u64 = NS_PER_S;
 
 #[derive(Default)]
-pub struct LeaderTracker {
+pub(crate) struct LeaderTracker {
     /// The planners that are not removed.
     pub planners: Vec<PlannerId>,
     target: PlannerId,
@@ -20,29 +20,34 @@ pub struct LeaderTracker {
 
 impl LeaderTracker {
     /// Returns the planner that last acted as leader, unless it has failed a request since.
-    pub fn get_leader(&self) -> Option<PlannerId> {
+    pub(crate) fn get_leader(&self) -> Option<PlannerId> {
         self.is_confirmed.then_some(self.target)
     }
 
     /// Returns the first connected planner, starting from the presumed leader.
-    pub fn find_target(&self, transport: &Transport) -> Option<PlannerId> {
+    pub(crate) fn find_target(&self, transport: &Transport) -> Option<PlannerId> {
         let connected =
             self.planners.iter().filter(|&&id| transport.is_connected(NodeId::Planner(id)));
         connected.copied().min_by_key(|id| id.0.wrapping_sub(self.target.0))
     }
 
     /// Returns the time before which no request is sent.
-    pub fn get_retry_ns(&self) -> u64 {
+    pub(crate) fn get_retry_ns(&self) -> u64 {
         self.retry_ns
     }
 
     /// Records that `planner` acts as leader.
-    pub fn confirm_leader(&mut self, planner: PlannerId) {
+    pub(crate) fn confirm_leader(&mut self, planner: PlannerId) {
         (self.target, self.is_confirmed, self.failure_count, self.retry_ns) = (planner, true, 0, 0);
     }
 
     /// Moves on from `planner` to `redirect` or else to the next planner, with backoff.
-    pub fn handle_failure(&mut self, now_ns: u64, planner: PlannerId, redirect: Option<PlannerId>) {
+    pub(crate) fn handle_failure(
+        &mut self,
+        now_ns: u64,
+        planner: PlannerId,
+        redirect: Option<PlannerId>,
+    ) {
         if now_ns < self.retry_ns || self.get_leader().is_some_and(|leader| leader != planner) {
             return;
         }

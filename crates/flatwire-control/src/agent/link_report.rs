@@ -20,16 +20,16 @@ enum ReportState {
 
 /// Sends one report at a time to each planner, so that reports cannot be reordered.
 #[derive(Default)]
-pub struct LinkReporter(BTreeMap<PlannerId, ReportState>);
+pub(crate) struct LinkReporter(BTreeMap<PlannerId, ReportState>);
 
 impl LinkReporter {
     /// Starts reporting to a newly connected boot of a local planner.
-    pub fn add_planner(&mut self, planner: PlannerId) {
+    pub(crate) fn add_planner(&mut self, planner: PlannerId) {
         self.0.insert(planner, ReportState::Due(0));
     }
 
     /// Processes the outcome of a request. One that is not a report is ignored.
-    pub fn handle_reply(&mut self, now_ns: u64, request: RequestId, is_accepted: bool) {
+    pub(crate) fn handle_reply(&mut self, now_ns: u64, request: RequestId, is_accepted: bool) {
         for state in self.0.values_mut() {
             if let ReportState::InFlight(id, links) = state
                 && *id == request
@@ -43,7 +43,7 @@ impl LinkReporter {
         }
     }
 
-    pub fn send_reports(
+    pub(crate) fn send_reports(
         &mut self,
         now_ns: u64,
         down_links: &Arc<[LinkId]>,
@@ -64,7 +64,7 @@ impl LinkReporter {
         }
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         crate::find_earliest(self.0.values().map(|state| match *state {
             ReportState::Due(due_ns) => Some(due_ns),
             _ => None,

@@ -19,7 +19,7 @@ use self::circuits::StoredCircuits;
 use self::fence::Fence;
 use self::key_gate::{Answer, KeyGate};
 use self::leader::LeaderTracker;
-pub use self::link_report::LinkReporter;
+pub(crate) use self::link_report::LinkReporter;
 pub use self::operations::OPERATION_TIMEOUT_NS;
 use self::operations::Operations;
 use self::requests::{OutstandingRequest, Registration};
@@ -41,7 +41,7 @@ struct EarlyBatch {
 }
 
 /// Registers the relay, applies the leader's instructions and forwards client operations.
-pub struct Agent {
+pub(crate) struct Agent {
     relay: RelayId,
     network: Arc<Network>,
     pub transport: Transport,
@@ -57,7 +57,7 @@ pub struct Agent {
 }
 
 impl Agent {
-    pub fn new(relay: RelayId, network: Arc<Network>, transport: Transport) -> Self {
+    pub(crate) fn new(relay: RelayId, network: Arc<Network>, transport: Transport) -> Self {
         Self {
             relay,
             network,
@@ -75,7 +75,7 @@ impl Agent {
     }
 
     /// Adopts `network` and connects to its planners, so that a change of leader needs no handshake.
-    pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
+    pub(crate) fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
         self.transport.handle_network(now_ns, network.clone());
         self.network = network.clone();
         self.leader.planners = (0..network.planners.len())
@@ -96,7 +96,12 @@ impl Agent {
     }
 
     /// Processes the outcome of a query for another relay's circuit revision.
-    pub fn handle_witness(&mut self, now_ns: u64, request: RequestId, reply: Option<RelayReply>) {
+    pub(crate) fn handle_witness(
+        &mut self,
+        now_ns: u64,
+        request: RequestId,
+        reply: Option<RelayReply>,
+    ) {
         let answer = match reply {
             Some(RelayReply::CircuitRevision(revision)) => Some(revision),
             _ => None,
@@ -105,17 +110,17 @@ impl Agent {
         self.emit_instructions(now_ns, instructions);
     }
 
-    pub fn is_registered(&self) -> bool {
+    pub(crate) fn is_registered(&self) -> bool {
         self.registration.incarnation.is_some()
     }
 
     /// Returns the presumed leader.
-    pub fn find_target(&self) -> Option<PlannerId> {
+    pub(crate) fn find_target(&self) -> Option<PlannerId> {
         self.leader.find_target(&self.transport)
     }
 
     /// Returns the status, without the link state.
-    pub fn get_status(&self) -> ControlStatus {
+    pub(crate) fn get_status(&self) -> ControlStatus {
         ControlStatus {
             incarnation: self.registration.incarnation,
             leader: self.leader.get_leader(),
@@ -127,7 +132,7 @@ impl Agent {
         }
     }
 
-    pub fn emit_input(&mut self, input: EdgeInput) {
+    pub(crate) fn emit_input(&mut self, input: EdgeInput) {
         self.outputs.push_back(ControlOutput::Edge(input));
     }
 
@@ -156,7 +161,7 @@ impl Agent {
     }
 
     /// Applies `batch` and reports `results`. `handle` is set if the leader expects a reply.
-    pub fn handle_batch(
+    pub(crate) fn handle_batch(
         &mut self,
         now_ns: u64,
         planner: PlannerId,
@@ -207,7 +212,7 @@ impl Agent {
     }
 
     /// Processes a notification. `handle` is set if it arrived as a request.
-    pub fn handle_notification(
+    pub(crate) fn handle_notification(
         &mut self,
         now_ns: u64,
         planner: PlannerId,
@@ -274,7 +279,7 @@ impl Agent {
     }
 
     /// Processes the due timers and sends the requests that may be sent.
-    pub fn flush_outputs(&mut self, now_ns: u64) {
+    pub(crate) fn flush_outputs(&mut self, now_ns: u64) {
         for answer in self.key_gate.release_answers(now_ns, &self.transport) {
             self.send_answer(now_ns, answer);
         }
@@ -285,7 +290,7 @@ impl Agent {
         self.circuits.witnesses.send_queries(now_ns, &mut self.transport);
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let is_waiting = self.has_unsent_request() && self.find_target().is_some();
         crate::find_earliest([
             self.transport.poll_timeout(),

@@ -17,23 +17,28 @@ struct Entry {
 }
 
 #[derive(Default)]
-pub struct Operations {
+pub(crate) struct Operations {
     entries: BTreeMap<OperationToken, Entry>,
     deadlines: BTreeSet<(u64, OperationToken)>,
     unsent: BTreeSet<OperationToken>,
 }
 
 impl Operations {
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.entries.len()
     }
 
-    pub fn has_unsent(&self) -> bool {
+    pub(crate) fn has_unsent(&self) -> bool {
         !self.unsent.is_empty()
     }
 
     /// Queues `operation`. Returns `false` if the table is full.
-    pub fn insert(&mut self, now_ns: u64, token: OperationToken, operation: Operation) -> bool {
+    pub(crate) fn insert(
+        &mut self,
+        now_ns: u64,
+        token: OperationToken,
+        operation: Operation,
+    ) -> bool {
         self.remove(token);
         if self.entries.len() >= MAX_OPERATION_COUNT {
             return false;
@@ -45,14 +50,14 @@ impl Operations {
     }
 
     /// Removes an operation, and returns whether it was present.
-    pub fn remove(&mut self, token: OperationToken) -> bool {
+    pub(crate) fn remove(&mut self, token: OperationToken) -> bool {
         self.unsent.remove(&token);
         let entry = self.entries.remove(&token);
         entry.is_some_and(|entry| self.deadlines.remove(&(entry.deadline_ns, token)))
     }
 
     /// Takes the next batch of unsent operations, in increasing order of token.
-    pub fn take_batch(&mut self) -> Vec<(OperationToken, Operation)> {
+    pub(crate) fn take_batch(&mut self) -> Vec<(OperationToken, Operation)> {
         let tokens =
             std::iter::from_fn(|| self.unsent.pop_first()).take(MAX_SUBMIT_OPERATION_COUNT);
         tokens
@@ -61,20 +66,20 @@ impl Operations {
     }
 
     /// Marks those of `tokens` that still have no result as unsent.
-    pub fn requeue_tokens(&mut self, tokens: Vec<OperationToken>) {
+    pub(crate) fn requeue_tokens(&mut self, tokens: Vec<OperationToken>) {
         self.unsent.extend(tokens.into_iter().filter(|token| self.entries.contains_key(token)));
     }
 
-    pub fn requeue_all(&mut self) {
+    pub(crate) fn requeue_all(&mut self) {
         self.unsent = self.entries.keys().copied().collect();
     }
 
-    pub fn get_next_deadline_ns(&self) -> Option<u64> {
+    pub(crate) fn get_next_deadline_ns(&self) -> Option<u64> {
         self.deadlines.first().map(|&(deadline_ns, _)| deadline_ns)
     }
 
     /// Removes and returns an operation whose timeout has passed.
-    pub fn pop_expired(&mut self, now_ns: u64) -> Option<OperationToken> {
+    pub(crate) fn pop_expired(&mut self, now_ns: u64) -> Option<OperationToken> {
         let &(deadline_ns, token) = self.deadlines.first()?;
         (deadline_ns <= now_ns && self.remove(token)).then_some(token)
     }

@@ -16,7 +16,7 @@ const SUBMIT_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 const FIRST_REGISTER_TIMEOUT_NS: u64 = 4 * NS_PER_S;
 
 #[derive(Default)]
-pub struct Registration {
+pub(crate) struct Registration {
     /// Set once the last page has been applied.
     pub incarnation: Option<u64>,
     last_read_flow: Option<FlowId>,
@@ -24,25 +24,30 @@ pub struct Registration {
 }
 
 impl Registration {
-    pub fn has_read_flows(&self) -> bool {
+    pub(crate) fn has_read_flows(&self) -> bool {
         self.incarnation.is_some() || self.last_read_flow.is_some()
     }
 }
 
-pub struct OutstandingRequest {
+pub(crate) struct OutstandingRequest {
     pub planner: PlannerId,
     /// Empty for a registration.
     tokens: Vec<OperationToken>,
 }
 
 impl OutstandingRequest {
-    pub fn is_registration(&self) -> bool {
+    pub(crate) fn is_registration(&self) -> bool {
         self.tokens.is_empty()
     }
 }
 
 impl Agent {
-    pub fn submit_operation(&mut self, now_ns: u64, token: OperationToken, operation: Operation) {
+    pub(crate) fn submit_operation(
+        &mut self,
+        now_ns: u64,
+        token: OperationToken,
+        operation: Operation,
+    ) {
         // An earlier attempt of the operation may have been booked, so a refusal could be wrong.
         if !self.operations.insert(now_ns, token, operation) {
             self.emit_input(EdgeInput::OperationResult { token, result: OperationResult::Pending });
@@ -93,7 +98,7 @@ impl Agent {
     }
 
     /// Processes the outcome of a request. One that is not outstanding is ignored.
-    pub fn handle_reply(
+    pub(crate) fn handle_reply(
         &mut self,
         now_ns: u64,
         id: RequestId,

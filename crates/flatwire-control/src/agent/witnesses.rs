@@ -15,7 +15,7 @@ const RETRY_INTERVAL_NS: u64 = 200 * NS_PER_MS;
 
 /// The relays on the routes that this relay has stored.
 #[derive(Default)]
-pub struct Witnesses {
+pub(crate) struct Witnesses {
     /// The highest answer of each relay since this relay's boot.
     answers: BTreeMap<RelayId, CircuitRevision>,
     /// Each relay in this map is in `queries` or in `due_times_ns`.
@@ -26,12 +26,12 @@ pub struct Witnesses {
 }
 
 impl Witnesses {
-    pub fn get_answer(&self, relay: RelayId) -> Option<CircuitRevision> {
+    pub(crate) fn get_answer(&self, relay: RelayId) -> Option<CircuitRevision> {
         self.answers.get(&relay).copied()
     }
 
     /// Schedules a query, after which [`Self::handle_answer`] returns `flow`.
-    pub fn request_answer(&mut self, relay: RelayId, flow: FlowId) {
+    pub(crate) fn request_answer(&mut self, relay: RelayId, flow: FlowId) {
         let flows = self.waiting_flows.entry(relay).or_insert_with(|| {
             let last_query_ns = self.last_query_times_ns.get(&relay);
             let due_ns = last_query_ns.map_or(0, |time_ns| time_ns + RETRY_INTERVAL_NS);
@@ -41,12 +41,12 @@ impl Witnesses {
         flows.insert(flow);
     }
 
-    pub fn is_query(&self, request: RequestId) -> bool {
+    pub(crate) fn is_query(&self, request: RequestId) -> bool {
         self.queries.contains_key(&request)
     }
 
     /// Returns the flows that waited for this answer. Without an `answer` the query is repeated.
-    pub fn handle_answer(
+    pub(crate) fn handle_answer(
         &mut self,
         request: RequestId,
         answer: Option<CircuitRevision>,
@@ -63,7 +63,7 @@ impl Witnesses {
     }
 
     /// Sends the queries that are due.
-    pub fn send_queries(&mut self, now_ns: u64, transport: &mut Transport) {
+    pub(crate) fn send_queries(&mut self, now_ns: u64, transport: &mut Transport) {
         for (_, relay) in self.due_times_ns.extract_if(..=(now_ns, RelayId(u16::MAX)), |_| true) {
             let (peer, body) = (NodeId::Relay(relay), encode(&RelayRequest::CircuitRevision));
             let priority = ControlPriority::Restoration;
@@ -73,7 +73,7 @@ impl Witnesses {
         }
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.due_times_ns.first().map(|&(due_ns, _)| due_ns)
     }
 }

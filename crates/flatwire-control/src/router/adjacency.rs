@@ -22,7 +22,7 @@ struct SentUpdate {
 
 /// Queues hold origins, not advertisements, so their size is bounded by the relay count and a
 /// superseded advertisement is never sent.
-pub struct Adjacency {
+pub(crate) struct Adjacency {
     pub unsent_origins: BTreeSet<RelayId>,
     /// Whether the neighbor has reported its state, with a current network version.
     pub is_confirmed: bool,
@@ -38,7 +38,7 @@ pub struct Adjacency {
 }
 
 impl Adjacency {
-    pub fn new(
+    pub(crate) fn new(
         unsent_origins: BTreeSet<RelayId>,
         first_packet_id: u32,
         round_trip_ns: u64,
@@ -56,13 +56,13 @@ impl Adjacency {
         }
     }
 
-    pub fn queue_ack(&mut self, packet_id: u32) {
+    pub(crate) fn queue_ack(&mut self, packet_id: u32) {
         if self.pending_acks.len() < MAX_PENDING_ACK_COUNT {
             self.pending_acks.push(packet_id);
         }
     }
 
-    pub fn handle_acks(&mut self, packet_ids: &[u32]) {
+    pub(crate) fn handle_acks(&mut self, packet_ids: &[u32]) {
         let previous_count = self.in_flight.len();
         self.in_flight.retain(|update| !packet_ids.contains(&update.packet_id));
         let has_late_ack = previous_count - self.in_flight.len() < packet_ids.len();
@@ -81,14 +81,14 @@ impl Adjacency {
         self.may_send_update() || !self.pending_acks.is_empty()
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         crate::find_earliest([
             self.in_flight.front().map(|update| update.deadline_ns),
             self.has_packet().then_some(self.next_send_ns),
         ])
     }
 
-    pub fn poll_packet(
+    pub(crate) fn poll_packet(
         &mut self,
         now_ns: u64,
         database: &BTreeMap<RelayId, Advertisement>,

@@ -18,7 +18,7 @@ const BOOT_DELAY_NS: u64 = 500 * NS_PER_MS;
 const HANDSHAKE_DELAY_NS: u64 = 200 * NS_PER_MS;
 const MIN_ORIGINATION_INTERVAL_NS: u64 = 10 * NS_PER_MS;
 
-pub struct Flood {
+pub(crate) struct Flood {
     relay: RelayId,
     database: BTreeMap<RelayId, Advertisement>,
     /// One entry for each port that is in service.
@@ -33,7 +33,7 @@ pub struct Flood {
 }
 
 impl Flood {
-    pub fn new(now_ns: u64, relay: RelayId) -> Self {
+    pub(crate) fn new(now_ns: u64, relay: RelayId) -> Self {
         Self {
             relay,
             database: BTreeMap::new(),
@@ -46,7 +46,7 @@ impl Flood {
         }
     }
 
-    pub fn handle_link_state(
+    pub(crate) fn handle_link_state(
         &mut self,
         now_ns: u64,
         network: &Network,
@@ -75,24 +75,24 @@ impl Flood {
     }
 
     /// Tells the neighbors of the new network version, and advertises any added ports.
-    pub fn handle_network_change(&mut self) {
+    pub(crate) fn handle_network_change(&mut self) {
         self.adjacencies.values_mut().for_each(|adjacency| adjacency.is_sync_due = true);
         self.is_origination_due = true;
     }
 
-    pub fn handle_registration(&mut self, now_ns: u64) {
+    pub(crate) fn handle_registration(&mut self, now_ns: u64) {
         if !std::mem::replace(&mut self.is_registered, true) {
             self.boot_end_ns = self.boot_end_ns.max(Some(now_ns + HANDSHAKE_DELAY_NS));
         }
     }
 
-    pub fn is_starting(&self) -> bool {
+    pub(crate) fn is_starting(&self) -> bool {
         !self.is_registered || self.boot_end_ns.is_some()
     }
 
     /// Advertises a starting neighbor on its behalf. Its own advertisement would arrive after the
     /// news that its link is up, because it must first learn its last sequence number.
-    pub fn handle_neighbor_state(
+    pub(crate) fn handle_neighbor_state(
         &mut self,
         network: &Network,
         port: PortIndex,
@@ -117,7 +117,7 @@ impl Flood {
     }
 
     /// Returns the relays that are advertised as starting, in increasing order.
-    pub fn list_starting_relays(&self) -> Vec<RelayId> {
+    pub(crate) fn list_starting_relays(&self) -> Vec<RelayId> {
         self.database
             .iter()
             .filter(|(_, entry)| entry.is_starting)
@@ -125,7 +125,7 @@ impl Flood {
             .collect()
     }
 
-    pub fn handle_packet(&mut self, port: PortIndex, packet: FloodPacket) {
+    pub(crate) fn handle_packet(&mut self, port: PortIndex, packet: FloodPacket) {
         let adjacency = self.adjacencies.get_mut(&port);
         match packet {
             FloodPacket::Ack { packet_ids } => {
@@ -174,7 +174,7 @@ impl Flood {
     }
 
     /// Returns the local ports that are out of service now, whether or not that is advertised.
-    pub fn compute_down_ports(&self, network: &Network) -> u64 {
+    pub(crate) fn compute_down_ports(&self, network: &Network) -> u64 {
         self.select_ports(network, |adjacency| adjacency.is_none())
     }
 
@@ -193,7 +193,7 @@ impl Flood {
     }
 
     /// Returns the links that either end advertises as down, in increasing order.
-    pub fn compute_down_links(&self, network: &Network) -> Vec<LinkId> {
+    pub(crate) fn compute_down_links(&self, network: &Network) -> Vec<LinkId> {
         let mut links: Vec<LinkId> = (self.database.iter())
             .flat_map(|(&origin, entry)| iter_port_links(network, origin, entry.down_ports))
             .collect();
@@ -202,7 +202,7 @@ impl Flood {
         links
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let timeouts = self.adjacencies.values().map(Adjacency::poll_timeout);
         crate::find_earliest(
             timeouts.chain([
@@ -213,7 +213,7 @@ impl Flood {
     }
 
     /// Originates an advertisement if one is due, and passes each due packet to `send_packet`.
-    pub fn flush_packets(
+    pub(crate) fn flush_packets(
         &mut self,
         now_ns: u64,
         network: &Network,
@@ -249,7 +249,7 @@ impl Flood {
 }
 
 /// Iterates over the links on those ports of `relay` whose bit is set in `port_mask`.
-pub fn iter_port_links(
+pub(crate) fn iter_port_links(
     network: &Network,
     relay: RelayId,
     port_mask: u64,

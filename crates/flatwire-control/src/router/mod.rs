@@ -15,12 +15,12 @@ use flatwire_model::{
 
 use self::flood::{Flood, iter_port_links};
 use self::routes::Routes;
-pub use self::wire::{ControlBody, FloodPacket, NeighborState, decode_body};
+pub(crate) use self::wire::{ControlBody, FloodPacket, NeighborState, decode_body};
 use crate::messages::encode;
 use crate::{ControlOutput, EdgeInput};
 
 /// The route index for each route variant, modulo the table's length, which divides 256.
-pub const ROUTE_INDICES: [usize; 4] = [0, 1, 2, 1];
+pub(crate) const ROUTE_INDICES: [usize; 4] = [0, 1, 2, 1];
 /// Link-state changes within this interval are reported together.
 const MIN_REPORT_INTERVAL_NS: u64 = 5 * NS_PER_MS;
 /// Limits the searches for alternative routes, which share a thread with the ingress and egress. A
@@ -28,7 +28,7 @@ const MIN_REPORT_INTERVAL_NS: u64 = 5 * NS_PER_MS;
 const SEARCH_INTERVAL_PER_LINK_NS: u64 = 50_000;
 const SEARCH_BURST_COUNT: u32 = 64;
 
-pub struct Router {
+pub(crate) struct Router {
     relay: RelayId,
     network: Arc<Network>,
     flood: Flood,
@@ -40,7 +40,7 @@ pub struct Router {
 }
 
 impl Router {
-    pub fn new(now_ns: u64, relay: RelayId, network: Arc<Network>) -> Self {
+    pub(crate) fn new(now_ns: u64, relay: RelayId, network: Arc<Network>) -> Self {
         let search_interval_ns = SEARCH_INTERVAL_PER_LINK_NS * network.links.len() as u64;
         Self {
             relay,
@@ -54,16 +54,16 @@ impl Router {
         }
     }
 
-    pub fn get_down_links(&self) -> &Arc<[LinkId]> {
+    pub(crate) fn get_down_links(&self) -> &Arc<[LinkId]> {
         &self.down_links
     }
 
-    pub fn handle_link_state(&mut self, now_ns: u64, port: PortIndex, is_in_service: bool) {
+    pub(crate) fn handle_link_state(&mut self, now_ns: u64, port: PortIndex, is_in_service: bool) {
         self.flood.handle_link_state(now_ns, &self.network, port, is_in_service);
         self.reset_routes();
     }
 
-    pub fn handle_flood_packet(
+    pub(crate) fn handle_flood_packet(
         &mut self,
         port: PortIndex,
         sender: NeighborState,
@@ -73,11 +73,11 @@ impl Router {
         self.flood.handle_packet(port, packet);
     }
 
-    pub fn handle_registration(&mut self, now_ns: u64) {
+    pub(crate) fn handle_registration(&mut self, now_ns: u64) {
         self.flood.handle_registration(now_ns);
     }
 
-    pub fn handle_network(&mut self, network: Arc<Network>) {
+    pub(crate) fn handle_network(&mut self, network: Arc<Network>) {
         self.network = network;
         self.flood.handle_network_change();
         self.flood.is_changed = true;
@@ -92,7 +92,7 @@ impl Router {
     }
 
     /// Returns the record that carries `datagram` to `host`, or `None` if there is no path.
-    pub fn build_record(
+    pub(crate) fn build_record(
         &mut self,
         now_ns: u64,
         host: RelayId,
@@ -111,14 +111,14 @@ impl Router {
         Some(OutboundRecord::Control { path, priority, body: wire::encode_datagram(datagram)? })
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let report_ns = self.flood.is_changed.then_some(self.next_report_ns);
         crate::find_earliest([self.flood.poll_timeout(), report_ns])
     }
 
     /// Appends the due flood records and link-state report to `outputs`. If the link state changed,
     /// returns the links that were down before.
-    pub fn flush_outputs(
+    pub(crate) fn flush_outputs(
         &mut self,
         now_ns: u64,
         outputs: &mut VecDeque<ControlOutput>,

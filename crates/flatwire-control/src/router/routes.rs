@@ -9,7 +9,7 @@ use flatwire_model::{
     PortIndex, RelayId,
 };
 
-pub type ControlPath = ArrayVec<PortIndex, MAX_CONTROL_HOP_COUNT>;
+pub(crate) type ControlPath = ArrayVec<PortIndex, MAX_CONTROL_HOP_COUNT>;
 
 /// A link that is out of service still forwards, so it remains the last resort.
 const DOWN_LINK_COST_NS: u64 = 1_000 * NS_PER_S;
@@ -22,7 +22,7 @@ const REFERENCE_BYTES: u64 = 1_024;
 /// For each relay, the last link of its cheapest path from the root.
 type Tree = Vec<Option<DirectedLinkId>>;
 
-pub struct Routes {
+pub(crate) struct Routes {
     root: RelayId,
     /// In increasing order.
     down_links: Vec<LinkId>,
@@ -33,7 +33,7 @@ pub struct Routes {
 }
 
 impl Routes {
-    pub fn new(root: RelayId, mut down_links: Vec<LinkId>) -> Self {
+    pub(crate) fn new(root: RelayId, mut down_links: Vec<LinkId>) -> Self {
         down_links.sort_unstable();
         Self {
             root,
@@ -45,12 +45,12 @@ impl Routes {
     }
 
     /// Returns whether [`Self::find_path`] needs no search specific to `destination`.
-    pub fn is_cached(&self, destination: RelayId, route_index: usize) -> bool {
+    pub(crate) fn is_cached(&self, destination: RelayId, route_index: usize) -> bool {
         route_index == 0 || self.alternatives.contains_key(&(destination, route_index))
     }
 
     /// Returns the cheapest path that overlaps least with those of lower `route_index`.
-    pub fn find_path(
+    pub(crate) fn find_path(
         &mut self,
         network: &Network,
         destination: RelayId,

@@ -6,13 +6,13 @@ use serde::{Deserialize, Serialize};
 use crate::messages::decode;
 
 /// Most bytes of a [`FloodPacket::Update`] that are not advertisements.
-pub const UPDATE_HEADER_BYTES: usize = 20;
+pub(crate) const UPDATE_HEADER_BYTES: usize = 20;
 /// Addresses from this value on are planners.
 const FIRST_PLANNER_ADDRESS: u16 = 0xff00;
 
 /// One relay's view of its links. Of two advertisements from one origin the greater is the newer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Advertisement {
+pub(crate) struct Advertisement {
     pub sequence_number: u64,
     /// Bit `i` is set if the link on port `i` is out of service.
     pub down_ports: u64,
@@ -22,14 +22,14 @@ pub struct Advertisement {
 
 /// What a relay says about itself in every flood record.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct NeighborState {
+pub(crate) struct NeighborState {
     pub is_starting: bool,
     pub network_version: u64,
 }
 
 /// Follows the [`NeighborState`] in a one-hop record of priority [`ControlPriority::LinkState`].
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum FloodPacket {
+pub(crate) enum FloodPacket {
     Update {
         packet_id: u32,
         /// Asks for the whole database: the sender may have restarted without the receiver
@@ -43,7 +43,7 @@ pub enum FloodPacket {
 }
 
 /// The content of a control record.
-pub enum ControlBody {
+pub(crate) enum ControlBody {
     Flood { sender: NeighborState, packet: FloodPacket },
     Datagram(ControlDatagram),
 }
@@ -64,7 +64,7 @@ fn decode_address(bytes: [u8; 2]) -> NodeId {
 }
 
 /// Returns the record body for `datagram`, or `None` if its payload is too long.
-pub fn encode_datagram(datagram: &ControlDatagram) -> Option<RecordBody> {
+pub(crate) fn encode_datagram(datagram: &ControlDatagram) -> Option<RecordBody> {
     let mut body = RecordBody::new();
     body.extend(encode_address(datagram.source));
     body.extend(encode_address(datagram.destination));
@@ -74,7 +74,7 @@ pub fn encode_datagram(datagram: &ControlDatagram) -> Option<RecordBody> {
 }
 
 /// Parses a record body. Returns `None` if it is malformed.
-pub fn decode_body(priority: ControlPriority, body: &[u8]) -> Option<ControlBody> {
+pub(crate) fn decode_body(priority: ControlPriority, body: &[u8]) -> Option<ControlBody> {
     if priority == ControlPriority::LinkState {
         return decode(body).map(|(sender, packet)| ControlBody::Flood { sender, packet });
     }

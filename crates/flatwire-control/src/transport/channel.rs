@@ -10,14 +10,14 @@ use super::recovery::Recovery;
 use super::wire::{Ack, Frame, Header, MessageKind, append_encoded};
 
 /// A packet that has yet to be sealed.
-pub struct PlainPacket {
+pub(crate) struct PlainPacket {
     pub packet_number: u64,
     pub header_bytes: usize,
     pub bytes: Vec<u8>,
 }
 
 #[derive(Default)]
-pub struct Channel {
+pub(crate) struct Channel {
     pub outbox: Outbox,
     pub recovery: Recovery,
     pub inbox: Inbox,
@@ -31,7 +31,7 @@ pub struct Channel {
 
 impl Channel {
     /// Processes `frame`, and returns the message that it completes.
-    pub fn handle_frame(
+    pub(crate) fn handle_frame(
         &mut self,
         now_ns: u64,
         frame: &Frame,
@@ -54,7 +54,7 @@ impl Channel {
     }
 
     /// Builds a packet of at most `max_bytes` if an acknowledgement is due or a chunk may be sent.
-    pub fn poll_packet(
+    pub(crate) fn poll_packet(
         &mut self,
         now_ns: u64,
         key_id: u8,
@@ -88,7 +88,7 @@ impl Channel {
         Some(PlainPacket { packet_number, header_bytes, bytes })
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         crate::find_earliest([
             self.ack_deadline_ns,
             self.outbox.get_next_deadline_ns(),
@@ -98,7 +98,7 @@ impl Channel {
     }
 
     /// Expires messages and the acknowledgement delay. Appends the expired requests to `failed`.
-    pub fn handle_timeout(&mut self, now_ns: u64, failed: &mut Vec<RequestId>) {
+    pub(crate) fn handle_timeout(&mut self, now_ns: u64, failed: &mut Vec<RequestId>) {
         self.ack_deadline_ns.take_if(|deadline_ns| *deadline_ns <= now_ns);
         self.outbox.remove_expired(now_ns, failed);
         self.inbox.handle_timeout(now_ns);
@@ -106,7 +106,7 @@ impl Channel {
 
     /// Discards the state shared with the peer's earlier boot. Packet numbers and message
     /// identifiers continue, so a mistaken reset cannot make them look like duplicates.
-    pub fn handle_peer_restart(&mut self, failed: &mut Vec<RequestId>) {
+    pub(crate) fn handle_peer_restart(&mut self, failed: &mut Vec<RequestId>) {
         self.outbox.handle_peer_restart(failed);
         *self = Self {
             outbox: std::mem::take(&mut self.outbox),

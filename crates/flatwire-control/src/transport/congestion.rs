@@ -6,9 +6,9 @@
 use flatwire_model::{NS_PER_MS, NS_PER_S};
 
 /// Longest time for which a receiver delays an acknowledgement.
-pub const ACK_DELAY_NS: u64 = 5 * NS_PER_MS;
+pub(crate) const ACK_DELAY_NS: u64 = 5 * NS_PER_MS;
 /// Smallest window, and the packet count at which a receiver acknowledges without delay.
-pub const MIN_WINDOW_PACKETS: usize = 4;
+pub(crate) const MIN_WINDOW_PACKETS: usize = 4;
 const INITIAL_WINDOW_PACKETS: usize = 12;
 const MAX_WINDOW_PACKETS: usize = 768;
 /// The window grows while the round trip exceeds its minimum by less than this.
@@ -19,7 +19,7 @@ const INITIAL_PROBE_TIMEOUT_NS: u64 = 80 * NS_PER_MS;
 const REORDER_ALLOWANCE_NS: u64 = 5 * NS_PER_MS;
 
 #[derive(Debug)]
-pub struct Congestion {
+pub(crate) struct Congestion {
     /// In half packets, so that an acknowledgement can subtract one half.
     doubled_window: usize,
     smoothed_rtt_ns: Option<u64>,
@@ -43,26 +43,26 @@ impl Default for Congestion {
 }
 
 impl Congestion {
-    pub fn get_window_packets(&self) -> usize {
+    pub(crate) fn get_window_packets(&self) -> usize {
         self.doubled_window / 2
     }
 
-    pub fn get_round_trip_limit_ns(&self) -> Option<u64> {
+    pub(crate) fn get_round_trip_limit_ns(&self) -> Option<u64> {
         Some(self.smoothed_rtt_ns? + 4 * self.rtt_variation_ns)
     }
 
-    pub fn get_probe_timeout_ns(&self) -> u64 {
+    pub(crate) fn get_probe_timeout_ns(&self) -> u64 {
         self.get_round_trip_limit_ns().map_or(INITIAL_PROBE_TIMEOUT_NS, |limit_ns| {
             limit_ns + ACK_DELAY_NS + REORDER_ALLOWANCE_NS
         })
     }
 
     /// Returns the age at which a packet is lost if a later one has been acknowledged.
-    pub fn get_loss_delay_ns(&self) -> u64 {
+    pub(crate) fn get_loss_delay_ns(&self) -> u64 {
         self.smoothed_rtt_ns.unwrap_or(0).max(self.latest_rtt_ns) * 9 / 8 + REORDER_ALLOWANCE_NS
     }
 
-    pub fn handle_rtt_sample(&mut self, now_ns: u64, rtt_ns: u64) {
+    pub(crate) fn handle_rtt_sample(&mut self, now_ns: u64, rtt_ns: u64) {
         self.latest_rtt_ns = rtt_ns;
         if rtt_ns <= self.min_rtt_ns || now_ns >= self.min_rtt_expiry_ns {
             self.min_rtt_ns = rtt_ns;
@@ -75,7 +75,7 @@ impl Congestion {
     }
 
     /// Adjusts the window for one acknowledged packet. A window that was not in use does not grow.
-    pub fn handle_ack(&mut self, was_window_limited: bool) {
+    pub(crate) fn handle_ack(&mut self, was_window_limited: bool) {
         if self.latest_rtt_ns > self.min_rtt_ns + TARGET_QUEUE_DELAY_NS {
             self.resize_window(-1);
         } else if was_window_limited {
@@ -83,7 +83,7 @@ impl Congestion {
         }
     }
 
-    pub fn handle_loss(&mut self) {
+    pub(crate) fn handle_loss(&mut self) {
         self.resize_window(-8);
     }
 

@@ -21,14 +21,19 @@ pub struct ReplyHandle {
 /// did not process it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
+    /// No reply arrived in time.
     #[error("no reply arrived within the timeout")]
     Timeout,
+    /// The peer restarted, and has forgotten the request.
     #[error("the peer restarted before it replied")]
     PeerRestarted,
+    /// The request was not queued.
     #[error("the message exceeds the size limit or the send queue to the peer is full")]
     QueueFull,
+    /// The network version in effect has no such node.
     #[error("the peer is not in the network description")]
     UnknownPeer,
+    /// The reply cannot be decoded.
     #[error("the reply is malformed")]
     MalformedReply,
 }
@@ -36,24 +41,15 @@ pub enum RequestError {
 /// A change to the keys that seal messages between this relay and `peer`. Each key serves one
 /// direction of one session.
 #[derive(Clone, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum KeyEvent {
     /// Messages from `peer` that name `key_id` open with `key`.
-    ReceiveKeyAdded {
-        peer: RelayId,
-        key_id: u8,
-        key: [u8; 32],
-    },
-    ReceiveKeyRemoved {
-        peer: RelayId,
-        key_id: u8,
-    },
+    ReceiveKeyAdded { peer: RelayId, key_id: u8, key: [u8; 32] },
+    /// Messages from `peer` that name `key_id` no longer open.
+    ReceiveKeyRemoved { peer: RelayId, key_id: u8 },
     /// Messages to `peer` are sealed with `key` and name `key_id` from now on. No key is selected
     /// twice, so its nonces may start at zero.
-    SendKeySelected {
-        peer: RelayId,
-        key_id: u8,
-        key: [u8; 32],
-    },
+    SendKeySelected { peer: RelayId, key_id: u8, key: [u8; 32] },
 }
 
 impl std::fmt::Debug for KeyEvent {
@@ -69,24 +65,16 @@ impl std::fmt::Debug for KeyEvent {
 
 /// An output of [`Transport::poll_event`](super::Transport::poll_event).
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum TransportEvent {
-    Request {
-        handle: ReplyHandle,
-        body: Vec<u8>,
-    },
+    /// A peer's request, to be answered through `handle`.
+    Request { handle: ReplyHandle, body: Vec<u8> },
     /// The outcome of a request; reported exactly once for each [`RequestId`].
-    Reply {
-        request: RequestId,
-        result: Result<Vec<u8>, RequestError>,
-    },
-    Notification {
-        peer: NodeId,
-        body: Vec<u8>,
-    },
+    Reply { request: RequestId, result: Result<Vec<u8>, RequestError> },
+    /// A one-way message from `peer`.
+    Notification { peer: NodeId, body: Vec<u8> },
     /// The first session with this boot of `peer` is established.
-    Connected {
-        peer: NodeId,
-    },
+    Connected { peer: NodeId },
     /// Reported only between two relays.
     Key(KeyEvent),
 }

@@ -52,7 +52,7 @@ impl PartialMessage {
 }
 
 #[derive(Default)]
-pub struct Inbox {
+pub(crate) struct Inbox {
     partial_messages: BTreeMap<u64, PartialMessage>,
     delivered: DuplicateFilter<1_024>,
     buffered_bytes: usize,
@@ -61,7 +61,7 @@ pub struct Inbox {
 
 impl Inbox {
     /// Stores `chunk`, and returns the body of its message if that is now complete.
-    pub fn handle_chunk(&mut self, now_ns: u64, chunk: &Chunk) -> Option<Vec<u8>> {
+    pub(crate) fn handle_chunk(&mut self, now_ns: u64, chunk: &Chunk) -> Option<Vec<u8>> {
         if self.delivered.is_duplicate(chunk.message_id)
             || chunk.offset as usize + chunk.bytes.len() > MAX_MESSAGE_BYTES
         {
@@ -100,11 +100,11 @@ impl Inbox {
         }
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.sweep_ns
     }
 
-    pub fn handle_timeout(&mut self, now_ns: u64) {
+    pub(crate) fn handle_timeout(&mut self, now_ns: u64) {
         if self.sweep_ns.is_some_and(|sweep_ns| sweep_ns <= now_ns) {
             let messages = &mut self.partial_messages;
             messages.retain(|_, message| !std::mem::replace(&mut message.is_idle, true));

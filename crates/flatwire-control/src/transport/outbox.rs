@@ -14,7 +14,7 @@ const MESSAGE_OVERHEAD_BYTES: usize = 256;
 const MIN_CHUNK_BYTES: usize = 16;
 
 /// A message and its delivery parameters.
-pub struct OutgoingMessage {
+pub(crate) struct OutgoingMessage {
     pub kind: MessageKind,
     pub body: Vec<u8>,
     pub deadline_ns: u64,
@@ -37,13 +37,13 @@ impl Entry {
 /// A range of a message. The position after the last byte stands for the end marker, so that an
 /// empty message has a non-empty range.
 #[derive(Clone)]
-pub struct Segment {
+pub(crate) struct Segment {
     message_id: u64,
     range: Range<u64>,
 }
 
 #[derive(Default)]
-pub struct Outbox {
+pub(crate) struct Outbox {
     entries: BTreeMap<u64, Entry>,
     deadlines: BTreeSet<(u64, u64)>,
     unsent: VecDeque<Segment>,
@@ -53,7 +53,7 @@ pub struct Outbox {
 
 impl Outbox {
     /// Queues `message`. Returns `false` if it exceeds a size limit.
-    pub fn push(&mut self, message: OutgoingMessage) -> bool {
+    pub(crate) fn push(&mut self, message: OutgoingMessage) -> bool {
         let queued_bytes = self.queued_bytes + message.body.len() + MESSAGE_OVERHEAD_BYTES;
         if message.body.len() > MAX_MESSAGE_BYTES || queued_bytes > MAX_QUEUED_BYTES {
             return false;
@@ -69,7 +69,7 @@ impl Outbox {
     }
 
     /// Removes a message, and returns its request identifier if it has one.
-    pub fn remove(&mut self, message_id: u64) -> Option<RequestId> {
+    pub(crate) fn remove(&mut self, message_id: u64) -> Option<RequestId> {
         let message = self.entries.remove(&message_id)?.message;
         self.deadlines.remove(&(message.deadline_ns, message_id));
         self.queued_bytes -= message.body.len() + MESSAGE_OVERHEAD_BYTES;
@@ -80,12 +80,12 @@ impl Outbox {
         message.request
     }
 
-    pub fn get_next_deadline_ns(&self) -> Option<u64> {
+    pub(crate) fn get_next_deadline_ns(&self) -> Option<u64> {
         self.deadlines.first().map(|&(deadline_ns, _)| deadline_ns)
     }
 
     /// Removes the expired messages, and appends the requests among them to `failed`.
-    pub fn remove_expired(&mut self, now_ns: u64, failed: &mut Vec<RequestId>) {
+    pub(crate) fn remove_expired(&mut self, now_ns: u64, failed: &mut Vec<RequestId>) {
         while let Some(&(deadline_ns, message_id)) = self.deadlines.first()
             && deadline_ns <= now_ns
         {
@@ -96,7 +96,7 @@ impl Outbox {
 
     /// Removes the messages that belong to an earlier boot of the peer, and appends the requests
     /// among them to `failed`.
-    pub fn handle_peer_restart(&mut self, failed: &mut Vec<RequestId>) {
+    pub(crate) fn handle_peer_restart(&mut self, failed: &mut Vec<RequestId>) {
         let is_obsolete = |entry: &Entry| {
             entry.is_started || matches!(entry.message.kind, MessageKind::Reply { .. })
         };
@@ -110,12 +110,12 @@ impl Outbox {
     }
 
     /// Returns whether the peer still needs `segment`.
-    pub fn is_outstanding(&self, segment: &Segment) -> bool {
+    pub(crate) fn is_outstanding(&self, segment: &Segment) -> bool {
         let entry = self.entries.get(&segment.message_id);
         entry.is_some_and(|entry| !entry.acknowledged.contains(&segment.range))
     }
 
-    pub fn acknowledge_segment(&mut self, segment: Segment) {
+    pub(crate) fn acknowledge_segment(&mut self, segment: Segment) {
         let Some(entry) = self.entries.get_mut(&segment.message_id) else { return };
         entry.acknowledged.insert(segment.range);
         if entry.message.request.is_none() && entry.acknowledged.contains(&entry.get_full_range()) {
@@ -123,7 +123,7 @@ impl Outbox {
         }
     }
 
-    pub fn requeue_segment(&mut self, segment: Segment) {
+    pub(crate) fn requeue_segment(&mut self, segment: Segment) {
         if self.is_outstanding(&segment) {
             self.unsent.push_front(segment);
         }
@@ -135,13 +135,13 @@ impl Outbox {
         }
     }
 
-    pub fn has_unsent_segment(&mut self) -> bool {
+    pub(crate) fn has_unsent_segment(&mut self) -> bool {
         self.discard_obsolete_segments();
         !self.unsent.is_empty()
     }
 
     /// Appends the next chunk to `packet`, whose size stays within `max_packet_bytes`.
-    pub fn write_chunk(
+    pub(crate) fn write_chunk(
         &mut self,
         packet: &mut Vec<u8>,
         max_packet_bytes: usize,

@@ -11,7 +11,7 @@ use super::{Context, ReplyHandle, RequestError, TransportEvent};
 
 const CONFIRMATION_TIMEOUT_NS: u64 = 10 * NS_PER_S;
 
-pub struct Peer {
+pub(crate) struct Peer {
     id: NodeId,
     pub sessions: Sessions,
     pub boot_id: Option<u64>,
@@ -22,7 +22,7 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub fn new(id: NodeId, context: &mut Context) -> Self {
+    pub(crate) fn new(id: NodeId, context: &mut Context) -> Self {
         Self {
             id,
             sessions: Sessions::new(id, context),
@@ -45,12 +45,16 @@ impl Peer {
     }
 
     /// Queues `message`. Returns `false` if it exceeds a size limit.
-    pub fn queue_message(&mut self, priority: ControlPriority, message: OutgoingMessage) -> bool {
+    pub(crate) fn queue_message(
+        &mut self,
+        priority: ControlPriority,
+        message: OutgoingMessage,
+    ) -> bool {
         self.get_channel(priority).outbox.push(message)
     }
 
     /// Processes a datagram. Returns `None` if it is malformed, replayed or not authentic.
-    pub fn handle_datagram(
+    pub(crate) fn handle_datagram(
         &mut self,
         now_ns: u64,
         mut datagram: ControlDatagram,
@@ -149,7 +153,11 @@ impl Peer {
     }
 
     /// Builds the next datagram: handshake messages first, then the channels in priority order.
-    pub fn poll_datagram(&mut self, now_ns: u64, context: &mut Context) -> Option<ControlDatagram> {
+    pub(crate) fn poll_datagram(
+        &mut self,
+        now_ns: u64,
+        context: &mut Context,
+    ) -> Option<ControlDatagram> {
         let handshake_priority = self.get_handshake_priority(context);
         let (priority, route_variant, payload) =
             if let Some((route_variant, payload)) = self.sessions.poll_response() {
@@ -192,12 +200,12 @@ impl Peer {
         })
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let channels = self.channels.iter().flatten().map(|channel| channel.poll_timeout());
         crate::find_earliest(channels.chain([self.sessions.poll_timeout()]))
     }
 
-    pub fn handle_timeout(&mut self, now_ns: u64, context: &mut Context) {
+    pub(crate) fn handle_timeout(&mut self, now_ns: u64, context: &mut Context) {
         self.sessions.handle_timeout(now_ns, context);
         let route_variant = self.route.get_variant(now_ns);
         let (mut failed, mut is_route_suspect) = (Vec::new(), false);

@@ -4,10 +4,10 @@ use std::ops::Range;
 
 /// Sorted, non-adjacent, non-empty ranges.
 #[derive(Debug, Default)]
-pub struct RangeSet(Vec<Range<u64>>);
+pub(crate) struct RangeSet(Vec<Range<u64>>);
 
 impl RangeSet {
-    pub fn insert(&mut self, mut range: Range<u64>) {
+    pub(crate) fn insert(&mut self, mut range: Range<u64>) {
         let first = self.0.partition_point(|other| other.end < range.start);
         let end = self.0.partition_point(|other| other.start <= range.end);
         if first < end {
@@ -19,7 +19,7 @@ impl RangeSet {
     }
 
     /// Returns whether the set holds every member of `range`, which must not be empty.
-    pub fn contains(&self, range: &Range<u64>) -> bool {
+    pub(crate) fn contains(&self, range: &Range<u64>) -> bool {
         let index = self.0.partition_point(|other| other.end < range.end);
         self.0.get(index).is_some_and(|other| other.start <= range.start)
     }
@@ -28,25 +28,25 @@ impl RangeSet {
 /// Detects duplicates among sequence numbers in bounded memory. Numbers below the oldest retained
 /// range count as duplicates.
 #[derive(Debug, Default)]
-pub struct DuplicateFilter<const MAX_RANGE_COUNT: usize> {
+pub(crate) struct DuplicateFilter<const MAX_RANGE_COUNT: usize> {
     received: RangeSet,
     floor: u64,
 }
 
 impl<const MAX_RANGE_COUNT: usize> DuplicateFilter<MAX_RANGE_COUNT> {
-    pub fn is_duplicate(&self, number: u64) -> bool {
+    pub(crate) fn is_duplicate(&self, number: u64) -> bool {
         number < self.floor || number == u64::MAX || self.received.contains(&(number..number + 1))
     }
 
     /// Records `number`, which must not be a duplicate.
-    pub fn insert(&mut self, number: u64) {
+    pub(crate) fn insert(&mut self, number: u64) {
         self.received.insert(number..number + 1);
         if self.received.0.len() > MAX_RANGE_COUNT {
             self.floor = self.received.0.remove(0).end;
         }
     }
 
-    pub fn get_ranges(&self) -> &[Range<u64>] {
+    pub(crate) fn get_ranges(&self) -> &[Range<u64>] {
         &self.received.0
     }
 }

@@ -17,7 +17,7 @@ struct SentPacket {
 }
 
 #[derive(Default)]
-pub struct Recovery {
+pub(crate) struct Recovery {
     in_flight: BTreeMap<u64, SentPacket>,
     pub congestion: Congestion,
     /// One past the largest acknowledged packet number.
@@ -33,7 +33,7 @@ pub struct Recovery {
 
 impl Recovery {
     /// Returns whether a packet with chunks may be sent now.
-    pub fn check_window(&mut self) -> bool {
+    pub(crate) fn check_window(&mut self) -> bool {
         let is_open = self.in_flight.len() < self.congestion.get_window_packets();
         if !is_open && let Some((&packet_number, _)) = self.in_flight.last_key_value() {
             self.window_limited_end = packet_number + 1;
@@ -41,16 +41,21 @@ impl Recovery {
         is_open || self.is_probe_due
     }
 
-    pub fn get_acknowledged_end(&self) -> u64 {
+    pub(crate) fn get_acknowledged_end(&self) -> u64 {
         self.acknowledged_end
     }
 
-    pub fn record_packet(&mut self, now_ns: u64, packet_number: u64, segments: Vec<Segment>) {
+    pub(crate) fn record_packet(
+        &mut self,
+        now_ns: u64,
+        packet_number: u64,
+        segments: Vec<Segment>,
+    ) {
         self.is_probe_due = false;
         self.in_flight.insert(packet_number, SentPacket { sent_ns: now_ns, segments });
     }
 
-    pub fn handle_ack(&mut self, now_ns: u64, ack: &Ack, outbox: &mut Outbox) {
+    pub(crate) fn handle_ack(&mut self, now_ns: u64, ack: &Ack, outbox: &mut Outbox) {
         for range in ack.iter_ranges() {
             while let Some((&packet_number, _)) = self.in_flight.range(range.clone()).next_back()
                 && let Some(packet) = self.in_flight.remove(&packet_number)
@@ -84,12 +89,12 @@ impl Recovery {
         Some(packet.sent_ns.max(self.progress_ns) + backoff_ns.min(MAX_BACKOFF_NS).max(base_ns))
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.get_loss_deadline_ns().or_else(|| self.get_probe_deadline_ns())
     }
 
     /// Requeues the segments of lost packets, and returns the number of those packets.
-    pub fn detect_losses(&mut self, now_ns: u64, outbox: &mut Outbox) -> u64 {
+    pub(crate) fn detect_losses(&mut self, now_ns: u64, outbox: &mut Outbox) -> u64 {
         let mut lost_count = 0;
         while self.get_loss_deadline_ns().is_some_and(|deadline_ns| deadline_ns <= now_ns) {
             self.requeue_oldest_packet(outbox);
@@ -106,7 +111,7 @@ impl Recovery {
     }
 
     /// Prepares a probe if acknowledgements have stopped, and returns whether they have.
-    pub fn detect_timeout(&mut self, now_ns: u64, outbox: &mut Outbox) -> bool {
+    pub(crate) fn detect_timeout(&mut self, now_ns: u64, outbox: &mut Outbox) -> bool {
         if self.get_probe_deadline_ns().is_none_or(|deadline_ns| deadline_ns > now_ns) {
             return false;
         }

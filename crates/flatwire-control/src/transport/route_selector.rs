@@ -13,34 +13,34 @@ const ANSWERED_LIFETIME_NS: u64 = 150 * NS_PER_MS;
 /// The variant is a wrapping counter that both peers advance and the later value of which wins, so
 /// that acknowledgements leave a failed route together with the data.
 #[derive(Default)]
-pub struct RouteSelector {
+pub(crate) struct RouteSelector {
     variant: u8,
     expiry_ns: u64,
 }
 
 impl RouteSelector {
-    pub fn get_variant(&self, now_ns: u64) -> u8 {
+    pub(crate) fn get_variant(&self, now_ns: u64) -> u8 {
         if now_ns < self.expiry_ns {
             return self.variant;
         }
         usize::from(self.variant).next_multiple_of(ROUTE_INDICES.len()) as u8
     }
 
-    pub fn select_next(&mut self, now_ns: u64) {
+    pub(crate) fn select_next(&mut self, now_ns: u64) {
         let variant = self.get_variant(now_ns).wrapping_add(1);
         *self = Self { variant, expiry_ns: now_ns + UNANSWERED_LIFETIME_NS };
     }
 
     /// Takes the `variant` of a packet that acknowledges new data. If that is the cheapest route, the
     /// peer has not seen an alternative, so the cheapest route works both ways and was only slow.
-    pub fn handle_acknowledgement(&mut self, variant: u8) {
+    pub(crate) fn handle_acknowledgement(&mut self, variant: u8) {
         if usize::from(variant).is_multiple_of(ROUTE_INDICES.len()) {
             self.expiry_ns = 0;
         }
     }
 
     /// Takes the `variant` of a received packet, and adopts it if it is ahead of the current one.
-    pub fn follow_peer(&mut self, now_ns: u64, variant: u8) {
+    pub(crate) fn follow_peer(&mut self, now_ns: u64, variant: u8) {
         let expiry_ns = now_ns + ANSWERED_LIFETIME_NS;
         match variant.wrapping_sub(self.get_variant(now_ns)).cast_signed() {
             1.. => *self = Self { variant, expiry_ns },

@@ -12,14 +12,14 @@ const MESSAGE_KEY_LABEL: &[u8] = b"flow messages";
 
 /// The payload of both handshake messages.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Hello {
+pub(crate) struct Hello {
     /// A fixed-size array, so that the message size does not depend on the value.
     pub boot_id: [u8; 8],
     /// The value that selects this session in packets to the sender of the payload.
     pub key_id: u8,
 }
 
-pub struct Session {
+pub(crate) struct Session {
     pub local_key_id: u8,
     pub remote_key_id: u8,
     pub peer_boot_id: u64,
@@ -43,7 +43,7 @@ impl Context {
 
 impl Session {
     /// Derives the session's keys and reports its receive key.
-    pub fn new(
+    pub(crate) fn new(
         peer: NodeId,
         keys: &SessionKeys,
         local_key_id: u8,
@@ -66,26 +66,26 @@ impl Session {
         }
     }
 
-    pub fn report_selection(&self, peer: NodeId, context: &mut Context) {
+    pub(crate) fn report_selection(&self, peer: NodeId, context: &mut Context) {
         let (key_id, key) = (self.remote_key_id, *self.message_send_key.as_bytes());
         context.report_key(peer, |peer| KeyEvent::SendKeySelected { peer, key_id, key });
     }
 
-    pub fn report_removal(self, peer: NodeId, context: &mut Context) {
+    pub(crate) fn report_removal(self, peer: NodeId, context: &mut Context) {
         context.report_key(peer, |peer| KeyEvent::ReceiveKeyRemoved {
             peer,
             key_id: self.local_key_id,
         });
     }
 
-    pub fn seal_packet(&self, nonce: u64, packet: PlainPacket) -> Vec<u8> {
+    pub(crate) fn seal_packet(&self, nonce: u64, packet: PlainPacket) -> Vec<u8> {
         let mut bytes = packet.bytes;
         bytes.extend([0; TAG_BYTES]);
         self.send_cipher.seal_in_place(nonce, &[], &mut bytes[packet.header_bytes..]);
         bytes
     }
 
-    pub fn open_packet<'a>(&self, nonce: u64, sealed: &'a mut [u8]) -> Option<&'a [u8]> {
+    pub(crate) fn open_packet<'a>(&self, nonce: u64, sealed: &'a mut [u8]) -> Option<&'a [u8]> {
         Some(self.receive_cipher.open_in_place(nonce, &[], sealed).ok()?)
     }
 }

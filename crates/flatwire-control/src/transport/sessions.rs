@@ -35,7 +35,7 @@ struct UnconfirmedSession {
     response: Vec<u8>,
 }
 
-pub struct Sessions {
+pub(crate) struct Sessions {
     peer: NodeId,
     pub timer: HandshakeTimer,
     /// In order of establishment; the last one sends. All belong to one boot of the peer.
@@ -60,7 +60,7 @@ fn encode_hello(key_id: u8, context: &Context) -> Vec<u8> {
 }
 
 impl Sessions {
-    pub fn new(peer: NodeId, context: &mut Context) -> Self {
+    pub(crate) fn new(peer: NodeId, context: &mut Context) -> Self {
         Self {
             peer,
             timer: HandshakeTimer::default(),
@@ -75,12 +75,12 @@ impl Sessions {
         }
     }
 
-    pub fn get_sending_session(&self) -> Option<&Session> {
+    pub(crate) fn get_sending_session(&self) -> Option<&Session> {
         self.established.last()
     }
 
     /// Requests a handshake unless a session is established.
-    pub fn connect(&mut self, now_ns: u64) {
+    pub(crate) fn connect(&mut self, now_ns: u64) {
         if self.established.is_empty() {
             self.timer.request_initiation(now_ns);
         }
@@ -103,7 +103,11 @@ impl Sessions {
     }
 
     /// Returns the payload of an initiation if one is due.
-    pub fn poll_initiation(&mut self, now_ns: u64, context: &mut Context) -> Option<Vec<u8>> {
+    pub(crate) fn poll_initiation(
+        &mut self,
+        now_ns: u64,
+        context: &mut Context,
+    ) -> Option<Vec<u8>> {
         self.timer.get_due_ns().filter(|&due_ns| due_ns <= now_ns)?;
         if self.initiation.is_none() {
             if matches!(self.peer, NodeId::Relay(_))
@@ -139,11 +143,11 @@ impl Sessions {
     }
 
     /// Returns the route variant and payload of a response if one is due.
-    pub fn poll_response(&mut self) -> Option<(u8, Vec<u8>)> {
+    pub(crate) fn poll_response(&mut self) -> Option<(u8, Vec<u8>)> {
         self.unsent_response.take()
     }
 
-    pub fn handle_initiation(
+    pub(crate) fn handle_initiation(
         &mut self,
         now_ns: u64,
         message: &[u8],
@@ -178,7 +182,7 @@ impl Sessions {
         Some(())
     }
 
-    pub fn handle_response(
+    pub(crate) fn handle_response(
         &mut self,
         now_ns: u64,
         key_id: u8,
@@ -195,7 +199,7 @@ impl Sessions {
 
     /// Opens a data packet. A failure suggests that the peer holds a session that this node lost in
     /// a restart, so it starts a handshake.
-    pub fn open_packet<'a>(
+    pub(crate) fn open_packet<'a>(
         &mut self,
         now_ns: u64,
         key_id: u8,
@@ -244,25 +248,25 @@ impl Sessions {
     }
 
     /// Ends all sessions and handshakes.
-    pub fn revoke_keys(&mut self, context: &mut Context) {
+    pub(crate) fn revoke_keys(&mut self, context: &mut Context) {
         self.remove_sessions(context, |_| true);
         (self.initiation, self.timer) = Default::default();
     }
 
     /// Starts a handshake with the new static keys and limits the lifetime of the present sessions.
-    pub fn rotate_keys(&mut self, now_ns: u64) {
+    pub(crate) fn rotate_keys(&mut self, now_ns: u64) {
         let key_ids = (0..=u8::MAX).filter(|&key_id| self.find_session(key_id).is_some()).collect();
         self.expiring = Some((now_ns + REPLACED_KEY_LIFETIME_NS, key_ids));
         self.initiation = None;
         self.timer.request_initiation(now_ns);
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let expiry_ns = self.expiring.as_ref().map(|&(expiry_ns, _)| expiry_ns);
         crate::find_earliest([self.timer.get_due_ns(), expiry_ns])
     }
 
-    pub fn handle_timeout(&mut self, now_ns: u64, context: &mut Context) {
+    pub(crate) fn handle_timeout(&mut self, now_ns: u64, context: &mut Context) {
         if let Some((_, key_ids)) = self.expiring.take_if(|(expiry_ns, _)| *expiry_ns <= now_ns) {
             self.remove_sessions(context, |session| key_ids.contains(&session.local_key_id));
         }

@@ -7,11 +7,11 @@ use flatwire_model::ControlPriority;
 use serde::{Deserialize, Serialize};
 
 /// Most ranges in one acknowledgement.
-pub const MAX_ACK_RANGE_COUNT: usize = 12;
+pub(crate) const MAX_ACK_RANGE_COUNT: usize = 12;
 
 /// The cleartext prefix of a payload.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Header {
+pub(crate) enum Header {
     /// Precedes the first Noise message.
     Initiation,
     /// Precedes the second Noise message. `key_id` is the one that the initiator chose.
@@ -21,7 +21,7 @@ pub enum Header {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum MessageKind {
+pub(crate) enum MessageKind {
     /// Proves to a responder that the initiator holds the session keys.
     Confirmation,
     Notification,
@@ -33,7 +33,7 @@ pub enum MessageKind {
 
 /// A part of a message.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Chunk<'a> {
+pub(crate) struct Chunk<'a> {
     pub message_id: u64,
     pub kind: MessageKind,
     pub offset: u32,
@@ -48,14 +48,14 @@ fn serialize_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<
 
 /// Received packet numbers, as (gap, length) pairs that descend from `end`.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Ack {
+pub(crate) struct Ack {
     end: u64,
     runs: ArrayVec<(u64, u64), MAX_ACK_RANGE_COUNT>,
 }
 
 impl Ack {
     /// Encodes the last `range_count` of the ascending `ranges`.
-    pub fn from_ranges(ranges: &[Range<u64>], range_count: usize) -> Self {
+    pub(crate) fn from_ranges(ranges: &[Range<u64>], range_count: usize) -> Self {
         let end = ranges.last().map_or(0, |range| range.end);
         let mut cursor = end;
         let runs = ranges.iter().rev().take(range_count.min(MAX_ACK_RANGE_COUNT)).map(|range| {
@@ -65,7 +65,7 @@ impl Ack {
     }
 
     /// Iterates over the acknowledged ranges in descending order.
-    pub fn iter_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+    pub(crate) fn iter_ranges(&self) -> impl Iterator<Item = Range<u64>> {
         self.runs.iter().scan(self.end, |cursor, &(gap, length)| {
             let end = cursor.checked_sub(gap)?;
             *cursor = end.checked_sub(length)?;
@@ -75,24 +75,24 @@ impl Ack {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Frame<'a> {
+pub(crate) enum Frame<'a> {
     Ack(Ack),
     #[serde(borrow)]
     Chunk(Chunk<'a>),
 }
 
 /// Appends the encoding of `value` to `buffer`.
-pub fn append_encoded<T: Serialize>(buffer: &mut Vec<u8>, value: &T) {
+pub(crate) fn append_encoded<T: Serialize>(buffer: &mut Vec<u8>, value: &T) {
     postcard::to_extend(value, buffer).expect("headers and frames contain only serializable types");
 }
 
 /// Returns the encoded size of `frame`.
-pub fn compute_frame_bytes(frame: &Frame) -> usize {
+pub(crate) fn compute_frame_bytes(frame: &Frame) -> usize {
     postcard::serialized_size(frame).expect("frames contain only serializable types")
 }
 
 /// Iterates over the frames of an opened packet, up to the first malformed one.
-pub fn iter_frames(mut bytes: &[u8]) -> impl Iterator<Item = Frame<'_>> {
+pub(crate) fn iter_frames(mut bytes: &[u8]) -> impl Iterator<Item = Frame<'_>> {
     std::iter::from_fn(move || {
         let (frame, remaining) = postcard::take_from_bytes(bytes).ok()?;
         bytes = remaining;
@@ -101,6 +101,6 @@ pub fn iter_frames(mut bytes: &[u8]) -> impl Iterator<Item = Frame<'_>> {
 }
 
 /// Returns a packet's nonce, which authenticates its priority and number, or `None` on overflow.
-pub fn compute_nonce(priority: ControlPriority, packet_number: u64) -> Option<u64> {
+pub(crate) fn compute_nonce(priority: ControlPriority, packet_number: u64) -> Option<u64> {
     Some(packet_number.checked_mul(8)? + priority as u64)
 }

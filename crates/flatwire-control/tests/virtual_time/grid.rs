@@ -9,13 +9,13 @@ use flatwire_model::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub const PLANNERS: [NodeId; 3] =
+pub(crate) const PLANNERS: [NodeId; 3] =
     [NodeId::Planner(PlannerId(0)), NodeId::Planner(PlannerId(1)), NodeId::Planner(PlannerId(2))];
 const LINK_LATENCY_NS: u64 = NS_PER_MS;
 const MAX_QUEUE_DELAY_NS: u64 = 500 * NS_PER_MS;
 
 #[derive(Clone)]
-pub struct Packet {
+pub(crate) struct Packet {
     pub relay: usize,
     pub port: PortIndex,
     pub priority: ControlPriority,
@@ -23,7 +23,7 @@ pub struct Packet {
     path: VecDeque<PortIndex>,
 }
 
-pub struct Grid {
+pub(crate) struct Grid {
     pub now_ns: u64,
     pub network: Arc<Network>,
     /// `None` for a crashed relay.
@@ -41,11 +41,11 @@ pub struct Grid {
     rng: ChaCha8Rng,
 }
 
-pub fn create_private_key(index: usize) -> PrivateKey {
+pub(crate) fn create_private_key(index: usize) -> PrivateKey {
     PrivateKey::from_bytes([index as u8 + 1; 32])
 }
 
-pub fn to_node(relay: usize) -> NodeId {
+pub(crate) fn to_node(relay: usize) -> NodeId {
     NodeId::Relay(RelayId::from_index(relay))
 }
 
@@ -72,7 +72,7 @@ fn build_network(row_count: usize, column_count: usize, capacity_bps: u64) -> Ne
 
 impl Grid {
     /// Starts every node, and runs for a second so that the relays are connected to the planners.
-    pub fn new(row_count: usize, column_count: usize, capacity_bps: u64) -> Self {
+    pub(crate) fn new(row_count: usize, column_count: usize, capacity_bps: u64) -> Self {
         let network = Arc::new(build_network(row_count, column_count, capacity_bps));
         let mut grid = Self {
             now_ns: 0,
@@ -94,7 +94,7 @@ impl Grid {
         grid
     }
 
-    pub fn create_planner(&mut self, index: usize) -> Transport {
+    pub(crate) fn create_planner(&mut self, index: usize) -> Transport {
         Transport::new(
             PLANNERS[index],
             self.network.clone(),
@@ -104,7 +104,7 @@ impl Grid {
     }
 
     /// Boots a relay with all of its ports in service. Its neighbors are not told.
-    pub fn start_relay(&mut self, index: usize) {
+    pub(crate) fn start_relay(&mut self, index: usize) {
         let (id, key) = (RelayId::from_index(index), create_private_key(index));
         let mut relay =
             RelayControl::new(self.now_ns, id, self.network.clone(), key, self.rng.random());
@@ -116,7 +116,7 @@ impl Grid {
     }
 
     /// Tells the neighbors of a relay the state of their links to it.
-    pub fn notify_neighbors(&mut self, index: usize, is_in_service: bool) {
+    pub(crate) fn notify_neighbors(&mut self, index: usize, is_in_service: bool) {
         for &direction in &self.network.relays[index].ports {
             if let Some(neighbor) =
                 &mut self.relays[self.network.get_receiver(direction).to_index()]
@@ -130,11 +130,11 @@ impl Grid {
         }
     }
 
-    pub fn get_relay(&mut self, index: usize) -> &mut RelayControl {
+    pub(crate) fn get_relay(&mut self, index: usize) -> &mut RelayControl {
         self.relays[index].as_mut().unwrap()
     }
 
-    pub fn send_to_relay(&mut self, source: usize, destination: usize, body: &[u8]) {
+    pub(crate) fn send_to_relay(&mut self, source: usize, destination: usize, body: &[u8]) {
         let now_ns = self.now_ns;
         self.get_relay(source).send_to_relay(
             now_ns,
@@ -143,7 +143,7 @@ impl Grid {
         );
     }
 
-    pub fn list_peer_messages(&self, relay: usize) -> Vec<&[u8]> {
+    pub(crate) fn list_peer_messages(&self, relay: usize) -> Vec<&[u8]> {
         let bodies = self.edge_inputs[relay].iter().filter_map(|input| match input {
             EdgeInput::PeerMessage { body, .. } => Some(&body[..]),
             _ => None,
@@ -151,7 +151,7 @@ impl Grid {
         bodies.collect()
     }
 
-    pub fn run_for_ms(&mut self, duration_ms: u64) {
+    pub(crate) fn run_for_ms(&mut self, duration_ms: u64) {
         let end_ns = self.now_ns + duration_ms * NS_PER_MS;
         loop {
             while self.poll_nodes() {}
@@ -215,7 +215,7 @@ impl Grid {
     }
 
     /// Moves `packet` onto its next link, or delivers it at the end of its path.
-    pub fn forward_packet(&mut self, mut packet: Packet) {
+    pub(crate) fn forward_packet(&mut self, mut packet: Packet) {
         let Some(control) = &mut self.relays[packet.relay] else { return };
         let Some(port) = packet.path.pop_front() else {
             control.handle_record(self.now_ns, packet.port, packet.priority, &packet.body);

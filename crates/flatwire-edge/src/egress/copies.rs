@@ -40,13 +40,13 @@ fn is_at_or_before(sequence: u64, reference: u64) -> bool {
 
 impl EgressFlow {
     /// Returns whether a copy with this origin leaves the receiver as much time as a booked record.
-    pub fn is_copy_fresh(&self, now_ns: u64, origin_ns: u64) -> bool {
+    pub(crate) fn is_copy_fresh(&self, now_ns: u64, origin_ns: u64) -> bool {
         origin_ns + self.bound_ns > now_ns + EGRESS_ALLOWANCE_NS
     }
 
     /// Returns whether a message that only a spare copy has supplied may go to the receiver whose
     /// session started at `started_ns`.
-    pub fn can_forward_copy(
+    pub(crate) fn can_forward_copy(
         &mut self,
         context: &Context,
         now_ns: u64,

@@ -18,17 +18,17 @@ struct FinishedRange {
 pub(super) struct FinishedMessages(InlineMap<Key, FinishedRange>);
 
 impl FinishedMessages {
-    pub fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     /// If the message is finished, returns a time no earlier than its arrival.
-    pub fn get_arrival_ns(&mut self, key: Key) -> Option<u64> {
+    pub(crate) fn get_arrival_ns(&mut self, key: Key) -> Option<u64> {
         Some(self.find_range(key)?.arrival_ns)
     }
 
     /// Adds a message that is not in the filter. Returns whether it starts a new range.
-    pub fn insert_message(&mut self, (destination, sequence): Key, arrival_ns: u64) -> bool {
+    pub(crate) fn insert_message(&mut self, (destination, sequence): Key, arrival_ns: u64) -> bool {
         let previous = sequence.checked_sub(1);
         if let Some(range) = previous.and_then(|previous| self.find_range((destination, previous)))
         {
@@ -41,7 +41,7 @@ impl FinishedMessages {
         true
     }
 
-    pub fn remove_range(&mut self, first_key: Key) {
+    pub(crate) fn remove_range(&mut self, first_key: Key) {
         self.0.remove(&first_key);
     }
 

@@ -15,18 +15,22 @@ impl<K, V> Default for InlineMap<K, V> {
 }
 
 impl<K: Ord, V> InlineMap<K, V> {
-    pub fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.inline.is_none() && self.overflow.is_empty()
     }
 
-    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+    pub(crate) fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         match &mut self.inline {
             Some((inline_key, value)) if inline_key == key => Some(value),
             _ => self.overflow.get_mut(key).map(Box::as_mut),
         }
     }
 
-    pub fn get_or_insert_with(&mut self, key: K, create_value: impl FnOnce() -> V) -> &mut V {
+    pub(crate) fn get_or_insert_with(
+        &mut self,
+        key: K,
+        create_value: impl FnOnce() -> V,
+    ) -> &mut V {
         let is_inline = match &self.inline {
             Some((inline_key, _)) => *inline_key == key,
             None => !self.overflow.contains_key(&key),
@@ -38,7 +42,7 @@ impl<K: Ord, V> InlineMap<K, V> {
         }
     }
 
-    pub fn remove(&mut self, key: &K) -> Option<V> {
+    pub(crate) fn remove(&mut self, key: &K) -> Option<V> {
         if let Some((_, value)) = self.inline.take_if(|(inline_key, _)| inline_key == key) {
             return Some(value);
         }
@@ -51,7 +55,7 @@ impl<K: Ord, V> InlineMap<K, V> {
     }
 
     /// Returns the entry with the greatest key that is at most `max_key`.
-    pub fn find_last_mut(&mut self, max_key: &K) -> Option<(&K, &mut V)> {
+    pub(crate) fn find_last_mut(&mut self, max_key: &K) -> Option<(&K, &mut V)> {
         let inline = self.inline.as_mut().filter(|(key, _)| key <= max_key);
         let overflow = self.overflow.range_mut(..=max_key).next_back();
         let inline = inline.map(|(key, value)| (&*key, value));

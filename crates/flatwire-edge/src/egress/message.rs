@@ -50,10 +50,10 @@ pub(super) struct EgressMessage {
 }
 
 impl Content {
-    pub const EMPTY: Self = Self::Partial { buffer: Vec::new(), missing_mask: u64::MAX };
+    pub(crate) const EMPTY: Self = Self::Partial { buffer: Vec::new(), missing_mask: u64::MAX };
 
     /// Returns whether the fragment is new.
-    pub fn add_fragment(
+    pub(crate) fn add_fragment(
         &mut self,
         max_message_bytes: usize,
         fragment: Fragment,

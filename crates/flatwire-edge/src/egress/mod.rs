@@ -47,7 +47,7 @@ pub(crate) struct Egress {
 }
 
 impl Egress {
-    pub fn install_flow(&mut self, context: &mut Context, grant: &Arc<Grant>) {
+    pub(crate) fn install_flow(&mut self, context: &mut Context, grant: &Arc<Grant>) {
         let relay = context.relay;
         for (leg_index, leg) in grant.legs.iter().enumerate() {
             let ends_here = leg.routes.iter().any(|route| route.egress == relay);
@@ -68,7 +68,7 @@ impl Egress {
         }
     }
 
-    pub fn remove_flow(&mut self, now_ns: u64, id: FlowId) {
+    pub(crate) fn remove_flow(&mut self, now_ns: u64, id: FlowId) {
         if let Some(flow) = self.flows.get_flow_mut(id) {
             let deletion_ns =
                 *flow.deletion_ns.get_or_insert(now_ns + flow.bound_ns + RETENTION_NS);
@@ -76,11 +76,11 @@ impl Egress {
         }
     }
 
-    pub fn count_flows(&self) -> usize {
+    pub(crate) fn count_flows(&self) -> usize {
         self.flows.count_flows()
     }
 
-    pub fn get_latency(&self, now_ns: u64, id: FlowId) -> FlowLatency {
+    pub(crate) fn get_latency(&self, now_ns: u64, id: FlowId) -> FlowLatency {
         let mut flows = self.flows.iter_hinted_flows(id.into());
         let flow = flows.find(|flow| flow.id == id && flow.latency.message_count > 0);
         flow.map_or_else(FlowLatency::default, |flow| FlowLatency {
@@ -89,15 +89,15 @@ impl Egress {
         })
     }
 
-    pub fn get_wait_limit(&self, hint: FlowHint) -> WaitLimit {
+    pub(crate) fn get_wait_limit(&self, hint: FlowHint) -> WaitLimit {
         self.flows.get_wait_limit(hint)
     }
 
-    pub fn prefetch_flows(&self, hints: impl Iterator<Item = FlowHint>) {
+    pub(crate) fn prefetch_flows(&self, hints: impl Iterator<Item = FlowHint>) {
         self.flows.prefetch_flows(hints);
     }
 
-    pub fn handle_record(
+    pub(crate) fn handle_record(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -127,7 +127,7 @@ impl Egress {
         }
     }
 
-    pub fn handle_fragment(
+    pub(crate) fn handle_fragment(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -188,7 +188,7 @@ impl Egress {
         }
     }
 
-    pub fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
         let mut timer_count = 0;
         while timer_count < MAX_STEP_ITEM_COUNT
             && let Some(batch) = self.timers.pop_due_batch(now_ns)
@@ -200,7 +200,7 @@ impl Egress {
         self.receipts.handle_timeout(context, now_ns);
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.timers.poll_timeout().into_iter().chain(self.receipts.poll_timeout()).min()
     }
 

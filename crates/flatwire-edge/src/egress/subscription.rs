@@ -45,7 +45,7 @@ impl Subscription {
 
 impl Egress {
     /// Starts a receiver session, or resumes one and repeats its unacknowledged messages.
-    pub fn handle_subscribe(
+    pub(crate) fn handle_subscribe(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -107,7 +107,7 @@ impl Egress {
         keys
     }
 
-    pub fn handle_disconnect(&mut self, now_ns: u64, client: Client) {
+    pub(crate) fn handle_disconnect(&mut self, now_ns: u64, client: Client) {
         if let Some(subscription) = self.subscriptions.get_mut(&client.endpoint)
             && subscription
                 .connection
@@ -119,7 +119,7 @@ impl Egress {
     }
 
     /// Turns the receiver's statement into receipts, also for messages that took the other egress.
-    pub fn handle_acknowledgement(
+    pub(crate) fn handle_acknowledgement(
         &mut self,
         context: &mut Context,
         now_ns: u64,

@@ -84,7 +84,7 @@ pub(super) struct FlowTable {
 }
 
 impl FlowTable {
-    pub fn add_source(&mut self, grant: &Arc<Grant>, source: Source, wait_limit: WaitLimit) {
+    pub(crate) fn add_source(&mut self, grant: &Arc<Grant>, source: Source, wait_limit: WaitLimit) {
         let hinted = self.flows.entry(grant.flow.into()).or_default();
         let index = hinted.iter().position(|flow| flow.id == grant.flow).unwrap_or_else(|| {
             hinted.push(Box::new(EgressFlow::new(grant)));
@@ -104,28 +104,28 @@ impl FlowTable {
     }
 
     /// Returns the flow unless it is deleted.
-    pub fn get_flow_mut(&mut self, id: FlowId) -> Option<&mut EgressFlow> {
+    pub(crate) fn get_flow_mut(&mut self, id: FlowId) -> Option<&mut EgressFlow> {
         self.get_entry_mut(id).filter(|flow| !flow.sources.is_empty())
     }
 
     /// Also returns a deleted flow that still has messages.
-    pub fn get_entry_mut(&mut self, id: FlowId) -> Option<&mut EgressFlow> {
+    pub(crate) fn get_entry_mut(&mut self, id: FlowId) -> Option<&mut EgressFlow> {
         self.flows.get_mut(&id.into())?.iter_mut().map(Box::as_mut).find(|flow| flow.id == id)
     }
 
-    pub fn count_flows(&self) -> usize {
+    pub(crate) fn count_flows(&self) -> usize {
         self.flows.values().flatten().filter(|flow| flow.deletion_ns.is_none()).count()
     }
 
-    pub fn iter_hinted_flows(&self, hint: FlowHint) -> impl Iterator<Item = &EgressFlow> {
+    pub(crate) fn iter_hinted_flows(&self, hint: FlowHint) -> impl Iterator<Item = &EgressFlow> {
         self.flows.get(&hint).into_iter().flatten().map(Box::as_ref)
     }
 
-    pub fn prefetch_flows(&self, hints: impl Iterator<Item = FlowHint>) {
+    pub(crate) fn prefetch_flows(&self, hints: impl Iterator<Item = FlowHint>) {
         prefetch_entries(hints.filter_map(|hint| self.flows.get(&hint)?.first().map(Box::as_ref)));
     }
 
-    pub fn get_wait_limit(&self, hint: FlowHint) -> WaitLimit {
+    pub(crate) fn get_wait_limit(&self, hint: FlowHint) -> WaitLimit {
         self.wait_limits.get(hint.to_index()).copied().unwrap_or(WaitLimit::MAX)
     }
 
@@ -136,7 +136,7 @@ impl FlowTable {
     }
 
     /// Iterates over the flows to `destination` from `first_id` on, in increasing order.
-    pub fn iter_flow_ids(
+    pub(crate) fn iter_flow_ids(
         &self,
         destination: EndpointId,
         first_id: FlowId,
@@ -146,7 +146,7 @@ impl FlowTable {
     }
 
     /// Deletes the flow if that is due, and returns its `announcements`.
-    pub fn delete_flow(
+    pub(crate) fn delete_flow(
         &mut self,
         now_ns: u64,
         id: FlowId,
@@ -162,7 +162,7 @@ impl FlowTable {
     }
 
     /// Frees the entry of `id` if the flow is deleted and has no messages.
-    pub fn free_unused_entry(&mut self, id: FlowId) {
+    pub(crate) fn free_unused_entry(&mut self, id: FlowId) {
         let Entry::Occupied(mut hinted) = self.flows.entry(id.into()) else { return };
         hinted.get_mut().retain(|flow| {
             !(flow.sources.is_empty() && flow.messages.is_empty() && flow.finished.is_empty())

@@ -32,7 +32,7 @@ pub(super) enum Timer {
 }
 
 impl Timer {
-    pub fn get_flow(&self) -> FlowId {
+    pub(crate) fn get_flow(&self) -> FlowId {
         let (Self::AnnounceFlows { first_id: id, .. }
         | Self::ExpireMessage((_, id, _))
         | Self::ConfirmCopies { first_key: (_, id, _), .. }
@@ -47,7 +47,7 @@ impl Timer {
 pub(super) struct Timers(BTreeMap<u64, VecDeque<Vec<Timer>>>);
 
 impl Timers {
-    pub fn set_timer(&mut self, time_ns: u64, timer: Timer) {
+    pub(crate) fn set_timer(&mut self, time_ns: u64, timer: Timer) {
         let batches = self.0.entry(time_ns.next_multiple_of(RESOLUTION_NS)).or_default();
         match batches.back_mut() {
             Some(batch) if batch.len() < MAX_STEP_ITEM_COUNT => batch.push(timer),
@@ -56,7 +56,7 @@ impl Timers {
         }
     }
 
-    pub fn pop_due_batch(&mut self, now_ns: u64) -> Option<Vec<Timer>> {
+    pub(crate) fn pop_due_batch(&mut self, now_ns: u64) -> Option<Vec<Timer>> {
         let mut entry = self.0.first_entry().filter(|entry| *entry.key() <= now_ns)?;
         let batch = entry.get_mut().pop_front();
         if entry.get().is_empty() {
@@ -65,12 +65,12 @@ impl Timers {
         batch
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.0.keys().next().copied()
     }
 
     /// Iterates over the messages that have not expired, including the acknowledged ones.
-    pub fn iter_message_keys(&self) -> impl Iterator<Item = MessageKey> {
+    pub(crate) fn iter_message_keys(&self) -> impl Iterator<Item = MessageKey> {
         self.0.values().flatten().flatten().filter_map(|timer| match *timer {
             Timer::ExpireMessage(key) => Some(key),
             _ => None,

@@ -24,7 +24,7 @@ impl Ingress {
     }
 
     /// Finds the circuit of `source` with this `name`, unless it awaits its activation by a leader.
-    pub fn find_circuit(
+    pub(crate) fn find_circuit(
         &self,
         context: &Context,
         source: EndpointId,

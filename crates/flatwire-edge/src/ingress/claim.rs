@@ -82,7 +82,7 @@ pub(super) struct Claim {
 }
 
 impl Claim {
-    pub fn new(session: u64, started_ns: u64, drained_ns: u64) -> Self {
+    pub(crate) fn new(session: u64, started_ns: u64, drained_ns: u64) -> Self {
         Self {
             session,
             started_ns,
@@ -95,16 +95,16 @@ impl Claim {
         }
     }
 
-    pub fn prefetch_messages(&self) {
+    pub(crate) fn prefetch_messages(&self) {
         self.messages.front().into_iter().chain(self.messages.back()).for_each(prefetch_value);
     }
 
-    pub fn was_accepted(&self, sequence: u64) -> bool {
+    pub(crate) fn was_accepted(&self, sequence: u64) -> bool {
         self.messages.binary_search_by_key(&sequence, |message| message.sequence).is_ok()
     }
 
     /// Returns the time after which no message of this or an earlier session can be delivered.
-    pub fn compute_drained_ns(&self) -> u64 {
+    pub(crate) fn compute_drained_ns(&self) -> u64 {
         let is_unresolved =
             |message: &&SentMessage| message.verdicts[..message.grant.leg_count].contains(&None);
         let last_unresolved = self.messages.iter().rfind(is_unresolved);
@@ -112,14 +112,14 @@ impl Claim {
     }
 
     /// Returns the distance from `sequence` to the last accepted message, or 0 if that has expired.
-    pub fn compute_predecessor_distance(&self, now_ns: u64, sequence: u64) -> u8 {
+    pub(crate) fn compute_predecessor_distance(&self, now_ns: u64, sequence: u64) -> u8 {
         let predecessor = self.messages.back().filter(|message| message.expiry_ns > now_ns);
         predecessor
             .map_or(0, |message| u8::try_from(sequence - message.sequence).unwrap_or(u8::MAX))
     }
 
     /// Records an accepted message. A leg without a route in `route_mask` is discarded at once.
-    pub fn add_message(
+    pub(crate) fn add_message(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -165,7 +165,7 @@ impl Claim {
         }
     }
 
-    pub fn handle_receipt(
+    pub(crate) fn handle_receipt(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -196,7 +196,7 @@ impl Claim {
     }
 
     /// Repeats the known verdicts for a client that has reconnected.
-    pub fn repeat_verdicts(&self, context: &mut Context, now_ns: u64) {
+    pub(crate) fn repeat_verdicts(&self, context: &mut Context, now_ns: u64) {
         for message in
             self.messages.iter().filter(|message| message.expiry_ns + RETENTION_NS >= now_ns)
         {

@@ -45,7 +45,7 @@ pub(super) struct IngressFlow {
 }
 
 impl IngressFlow {
-    pub fn new(context: &Context, grant: Arc<Grant>) -> Self {
+    pub(crate) fn new(context: &Context, grant: Arc<Grant>) -> Self {
         let interval_ns = compute_policed_interval_ns(grant.spec.message_interval_ns);
         let build_bucket =
             |tolerance_ns| TokenBucket::new(grant.spec.burst_messages, interval_ns, tolerance_ns);
@@ -67,7 +67,7 @@ impl IngressFlow {
         }
     }
 
-    pub fn replace_routes(&mut self, context: &Context, grant: Arc<Grant>) {
+    pub(crate) fn replace_routes(&mut self, context: &Context, grant: Arc<Grant>) {
         let mut routes = LocalRoute::build_all(context, &grant);
         for route in &mut routes {
             self.routes
@@ -80,23 +80,23 @@ impl IngressFlow {
     }
 
     /// Derives the state and the spare copies from the link state and the keys.
-    pub fn update_state(&mut self, context: &Context) {
+    pub(crate) fn update_state(&mut self, context: &Context) {
         self.state = context.assess_flow(&self.grant).state;
         self.copies = select_copies(context, &self.grant, self.state);
     }
 
-    pub fn is_open(&self) -> bool {
+    pub(crate) fn is_open(&self) -> bool {
         self.is_enabled && self.deletion_ns.is_none()
     }
 
-    pub fn prefetch_routes(&self) {
+    pub(crate) fn prefetch_routes(&self) {
         prefetch_shared(&self.summary);
         prefetch_value(&self.routes[..]);
     }
 
     /// Polices `message` and sends it on every local route, then as spare copies. Returns those that
     /// carry it, as a mask of `GrantSummary::compute_route_mask`.
-    pub fn send_message(
+    pub(crate) fn send_message(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -137,7 +137,7 @@ impl IngressFlow {
         Ok(route_mask)
     }
 
-    pub fn compute_status(&self, context: &Context, now_ns: u64) -> IngressStatus {
+    pub(crate) fn compute_status(&self, context: &Context, now_ns: u64) -> IngressStatus {
         match self.check_readiness(context, now_ns) {
             Ok(()) => IngressStatus::Accepting(self.compute_health(context)),
             Err(_) if self.deletion_ns.is_some() => IngressStatus::Absent,

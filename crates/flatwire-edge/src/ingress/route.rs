@@ -45,7 +45,7 @@ pub(super) struct LocalRoute {
 
 impl LocalRoute {
     /// Creates the state of each route of `grant` that starts at this relay.
-    pub fn build_all(context: &Context, grant: &Grant) -> Vec<Self> {
+    pub(crate) fn build_all(context: &Context, grant: &Grant) -> Vec<Self> {
         let build_path = |path: &Path| PathState {
             hop_entries: build_hop_entries(&context.network, path),
             next_start_ns: 0,
@@ -64,12 +64,12 @@ impl LocalRoute {
         routes
     }
 
-    pub fn get_route<'a>(&self, grant: &'a Grant) -> &'a Route {
+    pub(crate) fn get_route<'a>(&self, grant: &'a Grant) -> &'a Route {
         &grant.legs[self.leg_index].routes[self.route_index]
     }
 
     /// Continues the spacing and round robin of the paths that `previous` also had.
-    pub fn inherit_state(&mut self, grant: &Grant, previous: &Self, previous_grant: &Grant) {
+    pub(crate) fn inherit_state(&mut self, grant: &Grant, previous: &Self, previous_grant: &Grant) {
         let (route, previous_route) = (self.get_route(grant), previous.get_route(previous_grant));
         if self.leg_index != previous.leg_index {
             return;
@@ -91,7 +91,7 @@ impl LocalRoute {
     /// Returns whether this route justifies accepting the next message. A split route does not when
     /// it is a failed path's turn. A route that is wholly out of service does, because link state
     /// has hysteresis and the record may still arrive.
-    pub fn can_carry_message(&self, context: &Context, grant: &Grant) -> bool {
+    pub(crate) fn can_carry_message(&self, context: &Context, grant: &Grant) -> bool {
         let is_usable = |paths: &[Path]| {
             context.is_path_in_service(&paths[self.path_index])
                 || !paths.iter().any(|path| context.is_path_in_service(path))
@@ -100,13 +100,13 @@ impl LocalRoute {
             && (self.paths.len() == 1 || is_usable(&self.get_route(grant).paths))
     }
 
-    pub fn advance_path(&mut self) {
+    pub(crate) fn advance_path(&mut self) {
         self.path_index = (self.path_index + 1) % self.paths.len();
     }
 
     /// Sends `message` on the current path with nominal starts from `arrival_ns` on. Returns `None`
     /// if the egress cannot get the whole message from this route.
-    pub fn send_message(
+    pub(crate) fn send_message(
         &mut self,
         context: &mut Context,
         grant: &GrantSummary,

@@ -14,7 +14,7 @@ const MAX_CLAIM_COUNT: usize = 131_072;
 
 impl Ingress {
     /// Starts or resumes a sender session. An error ends the connection.
-    pub fn handle_claim(
+    pub(crate) fn handle_claim(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -67,7 +67,7 @@ impl Ingress {
     }
 
     /// Ends status reports. Receipts still reach the connection.
-    pub fn handle_release(&mut self, client: Client, flow: FlowId) {
+    pub(crate) fn handle_release(&mut self, client: Client, flow: FlowId) {
         if let Some(claim) = self.claims.get_mut(&(flow, client.endpoint))
             && claim.connection == Some(client.connection)
         {
@@ -79,14 +79,14 @@ impl Ingress {
     }
 
     /// Keeps the claims on installed flows, so that their sessions can resume and older ones cannot.
-    pub fn handle_disconnect(&mut self, client: Client) {
+    pub(crate) fn handle_disconnect(&mut self, client: Client) {
         for flow in self.connection_claims.remove(&client.connection).unwrap_or_default() {
             self.handle_release(client, flow);
             self.claims.entry((flow, client.endpoint)).and_modify(|claim| claim.connection = None);
         }
     }
 
-    pub fn handle_send(
+    pub(crate) fn handle_send(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -101,7 +101,7 @@ impl Ingress {
         }
     }
 
-    pub fn handle_receipts(
+    pub(crate) fn handle_receipts(
         &mut self,
         context: &mut Context,
         now_ns: u64,

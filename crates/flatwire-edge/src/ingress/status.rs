@@ -24,7 +24,7 @@ pub(super) struct Scan {
 }
 
 impl Scan {
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let is_running = self.is_requested || !self.remaining_flows.is_empty();
         if is_running { Some(0) } else { self.key_retry_ns }
     }
@@ -32,13 +32,13 @@ impl Scan {
 
 impl Ingress {
     /// Tells each sender whose flow's status has changed. Timeouts continue what exceeds one step.
-    pub fn report_all_statuses(&mut self, context: &mut Context, now_ns: u64) {
+    pub(crate) fn report_all_statuses(&mut self, context: &mut Context, now_ns: u64) {
         self.scan.is_requested = true;
         self.advance_scan(context, now_ns);
     }
 
     /// Also tells the senders whose flow turned out not to be installed here.
-    pub fn handle_registration(&mut self, context: &mut Context, now_ns: u64) {
+    pub(crate) fn handle_registration(&mut self, context: &mut Context, now_ns: u64) {
         let keys = self.claims.keys().copied().filter(|&key| self.get_owned_flow(key).is_none());
         for key in keys.collect::<Vec<_>>() {
             self.report_status(context, now_ns, key);
@@ -47,11 +47,11 @@ impl Ingress {
     }
 
     /// Has the keys that open flows lack requested again, until none is missing.
-    pub fn schedule_key_retry(&mut self, now_ns: u64) {
+    pub(crate) fn schedule_key_retry(&mut self, now_ns: u64) {
         self.scan.key_retry_ns.get_or_insert(now_ns + KEY_RETRY_INTERVAL_NS);
     }
 
-    pub fn count_flows(&self, status: &mut EdgeStatus) {
+    pub(crate) fn count_flows(&self, status: &mut EdgeStatus) {
         for flow in self.flows.values().filter(|flow| flow.is_open()) {
             status.ingress_flow_count += 1;
             status.degraded_flow_count += usize::from(flow.state == FlowState::Degraded);

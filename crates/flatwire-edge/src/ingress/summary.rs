@@ -17,7 +17,7 @@ pub(super) struct GrantSummary {
 }
 
 impl GrantSummary {
-    pub fn new(relay: RelayId, grant: &Grant) -> Self {
+    pub(crate) fn new(relay: RelayId, grant: &Grant) -> Self {
         let routes = iter_local_routes(relay, grant);
         let mut routes: SmallVec<_> =
             routes.map(|(leg_index, _, route)| (leg_index as u8, route.egress)).collect();
@@ -38,7 +38,7 @@ impl GrantSummary {
     }
 
     /// Returns the local routes and copies of a leg, or those of them that end at `egress`.
-    pub fn compute_route_mask(&self, leg_index: usize, egress: Option<RelayId>) -> u64 {
+    pub(crate) fn compute_route_mask(&self, leg_index: usize, egress: Option<RelayId>) -> u64 {
         let routes = self.routes.iter().enumerate().filter(|&(_, &(index, relay))| {
             usize::from(index) == leg_index && egress.is_none_or(|egress| relay == egress)
         });

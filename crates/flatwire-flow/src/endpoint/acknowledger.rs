@@ -26,12 +26,12 @@ pub(super) struct Acknowledger {
 }
 
 impl Acknowledger {
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         (self.unsent_count > 0 && !self.is_flush_due).then_some(self.next_flush_ns)
     }
 
     /// Sends the acknowledgements that are due to both homes, which gives receipts two independent paths.
-    pub fn flush_acknowledgements(&mut self, context: &mut Context) {
+    pub(crate) fn flush_acknowledgements(&mut self, context: &mut Context) {
         if !std::mem::take(&mut self.is_flush_due) {
             return;
         }
@@ -41,7 +41,7 @@ impl Acknowledger {
         }
     }
 
-    pub fn repeat_acknowledgements(&self, context: &mut Context, home_index: usize) {
+    pub(crate) fn repeat_acknowledgements(&self, context: &mut Context, home_index: usize) {
         self.send_acknowledgements(context, home_index, 0);
     }
 
@@ -53,7 +53,7 @@ impl Acknowledger {
         }
     }
 
-    pub fn acknowledge_messages(
+    pub(crate) fn acknowledge_messages(
         &mut self,
         now_ns: u64,
         flow: FlowId,
@@ -73,7 +73,7 @@ impl Acknowledger {
         self.check_flush(now_ns);
     }
 
-    pub fn check_flush(&mut self, now_ns: u64) {
+    pub(crate) fn check_flush(&mut self, now_ns: u64) {
         let min_count = if now_ns < self.next_flush_ns { MAX_ACKNOWLEDGEMENT_COUNT } else { 1 };
         if self.unsent_count >= min_count {
             (self.is_flush_due, self.next_flush_ns) = (true, now_ns + FLUSH_INTERVAL_NS);

@@ -13,6 +13,7 @@ pub const MAX_HOME_COUNT: usize = 2;
 /// The fixed parameters of one start of an application.
 #[derive(Clone, Debug)]
 pub struct EndpointConfig {
+    /// The name of the endpoint to attach as.
     pub endpoint: String,
     /// The number of home relays that the driver connects to: 1 or 2.
     pub home_count: usize,
@@ -32,17 +33,13 @@ impl EndpointConfig {
 
 /// What the driver must do on the connection to one home relay.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum EndpointOutput {
-    Request {
-        home_index: usize,
-        request: ClientRequest,
-        priority: Priority,
-    },
+    /// Write `request` to the stream.
+    Request { home_index: usize, request: ClientRequest, priority: Priority },
     /// The relay stopped answering. The core already regards the connection as closed; the driver
     /// closes it and connects again.
-    Reconnect {
-        home_index: usize,
-    },
+    Reconnect { home_index: usize },
 }
 
 /// The final outcome of a message for one destination.
@@ -70,22 +67,28 @@ impl Outcome {
 /// The reason why an operation has no positive result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OperationError {
+    /// The planner or the relay refused the operation.
     #[error("refused: {0}")]
     Refused(Refusal),
+    /// The endpoint has no open flow of that name.
     #[error("the endpoint has no open flow of that name")]
     NotFound,
+    /// No answer arrived within the timeout. The operation may still take effect.
     #[error(
         "pending: no planner answered within the timeout; repeat the request to get its outcome"
     )]
     Pending,
+    /// No home relay was connected within the timeout.
     #[error("no home relay was connected within the timeout")]
     Disconnected,
+    /// Another client has since opened the flow for sending.
     #[error("a later sender session owns the flow")]
     Fenced,
 }
 
 /// A notification for the application. Deliveries are taken separately.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum EndpointEvent {
     /// Reported once: a home is attached, and the other is attached or unreachable. A receiver
     /// gets the messages that are sent from now on.
@@ -119,10 +122,12 @@ pub enum EndpointEvent {
 /// A message for the application, within its bound at the time that it was taken.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Delivery {
+    /// The flow on which it arrived.
     pub flow: Arc<IncomingFlow>,
     /// The value that `send` returned to the sender.
     pub sequence: u64,
     /// An upper limit of the time since the sending application handed the message over.
     pub age_ns: u64,
+    /// The sender's bytes.
     pub payload: Bytes,
 }

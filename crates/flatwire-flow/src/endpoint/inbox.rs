@@ -34,7 +34,7 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
-    pub fn push(&mut self, now_ns: u64, flow: &Arc<IncomingFlow>, release: Release) {
+    pub(crate) fn push(&mut self, now_ns: u64, flow: &Arc<IncomingFlow>, release: Release) {
         self.release_held_messages(now_ns);
         match release {
             Release::Message(arrival) => self.insert_message(now_ns, (flow.clone(), arrival)),
@@ -43,7 +43,7 @@ impl Inbox {
     }
 
     /// Records that a home may have served another session until `fence_ns`.
-    pub fn raise_fence(&mut self, now_ns: u64, fence_ns: i64) {
+    pub(crate) fn raise_fence(&mut self, now_ns: u64, fence_ns: i64) {
         if self.fence_ns < Some(fence_ns) {
             self.fence_ns = Some(fence_ns);
             let held = std::mem::take(&mut self.held_messages).into_values().flatten();
@@ -53,11 +53,11 @@ impl Inbox {
         }
     }
 
-    pub fn has_message(&self) -> bool {
+    pub(crate) fn has_message(&self) -> bool {
         self.queues.iter().any(|queue| !queue.is_empty())
     }
 
-    pub fn take_message(&mut self, now_ns: u64) -> Option<Delivery> {
+    pub(crate) fn take_message(&mut self, now_ns: u64) -> Option<Delivery> {
         if !self.lease.is_valid(now_ns) {
             return None;
         }
@@ -70,7 +70,12 @@ impl Inbox {
     }
 
     /// Needs no lease: no other session can take a message that `take_message` has returned.
-    pub fn acknowledge_message(&mut self, now_ns: u64, delivery: &Delivery, is_delivered: bool) {
+    pub(crate) fn acknowledge_message(
+        &mut self,
+        now_ns: u64,
+        delivery: &Delivery,
+        is_delivered: bool,
+    ) {
         let Delivery { flow, sequence, .. } = delivery;
         let sequences = *sequence..sequence.saturating_add(1);
         self.acknowledger.acknowledge_messages(now_ns, flow.flow, sequences, is_delivered);
@@ -78,7 +83,7 @@ impl Inbox {
         self.acknowledger.is_flush_due |= flow.class == FlowClass::Trip;
     }
 
-    pub fn handle_timeout(&mut self, now_ns: u64) {
+    pub(crate) fn handle_timeout(&mut self, now_ns: u64) {
         self.release_held_messages(now_ns);
         if self.lease.is_valid(now_ns) {
             for (flow, gap) in std::mem::take(&mut self.withheld_failures) {
@@ -90,13 +95,13 @@ impl Inbox {
     }
 
     /// Drops the messages without a statement, since a later session may deliver them.
-    pub fn discard_messages(&mut self) {
+    pub(crate) fn discard_messages(&mut self) {
         self.queues = Default::default();
         self.held_messages.clear();
         self.withheld_failures.clear();
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let expiries = self.queues.iter().filter_map(|queue| Some(queue.front()?.1.expiry_ns));
         let release_ns = self.held_messages.keys().next().copied();
         expiries.chain(release_ns).chain(self.acknowledger.poll_timeout()).min()

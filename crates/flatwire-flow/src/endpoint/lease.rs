@@ -31,7 +31,7 @@ pub(super) struct Lease([HomeLease; MAX_HOME_COUNT]);
 
 impl Lease {
     /// Returns whether the lease is unexpired at some home, and at every reachable one.
-    pub fn is_valid(&self, now_ns: u64) -> bool {
+    pub(crate) fn is_valid(&self, now_ns: u64) -> bool {
         let is_unexpired = |home: &HomeLease| now_ns < home.expiry_ns;
         let is_reachable = |home: &&HomeLease| {
             home.is_subscribed && home.unanswered_count < UNREACHABLE_PROBE_COUNT
@@ -40,23 +40,23 @@ impl Lease {
     }
 
     /// Returns the earliest time since which a home with an unexpired lease has had no other session.
-    pub fn get_exclusive_ns(&self, now_ns: u64) -> Option<i64> {
+    pub(crate) fn get_exclusive_ns(&self, now_ns: u64) -> Option<i64> {
         self.0.iter().filter(|home| now_ns < home.expiry_ns).map(|home| home.exclusive_ns).min()
     }
 
-    pub fn record_subscribe(&mut self, now_ns: u64, home_index: usize) {
+    pub(crate) fn record_subscribe(&mut self, now_ns: u64, home_index: usize) {
         self.0[home_index].subscribe_ns = now_ns;
         self.record_probe(now_ns, home_index);
     }
 
-    pub fn record_probe(&mut self, now_ns: u64, home_index: usize) {
+    pub(crate) fn record_probe(&mut self, now_ns: u64, home_index: usize) {
         let home = &mut self.0[home_index];
         home.last_probe_ns = now_ns;
         home.unanswered_count = home.unanswered_count.saturating_add(1);
     }
 
     /// Returns whether the home served another session until this one subscribed.
-    pub fn handle_subscribed(&mut self, home_index: usize, exclusive_ns: i64) -> bool {
+    pub(crate) fn handle_subscribed(&mut self, home_index: usize, exclusive_ns: i64) -> bool {
         let home = &mut self.0[home_index];
         (home.is_subscribed, home.unanswered_count) = (true, 0);
         home.expiry_ns = home.subscribe_ns + LEASE_NS;
@@ -65,7 +65,7 @@ impl Lease {
     }
 
     /// Processes the answer to the ping that was sent at `probe_ns`.
-    pub fn handle_pong(&mut self, home_index: usize, probe_ns: u64) {
+    pub(crate) fn handle_pong(&mut self, home_index: usize, probe_ns: u64) {
         let home = &mut self.0[home_index];
         if home.is_subscribed && probe_ns <= home.last_probe_ns {
             home.expiry_ns = home.expiry_ns.max(probe_ns + LEASE_NS);
@@ -75,7 +75,7 @@ impl Lease {
         }
     }
 
-    pub fn handle_disconnected(&mut self, home_index: usize) {
+    pub(crate) fn handle_disconnected(&mut self, home_index: usize) {
         self.0[home_index].is_subscribed = false;
     }
 }

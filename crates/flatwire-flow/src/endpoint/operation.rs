@@ -56,7 +56,7 @@ pub(super) struct Operations {
 }
 
 impl Operations {
-    pub fn submit(
+    pub(crate) fn submit(
         &mut self,
         context: &mut Context,
         deadline_ns: u64,
@@ -82,7 +82,7 @@ impl Operations {
     }
 
     /// Resends the operations that were lost with, or were waiting for, a connection to this home.
-    pub fn handle_connection_change(&mut self, context: &mut Context, home_index: usize) {
+    pub(crate) fn handle_connection_change(&mut self, context: &mut Context, home_index: usize) {
         for operation in self.operations.values_mut() {
             if operation.home_index.take_if(|index| *index == home_index).is_some() {
                 operation.abandon_attempt(&mut self.epoch);
@@ -95,14 +95,14 @@ impl Operations {
 
     /// Moves the attempts at a silent home to the other one, if that answers. After a power loss the
     /// connection stays open for seconds.
-    pub fn handle_unresponsive_home(&mut self, context: &mut Context, home_index: usize) {
+    pub(crate) fn handle_unresponsive_home(&mut self, context: &mut Context, home_index: usize) {
         if context.iter_attached().any(|(index, _)| context.is_responsive(index)) {
             self.handle_connection_change(context, home_index);
         }
     }
 
     /// Returns the granted flow if `request` now needs a sender session to complete.
-    pub fn handle_reply(
+    pub(crate) fn handle_reply(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -172,7 +172,7 @@ impl Operations {
         None
     }
 
-    pub fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
         while self.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns)
             && let Some((_, request)) = self.timeouts.pop_first()
         {
@@ -192,7 +192,7 @@ impl Operations {
         }
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.timeouts.first().map(|(timeout_ns, _)| *timeout_ns)
     }
 

@@ -95,7 +95,7 @@ pub(super) struct Outcomes {
 
 impl Outcomes {
     /// Sends the message that follows the session's `earlier_sequences` to every attached home.
-    pub fn send(
+    pub(crate) fn send(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -124,7 +124,7 @@ impl Outcomes {
     }
 
     /// Repeats the unexpired messages that a home did not answer before it was disconnected.
-    pub fn handle_attached(
+    pub(crate) fn handle_attached(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -142,7 +142,7 @@ impl Outcomes {
         }
     }
 
-    pub fn handle_answer(
+    pub(crate) fn handle_answer(
         &mut self,
         context: &mut Context,
         home_index: usize,
@@ -169,7 +169,7 @@ impl Outcomes {
         self.resolve_excluded_legs(context, key);
     }
 
-    pub fn handle_receipt(
+    pub(crate) fn handle_receipt(
         &mut self,
         context: &mut Context,
         home_index: usize,
@@ -191,7 +191,7 @@ impl Outcomes {
         self.resolve_excluded_legs(context, key);
     }
 
-    pub fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
         while self.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns)
             && let Some((_, key)) = self.expiries.pop_first()
             && let Some(mut outstanding) = self.messages.remove(&key)
@@ -200,7 +200,7 @@ impl Outcomes {
         }
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.expiries.first().map(|(expiry_ns, _)| expiry_ns + RECEIPT_TIMEOUT_NS)
     }
 

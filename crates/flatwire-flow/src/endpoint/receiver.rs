@@ -60,7 +60,7 @@ pub(super) struct Receiver {
 }
 
 impl Receiver {
-    pub fn new(now_ns: u64, session: u64) -> Self {
+    pub(crate) fn new(now_ns: u64, session: u64) -> Self {
         Self {
             session,
             started_ns: now_ns,
@@ -73,7 +73,7 @@ impl Receiver {
         }
     }
 
-    pub fn handle_attached(
+    pub(crate) fn handle_attached(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -91,7 +91,7 @@ impl Receiver {
         }
     }
 
-    pub fn handle_subscribed(&mut self, now_ns: u64, home_index: usize, exclusive_ns: i64) {
+    pub(crate) fn handle_subscribed(&mut self, now_ns: u64, home_index: usize, exclusive_ns: i64) {
         let has_replaced_session = self.inbox.lease.handle_subscribed(home_index, exclusive_ns);
         // A predecessor that never read its fence can reach a restarted home first.
         if has_replaced_session && self.home_exclusive_ns[home_index].is_some() {
@@ -100,13 +100,13 @@ impl Receiver {
         self.home_exclusive_ns[home_index].get_or_insert(exclusive_ns);
     }
 
-    pub fn has_answer(&self, home_index: usize) -> bool {
+    pub(crate) fn has_answer(&self, home_index: usize) -> bool {
         self.is_fenced || self.home_exclusive_ns[home_index].is_some()
     }
 
     /// Starts delivery and returns the earliest origin that is delivered. A home that has not
     /// answered may serve another session until now, or until its lease at the other home expires.
-    pub fn start_delivery(&mut self, now_ns: u64, home_count: usize) -> i64 {
+    pub(crate) fn start_delivery(&mut self, now_ns: u64, home_count: usize) -> i64 {
         let homes = &self.home_exclusive_ns[..home_count];
         let fenced_ns = homes.iter().flatten().copied().max().unwrap_or(now_ns as i64);
         self.inbox.raise_fence(now_ns, fenced_ns);
@@ -117,7 +117,7 @@ impl Receiver {
         *self.exclusive_ns.insert(exclusive_ns)
     }
 
-    pub fn handle_fenced(&mut self, context: &mut Context) {
+    pub(crate) fn handle_fenced(&mut self, context: &mut Context) {
         if !std::mem::replace(&mut self.is_fenced, true) {
             self.flows.clear();
             self.inbox.discard_messages();
@@ -125,7 +125,7 @@ impl Receiver {
         }
     }
 
-    pub fn handle_flow_added(&mut self, home_index: usize, info: IncomingFlow) {
+    pub(crate) fn handle_flow_added(&mut self, home_index: usize, info: IncomingFlow) {
         if !self.is_fenced {
             let flow = self.flows.entry(info.flow).or_insert_with(|| {
                 Box::new(Flow {
@@ -139,22 +139,22 @@ impl Receiver {
         }
     }
 
-    pub fn handle_flow_removed(&mut self, home_index: usize, id: FlowId) {
+    pub(crate) fn handle_flow_removed(&mut self, home_index: usize, id: FlowId) {
         self.timers.extend(self.flows.get_mut(&id).and_then(|flow| flow.remove_home(home_index)));
     }
 
-    pub fn handle_disconnected(&mut self, home_index: usize) {
+    pub(crate) fn handle_disconnected(&mut self, home_index: usize) {
         self.inbox.lease.handle_disconnected(home_index);
         self.timers.extend(self.flows.values_mut().filter_map(|flow| flow.remove_home(home_index)));
     }
 
-    pub fn prefetch_flows(&self, ids: impl Iterator<Item = FlowId>) {
+    pub(crate) fn prefetch_flows(&self, ids: impl Iterator<Item = FlowId>) {
         for flow in prefetch_entries(ids.filter_map(|id| self.flows.get(&id).map(Box::as_ref))) {
             prefetch_shared(&flow.info);
         }
     }
 
-    pub fn handle_message(
+    pub(crate) fn handle_message(
         &mut self,
         context: &Context,
         now_ns: u64,
@@ -200,7 +200,7 @@ impl Receiver {
         }
     }
 
-    pub fn handle_timeout(&mut self, now_ns: u64) {
+    pub(crate) fn handle_timeout(&mut self, now_ns: u64) {
         while self.timers.peek().is_some_and(|Reverse((timeout_ns, _))| *timeout_ns <= now_ns)
             && let Some(Reverse((_, timer))) = self.timers.pop()
         {
@@ -224,7 +224,7 @@ impl Receiver {
         self.inbox.handle_timeout(now_ns);
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let timer_ns = self.timers.peek().map(|Reverse((timeout_ns, _))| *timeout_ns);
         timer_ns.into_iter().chain(self.inbox.poll_timeout()).min()
     }

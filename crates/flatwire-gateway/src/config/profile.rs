@@ -37,12 +37,12 @@ pub(crate) struct FlowOverrides {
 
 impl FlowOverrides {
     /// Makes the default `max_message_bytes` that of a UDP service.
-    pub fn fit_datagrams(self) -> Self {
+    pub(crate) fn fit_datagrams(self) -> Self {
         Self { max_message_bytes: self.max_message_bytes.or(Some(DATAGRAM_BYTES)), ..self }
     }
 
     /// Returns the parameters of a flow that `device_count` devices of `profile` share.
-    pub fn apply(
+    pub(crate) fn apply(
         &self,
         profile: Profile,
         device_count: u32,

@@ -85,14 +85,14 @@ pub(super) struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(device_count: usize) -> Self {
+    pub(crate) fn new(device_count: usize) -> Self {
         let (flow, blocks, established_count, first_frames, next_purge) = Default::default();
         Self { device_count, flow, blocks, established_count, first_frames, next_purge }
     }
 
     /// Calls `send` unless `frame`, which arrived at `time`, must leave the tokens of `contract` to
     /// others. `send` returns whether it used a token.
-    pub fn submit_frame(
+    pub(crate) fn submit_frame(
         &mut self,
         time: Duration,
         contract: Contract,

@@ -113,7 +113,7 @@ fn lock_streams(streams: &std::sync::Mutex<Streams>) -> std::sync::MutexGuard<'_
 }
 
 impl<S: MessageSink> TcpAdapter<S> {
-    pub fn new(role: Role, sink: S, max_message_bytes: usize) -> Arc<Self> {
+    pub(crate) fn new(role: Role, sink: S, max_message_bytes: usize) -> Arc<Self> {
         Arc::new(Self { role, sink, max_message_bytes, send_lock: Mutex::new(()) })
     }
 
@@ -121,7 +121,9 @@ impl<S: MessageSink> TcpAdapter<S> {
     /// The handler wakes the stream's task directly, which therefore writes to the device before the
     /// client library's tasks write the acknowledgement to the relays. It returns whether a stream
     /// took the message.
-    pub fn start_service(self: Arc<Self>) -> (impl Fn(Bytes) -> bool, impl Future<Output = ()>) {
+    pub(crate) fn start_service(
+        self: Arc<Self>,
+    ) -> (impl Fn(Bytes) -> bool, impl Future<Output = ()>) {
         let streams = Arc::new(std::sync::Mutex::default());
         let accept_streams = self.clone().accept_streams(streams.clone());
         let handle_message = move |message| match Segment::decode(&message) {

@@ -27,11 +27,11 @@ pub(super) struct Segment {
 }
 
 impl Segment {
-    pub fn new(kind: Kind, stream_id: u32) -> Self {
+    pub(crate) fn new(kind: Kind, stream_id: u32) -> Self {
         Self { kind, stream_id, sequence: 0, consumed_count: 0, payload: Bytes::new() }
     }
 
-    pub fn encode(&self) -> Bytes {
+    pub(crate) fn encode(&self) -> Bytes {
         let parts: [&[u8]; 5] = [
             &[self.kind as u8],
             &self.stream_id.to_be_bytes(),
@@ -42,7 +42,7 @@ impl Segment {
         parts.concat().into()
     }
 
-    pub fn decode(message: &Bytes) -> Option<Self> {
+    pub(crate) fn decode(message: &Bytes) -> Option<Self> {
         let (&kind, rest) = message.split_first()?;
         let (&stream_id, rest) = rest.split_first_chunk()?;
         let (&sequence, rest) = rest.split_first_chunk()?;

@@ -38,7 +38,7 @@ pub(super) struct Stream<'a, S> {
 }
 
 impl<'a, S: MessageSink> Stream<'a, S> {
-    pub fn new(adapter: &'a TcpAdapter<S>, id: u32, socket: TcpStream) -> Self {
+    pub(crate) fn new(adapter: &'a TcpAdapter<S>, id: u32, socket: TcpStream) -> Self {
         Self {
             adapter,
             id,
@@ -57,7 +57,7 @@ impl<'a, S: MessageSink> Stream<'a, S> {
 
     /// Carries both directions to their ends. Any other exit resets the device's connection, even
     /// a crash of this process, so that a truncated stream never looks complete.
-    pub async fn run(mut self, mut segments: mpsc::Receiver<Segment>) -> anyhow::Result<()> {
+    pub(crate) async fn run(mut self, mut segments: mpsc::Receiver<Segment>) -> anyhow::Result<()> {
         // The future outlives each iteration so that the stream keeps its position in the queue.
         let mut capacity = std::pin::pin!(self.adapter.reserve_capacity());
         let mut is_send_due = false;

@@ -114,7 +114,7 @@ pub(super) struct TemporaryDirectory {
 }
 
 impl TemporaryDirectory {
-    pub fn create(executable: &Path) -> anyhow::Result<Self> {
+    pub(crate) fn create(executable: &Path) -> anyhow::Result<Self> {
         let mut command = Command::new(executable);
         command.args(["lab", "hold-directory"]).process_group(0);
         let holder = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();

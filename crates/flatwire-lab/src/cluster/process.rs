@@ -82,12 +82,12 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    pub fn new(spec: ProcessSpec) -> Self {
+    pub(crate) fn new(spec: ProcessSpec) -> Self {
         Self { spec, child: None, past_usage: ProcessUsage::default(), resume_ns: 0 }
     }
 
     /// Starts the node, after killing it if it runs.
-    pub fn restart(&mut self) -> anyhow::Result<()> {
+    pub(crate) fn restart(&mut self) -> anyhow::Result<()> {
         self.kill();
         let spec = &self.spec;
         let log = File::options().create(true).append(true).open(&spec.log_file);
@@ -103,7 +103,7 @@ impl Process {
     }
 
     /// Sends SIGKILL and waits for the exit.
-    pub fn kill(&mut self) {
+    pub(crate) fn kill(&mut self) {
         self.past_usage = self.read_usage();
         self.resume_ns = 0;
         if let Some(mut child) = self.child.take() {
@@ -113,11 +113,11 @@ impl Process {
     }
 
     /// Returns the process ID, unless the node was killed.
-    pub fn get_pid(&self) -> Option<u32> {
+    pub(crate) fn get_pid(&self) -> Option<u32> {
         self.child.as_ref().map(Child::id)
     }
 
-    pub fn send_signal(&self, signal: Signal) {
+    pub(crate) fn send_signal(&self, signal: Signal) {
         if let Some(pid) = self.get_pid() {
             // The child is not reaped, so the ID is still its own and the call cannot fail.
             kill(Pid::from_raw(pid.cast_signed()), signal).ok();
@@ -125,7 +125,7 @@ impl Process {
     }
 
     /// Sends SIGSTOP and waits until every thread has stopped.
-    pub fn stop_and_wait(&self) -> nix::Result<()> {
+    pub(crate) fn stop_and_wait(&self) -> nix::Result<()> {
         let Some(pid) = self.get_pid() else { return Ok(()) };
         self.send_signal(Signal::SIGSTOP);
         let flags = WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT;
@@ -133,20 +133,20 @@ impl Process {
     }
 
     /// Sends SIGCONT, unless a pause is still in force.
-    pub fn resume_if_due(&self) {
+    pub(crate) fn resume_if_due(&self) {
         if self.resume_ns <= read_clock_ns() {
             self.send_signal(Signal::SIGCONT);
         }
     }
 
     /// Writes `line` to the standard input of the node, if it runs.
-    pub fn write_line(&mut self, line: &str) -> io::Result<()> {
+    pub(crate) fn write_line(&mut self, line: &str) -> io::Result<()> {
         let stdin = self.child.as_mut().and_then(|child| child.stdin.as_mut());
         stdin.map_or(Ok(()), |stdin| writeln!(stdin, "{line}"))
     }
 
     /// Fails, with the end of the log, if the node has exited without being killed.
-    pub fn check_alive(&mut self) -> anyhow::Result<()> {
+    pub(crate) fn check_alive(&mut self) -> anyhow::Result<()> {
         let Some(status) = self.child.as_mut().map(Child::try_wait).transpose()?.flatten() else {
             return Ok(());
         };
@@ -157,7 +157,7 @@ impl Process {
         bail!("{} exited unexpectedly ({status}); its log ends with:\n{tail}", self.spec.label)
     }
 
-    pub fn read_usage(&self) -> ProcessUsage {
+    pub(crate) fn read_usage(&self) -> ProcessUsage {
         let current = self.get_pid().and_then(read_process_usage).unwrap_or_default();
         ProcessUsage {
             cpu_ns: self.past_usage.cpu_ns + current.cpu_ns,

@@ -11,9 +11,13 @@ use super::Cluster;
 /// The files, sockets and processes of a cluster, by name.
 #[derive(Debug, Serialize)]
 pub struct ClusterSummary<'a> {
+    /// The signed network.
     pub network_file: &'a Path,
+    /// The key that signs later versions.
     pub authority_key_file: &'a Path,
+    /// The relays, by name.
     pub relays: BTreeMap<&'a str, NodeSummary<'a>>,
+    /// The planners, by name.
     pub planners: BTreeMap<&'a str, NodeSummary<'a>>,
     /// The API sockets of each endpoint's home relays.
     pub endpoints: BTreeMap<&'a str, Vec<&'a Path>>,
@@ -22,7 +26,9 @@ pub struct ClusterSummary<'a> {
 /// One relay or planner.
 #[derive(Debug, Serialize)]
 pub struct NodeSummary<'a> {
+    /// `None` while it is not running.
     pub pid: Option<u32>,
+    /// The file that it is started with.
     pub config_file: &'a Path,
     /// The API socket of the relay, or of the planner's relay.
     pub socket: &'a Path,

@@ -23,9 +23,11 @@ const MAX_RECEIVE_COUNT: usize = 1_024;
 /// How faithfully the emulator kept its model.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EmulatorStatistics {
+    /// The packets that it passed on.
     pub forwarded_count: u64,
     /// Packets forwarded more than 1 ms after their modelled time.
     pub late_count: u64,
+    /// The longest time by which one left after it was due.
     pub max_lateness_ns: u64,
     /// Packets dropped because the sender exceeded the link's capacity.
     pub overrun_count: u64,
@@ -61,7 +63,7 @@ impl Direction {
     ///
     /// The kernel timestamps each arrival, and nothing that arrives from now on is due before the
     /// latency has passed. So no thread has to wake when a packet arrives.
-    pub fn forward_packets(&mut self, buffer: &mut [u8]) -> u64 {
+    pub(crate) fn forward_packets(&mut self, buffer: &mut [u8]) -> u64 {
         let poll_ns = read_clock_ns();
         self.send_due_batches();
         if self.queue.get_next_release_ns().is_none()
@@ -92,7 +94,7 @@ impl Direction {
         });
     }
 
-    pub fn take_statistics(&mut self) -> EmulatorStatistics {
+    pub(crate) fn take_statistics(&mut self) -> EmulatorStatistics {
         EmulatorStatistics {
             overrun_count: std::mem::take(&mut self.queue.overrun_count),
             ..std::mem::take(&mut self.statistics)

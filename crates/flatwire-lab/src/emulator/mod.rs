@@ -52,7 +52,7 @@ pub(crate) struct Emulator {
 
 impl Emulator {
     /// Starts the emulation of the links that `wiring` assigns to this host.
-    pub fn start(
+    pub(crate) fn start(
         scenario: &Scenario,
         wiring: &Wiring,
         core_plan: &CorePlan,
@@ -88,7 +88,7 @@ impl Emulator {
     }
 
     /// Changes the conditions of `direction`, if this host emulates it.
-    pub fn update_conditions(
+    pub(crate) fn update_conditions(
         &self,
         direction: DirectedLinkId,
         update: impl FnOnce(&mut Conditions),
@@ -99,14 +99,18 @@ impl Emulator {
     }
 
     /// Copies every datagram that enters `direction` to `tap`.
-    pub fn attach_tap(&self, direction: DirectedLinkId, tap: DatagramTap) -> anyhow::Result<()> {
+    pub(crate) fn attach_tap(
+        &self,
+        direction: DirectedLinkId,
+        tap: DatagramTap,
+    ) -> anyhow::Result<()> {
         let index = self.indices.get(&direction).context("the captured link is not emulated")?;
         self.directions[*index].lock_state().tap = Some(tap);
         Ok(())
     }
 
     /// Returns the counters since the previous call.
-    pub fn take_statistics(&self) -> EmulatorStatistics {
+    pub(crate) fn take_statistics(&self) -> EmulatorStatistics {
         self.directions.iter().map(|direction| direction.lock_state().take_statistics()).sum()
     }
 }

@@ -57,7 +57,7 @@ pub(super) struct DelayQueue {
 }
 
 impl DelayQueue {
-    pub fn new(conditions: Conditions, seed: u64) -> Self {
+    pub(crate) fn new(conditions: Conditions, seed: u64) -> Self {
         Self {
             conditions,
             overrun_count: 0,
@@ -68,7 +68,7 @@ impl DelayQueue {
         }
     }
 
-    pub fn push_packet(&mut self, arrival_ns: u64, packet: &[u8]) {
+    pub(crate) fn push_packet(&mut self, arrival_ns: u64, packet: &[u8]) {
         let Conditions { latency_ns, capacity_bps, loss_rate, is_cut } = self.conditions;
         if self.busy_until_ns > arrival_ns + MAX_BACKLOG_NS {
             self.overrun_count += 1;
@@ -99,7 +99,7 @@ impl DelayQueue {
         }
     }
 
-    pub fn release_batches(&mut self, now_ns: u64, mut send_batch: impl FnMut(&Batch)) {
+    pub(crate) fn release_batches(&mut self, now_ns: u64, mut send_batch: impl FnMut(&Batch)) {
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.release_ns <= now_ns) {
             send_batch(&batch);
             if self.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT {
@@ -108,7 +108,7 @@ impl DelayQueue {
         }
     }
 
-    pub fn get_next_release_ns(&self) -> Option<u64> {
+    pub(crate) fn get_next_release_ns(&self) -> Option<u64> {
         self.batches.front().map(|batch| batch.release_ns)
     }
 }

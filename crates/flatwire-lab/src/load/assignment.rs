@@ -25,7 +25,7 @@ pub(super) struct DriverThread {
 
 impl DriverThread {
     /// Returns the memory for its flows, messages and observations, up to what the allocator retains.
-    pub fn estimate_heap_bytes(&self) -> usize {
+    pub(crate) fn estimate_heap_bytes(&self) -> usize {
         (self.flow_count * (16 << 10)).min(24 << 20)
     }
 }

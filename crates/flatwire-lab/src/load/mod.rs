@@ -39,7 +39,7 @@ pub(crate) struct LoadOptions {
 
 impl LoadOptions {
     /// Runs the whole load on the relays' Unix sockets, and keeps the observations in memory.
-    pub fn new(cluster: &Cluster) -> Self {
+    pub(crate) fn new(cluster: &Cluster) -> Self {
         let network = cluster.get_network();
         let relays = (0..network.relays.len()).map(RelayId::from_index);
         Self {
@@ -59,7 +59,7 @@ pub(crate) struct LoadDriver {
 
 impl LoadDriver {
     /// Connects the local endpoints and opens their initial flows.
-    pub fn start(cluster: &Cluster, options: &Arc<LoadOptions>) -> anyhow::Result<Self> {
+    pub(crate) fn start(cluster: &Cluster, options: &Arc<LoadOptions>) -> anyhow::Result<Self> {
         let (scenario, plan) = (cluster.get_scenario(), cluster.get_core_plan());
         let mut threads = plan_threads(plan, cluster.get_local_relays());
         let shards = assign_endpoints(scenario, &options.is_local_endpoint, &mut threads);
@@ -94,25 +94,25 @@ impl LoadDriver {
         Ok(driver)
     }
 
-    pub fn start_replay(&self, start_ns: u64) {
+    pub(crate) fn start_replay(&self, start_ns: u64) {
         self.broadcast_input(|| ShardInput::Start(start_ns));
     }
 
-    pub fn inject_fault(&self, step: FaultStep) {
+    pub(crate) fn inject_fault(&self, step: FaultStep) {
         self.broadcast_input(|| ShardInput::Fault(step));
     }
 
-    pub fn iter_progress(&self) -> impl Iterator<Item = ReplayProgress> {
+    pub(crate) fn iter_progress(&self) -> impl Iterator<Item = ReplayProgress> {
         self.shards.iter().map(|(_, progress)| *progress.borrow())
     }
 
     /// Returns whether a shard has ended by itself; [`Self::finish`] then returns the cause.
-    pub fn has_failed(&self) -> bool {
+    pub(crate) fn has_failed(&self) -> bool {
         self.shards.iter().any(|(inputs, _)| inputs.is_closed())
     }
 
     /// Disconnects the endpoints and returns their observations.
-    pub fn finish(mut self) -> anyhow::Result<Vec<Observation>> {
+    pub(crate) fn finish(mut self) -> anyhow::Result<Vec<Observation>> {
         self.broadcast_input(|| ShardInput::Stop);
         let parts: Vec<_> = self.threads.stop_threads().into_iter().collect::<Result<_, _>>()?;
         Ok(parts.into_iter().flatten().collect())

@@ -50,7 +50,7 @@ pub(super) struct Shard {
 }
 
 impl Shard {
-    pub fn new(replay: Replay, options: Arc<LoadOptions>) -> Self {
+    pub(crate) fn new(replay: Replay, options: Arc<LoadOptions>) -> Self {
         let (input_sender, inputs) = mpsc::unbounded_channel();
         let progress = watch::Sender::new(replay.get_progress());
         Self {
@@ -64,14 +64,14 @@ impl Shard {
         }
     }
 
-    pub fn get_handles(
+    pub(crate) fn get_handles(
         &self,
     ) -> (mpsc::UnboundedSender<ShardInput>, watch::Receiver<ReplayProgress>) {
         (self.input_sender.clone(), self.progress.subscribe())
     }
 
     /// Appends to `observations`, whose capacity should suffice for the run.
-    pub async fn run_until_stopped(
+    pub(crate) async fn run_until_stopped(
         mut self,
         mut observations: Vec<Observation>,
     ) -> anyhow::Result<Vec<Observation>> {

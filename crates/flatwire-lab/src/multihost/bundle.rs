@@ -62,6 +62,7 @@ pub struct BundleArguments {
     /// A schedule.csv whose rows replace the chosen schedules of their directions
     #[arg(long, value_name = "FILE")]
     pub schedule: Option<PathBuf>,
+    /// The options that affect schedules.
     #[command(flatten)]
     pub plan: PlanArguments,
 }
@@ -200,7 +201,7 @@ pub(super) struct Bundle {
 }
 
 impl Bundle {
-    pub fn read(directory: &Path) -> anyhow::Result<Self> {
+    pub(crate) fn read(directory: &Path) -> anyhow::Result<Self> {
         let layout: Layout = read_json(&directory.join("bundle.json"))?;
         let mut scenario = Scenario::read(&directory.join("scenario"))?;
         let network = &mut scenario.network;
@@ -227,7 +228,7 @@ impl Bundle {
     }
 
     /// Writes the keys and certificates that `work_directory` lacks.
-    pub fn install_secrets(&self, work_directory: &Path) -> anyhow::Result<()> {
+    pub(crate) fn install_secrets(&self, work_directory: &Path) -> anyhow::Result<()> {
         for (relative_path, content) in read_json::<Secrets>(&self.directory.join("secrets.json"))?
         {
             let path = work_directory.join(relative_path);
@@ -239,12 +240,12 @@ impl Bundle {
         Ok(())
     }
 
-    pub fn get_relay_host(&self, relay: RelayId) -> usize {
+    pub(crate) fn get_relay_host(&self, relay: RelayId) -> usize {
         self.layout.relay_hosts[relay.to_index()]
     }
 
     /// Returns the hosts whose clocks the others measure, in order of preference.
-    pub fn list_reference_hosts(&self) -> Vec<usize> {
+    pub(crate) fn list_reference_hosts(&self) -> Vec<usize> {
         let hosts = [true, false]
             .into_iter()
             .flat_map(|is_load_host| list_host_indices(&self.layout.hosts, is_load_host));
@@ -252,17 +253,17 @@ impl Bundle {
     }
 
     /// Returns the UDP port of the echo service.
-    pub fn get_echo_port(&self) -> u16 {
+    pub(crate) fn get_echo_port(&self) -> u16 {
         self.layout.first_port
     }
 
     /// Returns the TCP address of the relay's API. `addresses` is indexed by host.
-    pub fn get_api_address(&self, addresses: &[Ipv4Addr], relay: RelayId) -> SocketAddrV4 {
+    pub(crate) fn get_api_address(&self, addresses: &[Ipv4Addr], relay: RelayId) -> SocketAddrV4 {
         SocketAddrV4::new(addresses[self.get_relay_host(relay)], self.layout.first_port + relay.0)
     }
 
     /// Returns the wiring as `host` sees it. `addresses` is indexed by host.
-    pub fn create_wiring(&self, addresses: &[Ipv4Addr], host: usize) -> Wiring {
+    pub(crate) fn create_wiring(&self, addresses: &[Ipv4Addr], host: usize) -> Wiring {
         let (layout, network) = (&self.layout, &self.scenario.network);
         let get_hosts = |link_index: usize| {
             network.links[link_index].relays.map(|relay| self.get_relay_host(relay))

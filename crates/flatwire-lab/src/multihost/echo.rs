@@ -46,7 +46,7 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub fn new(address: SocketAddrV4, declared_round_trip_ns: u64) -> Self {
+    pub(crate) fn new(address: SocketAddrV4, declared_round_trip_ns: u64) -> Self {
         Self {
             address,
             is_reference: false,
@@ -65,7 +65,7 @@ pub(super) struct EchoService {
 }
 
 impl EchoService {
-    pub fn start(
+    pub(crate) fn start(
         bundle_id: u64,
         address: SocketAddrV4,
         peers: BTreeMap<usize, Peer>,
@@ -92,7 +92,7 @@ impl EchoService {
         Ok(Self { threads, best_samples })
     }
 
-    pub fn finish(mut self) -> anyhow::Result<RoundTrips> {
+    pub(crate) fn finish(mut self) -> anyhow::Result<RoundTrips> {
         self.threads.stop_threads().swap_remove(0)
     }
 }

@@ -55,6 +55,7 @@ pub struct HostArguments {
     /// Run no timer probe. Its wake-ups hide some of the load, so a leak test should omit it
     #[arg(long)]
     pub no_timer_probe: bool,
+    /// The priorities of the processes.
     #[command(flatten)]
     pub scheduling: SchedulingArguments,
 }

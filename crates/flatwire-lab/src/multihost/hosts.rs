@@ -21,7 +21,7 @@ pub(super) struct Host {
 }
 
 impl Host {
-    pub fn resolve_address(&self) -> anyhow::Result<Ipv4Addr> {
+    pub(crate) fn resolve_address(&self) -> anyhow::Result<Ipv4Addr> {
         let mut addresses = (&*self.address, 0)
             .to_socket_addrs()
             .with_context(|| format!("cannot resolve host {:?}", self.address))?;

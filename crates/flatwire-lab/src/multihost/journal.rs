@@ -72,7 +72,7 @@ pub(super) struct Journal {
 }
 
 impl Journal {
-    pub fn create(directory: &Path) -> anyhow::Result<Self> {
+    pub(crate) fn create(directory: &Path) -> anyhow::Result<Self> {
         let path = directory.join(FILE_NAME);
         let file = File::options().append(true).create_new(true).open(&path);
         let mut file = file.with_context(|| path.display().to_string())?;
@@ -81,14 +81,14 @@ impl Journal {
         Ok(Self { file: file.into(), unwritten_bytes: Mutex::default() })
     }
 
-    pub fn append_record(&self, record: &Record) -> anyhow::Result<()> {
+    pub(crate) fn append_record(&self, record: &Record) -> anyhow::Result<()> {
         let body = postcard::to_vec(record)?;
         let header = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
         lock_mutex(&self.unwritten_bytes).extend(header.as_flattened().iter().chain(&body));
         Ok(())
     }
 
-    pub fn sync_to_disk(&self) -> anyhow::Result<()> {
+    pub(crate) fn sync_to_disk(&self) -> anyhow::Result<()> {
         let mut file = lock_mutex(&self.file);
         let bytes = std::mem::take(&mut *lock_mutex(&self.unwritten_bytes));
         file.write_all(&bytes).and_then(|()| file.sync_data()).context("cannot write the journal")

@@ -21,12 +21,12 @@ pub(super) struct RoundTripLog {
 }
 
 impl RoundTripLog {
-    pub fn new(declared_ns: u64) -> Self {
+    pub(crate) fn new(declared_ns: u64) -> Self {
         Self { declared_ns, samples_ns: Vec::new(), slow_interval: None }
     }
 
     /// Adds an exchange with `peer` that took `time_ns`, and returns the records for the journal.
-    pub fn add_exchange(
+    pub(crate) fn add_exchange(
         &mut self,
         peer: usize,
         time_ns: Range<u64>,
@@ -45,7 +45,7 @@ impl RoundTripLog {
     }
 
     /// Ends the current slow interval, and returns its record if it is long enough for a fault.
-    pub fn end_slow_interval(&mut self, peer: usize) -> Option<Record> {
+    pub(crate) fn end_slow_interval(&mut self, peer: usize) -> Option<Record> {
         let time_ns = self.slow_interval.take()?;
         (time_ns.end - time_ns.start >= MIN_OUTAGE_NS)
             .then_some(Record::HighLatency { peer, time_ns })
@@ -64,7 +64,7 @@ pub(super) struct RoundTrips {
 }
 
 impl RoundTrips {
-    pub fn new<'a>(logs: impl Iterator<Item = &'a RoundTripLog> + Clone) -> Self {
+    pub(crate) fn new<'a>(logs: impl Iterator<Item = &'a RoundTripLog> + Clone) -> Self {
         let mut samples_ns = Vec::from_iter(logs.clone().flat_map(|log| log.samples_ns.clone()));
         samples_ns.sort_unstable();
         Self {

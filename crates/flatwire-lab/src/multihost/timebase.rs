@@ -25,7 +25,7 @@ pub(super) struct Timebase {
 
 impl Timebase {
     /// Selects the best of `samples`, which are in time order.
-    pub fn new(samples: &[ClockSample]) -> Self {
+    pub(crate) fn new(samples: &[ClockSample]) -> Self {
         let least_ns = samples.iter().map(|sample| sample.round_trip_ns).min().unwrap_or(0);
         let windows = samples
             .chunk_by(|first, second| first.local_ns / WINDOW_NS == second.local_ns / WINDOW_NS);
@@ -37,7 +37,7 @@ impl Timebase {
     }
 
     /// Converts a local time to the remote clock. The conversion preserves order.
-    pub fn convert_time(&self, local_ns: u64) -> u64 {
+    pub(crate) fn convert_time(&self, local_ns: u64) -> u64 {
         let Some([before, after]) = self.find_neighbors(local_ns) else { return local_ns };
         let mut elapsed_ns = i128::from(local_ns) - i128::from(before.local_ns);
         if before != after {
@@ -48,7 +48,7 @@ impl Timebase {
     }
 
     /// Returns the largest error of [`Self::convert_time`] at `local_ns`.
-    pub fn get_error_ns(&self, local_ns: u64) -> u64 {
+    pub(crate) fn get_error_ns(&self, local_ns: u64) -> u64 {
         let Some([before, after]) = self.find_neighbors(local_ns) else { return 0 };
         let extrapolated_ns = if before == after { local_ns.abs_diff(before.local_ns) } else { 0 };
         before.round_trip_ns.max(after.round_trip_ns).div_ceil(2)

@@ -23,8 +23,10 @@ pub struct ClusterArguments {
     /// A schedule.csv whose rows replace the chosen schedules of their directions
     #[arg(long, value_name = "FILE")]
     pub schedule: Option<PathBuf>,
+    /// The options that affect schedules.
     #[command(flatten)]
     pub plan: PlanArguments,
+    /// The priorities of the processes.
     #[command(flatten)]
     pub scheduling: SchedulingArguments,
 }

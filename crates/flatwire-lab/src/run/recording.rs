@@ -12,7 +12,9 @@ use flatwire_scenario::{FileError, Manifest, Scenario};
 pub struct Recording {
     /// The instant of the scenario's time 0.
     pub start_ns: u64,
+    /// What the clients saw, and the faults.
     pub observations: Vec<Observation>,
+    /// The conditions of the run.
     pub run_info: RunInfo,
 }
 

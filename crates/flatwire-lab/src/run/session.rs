@@ -41,7 +41,7 @@ pub(crate) struct Session<'a> {
 
 impl<'a> Session<'a> {
     /// Starts the load driver.
-    pub fn start(
+    pub(crate) fn start(
         cluster: &'a Cluster,
         options: LoadOptions,
         progress: &'a ProgressBar,
@@ -51,7 +51,7 @@ impl<'a> Session<'a> {
     }
 
     /// Waits for the answer to each initial flow, and returns the earliest suitable time 0.
-    pub async fn wait_for_initial_flows(&self) -> anyhow::Result<u64> {
+    pub(crate) async fn wait_for_initial_flows(&self) -> anyhow::Result<u64> {
         let flows = &self.cluster.get_scenario().flows;
         self.progress.set_length(flows.iter().filter(|flow| flow.open_time_ns == 0).count() as u64);
         self.progress.set_message("opening flows");
@@ -75,7 +75,7 @@ impl<'a> Session<'a> {
     }
 
     /// Replays the scenario with its time 0 at `start_ns`.
-    pub async fn replay_from(
+    pub(crate) async fn replay_from(
         self,
         start_ns: u64,
         capture_directory: &Path,

@@ -40,12 +40,12 @@ impl LinkEnds {
     }
 
     /// Returns `emulator_addresses` if this host emulates the link.
-    pub fn get_local_emulator_addresses(&self) -> Option<[SocketAddrV4; 2]> {
+    pub(crate) fn get_local_emulator_addresses(&self) -> Option<[SocketAddrV4; 2]> {
         self.emulator_addresses.filter(|_| self.is_emulator_local)
     }
 
     /// Returns the source and the destination of the packets that the relay on `side` sends.
-    pub fn get_packet_addresses(&self, side: usize) -> [SocketAddrV4; 2] {
+    pub(crate) fn get_packet_addresses(&self, side: usize) -> [SocketAddrV4; 2] {
         let next_hop = self
             .emulator_addresses
             .map_or(self.relay_addresses[1 - side], |addresses| addresses[side]);
@@ -65,7 +65,7 @@ pub(crate) struct Wiring {
 
 impl Wiring {
     /// Wires every relay of `scenario` on this host.
-    pub fn create(scenario: &Scenario, options: &ClusterOptions) -> anyhow::Result<Self> {
+    pub(crate) fn create(scenario: &Scenario, options: &ClusterOptions) -> anyhow::Result<Self> {
         let network = &scenario.network;
         let is_emulated = select_emulated_links(scenario, options, |_| 0);
         let local_relays = (0..network.relays.len()).map(RelayId::from_index).collect();
@@ -83,16 +83,16 @@ impl Wiring {
     }
 
     /// Returns the index of `relay` in `local_relays`, or 0 for a relay of another host.
-    pub fn get_local_position(&self, relay: RelayId) -> usize {
+    pub(crate) fn get_local_position(&self, relay: RelayId) -> usize {
         self.local_relays.iter().position(|&local| local == relay).unwrap_or(0)
     }
 
-    pub fn get_ends(&self, direction: DirectedLinkId) -> &LinkEnds {
+    pub(crate) fn get_ends(&self, direction: DirectedLinkId) -> &LinkEnds {
         &self.links[direction.to_link().to_index()]
     }
 
     /// Returns `network` with its addresses, and with the least latency that this wiring ensures.
-    pub fn apply_to_network(&self, network: &Network) -> Network {
+    pub(crate) fn apply_to_network(&self, network: &Network) -> Network {
         let mut network = network.clone();
         for (link, ends) in network.links.iter_mut().zip(&self.links) {
             link.addresses = Some(ends.relay_addresses.map(Into::into));
@@ -105,7 +105,11 @@ impl Wiring {
     }
 
     /// Returns the configuration that directs the emulated links of `relay` to the emulator.
-    pub fn create_link_overrides(&self, network: &Network, relay: RelayId) -> Vec<LinkOverride> {
+    pub(crate) fn create_link_overrides(
+        &self,
+        network: &Network,
+        relay: RelayId,
+    ) -> Vec<LinkOverride> {
         let overrides = network.get_relay(relay).ports.iter().filter_map(|&direction| {
             let (ends, side) = (self.get_ends(direction), direction.to_side());
             Some(LinkOverride {
@@ -117,7 +121,7 @@ impl Wiring {
         overrides.collect()
     }
 
-    pub fn run_in_emulator_namespace<T: Send>(
+    pub(crate) fn run_in_emulator_namespace<T: Send>(
         &self,
         body: impl FnOnce() -> anyhow::Result<T> + Send,
     ) -> anyhow::Result<T> {

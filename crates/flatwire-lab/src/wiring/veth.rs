@@ -72,7 +72,7 @@ impl Namespaces {
     }
 
     /// Opens a packet socket that receives every frame that the sender of `direction` emits on it.
-    pub fn open_capture_socket(
+    pub(crate) fn open_capture_socket(
         &self,
         network: &Network,
         ends: &LinkEnds,

@@ -47,7 +47,7 @@ impl BootGate {
     }
 
     /// Returns the Raft node once the planner has a clearance.
-    pub fn get_raft(&self) -> Option<Raft> {
+    pub(crate) fn get_raft(&self) -> Option<Raft> {
         match &*self.0.lock() {
             Stage::Cleared { raft, .. } => Some(raft.clone()),
             _ => None,
@@ -55,13 +55,13 @@ impl BootGate {
     }
 
     /// Returns whether the planner may support a candidate whose log ends at `last_log_id`.
-    pub fn reaches_floor(&self, last_log_id: Option<LogId>) -> bool {
+    pub(crate) fn reaches_floor(&self, last_log_id: Option<LogId>) -> bool {
         matches!(&*self.0.lock(), Stage::Cleared { floor, .. } if last_log_id >= Some(*floor))
     }
 
     /// Returns the current vote and log position, including writes that are not durable yet: a
     /// peer may already have acknowledged those.
-    pub async fn read_report(&self) -> Option<MemberReport> {
+    pub(crate) async fn read_report(&self) -> Option<MemberReport> {
         let stage = self.0.lock().clone();
         match stage {
             Stage::Loading => None,
@@ -78,7 +78,7 @@ impl BootGate {
 
     /// On the leader, commits a new entry and reports it. The suspect planner that asks takes no
     /// part in Raft, so a quorum without it holds the entry.
-    pub async fn commit_fence(&self) -> Option<MemberReport> {
+    pub(crate) async fn commit_fence(&self) -> Option<MemberReport> {
         let Stage::Cleared { raft, ledger_id, .. } = self.0.lock().clone() else { return None };
         let log_id = raft.write_blank().await.ok()?.log_id;
         let voters = raft.voter_ids().collect();

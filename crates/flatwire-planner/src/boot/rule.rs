@@ -29,7 +29,7 @@ impl<V: Ord, L: Ord> Clearance<V, L> {
     ///
     /// A leader may count a forgotten promise after its supporters have reported, and lose its own
     /// disk before it reports. The first poll then misses the promise; a supporter reports it in the second.
-    pub fn merge_round(self, second: Self) -> Self {
+    pub(crate) fn merge_round(self, second: Self) -> Self {
         Self { vote: self.vote.max(second.vote), floor: self.floor.max(second.floor) }
     }
 }

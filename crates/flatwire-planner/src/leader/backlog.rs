@@ -31,7 +31,7 @@ pub(super) struct Backlog {
 
 impl Backlog {
     /// Adds the open of `requester`, unless the delay is too long for its `class`.
-    pub fn add_open(
+    pub(crate) fn add_open(
         &mut self,
         now_ns: u64,
         requester: Requester,
@@ -62,7 +62,7 @@ impl Backlog {
     }
 
     /// Removes the open of `requester`, if it has one.
-    pub fn remove_open(&mut self, requester: Requester) {
+    pub(crate) fn remove_open(&mut self, requester: Requester) {
         if self.requesters.remove(&requester) {
             self.starts.pop_front();
             self.result_count += 1;

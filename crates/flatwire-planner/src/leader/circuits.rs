@@ -27,7 +27,7 @@ fn find_returned_legs(context: &Context, record: &FlowRecord) -> Option<Vec<Leg>
 
 impl ReturningCircuits {
     /// Starts or cancels the timer of `record`, after a change of it or of the outages.
-    pub fn check_record(&mut self, context: &Context, record: &FlowRecord) {
+    pub(crate) fn check_record(&mut self, context: &Context, record: &FlowRecord) {
         let flow = record.grant.flow;
         if find_returned_legs(context, record).is_some() {
             let due_ns = self.due_times_ns.entry(flow).or_insert(context.now_ns + RETURN_DELAY_NS);
@@ -44,7 +44,7 @@ impl ReturningCircuits {
         Some(flow)
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.timers.first().map(|(due_ns, _)| *due_ns)
     }
 }

@@ -22,7 +22,7 @@ pub(super) struct Installer {
 
 impl Installer {
     /// Instructs the relays that have not confirmed the current revision of `flow`.
-    pub fn start_revision(&mut self, context: &Context, flow: FlowId, outbox: &mut Outbox) {
+    pub(crate) fn start_revision(&mut self, context: &Context, flow: FlowId, outbox: &mut Outbox) {
         let Some(record) = context.state.get_flow(flow) else { return };
         if self.flows.get(&flow).is_some_and(|progress| progress.revision == record.revision) {
             return;
@@ -36,7 +36,7 @@ impl Installer {
     }
 
     /// Answers `requester` with a grant once the open `flow` is usable.
-    pub fn add_waiter(&mut self, flow: FlowId, requester: Requester, outbox: &mut Outbox) {
+    pub(crate) fn add_waiter(&mut self, flow: FlowId, requester: Requester, outbox: &mut Outbox) {
         match self.flows.get_mut(&flow) {
             Some(progress) if progress.waiters.contains(&requester) => {}
             Some(progress) => {
@@ -47,7 +47,7 @@ impl Installer {
         }
     }
 
-    pub fn take_waiters(&mut self, flow: FlowId) -> Vec<Requester> {
+    pub(crate) fn take_waiters(&mut self, flow: FlowId) -> Vec<Requester> {
         self.flows
             .get_mut(&flow)
             .map(|progress| std::mem::take(&mut progress.waiters))
@@ -55,7 +55,7 @@ impl Installer {
     }
 
     /// Returns whether every relay in service has now applied the flow's current revision.
-    pub fn record_acknowledgement(
+    pub(crate) fn record_acknowledgement(
         &mut self,
         context: &Context,
         sent: SentRevision,
@@ -71,7 +71,7 @@ impl Installer {
     }
 
     /// Queues the instruction of `flow` again if `relay` still has to answer it.
-    pub fn resend_instruction(
+    pub(crate) fn resend_instruction(
         &mut self,
         context: &Context,
         flow: FlowId,
@@ -86,7 +86,7 @@ impl Installer {
     }
 
     /// Takes the next step of each flow that has changed or whose timer has expired.
-    pub fn advance_flows(
+    pub(crate) fn advance_flows(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
@@ -116,7 +116,7 @@ impl Installer {
         }
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.timers.first().map(|(timer_ns, _)| *timer_ns)
     }
 }

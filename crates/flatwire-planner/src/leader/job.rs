@@ -36,7 +36,7 @@ pub(crate) struct SearchOutput {
 
 impl SearchJob {
     /// Runs the job on the threads of `executor`, or else takes its simulated search time.
-    pub async fn run(self, executor: Executor) -> SearchOutput {
+    pub(crate) async fn run(self, executor: Executor) -> SearchOutput {
         let search_time = executor.simulated_search_time;
         let output = executor.run_in_pool(|executor| self.run_searches(executor)).await;
         if !search_time.is_zero() {
@@ -100,7 +100,7 @@ pub(super) mod tests {
     use super::*;
 
     /// Creates a full mesh, and a specification whose source has 11 links to compete for.
-    pub fn create_mesh() -> (Arc<Network>, FlowSpec) {
+    pub(crate) fn create_mesh() -> (Arc<Network>, FlowSpec) {
         let mut network = Network::default();
         let site = Site { name: "site".into(), is_control_center: false, x_km: 0.0, y_km: 0.0 };
         let site = network.add_site(site).unwrap();

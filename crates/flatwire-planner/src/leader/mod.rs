@@ -110,7 +110,11 @@ pub(crate) struct Leader {
 impl Leader {
     /// Takes over a ledger that holds every entry of earlier leaders. Batches are numbered from
     /// `first_sequence`.
-    pub fn new(context: &Context, first_sequence: u64, recent_results: RecentResults) -> Self {
+    pub(crate) fn new(
+        context: &Context,
+        first_sequence: u64,
+        recent_results: RecentResults,
+    ) -> Self {
         let mut leader = Self {
             proposals: Proposals::new(context, first_sequence),
             pending_changes: HashMap::new(),
@@ -136,16 +140,16 @@ impl Leader {
     }
 
     /// Appends a command that concerns no flow to the log.
-    pub fn propose_command(&mut self, command: Command) {
+    pub(crate) fn propose_command(&mut self, command: Command) {
         self.proposals.push_command(command);
     }
 
-    pub fn count_degraded_flows(&self) -> usize {
+    pub(crate) fn count_degraded_flows(&self) -> usize {
         self.repairs.count_impaired_flows()
     }
 
     /// Processes the effects of one of this leader's batches.
-    pub fn handle_applied(&mut self, context: &Context, applied: AppliedBatch) {
+    pub(crate) fn handle_applied(&mut self, context: &Context, applied: AppliedBatch) {
         let continuations = self.proposals.complete_batch();
         if !applied.released.is_empty() {
             self.repairs.note_release();
@@ -222,7 +226,7 @@ impl Leader {
     }
 
     /// Proposes the placements and repairs that a search found.
-    pub fn handle_search_output(&mut self, context: &Context, output: SearchOutput) {
+    pub(crate) fn handle_search_output(&mut self, context: &Context, output: SearchOutput) {
         self.sequencer.return_ledger(output.ledger);
         for task in output.skipped_tasks.into_iter().rev() {
             match task {
@@ -271,7 +275,12 @@ impl Leader {
     }
 
     /// Processes the outcome of an [`Output::Send`].
-    pub fn handle_delivery(&mut self, context: &Context, delivery: Delivery, is_applied: bool) {
+    pub(crate) fn handle_delivery(
+        &mut self,
+        context: &Context,
+        delivery: Delivery,
+        is_applied: bool,
+    ) {
         self.outbox.finish_delivery(context.now_ns, &delivery, is_applied);
         for sent in delivery.revisions {
             if is_applied {
@@ -290,7 +299,7 @@ impl Leader {
     }
 
     /// Processes due timers and returns everything that can be done now.
-    pub fn poll_outputs(&mut self, context: &Context) -> Vec<Output> {
+    pub(crate) fn poll_outputs(&mut self, context: &Context) -> Vec<Output> {
         self.installer.advance_flows(context, &mut self.outbox, &mut self.proposals);
         self.repairs.update_queue(context);
         self.return_circuits(context);
@@ -306,7 +315,7 @@ impl Leader {
         std::mem::take(&mut self.outputs)
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let deadlines_ns = [
             self.installer.poll_timeout(),
             self.outbox.poll_timeout(),

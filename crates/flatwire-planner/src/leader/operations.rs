@@ -29,7 +29,7 @@ pub(super) struct PendingChange {
 }
 
 impl Leader {
-    pub fn handle_submission(&mut self, context: &Context, submission: Submission) {
+    pub(crate) fn handle_submission(&mut self, context: &Context, submission: Submission) {
         self.dispatch_submission(context, submission, false);
     }
 

@@ -87,27 +87,27 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(state: &LedgerState) -> Self {
+    pub(crate) fn new(state: &LedgerState) -> Self {
         let relays = (0..state.get_network().relays.len()).map(RelayId::from_index);
         let unverified_relays = relays.filter(|relay| !state.has_registration(*relay)).collect();
         Self { unverified_relays, ..Self::default() }
     }
 
-    pub fn is_verified(&self, relay: RelayId) -> bool {
+    pub(crate) fn is_verified(&self, relay: RelayId) -> bool {
         !self.unverified_relays.contains(&relay)
     }
 
-    pub fn iter_unverified(&self) -> impl Iterator<Item = RelayId> {
+    pub(crate) fn iter_unverified(&self) -> impl Iterator<Item = RelayId> {
         self.unverified_relays.iter().copied()
     }
 
-    pub fn mark_verified(&mut self, relay: RelayId) {
+    pub(crate) fn mark_verified(&mut self, relay: RelayId) {
         if self.unverified_relays.remove(&relay) {
             self.ready.extend(self.queues.keys().filter(|key| key.0 == relay));
         }
     }
 
-    pub fn set_preparation(&mut self, flow: FlowId, is_preparing: bool) {
+    pub(crate) fn set_preparation(&mut self, flow: FlowId, is_preparing: bool) {
         if is_preparing {
             self.preparing_flows.insert(flow);
         } else {
@@ -115,7 +115,7 @@ impl Outbox {
         }
     }
 
-    pub fn queue_instruction(&mut self, relay: RelayId, record: &FlowRecord) {
+    pub(crate) fn queue_instruction(&mut self, relay: RelayId, record: &FlowRecord) {
         let grant = &record.grant;
         let is_rerouted = record.phase == FlowPhase::Active && grant.version > 1;
         let priority =
@@ -123,7 +123,7 @@ impl Outbox {
         self.select_queue((relay, priority)).flows.insert((grant.spec.class, grant.flow));
     }
 
-    pub fn queue_result(
+    pub(crate) fn queue_result(
         &mut self,
         requester: Requester,
         result: OperationResult,
@@ -146,7 +146,7 @@ impl Outbox {
         self.queues.entry(key).or_default()
     }
 
-    pub fn finish_delivery(&mut self, now_ns: u64, delivery: &Delivery, is_applied: bool) {
+    pub(crate) fn finish_delivery(&mut self, now_ns: u64, delivery: &Delivery, is_applied: bool) {
         let key = (delivery.relay, delivery.priority);
         let queue = self.select_queue(key);
         queue.in_flight.pop_front();
@@ -159,12 +159,12 @@ impl Outbox {
     }
 
     /// Returns the time at which `relay` last applied a request, or 0.
-    pub fn get_last_acknowledgement_ns(&self, relay: RelayId) -> u64 {
+    pub(crate) fn get_last_acknowledgement_ns(&self, relay: RelayId) -> u64 {
         self.last_acknowledgement_ns.get(&relay).copied().unwrap_or(0)
     }
 
     /// Returns whether `relay` answers more slowly than setups add instructions for it.
-    pub fn is_congested(&self, now_ns: u64, relay: RelayId) -> bool {
+    pub(crate) fn is_congested(&self, now_ns: u64, relay: RelayId) -> bool {
         let Some(queue) = self.queues.get(&(relay, ControlPriority::Setup)) else { return false };
         let is_old = |time_ns| now_ns >= time_ns + CONGESTION_DELAY_NS;
         let sent_count: usize = queue.in_flight.iter().map(|(_, count)| count).sum();
@@ -172,11 +172,15 @@ impl Outbox {
             && sent_count + queue.flows.len() >= CONGESTION_INSTRUCTION_COUNT
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.retries.front().map(|(retry_ns, _)| *retry_ns)
     }
 
-    pub fn flush_requests(&mut self, context: &Context, mut send: impl FnMut(OutgoingRequest)) {
+    pub(crate) fn flush_requests(
+        &mut self,
+        context: &Context,
+        mut send: impl FnMut(OutgoingRequest),
+    ) {
         while let Some((_, key)) =
             self.retries.pop_front_if(|(retry_ns, _)| *retry_ns <= context.now_ns)
         {

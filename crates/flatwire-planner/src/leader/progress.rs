@@ -39,7 +39,7 @@ pub(super) struct Progress {
 
 impl Progress {
     /// Instructs the relays of the first stage.
-    pub fn start(context: &Context, record: &FlowRecord, outbox: &mut Outbox) -> Self {
+    pub(crate) fn start(context: &Context, record: &FlowRecord, outbox: &mut Outbox) -> Self {
         let is_staged = needs_staged_switch(context, record) || moves_only_egress(record);
         let mut progress =
             Self { revision: record.revision, stage_start_ns: context.now_ns, ..Self::default() };
@@ -60,15 +60,20 @@ impl Progress {
     }
 
     /// Returns whether every relay in service has applied the revision.
-    pub fn is_installed(&self, context: &Context) -> bool {
+    pub(crate) fn is_installed(&self, context: &Context) -> bool {
         self.iter_stragglers(context).next().is_none() && self.withheld.is_empty()
     }
 
-    pub fn is_awaited(&self, relay: RelayId) -> bool {
+    pub(crate) fn is_awaited(&self, relay: RelayId) -> bool {
         self.instructed.contains(&relay) || self.preparing.contains(&relay)
     }
 
-    pub fn record_acknowledgement(&mut self, now_ns: u64, relay: RelayId, is_preparation: bool) {
+    pub(crate) fn record_acknowledgement(
+        &mut self,
+        now_ns: u64,
+        relay: RelayId,
+        is_preparation: bool,
+    ) {
         self.preparing.retain(|preparing| *preparing != relay);
         self.acknowledge_relays(now_ns, |instructed| instructed == relay && !is_preparation);
     }
@@ -91,7 +96,7 @@ impl Progress {
     }
 
     /// Returns whether the revision needs nothing more.
-    pub fn advance_flow(
+    pub(crate) fn advance_flow(
         &mut self,
         context: &Context,
         record: &FlowRecord,

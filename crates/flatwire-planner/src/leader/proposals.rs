@@ -39,7 +39,7 @@ pub(super) struct Proposals {
 }
 
 impl Proposals {
-    pub fn new(context: &Context, first_sequence: u64) -> Self {
+    pub(crate) fn new(context: &Context, first_sequence: u64) -> Self {
         Self {
             commands: VecDeque::new(),
             continuations: Vec::new(),
@@ -52,33 +52,33 @@ impl Proposals {
         }
     }
 
-    pub fn push_command(&mut self, command: Command) {
+    pub(crate) fn push_command(&mut self, command: Command) {
         self.commands.push_back(command);
     }
 
     /// Runs `continuation` once a new entry and all commands pushed so far are applied.
-    pub fn push_continuation(&mut self, continuation: Continuation) {
+    pub(crate) fn push_continuation(&mut self, continuation: Continuation) {
         self.continuations.push(continuation);
     }
 
     /// Returns whether every command is applied.
-    pub fn is_drained(&self) -> bool {
+    pub(crate) fn is_drained(&self) -> bool {
         self.commands.is_empty() && self.in_flight.is_empty()
     }
 
-    pub fn is_backlogged(&self) -> bool {
+    pub(crate) fn is_backlogged(&self) -> bool {
         self.commands.len() >= MAX_BATCH_COMMAND_COUNT
     }
 
     /// Returns the time from which the next batch may be proposed.
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let is_idle = self.commands.is_empty() && self.continuations.is_empty();
         let spacing_ns = SPACING_PER_BATCH_NS * self.in_flight.len() as u64;
         (!is_idle && self.in_flight.len() < MAX_IN_FLIGHT_BATCH_COUNT)
             .then_some(self.last_proposal_ns + spacing_ns)
     }
 
-    pub fn poll_batch(&mut self, context: &Context) -> Option<Batch> {
+    pub(crate) fn poll_batch(&mut self, context: &Context) -> Option<Batch> {
         self.poll_timeout().filter(|due_ns| *due_ns <= context.now_ns)?;
         self.last_proposal_ns = context.now_ns;
         let command_count = self.commands.len().min(MAX_BATCH_COMMAND_COUNT);
@@ -100,7 +100,7 @@ impl Proposals {
     }
 
     /// Returns the continuations of the oldest batch in flight, which has been applied.
-    pub fn complete_batch(&mut self) -> Vec<Continuation> {
+    pub(crate) fn complete_batch(&mut self) -> Vec<Continuation> {
         self.in_flight.pop_front().unwrap_or_default()
     }
 }

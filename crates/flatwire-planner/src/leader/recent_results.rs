@@ -27,7 +27,7 @@ struct Generations {
 pub(crate) struct RecentResults(Arc<Mutex<Generations>>);
 
 impl RecentResults {
-    pub fn insert(&self, context: &Context, requester: Requester, result: OperationResult) {
+    pub(crate) fn insert(&self, context: &Context, requester: Requester, result: OperationResult) {
         let Generations { current, previous, rotation_ns } = &mut *self.0.lock();
         if context.now_ns >= *rotation_ns || current.len() >= MAX_GENERATION_ENTRY_COUNT {
             *previous = std::mem::take(current);
@@ -36,7 +36,7 @@ impl RecentResults {
         current.insert((context.version.term, requester), result);
     }
 
-    pub fn get(&self, context: &Context, requester: Requester) -> Option<OperationResult> {
+    pub(crate) fn get(&self, context: &Context, requester: Requester) -> Option<OperationResult> {
         let key = (context.version.term, requester);
         let generations = self.0.lock();
         generations.current.get(&key).or_else(|| generations.previous.get(&key)).cloned()

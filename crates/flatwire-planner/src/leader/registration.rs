@@ -17,7 +17,7 @@ pub(crate) struct PageRequest {
 }
 
 impl Leader {
-    pub fn handle_registration(&mut self, context: &Context, request: PageRequest) {
+    pub(crate) fn handle_registration(&mut self, context: &Context, request: PageRequest) {
         let PageRequest { relay, boot_id, .. } = request;
         if request.after.is_none() {
             self.outbox.mark_verified(relay);

@@ -54,39 +54,39 @@ fn has_precedence(context: &Context, class: FlowClass) -> bool {
 }
 
 impl RepairQueue {
-    pub fn count_impaired_flows(&self) -> usize {
+    pub(crate) fn count_impaired_flows(&self) -> usize {
         self.impaired.len()
     }
 
     /// Returns whether a flow that takes precedence over new flows awaits its first search.
-    pub fn has_urgent_flows(&self, context: &Context) -> bool {
+    pub(crate) fn has_urgent_flows(&self, context: &Context) -> bool {
         let first = self.states.find_first(RepairState::Urgent);
         matches!(first, Some((RepairState::Urgent, (class, _))) if has_precedence(context, class))
     }
 
-    pub fn is_in_progress(&self, flow: FlowId) -> bool {
+    pub(crate) fn is_in_progress(&self, flow: FlowId) -> bool {
         self.states.get_state(flow) == Some(RepairState::InProgress)
     }
 
-    pub fn note_release(&mut self) {
+    pub(crate) fn note_release(&mut self) {
         self.states.note_release();
     }
 
     /// Records that every relay in service has applied the current revision of `flow`.
-    pub fn note_installation(&mut self, context: &Context, flow: FlowId) {
+    pub(crate) fn note_installation(&mut self, context: &Context, flow: FlowId) {
         let record = context.state.get_flow(flow);
         if let Some(record) = record.filter(|record| !record.list_vacated_routes().is_empty()) {
             self.settling.start_timer(context, record);
         }
     }
 
-    pub fn note_confirmation(&mut self, context: &Context, flow: FlowId) {
+    pub(crate) fn note_confirmation(&mut self, context: &Context, flow: FlowId) {
         self.settling.remove_flow(flow);
         self.check_flow(context, flow);
     }
 
     /// Queues `flow`, which has changed, if it needs new routes.
-    pub fn check_flow(&mut self, context: &Context, flow: FlowId) {
+    pub(crate) fn check_flow(&mut self, context: &Context, flow: FlowId) {
         if let Some(record) = context.state.get_flow(flow) {
             self.states.reset_flow(flow);
             self.check_record(context, record);
@@ -125,7 +125,7 @@ impl RepairQueue {
     }
 
     /// Processes the timers, and continues the scan that follows a change of the outages.
-    pub fn update_queue(&mut self, context: &Context) {
+    pub(crate) fn update_queue(&mut self, context: &Context) {
         while let Some(flow) = self.settling.pop_settled(context.now_ns) {
             self.check_flow(context, flow);
         }
@@ -146,7 +146,7 @@ impl RepairQueue {
         self.states.handle_timeout(context.now_ns);
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let timeouts_ns = [
             self.scanner.poll_timeout(),
             self.states.poll_timeout(),
@@ -158,7 +158,7 @@ impl RepairQueue {
     }
 
     /// Takes the tasks of a job, trips first: those of urgent flows, or else the due retries.
-    pub fn take_tasks(&mut self, context: &Context) -> Vec<SearchTask> {
+    pub(crate) fn take_tasks(&mut self, context: &Context) -> Vec<SearchTask> {
         self.searched_outages = context.outages.clone();
         self.searched_release_count = self.states.get_release_count();
         let has_urgent =
@@ -194,7 +194,7 @@ impl RepairQueue {
     }
 
     /// Takes back a task for which its job had no time.
-    pub fn requeue_flow(&mut self, context: &Context, grant: &Grant) {
+    pub(crate) fn requeue_flow(&mut self, context: &Context, grant: &Grant) {
         let key = create_repair_key(grant);
         let is_retry = self.states.get_failures(key.1).is_some();
         self.states.set_state(key, if is_retry { RepairState::Due } else { RepairState::Urgent });
@@ -202,7 +202,7 @@ impl RepairQueue {
     }
 
     /// Records that the search for `grant` found nothing.
-    pub fn defer_flow(&mut self, context: &Context, grant: &Grant, failure: RepairFailure) {
+    pub(crate) fn defer_flow(&mut self, context: &Context, grant: &Grant, failure: RepairFailure) {
         tracing::debug!(context.now_ns, grant.name, ?failure, "no new route fits");
         let live_route_count = count_live_routes(context, &self.searched_outages, grant);
         let (key, release_count) = (create_repair_key(grant), self.searched_release_count);
@@ -229,14 +229,14 @@ impl RepairQueue {
         }
     }
 
-    pub fn start_reroute(&mut self, added: Reservation, settle_ns: u64) {
+    pub(crate) fn start_reroute(&mut self, added: Reservation, settle_ns: u64) {
         self.settling.insert_flow(added.grant.flow, added.grant.version + 1, settle_ns);
         // A flow that is moved for another may be queued. It is checked again after the reroute.
         self.states.start_reroute(create_repair_key(&added.grant), added);
     }
 
     /// Returns the routes that the reroute of `flow` added to the speculative ledger.
-    pub fn finish_reroute(&mut self, flow: FlowId) -> Option<Reservation> {
+    pub(crate) fn finish_reroute(&mut self, flow: FlowId) -> Option<Reservation> {
         self.states.remove_flow(flow)
     }
 }

@@ -71,32 +71,32 @@ pub(super) struct RepairStates {
 
 impl RepairStates {
     /// Returns the first flow whose state is `least` or later.
-    pub fn find_first(&self, least: RepairState) -> Option<(RepairState, RepairKey)> {
+    pub(crate) fn find_first(&self, least: RepairState) -> Option<(RepairState, RepairKey)> {
         self.queue.range((least, LEAST_KEY)..).next().copied()
     }
 
-    pub fn get_state(&self, flow: FlowId) -> Option<RepairState> {
+    pub(crate) fn get_state(&self, flow: FlowId) -> Option<RepairState> {
         self.entries.get(&flow).map(|entry| entry.state)
     }
 
-    pub fn get_failures(&self, flow: FlowId) -> Option<Failures> {
+    pub(crate) fn get_failures(&self, flow: FlowId) -> Option<Failures> {
         self.entries.get(&flow)?.failures
     }
 
-    pub fn count_in_progress(&self) -> usize {
+    pub(crate) fn count_in_progress(&self) -> usize {
         self.in_progress_count
     }
 
-    pub fn get_release_count(&self) -> u64 {
+    pub(crate) fn get_release_count(&self) -> u64 {
         self.release_count
     }
 
-    pub fn set_state(&mut self, key: RepairKey, state: RepairState) {
+    pub(crate) fn set_state(&mut self, key: RepairKey, state: RepairState) {
         self.move_entry(key, state);
     }
 
     /// Deletes the failures of `flow`, and its entry unless it is in progress.
-    pub fn reset_flow(&mut self, flow: FlowId) {
+    pub(crate) fn reset_flow(&mut self, flow: FlowId) {
         match self.entries.get_mut(&flow) {
             Some(entry) if entry.state == RepairState::InProgress => entry.failures = None,
             _ => drop(self.remove_flow(flow)),
@@ -104,17 +104,22 @@ impl RepairStates {
     }
 
     /// Deletes `flow`, and returns the routes that its reroute added.
-    pub fn remove_flow(&mut self, flow: FlowId) -> Option<Reservation> {
+    pub(crate) fn remove_flow(&mut self, flow: FlowId) -> Option<Reservation> {
         self.take_entry(flow)?.added
     }
 
-    pub fn start_reroute(&mut self, key: RepairKey, added: Reservation) {
+    pub(crate) fn start_reroute(&mut self, key: RepairKey, added: Reservation) {
         let entry = self.move_entry(key, RepairState::InProgress);
         (entry.failures, entry.added) = (None, Some(added));
     }
 
     /// Schedules the search that follows a failed one. The first is due at once.
-    pub fn record_failure(&mut self, now_ns: u64, key: RepairKey, conditions: SearchConditions) {
+    pub(crate) fn record_failure(
+        &mut self,
+        now_ns: u64,
+        key: RepairKey,
+        conditions: SearchConditions,
+    ) {
         let previous = self.get_failures(key.1);
         let first_ns = previous.map_or(now_ns, |failures| failures.first_ns);
         let is_recent_trip = key.0 == FlowClass::Trip && now_ns < first_ns + RECENT_NS;
@@ -129,22 +134,22 @@ impl RepairStates {
             Some(Failures { first_ns, backoff_ns, last_conditions: conditions });
     }
 
-    pub fn note_release(&mut self) {
+    pub(crate) fn note_release(&mut self) {
         self.release_count += 1;
         self.make_due(RepairState::Blocked, RepairState::Blocked);
     }
 
     /// Ends every backoff, because a link or the reserved share has become usable.
-    pub fn end_backoffs(&mut self) {
+    pub(crate) fn end_backoffs(&mut self) {
         self.release_count += 1;
         self.make_due(RepairState::Backoff { due_ns: 0 }, RepairState::Blocked);
     }
 
-    pub fn retry_infeasible(&mut self) {
+    pub(crate) fn retry_infeasible(&mut self) {
         self.make_due(RepairState::Infeasible, RepairState::Infeasible);
     }
 
-    pub fn handle_timeout(&mut self, now_ns: u64) {
+    pub(crate) fn handle_timeout(&mut self, now_ns: u64) {
         while let Some((due_ns, key)) = self.find_backoff().filter(|(due_ns, _)| *due_ns <= now_ns)
         {
             // A search may also succeed because a failed route has timed out.
@@ -156,7 +161,7 @@ impl RepairStates {
         }
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.find_backoff().map(|(due_ns, _)| due_ns)
     }
 

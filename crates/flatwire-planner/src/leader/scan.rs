@@ -30,7 +30,7 @@ pub(super) struct Scanner {
 
 impl Scanner {
     /// Returns the records to check now.
-    pub fn poll_records<'a>(&mut self, context: &Context<'a>) -> Vec<&'a FlowRecord> {
+    pub(crate) fn poll_records<'a>(&mut self, context: &Context<'a>) -> Vec<&'a FlowRecord> {
         if !Arc::ptr_eq(&self.outages, context.outages) {
             let latest_ns = *self.first_change_ns.get_or_insert(context.now_ns) + MAX_SCAN_DELAY_NS;
             self.next_scan_ns = Some(latest_ns.min(context.outage_change_ns + QUIET_TIME_NS));
@@ -52,7 +52,7 @@ impl Scanner {
         records
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         if self.remaining_pass_count > 0 { Some(0) } else { self.next_scan_ns }
     }
 }

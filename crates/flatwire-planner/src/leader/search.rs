@@ -64,7 +64,7 @@ pub(super) enum SearchResult {
 }
 
 impl MoveTask {
-    pub fn search_moves(
+    pub(crate) fn search_moves(
         self,
         ledger: &mut Ledger,
         outages: &Outages,
@@ -111,7 +111,7 @@ impl RepairTask {
 }
 
 impl SearchTask {
-    pub fn search_routes(&self, ledger: &Ledger, outages: &Outages) -> SearchResult {
+    pub(crate) fn search_routes(&self, ledger: &Ledger, outages: &Outages) -> SearchResult {
         match self {
             Self::Open(open) => match find_placement(ledger, outages, &open.spec) {
                 Ok(placement) => SearchResult::Placed(open.clone(), placement),
@@ -122,7 +122,7 @@ impl SearchTask {
     }
 
     /// Books `candidate`, which was found on a snapshot, or searches again if it no longer fits.
-    pub fn book_candidate(
+    pub(crate) fn book_candidate(
         &self,
         ledger: &mut Ledger,
         outages: &Outages,
@@ -156,7 +156,7 @@ impl SearchResult {
         Self::Repaired(grant, repair)
     }
 
-    pub fn book_routes(&self, ledger: &mut Ledger) -> Result<(), Refusal> {
+    pub(crate) fn book_routes(&self, ledger: &mut Ledger) -> Result<(), Refusal> {
         match self {
             Self::Placed(open, placement) => {
                 let routes = placement.legs.iter().flat_map(|leg| &leg.routes);

@@ -47,7 +47,7 @@ pub(super) struct Sequencer {
 }
 
 impl Sequencer {
-    pub fn new(state: &LedgerState) -> Self {
+    pub(crate) fn new(state: &LedgerState) -> Self {
         Self {
             ledger: Some(state.get_links().clone()),
             released: Vec::new(),
@@ -61,25 +61,25 @@ impl Sequencer {
         }
     }
 
-    pub fn check_queue_length(&self, class: FlowClass) -> Result<(), Refusal> {
+    pub(crate) fn check_queue_length(&self, class: FlowClass) -> Result<(), Refusal> {
         let limit =
             if class <= FlowClass::Alarm { MAX_URGENT_QUEUE_LENGTH } else { MAX_QUEUE_LENGTH };
         let ahead_count: usize = self.queues.range(..=class).map(|(_, queue)| queue.len()).sum();
         if ahead_count < limit { Ok(()) } else { Err(Refusal::Overloaded) }
     }
 
-    pub fn push_open(&mut self, open: QueuedOpen) {
+    pub(crate) fn push_open(&mut self, open: QueuedOpen) {
         self.queues.entry(open.spec.class).or_default().push_back(open);
     }
 
     /// Takes back an open for which its job had no time.
-    pub fn requeue_open(&mut self, open: QueuedOpen) {
+    pub(crate) fn requeue_open(&mut self, open: QueuedOpen) {
         self.queues.entry(open.spec.class).or_default().push_front(open);
     }
 
     /// Schedules another search if `refusal` may be temporary: links may be about to enter service,
     /// as after a cold start, or moved flows about to release capacity. Otherwise returns `open`.
-    pub fn postpone_open(
+    pub(crate) fn postpone_open(
         &mut self,
         context: &Context,
         open: QueuedOpen,
@@ -120,7 +120,7 @@ impl Sequencer {
     }
 
     /// Schedules a search for reroutes that make room for a trip or alarm. Otherwise returns `open`.
-    pub fn request_moves(
+    pub(crate) fn request_moves(
         &mut self,
         context: &Context,
         open: QueuedOpen,
@@ -164,7 +164,7 @@ impl Sequencer {
     }
 
     /// Queues the postponed opens that are due.
-    pub fn resume_opens(&mut self, now_ns: u64) {
+    pub(crate) fn resume_opens(&mut self, now_ns: u64) {
         let is_waiting = !self.move_requests.is_empty() && now_ns < self.next_move_ns;
         self.move_timer_ns = is_waiting.then_some(self.next_move_ns);
         while let Some(due) = self.postponed.first_entry().filter(|entry| *entry.key() <= now_ns) {
@@ -172,22 +172,25 @@ impl Sequencer {
         }
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.postponed.keys().next().copied().into_iter().chain(self.move_timer_ns).min()
     }
 
-    pub fn allocate_flow(&mut self, context: &Context) -> FlowId {
+    pub(crate) fn allocate_flow(&mut self, context: &Context) -> FlowId {
         let flow = self.next_flow.max(epoch::to_first_flow(epoch::from_term(context.version.term)));
         self.next_flow = flow + 1;
         FlowId(flow)
     }
 
-    pub fn release_reservations(&mut self, reservations: impl IntoIterator<Item = Reservation>) {
+    pub(crate) fn release_reservations(
+        &mut self,
+        reservations: impl IntoIterator<Item = Reservation>,
+    ) {
         self.released.extend(reservations);
     }
 
     /// Returns the next job, unless one is running or there is nothing to do.
-    pub fn start_search(
+    pub(crate) fn start_search(
         &mut self,
         context: &Context,
         repairs: &mut RepairQueue,
@@ -222,7 +225,7 @@ impl Sequencer {
     }
 
     /// Returns whether the speculative ledger has the rates of `applied`, or a job is running.
-    pub fn matches_ledger(&self, applied: &Ledger) -> bool {
+    pub(crate) fn matches_ledger(&self, applied: &Ledger) -> bool {
         let Some(mut ledger) = self.ledger.clone() else { return true };
         for Reservation { grant, routes } in &self.released {
             ledger.release_routes(&grant.spec, routes);
@@ -233,7 +236,7 @@ impl Sequencer {
         })
     }
 
-    pub fn return_ledger(&mut self, ledger: Ledger) {
+    pub(crate) fn return_ledger(&mut self, ledger: Ledger) {
         self.ledger = Some(ledger);
     }
 }

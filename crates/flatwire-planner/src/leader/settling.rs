@@ -22,11 +22,11 @@ pub(super) struct SettlingFlows {
 }
 
 impl SettlingFlows {
-    pub fn insert_flow(&mut self, flow: FlowId, grant_version: u32, settle_ns: u64) {
+    pub(crate) fn insert_flow(&mut self, flow: FlowId, grant_version: u32, settle_ns: u64) {
         self.reroutes.insert(flow, Reroute { grant_version, settle_ns });
     }
 
-    pub fn remove_flow(&mut self, flow: FlowId) {
+    pub(crate) fn remove_flow(&mut self, flow: FlowId) {
         self.reroutes.remove(&flow);
     }
 
@@ -37,7 +37,7 @@ impl SettlingFlows {
 
     /// Returns whether the next repair must wait. If the time is unknown, as after a change of
     /// leader, it waits for the release of the old budgets.
-    pub fn is_settling(&self, context: &Context, record: &FlowRecord) -> bool {
+    pub(crate) fn is_settling(&self, context: &Context, record: &FlowRecord) -> bool {
         let mut live_routes =
             record.list_vacated_routes().into_iter().filter(|route| context.is_in_service(route));
         self.find_settle_ns(record) != Some(0)
@@ -47,7 +47,7 @@ impl SettlingFlows {
     }
 
     /// Starts the wait. Every relay in service has installed the grant of `record`.
-    pub fn start_timer(&mut self, context: &Context, record: &FlowRecord) {
+    pub(crate) fn start_timer(&mut self, context: &Context, record: &FlowRecord) {
         let grant = &record.grant;
         // An unreachable ingress may still send with the old budgets.
         let has_stale_ingress = record.list_vacated_routes().into_iter().any(|retired| {
@@ -62,7 +62,7 @@ impl SettlingFlows {
     }
 
     /// Returns a flow whose timer has expired.
-    pub fn pop_settled(&mut self, now_ns: u64) -> Option<FlowId> {
+    pub(crate) fn pop_settled(&mut self, now_ns: u64) -> Option<FlowId> {
         self.poll_timeout().filter(|due_ns| *due_ns <= now_ns)?;
         let (_, flow, grant_version) = self.timers.pop_first()?;
         let reroute = self.reroutes.get_mut(&flow);
@@ -72,7 +72,7 @@ impl SettlingFlows {
         Some(flow)
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.timers.first().map(|(due_ns, ..)| *due_ns)
     }
 }

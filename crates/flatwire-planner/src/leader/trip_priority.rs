@@ -26,7 +26,7 @@ pub(super) struct TripPriority {
 
 impl TripPriority {
     /// Returns whether a search for `class` may start at `now_ns`.
-    pub fn request_search(&mut self, now_ns: u64, class: FlowClass) -> bool {
+    pub(crate) fn request_search(&mut self, now_ns: u64, class: FlowClass) -> bool {
         let resume_ns =
             self.get_end_ns().saturating_sub(PRIORITY_TIMEOUT_NS - EXCLUSIVE_TIMEOUT_NS);
         self.resume_ns = (class != FlowClass::Trip && now_ns < resume_ns).then_some(resume_ns);
@@ -34,7 +34,7 @@ impl TripPriority {
     }
 
     /// Returns whether the search for `key` that starts at `now_ns` may use the reserved share.
-    pub fn request_reserve(&mut self, now_ns: u64, (class, flow): RepairKey) -> bool {
+    pub(crate) fn request_reserve(&mut self, now_ns: u64, (class, flow): RepairKey) -> bool {
         if class == FlowClass::Trip {
             let end_ns = *self.end_times_ns.entry(flow).or_insert(now_ns + PRIORITY_TIMEOUT_NS);
             self.sorted_end_times_ns.insert((end_ns, flow));
@@ -45,21 +45,21 @@ impl TripPriority {
         is_free
     }
 
-    pub fn remove_flow(&mut self, flow: FlowId) {
+    pub(crate) fn remove_flow(&mut self, flow: FlowId) {
         if let Some(end_ns) = self.end_times_ns.remove(&flow) {
             self.sorted_end_times_ns.remove(&(end_ns, flow));
         }
     }
 
     /// Returns true once when the denied searches may be repeated.
-    pub fn poll_end(&mut self, now_ns: u64) -> bool {
+    pub(crate) fn poll_end(&mut self, now_ns: u64) -> bool {
         self.resume_ns.take_if(|resume_ns| *resume_ns <= now_ns);
         let has_ended = self.has_denied_request && self.get_end_ns() <= now_ns;
         self.has_denied_request &= !has_ended;
         has_ended
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         self.resume_ns.into_iter().chain(self.has_denied_request.then(|| self.get_end_ns())).min()
     }
 

@@ -16,7 +16,12 @@ pub(super) const VERIFICATION_TIMEOUT_NS: u64 = NS_PER_S;
 
 impl Leader {
     /// Processes the answer of `relay` to this leader's announcement.
-    pub fn handle_position(&mut self, context: &Context, relay: RelayId, position: RelayPosition) {
+    pub(crate) fn handle_position(
+        &mut self,
+        context: &Context,
+        relay: RelayId,
+        position: RelayPosition,
+    ) {
         if is_foreign(context, relay, position) {
             // A deposed leader gets such answers too, but it cannot commit.
             self.proposals.push_continuation(Continuation::Verify { relay, position });
@@ -60,7 +65,7 @@ impl Leader {
         self.is_epoch_ending || self.verification_deadline_ns.is_some()
     }
 
-    pub fn is_verified(&self, relay: RelayId) -> bool {
+    pub(crate) fn is_verified(&self, relay: RelayId) -> bool {
         self.outbox.is_verified(relay)
     }
 }

@@ -23,7 +23,7 @@ pub(crate) struct LedgerImage {
 }
 
 impl LedgerImage {
-    pub fn count_open_flows(&self) -> usize {
+    pub(crate) fn count_open_flows(&self) -> usize {
         self.flows.iter().filter(|record| record.phase != FlowPhase::Stopping).count()
     }
 }

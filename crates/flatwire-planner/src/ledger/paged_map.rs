@@ -19,19 +19,19 @@ impl<V> Default for PagedMap<V> {
 }
 
 impl<V: Clone> PagedMap<V> {
-    pub fn get(&self, key: u64) -> Option<&V> {
+    pub(crate) fn get(&self, key: u64) -> Option<&V> {
         self.pages.get(&(key >> PAGE_BITS))?.get(&key)
     }
 
-    pub fn get_mut(&mut self, key: u64) -> Option<&mut V> {
+    pub(crate) fn get_mut(&mut self, key: u64) -> Option<&mut V> {
         Arc::make_mut(self.pages.get_mut(&(key >> PAGE_BITS))?).get_mut(&key)
     }
 
-    pub fn insert(&mut self, key: u64, value: V) {
+    pub(crate) fn insert(&mut self, key: u64, value: V) {
         Arc::make_mut(self.pages.entry(key >> PAGE_BITS).or_default()).insert(key, value);
     }
 
-    pub fn remove(&mut self, key: u64) -> Option<V> {
+    pub(crate) fn remove(&mut self, key: u64) -> Option<V> {
         let page = Arc::make_mut(self.pages.get_mut(&(key >> PAGE_BITS))?);
         let value = page.remove(&key);
         if page.is_empty() {
@@ -41,7 +41,7 @@ impl<V: Clone> PagedMap<V> {
     }
 
     /// Iterates over the values of the keys from `first_key` on, in increasing order of key.
-    pub fn iter_from(&self, first_key: u64) -> impl Iterator<Item = &V> {
+    pub(crate) fn iter_from(&self, first_key: u64) -> impl Iterator<Item = &V> {
         let pages = self.pages.range(first_key >> PAGE_BITS..);
         pages.flat_map(move |(_, page)| page.range(first_key..)).map(|(_, value)| value)
     }

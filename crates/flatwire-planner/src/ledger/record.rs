@@ -30,7 +30,9 @@ pub enum FlowPhase {
 /// A flow that holds capacity, or that a relay may still have installed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowRecord {
+    /// Its routes and bound.
     pub grant: Arc<Grant>,
+    /// Its step between admission and removal.
     pub phase: FlowPhase,
     /// Increases with each change of `phase` or `grant`.
     pub(crate) revision: u32,

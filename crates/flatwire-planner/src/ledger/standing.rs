@@ -29,11 +29,11 @@ pub(crate) struct Standing {
 }
 
 impl Standing {
-    pub fn has_routes(&self) -> bool {
+    pub(crate) fn has_routes(&self) -> bool {
         !self.routes.is_empty()
     }
 
-    pub fn iter_routes(&self) -> impl Iterator<Item = &Route> {
+    pub(crate) fn iter_routes(&self) -> impl Iterator<Item = &Route> {
         self.routes.iter().map(|standing| &standing.route)
     }
 
@@ -42,18 +42,18 @@ impl Standing {
         self.routes.iter().filter(|standing| !standing.is_revoked).map(|standing| &standing.route)
     }
 
-    pub fn iter_revoked_routes(&self) -> impl Iterator<Item = &Route> {
+    pub(crate) fn iter_revoked_routes(&self) -> impl Iterator<Item = &Route> {
         self.routes.iter().filter(|standing| standing.is_revoked).map(|standing| &standing.route)
     }
 
     /// Returns the routes of `legs` that need capacity besides the standing routes.
-    pub fn list_extra_routes<'a>(&self, legs: &'a [Leg]) -> Vec<&'a Route> {
+    pub(crate) fn list_extra_routes<'a>(&self, legs: &'a [Leg]) -> Vec<&'a Route> {
         subtract_multiset(legs.iter().flat_map(|leg| &leg.routes), self.iter_routes())
     }
 
     /// Returns the routes that a leader books to replace `old` by `new`. It counts on no revoked
     /// route, since one may be retired before the change is applied.
-    pub fn list_added_routes(&self, old: &Grant, new: &[Leg]) -> Vec<Route> {
+    pub(crate) fn list_added_routes(&self, old: &Grant, new: &[Leg]) -> Vec<Route> {
         let unused = subtract_multiset(self.iter_listed_routes(), old.iter_routes());
         let new_routes = new.iter().flat_map(|leg| &leg.routes);
         subtract_multiset(new_routes, old.iter_routes().chain(unused))

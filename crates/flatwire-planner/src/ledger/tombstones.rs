@@ -33,24 +33,24 @@ pub(super) struct Tombstones {
 }
 
 impl Tombstones {
-    pub fn insert(&mut self, tombstone: Tombstone) {
+    pub(crate) fn insert(&mut self, tombstone: Tombstone) {
         self.latest.insert(tombstone.key.clone(), tombstone.flow);
         self.requests.extend(tombstone.close_id.map(|close_id| (close_id, self.indices.end)));
         self.queue.insert(self.indices.end, tombstone);
         self.indices.end += 1;
     }
 
-    pub fn get(&self, key: &FlowKey) -> Option<FlowId> {
+    pub(crate) fn get(&self, key: &FlowKey) -> Option<FlowId> {
         self.latest.get(key).copied()
     }
 
     /// Returns the generation of `key` that the request `close_id` closed.
-    pub fn find_request(&self, key: &FlowKey, close_id: u64) -> Option<FlowId> {
+    pub(crate) fn find_request(&self, key: &FlowKey, close_id: u64) -> Option<FlowId> {
         let tombstone = self.queue.get(*self.requests.get(&close_id)?)?;
         (tombstone.key == *key).then_some(tombstone.flow)
     }
 
-    pub fn remove_expired(&mut self, clock_ms: u64) {
+    pub(crate) fn remove_expired(&mut self, clock_ms: u64) {
         while let Some(oldest) = self.queue.get(self.indices.start)
             && (oldest.clock_ms + RETENTION_MS <= clock_ms
                 || self.indices.end - self.indices.start > MAX_TOMBSTONE_COUNT)

@@ -60,7 +60,7 @@ pub(crate) enum AppendReply {
 }
 
 impl AppendReply {
-    pub fn from_result(result: AppendResult<Types>) -> Self {
+    pub(crate) fn from_result(result: AppendResult<Types>) -> Self {
         match result {
             Ok(log_id) => Self::Matched(log_id),
             Err(AppendError::Conflict { log_id, hint }) => {
@@ -114,7 +114,7 @@ pub(crate) struct PeerClient {
 
 impl PeerClient {
     /// Sends `request` and decodes its reply.
-    pub async fn call_peer<T: DeserializeOwned>(
+    pub(crate) async fn call_peer<T: DeserializeOwned>(
         &self,
         request: PeerRequest,
     ) -> Result<T, PeerError> {

@@ -47,7 +47,7 @@ fn read_vote(raft: &Raft) -> Vote {
 
 impl Failover {
     /// Checks the leader when `hints` names it.
-    pub async fn run(self, mut hints: mpsc::Receiver<(PlannerId, HintKind)>) {
+    pub(crate) async fn run(self, mut hints: mpsc::Receiver<(PlannerId, HintKind)>) {
         let mut last_checks = BTreeMap::<HintKind, (Vote, Instant)>::new();
         while let Some((suspect, kind)) = hints.recv().await {
             let Some(raft) = self.gate.get_raft() else { continue };
@@ -99,7 +99,7 @@ impl Failover {
 
     /// Returns the end of the local log if this planner follows the leader of `vote`, and that leader
     /// does not answer within the measured round trip.
-    pub async fn probe_leader(&self, vote: Vote) -> Option<LogId> {
+    pub(crate) async fn probe_leader(&self, vote: Vote) -> Option<LogId> {
         let leader = Some(vote.leader_id.node_id).filter(|leader| *leader != self.id)?;
         let round_trip = self.rpc.read_round_trip_limit(NodeId::Planner(leader)).await?;
         let client = self.create_client(leader);

@@ -34,7 +34,7 @@ pub(crate) struct LogStore {
 }
 
 impl LogStore {
-    pub fn load(storage: &Storage, writer: Writer) -> Result<Self, PlannerError> {
+    pub(crate) fn load(storage: &Storage, writer: Writer) -> Result<Self, PlannerError> {
         let entries = storage.read_entries::<Entry>()?.into_iter();
         let log = Log {
             vote: storage.read_value(tables::VOTE_KEY)?,
@@ -46,7 +46,7 @@ impl LogStore {
     }
 
     /// Waits until every appended entry is durable.
-    pub async fn flush_writes(&self) -> io::Result<()> {
+    pub(crate) async fn flush_writes(&self) -> io::Result<()> {
         self.writer.commit_write(|_| Ok(())).await
     }
 }

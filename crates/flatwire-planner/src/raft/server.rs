@@ -32,7 +32,7 @@ pub(crate) struct PeerServer {
 }
 
 impl PeerServer {
-    pub fn new(failover: Failover) -> Self {
+    pub(crate) fn new(failover: Failover) -> Self {
         Self {
             gate: failover.gate.clone(),
             failover,
@@ -43,7 +43,7 @@ impl PeerServer {
     }
 
     /// Returns the encoded reply to an encoded [`PeerRequest`].
-    pub async fn serve_request(&self, body: &[u8]) -> Vec<u8> {
+    pub(crate) async fn serve_request(&self, body: &[u8]) -> Vec<u8> {
         match (decode(body), self.gate.get_raft()) {
             (Some(PeerRequest::Report), _) => encode(&self.gate.read_report().await),
             (Some(PeerRequest::Fence), _) => encode(&self.gate.commit_fence().await),

@@ -64,7 +64,7 @@ impl Replica {
 
     /// Returns whether a snapshot is due, and if so starts counting toward the next. Tying the
     /// interval to the ledger's size bounds both replay time and snapshot cost per command.
-    pub fn take_snapshot_request(&mut self) -> bool {
+    pub(crate) fn take_snapshot_request(&mut self) -> bool {
         let is_due = self.log_weight >= MIN_SNAPSHOT_WEIGHT + self.state.count_open_flows();
         if is_due {
             self.log_weight = 0;
@@ -82,7 +82,7 @@ pub(crate) struct SharedReplica {
 }
 
 impl SharedReplica {
-    pub fn new(recorder: ActivityRecorder) -> Self {
+    pub(crate) fn new(recorder: ActivityRecorder) -> Self {
         let replica = Replica {
             state: LedgerState::new(Arc::default()),
             last_applied: None,
@@ -93,12 +93,12 @@ impl SharedReplica {
         Self { replica: Arc::new(Mutex::new(replica)), changed: Arc::default(), recorder }
     }
 
-    pub fn lock(&self) -> MutexGuard<'_, Replica> {
+    pub(crate) fn lock(&self) -> MutexGuard<'_, Replica> {
         self.replica.lock()
     }
 
     /// Runs `work` under the lock, and records for how long it held the lock.
-    pub fn run_locked<T>(&self, work: impl FnOnce(&mut Replica) -> T) -> T {
+    pub(crate) fn run_locked<T>(&self, work: impl FnOnce(&mut Replica) -> T) -> T {
         let mut replica = self.replica.lock();
         let start = Instant::now();
         let output = work(&mut replica);
@@ -108,7 +108,7 @@ impl SharedReplica {
     }
 
     /// Waits until an entry or snapshot is applied. Only one task may wait.
-    pub async fn wait_for_change(&self) {
+    pub(crate) async fn wait_for_change(&self) {
         self.changed.notified().await;
     }
 }
@@ -122,7 +122,7 @@ pub(crate) struct StateMachine {
 
 impl StateMachine {
     /// Loads the stored snapshot into `replica`.
-    pub async fn load(
+    pub(crate) async fn load(
         storage: &Storage,
         replica: SharedReplica,
         writer: Writer,
@@ -140,7 +140,7 @@ impl StateMachine {
     }
 
     /// Returns a state machine for the same replica, once a stopped Raft node has dropped this one.
-    pub fn create_successor(&mut self) -> impl Future<Output = Self> + use<> {
+    pub(crate) fn create_successor(&mut self) -> impl Future<Output = Self> + use<> {
         let (sender, receiver) = oneshot::channel();
         self.successor = Some(sender);
         let (replica, snapshots) = (self.replica.clone(), self.snapshots.clone());
@@ -150,7 +150,7 @@ impl StateMachine {
         }
     }
 
-    pub fn get_last_applied(&self) -> Option<LogId> {
+    pub(crate) fn get_last_applied(&self) -> Option<LogId> {
         self.replica.lock().last_applied
     }
 }

@@ -81,7 +81,7 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn new(resources: Resources) -> Self {
+    pub(crate) fn new(resources: Resources) -> Self {
         Self {
             resources,
             network: Arc::default(),
@@ -93,7 +93,7 @@ impl Service {
         }
     }
 
-    pub async fn run(mut self, mut incoming: mpsc::Receiver<IncomingRequest>) {
+    pub(crate) async fn run(mut self, mut incoming: mpsc::Receiver<IncomingRequest>) {
         let (clock, replica) = (self.resources.clock, self.resources.replica.clone());
         let mut requests = Vec::new();
         let gate = self.resources.gate.clone();

@@ -47,7 +47,7 @@ impl Drop for PendingUpdate {
 
 impl PendingUpdate {
     /// Proposes the first of `commands`.
-    pub fn start(
+    pub(crate) fn start(
         handle: Option<ReplyHandle>,
         commands: Vec<Command>,
         leader: &mut Leader,
@@ -64,7 +64,11 @@ impl PendingUpdate {
     }
 
     /// Advances the update. Once it is decided, returns whether it replaced the network.
-    pub fn handle_applied(&mut self, applied: &AppliedBatch, leader: &mut Leader) -> Option<bool> {
+    pub(crate) fn handle_applied(
+        &mut self,
+        applied: &AppliedBatch,
+        leader: &mut Leader,
+    ) -> Option<bool> {
         for (command, result) in applied.batch.commands.iter().zip(&applied.results) {
             match command {
                 Command::UploadNetwork { .. } => self.propose_next_command(leader),

@@ -17,7 +17,7 @@ pub(super) struct LinkState {
 }
 
 impl LinkState {
-    pub fn handle_report(
+    pub(crate) fn handle_report(
         &mut self,
         now_ns: u64,
         network: &Network,
@@ -34,7 +34,7 @@ impl LinkState {
 
     /// A relay is out of service if the local relay cannot reach it. No report covers a link between
     /// two such relays, so a crashed site cannot be told from a running partition of any size.
-    pub fn derive_outages(&mut self, now_ns: u64, network: &Network) {
+    pub(crate) fn derive_outages(&mut self, now_ns: u64, network: &Network) {
         let known_links =
             self.down_links.iter().filter(|link| link.to_index() < network.links.len());
         let mut outages = Outages::default();

@@ -65,7 +65,12 @@ pub(super) struct Tenure {
 }
 
 impl Tenure {
-    pub fn new(raft: Raft, leader_id: LeaderId, sequence: u64, resources: &Resources) -> Self {
+    pub(crate) fn new(
+        raft: Raft,
+        leader_id: LeaderId,
+        sequence: u64,
+        resources: &Resources,
+    ) -> Self {
         let (event_sender, events) = mpsc::unbounded_channel();
         let (batches, batch_receiver) = mpsc::unbounded_channel();
         let _ = batches.send(Batch { sequence, ..Batch::default() });
@@ -100,7 +105,7 @@ impl Tenure {
     }
 
     /// Processes an applied batch. Returns `false` if it shows that the tenure cannot continue.
-    pub fn handle_applied(
+    pub(crate) fn handle_applied(
         &mut self,
         context: &Context,
         leader_id: LeaderId,
@@ -137,7 +142,7 @@ impl Tenure {
     }
 
     /// Processes `event`. Returns `false` if the tenure cannot continue.
-    pub fn handle_event(&mut self, context: &Context, event: TenureEvent) -> bool {
+    pub(crate) fn handle_event(&mut self, context: &Context, event: TenureEvent) -> bool {
         match (event, &mut self.leader) {
             (TenureEvent::Searched(output), Some(leader)) => {
                 leader.handle_search_output(context, output)
@@ -156,7 +161,7 @@ impl Tenure {
         true
     }
 
-    pub fn flush_outputs(&mut self, context: &Context) {
+    pub(crate) fn flush_outputs(&mut self, context: &Context) {
         let Some(leader) = &mut self.leader else { return };
         for output in leader.poll_outputs(context) {
             match output {
@@ -176,7 +181,7 @@ impl Tenure {
     }
 
     /// Announces the term during the first commit, so that relays resubmit by the time it ends.
-    pub fn announce_leadership(&mut self, network: &Network) {
+    pub(crate) fn announce_leadership(&mut self, network: &Network) {
         let relays = network.relays.iter().enumerate().skip(self.announced_count);
         self.announced_count = network.relays.len();
         for (index, _) in relays.filter(|(_, relay)| relay.state != AdminState::Removed) {

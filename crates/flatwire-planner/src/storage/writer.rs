@@ -24,7 +24,7 @@ pub(crate) enum Writer {
 
 impl Writer {
     /// Starts a thread that commits all queued writes in one transaction.
-    pub fn spawn_thread(storage: Storage, recorder: ActivityRecorder) -> io::Result<Self> {
+    pub(crate) fn spawn_thread(storage: Storage, recorder: ActivityRecorder) -> io::Result<Self> {
         let (sender, receiver) = mpsc::channel();
         thread::Builder::new().name("planner-storage".into()).spawn(move || {
             while let Ok(first) = receiver.recv() {
@@ -37,7 +37,7 @@ impl Writer {
     }
 
     /// Queues `write`, and calls `completion` once it is durable or has failed.
-    pub fn submit_write(
+    pub(crate) fn submit_write(
         &self,
         write: impl FnOnce(&WriteTransaction) -> Result<(), redb::Error> + Send + 'static,
         completion: impl FnOnce(io::Result<()>) + Send + 'static,
@@ -54,7 +54,7 @@ impl Writer {
     }
 
     /// Queues `write` and waits until it is durable.
-    pub async fn commit_write(
+    pub(crate) async fn commit_write(
         &self,
         write: impl FnOnce(&WriteTransaction) -> Result<(), redb::Error> + Send + 'static,
     ) -> io::Result<()> {

@@ -6,24 +6,24 @@ use redb::backends::InMemoryBackend;
 use redb::{BackendError, StorageBackend};
 
 #[derive(Clone, Debug, Default)]
-pub struct Disk(Arc<InMemoryBackend>);
+pub(crate) struct Disk(Arc<InMemoryBackend>);
 
 impl Disk {
-    pub fn from_bytes(bytes: &[u8]) -> Self {
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
         let disk = Self::default();
         disk.set_len(bytes.len() as u64).unwrap();
         disk.write(0, bytes).unwrap();
         disk
     }
 
-    pub fn to_bytes(&self) -> Vec<u8> {
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = vec![0; self.len().unwrap() as usize];
         self.read(0, &mut bytes).unwrap();
         bytes
     }
 
     /// Returns an independent disk with the same contents.
-    pub fn copy_contents(&self) -> Self {
+    pub(crate) fn copy_contents(&self) -> Self {
         Self::from_bytes(&self.to_bytes())
     }
 }

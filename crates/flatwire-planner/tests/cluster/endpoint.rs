@@ -14,7 +14,7 @@ use crate::workload::{EGRESS, INGRESS, create_network};
 
 const HOME_RELAYS: [RelayId; 2] = [INGRESS, RelayId(3)];
 
-pub struct Home {
+pub(crate) struct Home {
     /// A paused home leaves the client's requests in its socket buffer.
     pub is_paused: bool,
     relay: RelayId,
@@ -24,7 +24,7 @@ pub struct Home {
     tokens: BTreeMap<OperationToken, OperationToken>,
 }
 
-pub struct TestEndpoint {
+pub(crate) struct TestEndpoint {
     pub cluster: Cluster,
     pub homes: [Home; 2],
     /// The destination of the next open.
@@ -34,7 +34,7 @@ pub struct TestEndpoint {
 
 impl TestEndpoint {
     /// Starts a cluster in which the endpoint has a quota of one flow.
-    pub async fn start(seed: u64) -> Self {
+    pub(crate) async fn start(seed: u64) -> Self {
         let mut network = create_network(3, 64);
         network.policy.rules[0].max_flows = Some(1);
         network.endpoints[INGRESS.to_index()].home_relays = HOME_RELAYS.into();
@@ -44,13 +44,13 @@ impl TestEndpoint {
     }
 
     /// Replaces the client with a new process, which knows nothing of earlier requests.
-    pub async fn restart(self) -> Self {
+    pub(crate) async fn restart(self) -> Self {
         let now_ns = self.cluster.get_now_ns();
         Self::connect(self.cluster, now_ns).await
     }
 
     /// Like [`Self::restart`], and returns the first home with the requests in its socket buffer.
-    pub async fn restart_with_paused_home(self) -> (Self, Home) {
+    pub(crate) async fn restart_with_paused_home(self) -> (Self, Home) {
         let [home, _] = self.homes;
         let now_ns = self.cluster.get_now_ns();
         (Self::connect(self.cluster, now_ns).await, home)
@@ -71,7 +71,7 @@ impl TestEndpoint {
         endpoint
     }
 
-    pub async fn open_flow(&mut self, name: &str) -> Result<FlowId, OperationError> {
+    pub(crate) async fn open_flow(&mut self, name: &str) -> Result<FlowId, OperationError> {
         let spec = FlowSpec {
             source: format!("e{}", INGRESS.0),
             destinations: vec![self.destination.clone()],
@@ -90,7 +90,7 @@ impl TestEndpoint {
         }
     }
 
-    pub async fn close_flow(&mut self, name: &str) -> Result<bool, OperationError> {
+    pub(crate) async fn close_flow(&mut self, name: &str) -> Result<bool, OperationError> {
         self.core.close_flow(self.cluster.get_now_ns(), name.into());
         loop {
             if let EndpointEvent::Closed { result, .. } = self.wait_for_event().await {
@@ -100,7 +100,7 @@ impl TestEndpoint {
     }
 
     /// Lets both homes process their buffered requests.
-    pub async fn resume_homes(&mut self) {
+    pub(crate) async fn resume_homes(&mut self) {
         self.homes.iter_mut().for_each(|home| home.is_paused = false);
         self.advance_time(1_000).await;
     }
@@ -114,7 +114,7 @@ impl TestEndpoint {
         }
     }
 
-    pub async fn advance_time(&mut self, duration_ms: u64) {
+    pub(crate) async fn advance_time(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
             self.cluster.advance_time(1).await;
             self.core.handle_timeout(self.cluster.get_now_ns());

@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 
 use crate::disk::Disk;
 
-pub struct TestRelay {
+pub(crate) struct TestRelay {
     pub control: RelayControl,
     pub incarnation: Option<u64>,
     /// The installed grants, and whether the ingress is enabled.
@@ -27,13 +27,13 @@ pub struct TestRelay {
     pub planner_reply: Option<PlannerReply>,
 }
 
-pub struct TestPlanner {
+pub(crate) struct TestPlanner {
     pub handle: PlannerHandle,
     inbound: mpsc::Sender<ControlDatagram>,
     outbound: mpsc::Receiver<ControlDatagram>,
 }
 
-pub struct Cluster {
+pub(crate) struct Cluster {
     pub network: Arc<Network>,
     pub now_ms: u64,
     pub relays: BTreeMap<RelayId, TestRelay>,
@@ -53,7 +53,7 @@ pub struct Cluster {
     rng: ChaCha8Rng,
 }
 
-pub fn derive_key(node: NodeId) -> PrivateKey {
+pub(crate) fn derive_key(node: NodeId) -> PrivateKey {
     PrivateKey::from_bytes(match node {
         NodeId::Relay(relay) => [relay.0 as u8 + 1; 32],
         NodeId::Planner(planner) => [planner.0 + 101; 32],
@@ -62,7 +62,7 @@ pub fn derive_key(node: NodeId) -> PrivateKey {
 
 impl Cluster {
     /// Starts all relays and initialized planners, and waits until every relay has registered.
-    pub async fn start(network: Network, seed: u64) -> Self {
+    pub(crate) async fn start(network: Network, seed: u64) -> Self {
         let mut cluster = Self {
             network: Arc::new(network),
             now_ms: 0,
@@ -94,11 +94,11 @@ impl Cluster {
         cluster
     }
 
-    pub fn list_planners(&self) -> Vec<PlannerId> {
+    pub(crate) fn list_planners(&self) -> Vec<PlannerId> {
         (0..self.network.planners.len()).map(PlannerId::from_index).collect()
     }
 
-    pub fn start_planner(&mut self, id: PlannerId) {
+    pub(crate) fn start_planner(&mut self, id: PlannerId) {
         let storage = Storage::open_backend(self.disks.entry(id).or_default().clone()).unwrap();
         let key = derive_key(NodeId::Planner(id));
         let mut options = PlannerOptions::new(id, self.network.clone(), key, self.rng.random());
@@ -111,12 +111,12 @@ impl Cluster {
     }
 
     /// Stops a planner. What it writes while it shuts down does not reach its disk.
-    pub fn crash_planner(&mut self, id: PlannerId) {
+    pub(crate) fn crash_planner(&mut self, id: PlannerId) {
         self.disks.insert(id, self.disks[&id].copy_contents());
         self.planners.remove(&id);
     }
 
-    pub fn start_relay(&mut self, id: RelayId) {
+    pub(crate) fn start_relay(&mut self, id: RelayId) {
         let key = derive_key(NodeId::Relay(id));
         let control =
             RelayControl::new(self.get_now_ns(), id, self.network.clone(), key, self.rng.random());
@@ -126,7 +126,7 @@ impl Cluster {
         self.report_links(id);
     }
 
-    pub fn crash_relay(&mut self, id: RelayId) {
+    pub(crate) fn crash_relay(&mut self, id: RelayId) {
         self.relays.remove(&id);
         self.report_links(id);
     }
@@ -143,43 +143,55 @@ impl Cluster {
         }
     }
 
-    pub fn get_now_ns(&self) -> u64 {
+    pub(crate) fn get_now_ns(&self) -> u64 {
         self.now_ms * NS_PER_MS
     }
 
     /// Returns the ready leader with the highest term.
-    pub fn find_leader(&self) -> Option<PlannerId> {
+    pub(crate) fn find_leader(&self) -> Option<PlannerId> {
         let leaders = self.planners.iter().filter(|(_, planner)| planner.handle.is_leader());
         leaders.max_by_key(|(_, planner)| planner.handle.get_status().version).map(|(id, _)| *id)
     }
 
     /// Submits `operation`, and repeats it after `StaleEpoch` as a client does.
-    pub fn submit_operation(&mut self, relay: RelayId, operation: Operation) -> OperationToken {
+    pub(crate) fn submit_operation(
+        &mut self,
+        relay: RelayId,
+        operation: Operation,
+    ) -> OperationToken {
         let token = self.submit_attempt(relay, operation.clone());
         self.operations.insert(token, operation);
         token
     }
 
     /// Submits `operation` once.
-    pub fn submit_attempt(&mut self, relay: RelayId, operation: Operation) -> OperationToken {
+    pub(crate) fn submit_attempt(
+        &mut self,
+        relay: RelayId,
+        operation: Operation,
+    ) -> OperationToken {
         self.token_count += 1;
         let (token, now_ns) = (OperationToken(self.token_count), self.get_now_ns());
         self.relays.get_mut(&relay).unwrap().control.submit_operation(now_ns, token, operation);
         token
     }
 
-    pub async fn wait_for_result(&mut self, token: OperationToken) -> OperationResult {
+    pub(crate) async fn wait_for_result(&mut self, token: OperationToken) -> OperationResult {
         self.wait_until(60_000, |cluster| cluster.results.contains_key(&token)).await;
         self.results[&token].clone()
     }
 
-    pub async fn run_operation(&mut self, relay: RelayId, operation: Operation) -> OperationResult {
+    pub(crate) async fn run_operation(
+        &mut self,
+        relay: RelayId,
+        operation: Operation,
+    ) -> OperationResult {
         let token = self.submit_operation(relay, operation);
         self.wait_for_result(token).await
     }
 
     #[track_caller]
-    pub fn wait_until(
+    pub(crate) fn wait_until(
         &mut self,
         timeout_ms: u64,
         condition: impl Fn(&Self) -> bool,
@@ -196,7 +208,7 @@ impl Cluster {
         }
     }
 
-    pub async fn advance_time(&mut self, duration_ms: u64) {
+    pub(crate) async fn advance_time(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
             tokio::time::sleep(Duration::from_millis(1)).await;
             self.now_ms += 1;

@@ -29,7 +29,7 @@ fn send_request(cluster: &mut Cluster, request: &OperatorRequest) {
     );
 }
 
-pub async fn call_leader(cluster: &mut Cluster, request: OperatorRequest) -> OperatorReply {
+pub(crate) async fn call_leader(cluster: &mut Cluster, request: OperatorRequest) -> OperatorReply {
     cluster.wait_until(2_000, |cluster| cluster.find_leader().is_some()).await;
     send_request(cluster, &request);
     cluster.wait_until(2_000, |cluster| cluster.relays[&INGRESS].planner_reply.is_some()).await;
@@ -39,7 +39,7 @@ pub async fn call_leader(cluster: &mut Cluster, request: OperatorRequest) -> Ope
     }
 }
 
-pub fn create_next_version(
+pub(crate) fn create_next_version(
     cluster: &Cluster,
     key: &SecretKey,
     apply_change: impl FnOnce(&mut Network),
@@ -50,7 +50,7 @@ pub fn create_next_version(
     SignedNetwork::sign(&network, key).unwrap()
 }
 
-pub fn create_stage(network: &SignedNetwork, is_forced: bool) -> OperatorRequest {
+pub(crate) fn create_stage(network: &SignedNetwork, is_forced: bool) -> OperatorRequest {
     OperatorRequest::StageNetwork {
         signed_network: compress_network(&network.to_bytes()),
         operator: "test".into(),
@@ -58,7 +58,7 @@ pub fn create_stage(network: &SignedNetwork, is_forced: bool) -> OperatorRequest
     }
 }
 
-pub fn update_relays(cluster: &mut Cluster, network: &SignedNetwork) {
+pub(crate) fn update_relays(cluster: &mut Cluster, network: &SignedNetwork) {
     cluster.network = network.get_network().clone();
     let now_ns = cluster.get_now_ns();
     for relay in cluster.relays.values_mut() {

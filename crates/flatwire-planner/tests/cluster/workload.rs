@@ -15,12 +15,12 @@ use crate::harness::{Cluster, derive_key};
 static NEXT_CLOSE_ID: AtomicU64 = AtomicU64::new(0);
 const RELAY_COUNT: u16 = 8;
 /// The home relay of the source of [`create_spec`].
-pub const INGRESS: RelayId = RelayId(1);
+pub(crate) const INGRESS: RelayId = RelayId(1);
 /// The home relay of the destination of [`create_spec`].
-pub const EGRESS: RelayId = RelayId(5);
+pub(crate) const EGRESS: RelayId = RelayId(5);
 
 /// Creates a ring in which each relay also links to its second neighbors. Endpoint `i` is on relay `i`.
-pub fn create_network(planner_count: usize, cells_per_slot: u16) -> Network {
+pub(crate) fn create_network(planner_count: usize, cells_per_slot: u16) -> Network {
     let mut network = Network::default();
     network.policy = Policy::allow_all();
     let site = Site { name: "site".into(), is_control_center: true, x_km: 0.0, y_km: 0.0 };
@@ -46,17 +46,17 @@ pub fn create_network(planner_count: usize, cells_per_slot: u16) -> Network {
     network
 }
 
-pub fn add_planner(network: &mut Network, relay: RelayId) -> PlannerId {
+pub(crate) fn add_planner(network: &mut Network, relay: RelayId) -> PlannerId {
     let id = network.add_planner(&format!("p{}", network.planners.len()), relay).unwrap();
     network.planners[id.to_index()].public_key = derive_key(NodeId::Planner(id)).to_public_key();
     id
 }
 
-pub async fn start_cluster(seed: u64) -> Cluster {
+pub(crate) async fn start_cluster(seed: u64) -> Cluster {
     Cluster::start(create_network(3, 64), seed).await
 }
 
-pub fn create_spec(class: FlowClass) -> FlowSpec {
+pub(crate) fn create_spec(class: FlowClass) -> FlowSpec {
     FlowSpec {
         source: EndpointId(INGRESS.0.into()),
         destinations: vec![EndpointId(EGRESS.0.into())],
@@ -69,15 +69,15 @@ pub fn create_spec(class: FlowClass) -> FlowSpec {
     }
 }
 
-pub fn create_open_with_spec(name: &str, spec: FlowSpec) -> Operation {
+pub(crate) fn create_open_with_spec(name: &str, spec: FlowSpec) -> Operation {
     Operation::Open { name: name.into(), spec, closed_flow: None, epoch: 0 }
 }
 
-pub fn create_open(name: &str) -> Operation {
+pub(crate) fn create_open(name: &str) -> Operation {
     create_open_with_spec(name, create_spec(FlowClass::Trip))
 }
 
-pub fn create_close(name: &str) -> Operation {
+pub(crate) fn create_close(name: &str) -> Operation {
     Operation::Close {
         source: EndpointId(INGRESS.0.into()),
         name: name.into(),
@@ -88,18 +88,18 @@ pub fn create_close(name: &str) -> Operation {
 }
 
 #[track_caller]
-pub fn expect_grant(result: OperationResult) -> FlowId {
+pub(crate) fn expect_grant(result: OperationResult) -> FlowId {
     let OperationResult::Granted(flow) = result else { panic!("expected a grant, got {result:?}") };
     flow
 }
 
 impl Cluster {
-    pub async fn open_flow(&mut self, name: &str) -> FlowId {
+    pub(crate) async fn open_flow(&mut self, name: &str) -> FlowId {
         expect_grant(self.run_operation(INGRESS, create_open(name)).await)
     }
 
     /// Submits all `operations` at once and waits for their results.
-    pub async fn run_operations(
+    pub(crate) async fn run_operations(
         &mut self,
         operations: impl Iterator<Item = Operation>,
     ) -> Vec<OperationResult> {
@@ -112,21 +112,21 @@ impl Cluster {
         results
     }
 
-    pub fn read_records(&self, planner: PlannerId) -> Vec<FlowRecord> {
+    pub(crate) fn read_records(&self, planner: PlannerId) -> Vec<FlowRecord> {
         self.planners[&planner].handle.read_state(|state| state.iter_flows().cloned().collect())
     }
 
-    pub fn read_leader_records(&self) -> Vec<FlowRecord> {
+    pub(crate) fn read_leader_records(&self) -> Vec<FlowRecord> {
         self.read_records(self.find_leader().expect("a planner leads"))
     }
 
-    pub fn list_followers(&self) -> Vec<PlannerId> {
+    pub(crate) fn list_followers(&self) -> Vec<PlannerId> {
         self.planners.keys().copied().filter(|id| Some(*id) != self.find_leader()).collect()
     }
 
     /// Checks that within 3 s every planner is trusted and holds exactly the `expected` flows with
     /// no retired route, and that the relays hold the same grants.
-    pub async fn assert_converged(&mut self, expected: impl IntoIterator<Item = FlowId>) {
+    pub(crate) async fn assert_converged(&mut self, expected: impl IntoIterator<Item = FlowId>) {
         self.advance_time(3_000).await;
         let records = self.read_leader_records();
         let flows: BTreeSet<_> = records.iter().map(|record| record.grant.flow).collect();

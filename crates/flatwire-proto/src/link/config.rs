@@ -4,7 +4,7 @@ use flatwire_model::timing::LinkLatency;
 use flatwire_model::{AdminState, DirectedLinkId, NS_PER_S, Network, Schedule};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LinkConfig {
+pub(crate) struct LinkConfig {
     pub schedule: Schedule,
     /// The neighbor's published schedule. Slot times follow its announced timeline instead.
     pub inbound_schedule: Schedule,
@@ -18,7 +18,7 @@ pub struct LinkConfig {
 
 impl LinkConfig {
     /// Returns `None` if the link or one of its relays is removed.
-    pub fn new(network: &Network, direction: DirectedLinkId) -> Option<Self> {
+    pub(crate) fn new(network: &Network, direction: DirectedLinkId) -> Option<Self> {
         let link = network.get_link(direction);
         let [a, b] = link.relays.map(|relay| network.get_relay(relay).state);
         // The links of a relay share a phase, so that one wake-up serves them all. Fibonacci
@@ -35,18 +35,18 @@ impl LinkConfig {
     }
 
     /// Returns the first slot time at or after `time_ns`.
-    pub fn align_slot_time_ns(&self, time_ns: u64) -> u64 {
+    pub(crate) fn align_slot_time_ns(&self, time_ns: u64) -> u64 {
         let period_ns = self.schedule.period_ns();
         time_ns + (self.phase_ns + period_ns - time_ns % period_ns) % period_ns
     }
 
     /// Returns how long the link takes to transmit one slot of `schedule`.
-    pub fn compute_serialization_ns(&self, schedule: Schedule) -> u64 {
+    pub(crate) fn compute_serialization_ns(&self, schedule: Schedule) -> u64 {
         (schedule.slot_wire_bits() * NS_PER_S).div_ceil(self.capacity_bps)
     }
 
     /// Returns the time from a message to its reply, slot waits and serialization included.
-    pub fn compute_reply_time_ns(&self) -> u64 {
+    pub(crate) fn compute_reply_time_ns(&self) -> u64 {
         2 * (self.latency.limit_ns + self.schedule.period_ns() + self.inbound_schedule.period_ns())
     }
 }

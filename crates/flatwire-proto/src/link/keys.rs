@@ -20,7 +20,7 @@ const MIN_READ_INTERVAL_NS: u64 = 10 * NS_PER_MS;
 const KEY_ROTATION_GRACE_NS: u64 = 60 * NS_PER_S;
 
 #[derive(Debug, Default)]
-pub struct HandshakeState {
+pub(crate) struct HandshakeState {
     rekey_ns: u64,
     retry_ns: u64,
     next_read_ns: u64,
@@ -31,7 +31,12 @@ pub struct HandshakeState {
 }
 
 impl Link {
-    pub fn handle_key_action(&mut self, now_ns: u64, action: KeyAction, events: &mut EventQueue) {
+    pub(crate) fn handle_key_action(
+        &mut self,
+        now_ns: u64,
+        action: KeyAction,
+        events: &mut EventQueue,
+    ) {
         match action {
             KeyAction::Send { message, .. } if self.is_bidirectional() => {
                 self.queue.push_link_message(&LinkMessage::Handshake(message));

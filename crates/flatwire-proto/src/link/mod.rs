@@ -6,11 +6,11 @@ mod peer;
 mod receive;
 mod send;
 
-pub use config::LinkConfig;
+pub(crate) use config::LinkConfig;
 use flatwire_model::{PortIndex, Schedule};
 use keys::HandshakeState;
 use peer::Peer;
-pub use receive::RoutedRecord;
+pub(crate) use receive::RoutedRecord;
 
 use crate::event_queue::EventQueue;
 use crate::health::LinkHealth;
@@ -22,7 +22,7 @@ use crate::wire::cell::Stream;
 use crate::{ForwarderEvent, LinkState, LinkStatistics};
 
 #[derive(Debug)]
-pub struct Link {
+pub(crate) struct Link {
     pub clock: SlotClock,
     pub queue: SendQueue,
     pub statistics: LinkStatistics,
@@ -41,7 +41,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(now_ns: u64, port: PortIndex, config: LinkConfig) -> Self {
+    pub(crate) fn new(now_ns: u64, port: PortIndex, config: LinkConfig) -> Self {
         Self {
             clock: SlotClock::new(now_ns, port, &config),
             queue: SendQueue::default(),
@@ -60,7 +60,7 @@ impl Link {
     }
 
     /// Applies `config` from the next slot on. The session and the queues are kept.
-    pub fn set_config(&mut self, config: LinkConfig) {
+    pub(crate) fn set_config(&mut self, config: LinkConfig) {
         self.config = config;
         self.clock.set_config(&config);
         if let Some(peer) = &mut self.peer {
@@ -68,11 +68,11 @@ impl Link {
         }
     }
 
-    pub fn get_schedules(&self) -> [Schedule; 2] {
+    pub(crate) fn get_schedules(&self) -> [Schedule; 2] {
         [self.config.schedule, self.config.inbound_schedule]
     }
 
-    pub fn get_statistics(&self) -> LinkStatistics {
+    pub(crate) fn get_statistics(&self) -> LinkStatistics {
         let mut statistics = self.statistics;
         if let Some(Peer { filter, .. }) = &self.peer {
             statistics.round_trip_ns = filter.round_trip_ns().unwrap_or(0) as u64;
@@ -82,7 +82,7 @@ impl Link {
         statistics
     }
 
-    pub fn count_inbound_cells_per_slot(&self) -> u64 {
+    pub(crate) fn count_inbound_cells_per_slot(&self) -> u64 {
         let schedule =
             self.peer.as_ref().map_or(self.config.inbound_schedule, |peer| peer.schedule);
         let period_ns = self.config.schedule.period_ns();

@@ -21,7 +21,7 @@ const REQUEST_REPEAT_COUNT: u8 = 3;
 const MAX_PENDING_REQUESTS: usize = 32;
 
 #[derive(Debug)]
-pub struct Peer {
+pub(crate) struct Peer {
     pub timeline: Timeline,
     /// The schedule on which the neighbor really sends.
     pub schedule: Schedule,
@@ -47,7 +47,7 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub fn new(timeline: Timeline, next_cell_index: u64, filter: ClockFilter) -> Self {
+    pub(crate) fn new(timeline: Timeline, next_cell_index: u64, filter: ClockFilter) -> Self {
         Self {
             timeline,
             schedule: Schedule { cell_bytes: 0, period_us: 0, cells_per_slot: 0 },
@@ -65,7 +65,7 @@ impl Peer {
     }
 
     /// Recomputes the allowances for a neighbor that sends on `schedule`.
-    pub fn set_schedule(&mut self, schedule: Schedule, config: &LinkConfig) {
+    pub(crate) fn set_schedule(&mut self, schedule: Schedule, config: &LinkConfig) {
         let [inbound_cell_ns, outbound_cell_ns] = [schedule, config.schedule].map(|schedule| {
             config.compute_serialization_ns(Schedule { cells_per_slot: 1, ..schedule })
         });
@@ -86,19 +86,19 @@ impl Peer {
     }
 
     /// Returns the nominal start on the next hop of a record that started in `slot_time_ns`.
-    pub fn compute_nominal_start_ns(&self, timing: Timing, slot_time_ns: u64) -> u64 {
+    pub(crate) fn compute_nominal_start_ns(&self, timing: Timing, slot_time_ns: u64) -> u64 {
         (self.filter.map_to_arrival_ns(slot_time_ns) + timing.slack_ns + self.jitter_ns).max(0)
             as u64
     }
 
     /// Returns a lower bound of the local time at which the record's age was zero, or 0.
-    pub fn compute_origin_ns(&self, timing: Timing, slot_time_ns: u64) -> u64 {
+    pub(crate) fn compute_origin_ns(&self, timing: Timing, slot_time_ns: u64) -> u64 {
         let times = self.filter.map_to_lower_bound_ns(slot_time_ns).zip(timing.age_ns);
         times.map_or(0, |(local_ns, age_ns)| (local_ns - age_ns).max(0) as u64)
     }
 
     /// Handles a status that the neighbor sent at `peer_time_ns`.
-    pub fn handle_status(&mut self, status: Status, peer_time_ns: u64) {
+    pub(crate) fn handle_status(&mut self, status: Status, peer_time_ns: u64) {
         self.filter.add_report(status.offset_ns, peer_time_ns);
         self.is_receiving = status.is_receiving;
         self.is_delayed = status.is_delayed;
@@ -107,7 +107,7 @@ impl Peer {
         }
     }
 
-    pub fn request_cells(&mut self, cells: Range<u64>) {
+    pub(crate) fn request_cells(&mut self, cells: Range<u64>) {
         if self.requests.is_full() {
             self.requests.remove(0);
         }
@@ -115,7 +115,7 @@ impl Peer {
     }
 
     /// Queues the status and the retransmission requests that are due in this slot.
-    pub fn queue_feedback(
+    pub(crate) fn queue_feedback(
         &mut self,
         now_ns: u64,
         schedule: Schedule,

@@ -22,7 +22,7 @@ const PAUSE_BACKLOG_NS: u64 = 50 * NS_PER_MS;
 
 /// A record with times on the local clock. `path` starts with the next hop, or is empty.
 #[derive(Clone, Copy, Debug)]
-pub enum RoutedRecord<'a> {
+pub(crate) enum RoutedRecord<'a> {
     Guaranteed { nominal_start_ns: u64, origin_ns: u64, path: &'a [u8], body: &'a [u8] },
     Copy { header: CopyHeader, origin_ns: u64, max_age_ns: u64, body: &'a [u8] },
     Control { priority: ControlPriority, path: &'a [u8], body: &'a [u8] },
@@ -30,7 +30,7 @@ pub enum RoutedRecord<'a> {
 
 impl Link {
     /// Authenticates `cell` and passes the records that end in it to `route_record`.
-    pub fn handle_cell(
+    pub(crate) fn handle_cell(
         &mut self,
         arrival_ns: u64,
         cell: &[u8],

@@ -14,7 +14,7 @@ const RETENTION_MARGIN_NS: u64 = 30 * NS_PER_MS;
 
 impl Link {
     /// Implements [`Forwarder::fill_slot`](crate::Forwarder::fill_slot).
-    pub fn fill_slot(
+    pub(crate) fn fill_slot(
         &mut self,
         now_ns: u64,
         buffer: &mut Vec<u8>,
@@ -55,7 +55,7 @@ impl Link {
     }
 
     /// Counts a slot whose lateness turned out to be `lateness_ns` instead of `counted_ns`.
-    pub fn record_lateness(&mut self, counted_ns: u64, lateness_ns: u64) {
+    pub(crate) fn record_lateness(&mut self, counted_ns: u64, lateness_ns: u64) {
         let is_newly_late = counted_ns <= SEND_JITTER_NS && lateness_ns > SEND_JITTER_NS;
         self.statistics.late_slots += u64::from(is_newly_late);
         self.statistics.max_lateness_ns = self.statistics.max_lateness_ns.max(lateness_ns);

@@ -17,7 +17,7 @@ const GROUP_COUNT: usize = 4;
 /// Link messages go first. The groups then share the bytes equally, and within the last group
 /// priorities are strict.
 #[derive(Debug, Default)]
-pub struct ControlQueue {
+pub(crate) struct ControlQueue {
     link: VecDeque<RecordHandle>,
     priorities: [VecDeque<RecordHandle>; ControlPriority::ALL.len()],
     /// Start tags of start-time fair queueing, in bytes.
@@ -27,25 +27,25 @@ pub struct ControlQueue {
 }
 
 impl ControlQueue {
-    pub const LIMIT: usize = LINK_LIMIT + PRIORITY_LIMIT * ControlPriority::ALL.len();
+    pub(crate) const LIMIT: usize = LINK_LIMIT + PRIORITY_LIMIT * ControlPriority::ALL.len();
 
-    pub fn reserve_memory(&mut self) {
+    pub(crate) fn reserve_memory(&mut self) {
         reserve_deque(&mut self.link, LINK_LIMIT, LINK_LIMIT, RecordHandle::default);
         for queue in &mut self.priorities {
             reserve_deque(queue, PRIORITY_LIMIT, PRIORITY_LIMIT, RecordHandle::default);
         }
     }
 
-    pub fn record_count(&self) -> usize {
+    pub(crate) fn record_count(&self) -> usize {
         self.record_count
     }
 
-    pub fn has_link_message(&self) -> bool {
+    pub(crate) fn has_link_message(&self) -> bool {
         !self.link.is_empty()
     }
 
     /// Queues a record, or a link message if `priority` is `None`. Returns `false` if it is full.
-    pub fn push_record(
+    pub(crate) fn push_record(
         &mut self,
         handle: RecordHandle,
         priority: Option<ControlPriority>,
@@ -67,7 +67,7 @@ impl ControlQueue {
         true
     }
 
-    pub fn pop_record(&mut self, pool: &RecordPool) -> Option<RecordHandle> {
+    pub(crate) fn pop_record(&mut self, pool: &RecordPool) -> Option<RecordHandle> {
         self.record_count = self.record_count.checked_sub(1)?;
         if let Some(handle) = self.link.pop_front() {
             return Some(handle);

@@ -14,29 +14,29 @@ const EXPIRY_BITS: u32 = 56;
 
 /// Trips go first, then the copies with the shortest detour, then those that expire first.
 #[derive(Debug, Default)]
-pub struct CopyQueue {
+pub(crate) struct CopyQueue {
     queue: DeadlineQueue<COPY_LIMIT>,
     /// How many more copies the current slot may remove.
     slot_quota: usize,
 }
 
 impl CopyQueue {
-    pub const LIMIT: usize = COPY_LIMIT;
+    pub(crate) const LIMIT: usize = COPY_LIMIT;
 
-    pub fn reserve_memory(&mut self) {
+    pub(crate) fn reserve_memory(&mut self) {
         self.queue.reserve_memory(COPY_LIMIT);
     }
 
-    pub fn record_count(&self) -> usize {
+    pub(crate) fn record_count(&self) -> usize {
         self.queue.record_count()
     }
 
-    pub fn start_slot(&mut self, schedule: Schedule) {
+    pub(crate) fn start_slot(&mut self, schedule: Schedule) {
         self.slot_quota = MAX_COPIES_PER_CELL * usize::from(schedule.cells_per_slot);
     }
 
     /// Returns `false` if the queue is full for the copy's class.
-    pub fn push_record(&mut self, handle: RecordHandle, class: CopyClass) -> bool {
+    pub(crate) fn push_record(&mut self, handle: RecordHandle, class: CopyClass) -> bool {
         let detour_rank = MAX_COPY_HOP_COUNT - class.unused_hop_count;
         let rank = u64::from(!class.is_trip) << 7 | u64::from(detour_rank);
         let key = rank << EXPIRY_BITS | class.expiry_ns >> (u64::BITS - EXPIRY_BITS);
@@ -45,7 +45,7 @@ impl CopyQueue {
     }
 
     /// Removes the first copy, unless the slot's quota is used up.
-    pub fn pop_record(&mut self, pool: &RecordPool) -> Option<RecordHandle> {
+    pub(crate) fn pop_record(&mut self, pool: &RecordPool) -> Option<RecordHandle> {
         self.slot_quota = self.slot_quota.checked_sub(1)?;
         self.queue.pop_record(pool)
     }

@@ -38,26 +38,26 @@ impl PartialOrd for Entry {
 /// Keys that arrive nearly in order go to a sorted ring, where a record costs the same with any
 /// backlog. The others go to a heap.
 #[derive(Debug, Default)]
-pub struct DeadlineQueue<const LIMIT: usize> {
+pub(crate) struct DeadlineQueue<const LIMIT: usize> {
     sorted: VecDeque<Entry>,
     heap: BinaryHeap<Reverse<Entry>>,
     sequence: u32,
 }
 
 impl<const LIMIT: usize> DeadlineQueue<LIMIT> {
-    pub fn reserve_memory(&mut self, resident_count: usize) {
+    pub(crate) fn reserve_memory(&mut self, resident_count: usize) {
         reserve_deque(&mut self.sorted, MAX_SORTED_COUNT, MAX_SORTED_COUNT, Entry::default);
         let mut entries = std::mem::take(&mut self.heap).into_vec();
         reserve_vector(&mut entries, LIMIT, resident_count, Default::default);
         self.heap = entries.into();
     }
 
-    pub fn record_count(&self) -> usize {
+    pub(crate) fn record_count(&self) -> usize {
         self.sorted.len() + self.heap.len()
     }
 
     /// Returns `false` if the queue is full.
-    pub fn push_record(&mut self, key: u64, eligible_ns: u64, handle: RecordHandle) -> bool {
+    pub(crate) fn push_record(&mut self, key: u64, eligible_ns: u64, handle: RecordHandle) -> bool {
         if self.record_count() >= LIMIT {
             return false;
         }
@@ -74,7 +74,7 @@ impl<const LIMIT: usize> DeadlineQueue<LIMIT> {
     }
 
     /// Removes the first record, and prefetches a later one from `pool`.
-    pub fn pop_record(&mut self, pool: &RecordPool) -> Option<RecordHandle> {
+    pub(crate) fn pop_record(&mut self, pool: &RecordPool) -> Option<RecordHandle> {
         let is_heap_first = (self.heap.peek())
             .is_some_and(|Reverse(entry)| self.sorted.front().is_none_or(|other| entry < other));
         let (entry, later_entry) = if is_heap_first {
@@ -89,7 +89,11 @@ impl<const LIMIT: usize> DeadlineQueue<LIMIT> {
     }
 
     /// Removes the records that are eligible at `time_ns`, and passes each with its key to `consume`.
-    pub fn remove_eligible(&mut self, time_ns: u64, mut consume: impl FnMut(u64, RecordHandle)) {
+    pub(crate) fn remove_eligible(
+        &mut self,
+        time_ns: u64,
+        mut consume: impl FnMut(u64, RecordHandle),
+    ) {
         let mut retain_entry = |entry: &Entry| {
             let is_eligible = entry.eligible_ns <= time_ns;
             if is_eligible {

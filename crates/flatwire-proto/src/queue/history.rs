@@ -17,21 +17,21 @@ struct SentRecord {
 
 /// Sent records in the order of their last cells.
 #[derive(Debug, Default)]
-pub struct SendHistory {
+pub(crate) struct SendHistory {
     records: VecDeque<SentRecord>,
     /// No entry of `records` spans more cells than this.
     max_cell_count: u64,
 }
 
 impl SendHistory {
-    pub const LIMIT: usize = 4_096;
+    pub(crate) const LIMIT: usize = 4_096;
 
-    pub fn reserve_memory(&mut self) {
+    pub(crate) fn reserve_memory(&mut self) {
         reserve_deque(&mut self.records, Self::LIMIT, Self::LIMIT, SentRecord::default);
     }
 
     /// Appends a record, and frees the oldest one if the history is full.
-    pub fn push_record(
+    pub(crate) fn push_record(
         &mut self,
         handle: RecordHandle,
         cells: Range<u64>,
@@ -47,21 +47,21 @@ impl SendHistory {
     }
 
     /// Frees the records sent before `time_ns`.
-    pub fn expire_records(&mut self, time_ns: u64, pool: &mut RecordPool) {
+    pub(crate) fn expire_records(&mut self, time_ns: u64, pool: &mut RecordPool) {
         while self.records.front().is_some_and(|record| record.sent_ns < time_ns) {
             self.free_oldest(pool);
         }
     }
 
     /// Frees the records that end before `cell_index`.
-    pub fn acknowledge_cells(&mut self, cell_index: u64, pool: &mut RecordPool) {
+    pub(crate) fn acknowledge_cells(&mut self, cell_index: u64, pool: &mut RecordPool) {
         while self.records.front().is_some_and(|record| record.cells.end <= cell_index) {
             self.free_oldest(pool);
         }
     }
 
     /// Removes the records that overlap `cells`, newest first. A repeated request finds none.
-    pub fn take_records(&mut self, cells: Range<u64>) -> impl Iterator<Item = RecordHandle> {
+    pub(crate) fn take_records(&mut self, cells: Range<u64>) -> impl Iterator<Item = RecordHandle> {
         let start = self.records.partition_point(|record| record.cells.end <= cells.start);
         let end_limit = cells.end.saturating_add(self.max_cell_count);
         let end = self.records.partition_point(|record| record.cells.end < end_limit);

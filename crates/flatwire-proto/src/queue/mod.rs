@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use flatwire_model::timing::SEND_JITTER_NS;
 use history::SendHistory;
-pub use pool::{CopyClass, HopTimes, RecordClass};
+pub(crate) use pool::{CopyClass, HopTimes, RecordClass};
 use pool::{RecordHandle, RecordPool};
 use scheduler::Scheduler;
 
@@ -29,7 +29,7 @@ struct Transmission {
 }
 
 #[derive(Debug, Default)]
-pub struct SendQueue {
+pub(crate) struct SendQueue {
     /// Records that originated up to this time have an unknown age.
     pub clock_pause_ns: u64,
     pool: RecordPool,
@@ -46,7 +46,7 @@ pub struct SendQueue {
 impl SendQueue {
     /// Allocates the capacity of every queue, so that no later call allocates, and makes the
     /// storage of `resident_count` records resident.
-    pub fn reserve_memory(&mut self, resident_count: usize) {
+    pub(crate) fn reserve_memory(&mut self, resident_count: usize) {
         // One more record is stored before a full queue refuses it.
         self.pool.reserve_memory(Scheduler::LIMIT + SendHistory::LIMIT + Stream::ALL.len() + 1);
         self.pool.prefault_records(resident_count.min(Scheduler::LIMIT));
@@ -54,24 +54,24 @@ impl SendQueue {
         self.history.reserve_memory();
     }
 
-    pub fn push_record(&mut self, record: &Record, class: RecordClass) {
+    pub(crate) fn push_record(&mut self, record: &Record, class: RecordClass) {
         let handle = self.pool.store_record(record, class);
         self.scheduler.push_record(handle, false, &mut self.pool);
     }
 
-    pub fn push_link_message(&mut self, message: &LinkMessage) {
+    pub(crate) fn push_link_message(&mut self, message: &LinkMessage) {
         self.push_record(&Record::Link { body: &message.encode() }, RecordClass::Link);
     }
 
-    pub fn has_link_message(&self) -> bool {
+    pub(crate) fn has_link_message(&self) -> bool {
         self.scheduler.has_link_message()
     }
 
-    pub fn is_idle(&self, stream: Stream) -> bool {
+    pub(crate) fn is_idle(&self, stream: Stream) -> bool {
         self.transmissions[stream as usize].is_none() && self.scheduler.count_records(stream) == 0
     }
 
-    pub fn update_statistics(&self, statistics: &mut LinkStatistics) {
+    pub(crate) fn update_statistics(&self, statistics: &mut LinkStatistics) {
         self.scheduler.update_statistics(statistics);
         [
             statistics.control_bytes,
@@ -82,12 +82,12 @@ impl SendQueue {
     }
 
     /// Forgets the records that end before `cell_index`.
-    pub fn acknowledge_cells(&mut self, cell_index: u64) {
+    pub(crate) fn acknowledge_cells(&mut self, cell_index: u64) {
         self.history.acknowledge_cells(cell_index, &mut self.pool);
     }
 
     /// Queues again each record that the neighbor discarded because it lost `cells`, except copies.
-    pub fn retransmit_cells(&mut self, cells: Range<u64>) {
+    pub(crate) fn retransmit_cells(&mut self, cells: Range<u64>) {
         let incomplete =
             self.transmissions[..Stream::Copy as usize].iter_mut().filter_map(|transmission| {
                 transmission.take_if(|transmission| transmission.first_cell_index < cells.end)
@@ -99,12 +99,12 @@ impl SendQueue {
     }
 
     /// Makes the records overdue that had a claim on a slot up to `time_ns`.
-    pub fn demote_records(&mut self, time_ns: u64) {
+    pub(crate) fn demote_records(&mut self, time_ns: u64) {
         self.scheduler.demote_records(time_ns, &mut self.pool);
     }
 
     /// Starts to fill `slot`, and forgets the records sent more than `retention_ns` ago.
-    pub fn start_slot(&mut self, slot: &Slot, retention_ns: u64) {
+    pub(crate) fn start_slot(&mut self, slot: &Slot, retention_ns: u64) {
         self.slot_time_ns = slot.slot_time_ns;
         self.release_ns = slot.release_ns;
         self.control_quota_bytes = slot.schedule.slot_control_bytes() as usize;
@@ -117,13 +117,18 @@ impl SendQueue {
     }
 
     /// Deducts `byte_count` from the current slot's control share.
-    pub fn charge_control_share(&mut self, byte_count: usize) {
+    pub(crate) fn charge_control_share(&mut self, byte_count: usize) {
         self.control_quota_bytes = self.control_quota_bytes.saturating_sub(byte_count);
     }
 
     /// Fills a cell with the control share, guaranteed records and then spare traffic. Copies come
     /// last, so they replace only padding.
-    pub fn fill_cell(&mut self, writer: &mut CellWriter, cell_index: u64, is_control_only: bool) {
+    pub(crate) fn fill_cell(
+        &mut self,
+        writer: &mut CellWriter,
+        cell_index: u64,
+        is_control_only: bool,
+    ) {
         let used_bytes =
             self.write_segment(writer, Stream::Control, cell_index, self.control_quota_bytes);
         self.charge_control_share(used_bytes);

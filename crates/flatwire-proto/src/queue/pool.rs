@@ -7,11 +7,11 @@ use flatwire_model::ControlPriority;
 use crate::wire::record::{Record, RecordBytes};
 
 /// How many records ahead of its use an entry is prefetched.
-pub const PREFETCH_DISTANCE: usize = 4;
+pub(crate) const PREFETCH_DISTANCE: usize = 4;
 
 /// The local times of a guaranteed record on one hop.
 #[derive(Clone, Copy, Debug)]
-pub struct HopTimes {
+pub(crate) struct HopTimes {
     /// The nominal start. The record has a claim on every slot from this time on.
     pub eligible_ns: u64,
     pub deadline_ns: u64,
@@ -21,7 +21,7 @@ pub struct HopTimes {
 
 /// The local times and the priority of a spare copy.
 #[derive(Clone, Copy, Debug)]
-pub struct CopyClass {
+pub(crate) struct CopyClass {
     pub origin_ns: u64,
     pub expiry_ns: u64,
     pub is_trip: bool,
@@ -31,7 +31,7 @@ pub struct CopyClass {
 
 /// How a record is scheduled.
 #[derive(Clone, Copy, Debug, Default)]
-pub enum RecordClass {
+pub(crate) enum RecordClass {
     Guaranteed(HopTimes),
     Copy(CopyClass),
     Control {
@@ -45,37 +45,37 @@ pub enum RecordClass {
 /// Aligned to a cache line, so that a short record touches as few lines as possible.
 #[derive(Debug, Default)]
 #[repr(C, align(64))]
-pub struct StoredRecord {
+pub(crate) struct StoredRecord {
     pub class: RecordClass,
     pub bytes: RecordBytes,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct RecordHandle(u32);
+pub(crate) struct RecordHandle(u32);
 
 /// A slab that reuses the most recently freed entry, so that its resident size follows the peak
 /// backlog and not the capacity.
 #[derive(Debug, Default)]
-pub struct RecordPool {
+pub(crate) struct RecordPool {
     records: Vec<StoredRecord>,
     free_handles: Vec<RecordHandle>,
 }
 
 impl RecordPool {
-    pub fn reserve_memory(&mut self, record_count: usize) {
+    pub(crate) fn reserve_memory(&mut self, record_count: usize) {
         self.records.reserve_exact(record_count - self.records.len());
         self.free_handles.reserve_exact(record_count - self.free_handles.len());
     }
 
     /// Creates free entries until there are `record_count`. A page fault can take tens of
     /// microseconds in a virtual machine, so a burst must not be the first to touch them.
-    pub fn prefault_records(&mut self, record_count: usize) {
+    pub(crate) fn prefault_records(&mut self, record_count: usize) {
         let indices = self.records.len()..record_count.max(self.records.len());
         self.records.resize_with(indices.end, StoredRecord::default);
         self.free_handles.extend(indices.rev().map(|index| RecordHandle(index as u32)));
     }
 
-    pub fn store_record(&mut self, record: &Record, class: RecordClass) -> RecordHandle {
+    pub(crate) fn store_record(&mut self, record: &Record, class: RecordClass) -> RecordHandle {
         let handle = self.free_handles.pop().unwrap_or_else(|| {
             self.records.push(StoredRecord::default());
             RecordHandle(self.records.len() as u32 - 1)
@@ -90,14 +90,14 @@ impl RecordPool {
 
     /// Starts to load an entry into the CPU cache. An entry stays in the send history for a round
     /// trip, so at high rates it has left the cache when it is reused.
-    pub fn prefetch_record(&self, handle: RecordHandle) {
+    pub(crate) fn prefetch_record(&self, handle: RecordHandle) {
         let address: *const StoredRecord = &self[handle];
         for offset in (0..size_of::<StoredRecord>()).step_by(align_of::<StoredRecord>()) {
             branches::prefetch_read_data::<_, 0>(address.wrapping_byte_add(offset));
         }
     }
 
-    pub fn free_record(&mut self, handle: RecordHandle) {
+    pub(crate) fn free_record(&mut self, handle: RecordHandle) {
         self.free_handles.push(handle);
     }
 }

@@ -16,7 +16,7 @@ const SPARE_LIMIT: usize = 16_384;
 const OVERDUE_KEY_OFFSET: u64 = 1 << 63;
 
 #[derive(Debug, Default)]
-pub struct Scheduler {
+pub(crate) struct Scheduler {
     guaranteed: DeadlineQueue<GUARANTEED_LIMIT>,
     spare: DeadlineQueue<SPARE_LIMIT>,
     control: ControlQueue,
@@ -30,17 +30,17 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    pub const LIMIT: usize =
+    pub(crate) const LIMIT: usize =
         GUARANTEED_LIMIT + SPARE_LIMIT + ControlQueue::LIMIT + CopyQueue::LIMIT;
 
-    pub fn reserve_memory(&mut self, resident_count: usize) {
+    pub(crate) fn reserve_memory(&mut self, resident_count: usize) {
         self.guaranteed.reserve_memory(resident_count);
         self.spare.reserve_memory(resident_count);
         self.control.reserve_memory();
         self.copies.reserve_memory();
     }
 
-    pub fn count_records(&self, stream: Stream) -> usize {
+    pub(crate) fn count_records(&self, stream: Stream) -> usize {
         match stream {
             Stream::Control => self.control.record_count(),
             Stream::Guaranteed => self.guaranteed.record_count(),
@@ -49,11 +49,11 @@ impl Scheduler {
         }
     }
 
-    pub fn has_link_message(&self) -> bool {
+    pub(crate) fn has_link_message(&self) -> bool {
         self.control.has_link_message()
     }
 
-    pub fn update_statistics(&self, statistics: &mut LinkStatistics) {
+    pub(crate) fn update_statistics(&self, statistics: &mut LinkStatistics) {
         let record_counts = Stream::ALL.map(|stream| self.count_records(stream) as u64);
         statistics.queued_records = record_counts.iter().sum();
         statistics.overdue_records += self.overdue_count;
@@ -64,7 +64,7 @@ impl Scheduler {
 
     /// Queues a record, or frees it if its queue is full. A guaranteed record is overdue if it has
     /// missed a slot on which it had a claim: serving it by deadline could make another flow late.
-    pub fn push_record(
+    pub(crate) fn push_record(
         &mut self,
         handle: RecordHandle,
         is_retransmission: bool,
@@ -106,7 +106,11 @@ impl Scheduler {
     }
 
     /// Removes the next record of `stream` that has not expired.
-    pub fn pop_record(&mut self, stream: Stream, pool: &mut RecordPool) -> Option<RecordHandle> {
+    pub(crate) fn pop_record(
+        &mut self,
+        stream: Stream,
+        pool: &mut RecordPool,
+    ) -> Option<RecordHandle> {
         loop {
             let handle = match stream {
                 Stream::Control => self.control.pop_record(pool),
@@ -128,14 +132,14 @@ impl Scheduler {
     }
 
     /// Notes that the slot at `slot_time_ns` is being filled.
-    pub fn start_slot(&mut self, slot_time_ns: u64, schedule: Schedule) {
+    pub(crate) fn start_slot(&mut self, slot_time_ns: u64, schedule: Schedule) {
         self.copies.start_slot(schedule);
         self.served_until_ns = self.served_until_ns.max(slot_time_ns);
     }
 
     /// Notes that the link gave no service until `time_ns`, and demotes the records that had a
     /// claim on it.
-    pub fn demote_records(&mut self, time_ns: u64, pool: &mut RecordPool) {
+    pub(crate) fn demote_records(&mut self, time_ns: u64, pool: &mut RecordPool) {
         self.served_until_ns = self.served_until_ns.max(time_ns);
         self.guaranteed.remove_eligible(time_ns, |deadline_ns, handle| {
             self.overdue_count += 1;

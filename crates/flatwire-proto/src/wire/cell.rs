@@ -7,9 +7,9 @@ use super::timeline::Timeline;
 use super::{Malformed, read_array};
 
 /// Size of the cleartext cell index.
-pub const INDEX_BYTES: usize = 8;
+pub(crate) const INDEX_BYTES: usize = 8;
 /// Size of a segment header.
-pub const SEGMENT_HEADER_BYTES: usize = 3;
+pub(crate) const SEGMENT_HEADER_BYTES: usize = 3;
 /// The first send delay codes are fine steps, for a timely slot. The others are coarse steps up to
 /// the catch-up limit, so that a neighbor does not take a stalled sender for a slow link.
 const FINE_CODE_COUNT: u64 = 128;
@@ -24,7 +24,7 @@ const _: () = assert!(CELL_OVERHEAD_BYTES == INDEX_BYTES + 1 + SEGMENT_HEADER_BY
 
 /// A sequence of records that continues from cell to cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stream {
+pub(crate) enum Stream {
     Control,
     Guaranteed,
     /// Overdue and retransmitted guaranteed records.
@@ -34,12 +34,12 @@ pub enum Stream {
 }
 
 impl Stream {
-    pub const ALL: [Self; 4] = [Self::Control, Self::Guaranteed, Self::Spare, Self::Copy];
+    pub(crate) const ALL: [Self; 4] = [Self::Control, Self::Guaranteed, Self::Spare, Self::Copy];
 }
 
 /// A contiguous part of a cell.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Segment<'a> {
+pub(crate) struct Segment<'a> {
     /// `None` for a timeline announcement.
     pub stream: Option<Stream>,
     /// Bytes of a record that started in an earlier segment.
@@ -49,7 +49,7 @@ pub struct Segment<'a> {
 }
 
 /// Removes the send delay from `plaintext`: a lower bound of send time less slot time.
-pub fn read_send_delay_ns(plaintext: &mut &[u8]) -> Result<u64, Malformed> {
+pub(crate) fn read_send_delay_ns(plaintext: &mut &[u8]) -> Result<u64, Malformed> {
     let [code] = read_array(plaintext)?.map(u64::from);
     let fine_count = code.min(FINE_CODE_COUNT);
     Ok(fine_count * FINE_STEP_NS + (code - fine_count) * COARSE_STEP_NS)
@@ -62,7 +62,7 @@ fn encode_send_delay(send_delay_ns: u64) -> u8 {
 }
 
 /// Removes the next segment from `plaintext`. Returns `None` at the padding.
-pub fn read_segment<'a>(plaintext: &mut &'a [u8]) -> Result<Option<Segment<'a>>, Malformed> {
+pub(crate) fn read_segment<'a>(plaintext: &mut &'a [u8]) -> Result<Option<Segment<'a>>, Malformed> {
     let Ok([high, middle, low]) = read_array(plaintext) else { return Ok(None) };
     let header = u32::from_be_bytes([0, high, middle, low]) as usize;
     if header == 0 {
@@ -79,20 +79,20 @@ pub fn read_segment<'a>(plaintext: &mut &'a [u8]) -> Result<Option<Segment<'a>>,
 }
 
 /// Appends segments to a cell's plaintext.
-pub struct CellWriter<'a> {
+pub(crate) struct CellWriter<'a> {
     remaining: &'a mut [u8],
 }
 
 impl<'a> CellWriter<'a> {
     /// Pads `plaintext` and writes the send delay, rounded down.
-    pub fn new(plaintext: &'a mut [u8], send_delay_ns: u64) -> Self {
+    pub(crate) fn new(plaintext: &'a mut [u8], send_delay_ns: u64) -> Self {
         plaintext.fill(0);
         plaintext[0] = encode_send_delay(send_delay_ns);
         Self { remaining: &mut plaintext[1..] }
     }
 
     /// Writes a timeline segment and returns its size with the header.
-    pub fn write_timeline(&mut self, timeline: &Timeline) -> usize {
+    pub(crate) fn write_timeline(&mut self, timeline: &Timeline) -> usize {
         let bytes = timeline.encode();
         self.get_segment_buffer(usize::MAX)[..bytes.len()].copy_from_slice(&bytes);
         self.commit_segment(Stream::Control, bytes.len(), TIMELINE_MARKER)
@@ -100,14 +100,14 @@ impl<'a> CellWriter<'a> {
 
     /// Returns the space for the next segment's bytes, if the segment and its header may take at
     /// most `limit_bytes`.
-    pub fn get_segment_buffer(&mut self, limit_bytes: usize) -> &mut [u8] {
+    pub(crate) fn get_segment_buffer(&mut self, limit_bytes: usize) -> &mut [u8] {
         let end = self.remaining.len().min(limit_bytes);
         self.remaining.get_mut(SEGMENT_HEADER_BYTES..end).unwrap_or_default()
     }
 
     /// Completes a segment of `length` bytes, of which the first `continuation_length` continue a
     /// record, and returns its size with the header. An empty segment takes no space.
-    pub fn commit_segment(
+    pub(crate) fn commit_segment(
         &mut self,
         stream: Stream,
         length: usize,

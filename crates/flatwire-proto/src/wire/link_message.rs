@@ -15,7 +15,7 @@ const FLAG_DELAYED: u8 = 2;
 
 /// What a relay knows about the cells that it receives from the neighbor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Status {
+pub(crate) struct Status {
     /// Cells arrive, and a status has arrived, so that ages can be computed.
     pub is_receiving: bool,
     /// The cells exceed the latency limit.
@@ -27,7 +27,7 @@ pub struct Status {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum LinkMessage {
+pub(crate) enum LinkMessage {
     Status(Status),
     /// Requests the records that these cell indices touched.
     Retransmit(Range<u64>),
@@ -35,7 +35,7 @@ pub enum LinkMessage {
 }
 
 impl LinkMessage {
-    pub fn encode(&self) -> ArrayVec<u8, { 1 + HANDSHAKE_MESSAGE_BYTES }> {
+    pub(crate) fn encode(&self) -> ArrayVec<u8, { 1 + HANDSHAKE_MESSAGE_BYTES }> {
         let mut output = ArrayVec::new();
         match self {
             Self::Status(status) => {
@@ -60,7 +60,7 @@ impl LinkMessage {
         output
     }
 
-    pub fn decode(mut input: &[u8]) -> Result<Self, Malformed> {
+    pub(crate) fn decode(mut input: &[u8]) -> Result<Self, Malformed> {
         let input = &mut input;
         let message = match read_array(input)? {
             [TYPE_STATUS] => {

@@ -1,16 +1,16 @@
 //! Encoding and decoding of everything that crosses a link.
 
-pub mod cell;
-pub mod link_message;
-pub mod record;
-pub mod timeline;
+pub(crate) mod cell;
+pub(crate) mod link_message;
+pub(crate) mod record;
+pub(crate) mod timeline;
 
 /// Limit of every time, offset and cell index from a neighbor, so that their sums cannot overflow.
-pub const MAX_WIRE_VALUE: u64 = 1 << 60;
+pub(crate) const MAX_WIRE_VALUE: u64 = 1 << 60;
 
 /// Authenticated bytes violate the wire format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Malformed;
+pub(crate) struct Malformed;
 
 /// Removes the first `N` bytes from `input`.
 fn read_array<const N: usize>(input: &mut &[u8]) -> Result<[u8; N], Malformed> {

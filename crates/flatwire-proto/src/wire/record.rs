@@ -25,11 +25,11 @@ const QUANTUM_NS: i64 = SLACK_QUANTUM_NS as i64;
 const _: () = assert!(MAX_TIME_QUANTA * QUANTUM_NS > MAX_BOUND_NS as i64);
 
 /// An encoded record.
-pub type RecordBytes = ArrayVec<u8, MAX_RECORD_BYTES>;
+pub(crate) type RecordBytes = ArrayVec<u8, MAX_RECORD_BYTES>;
 
 /// The times of a guaranteed record, relative to the slot that carries its first byte.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Timing {
+pub(crate) struct Timing {
     /// The hop deadline less the slot time. In a spare copy, the age at which it is dropped.
     pub slack_ns: i64,
     /// An upper bound of the message's age, or `None` if it is unknown or above every bound.
@@ -38,7 +38,7 @@ pub struct Timing {
 
 impl Timing {
     /// Overwrites the times of an encoded guaranteed record or spare copy. Both are rounded up.
-    pub fn write_into(self, record: &mut [u8]) {
+    pub(crate) fn write_into(self, record: &mut [u8]) {
         record[PREFIX_BYTES..RECORD_HEADER_BYTES].copy_from_slice(&self.encode());
     }
 
@@ -67,7 +67,7 @@ impl Timing {
 
 /// A view of a record. `path` holds the hops after the link that carries the record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Record<'a> {
+pub(crate) enum Record<'a> {
     /// `path` is a sequence of (port, budget index) pairs.
     Guaranteed { timing: Timing, path: &'a [u8], body: &'a [u8] },
     /// `header.hop_limit` excludes the link that carries the record.
@@ -82,7 +82,7 @@ impl<'a> Record<'a> {
     /// Removes one record from `input`. Returns `None`, and leaves `input` unchanged, if the record
     /// is incomplete.
     #[inline(always)]
-    pub fn read_from(input: &mut &'a [u8]) -> Result<Option<Self>, Malformed> {
+    pub(crate) fn read_from(input: &mut &'a [u8]) -> Result<Option<Self>, Malformed> {
         let mut remaining = *input;
         let Ok(prefix) = read_array(&mut remaining) else { return Ok(None) };
         let prefix = usize::from(u16::from_be_bytes(prefix));
@@ -124,7 +124,7 @@ impl<'a> Record<'a> {
 
     /// Replaces the content of `output` with this record.
     #[inline(always)]
-    pub fn encode_into(&self, output: &mut RecordBytes) {
+    pub(crate) fn encode_into(&self, output: &mut RecordBytes) {
         output.clear();
         match *self {
             Self::Guaranteed { timing, path, body } => {

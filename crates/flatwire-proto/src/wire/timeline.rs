@@ -6,12 +6,12 @@ use flatwire_model::{NS_PER_US, Schedule};
 use super::{MAX_WIRE_VALUE, Malformed, read_array, read_bounded_u64};
 
 /// Size of an encoded [`Timeline`].
-pub const TIMELINE_BYTES: usize = 24;
+pub(crate) const TIMELINE_BYTES: usize = 24;
 
 /// A sender announces its timeline in every cell until the neighbor acknowledges one, so the two
 /// ends need not change a schedule at the same instant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Timeline {
+pub(crate) struct Timeline {
     pub first_slot_index: u64,
     pub first_slot_time_ns: u64,
     pub period_us: u32,
@@ -21,7 +21,7 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    pub fn new(schedule: Schedule, first_slot_index: u64, first_slot_time_ns: u64) -> Self {
+    pub(crate) fn new(schedule: Schedule, first_slot_index: u64, first_slot_time_ns: u64) -> Self {
         let Schedule { period_us, cells_per_slot, .. } = schedule;
         Self {
             first_slot_index,
@@ -32,12 +32,12 @@ impl Timeline {
         }
     }
 
-    pub fn first_cell_index(&self) -> u64 {
+    pub(crate) fn first_cell_index(&self) -> u64 {
         self.first_slot_index.saturating_mul(self.cells_per_slot.into())
     }
 
     /// Returns the slot time of `cell_index`.
-    pub fn compute_slot_time_ns(&self, cell_index: u64) -> Result<u64, Malformed> {
+    pub(crate) fn compute_slot_time_ns(&self, cell_index: u64) -> Result<u64, Malformed> {
         cell_index
             .checked_div(self.cells_per_slot.into())
             .and_then(|slot_index| slot_index.checked_sub(self.first_slot_index))
@@ -47,7 +47,7 @@ impl Timeline {
             .ok_or(Malformed)
     }
 
-    pub fn encode(&self) -> ArrayVec<u8, TIMELINE_BYTES> {
+    pub(crate) fn encode(&self) -> ArrayVec<u8, TIMELINE_BYTES> {
         let mut output = ArrayVec::new();
         output.extend(self.first_slot_index.to_be_bytes());
         output.extend(self.first_slot_time_ns.to_be_bytes());
@@ -57,7 +57,7 @@ impl Timeline {
         output
     }
 
-    pub fn decode(mut input: &[u8]) -> Result<Self, Malformed> {
+    pub(crate) fn decode(mut input: &[u8]) -> Result<Self, Malformed> {
         let input = &mut input;
         let timeline = Self {
             first_slot_index: read_bounded_u64(input)?,

@@ -11,15 +11,15 @@ use flatwire_proto::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub const MS: u64 = NS_PER_MS;
-pub const LATENCY_NS: u64 = 2 * MS;
+pub(crate) const MS: u64 = NS_PER_MS;
+pub(crate) const LATENCY_NS: u64 = 2 * MS;
 
-pub fn create_private_key(relay: usize) -> PrivateKey {
+pub(crate) fn create_private_key(relay: usize) -> PrivateKey {
     PrivateKey::from_bytes([relay as u8 + 1; 32])
 }
 
 /// Creates the line `0 - 1 - ... - (relay_count - 1)`.
-pub fn create_line(relay_count: usize, schedule: Schedule, capacity_bps: u64) -> Network {
+pub(crate) fn create_line(relay_count: usize, schedule: Schedule, capacity_bps: u64) -> Network {
     let mut network = Network::default();
     for index in 0..relay_count {
         let relay = network.add_relay(&format!("r{index}"), SiteId(0)).unwrap();
@@ -34,7 +34,7 @@ pub fn create_line(relay_count: usize, schedule: Schedule, capacity_bps: u64) ->
 
 /// The real behavior of one link direction.
 #[derive(Clone, Default)]
-pub struct Channel {
+pub(crate) struct Channel {
     /// Added to the declared latency.
     pub extra_latency_ns: i64,
     /// The carrier transmits at this rate instead of the declared capacity.
@@ -48,13 +48,13 @@ pub struct Channel {
 
 /// A guaranteed record at the end of its path.
 #[derive(Clone, Debug)]
-pub struct Delivery {
+pub(crate) struct Delivery {
     pub tag: u64,
     pub true_age_ns: u64,
     pub reported_age_ns: u64,
 }
 
-pub struct Node {
+pub(crate) struct Node {
     pub forwarder: Forwarder,
     pub exchange: LinkKeyExchange,
     pub paused_until_ns: u64,
@@ -68,7 +68,7 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn to_local_ns(&self, time_ns: u64) -> u64 {
+    pub(crate) fn to_local_ns(&self, time_ns: u64) -> u64 {
         (self.clock_offset_ns + time_ns)
             .strict_add_signed(time_ns as i64 * self.drift_ppm / 1_000_000)
     }
@@ -79,7 +79,7 @@ impl Node {
     }
 }
 
-pub struct Harness {
+pub(crate) struct Harness {
     pub network: Arc<Network>,
     pub nodes: Vec<Node>,
     pub now_ns: u64,
@@ -91,7 +91,7 @@ pub struct Harness {
 }
 
 impl Harness {
-    pub fn new(network: Network) -> Self {
+    pub(crate) fn new(network: Network) -> Self {
         let mut harness = Self {
             network: Arc::new(network),
             nodes: Vec::new(),
@@ -107,7 +107,7 @@ impl Harness {
     }
 
     /// Starts `network` and waits until its links are in service.
-    pub fn connect_network(network: Network) -> Self {
+    pub(crate) fn connect_network(network: Network) -> Self {
         let mut harness = Self::new(network);
         harness.run_for(200 * MS);
         (1..harness.nodes.len()).for_each(|relay| harness.assert_in_service(relay - 1, relay));
@@ -115,36 +115,36 @@ impl Harness {
         harness
     }
 
-    pub fn connect_line(relay_count: usize) -> Self {
+    pub(crate) fn connect_line(relay_count: usize) -> Self {
         Self::connect_network(create_line(relay_count, Schedule::default(), 100_000_000))
     }
 
-    pub fn restart_relay(&mut self, relay: usize) {
+    pub(crate) fn restart_relay(&mut self, relay: usize) {
         self.nodes[relay] = self.create_node(relay);
     }
 
     /// Stops `relay` and its clock for `duration_ns`, as when a virtual machine is paused.
-    pub fn pause_with_clock(&mut self, relay: usize, duration_ns: u64) {
+    pub(crate) fn pause_with_clock(&mut self, relay: usize, duration_ns: u64) {
         self.nodes[relay].paused_until_ns = self.now_ns + duration_ns;
         self.nodes[relay].clock_offset_ns -= duration_ns;
     }
 
-    pub fn get_channel(&mut self, sender: usize, receiver: usize) -> &mut Channel {
+    pub(crate) fn get_channel(&mut self, sender: usize, receiver: usize) -> &mut Channel {
         self.channels.entry((sender, receiver)).or_default()
     }
 
-    pub fn get_statistics(&self, relay: usize, neighbor: usize) -> LinkStatistics {
+    pub(crate) fn get_statistics(&self, relay: usize, neighbor: usize) -> LinkStatistics {
         self.nodes[relay].forwarder.get_statistics(self.get_port(relay, neighbor)).unwrap()
     }
 
     #[track_caller]
-    pub fn assert_in_service(&self, a: usize, b: usize) {
+    pub(crate) fn assert_in_service(&self, a: usize, b: usize) {
         let states = [self.get_statistics(a, b).state, self.get_statistics(b, a).state];
         assert_eq!(states, [LinkState::InService; 2]);
     }
 
     /// Passes `cell` to `receiver` as if it came from `sender`.
-    pub fn inject_cell(&mut self, sender: usize, receiver: usize, cell: &[u8]) {
+    pub(crate) fn inject_cell(&mut self, sender: usize, receiver: usize, cell: &[u8]) {
         let (port, now_ns) =
             (self.get_port(receiver, sender), self.nodes[receiver].to_local_ns(self.now_ns));
         self.nodes[receiver].forwarder.handle_cell(now_ns, port, cell);
@@ -152,7 +152,7 @@ impl Harness {
     }
 
     /// Sends a record along `relays` with one budget for every hop, and returns its delay bound.
-    pub fn send_record(
+    pub(crate) fn send_record(
         &mut self,
         relays: &[usize],
         budget_ns: u64,
@@ -180,12 +180,17 @@ impl Harness {
     }
 
     /// Creates a body that states `tag` and the current time.
-    pub fn create_body(&self, tag: u64, body_bytes: usize) -> RecordBody {
+    pub(crate) fn create_body(&self, tag: u64, body_bytes: usize) -> RecordBody {
         let header = [tag, self.now_ns].map(u64::to_be_bytes).into_iter().flatten();
         header.chain(std::iter::repeat(tag as u8)).take(body_bytes).collect()
     }
 
-    pub fn send_control(&mut self, relays: &[usize], priority: ControlPriority, body: &[u8]) {
+    pub(crate) fn send_control(
+        &mut self,
+        relays: &[usize],
+        priority: ControlPriority,
+        body: &[u8],
+    ) {
         let path = relays.windows(2).map(|pair| self.get_port(pair[0], pair[1])).collect();
         let record = OutboundRecord::Control { path, priority, body: body.try_into().unwrap() };
         let now_ns = self.nodes[relays[0]].to_local_ns(self.now_ns);
@@ -193,7 +198,7 @@ impl Harness {
     }
 
     /// Sends one record of varying size per `interval_ns`, and returns their delay bound.
-    pub fn send_stream(
+    pub(crate) fn send_stream(
         &mut self,
         relays: &[usize],
         tags: std::ops::Range<u64>,
@@ -210,7 +215,7 @@ impl Harness {
 
     /// Checks that `relay` received each of the tags `0..record_count` once, within `bound_ns`.
     #[track_caller]
-    pub fn assert_delivered(&mut self, relay: usize, record_count: u64, bound_ns: u64) {
+    pub(crate) fn assert_delivered(&mut self, relay: usize, record_count: u64, bound_ns: u64) {
         self.run_for(200 * MS);
         let mut deliveries = std::mem::take(&mut self.nodes[relay].deliveries);
         deliveries.sort_by_key(|delivery| delivery.tag);
@@ -223,7 +228,7 @@ impl Harness {
         }
     }
 
-    pub fn run_for(&mut self, duration_ns: u64) {
+    pub(crate) fn run_for(&mut self, duration_ns: u64) {
         let end_ns = self.now_ns + duration_ns;
         loop {
             let arrival_ns = self.in_flight.first_key_value().map_or(u64::MAX, |(key, _)| key.0);

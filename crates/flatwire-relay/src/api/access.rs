@@ -14,14 +14,14 @@ use super::read_gate::ConnectionInfo;
 
 /// What the transport has proved about a caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Identity {
+pub(crate) enum Identity {
     UnixUser(u32),
     Certificate([u8; 32]),
 }
 
 impl Identity {
     /// Reads the identity from the connection of `request`.
-    pub fn from_request<T>(request: &Request<T>) -> Result<Self, Status> {
+    pub(crate) fn from_request<T>(request: &Request<T>) -> Result<Self, Status> {
         let identity = match request.extensions().get::<TlsConnectInfo<ConnectionInfo>>() {
             None => ConnectionInfo::from_request(request).user_id.map(Self::UnixUser),
             Some(connection) => connection
@@ -38,12 +38,12 @@ pub fn compute_fingerprint(certificate: &[u8]) -> [u8; 32] {
 }
 
 /// The principals that may use the API.
-pub struct AccessTable(HashMap<Identity, Arc<Principal>>);
+pub(crate) struct AccessTable(HashMap<Identity, Arc<Principal>>);
 
 impl AccessTable {
     /// Root and the relay's own user can read the relay's key, so they have every permission
     /// unless `unix_users` lists them.
-    pub fn new(unix_users: &[Principal], network: &Network) -> Self {
+    pub(crate) fn new(unix_users: &[Principal], network: &Network) -> Self {
         let mut table = Self(HashMap::new());
         for user_id in [0, Uid::effective().as_raw()] {
             let endpoints = vec![NamePattern::new("*")];
@@ -65,7 +65,7 @@ impl AccessTable {
     }
 
     /// Replaces the certificates with those of `network`.
-    pub fn load_credentials(&mut self, network: &Network) {
+    pub(crate) fn load_credentials(&mut self, network: &Network) {
         self.0.retain(|identity, _| matches!(identity, Identity::UnixUser(_)));
         for credential in &network.policy.credentials {
             self.0.insert(
@@ -76,12 +76,12 @@ impl AccessTable {
     }
 
     /// Returns whether `identity` belongs to a principal.
-    pub fn has_principal(&self, identity: Identity) -> bool {
+    pub(crate) fn has_principal(&self, identity: Identity) -> bool {
         self.0.contains_key(&identity)
     }
 
     /// Returns the principal that `identity` belongs to.
-    pub fn get_principal(&self, identity: Identity) -> Result<Arc<Principal>, Status> {
+    pub(crate) fn get_principal(&self, identity: Identity) -> Result<Arc<Principal>, Status> {
         self.0.get(&identity).cloned().ok_or_else(|| {
             let message = match identity {
                 Identity::UnixUser(user_id) => {
@@ -98,7 +98,11 @@ impl AccessTable {
     }
 
     /// Checks that `identity` may attach as `endpoint`. The error is the reason for the client.
-    pub fn check_attachment(&self, identity: Identity, endpoint: &str) -> Result<(), String> {
+    pub(crate) fn check_attachment(
+        &self,
+        identity: Identity,
+        endpoint: &str,
+    ) -> Result<(), String> {
         let principal =
             self.get_principal(identity).map_err(|status| status.message().to_owned())?;
         flatwire_model::validate_name("endpoint", endpoint)
@@ -111,7 +115,7 @@ impl AccessTable {
 }
 
 /// Converts an account name, or a number, to a user ID.
-pub fn resolve_user_id(name: &str) -> anyhow::Result<u32> {
+pub(crate) fn resolve_user_id(name: &str) -> anyhow::Result<u32> {
     if let Ok(user_id) = name.parse() {
         return Ok(user_id);
     }

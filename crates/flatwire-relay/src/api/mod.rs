@@ -1,7 +1,7 @@
 //! The gRPC server.
 
-pub mod access;
-pub mod read_gate;
+pub(crate) mod access;
+pub(crate) mod read_gate;
 mod tls;
 mod unix;
 
@@ -38,13 +38,13 @@ const REQUEST_OVERHEAD_BYTES: usize = 192;
 const MAX_TURN_BYTES: usize = 128 << 10;
 
 /// Checks that the accounts in `config` exist and that its TLS files are readable.
-pub fn check_api_config(config: &ApiConfig) -> anyhow::Result<()> {
+pub(crate) fn check_api_config(config: &ApiConfig) -> anyhow::Result<()> {
     config.tls.as_ref().map(tls::read_identity).transpose()?;
     config.unix_users.iter().try_for_each(|user| access::resolve_user_id(&user.name).map(drop))
 }
 
 /// Binds the API's sockets and adds their servers to `tasks`.
-pub async fn start_api(
+pub(crate) async fn start_api(
     config: &ApiConfig,
     driver: &SharedDriver,
     tasks: &mut JoinSet<anyhow::Result<()>>,

@@ -22,7 +22,7 @@ const MAX_STEP_READ_COUNT: usize = 8;
 
 /// The readable connections of one relay that wait for their turn.
 #[derive(Default)]
-pub struct ReadScheduler {
+pub(crate) struct ReadScheduler {
     state: Mutex<SchedulerState>,
     /// Notified when a connection waits for [`Self::start_step`].
     pub step_needed: Notify,
@@ -36,7 +36,7 @@ struct SchedulerState {
 
 impl ReadScheduler {
     /// Wakes the next waiting connections. Returns whether there were any.
-    pub fn start_step(&self) -> bool {
+    pub(crate) fn start_step(&self) -> bool {
         let mut state = self.lock_state();
         let count = state.waiting_gates.len().min(MAX_STEP_READ_COUNT);
         state.woken_count = count;
@@ -54,7 +54,7 @@ impl ReadScheduler {
 
 /// Receives the read wake-ups of one connection.
 #[derive(Default)]
-pub struct ReadGate {
+pub(crate) struct ReadGate {
     scheduler: Arc<ReadScheduler>,
     has_trips: AtomicBool,
     is_waiting: AtomicBool,
@@ -63,7 +63,7 @@ pub struct ReadGate {
 
 impl ReadGate {
     /// From now on, the connection never waits for a turn.
-    pub fn mark_trip_sender(&self) {
+    pub(crate) fn mark_trip_sender(&self) {
         self.has_trips.store(true, Relaxed);
     }
 }
@@ -85,14 +85,14 @@ impl Wake for ReadGate {
 
 /// What each request carries about its connection.
 #[derive(Clone)]
-pub struct ConnectionInfo {
+pub(crate) struct ConnectionInfo {
     /// The peer of a Unix socket.
     pub user_id: Option<u32>,
     pub gate: Arc<ReadGate>,
 }
 
 impl ConnectionInfo {
-    pub fn from_request<T>(request: &Request<T>) -> &Self {
+    pub(crate) fn from_request<T>(request: &Request<T>) -> &Self {
         let extensions = request.extensions();
         let info =
             extensions.get().or_else(|| extensions.get().map(TlsConnectInfo::<Self>::get_ref));
@@ -101,7 +101,7 @@ impl ConnectionInfo {
 }
 
 /// A socket whose read wake-ups pass through a [`ReadGate`].
-pub struct GatedStream<S> {
+pub(crate) struct GatedStream<S> {
     stream: S,
     info: ConnectionInfo,
     /// Counts the connection against a limit until it closes.
@@ -109,7 +109,7 @@ pub struct GatedStream<S> {
 }
 
 impl<S> GatedStream<S> {
-    pub fn new(stream: S, user_id: Option<u32>, scheduler: Arc<ReadScheduler>) -> Self {
+    pub(crate) fn new(stream: S, user_id: Option<u32>, scheduler: Arc<ReadScheduler>) -> Self {
         let gate = Arc::new(ReadGate { scheduler, ..ReadGate::default() });
         Self { stream, info: ConnectionInfo { user_id, gate }, permit: None }
     }

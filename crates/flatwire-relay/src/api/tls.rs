@@ -35,7 +35,7 @@ const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_HANDSHAKE_COUNT: usize = 256;
 
 /// Listens as `config` says, and yields the connections of clients that the policy lists.
-pub fn bind_tls_listener(
+pub(crate) fn bind_tls_listener(
     config: &TlsConfig,
     driver: SharedDriver,
     tasks: &mut JoinSet<anyhow::Result<()>>,
@@ -102,7 +102,7 @@ async fn complete_handshake(
 }
 
 /// Reads the relay's certificate and private key.
-pub fn read_identity(
+pub(crate) fn read_identity(
     config: &TlsConfig,
 ) -> anyhow::Result<(CertificateDer<'static>, PrivateKeyDer<'static>)> {
     let certificate = CertificateDer::from_pem_file(&config.certificate_file)

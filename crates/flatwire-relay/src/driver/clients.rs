@@ -28,7 +28,7 @@ pub(super) struct Attachment {
 }
 
 impl Driver {
-    pub fn open_attachment(
+    pub(crate) fn open_attachment(
         &mut self,
         identity: Identity,
         gate: Arc<ReadGate>,
@@ -48,7 +48,7 @@ impl Driver {
     }
 
     /// Ends the stream of `connection` with `status`, unless it has ended.
-    pub fn close_attachment(&mut self, connection: ConnectionId, status: Status) {
+    pub(crate) fn close_attachment(&mut self, connection: ConnectionId, status: Status) {
         let Some(attachment) = self.attachments.remove(&connection) else { return };
         attachment.events.close_stream(status);
         let now_ns = self.clock.now_ns();
@@ -61,7 +61,7 @@ impl Driver {
 
     /// Passes the urgent ones of `requests` to the core, and queues the others with `permit`.
     /// Returns whether `connection` is still open.
-    pub fn handle_requests(
+    pub(crate) fn handle_requests(
         &mut self,
         connection: ConnectionId,
         requests: Vec<ClientRequest>,

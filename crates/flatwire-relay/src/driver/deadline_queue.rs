@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 /// One FIFO queue for each wait limit. Admission relies on this order: it lets a flow with a long
 /// bound have a burst that takes longer to process than another flow's bound.
-pub struct DeadlineQueue<T>(Vec<Fifo<T>>);
+pub(crate) struct DeadlineQueue<T>(Vec<Fifo<T>>);
 
 struct Fifo<T> {
     wait_limit_ns: u64,
@@ -19,12 +19,12 @@ impl<T> Default for DeadlineQueue<T> {
 }
 
 impl<T> DeadlineQueue<T> {
-    pub fn count_items(&self) -> usize {
+    pub(crate) fn count_items(&self) -> usize {
         self.0.iter().map(|fifo| fifo.items.len()).sum()
     }
 
     /// Adds an item whose deadline is `wait_limit_ns` after `start_ns`.
-    pub fn push_item(&mut self, start_ns: u64, wait_limit_ns: u64, item: T) -> &mut T {
+    pub(crate) fn push_item(&mut self, start_ns: u64, wait_limit_ns: u64, item: T) -> &mut T {
         let index = self.find_fifo(wait_limit_ns).unwrap_or_else(|| {
             self.0.push(Fifo { wait_limit_ns, items: VecDeque::new() });
             self.0.len() - 1
@@ -33,12 +33,12 @@ impl<T> DeadlineQueue<T> {
     }
 
     /// Returns the latest item that has `wait_limit_ns`.
-    pub fn get_last_mut(&mut self, wait_limit_ns: u64) -> Option<&mut T> {
+    pub(crate) fn get_last_mut(&mut self, wait_limit_ns: u64) -> Option<&mut T> {
         let index = self.find_fifo(wait_limit_ns)?;
         Some(&mut self.0[index].items.back_mut()?.1)
     }
 
-    pub fn pop_item(&mut self) -> Option<T> {
+    pub(crate) fn pop_item(&mut self) -> Option<T> {
         let fifos = self.0.iter_mut().filter(|fifo| !fifo.items.is_empty());
         Some(fifos.min_by_key(|fifo| fifo.items[0].0)?.items.pop_front()?.1)
     }

@@ -11,7 +11,7 @@ const MAX_ITEM_COUNT: usize = 65_536;
 
 /// The waiting acknowledgements of each connection, served in round robin.
 #[derive(Default)]
-pub struct DeferredQueue {
+pub(crate) struct DeferredQueue {
     acknowledgements: FxHashMap<ConnectionId, VecDeque<Acknowledgement>>,
     /// Includes each key of `acknowledgements` once.
     connections: VecDeque<ConnectionId>,
@@ -20,11 +20,11 @@ pub struct DeferredQueue {
 
 impl DeferredQueue {
     /// Returns whether acknowledgements must be processed before more are added.
-    pub fn is_full(&self) -> bool {
+    pub(crate) fn is_full(&self) -> bool {
         self.item_count > MAX_ITEM_COUNT
     }
 
-    pub fn push_batch(&mut self, connection: ConnectionId, batch: Vec<Acknowledgement>) {
+    pub(crate) fn push_batch(&mut self, connection: ConnectionId, batch: Vec<Acknowledgement>) {
         self.item_count += batch.len();
         match self.acknowledgements.get_mut(&connection) {
             Some(queue) => queue.extend(batch),
@@ -36,7 +36,7 @@ impl DeferredQueue {
     }
 
     /// Returns the next connection's batch.
-    pub fn pop_batch(&mut self) -> Option<(ConnectionId, Vec<Acknowledgement>)> {
+    pub(crate) fn pop_batch(&mut self) -> Option<(ConnectionId, Vec<Acknowledgement>)> {
         loop {
             let connection = self.connections.pop_front()?;
             let Some(batch) = self.pop_connection_batch(connection) else { continue };
@@ -48,7 +48,7 @@ impl DeferredQueue {
     }
 
     /// Returns the oldest acknowledgements of `connection`, at most [`PREFETCH_BATCH_SIZE`].
-    pub fn pop_connection_batch(
+    pub(crate) fn pop_connection_batch(
         &mut self,
         connection: ConnectionId,
     ) -> Option<Vec<Acknowledgement>> {

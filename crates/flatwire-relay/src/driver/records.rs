@@ -9,7 +9,7 @@ use super::deadline_queue::DeadlineQueue;
 const TYPICAL_BODY_BYTES: usize = 192;
 
 /// Up to [`PREFETCH_BATCH_SIZE`] records, without the padding that they have in the pacer's ring.
-pub struct RecordBatch {
+pub(crate) struct RecordBatch {
     bodies: Vec<u8>,
     /// The origin time and body length of each record.
     headers: Vec<(u64, usize)>,
@@ -24,7 +24,7 @@ impl RecordBatch {
     }
 
     /// Iterates over the origin time and body of each record.
-    pub fn iter_records(&self) -> impl Iterator<Item = (u64, &[u8])> {
+    pub(crate) fn iter_records(&self) -> impl Iterator<Item = (u64, &[u8])> {
         let mut bodies = &self.bodies[..];
         self.headers
             .iter()
@@ -34,18 +34,18 @@ impl RecordBatch {
 
 /// Batches of records with equal wait limits. A batch has the deadline of its first record.
 #[derive(Default)]
-pub struct RecordQueue {
+pub(crate) struct RecordQueue {
     batches: DeadlineQueue<RecordBatch>,
     spare_batch: Option<RecordBatch>,
 }
 
 impl RecordQueue {
     /// Returns the number of records, rounded up to whole batches.
-    pub fn estimate_record_count(&self) -> usize {
+    pub(crate) fn estimate_record_count(&self) -> usize {
         self.batches.count_items() * PREFETCH_BATCH_SIZE
     }
 
-    pub fn push_record(&mut self, origin_ns: u64, limit: WaitLimit, body: &[u8]) {
+    pub(crate) fn push_record(&mut self, origin_ns: u64, limit: WaitLimit, body: &[u8]) {
         let batch = match self.batches.get_last_mut(limit.to_ns()) {
             Some(batch) if batch.headers.len() < PREFETCH_BATCH_SIZE => batch,
             _ => self.batches.push_item(
@@ -58,12 +58,12 @@ impl RecordQueue {
         batch.headers.push((origin_ns, body.len()));
     }
 
-    pub fn pop_batch(&mut self) -> Option<RecordBatch> {
+    pub(crate) fn pop_batch(&mut self) -> Option<RecordBatch> {
         self.batches.pop_item()
     }
 
     /// Keeps the memory of `batch` for the next records.
-    pub fn recycle_batch(&mut self, mut batch: RecordBatch) {
+    pub(crate) fn recycle_batch(&mut self, mut batch: RecordBatch) {
         batch.bodies.clear();
         batch.headers.clear();
         self.spare_batch = Some(batch);

@@ -47,7 +47,7 @@ pub(super) struct QueuedRequests {
 impl Driver {
     /// Feeds waiting input and timers to the core, and delivers its outputs. Returns the time until
     /// the next step is due.
-    pub fn step_core(&mut self) -> Duration {
+    pub(crate) fn step_core(&mut self) -> Duration {
         let is_ring_empty = self.read_pacer_events();
         let has_messages = self.read_scheduler.start_step()
             | self.run_slice(SLICE_NS, Self::feed_queued_requests)

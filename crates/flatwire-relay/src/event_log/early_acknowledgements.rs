@@ -12,7 +12,7 @@ use flatwire_model::{EndpointId, FlowId};
 const MAX_RANGE_COUNT: usize = 65_536;
 
 #[derive(Clone, Copy)]
-pub struct AcknowledgedRange {
+pub(crate) struct AcknowledgedRange {
     count: u32,
     pub is_delivered: bool,
     pub arrival_ns: u64,
@@ -21,10 +21,10 @@ pub struct AcknowledgedRange {
 
 /// Ranges by flow, destination and first sequence number.
 #[derive(Default)]
-pub struct EarlyAcknowledgements(BTreeMap<(FlowId, EndpointId, u64), AcknowledgedRange>);
+pub(crate) struct EarlyAcknowledgements(BTreeMap<(FlowId, EndpointId, u64), AcknowledgedRange>);
 
 impl EarlyAcknowledgements {
-    pub fn insert_range(
+    pub(crate) fn insert_range(
         &mut self,
         now_ns: u64,
         expiry_ns: u64,
@@ -39,14 +39,14 @@ impl EarlyAcknowledgements {
     }
 
     /// Returns the range that contains the message `key`.
-    pub fn find_range(&self, key: (FlowId, EndpointId, u64)) -> Option<AcknowledgedRange> {
+    pub(crate) fn find_range(&self, key: (FlowId, EndpointId, u64)) -> Option<AcknowledgedRange> {
         let (flow, destination, sequence) = key;
         let (&(.., first_sequence), range) =
             self.0.range((flow, destination, 0)..=key).next_back()?;
         (sequence - first_sequence < range.count.into()).then_some(*range)
     }
 
-    pub fn remove_expired(&mut self, now_ns: u64) {
+    pub(crate) fn remove_expired(&mut self, now_ns: u64) {
         self.0.retain(|_, range| now_ns <= range.expiry_ns);
     }
 }

@@ -31,7 +31,7 @@ pub(super) struct SegmentWriter {
 }
 
 impl SegmentWriter {
-    pub fn new(state_directory: &Path, stream: EventStream) -> Self {
+    pub(crate) fn new(state_directory: &Path, stream: EventStream) -> Self {
         Self {
             directory: get_stream_directory(state_directory, stream),
             segment_bytes: SEGMENT_BYTES,
@@ -40,7 +40,7 @@ impl SegmentWriter {
     }
 
     /// Appends one row for each of `entries` durably. After an error, repeating the call stores no row twice.
-    pub fn append_rows(&mut self, entries: &[Entry]) -> io::Result<()> {
+    pub(crate) fn append_rows(&mut self, entries: &[Entry]) -> io::Result<()> {
         if entries.is_empty() {
             return Ok(());
         }

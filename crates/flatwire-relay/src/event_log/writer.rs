@@ -43,7 +43,7 @@ impl Batch {
 
 /// The entries that wait for the writer thread, indexed by [`EventStream`].
 #[derive(Clone, Default)]
-pub struct EntryQueue(Arc<[Mutex<Batch>; EventStream::VARIANTS.len()]>);
+pub(crate) struct EntryQueue(Arc<[Mutex<Batch>; EventStream::VARIANTS.len()]>);
 
 impl EntryQueue {
     pub(super) fn push_entry(&self, stream: EventStream, entry: Entry) {
@@ -65,7 +65,7 @@ impl EntryQueue {
 }
 
 /// Dropping it stores the queued entries and stops the thread.
-pub struct WriterGuard {
+pub(crate) struct WriterGuard {
     stop: mpsc::Sender<()>,
     thread: Option<JoinHandle<()>>,
 }
@@ -78,7 +78,7 @@ impl Drop for WriterGuard {
 }
 
 /// Starts the thread that moves entries from the returned queue to `state_directory`.
-pub fn start_writer(state_directory: &Path) -> std::io::Result<(EntryQueue, WriterGuard)> {
+pub(crate) fn start_writer(state_directory: &Path) -> std::io::Result<(EntryQueue, WriterGuard)> {
     let queue = EntryQueue::default();
     let create_writer = |&stream| StreamWriter {
         stream,

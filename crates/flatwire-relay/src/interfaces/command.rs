@@ -6,13 +6,13 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, ensure};
 
 #[derive(Default)]
-pub struct CommandRunner {
+pub(crate) struct CommandRunner {
     pub has_run_command: bool,
 }
 
 impl CommandRunner {
     /// Runs `program` with `input` on its standard input, and returns its standard output.
-    pub fn run_command(
+    pub(crate) fn run_command(
         &mut self,
         program: &str,
         arguments: &[&str],

@@ -15,8 +15,11 @@ use super::command::CommandRunner;
 
 /// Lets the cells of one link pass.
 pub struct FirewallRule<'a> {
+    /// The interface that the link uses.
     pub interface: &'a str,
+    /// The address of this relay's socket.
     pub local: SocketAddr,
+    /// The address of the neighbor's socket.
     pub peer: SocketAddr,
 }
 
@@ -65,7 +68,7 @@ struct LoadedTable {
 }
 
 #[derive(Default)]
-pub struct Firewall {
+pub(crate) struct Firewall {
     /// Receives a message for each change of any nftables object.
     notifications: Option<OwnedFd>,
     table: Option<LoadedTable>,
@@ -73,7 +76,7 @@ pub struct Firewall {
 
 impl Firewall {
     /// Loads `rules` for `devices`, which maps names to indices, unless the kernel still has them.
-    pub fn ensure_loaded(
+    pub(crate) fn ensure_loaded(
         &mut self,
         devices: &BTreeMap<&str, u32>,
         rules: Vec<FirewallRule<'_>>,

@@ -11,22 +11,26 @@ use nix::net::if_::InterfaceFlags;
 use super::StaticNeighbor;
 
 /// One entry for each interface, and one for each of its addresses.
-pub struct InterfaceTable(Vec<InterfaceAddress>);
+pub(crate) struct InterfaceTable(Vec<InterfaceAddress>);
 
 impl InterfaceTable {
-    pub fn read() -> anyhow::Result<Self> {
+    pub(crate) fn read() -> anyhow::Result<Self> {
         Ok(Self(getifaddrs().context("cannot list the interfaces")?.collect()))
     }
 
     /// Returns the index of the interface `name`, if it exists.
-    pub fn find_index(&self, name: &str) -> Option<u32> {
+    pub(crate) fn find_index(&self, name: &str) -> Option<u32> {
         let mut entries = self.0.iter().filter(|entry| entry.interface_name == name);
         entries.find_map(|entry| Some(entry.address?.as_link_addr()?.ifindex() as u32))
     }
 
     /// Checks that cells from `address` can leave through `interface`, which by default is the one
     /// that has the address.
-    pub fn check_link(&self, interface: Option<&str>, address: IpAddr) -> anyhow::Result<()> {
+    pub(crate) fn check_link(
+        &self,
+        interface: Option<&str>,
+        address: IpAddr,
+    ) -> anyhow::Result<()> {
         let owner = self.0.iter().find(|entry| get_ip_address(entry) == Some(address));
         if let Some(name) = interface.or(owner.map(|entry| &*entry.interface_name)) {
             let entry = self.0.iter().find(|entry| entry.interface_name == name);
@@ -51,19 +55,19 @@ fn get_ip_address(entry: &InterfaceAddress) -> Option<IpAddr> {
 
 /// The text of the IPv4 neighbor table and of the main routing table.
 #[derive(Default)]
-pub struct StaticEntries {
+pub(crate) struct StaticEntries {
     neighbors: String,
     routes: String,
 }
 
 impl StaticEntries {
-    pub fn read() -> anyhow::Result<Self> {
+    pub(crate) fn read() -> anyhow::Result<Self> {
         let read_table = |path| fs::read_to_string(path).context(path);
         Ok(Self { neighbors: read_table("/proc/net/arp")?, routes: read_table("/proc/net/route")? })
     }
 
     /// Returns whether the kernel has both the permanent entry and the host route of `neighbor`.
-    pub fn contains(&self, neighbor: &StaticNeighbor) -> bool {
+    pub(crate) fn contains(&self, neighbor: &StaticNeighbor) -> bool {
         let IpAddr::V4(address) = neighbor.address else { return false };
         // The flags 0x6 mean complete and permanent.
         let has_entry = iter_rows(&self.neighbors).any(|row| {
@@ -74,7 +78,7 @@ impl StaticEntries {
     }
 
     /// Returns whether the kernel has a route to `address` alone that has no interface.
-    pub fn has_unreachable_route(&self, address: IpAddr) -> bool {
+    pub(crate) fn has_unreachable_route(&self, address: IpAddr) -> bool {
         self.has_route(address, "*")
     }
 

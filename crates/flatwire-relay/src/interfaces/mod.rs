@@ -44,7 +44,7 @@ pub(crate) struct InterfaceMonitor {
 
 impl InterfaceMonitor {
     /// Sets up the interfaces once, which must precede the first cell.
-    pub fn new(config: &RelayConfig, links: Vec<LocalLink>) -> Self {
+    pub(crate) fn new(config: &RelayConfig, links: Vec<LocalLink>) -> Self {
         let mut monitor = Self {
             neighbors_file: config.neighbors_file.clone(),
             neighbors: Vec::new(),
@@ -58,7 +58,7 @@ impl InterfaceMonitor {
     }
 
     /// Starts the thread. It takes each later set of links from the result, and ends with it.
-    pub fn start_thread(mut self) -> std::io::Result<mpsc::Sender<Vec<LocalLink>>> {
+    pub(crate) fn start_thread(mut self) -> std::io::Result<mpsc::Sender<Vec<LocalLink>>> {
         let (sender, receiver) = mpsc::channel();
         thread::Builder::new().name("interfaces".to_owned()).spawn(move || {
             loop {

@@ -15,8 +15,11 @@ const MAX_INTERFACE_NAME_BYTES: usize = 15;
 /// Replaces ARP, which the firewall drops.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StaticNeighbor {
+    /// The IP address of the next hop.
     pub address: IpAddr,
+    /// The interface on which it is reached.
     pub interface: String,
+    /// Its Ethernet address.
     pub mac: MacAddr6,
 }
 
@@ -45,7 +48,7 @@ pub fn format_neighbors(neighbors: &[StaticNeighbor]) -> String {
 }
 
 /// Reads the output of [`format_neighbors`]. A missing file lists no neighbor.
-pub fn read_neighbors(path: &Path) -> anyhow::Result<Vec<StaticNeighbor>> {
+pub(crate) fn read_neighbors(path: &Path) -> anyhow::Result<Vec<StaticNeighbor>> {
     if !path.exists() {
         return Ok(Vec::new());
     }
@@ -80,7 +83,7 @@ fn parse_line(line: &str) -> anyhow::Result<Option<StaticNeighbor>> {
 }
 
 /// Adds the route to `neighbor` and its permanent entry.
-pub fn install_neighbor(
+pub(crate) fn install_neighbor(
     neighbor: &StaticNeighbor,
     runner: &mut CommandRunner,
 ) -> anyhow::Result<()> {
@@ -94,7 +97,7 @@ pub fn install_neighbor(
 
 /// Adds the route that applies while the interface of `neighbor` is down. Without it, the link's
 /// cells would follow the default route onto the site's LAN.
-pub fn install_unreachable_route(
+pub(crate) fn install_unreachable_route(
     neighbor: &StaticNeighbor,
     runner: &mut CommandRunner,
 ) -> anyhow::Result<()> {

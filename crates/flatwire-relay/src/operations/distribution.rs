@@ -37,7 +37,10 @@ struct Follower {
 }
 
 /// Keeps the relay at the latest committed version. Ends only with a [`RestartRequest`].
-pub async fn follow_versions(driver: SharedDriver, current: SignedNetwork) -> anyhow::Result<()> {
+pub(crate) async fn follow_versions(
+    driver: SharedDriver,
+    current: SignedNetwork,
+) -> anyhow::Result<()> {
     let state = driver.lock().updates.clone();
     let key_probe = KeyProbe::new(driver.clone(), current.get_network().clone());
     state.offer_network(current.clone());

@@ -13,7 +13,7 @@ use crate::management::run_blocking;
 
 /// Verifies and stores `next`, applies it if it follows `current`, and offers it to planners and
 /// neighbors. An error changes nothing.
-pub async fn install_network(
+pub(crate) async fn install_network(
     driver: &SharedDriver,
     current: SignedNetwork,
     next: SignedNetwork,
@@ -57,7 +57,7 @@ pub async fn install_network(
 
 /// Saves `network`. A relay that cannot save a version still runs it, and retries. After a restart
 /// it catches up like one that missed the version.
-pub fn store_network(state: &UpdateState, network: &SignedNetwork) {
+pub(crate) fn store_network(state: &UpdateState, network: &SignedNetwork) {
     let result = state.config.node.store_network(network);
     state.is_store_due.store(result.is_err(), Ordering::Relaxed);
     set_fault("stored network", result.err());

@@ -13,9 +13,9 @@ use crate::faults::set_fault;
 use crate::management::run_blocking;
 
 /// The resource that fails while the key directory lacks the key that the network lists.
-pub const NODE_KEY_RESOURCE: &str = "node key";
+pub(crate) const NODE_KEY_RESOURCE: &str = "node key";
 
-pub struct KeyProbe {
+pub(crate) struct KeyProbe {
     driver: SharedDriver,
     /// The version with which the relay started, until the probe ends.
     network: Option<Arc<Network>>,
@@ -23,20 +23,20 @@ pub struct KeyProbe {
 }
 
 impl KeyProbe {
-    pub fn new(driver: SharedDriver, network: Arc<Network>) -> Self {
+    pub(crate) fn new(driver: SharedDriver, network: Arc<Network>) -> Self {
         let relay = driver.lock().core.get_relay_id();
         let has_links = !network.get_relay(relay).ports.is_empty();
         Self { driver, network: has_links.then_some(network), attempt_count: 0 }
     }
 
     /// Ends the probe, because a later version has set the key.
-    pub fn stop(&mut self) {
+    pub(crate) fn stop(&mut self) {
         self.network = None;
         set_fault(NODE_KEY_RESOURCE, None::<&str>);
     }
 
     /// Switches to another key, after a poll that no neighbor answered.
-    pub async fn try_next_key(&mut self) {
+    pub(crate) async fn try_next_key(&mut self) {
         // Keeping a key at random ends the lockstep of two neighbors that both probe.
         if generate_seed()[0] >= u8::MAX / 4 {
             self.attempt_count += 1;
@@ -45,7 +45,7 @@ impl KeyProbe {
     }
 
     /// Ends the probe. Unless the neighbor has a later version, the listed key is the right one.
-    pub async fn handle_neighbor_version(&mut self, version: u64) {
+    pub(crate) async fn handle_neighbor_version(&mut self, version: u64) {
         if self.network.as_ref().is_some_and(|network| version <= network.version)
             && self.attempt_count > 0
         {

@@ -17,14 +17,14 @@ use flatwire_management::{NetworkArchive, NetworkId, create_refusal};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
-pub use self::key_probe::NODE_KEY_RESOURCE;
-pub use self::planner::call_leader;
-pub use self::publish::{check_network, get_update_progress, publish_network};
+pub(crate) use self::key_probe::NODE_KEY_RESOURCE;
+pub(crate) use self::planner::call_leader;
+pub(crate) use self::publish::{check_network, get_update_progress, publish_network};
 use crate::driver::SharedDriver;
 
 /// The relay runs a version that was never committed, and must start again with this one.
 #[derive(Debug)]
-pub struct RestartRequest(pub SignedNetwork);
+pub(crate) struct RestartRequest(pub SignedNetwork);
 
 impl std::fmt::Display for RestartRequest {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -36,7 +36,7 @@ impl std::fmt::Display for RestartRequest {
 impl std::error::Error for RestartRequest {}
 
 /// The state that the update tasks share with the management requests.
-pub struct UpdateState {
+pub(crate) struct UpdateState {
     pub config: RelayConfig,
     /// The version in effect, once it has a commit proof.
     committed: watch::Sender<Option<SignedNetwork>>,
@@ -50,7 +50,7 @@ pub struct UpdateState {
 }
 
 impl UpdateState {
-    pub fn new(config: RelayConfig) -> Self {
+    pub(crate) fn new(config: RelayConfig) -> Self {
         Self {
             config,
             committed: watch::Sender::new(None),
@@ -61,13 +61,13 @@ impl UpdateState {
         }
     }
 
-    pub fn get_committed(&self) -> Option<NetworkId> {
+    pub(crate) fn get_committed(&self) -> Option<NetworkId> {
         NetworkId::from_committed(self.committed.borrow().as_ref()?)
     }
 
     /// Returns the committed version without the circuits that are unchanged since `known_revision`.
     /// It blocks while it compresses.
-    pub fn create_archive(&self, known_revision: u64) -> Option<Arc<NetworkArchive>> {
+    pub(crate) fn create_archive(&self, known_revision: u64) -> Option<Arc<NetworkArchive>> {
         let network = self.committed.borrow().clone()?;
         let id = NetworkId::from_committed(&network)?;
         let mut cached = self.archive.lock().expect("no holder panics");
@@ -79,12 +79,12 @@ impl UpdateState {
         Some(archive.clone())
     }
 
-    pub fn subscribe_to_committed(&self) -> watch::Receiver<Option<SignedNetwork>> {
+    pub(crate) fn subscribe_to_committed(&self) -> watch::Receiver<Option<SignedNetwork>> {
         self.committed.subscribe()
     }
 
     /// Has the relay adopt `network` if it has a commit proof and is later than the committed one.
-    pub fn offer_network(&self, network: SignedNetwork) {
+    pub(crate) fn offer_network(&self, network: SignedNetwork) {
         let mut offer = self.offer.lock().expect("no holder panics");
         let is_latest = offer
             .as_ref()
@@ -105,7 +105,7 @@ impl UpdateState {
 }
 
 /// Adds the update tasks to `tasks`. `network` is the version with which the relay started.
-pub fn start_updates(
+pub(crate) fn start_updates(
     driver: &SharedDriver,
     network: SignedNetwork,
     tasks: &mut JoinSet<anyhow::Result<()>>,

@@ -17,7 +17,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_BYTES_PER_SECOND: u64 = 20_000;
 
 /// Lists the planners that reach the network through this relay.
-pub fn list_local_planners(driver: &SharedDriver) -> Vec<PlannerId> {
+pub(crate) fn list_local_planners(driver: &SharedDriver) -> Vec<PlannerId> {
     let core = &driver.lock().core;
     let planners = core.get_network().planners.iter().enumerate();
     planners
@@ -29,7 +29,7 @@ pub fn list_local_planners(driver: &SharedDriver) -> Vec<PlannerId> {
 }
 
 /// Sends `request` once. The error is the leader to which the planner redirects, if any.
-pub async fn call_planner(
+pub(crate) async fn call_planner(
     driver: &SharedDriver,
     planner: Option<PlannerId>,
     request: &OperatorRequest,
@@ -45,7 +45,7 @@ pub async fn call_planner(
 }
 
 /// Sends the idempotent `request` to the leader, with retries. A refusal is an error.
-pub async fn call_leader(
+pub(crate) async fn call_leader(
     driver: &SharedDriver,
     request: &OperatorRequest,
 ) -> Result<OperatorReply, Status> {

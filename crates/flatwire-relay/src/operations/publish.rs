@@ -21,7 +21,7 @@ use crate::management::run_blocking;
 const QUERY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 
 /// Has the leader commit the network in `compressed`.
-pub async fn publish_network(
+pub(crate) async fn publish_network(
     driver: &SharedDriver,
     operator: &str,
     compressed: Vec<u8>,
@@ -41,7 +41,7 @@ pub async fn publish_network(
 }
 
 /// Returns the answer that [`publish_network`] would, and changes nothing.
-pub async fn check_network(
+pub(crate) async fn check_network(
     driver: &SharedDriver,
     compressed: Vec<u8>,
     is_forced: bool,
@@ -168,7 +168,7 @@ async fn check_replaced_keys(driver: &SharedDriver, next: &Network) -> Result<()
 }
 
 /// Queries the leader and every relay.
-pub async fn get_update_progress(driver: &SharedDriver) -> Result<UpdateProgress, Status> {
+pub(crate) async fn get_update_progress(driver: &SharedDriver) -> Result<UpdateProgress, Status> {
     let network = call_leader(driver, &OperatorRequest::GetNetwork).await?;
     let flows = call_leader(driver, &OperatorRequest::ListFlowsToDrain).await?;
     let (

@@ -21,13 +21,13 @@ const MAX_CONCURRENT_QUERY_COUNT: usize = 128;
 
 /// The relays that have not confirmed a version.
 #[derive(Default)]
-pub struct Survey {
+pub(crate) struct Survey {
     pub outdated: Vec<RelayId>,
     pub unreachable: Vec<RelayId>,
 }
 
 /// Asks every relay whether it has `version` in effect.
-pub async fn survey_relays(driver: &SharedDriver, version: u64) -> Survey {
+pub(crate) async fn survey_relays(driver: &SharedDriver, version: u64) -> Survey {
     let network = driver.lock().core.get_network().clone();
     let mut relays: Vec<_> = (0..network.relays.len()).map(RelayId::from_index).collect();
     relays.retain(|&relay| network.get_relay(relay).state != AdminState::Removed);
@@ -48,7 +48,7 @@ pub async fn survey_relays(driver: &SharedDriver, version: u64) -> Survey {
 }
 
 /// Ends the transition to each version while a local planner leads.
-pub async fn complete_transitions(driver: SharedDriver) -> anyhow::Result<()> {
+pub(crate) async fn complete_transitions(driver: SharedDriver) -> anyhow::Result<()> {
     let mut transition: Option<(u64, Instant)> = None;
     loop {
         let planners = list_local_planners(&driver);

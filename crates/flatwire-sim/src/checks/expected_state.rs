@@ -26,14 +26,14 @@ pub(crate) struct GroundTruth<'a> {
 }
 
 impl<'a> GroundTruth<'a> {
-    pub fn list_homes(&self, endpoint: EndpointId) -> Vec<RelayId> {
+    pub(crate) fn list_homes(&self, endpoint: EndpointId) -> Vec<RelayId> {
         let mut homes = self.network.get_endpoint(endpoint).home_relays.clone();
         homes.retain(|&home| self.network.get_relay(home).state != AdminState::Removed);
         homes
     }
 
     /// Returns the state of `grant`, and the label that an operator must see.
-    pub fn compute_state(&self, grant: &Grant) -> (FlowState, HealthLabel) {
+    pub(crate) fn compute_state(&self, grant: &Grant) -> (FlowState, HealthLabel) {
         let protection = grant.spec.protection;
         let (mut is_degraded, mut has_any_risk, mut has_transit_risk) = (false, false, false);
         for leg in &grant.legs {

@@ -12,13 +12,13 @@ pub(crate) struct ScheduleMonitor {
 }
 
 impl ScheduleMonitor {
-    pub fn new(schedule: Schedule) -> Self {
+    pub(crate) fn new(schedule: Schedule) -> Self {
         Self { schedule, next_cell_index: None, offset_range_ns: (i64::MAX, i64::MIN) }
     }
 
     /// Returns whether `cells` have the scheduled size and, unless the host is recovering from a
     /// pause, follow the previous slot within the jitter limit.
-    pub fn check_slot(&mut self, cells: &[u8], send_ns: u64, is_recovering: bool) -> bool {
+    pub(crate) fn check_slot(&mut self, cells: &[u8], send_ns: u64, is_recovering: bool) -> bool {
         let cell_count = u64::from(self.schedule.cells_per_slot);
         let cell_index = cells.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes));
         let expected_index = self.next_cell_index.replace(cell_index + cell_count);

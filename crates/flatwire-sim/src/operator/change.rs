@@ -17,6 +17,7 @@ pub enum NetworkChange {
     RaiseSchedules,
     /// Replaces a planner by a new one behind the given relay.
     ReplacePlanner(PlannerId, RelayId),
+    /// Replaces the standing circuits.
     SetCircuits(Vec<Circuit>),
 }
 

@@ -39,6 +39,7 @@ pub enum Profile {
     NetworkFaults,
     /// Faults of planners and their disks, while flows open and close.
     PlannerFaults,
+    /// Faults of every kind
     AllFaults,
     /// Several times as many faults, most of which overlap.
     DenseFaults,

@@ -64,7 +64,7 @@ pub(crate) struct RelayHost {
 }
 
 impl RelayHost {
-    pub fn new(
+    pub(crate) fn new(
         id: RelayId,
         private_key: PrivateKey,
         wires: Vec<Wire>,
@@ -90,29 +90,29 @@ impl RelayHost {
     }
 
     /// Returns whether no lasting fault affects the relay or its outgoing wires.
-    pub fn is_healthy(&self) -> bool {
+    pub(crate) fn is_healthy(&self) -> bool {
         self.process.is_some()
             && self.clock.get_drift_ppm().abs() as u64 <= CLOCK_DRIFT_PPM
             && self.wires.iter().all(Wire::is_healthy)
     }
 
-    pub fn is_running(&self) -> bool {
+    pub(crate) fn is_running(&self) -> bool {
         self.process.is_some()
     }
 
     /// Returns the numbers of degraded and of down flows in the relay's status.
-    pub fn count_impaired_flows(&self) -> Option<[usize; 2]> {
+    pub(crate) fn count_impaired_flows(&self) -> Option<[usize; 2]> {
         let status = self.process.as_ref()?.core.get_edge().get_status();
         Some([status.degraded_flow_count, status.down_flow_count])
     }
 
-    pub fn is_link_in_service(&self, port: PortIndex) -> bool {
+    pub(crate) fn is_link_in_service(&self, port: PortIndex) -> bool {
         let statistics =
             self.process.as_ref().and_then(|process| process.forwarder.get_statistics(port));
         statistics.is_some_and(|statistics| statistics.state.is_in_service())
     }
 
-    pub fn start_process(&mut self, now_ns: u64, environment: &mut Environment) {
+    pub(crate) fn start_process(&mut self, now_ns: u64, environment: &mut Environment) {
         self.network = self.stored_network.clone();
         let (network, random) = (&self.network, &mut environment.random);
         if network.get_relay(self.id).state == AdminState::Removed {
@@ -142,7 +142,7 @@ impl RelayHost {
     }
 
     /// Kills the process. In half of the crashes the host loses power, so no connection is closed.
-    pub fn crash_process(&mut self, now_ns: u64, environment: &mut Environment) {
+    pub(crate) fn crash_process(&mut self, now_ns: u64, environment: &mut Environment) {
         let Some(process) = self.process.take() else { return };
         for port in (0..self.wires.len()).map(PortIndex::from_index) {
             environment
@@ -160,20 +160,20 @@ impl RelayHost {
         self.wake_ns = now_ns;
     }
 
-    pub fn pause_process(&mut self, resume_ns: u64) {
+    pub(crate) fn pause_process(&mut self, resume_ns: u64) {
         if self.process.is_some() {
             self.resume_ns = self.resume_ns.max(Some(resume_ns));
             self.wake_ns = self.wake_ns.max(resume_ns);
         }
     }
 
-    pub fn set_clock_drift(&mut self, now_ns: u64, drift_ppm: f64) {
+    pub(crate) fn set_clock_drift(&mut self, now_ns: u64, drift_ppm: f64) {
         self.clock.set_drift(now_ns, drift_ppm);
         self.request_wake(now_ns);
     }
 
     /// Queues `input`, which arrives at `arrival_ns` unless its priority defers it.
-    pub fn push_input(&mut self, arrival_ns: u64, input: RelayInput) {
+    pub(crate) fn push_input(&mut self, arrival_ns: u64, input: RelayInput) {
         match input {
             RelayInput::Client(ReplayOutput::Request(connection, _, priority)) => {
                 self.inputs.push_item(arrival_ns, connection, priority, input)
@@ -191,7 +191,7 @@ impl RelayHost {
     }
 
     /// Runs everything that is due at `now_ns`.
-    pub fn run_events(&mut self, now_ns: u64, environment: &mut Environment) {
+    pub(crate) fn run_events(&mut self, now_ns: u64, environment: &mut Environment) {
         let mut process = self.process.take();
         let mut has_input = false;
         while let Some(input) = self.inputs.pop_arrived(now_ns) {

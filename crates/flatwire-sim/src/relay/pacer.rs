@@ -21,7 +21,7 @@ const MAX_FREE_BUFFER_COUNT: usize = 1_024;
 
 impl RelayHost {
     /// Queues cells that a neighbor has sent.
-    pub fn push_cells(&mut self, batch: CellBatch) {
+    pub(crate) fn push_cells(&mut self, batch: CellBatch) {
         let port_index = batch.destination.port.to_index();
         let queue = &mut self.inbound_cells[port_index];
         let is_full = Some(batch.arrival_ns) < self.resume_ns

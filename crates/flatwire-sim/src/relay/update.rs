@@ -14,7 +14,7 @@ use crate::checks::schedule::ScheduleMonitor;
 
 impl RelayHost {
     /// Sends `request` to `planner`. Returns `None` unless the relay is running.
-    pub fn call_planner(
+    pub(crate) fn call_planner(
         &mut self,
         now_ns: u64,
         planner: PlannerId,
@@ -33,7 +33,7 @@ impl RelayHost {
     }
 
     /// Returns `None` while `query` is pending, and `Some(None)` if it ended without an answer.
-    pub fn get_reply(&self, query: QueryId) -> Option<Option<OperatorReply>> {
+    pub(crate) fn get_reply(&self, query: QueryId) -> Option<Option<OperatorReply>> {
         match self.process.as_ref().and_then(|process| process.operator_call.as_ref()) {
             Some((id, None)) if *id == query => None,
             Some((_, Some(Some(QueryReply::Planner(PlannerReply::Operator(body)))))) => {
@@ -43,7 +43,7 @@ impl RelayHost {
         }
     }
 
-    pub fn apply_network(
+    pub(crate) fn apply_network(
         &mut self,
         now_ns: u64,
         network: Arc<Network>,

@@ -33,9 +33,12 @@ const MIN_PARALLEL_CELL_COUNT: f64 = 200.0;
 
 /// The reason why a scenario cannot be replayed.
 #[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum SimulationError {
+    /// The scenario has no planner.
     #[error("the scenario has no site of kind control_center, so it has no planner")]
     NoPlanner,
+    /// The flows of time zero were not all decided in time.
     #[error(
         "the initial flows made no progress in 30 s of virtual time, after {decided_count} answers"
     )]

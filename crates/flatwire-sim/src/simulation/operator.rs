@@ -53,7 +53,7 @@ pub(super) struct Operator {
 }
 
 impl Operator {
-    pub fn new(first_network: Arc<Network>) -> Self {
+    pub(crate) fn new(first_network: Arc<Network>) -> Self {
         Self {
             plan: OperatorPlan::default(),
             started_count: 0,
@@ -70,18 +70,18 @@ impl Operator {
     }
 
     /// Returns the latest committed version.
-    pub fn get_network(&self) -> &Arc<Network> {
+    pub(crate) fn get_network(&self) -> &Arc<Network> {
         self.committed.as_ref().map_or(&self.first_network, |(signed, _)| signed.get_network())
     }
 
     /// Returns the leader's answer to the console's latest query, unless it has expired.
-    pub fn get_flow_counts(&self, now_ns: u64) -> Option<&FlowCounts> {
+    pub(crate) fn get_flow_counts(&self, now_ns: u64) -> Option<&FlowCounts> {
         let (counts, time_ns) = self.flow_counts.as_ref()?;
         (now_ns < time_ns + MAX_COUNT_AGE_NS).then_some(counts)
     }
 
     /// Returns the action that has not ended, if any.
-    pub fn get_unfinished_action(&self) -> Option<&OperatorAction> {
+    pub(crate) fn get_unfinished_action(&self) -> Option<&OperatorAction> {
         let index = self.started_count - usize::from(self.publication.is_some());
         self.plan.actions.get(index).map(|(_, action)| action)
     }

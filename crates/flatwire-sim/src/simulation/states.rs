@@ -30,15 +30,15 @@ pub(super) struct StateMonitor {
 
 impl StateMonitor {
     /// Gives every report time to follow a fault or an operator's action.
-    pub fn restart_timers(&mut self, now_ns: u64) {
+    pub(crate) fn restart_timers(&mut self, now_ns: u64) {
         self.mismatches.values_mut().for_each(|since_ns| *since_ns = now_ns);
     }
 
-    pub fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         self.mismatches.is_empty()
     }
 
-    pub fn create_check(&self) -> Check {
+    pub(crate) fn create_check(&self) -> Check {
         let error = self.first_error.as_ref().or(self.mismatches.keys().next());
         let [protected, degraded, down] = self.compared_counts;
         Check {

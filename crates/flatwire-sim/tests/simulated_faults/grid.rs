@@ -11,22 +11,23 @@ use flatwire_model::{
 use flatwire_scenario::{Fault, FaultAction, Flow, Message, Scenario};
 use flatwire_sim::{Simulation, SimulationOptions, SimulationResult};
 
-pub const MS: u64 = NS_PER_MS;
+pub(crate) const MS: u64 = NS_PER_MS;
 /// 9 Mbit/s.
-pub const MEDIUM: Schedule = Schedule { cell_bytes: 512, period_us: 1_000, cells_per_slot: 2 };
+pub(crate) const MEDIUM: Schedule =
+    Schedule { cell_bytes: 512, period_us: 1_000, cells_per_slot: 2 };
 /// 98 Mbit/s.
-pub const FAST: Schedule = Schedule { cell_bytes: 1_472, period_us: 500, cells_per_slot: 4 };
+pub(crate) const FAST: Schedule = Schedule { cell_bytes: 1_472, period_us: 500, cells_per_slot: 4 };
 
 /// Sites `a`, `b`, ... in a row. Site `a` has the linked relays `a0` and `a1`, the single-homed
 /// endpoints `a0` and `a1`, and the dual-homed endpoint `a`. The link from `a0` to `b0` is in
 /// conduit `a0`. The first three sites have planners.
-pub struct Grid {
+pub(crate) struct Grid {
     pub scenario: Scenario,
     pub options: SimulationOptions,
 }
 
 impl Grid {
-    pub fn create_line(site_count: usize, schedule: Schedule, duration_s: f64) -> Self {
+    pub(crate) fn create_line(site_count: usize, schedule: Schedule, duration_s: f64) -> Self {
         let mut grid =
             Self { scenario: Scenario::default(), options: SimulationOptions::default() };
         grid.scenario.manifest.duration_s = duration_s;
@@ -55,7 +56,7 @@ impl Grid {
     }
 
     /// Creates the sites `a` to `f`, and connects `f` to `a`.
-    pub fn create_ring(schedule: Schedule, duration_s: f64) -> Self {
+    pub(crate) fn create_ring(schedule: Schedule, duration_s: f64) -> Self {
         let mut grid = Self::create_line(6, schedule, duration_s);
         grid.connect_sites([5, 0], schedule);
         grid
@@ -71,15 +72,15 @@ impl Grid {
         }
     }
 
-    pub fn get_relay(&self, name: &str) -> RelayId {
+    pub(crate) fn get_relay(&self, name: &str) -> RelayId {
         self.scenario.network.find_relay(name).unwrap()
     }
 
-    pub fn get_endpoint(&self, name: &str) -> EndpointId {
+    pub(crate) fn get_endpoint(&self, name: &str) -> EndpointId {
         self.scenario.network.find_endpoint(name).unwrap()
     }
 
-    pub fn get_direction(&self, sender: &str, receiver: &str) -> DirectedLinkId {
+    pub(crate) fn get_direction(&self, sender: &str, receiver: &str) -> DirectedLinkId {
         self.scenario
             .network
             .find_direction(self.get_relay(sender), self.get_relay(receiver))
@@ -87,7 +88,7 @@ impl Grid {
     }
 
     /// Adds a fully protected trip flow without messages.
-    pub fn add_idle_flow(&mut self, source: &str, destination: &str) -> &mut Flow {
+    pub(crate) fn add_idle_flow(&mut self, source: &str, destination: &str) -> &mut Flow {
         let spec = FlowSpec {
             source: self.get_endpoint(source),
             destinations: vec![self.get_endpoint(destination)],
@@ -110,7 +111,12 @@ impl Grid {
     }
 
     /// Adds a fully protected trip flow that sends every `interval_ms` during the whole replay.
-    pub fn add_flow(&mut self, source: &str, destination: &str, interval_ms: u64) -> &mut Flow {
+    pub(crate) fn add_flow(
+        &mut self,
+        source: &str,
+        destination: &str,
+        interval_ms: u64,
+    ) -> &mut Flow {
         let (flow_index, interval_ns) = (self.scenario.flows.len() as u32, interval_ms * MS);
         let phase_ns = u64::from(flow_index) * 7_919_311 % interval_ns;
         let times_ns =
@@ -126,7 +132,7 @@ impl Grid {
     }
 
     /// Opens `rate` control flows a second on the ring during `interval_ms`, each for 300 ms.
-    pub fn add_setups(&mut self, rate: u64, interval_ms: Range<u64>) {
+    pub(crate) fn add_setups(&mut self, rate: u64, interval_ms: Range<u64>) {
         let times_ns =
             (interval_ms.start * MS + 1..interval_ms.end * MS).step_by((NS_PER_S / rate) as usize);
         let pairs = [("a1", "b1"), ("b", "c"), ("c1", "d"), ("d0", "e1"), ("e", "f0"), ("f1", "a")];
@@ -137,13 +143,13 @@ impl Grid {
         }
     }
 
-    pub fn add_fault(&mut self, time_ms: u64, action: FaultAction) {
+    pub(crate) fn add_fault(&mut self, time_ms: u64, action: FaultAction) {
         self.scenario.faults.push(Fault { time_ns: time_ms * MS, action });
         self.scenario.faults.sort_by_key(|fault| fault.time_ns);
     }
 
     /// Starts the grid and opens the initial flows.
-    pub fn start_simulation(&self) -> Simulation {
+    pub(crate) fn start_simulation(&self) -> Simulation {
         let mut simulation =
             Simulation::new(Arc::new(self.scenario.clone()), self.options).unwrap();
         simulation.open_initial_flows(|_| {}).unwrap();
@@ -152,14 +158,14 @@ impl Grid {
 
     /// Runs the scenario. See [`finish_checked`].
     #[track_caller]
-    pub fn run_checked(&self) -> SimulationResult {
+    pub(crate) fn run_checked(&self) -> SimulationResult {
         finish_checked(self.start_simulation())
     }
 }
 
 /// Finishes `simulation`, and asserts that it admitted every initial flow and passed every check.
 #[track_caller]
-pub fn finish_checked(simulation: Simulation) -> SimulationResult {
+pub(crate) fn finish_checked(simulation: Simulation) -> SimulationResult {
     let result = simulation.finish_replay();
     println!("{result}");
     assert_eq!(result.list_failures(), []);

@@ -9,7 +9,7 @@ use flatwire_sim::SimulationResult;
 use crate::grid::MS;
 
 #[track_caller]
-pub fn assert_no_missed_trip(result: &SimulationResult) {
+pub(crate) fn assert_no_missed_trip(result: &SimulationResult) {
     let trips = result.history.get_class("trip");
     assert!(trips.conforming_count > 0);
     assert_eq!(trips.missed_count, 0, "{:?}", result.history.missed_trips);
@@ -17,7 +17,11 @@ pub fn assert_no_missed_trip(result: &SimulationResult) {
 
 /// Asserts that the flow had unconfirmed messages, and that all were scheduled in `interval_ms`.
 #[track_caller]
-pub fn assert_outage_within(result: &SimulationResult, flow_index: u32, interval_ms: Range<u64>) {
+pub(crate) fn assert_outage_within(
+    result: &SimulationResult,
+    flow_index: u32,
+    interval_ms: Range<u64>,
+) {
     let times_ms = list_unconfirmed_times_ms(result, flow_index);
     let outage_ms = times_ms.first().zip(times_ms.last());
     println!("outage of flow {flow_index}: {outage_ms:?} ms");
@@ -28,7 +32,7 @@ pub fn assert_outage_within(result: &SimulationResult, flow_index: u32, interval
 }
 
 /// Lists the scheduled times of the flow's messages that were not confirmed.
-pub fn list_unconfirmed_times_ms(result: &SimulationResult, flow_index: u32) -> Vec<u64> {
+pub(crate) fn list_unconfirmed_times_ms(result: &SimulationResult, flow_index: u32) -> Vec<u64> {
     let mut is_confirmed = vec![false; result.scenario.messages.len()];
     for observation in &result.observations {
         if let ObservationKind::Confirmed { message_index, .. } = observation.kind {
@@ -42,7 +46,7 @@ pub fn list_unconfirmed_times_ms(result: &SimulationResult, flow_index: u32) -> 
 }
 
 /// Returns the last state that the flow's sender saw before each of `times_ms`.
-pub fn get_states<const N: usize>(
+pub(crate) fn get_states<const N: usize>(
     result: &SimulationResult,
     flow: u32,
     times_ms: [u64; N],
@@ -67,7 +71,7 @@ pub fn get_states<const N: usize>(
 }
 
 /// Returns the time from `since_ms` to the first grant of a flow that was requested after it.
-pub fn measure_admission_gap_ms(result: &SimulationResult, since_ms: u64) -> u64 {
+pub(crate) fn measure_admission_gap_ms(result: &SimulationResult, since_ms: u64) -> u64 {
     let since_ns = result.history.replay_start_ns + since_ms * MS;
     let grants = result
         .admissions

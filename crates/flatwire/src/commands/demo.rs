@@ -22,7 +22,7 @@ const REDUCED_CELL_RATE: u64 = 400;
 const REDUCED_RATE_DEADLINE_NS: u64 = 250 * NS_PER_MS;
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Run a small real cluster through calm, a storm and a relay crash, and check each promise
     Demo {
         /// Receives the scenario, history, captures and report
@@ -33,7 +33,7 @@ pub enum Command {
     },
 }
 
-pub fn run_command(
+pub(crate) fn run_command(
     Command::Demo { output_directory, mut cluster }: Command,
 ) -> anyhow::Result<ExitCode> {
     let core_count = std::thread::available_parallelism()?.get();

@@ -1,6 +1,6 @@
 //! The commands that use a relay's API.
 
-pub mod connection;
+pub(crate) mod connection;
 mod events;
 mod flow;
 mod receive;
@@ -10,7 +10,7 @@ mod status;
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Open, list and close flows
     #[command(subcommand)]
     Flow(flow::Command),
@@ -24,7 +24,7 @@ pub enum Command {
     Events(events::Arguments),
 }
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     connection::run_async(async {
         match command {
             Command::Flow(command) => flow::run_command(command).await,

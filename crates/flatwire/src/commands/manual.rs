@@ -7,7 +7,7 @@ use anyhow::Context;
 use clap::CommandFactory;
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Print the completion script for a shell
     Completions { shell: clap_complete::Shell },
     /// Write a man page for each command
@@ -18,7 +18,7 @@ pub enum Command {
     },
 }
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let mut root = crate::Arguments::command();
     match command {
         Command::Completions { shell } => {

@@ -18,7 +18,7 @@ use flatwire_daemon::{console, gateway, planner};
 
 #[derive(clap::Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "one value exists per process")]
-pub enum Command {
+pub(crate) enum Command {
     #[command(flatten)]
     Demo(demo::Command),
     #[command(flatten)]
@@ -51,7 +51,7 @@ pub enum Command {
     Manual(manual::Command),
 }
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo(command) => demo::run_command(command),
         Command::Relay(command) => relay::run_command(command),

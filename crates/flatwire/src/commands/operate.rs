@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use super::endpoint::connection::run_async;
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Put a new version of the signed network file into effect; exits 1 if it is committed but incomplete
     Publish(update::PublishArguments),
     /// Write the network version in effect to a file, with the proof of its commit
@@ -21,7 +21,7 @@ pub enum Command {
     Logs(logs::Arguments),
 }
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     run_async(async {
         match command {
             Command::Publish(arguments) => update::publish_file(arguments).await,

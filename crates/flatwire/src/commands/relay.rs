@@ -9,7 +9,7 @@ use flatwire_daemon::relay::{RelayOptions, run_relay};
 const MAX_DRIFT_PPM: f64 = 100_000.0;
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Run a relay until SIGTERM or SIGINT
     Relay {
         #[command(flatten)]
@@ -20,7 +20,7 @@ pub enum Command {
     },
 }
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let Command::Relay { options, clock_faults_from_stdin } = command;
     if clock_faults_from_stdin {
         std::thread::spawn(apply_clock_faults);

@@ -19,7 +19,7 @@ use crate::output::{print_json, print_table};
 const MAX_PRINTED_WARNING_COUNT: usize = 20;
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Create keys and certificates; an existing file is never overwritten
     #[command(subcommand)]
     Key(KeyCommand),
@@ -46,7 +46,7 @@ pub enum Command {
 }
 
 #[derive(clap::Subcommand)]
-pub enum KeyCommand {
+pub(crate) enum KeyCommand {
     /// Create the key of a relay or planner, and print its public key
     Generate {
         /// The new file; a node finds it if it is in key_directory and ends in .key
@@ -70,7 +70,7 @@ pub enum KeyCommand {
 }
 
 #[derive(clap::Args)]
-pub struct ConfigureArguments {
+pub(crate) struct ConfigureArguments {
     /// The directory of the CSV tables
     inventory_directory: PathBuf,
     /// Receives network.toml and hosts/; keep it, since the next run continues from its version
@@ -100,7 +100,7 @@ struct ScheduleRow<'a> {
     capacity_bps: u64,
 }
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Key(command) => writeln!(stdout(), "{}", run_key_command(command)?)?,
         Command::Configure(arguments) => write_configuration(arguments)?,

@@ -11,7 +11,11 @@ use serde_json::Value;
 use crate::concurrency::acquire_cluster_permit;
 use crate::load::write_loaded_scenario;
 
-pub fn create_lab_command(subcommand: &str, input: &Path, output_directory: &Path) -> Command {
+pub(crate) fn create_lab_command(
+    subcommand: &str,
+    input: &Path,
+    output_directory: &Path,
+) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_flatwire"));
     command.args(["lab", subcommand]).arg(input).arg("--output-directory").arg(output_directory);
     command
@@ -22,7 +26,7 @@ fn read_json(path: &Path) -> Value {
 }
 
 /// Asserts that a run reached a verdict and has a safe history, and returns its report.
-pub fn read_safe_report(output: &Output, output_directory: &Path) -> Value {
+pub(crate) fn read_safe_report(output: &Output, output_directory: &Path) -> Value {
     assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
     let report = read_json(&output_directory.join("report.json"));
     let history: HistoryReport = serde_json::from_value(report["history"].clone()).unwrap();

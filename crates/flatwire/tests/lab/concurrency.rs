@@ -13,6 +13,6 @@ static PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
 });
 
 /// Waits until the host has cores for another cluster.
-pub async fn acquire_cluster_permit() -> SemaphorePermit<'static> {
+pub(crate) async fn acquire_cluster_permit() -> SemaphorePermit<'static> {
     PERMITS.acquire().await.unwrap()
 }

@@ -9,7 +9,7 @@ const MESSAGE_INTERVAL_MS: u64 = 20;
 const SETUP_INTERVAL_MS: usize = 50;
 
 /// Creates a ladder of 6 relays with permanent flows of each kind, and a setup every 50 ms.
-pub fn create_loaded_scenario() -> Scenario {
+pub(crate) fn create_loaded_scenario() -> Scenario {
     let mut scenario = create_ladder_scenario(2);
     scenario.manifest = Manifest {
         duration_s: 3.0,
@@ -71,7 +71,7 @@ fn add_flow(
 }
 
 /// Writes the scenario to a temporary directory, with `fault_rows` as the rows of `faults.csv`.
-pub fn write_loaded_scenario(fault_rows: &str) -> tempfile::TempDir {
+pub(crate) fn write_loaded_scenario(fault_rows: &str) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     create_loaded_scenario().write(directory.path()).unwrap();
     let rows = fault_rows.split_whitespace().collect::<Vec<_>>().join("\n");

@@ -10,13 +10,13 @@ use tempfile::TempDir;
 
 use super::{Ring, create_loopback_address, create_network, retry_until_ok};
 
-pub struct Certificates {
+pub(crate) struct Certificates {
     directory: TempDir,
     listen_address: SocketAddr,
 }
 
 impl Certificates {
-    pub fn create(names: &[&str]) -> Self {
+    pub(crate) fn create(names: &[&str]) -> Self {
         let certificates =
             Self { directory: TempDir::new().unwrap(), listen_address: create_loopback_address() };
         for config in names.iter().map(|name| certificates.get_config(name)) {
@@ -26,7 +26,7 @@ impl Certificates {
     }
 
     /// Starts a ring in which `r0` serves the certificate `relay` and accepts the certificate `scada`.
-    pub async fn start_ring(&self) -> Ring {
+    pub(crate) async fn start_ring(&self) -> Ring {
         let fingerprint = read_fingerprint(&self.get_config("scada").certificate_file).unwrap();
         let principal = create_principal("scada-host", "scada");
         let mut network = create_network();
@@ -37,7 +37,7 @@ impl Certificates {
         .await
     }
 
-    pub fn get_config(&self, name: &str) -> TlsConfig {
+    pub(crate) fn get_config(&self, name: &str) -> TlsConfig {
         let path = self.directory.path().join(name);
         TlsConfig {
             listen_address: self.listen_address,
@@ -46,7 +46,7 @@ impl Certificates {
         }
     }
 
-    pub fn create_channel(&self, client: &str, expected_relay: &str) -> RelayChannel {
+    pub(crate) fn create_channel(&self, client: &str, expected_relay: &str) -> RelayChannel {
         let TlsConfig { listen_address, certificate_file, private_key_file } =
             self.get_config(client);
         let relay_certificate_file = self.get_config(expected_relay).certificate_file;
@@ -60,7 +60,7 @@ impl Certificates {
     }
 }
 
-pub fn create_principal(name: &str, endpoint: &str) -> Principal {
+pub(crate) fn create_principal(name: &str, endpoint: &str) -> Principal {
     Principal {
         name: name.into(),
         endpoints: vec![NamePattern::new(endpoint)],
@@ -68,7 +68,11 @@ pub fn create_principal(name: &str, endpoint: &str) -> Principal {
     }
 }
 
-pub async fn expect_connect_error(endpoint: &str, channel: RelayChannel, expected_text: &str) {
+pub(crate) async fn expect_connect_error(
+    endpoint: &str,
+    channel: RelayChannel,
+    expected_text: &str,
+) {
     retry_until_ok(async || {
         let result =
             Client::connect(ConnectOptions::from_channels(endpoint, vec![channel.clone()])).await;

@@ -7,9 +7,9 @@
 //! ```
 #![allow(dead_code, reason = "each test binary uses a part of this module")]
 
-pub mod certificates;
-pub mod traffic;
-pub mod updates;
+pub(crate) mod certificates;
+pub(crate) mod traffic;
+pub(crate) mod updates;
 
 use std::io::Write;
 use std::net::SocketAddr;
@@ -30,20 +30,20 @@ use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
 /// Long enough for any host stall; a passing test never waits for it.
-pub const TIMEOUT: Duration = Duration::from_secs(90);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(90);
 const RELAY_COUNT: u16 = 4;
 
 /// A child process that is killed on drop.
-pub struct Process(pub Child);
+pub(crate) struct Process(pub Child);
 
 impl Process {
     /// Returns once every thread of the process has stopped.
-    pub fn pause(&self) {
+    pub(crate) fn pause(&self) {
         self.send_signal(Signal::SIGSTOP);
         waitpid(Pid::from_raw(self.0.id() as i32), Some(WaitPidFlag::WUNTRACED)).unwrap();
     }
 
-    pub fn send_signal(&self, signal: Signal) {
+    pub(crate) fn send_signal(&self, signal: Signal) {
         kill(Pid::from_raw(self.0.id() as i32), signal).unwrap();
     }
 }
@@ -56,19 +56,19 @@ impl Drop for Process {
 }
 
 #[derive(Debug)]
-pub struct CommandResult {
+pub(crate) struct CommandResult {
     pub exit_code: i32,
     pub stdout: String,
     pub stderr: String,
 }
 
-pub fn create_command() -> Command {
+pub(crate) fn create_command() -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_flatwire"));
     command.env("FLATWIRE_LOG", std::env::var("FLATWIRE_LOG").unwrap_or("error".into()));
     command
 }
 
-pub fn run_command(command: &mut Command, input: &str) -> CommandResult {
+pub(crate) fn run_command(command: &mut Command, input: &str) -> CommandResult {
     let mut child = command
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
@@ -85,7 +85,7 @@ pub fn run_command(command: &mut Command, input: &str) -> CommandResult {
 }
 
 /// Repeats `attempt` until it succeeds, and panics with its last error after [`TIMEOUT`].
-pub async fn retry_until_ok<T, E: std::fmt::Debug>(
+pub(crate) async fn retry_until_ok<T, E: std::fmt::Debug>(
     mut attempt: impl AsyncFnMut() -> Result<T, E>,
 ) -> T {
     let start = std::time::Instant::now();
@@ -98,11 +98,11 @@ pub async fn retry_until_ok<T, E: std::fmt::Debug>(
     }
 }
 
-pub async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {
+pub(crate) async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {
     tokio::time::timeout(TIMEOUT, future).await.expect("timeout")
 }
 
-pub fn create_network() -> Network {
+pub(crate) fn create_network() -> Network {
     let mut network = Network::default();
     network.policy = Policy::allow_all();
     let site = Site { name: "site".into(), is_control_center: true, x_km: 0.0, y_km: 0.0 };
@@ -139,12 +139,12 @@ pub fn create_network() -> Network {
 }
 
 /// Returns a random loopback address, so that concurrent tests do not compete for ports.
-pub fn create_loopback_address() -> SocketAddr {
+pub(crate) fn create_loopback_address() -> SocketAddr {
     let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
     ([127, a, b, c], rand::random_range(2_000..10_000)).into()
 }
 
-pub struct Ring {
+pub(crate) struct Ring {
     pub relays: Vec<Option<Process>>,
     pub planners: Vec<Option<Process>>,
     pub deployment: Deployment,
@@ -152,11 +152,11 @@ pub struct Ring {
 }
 
 impl Ring {
-    pub async fn start() -> Self {
+    pub(crate) async fn start() -> Self {
         Self::start_with(create_network(), |_, _| {}).await
     }
 
-    pub async fn start_with(
+    pub(crate) async fn start_with(
         network: Network,
         edit_relay: impl Fn(RelayId, &mut RelayConfig),
     ) -> Self {
@@ -184,30 +184,30 @@ impl Ring {
         ring
     }
 
-    pub fn restart_relay(&mut self, index: usize) {
+    pub(crate) fn restart_relay(&mut self, index: usize) {
         self.relays[index] = None;
         self.relays[index] = start_relay(&self.deployment.relays[index].config_file);
     }
 
-    pub fn restart_planner(&mut self) {
+    pub(crate) fn restart_planner(&mut self) {
         self.restart_planner_at(0, "");
     }
 
-    pub fn restart_planner_at(&mut self, index: usize, arguments: &str) {
+    pub(crate) fn restart_planner_at(&mut self, index: usize, arguments: &str) {
         self.planners[index] = None;
         self.planners[index] =
             Some(Process(self.create_planner_command(index, arguments).spawn().unwrap()));
     }
 
     /// Returns `flatwire planner ARGUMENTS` for planner `index`, which runs in the ring's directory.
-    pub fn create_planner_command(&self, index: usize, arguments: &str) -> Command {
+    pub(crate) fn create_planner_command(&self, index: usize, arguments: &str) -> Command {
         let mut command = create_command();
         command.current_dir(&self.directory).arg("planner").args(arguments.split_whitespace());
         command.arg("--config").arg(&self.deployment.planners[index].config_file);
         command
     }
 
-    pub async fn wait_until_ready(&self, index: usize) {
+    pub(crate) async fn wait_until_ready(&self, index: usize) {
         let client = self.create_management_client(index);
         retry_until_ok(async || match client.get_status().await {
             Ok(status) if status.is_ready() && status.has_all_links_in_service() => Ok(()),
@@ -216,31 +216,31 @@ impl Ring {
         .await;
     }
 
-    pub fn get_socket(&self, index: usize) -> PathBuf {
+    pub(crate) fn get_socket(&self, index: usize) -> PathBuf {
         self.deployment.relays[index].config.api.socket.clone()
     }
 
-    pub fn create_management_client(&self, index: usize) -> ManagementClient {
+    pub(crate) fn create_management_client(&self, index: usize) -> ManagementClient {
         ManagementClient::new(RelayChannel::new(self.get_socket(index)).unwrap())
     }
 
-    pub fn create_connect_options(&self, endpoint: &str) -> ConnectOptions {
+    pub(crate) fn create_connect_options(&self, endpoint: &str) -> ConnectOptions {
         let network = self.deployment.network.get_network();
         let homes = &network.get_endpoint(network.find_endpoint(endpoint).unwrap()).home_relays;
         ConnectOptions::new(endpoint, homes.iter().map(|home| self.get_socket(home.to_index())))
             .unwrap()
     }
 
-    pub async fn connect_sender(&self, endpoint: &str) -> Client {
+    pub(crate) async fn connect_sender(&self, endpoint: &str) -> Client {
         connect_client(self.create_connect_options(endpoint)).await
     }
 
-    pub async fn connect_receiver(&self, endpoint: &str) -> Client {
+    pub(crate) async fn connect_receiver(&self, endpoint: &str) -> Client {
         connect_client(self.create_connect_options(endpoint).enable_receiving()).await
     }
 
     /// Returns `flatwire ARGUMENTS`, directed at relay `index`.
-    pub fn create_client_command(&self, index: usize, arguments: &str) -> Command {
+    pub(crate) fn create_client_command(&self, index: usize, arguments: &str) -> Command {
         let mut command = create_command();
         command.args(arguments.split(' ')).env("FLATWIRE_RELAY", self.get_socket(index));
         command
@@ -254,11 +254,11 @@ fn start_relay(config_file: &Path) -> Option<Process> {
     Some(Process(command.args(["relay", "--config"]).arg(config_file).spawn().unwrap()))
 }
 
-pub async fn connect_client(options: ConnectOptions) -> Client {
+pub(crate) async fn connect_client(options: ConnectOptions) -> Client {
     retry_until_ok(async || Client::connect(options.clone()).await).await
 }
 
-pub fn create_flow_options(destinations: &[&str]) -> FlowOptions {
+pub(crate) fn create_flow_options(destinations: &[&str]) -> FlowOptions {
     FlowOptions {
         deadline: Duration::from_secs(1),
         burst_messages: 8,
@@ -268,12 +268,12 @@ pub fn create_flow_options(destinations: &[&str]) -> FlowOptions {
 }
 
 /// Retries, because a host stall takes links out of service and the planner then refuses.
-pub async fn open_flow(client: &Client, name: &str, options: FlowOptions) -> FlowSender {
+pub(crate) async fn open_flow(client: &Client, name: &str, options: FlowOptions) -> FlowSender {
     retry_until_ok(async || client.open_flow(name, options.clone()).await).await
 }
 
 /// Sends until every destination confirms a message, and returns its sequence number.
-pub async fn send_until_confirmed(flow: &FlowSender) -> u64 {
+pub(crate) async fn send_until_confirmed(flow: &FlowSender) -> u64 {
     retry_until_ok(async || {
         let pending = flow.send_tracked("probe").map_err(Err)?;
         let sequence = pending.sequence;
@@ -288,7 +288,7 @@ pub async fn send_until_confirmed(flow: &FlowSender) -> u64 {
 }
 
 /// Takes deliveries until `client` is closed or fenced.
-pub fn collect_deliveries(client: &Client) -> JoinHandle<Vec<Delivery>> {
+pub(crate) fn collect_deliveries(client: &Client) -> JoinHandle<Vec<Delivery>> {
     let client = client.clone();
     tokio::spawn(async move {
         let mut deliveries = Vec::new();

@@ -12,7 +12,7 @@ use tokio::task::JoinHandle;
 use super::{Ring, collect_deliveries, create_flow_options, open_flow, send_until_confirmed};
 
 /// A message every 10 ms from `scada` at r0 to `breaker` at r2, through r1 and r3.
-pub struct Traffic {
+pub(crate) struct Traffic {
     _sender: Client,
     receiver: Client,
     pub flow: FlowSender,
@@ -23,7 +23,7 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub async fn start(ring: &Ring) -> Self {
+    pub(crate) async fn start(ring: &Ring) -> Self {
         let (sender, receiver) =
             (ring.connect_sender("scada").await, ring.connect_receiver("breaker").await);
         let deliveries = collect_deliveries(&receiver);
@@ -47,7 +47,7 @@ impl Traffic {
     }
 
     /// Checks that the flow still works, and that each confirmed message arrived once and in order.
-    pub async fn check_history(self) {
+    pub(crate) async fn check_history(self) {
         send_until_confirmed(&self.flow).await;
         drop(self.stop);
         let outcomes = self.outcomes.await.unwrap();

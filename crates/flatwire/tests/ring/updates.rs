@@ -8,12 +8,15 @@ use flatwire_model::{Link, Network, PublicKey, RelayId};
 
 use super::{CommandResult, Ring, create_loopback_address, retry_until_ok, run_command};
 
-pub async fn run_in_background(mut command: Command) -> CommandResult {
+pub(crate) async fn run_in_background(mut command: Command) -> CommandResult {
     tokio::task::spawn_blocking(move || run_command(&mut command, "")).await.unwrap()
 }
 
 /// Signs the version in effect at r0 with `apply_change` applied, and returns its file.
-pub async fn write_next_version(ring: &Ring, apply_change: impl FnOnce(&mut Network)) -> PathBuf {
+pub(crate) async fn write_next_version(
+    ring: &Ring,
+    apply_change: impl FnOnce(&mut Network),
+) -> PathBuf {
     let mut network = ring.create_management_client(0).get_network().await.unwrap();
     network.version += 1;
     apply_change(&mut network);
@@ -24,7 +27,7 @@ pub async fn write_next_version(ring: &Ring, apply_change: impl FnOnce(&mut Netw
 }
 
 /// Runs `flatwire COMMAND FILE` at r2, which has no planner.
-pub async fn try_change(
+pub(crate) async fn try_change(
     ring: &Ring,
     command: &str,
     apply_change: impl FnOnce(&mut Network),
@@ -34,17 +37,21 @@ pub async fn try_change(
     run_in_background(command).await
 }
 
-pub async fn publish_change(ring: &Ring, apply_change: impl FnOnce(&mut Network)) {
+pub(crate) async fn publish_change(ring: &Ring, apply_change: impl FnOnce(&mut Network)) {
     let result = try_change(ring, "publish", apply_change).await;
     assert_eq!(result.exit_code, 0, "{result:?}");
 }
 
-pub async fn assert_refused(ring: &Ring, expected: &str, apply_change: impl FnOnce(&mut Network)) {
+pub(crate) async fn assert_refused(
+    ring: &Ring,
+    expected: &str,
+    apply_change: impl FnOnce(&mut Network),
+) {
     let result = try_change(ring, "publish", apply_change).await;
     assert!(result.exit_code == 2 && result.stderr.contains(expected), "{result:?}");
 }
 
-pub async fn wait_for_version(ring: &Ring, relay: usize, version: u64) {
+pub(crate) async fn wait_for_version(ring: &Ring, relay: usize, version: u64) {
     let client = ring.create_management_client(relay);
     retry_until_ok(async || match client.get_status().await {
         Ok(status) if status.network_version == version => Ok(()),
@@ -53,13 +60,13 @@ pub async fn wait_for_version(ring: &Ring, relay: usize, version: u64) {
     .await;
 }
 
-pub fn add_link(network: &mut Network, relays: [u16; 2]) {
+pub(crate) fn add_link(network: &mut Network, relays: [u16; 2]) {
     let addresses = Some([create_loopback_address(), create_loopback_address()]);
     network
         .add_link(Link { relays: relays.map(RelayId), addresses, ..network.links[0].clone() })
         .unwrap();
 }
 
-pub fn create_key(node: &flatwire_config::NodeConfig) -> PublicKey {
+pub(crate) fn create_key(node: &flatwire_config::NodeConfig) -> PublicKey {
     SecretKey::create(&node.key_directory.join("next.key"), KeyKind::Node).unwrap().to_public_key()
 }

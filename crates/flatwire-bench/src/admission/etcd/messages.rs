@@ -1,10 +1,10 @@
 //! The fields of etcd's `KV.Txn` messages that a compare-and-swap needs.
 
 /// The `Compare.target` that selects a key's modification revision. The default test is equality.
-pub const MOD_REVISION_TARGET: i32 = 2;
+pub(crate) const MOD_REVISION_TARGET: i32 = 2;
 
 #[derive(Clone, PartialEq, prost::Message)]
-pub struct TxnRequest {
+pub(crate) struct TxnRequest {
     #[prost(message, repeated, tag = "1")]
     pub compare: Vec<Compare>,
     #[prost(message, repeated, tag = "2")]
@@ -12,7 +12,7 @@ pub struct TxnRequest {
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
-pub struct Compare {
+pub(crate) struct Compare {
     #[prost(int32, tag = "2")]
     pub target: i32,
     #[prost(string, tag = "3")]
@@ -22,13 +22,13 @@ pub struct Compare {
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
-pub struct RequestOp {
+pub(crate) struct RequestOp {
     #[prost(message, optional, tag = "2")]
     pub request_put: Option<PutRequest>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
-pub struct PutRequest {
+pub(crate) struct PutRequest {
     #[prost(string, tag = "1")]
     pub key: String,
     #[prost(bytes, tag = "2")]
@@ -36,7 +36,7 @@ pub struct PutRequest {
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
-pub struct TxnResponse {
+pub(crate) struct TxnResponse {
     #[prost(message, optional, tag = "1")]
     pub header: Option<ResponseHeader>,
     #[prost(bool, tag = "2")]
@@ -44,7 +44,7 @@ pub struct TxnResponse {
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
-pub struct ResponseHeader {
+pub(crate) struct ResponseHeader {
     #[prost(int64, tag = "3")]
     pub revision: i64,
 }

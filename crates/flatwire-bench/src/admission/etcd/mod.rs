@@ -45,7 +45,7 @@ struct EtcdClient {
 }
 
 /// Starts three members of `executable`. Each element of `setups` lists the keys of one setup.
-pub async fn measure_etcd(
+pub(crate) async fn measure_etcd(
     executable: &Path,
     setups: Vec<Vec<String>>,
 ) -> anyhow::Result<EtcdReport> {

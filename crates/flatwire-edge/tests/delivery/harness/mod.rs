@@ -13,14 +13,14 @@ use flatwire_flow::{Bytes, Delivery, EndpointConfig, EndpointCore, EndpointEvent
 use flatwire_model::{EndpointId, FlowState, Grant, NS_PER_MS, NS_PER_S, Network, RelayId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-pub use topology::*;
+pub(crate) use topology::*;
 
 /// The index of the client that [`Harness::start`] creates for the source.
-pub const SENDER: usize = 0;
+pub(crate) const SENDER: usize = 0;
 /// The index of the client that [`Harness::start`] creates for the first destination.
-pub const RECEIVER: usize = 1;
+pub(crate) const RECEIVER: usize = 1;
 
-pub enum RelayInput {
+pub(crate) enum RelayInput {
     Request(ConnectionId, ClientRequest),
     /// Overtakes the waiting `Request`s of its connection.
     UrgentRequest(ConnectionId, ClientRequest),
@@ -33,14 +33,14 @@ pub enum RelayInput {
     Control(EdgeInput),
 }
 
-pub struct Relay {
+pub(crate) struct Relay {
     pub edge: Edge,
     pub offset_ns: u64,
     pub resume_ns: u64,
     inbox: Vec<(u64, RelayInput)>,
 }
 
-pub struct Client {
+pub(crate) struct Client {
     pub core: EndpointCore,
     pub resume_ns: u64,
     pub is_taking: bool,
@@ -57,20 +57,20 @@ pub struct Client {
 
 /// The behavior of the paths that share a first hop.
 #[derive(Clone, Copy, Default)]
-pub struct Condition {
+pub(crate) struct Condition {
     pub delay_ms: u64,
     pub jitter_ms: u64,
     pub age_error_ms: u64,
     pub loss_percent: u32,
 }
 
-pub struct SentRecord {
+pub(crate) struct SentRecord {
     pub relays: Vec<usize>,
     pub nominal_start_ns: u64,
     pub body: Vec<u8>,
 }
 
-pub struct Harness {
+pub(crate) struct Harness {
     pub now_ns: u64,
     pub grant: Arc<Grant>,
     pub relays: Vec<Relay>,
@@ -94,11 +94,11 @@ pub struct Harness {
 
 impl Harness {
     /// Installs `grant`, starts its sender and receivers, and opens the flow.
-    pub fn start(grant: Grant) -> Self {
+    pub(crate) fn start(grant: Grant) -> Self {
         Self::start_with_seed(grant, 0)
     }
 
-    pub fn start_with_seed(grant: Grant, seed: u64) -> Self {
+    pub(crate) fn start_with_seed(grant: Grant, seed: u64) -> Self {
         let mut harness = Self {
             now_ns: 10 * NS_PER_S,
             grant: Arc::new(grant),
@@ -126,16 +126,16 @@ impl Harness {
         harness
     }
 
-    pub fn run_ms(&mut self, duration_ms: u64) {
+    pub(crate) fn run_ms(&mut self, duration_ms: u64) {
         (0..duration_ms * NS_PER_MS / step::TICK_NS).for_each(|_| self.run_tick());
     }
 
     /// Runs until every message that was sent is owed its outcome.
-    pub fn run_until_outcomes(&mut self) {
+    pub(crate) fn run_until_outcomes(&mut self) {
         self.run_ms(BOUND_MS + 1_000);
     }
 
-    pub fn start_client(&mut self, endpoint: EndpointId, is_receiver: bool) -> usize {
+    pub(crate) fn start_client(&mut self, endpoint: EndpointId, is_receiver: bool) -> usize {
         let endpoint = self.network.get_endpoint(endpoint);
         let homes: Vec<_> =
             endpoint.home_relays.iter().map(|relay| (relay.to_index(), None)).collect();
@@ -162,24 +162,28 @@ impl Harness {
         index
     }
 
-    pub fn start_sender(&mut self) -> usize {
+    pub(crate) fn start_sender(&mut self) -> usize {
         let index = self.start_client(self.grant.spec.source, false);
         let info = describe_grant(&self.network, &self.grant, |_| true);
         self.clients[index].core.open_flow(0, info.name, info.spec);
         index
     }
 
-    pub fn start_receiver(&mut self) -> usize {
+    pub(crate) fn start_receiver(&mut self) -> usize {
         self.start_client(self.grant.spec.destinations[0], true)
     }
 
-    pub fn send(&mut self, client: usize, payload: impl Into<Bytes>) -> Result<u64, Rejection> {
+    pub(crate) fn send(
+        &mut self,
+        client: usize,
+        payload: impl Into<Bytes>,
+    ) -> Result<u64, Rejection> {
         let client = &mut self.clients[client];
         client.core.send(self.now_ns - client.start_ns, FLOW, payload.into())
     }
 
     /// Ends a connection. The relay still reads what the client wrote; the client reads nothing more.
-    pub fn disconnect(&mut self, client: usize, home_index: usize) {
+    pub(crate) fn disconnect(&mut self, client: usize, home_index: usize) {
         let client = &mut self.clients[client];
         client.inbox.retain(|(index, ..)| *index != home_index);
         client.core.handle_disconnected(self.now_ns - client.start_ns, home_index);
@@ -189,7 +193,7 @@ impl Harness {
         }
     }
 
-    pub fn reconnect(&mut self, client: usize, home_index: usize) {
+    pub(crate) fn reconnect(&mut self, client: usize, home_index: usize) {
         self.disconnect(client, home_index);
         let client = &mut self.clients[client];
         if self.relays[client.homes[home_index].0].resume_ns != u64::MAX
@@ -200,13 +204,13 @@ impl Harness {
         }
     }
 
-    pub fn pause_relay(&mut self, relay: usize, duration_ms: u64) {
+    pub(crate) fn pause_relay(&mut self, relay: usize, duration_ms: u64) {
         self.relays[relay].resume_ns =
             self.relays[relay].resume_ns.max(self.now_ns + duration_ms * NS_PER_MS);
     }
 
     /// Makes `relay` read the requests that clients have just made after `delay_ms`.
-    pub fn delay_requests(&mut self, relay: usize, delay_ms: u64) {
+    pub(crate) fn delay_requests(&mut self, relay: usize, delay_ms: u64) {
         self.pause_relay(relay, 1);
         self.run_tick();
         for (due_ns, input) in &mut self.relays[relay].inbox {
@@ -216,23 +220,23 @@ impl Harness {
         }
     }
 
-    pub fn pause_client(&mut self, client: usize, duration_ms: u64) {
+    pub(crate) fn pause_client(&mut self, client: usize, duration_ms: u64) {
         self.clients[client].resume_ns = self.now_ns + duration_ms * NS_PER_MS;
     }
 
-    pub fn crash_client(&mut self, client: usize) {
+    pub(crate) fn crash_client(&mut self, client: usize) {
         self.clients[client].resume_ns = u64::MAX;
         (0..self.clients[client].homes.len())
             .for_each(|home_index| self.disconnect(client, home_index));
     }
 
-    pub fn crash_relay(&mut self, relay: usize) {
+    pub(crate) fn crash_relay(&mut self, relay: usize) {
         self.relays[relay].resume_ns = u64::MAX;
         self.reconnect_clients(relay);
     }
 
     /// Replaces a relay by one with another clock and fresh keys, which then reads its flow.
-    pub fn restart_relay(&mut self, relay: usize) {
+    pub(crate) fn restart_relay(&mut self, relay: usize) {
         self.relays[relay] = self.build_relay(relay);
         self.key_id = self.key_id.wrapping_add(1);
         for (sender, receiver) in (0..RELAY_COUNT).flat_map(|peer| [(relay, peer), (peer, relay)]) {
@@ -263,24 +267,24 @@ impl Harness {
         self.reconnect_clients(relay);
     }
 
-    pub fn broadcast_control(&mut self, input: EdgeInput) {
+    pub(crate) fn broadcast_control(&mut self, input: EdgeInput) {
         (0..RELAY_COUNT)
             .for_each(|relay| self.queue_input(relay, 0, RelayInput::Control(input.clone())));
         self.run_ms(1);
     }
 
-    pub fn set_down_links(&mut self, relay_pairs: &[(u16, u16)]) {
+    pub(crate) fn set_down_links(&mut self, relay_pairs: &[(u16, u16)]) {
         let mut links: Vec<_> =
             relay_pairs.iter().map(|&(a, b)| find_direction(a, b).to_link()).collect();
         links.sort();
         self.broadcast_control(EdgeInput::LinkState { down_links: links.into() });
     }
 
-    pub fn queue_input(&mut self, relay: usize, delay_ms: u64, input: RelayInput) {
+    pub(crate) fn queue_input(&mut self, relay: usize, delay_ms: u64, input: RelayInput) {
         self.relays[relay].inbox.push((self.now_ns + delay_ms * NS_PER_MS, input));
     }
 
-    pub fn get_payloads(&self, client: usize) -> Vec<Bytes> {
+    pub(crate) fn get_payloads(&self, client: usize) -> Vec<Bytes> {
         self.clients[client]
             .deliveries
             .iter()
@@ -288,12 +292,12 @@ impl Harness {
             .collect()
     }
 
-    pub fn iter_events(&self, client: usize) -> impl Iterator<Item = &EndpointEvent> {
+    pub(crate) fn iter_events(&self, client: usize) -> impl Iterator<Item = &EndpointEvent> {
         self.clients[client].events.iter().map(|(_, event)| event)
     }
 
     /// Returns the outcomes in the order of message and leg.
-    pub fn get_outcomes(&self, client: usize) -> Vec<Outcome> {
+    pub(crate) fn get_outcomes(&self, client: usize) -> Vec<Outcome> {
         let mut outcomes: Vec<_> = self
             .iter_events(client)
             .filter_map(|event| match *event {
@@ -307,7 +311,7 @@ impl Harness {
         outcomes.into_iter().map(|(_, outcome)| outcome).collect()
     }
 
-    pub fn get_rejections(&self, client: usize) -> Vec<Rejection> {
+    pub(crate) fn get_rejections(&self, client: usize) -> Vec<Rejection> {
         self.iter_events(client)
             .filter_map(|event| {
                 if let EndpointEvent::Rejected { rejection, .. } = event {
@@ -319,7 +323,7 @@ impl Harness {
             .collect()
     }
 
-    pub fn get_states(&self, client: usize) -> Vec<FlowState> {
+    pub(crate) fn get_states(&self, client: usize) -> Vec<FlowState> {
         self.iter_events(client)
             .filter_map(|event| {
                 if let EndpointEvent::FlowState { state, .. } = event { Some(*state) } else { None }

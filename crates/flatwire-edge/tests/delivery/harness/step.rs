@@ -10,7 +10,7 @@ use rand::RngExt;
 
 use super::{Condition, FLOW, Harness, RelayInput, SentRecord};
 
-pub const TICK_NS: u64 = 100 * NS_PER_US;
+pub(crate) const TICK_NS: u64 = 100 * NS_PER_US;
 
 impl Harness {
     pub(super) fn run_tick(&mut self) {

@@ -2,11 +2,11 @@
 
 use flatwire_model::*;
 
-pub const RELAY_COUNT: usize = 5;
-pub const FLOW: FlowId = FlowId(7);
-pub const BOUND_MS: u64 = 40;
+pub(crate) const RELAY_COUNT: usize = 5;
+pub(crate) const FLOW: FlowId = FlowId(7);
+pub(crate) const BOUND_MS: u64 = 40;
 
-pub fn build_network() -> Network {
+pub(crate) fn build_network() -> Network {
     let mut network = Network::default();
     let site = Site { name: "site".into(), is_control_center: false, x_km: 0.0, y_km: 0.0 };
     let site = network.add_site(site).unwrap();
@@ -32,12 +32,12 @@ pub fn build_network() -> Network {
     network
 }
 
-pub fn find_direction(sender: u16, receiver: u16) -> DirectedLinkId {
+pub(crate) fn find_direction(sender: u16, receiver: u16) -> DirectedLinkId {
     build_network().find_direction(RelayId(sender), RelayId(receiver)).unwrap()
 }
 
 /// Builds a route from the relay indices of its paths.
-pub fn build_route(paths: &[&[u16]]) -> Route {
+pub(crate) fn build_route(paths: &[&[u16]]) -> Route {
     let build_hop =
         |pair: &[u16]| Hop { direction: find_direction(pair[0], pair[1]), budget: BudgetIndex(4) };
     let build_path = |relays: &&[u16]| Path {
@@ -49,7 +49,7 @@ pub fn build_route(paths: &[&[u16]]) -> Route {
 }
 
 /// Builds a grant for bursts of 4 messages of up to 1,000 bytes, at 100 messages a second.
-pub fn build_grant(source: &str, legs: Vec<(&str, Vec<Route>)>) -> Grant {
+pub(crate) fn build_grant(source: &str, legs: Vec<(&str, Vec<Route>)>) -> Grant {
     let network = build_network();
     let legs: Vec<Leg> = legs
         .into_iter()
@@ -69,12 +69,12 @@ pub fn build_grant(source: &str, legs: Vec<(&str, Vec<Route>)>) -> Grant {
 }
 
 /// Routes 0>2 and 0>4>2.
-pub fn build_single_homed_grant() -> Grant {
+pub(crate) fn build_single_homed_grant() -> Grant {
     build_grant("source", vec![("sink", vec![build_route(&[&[0, 2]]), build_route(&[&[0, 4, 2]])])])
 }
 
 /// Routes 0>2 and 1>3.
-pub fn build_dual_homed_grant() -> Grant {
+pub(crate) fn build_dual_homed_grant() -> Grant {
     build_grant(
         "dual_source",
         vec![("dual_sink", vec![build_route(&[&[0, 2]]), build_route(&[&[1, 3]])])],

@@ -9,7 +9,7 @@ use flatwire_report::captures::{
 };
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// A lab output directory, a directory of captures, or one file named A__B.pcap or A__B.pcapng
     path: PathBuf,
     /// The published schedules [default: schedule.csv in or above PATH]
@@ -50,7 +50,7 @@ fn find_captures(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
 }
 
 /// Prints a report for each capture and returns whether all passed.
-pub fn audit_captures(arguments: &Arguments) -> anyhow::Result<bool> {
+pub(crate) fn audit_captures(arguments: &Arguments) -> anyhow::Result<bool> {
     let Arguments { path, schedule, windows, outages, sensitivity, line_rate_bps, json } =
         arguments;
     let paths = find_captures(path)?;

@@ -7,7 +7,7 @@ use flatwire_report::history::audit_history_files;
 use flatwire_scenario::Scenario;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// The scenario directory
     scenario: PathBuf,
     /// The directory with history.csv and admissions.csv
@@ -21,7 +21,7 @@ pub struct Arguments {
 }
 
 /// Prints the report and returns whether every promise held.
-pub fn audit_history(arguments: &Arguments) -> anyhow::Result<bool> {
+pub(crate) fn audit_history(arguments: &Arguments) -> anyhow::Result<bool> {
     let scenario = Scenario::read(&arguments.scenario)?;
     let clock_error_ns = u64::from(arguments.clock_error_us) * NS_PER_US;
     let report = audit_history_files(&scenario, &arguments.output_directory, clock_error_ns)?;

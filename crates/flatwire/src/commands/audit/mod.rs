@@ -6,21 +6,21 @@ mod history;
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Check captures and histories against the promises
     #[command(subcommand)]
     Audit(AuditCommand),
 }
 
 #[derive(clap::Subcommand)]
-pub enum AuditCommand {
+pub(crate) enum AuditCommand {
     /// Check packet captures against the published schedule (P1)
     Capture(capture::Arguments),
     /// Check what clients saw against the admission and delivery promises (P2, P3, P4)
     History(history::Arguments),
 }
 
-pub fn run_command(Command::Audit(command): Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(Command::Audit(command): Command) -> anyhow::Result<ExitCode> {
     let has_passed = match command {
         AuditCommand::Capture(arguments) => capture::audit_captures(&arguments)?,
         AuditCommand::History(arguments) => history::audit_history(&arguments)?,

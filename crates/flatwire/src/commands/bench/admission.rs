@@ -8,7 +8,7 @@ use flatwire_bench::admission::{Arguments, OpenSummary, Report, run_benchmark};
 use crate::output::{print_json, print_table};
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Measure flow setups on a real cluster: rate, latency, leader crash, restart and overload
     Admission {
         #[command(flatten)]
@@ -19,7 +19,7 @@ pub enum Command {
     },
 }
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let Command::Admission { arguments, json } = command;
     let report =
         flatwire_lab::run_until_interrupted(run_benchmark(std::env::current_exe()?, &arguments))?

@@ -9,7 +9,7 @@ use flatwire_api_bench::{Arguments, Case, Report, run_benchmark, run_limit_case}
 use crate::output::{format_ms, print_json, print_table};
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Measure the client API on a real cluster: latency, simultaneous alarms and relay memory
     Api {
         #[command(flatten)]
@@ -20,7 +20,7 @@ pub enum Command {
     },
 }
 
-pub fn run_command(Command::Api { arguments, json }: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(Command::Api { arguments, json }: Command) -> anyhow::Result<ExitCode> {
     if let Some(cases) = &arguments.at_limit {
         let cases = if cases.is_empty() { Case::value_variants() } else { cases };
         return run_limit_cases(&arguments, cases, json);

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use flatwire_baselines::{CapacityOptions, Scheme, measure_capacity};
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Count admitted 40 ms flows against FIFO and WFQ under the same cover bandwidth
     Capacity {
         /// Print one JSON object
@@ -29,7 +29,7 @@ pub enum Command {
     },
 }
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let Command::Capacity { json, relays, seed, grids, cover_mbps, variations } = command;
     let extra_schemes = Scheme::VARIATIONS.into_iter().filter(|_| variations);
     let report = measure_capacity(&CapacityOptions {

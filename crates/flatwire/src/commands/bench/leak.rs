@@ -22,13 +22,13 @@ use flatwire_scenario::output::{WindowRow, write_windows};
 const MAX_DURATION_S: u64 = 4 * 3_600;
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Switch calm and storm at random on a real cluster, and test whether captures reveal which
     Leak(Arguments),
 }
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// Number of blocks, half of them storms
     #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(2..=MAX_DURATION_S))]
     blocks: u64,
@@ -89,7 +89,7 @@ async fn record_experiment(
     Ok((recording.run_info, audit_history_files(&scenario, output_directory, 0)?))
 }
 
-pub fn run_command(Command::Leak(arguments): Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(Command::Leak(arguments): Command) -> anyhow::Result<ExitCode> {
     let duration_s = arguments.blocks * arguments.block_s;
     anyhow::ensure!(
         duration_s <= MAX_DURATION_S,

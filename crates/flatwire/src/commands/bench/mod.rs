@@ -10,7 +10,7 @@ use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "one value exists per process")]
-pub enum Command {
+pub(crate) enum Command {
     #[command(flatten)]
     Relay(relay::Command),
     #[command(flatten)]
@@ -23,7 +23,7 @@ pub enum Command {
     Api(api::Command),
 }
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Relay(command) => relay::run_command(command),
         Command::Leak(command) => leak::run_command(command),

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use flatwire_bench::relay::{Options, run_benchmark};
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Measure the cell rate and schedule accuracy of one relay core (needs root).
     Relay {
         #[command(flatten)]
@@ -16,7 +16,7 @@ pub enum Command {
     },
 }
 
-pub fn run_command(Command::Relay { options, json }: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(Command::Relay { options, json }: Command) -> anyhow::Result<ExitCode> {
     let report = run_benchmark(&options)?;
     if json {
         println!("{}", serde_json::to_string(&report)?);

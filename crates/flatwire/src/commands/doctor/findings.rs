@@ -17,14 +17,14 @@ const RECOMMENDED_SOCKET_BUFFER_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Severity {
+pub(crate) enum Severity {
     Ok,
     Warning,
     Failure,
 }
 
 #[derive(Serialize)]
-pub struct Finding {
+pub(crate) struct Finding {
     pub check: &'static str,
     pub severity: Severity,
     pub detail: String,
@@ -42,7 +42,7 @@ fn classify_jitter(max_error_ns: u64, late_cells_per_million: u64) -> Severity {
     }
 }
 
-pub fn check_pacing(links: &[CaptureReport]) -> [Finding; 2] {
+pub(crate) fn check_pacing(links: &[CaptureReport]) -> [Finding; 2] {
     let totals = links.iter().map(|link| &link.total);
     let cell_count: u64 = totals.clone().map(|total| total.cell_count).sum();
     let late_count: u64 = totals.clone().map(|total| total.off_schedule_count).sum();
@@ -71,7 +71,7 @@ pub fn check_pacing(links: &[CaptureReport]) -> [Finding; 2] {
 }
 
 /// Warns if the host is slower than an inventory without `speed_percent` assumes.
-pub fn check_speed(speed_percent: u64) -> Finding {
+pub(crate) fn check_speed(speed_percent: u64) -> Finding {
     let (severity, advice) = if speed_percent >= DEFAULT_SPEED_PERCENT.into() {
         (Severity::Ok, "may")
     } else {
@@ -90,7 +90,7 @@ fn check_capability(check: &'static str, is_available: bool, remedy: &str) -> Fi
     Finding { check, severity, detail: detail.to_owned() }
 }
 
-pub fn check_host(pacer: PacerStatus) -> anyhow::Result<Vec<Finding>> {
+pub(crate) fn check_host(pacer: PacerStatus) -> anyhow::Result<Vec<Finding>> {
     let socket = UdpSocket::bind("127.0.0.1:0")?;
     let has_offloads = setsockopt(&socket, sockopt::UdpGsoSegment, &512)
         .and(setsockopt(&socket, sockopt::UdpGroSegment, &true))

@@ -1,10 +1,10 @@
 //! The options that say how an endpoint attaches.
 
 use flatwire_client::ConnectOptions;
-pub use flatwire_daemon::{RelayArguments, run_async};
+pub(crate) use flatwire_daemon::{RelayArguments, run_async};
 
 #[derive(clap::Args)]
-pub struct EndpointArguments {
+pub(crate) struct EndpointArguments {
     /// The endpoint to act as
     #[arg(long, value_name = "NAME", env = "FLATWIRE_ENDPOINT")]
     endpoint: String,
@@ -14,7 +14,7 @@ pub struct EndpointArguments {
 
 impl EndpointArguments {
     /// Returns the options with which the endpoint attaches.
-    pub fn to_connect_options(&self) -> anyhow::Result<ConnectOptions> {
+    pub(crate) fn to_connect_options(&self) -> anyhow::Result<ConnectOptions> {
         self.relay.to_connect_options(&self.endpoint)
     }
 }

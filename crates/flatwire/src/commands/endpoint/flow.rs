@@ -18,7 +18,7 @@ const SETTLING_TIMEOUT: Duration = Duration::from_secs(1);
 const SETTLING_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Reserve routes for a flow, and print its bound; exits 1 if the request is refused
     Open {
         /// Unique among the endpoint's flows; repeating a request returns the same flow
@@ -55,7 +55,7 @@ pub enum Command {
 }
 
 #[derive(clap::Args)]
-pub struct ContractArguments {
+pub(crate) struct ContractArguments {
     /// A destination endpoint; may be repeated
     #[arg(long = "to", value_name = "ENDPOINT", required = true)]
     destinations: Vec<String>,
@@ -94,7 +94,7 @@ impl ContractArguments {
     }
 }
 
-pub async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+pub(crate) async fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Open { name, contract, json, connection } => {
             let options = contract.into_options()?;

@@ -10,7 +10,7 @@ use super::connection::EndpointArguments;
 use crate::output::print_json;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// Exit after this many messages
     #[arg(long)]
     count: Option<u64>,
@@ -21,7 +21,7 @@ pub struct Arguments {
     connection: EndpointArguments,
 }
 
-pub async fn receive_messages(arguments: Arguments) -> anyhow::Result<ExitCode> {
+pub(crate) async fn receive_messages(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let client =
         Client::connect(arguments.connection.to_connect_options()?.enable_receiving()).await?;
     eprintln!("receiving as {}", client.get_endpoint());

@@ -24,7 +24,7 @@ const MAX_OUTSTANDING_MESSAGE_COUNT: usize = 4_096;
 type Submission = Result<PendingMessage, Rejection>;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// The name given to `flow open`
     flow: String,
     /// The messages; by default each line of standard input is one. They are paced to the flow's rate
@@ -39,7 +39,7 @@ pub struct Arguments {
     connection: EndpointArguments,
 }
 
-pub async fn send_messages(arguments: Arguments) -> anyhow::Result<ExitCode> {
+pub(crate) async fn send_messages(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let payloads = open_payloads(arguments.messages, arguments.file.as_deref())?;
     let client = Client::connect(arguments.connection.to_connect_options()?).await?;
     let flow = client.attach_flow(&arguments.flow).await;

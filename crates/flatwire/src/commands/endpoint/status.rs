@@ -14,7 +14,7 @@ use super::connection::RelayArguments;
 use crate::output::{format_ms, print_json, print_table};
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// Another relay to query, through the overlay
     name: Option<String>,
     /// Print JSON, with all counters
@@ -33,7 +33,7 @@ struct PlannerRow {
     status: Option<PlannerStatus>,
 }
 
-pub async fn print_status(arguments: Arguments) -> anyhow::Result<ExitCode> {
+pub(crate) async fn print_status(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let client = arguments.connection.to_management_client()?;
     let relay = match &arguments.name {
         Some(name) => client.get_relay_status(name).await?,

@@ -20,7 +20,7 @@ const EXIT_INTERRUPTED: u8 = 130;
 const DEFAULT_RUN_CAPTURE_COUNT: usize = 4;
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Start a scenario's relays and planners, replay it, and check the promises
     Run {
         /// The scenario directory
@@ -49,7 +49,7 @@ pub enum Command {
     Merge(MergeArguments),
 }
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Bundle(arguments) => {
             write_bundle(&arguments)?;
@@ -79,7 +79,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 /// Plans and runs `scenario` with a progress bar, and prints the verdicts.
-pub fn run_and_print_report(
+pub(crate) fn run_and_print_report(
     mut scenario: Scenario,
     arguments: &ClusterArguments,
     output_directory: &Path,

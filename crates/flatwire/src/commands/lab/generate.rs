@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use flatwire_scenario::generate::{GenerateOptions, generate_scenario};
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Write a scenario: a grid with the reference load, a storm and a relay crash
     Generate {
         #[command(flatten)]
@@ -17,7 +17,7 @@ pub enum Command {
     },
 }
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let Command::Generate { options, output_directory } = command;
     let scenario = generate_scenario(&options)?;
     scenario.write(&output_directory)?;

@@ -6,11 +6,11 @@ mod simulate;
 
 use std::process::ExitCode;
 
-pub use cluster::run_and_print_report;
+pub(crate) use cluster::run_and_print_report;
 
 #[derive(clap::Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "one value exists per process")]
-pub enum Command {
+pub(crate) enum Command {
     #[command(flatten)]
     Generate(generate::Command),
     #[command(flatten)]
@@ -21,7 +21,7 @@ pub enum Command {
     Helper(flatwire_lab::HelperCommand),
 }
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Generate(command) => generate::run_command(command),
         Command::Cluster(command) => cluster::run_command(command),

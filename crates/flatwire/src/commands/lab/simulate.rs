@@ -23,7 +23,7 @@ thread_local! {
 }
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Replay a scenario in virtual time, in one process, and check the promises
     Simulate(SimulateArguments),
     /// Simulate random topologies, loads and fault plans, one for each seed
@@ -31,7 +31,7 @@ pub enum Command {
 }
 
 #[derive(clap::Args)]
-pub struct SimulateArguments {
+pub(crate) struct SimulateArguments {
     /// The scenario directory
     scenario: PathBuf,
     /// Where to write the history, the admissions and the report
@@ -47,7 +47,7 @@ pub struct SimulateArguments {
 }
 
 #[derive(clap::Args)]
-pub struct SweepArguments {
+pub(crate) struct SweepArguments {
     /// The first seed
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -65,7 +65,7 @@ pub struct SweepArguments {
     planted_bug: Option<PlantedBug>,
 }
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     // Events carry virtual time, and a trace needs every line, so there is no rate limit.
     if let Ok(filter) = EnvFilter::try_from_default_env() {
         tracing_subscriber::fmt()

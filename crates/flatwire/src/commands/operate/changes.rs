@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use flatwire_model::{AdminState, CircuitEntry, Link, Network, RelayId};
 
 /// Describes each element that `next` adds or changes.
-pub fn describe_changes(current: &Network, next: &Network) -> Vec<String> {
+pub(crate) fn describe_changes(current: &Network, next: &Network) -> Vec<String> {
     let format_link = |link: &Link| link.relays.map(|relay| &*next.get_relay(relay).name).join(">");
     let settings = [
         ("policy", current.policy != next.policy),
@@ -80,7 +80,7 @@ fn compare_elements<T: PartialEq>(
 
 /// Names the endpoints that have no home relay in the grid's largest connected part once all
 /// draining relays and links are switched off.
-pub fn list_cut_off_endpoints(network: &Network) -> Vec<&str> {
+pub(crate) fn list_cut_off_endpoints(network: &Network) -> Vec<&str> {
     let components =
         network.planners.iter().map(|planner| find_reachable_relays(network, planner.relay));
     let connected = components.max_by_key(BTreeSet::len).unwrap_or_default();

@@ -9,14 +9,14 @@ use flatwire_setup::clear_refusal;
 use crate::commands::endpoint::connection::RelayArguments;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// The file to create or replace
     network_file: PathBuf,
     #[command(flatten)]
     relay: RelayArguments,
 }
 
-pub async fn fetch_network(arguments: Arguments) -> anyhow::Result<ExitCode> {
+pub(crate) async fn fetch_network(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let network = arguments.relay.to_management_client()?.fetch_committed_network().await?;
     network.write(&arguments.network_file)?;
     clear_refusal(&arguments.network_file)?;

@@ -9,7 +9,7 @@ use flatwire_relay::LogCursor;
 use crate::commands::endpoint::connection::RelayArguments;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// The relay whose records to print
     name: String,
     /// Keep printing new records
@@ -19,7 +19,7 @@ pub struct Arguments {
     relay: RelayArguments,
 }
 
-pub async fn print_logs(arguments: Arguments) -> anyhow::Result<ExitCode> {
+pub(crate) async fn print_logs(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let client = arguments.relay.to_management_client()?;
     let mut cursor = LogCursor::default();
     loop {

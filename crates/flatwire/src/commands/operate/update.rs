@@ -30,7 +30,7 @@ struct UpdateArguments {
 }
 
 #[derive(clap::Args)]
-pub struct PublishArguments {
+pub(crate) struct PublishArguments {
     /// The signed network file
     network_file: PathBuf,
     /// Remove relays, links and endpoints that flows still use, and revoke keys of running relays
@@ -41,7 +41,7 @@ pub struct PublishArguments {
 }
 
 #[derive(clap::Args)]
-pub struct DrainArguments {
+pub(crate) struct DrainArguments {
     /// The relay to drain
     name: String,
     /// The signed network file in effect, which is replaced by the next version
@@ -57,7 +57,7 @@ pub struct DrainArguments {
     update: UpdateArguments,
 }
 
-pub async fn publish_file(arguments: PublishArguments) -> anyhow::Result<ExitCode> {
+pub(crate) async fn publish_file(arguments: PublishArguments) -> anyhow::Result<ExitCode> {
     let next = SignedNetwork::read(&arguments.network_file)?;
     let client = arguments.update.relay.to_management_client()?;
     let current = client.get_network().await?;
@@ -104,7 +104,7 @@ async fn discard_version(
     Ok(())
 }
 
-pub async fn drain_relay(arguments: DrainArguments) -> anyhow::Result<ExitCode> {
+pub(crate) async fn drain_relay(arguments: DrainArguments) -> anyhow::Result<ExitCode> {
     let DrainArguments { name, network_file, authority_key, undo, update } = arguments;
     let authority_key = SecretKey::read(&authority_key, KeyKind::Authority)?;
     let stored = read_accepted_version(&network_file)?;

@@ -11,7 +11,7 @@ use flatwire_model::{FlowClass, FlowSpec, Network, Protection};
 #[derive(clap::Args)]
 #[command(next_help_heading = "Dry run")]
 #[group(requires = "dry_run")]
-pub struct Request {
+pub(crate) struct Request {
     /// Explain one request instead of writing the plan; exits with 1 if it is refused
     #[arg(long)]
     dry_run: bool,
@@ -67,7 +67,11 @@ impl Request {
     }
 }
 
-pub fn run_request(request: &Request, plan: Plan, flows: &[Flow]) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_request(
+    request: &Request,
+    plan: Plan,
+    flows: &[Flow],
+) -> anyhow::Result<ExitCode> {
     let network = Arc::new(plan.network);
     let mut decisions = flows.iter().zip(plan.outcomes);
     let (spec, outcome) = if let Some(name) = &request.flow {

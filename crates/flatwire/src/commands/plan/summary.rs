@@ -10,7 +10,7 @@ use flatwire_model::Protection;
 
 const MAX_PRINTED_ROW_COUNT: usize = 10;
 
-pub fn print_cover(plan: &Plan, least_cover_bps: u64) {
+pub(crate) fn print_cover(plan: &Plan, least_cover_bps: u64) {
     let network = &plan.network;
     let (mut leased_bps, mut site_bps, mut max_cell_rate) = (0, 0, 0.0_f64);
     for relay in &network.relays {
@@ -32,7 +32,7 @@ pub fn print_cover(plan: &Plan, least_cover_bps: u64) {
     }
 }
 
-pub fn print_admissions(plan: &Plan, flows: &[Flow]) {
+pub(crate) fn print_admissions(plan: &Plan, flows: &[Flow]) {
     let mut classes: BTreeMap<_, Vec<Option<Protection>>> = BTreeMap::new();
     for (flow, outcome) in flows.iter().zip(&plan.outcomes) {
         let protection = outcome.is_ok().then_some(flow.spec.protection);
@@ -64,7 +64,10 @@ pub fn print_admissions(plan: &Plan, flows: &[Flow]) {
     }
 }
 
-pub fn report_restoration_gaps(output_directory: &Path, plan: &Plan) -> Result<(), FileError> {
+pub(crate) fn report_restoration_gaps(
+    output_directory: &Path,
+    plan: &Plan,
+) -> Result<(), FileError> {
     let rows = (plan.restoration_gaps.iter()).map(|gap| {
         (&plan.network.get_relay(gap.relay).name, gap.flow_count, gap.capacity_limited_count)
     });
@@ -79,7 +82,7 @@ pub fn report_restoration_gaps(output_directory: &Path, plan: &Plan) -> Result<(
     write_table(&output_directory.join("restoration_gaps.csv"), &header, rows)
 }
 
-pub fn report_upgrades(
+pub(crate) fn report_upgrades(
     output_directory: &Path,
     plan: &Plan,
     upgrades: Option<&Upgrades>,

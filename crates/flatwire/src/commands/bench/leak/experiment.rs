@@ -24,7 +24,7 @@ const OUTAGE_NS: u64 = 400 * NS_PER_MS;
 
 /// A relay whose links can be watched. The discriminant is its identifier.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-pub enum Role {
+pub(crate) enum Role {
     Ingress = 2,
     ControlCenter = 4,
     Transit = 7,
@@ -38,7 +38,7 @@ impl Role {
     }
 }
 
-pub struct Experiment {
+pub(crate) struct Experiment {
     /// Has its schedules.
     pub scenario: Scenario,
     /// In replay time.
@@ -47,7 +47,7 @@ pub struct Experiment {
     pub options: ClusterOptions,
 }
 
-pub fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Experiment> {
+pub(crate) fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Experiment> {
     let load_options = GenerateOptions {
         relay_count: RELAY_COUNT,
         seed,

@@ -17,7 +17,7 @@ const MIN_CAPACITY_FACTOR: u64 = 2;
 /// The plan has capacity for 0.4 s of setups, and a flow that is opened and released slowly holds its
 /// reservation for longer. So all links get more capacity, and those that `watched_relays` do not
 /// send on get fewer slots, which leaves more CPU time to the planners.
-pub fn add_setup_headroom(network: &mut Network, watched_relays: &[RelayId]) {
+pub(crate) fn add_setup_headroom(network: &mut Network, watched_relays: &[RelayId]) {
     for direction in Vec::from_iter(network.iter_directions()) {
         let planned = network.get_schedule(direction);
         let planned_rate = planned.cells_per_second() * f64::from(planned.cell_bytes);
@@ -35,7 +35,12 @@ pub fn add_setup_headroom(network: &mut Network, watched_relays: &[RelayId]) {
 }
 
 /// Makes `relay` send and receive at least `cells_per_second`, divided equally among its links.
-pub fn set_cell_rate(network: &mut Network, relay: RelayId, cells_per_second: u64, period_us: u32) {
+pub(crate) fn set_cell_rate(
+    network: &mut Network,
+    relay: RelayId,
+    cells_per_second: u64,
+    period_us: u32,
+) {
     let ports = network.get_relay(relay).ports.clone();
     let mut schedule = Schedule { period_us, ..Schedule::default() };
     schedule.cells_per_slot =
