@@ -7,11 +7,15 @@ use std::time::Duration;
 
 use flatwire_flow::Bytes;
 use flatwire_flow::api::{ClientRequest, RelayEvent};
+use flatwire_sys::local_stream::LocalStream;
 use futures_util::StreamExt;
 use futures_util::future::ready;
+use hyper_util::rt::TokioIo;
 use serde::{Deserialize, Serialize};
+use tokio::net::UnixStream;
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status, Streaming};
+use tower::service_fn;
 
 use crate::error::{ConnectError, describe_root_cause};
 use crate::tls::{PinnedVerifier, read_identity};
@@ -82,7 +86,7 @@ impl RelayChannel {
     pub fn new(address: impl Into<RelayAddress>) -> Result<Self, ConnectError> {
         let address = address.into();
         let endpoint = match &address {
-            RelayAddress::Unix(_) => Endpoint::from_shared(format!("unix://{address}")),
+            RelayAddress::Unix(_) => Ok(Endpoint::from_static("http://localhost")),
             RelayAddress::Tls(tls) => {
                 let verifier = PinnedVerifier::new(&tls.relay_certificate_file)?;
                 let config = ClientTlsConfig::new()
@@ -103,8 +107,12 @@ impl RelayChannel {
         })?;
         let endpoint =
             endpoint.initial_stream_window_size(EVENT_WINDOW_BYTES).max_frame_size(MAX_FRAME_BYTES);
-        let client =
-            RelayClient::new(endpoint.connect_lazy()).max_decoding_message_size(MAX_REPLY_BYTES);
+        let channel = match address.clone() {
+            RelayAddress::Unix(path) => endpoint
+                .connect_with_connector_lazy(service_fn(move |_| connect_socket(path.clone()))),
+            RelayAddress::Tls(_) => endpoint.connect_lazy(),
+        };
+        let client = RelayClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
         Ok(Self { address: address.to_string().into(), client })
     }
 
@@ -132,6 +140,10 @@ impl RelayChannel {
     pub fn get_address(&self) -> &str {
         &self.address
     }
+}
+
+async fn connect_socket(path: PathBuf) -> std::io::Result<TokioIo<LocalStream>> {
+    LocalStream::new(UnixStream::connect(path).await?).map(TokioIo::new)
 }
 
 /// The receiving half of a raw stream.

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use flatwire_model::{ControlDatagram, PlannerId};
+use flatwire_sys::local_stream::LocalStream;
 use futures_util::{SinkExt, StreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
@@ -161,11 +162,11 @@ fn decode_version(frame: &[u8]) -> io::Result<Option<SignedNetwork>> {
 
 /// Copies datagrams between `stream` and the channels, until one of the three is closed.
 pub async fn exchange_datagrams(
-    mut stream: UnixStream,
+    stream: UnixStream,
     outbound: &mut Receiver<ControlDatagram>,
     inbound: &Sender<ControlDatagram>,
 ) -> io::Result<()> {
-    let (reader, writer) = stream.split();
+    let (reader, writer) = tokio::io::split(LocalStream::new(stream)?);
     let codec = *LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES);
     let (mut reader, mut writer) = (codec.new_read(reader), codec.new_write(writer));
     let read_datagrams = async {

@@ -6,6 +6,7 @@
 pub mod clock;
 pub mod ethernet;
 pub mod interrupts;
+pub mod local_stream;
 pub mod memory;
 pub mod notifier;
 pub mod priority;

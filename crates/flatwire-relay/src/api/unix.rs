@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use flatwire_sys::local_stream::LocalStream;
 use futures_util::{Stream, StreamExt};
 use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
@@ -21,12 +22,13 @@ const MAX_UNKNOWN_CONNECTION_COUNT: usize = 16;
 pub fn bind_api_socket(
     path: &Path,
     driver: SharedDriver,
-) -> anyhow::Result<impl Stream<Item = io::Result<GatedStream<UnixStream>>> + use<>> {
+) -> anyhow::Result<impl Stream<Item = io::Result<GatedStream<LocalStream>>> + use<>> {
     let scheduler = driver.lock().read_scheduler.clone();
     let unknown_permits = Arc::new(Semaphore::new(MAX_UNKNOWN_CONNECTION_COUNT));
     let admit_connection = move |stream: UnixStream| {
         let user_id = stream.peer_cred().ok()?.uid();
-        let mut stream = GatedStream::new(stream, Some(user_id), scheduler.clone());
+        let mut stream =
+            GatedStream::new(LocalStream::new(stream).ok()?, Some(user_id), scheduler.clone());
         if !driver.lock().access.has_principal(Identity::UnixUser(user_id)) {
             let permit = unknown_permits.clone().try_acquire_owned().inspect_err(|_| {
                 tracing::warn!(
