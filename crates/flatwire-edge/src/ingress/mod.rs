@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_flow::prefetch_entries;
-use flatwire_model::{EndpointId, FlowId, Grant};
+use flatwire_model::{EndpointId, FlowId, Grant, NS_PER_MS};
 use rustc_hash::FxHashMap;
 
 use self::claim::Claim;
@@ -22,6 +22,9 @@ pub(crate) use self::route::LocalFragment;
 use self::status::Scan;
 use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
 use crate::{ConnectionId, WaitLimit};
+
+/// Deletions are rounded up to a multiple of this, so that they share a wake-up.
+const DELETION_RESOLUTION_NS: u64 = 100 * NS_PER_MS;
 
 /// A claim may precede the flow's installation, and then its source is not known. With the endpoint
 /// in the key, no endpoint can fence another's session.
@@ -78,8 +81,9 @@ impl Ingress {
 
     pub fn remove_flow(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
         if let Some(flow) = self.flows.get_mut(&id) {
+            let end_ns = now_ns + flow.grant.bound_ns + RETENTION_NS;
             let deletion_ns =
-                *flow.deletion_ns.get_or_insert(now_ns + flow.grant.bound_ns + RETENTION_NS);
+                *flow.deletion_ns.get_or_insert(end_ns.next_multiple_of(DELETION_RESOLUTION_NS));
             self.timeouts.insert((deletion_ns, id));
             self.update_flow_state(context, now_ns, id);
         }

@@ -7,9 +7,11 @@ use flatwire_model::NS_PER_MS;
 use flatwire_node::ConnectionId;
 use rustc_hash::FxHashSet;
 
-/// Least time between two writes of deferrable events to one connection. A write and the wake-up
-/// that it causes cost more than ten messages.
+/// The time from a round of writes of deferrable events to the next, for each connection that it
+/// wrote. A write and the wake-up that it causes cost more than ten messages.
 const FLUSH_INTERVAL_NS: u64 = 4 * NS_PER_MS;
+/// The longest time between two rounds. It is small against the 200 ms after which a client pings.
+const MAX_ROUND_INTERVAL_NS: u64 = 40 * NS_PER_MS;
 
 /// A FIFO queue without duplicates.
 #[derive(Default)]
@@ -54,7 +56,8 @@ impl FlushQueue {
         }
         if self.due_count == 0 && self.poll_timeout(is_burst)? <= now_ns {
             self.due_count = self.deferrable.order.len();
-            self.next_round_ns = now_ns + FLUSH_INTERVAL_NS;
+            self.next_round_ns =
+                now_ns + MAX_ROUND_INTERVAL_NS.min(self.due_count as u64 * FLUSH_INTERVAL_NS);
         }
         self.due_count = self.due_count.checked_sub(1)?;
         self.deferrable.pop_connection()
@@ -93,5 +96,16 @@ mod tests {
         assert_eq!(queue.poll_timeout(false), Some(FLUSH_INTERVAL_NS));
         assert_eq!(drain_queue(&mut queue, FLUSH_INTERVAL_NS, false), [1]);
         assert_eq!(queue.poll_timeout(false), None);
+    }
+
+    #[test]
+    fn rounds_that_write_more_connections_are_less_frequent() {
+        for (count, expected_ns) in [(3, 3 * FLUSH_INTERVAL_NS), (400, MAX_ROUND_INTERVAL_NS)] {
+            let mut queue = FlushQueue::default();
+            (0..count).for_each(|id| queue.push_connection(ConnectionId(id), Priority::Deferrable));
+            assert_eq!(drain_queue(&mut queue, 0, false), Vec::from_iter(0..count));
+            queue.push_connection(ConnectionId(0), Priority::Deferrable);
+            assert_eq!(queue.poll_timeout(false), Some(expected_ns));
+        }
     }
 }
