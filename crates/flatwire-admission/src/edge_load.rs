@@ -14,13 +14,13 @@ use crate::demand::Traffic;
 
 /// The time of a record that starts or ends at a relay with a `speed_percent` of 100. This and the
 /// next costs are from journal/relay-processing-time.md.
-const RECORD_COST_NS: u64 = 4_250;
-/// The same for a trip, which is logged and is not batched with other records.
-const TRIP_RECORD_COST_NS: u64 = 8_000;
+const RECORD_COST_NS: u64 = 2_200;
+/// The same for a trip, which is logged and has a spare copy.
+const TRIP_RECORD_COST_NS: u64 = 6_000;
 /// The further time for each byte of a record's body.
 const BYTE_COST_NS: u64 = 2;
 /// The time for one read from, or write to, an endpoint's connection.
-const CONNECTION_COST_NS: u64 = 40_000;
+const CONNECTION_COST_NS: u64 = 50_000;
 /// The ratio of a relay's time to the time that may be booked.
 const RESERVE_FACTOR: u64 = 2;
 /// The part of the bookable time that flows other than trips may take together.

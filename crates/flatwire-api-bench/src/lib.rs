@@ -276,11 +276,10 @@ async fn open_flow(
     let deadline = Instant::now() + OPEN_TIMEOUT;
     loop {
         match device.open_flow(name, options.clone()).await {
-            Err(OperationError::Refused(Refusal::NoRoute { .. } | Refusal::Overloaded))
-                if Instant::now() < deadline =>
-            {
-                sleep(OPEN_RETRY_INTERVAL).await
-            }
+            Err(
+                OperationError::Refused(Refusal::NoRoute { .. } | Refusal::Overloaded)
+                | OperationError::Pending,
+            ) if Instant::now() < deadline => sleep(OPEN_RETRY_INTERVAL).await,
             result => return result,
         }
     }

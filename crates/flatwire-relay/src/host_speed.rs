@@ -21,7 +21,7 @@ const REFERENCE_ROUND_NS: u128 = 80_000;
 /// The part of a core that the pacer leaves to an event loop on the same core.
 const SHARED_CORE_PERCENT: u64 = 60;
 /// The part of its stated speed that a host must reach. The rest allows for measurement noise.
-const TOLERATED_PERCENT: u64 = 80;
+const TOLERATED_PERCENT: u64 = 70;
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Measures the host's `speed_percent` in about 15 ms. `has_own_core` is false if the event loop
