@@ -13,7 +13,7 @@ const ACKNOWLEDGEMENT_RETENTION_NS: u64 = NS_PER_S;
 
 /// Least time between two requests that acknowledge no trip and are not full.
 /// Each request wakes both home relays.
-const FLUSH_INTERVAL_NS: u64 = 25 * NS_PER_MS;
+const FLUSH_INTERVAL_NS: u64 = 10 * NS_PER_MS;
 
 #[derive(Debug, Default)]
 pub(super) struct Acknowledger {
