@@ -134,7 +134,7 @@ pub fn run_limit_case(
 ) -> anyhow::Result<Option<LimitReport>> {
     let speed_percent = match arguments.speed_percent {
         Some(speed_percent) => speed_percent,
-        None => flatwire_relay::measure_speed_percent(true)?.try_into()?,
+        None => flatwire_relay::measure_core_speed()? as u16,
     };
     let scenario = case.create_load().create_scenario(speed_percent)?;
     run_cluster(executable, arguments, scenario, async |cluster, cores| {

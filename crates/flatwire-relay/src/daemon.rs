@@ -73,6 +73,7 @@ fn run_version(
         let mut interrupt = signal(SignalKind::interrupt())?;
         let (driver, _event_writer) = start_driver(config, network.get_network().clone(), clock)?;
         let mut tasks = start_tasks(config, &driver).await?;
+        tasks.spawn(monitor_speed(driver.clone(), config.pacer.clone(), host_cores.clone()));
         tasks.spawn(schedule_event_loop(driver.clone(), config.pacer.clone(), host_cores));
         start_updates(&driver, network, &mut tasks);
         tokio::select! {
@@ -142,7 +143,6 @@ async fn start_tasks(
     tasks.spawn(serve_peer_requests(driver.clone()));
     tasks.spawn(run_core(driver.clone()));
     tasks.spawn(run_periodic_work(driver.clone()));
-    tasks.spawn(monitor_speed(driver.clone()));
     if let Some(path) = &config.api.planner_socket {
         tasks.spawn(serve_planners(bind_unix_listener(path)?, driver.clone()));
     }

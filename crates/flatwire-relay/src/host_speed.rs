@@ -7,26 +7,25 @@ use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
+use flatwire_config::PacerConfig;
 use flatwire_crypto::{Cipher, SymmetricKey};
 
 use crate::driver::SharedDriver;
 use crate::faults::set_fault;
+use crate::scheduling::compute_core_share;
 
 const ROUND_COUNT: usize = 200;
 const ROUND_WRITE_COUNT: usize = 16;
 const WRITE_RECORD_COUNT: usize = 16;
 const RECORD_BYTES: usize = 160;
 /// The duration of a round on a host with a `speed_percent` of 100.
-const REFERENCE_ROUND_NS: u128 = 80_000;
-/// The part of a core that the pacer leaves to an event loop on the same core.
-const SHARED_CORE_PERCENT: u64 = 60;
+const REFERENCE_ROUND: Duration = Duration::from_micros(80);
 /// The part of its stated speed that a host must reach. The rest allows for measurement noise.
-const TOLERATED_PERCENT: u64 = 70;
+const TOLERATED_FRACTION: f64 = 0.7;
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Measures the host's `speed_percent` in about 15 ms. `has_own_core` is false if the event loop
-/// shares the pacer's core.
-pub fn measure_speed_percent(has_own_core: bool) -> io::Result<u64> {
+/// Measures the `speed_percent` of a whole core of this host, in about 20 ms.
+pub fn measure_core_speed() -> io::Result<f64> {
     let cipher = Cipher::new(&SymmetricKey::generate());
     let (mut writer, mut reader) = UnixStream::pair()?;
     let (mut buffer, mut nonce) = ([0; WRITE_RECORD_COUNT * RECORD_BYTES], 0);
@@ -43,43 +42,44 @@ pub fn measure_speed_percent(has_own_core: bool) -> io::Result<u64> {
         Ok(start.elapsed())
     };
     let durations = (0..ROUND_COUNT).map(&mut run_round).collect::<io::Result<_>>()?;
-    Ok(compute_speed_percent(durations, has_own_core))
+    Ok(compute_core_speed(durations))
 }
 
 /// Uses the fastest tenth of the rounds, so that stalls and preemption have no effect.
-fn compute_speed_percent(mut durations: Vec<Duration>, has_own_core: bool) -> u64 {
+fn compute_core_speed(mut durations: Vec<Duration>) -> f64 {
     durations.sort_unstable();
-    let round_ns = durations[durations.len() / 10].as_nanos().max(1);
-    let core_percent = if has_own_core { 100 } else { SHARED_CORE_PERCENT };
-    (REFERENCE_ROUND_NS * u128::from(core_percent) / round_ns) as u64
+    100.0 * REFERENCE_ROUND.div_duration_f64(durations[durations.len() / 10])
 }
 
-fn check_speed(measured_percent: u64, stated_percent: u16) -> Result<(), String> {
-    if measured_percent * 100 >= u64::from(stated_percent) * TOLERATED_PERCENT {
+fn check_speed(measured_percent: f64, stated_percent: u16) -> Result<(), String> {
+    if measured_percent >= f64::from(stated_percent) * TOLERATED_FRACTION {
         return Ok(());
     }
     Err(format!(
-        "the host has a speed_percent of {measured_percent}, but the network states {stated_percent}, so admitted messages can be late in a burst; use a faster host or correct relays.csv"
+        "the host has a speed_percent of {measured_percent:.0}, but the network states {stated_percent}, so admitted messages can be late in a burst; use a faster host or correct relays.csv"
     ))
 }
 
 /// Keeps a fault while the host is slower than the network in effect states. The test runs at the
 /// start, and again only while no result has been sufficient.
-pub(crate) async fn monitor_speed(driver: SharedDriver) -> anyhow::Result<()> {
-    let mut best_percent = 0;
+pub(crate) async fn monitor_speed(
+    driver: SharedDriver,
+    config: PacerConfig,
+    host_cores: Vec<usize>,
+) -> anyhow::Result<()> {
+    let mut core_percent: f64 = 0.0;
     loop {
-        let (stated_percent, has_own_core) = {
+        let (stated_percent, core_share) = {
             let driver = driver.lock();
             let relay = driver.core.get_network().get_relay(driver.core.get_relay_id());
-            (relay.speed_percent, driver.pacer.handle.status().has_own_cpu)
+            (relay.speed_percent, compute_core_share(&driver.pacer.handle, &config, &host_cores))
         };
-        let mut result = check_speed(best_percent, stated_percent);
+        let mut result = check_speed(core_percent * core_share, stated_percent);
         if result.is_err() {
-            let measurement =
-                tokio::task::spawn_blocking(move || measure_speed_percent(has_own_core));
-            result = measurement.await?.map_err(|error| error.to_string()).and_then(|percent| {
-                best_percent = best_percent.max(percent);
-                check_speed(best_percent, stated_percent)
+            let measurement = tokio::task::spawn_blocking(measure_core_speed).await?;
+            result = measurement.map_err(|error| error.to_string()).and_then(|percent| {
+                core_percent = core_percent.max(percent);
+                check_speed(core_percent * core_share, stated_percent)
             });
         }
         set_fault("host speed", result.err());
@@ -92,13 +92,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn stalls_have_no_effect_but_a_slow_or_shared_core_fails_the_check() {
-        let round = Duration::from_nanos(REFERENCE_ROUND_NS as u64);
-        let stalled = [vec![Duration::from_secs(1); 150], vec![round; 50]].concat();
-        let speeds = [(stalled.clone(), true), (stalled, false), (vec![2 * round; 200], true)]
-            .map(|(durations, has_own_core)| compute_speed_percent(durations, has_own_core));
-        assert_eq!(speeds, [100, 60, 50]);
-        assert_eq!(speeds.map(|speed| check_speed(speed, 100).is_ok()), [true, false, false]);
-        assert_eq!(speeds.map(|speed| check_speed(speed, 50).is_ok()), [true; 3]);
+    fn stalls_have_no_effect_but_a_slow_core_fails_the_check() {
+        let stalled = [vec![Duration::from_secs(1); 150], vec![REFERENCE_ROUND; 50]].concat();
+        let speeds = [stalled, vec![2 * REFERENCE_ROUND; 200]].map(compute_core_speed);
+        assert_eq!(speeds, [100.0, 50.0]);
+        assert_eq!(speeds.map(|speed| check_speed(speed, 100).is_ok()), [true, false]);
+        assert_eq!(speeds.map(|speed| check_speed(speed, 50).is_ok()), [true; 2]);
     }
 }

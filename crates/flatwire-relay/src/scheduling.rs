@@ -28,6 +28,16 @@ fn find_shared_core(pacer: &PacerHandle, is_small_host: bool) -> Option<(usize, 
     status.cpu.filter(|_| is_shared).map(|core| (core, busy_fraction))
 }
 
+fn is_small_host(config: &PacerConfig, host_cores: &[usize]) -> bool {
+    config.is_automatic() && host_cores.len() <= MAX_SMALL_HOST_CORE_COUNT
+}
+
+/// Returns the fraction of a core that `pacer` leaves to the event loop of a process on `host_cores`.
+pub fn compute_core_share(pacer: &PacerHandle, config: &PacerConfig, host_cores: &[usize]) -> f64 {
+    let shared_core = find_shared_core(pacer, is_small_host(config, host_cores));
+    shared_core.map_or(1.0, |(_, busy_fraction)| 1.0 - busy_fraction)
+}
+
 /// Keeps the calling thread on its core and at its priority as the schedules change. `host_cores`
 /// are those of the process.
 ///
@@ -38,7 +48,7 @@ pub async fn schedule_event_loop(
     config: PacerConfig,
     host_cores: Vec<usize>,
 ) -> anyhow::Result<()> {
-    let is_small_host = config.is_automatic() && host_cores.len() <= MAX_SMALL_HOST_CORE_COUNT;
+    let is_small_host = is_small_host(&config, &host_cores);
     let read_shared_core = || find_shared_core(&driver.lock().pacer.handle, is_small_host);
     let (status, other_cores) = (driver.lock().pacer.handle.status(), get_affinity()?);
     let mut may_have_priority = status.has_priority && status.cpu.is_some();

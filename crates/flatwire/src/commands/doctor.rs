@@ -30,8 +30,9 @@ pub fn run_command(
     Command::Doctor { cells_per_second, duration_s, json }: Command,
 ) -> anyhow::Result<ExitCode> {
     eprintln!("Running the pacer on loopback for {duration_s} s.");
-    let (pacer, links) = pacing::measure_pacing(cells_per_second, Duration::from_secs(duration_s))?;
-    let speed_percent = flatwire_relay::measure_speed_percent(pacer.has_own_cpu)?;
+    let (pacer, core_share, links) =
+        pacing::measure_pacing(cells_per_second, Duration::from_secs(duration_s))?;
+    let speed_percent = (flatwire_relay::measure_core_speed()? * core_share) as u64;
     let mut findings = Vec::from(check_pacing(&links));
     findings.push(check_speed(speed_percent));
     findings.extend(check_host(pacer)?);

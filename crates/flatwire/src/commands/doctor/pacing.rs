@@ -46,11 +46,12 @@ fn receive_cells(socket: &CellSocket, batch: &mut ReceiveBatch, capture: &mut Ca
     }
 }
 
-/// Emits at least `cells_per_second` with default settings, and returns a report for each link.
+/// Emits at least `cells_per_second` with default settings, and returns the fraction of a core that
+/// an event loop would have, and a report for each link.
 pub fn measure_pacing(
     cells_per_second: u32,
     duration: Duration,
-) -> anyhow::Result<(PacerStatus, Vec<CaptureReport>)> {
+) -> anyhow::Result<(PacerStatus, f64, Vec<CaptureReport>)> {
     let cells_per_slot = cells_per_second.div_ceil(1_000 * LINK_COUNT as u32).try_into()?;
     let schedule = Schedule { period_us: 1_000, cells_per_slot, ..Schedule::default() };
     let (mut sinks, mut addresses) = (Vec::new(), Vec::new());
@@ -66,6 +67,7 @@ pub fn measure_pacing(
     }
     let (clock, network) = (RelayClock::new(), Arc::new(create_star_network(schedule)?));
     let forwarder = Forwarder::new(clock.now_ns(), &network, RelayId(0));
+    let host_cores = flatwire_sys::thread::get_affinity()?;
     let pacer = start_pacer(forwarder, clock, &addresses, PacerOptions::default())?;
     pacer.status().cpu.map(flatwire_sys::thread::avoid_cpu).transpose()?;
 
@@ -88,6 +90,7 @@ pub fn measure_pacing(
     };
     Ok((
         pacer.status(),
+        flatwire_relay::compute_core_share(&pacer, &Default::default(), &host_cores),
         sinks.iter().map(|(_, capture)| audit_capture(capture, &schedule, &[])).collect(),
     ))
 }
