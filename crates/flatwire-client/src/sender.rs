@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flatwire_flow::Bytes;
 use flatwire_flow::api::{FlowInfo, Rejection};
-use flatwire_model::{FlowHealth, FlowState};
+use flatwire_model::{FlowClass, FlowHealth, FlowState};
 use flatwire_sys::clock::read_unslewed_time_ns;
 
 use crate::client::Client;
@@ -42,10 +42,11 @@ impl FlowSender {
         payload: impl Into<Bytes>,
         age: Duration,
     ) -> Result<PendingMessage, Rejection> {
+        let payload = payload.into();
         if age >= Duration::from_nanos(self.info.bound_ns) {
+            self.report_rejection(&payload, age, Rejection::Expired);
             return Err(Rejection::Expired);
         }
-        let payload = payload.into();
         self.client.get_shared().update_state(|state, now_ns| {
             let origin_ns = now_ns.saturating_sub(age.as_nanos() as u64);
             let sequence = self.submit_message(state, origin_ns, payload)?;
@@ -66,6 +67,15 @@ impl FlowSender {
             }
             Ok(self.submit_message(state, now_ns, payload)?)
         })
+    }
+
+    /// Enters a trip of `age` that the application drops itself in the home relays' event logs.
+    /// The sending methods do so for the trips that they reject.
+    pub fn report_rejection(&self, payload: &Bytes, age: Duration, rejection: Rejection) {
+        self.client.get_shared().update_state(|state, now_ns| {
+            let origin_ns = now_ns.saturating_sub(age.as_nanos() as u64);
+            state.core.report_rejection(self.info.flow, origin_ns, payload, rejection);
+        });
     }
 
     /// Waits until the flow's burst and rate allow one more message.
@@ -104,7 +114,13 @@ impl FlowSender {
         if state.is_closed {
             return Err(Rejection::Disconnected);
         }
-        state.core.send(now_ns, self.info.flow, payload)
+        let flow = self.info.flow;
+        let trip_payload = (self.info.spec.class == FlowClass::Trip).then(|| payload.clone());
+        state.core.send(now_ns, flow, payload).inspect_err(|&rejection| {
+            if let Some(payload) = &trip_payload {
+                state.core.report_rejection(flow, now_ns, payload, rejection);
+            }
+        })
     }
 }
 

@@ -51,6 +51,8 @@ pub enum ClientRequest {
     Subscribe { session: u64, started_ns: u64 },
     /// Reports what the receiving application took, and what it never will.
     Acknowledge(Vec<Acknowledgement>),
+    /// Tells the event log of a trip that the sender rejected itself. It has no answer.
+    ReportRejection { flow: FlowId, origin_ns: u64, payload: Bytes, rejection: Rejection },
 }
 
 /// What a home relay sends to a client.

@@ -3,6 +3,7 @@
 pub mod api;
 mod clock;
 mod endpoint;
+pub mod goose;
 mod prefetch;
 mod resequencer;
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_client::{Bytes, FlowSender, FlowState, Outcome, PendingMessage, Rejection};
+use flatwire_flow::goose::FrameIdentity;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, watch};
@@ -63,16 +64,14 @@ impl Uplink {
         let result = self
             .get_sender()
             .ok_or(Rejection::NotOpen)
-            .and_then(|sender| Ok((sender.send_aged(payload, age)?, sender)));
+            .and_then(|sender| Ok((sender.send_aged(payload.clone(), age)?, sender)));
         let (pending, sender) = result.inspect_err(|rejection| {
-            self.raise_device_alarm(
-                AlarmKind::MessageRejected,
-                &device,
-                format_args!("{payload_bytes} bytes: {rejection}"),
-            )
+            let detail = format_args!("{payload_bytes} bytes, age {age:.1?}: {rejection}");
+            let detail = append_frame_identity(detail, &payload);
+            self.raise_device_alarm(AlarmKind::MessageRejected, &device, detail)
         })?;
         self.sent_count.inc();
-        tokio::spawn(self.clone().report_failure(sender, pending, device));
+        tokio::spawn(self.clone().report_failure(sender, pending, payload, device));
         Ok(())
     }
 
@@ -129,11 +128,13 @@ impl Uplink {
         self: Arc<Self>,
         sender: Arc<FlowSender>,
         pending: PendingMessage,
+        payload: Bytes,
         device: impl Display,
     ) {
         match pending.await {
             Err(rejection) => {
-                self.raise_device_alarm(AlarmKind::MessageRejected, device, rejection)
+                let detail = append_frame_identity(rejection, &payload);
+                self.raise_device_alarm(AlarmKind::MessageRejected, device, detail)
             }
             Ok(outcomes) => {
                 let failures: Vec<_> =
@@ -142,9 +143,18 @@ impl Uplink {
                         .map(|(peer, outcome)| format!("{} at {peer}", outcome.as_str()))
                         .collect();
                 if !failures.is_empty() {
-                    self.raise_device_alarm(AlarmKind::MessageFailed, device, failures.join(", "));
+                    let detail = append_frame_identity(failures.join(", "), &payload);
+                    self.raise_device_alarm(AlarmKind::MessageFailed, device, detail);
                 }
             }
         }
+    }
+}
+
+/// Returns `detail`, followed by the identity of `payload` if that is a GOOSE frame.
+pub(crate) fn append_frame_identity(detail: impl Display, payload: &[u8]) -> String {
+    match FrameIdentity::parse(payload) {
+        Some(frame) => format!("{detail}; {frame}"),
+        None => detail.to_string(),
     }
 }

@@ -25,7 +25,7 @@ pub enum EventStream {
 }
 
 /// What happened.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
     /// The ingress put a trip on its routes.
@@ -47,11 +47,12 @@ pub enum EventKind {
     /// A forced network version closed a flow that it does not permit.
     ForcedClose,
     /// Events were lost because the disk did not keep up.
+    #[default]
     Gap,
 }
 
 /// One stored event.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EventRow {
     /// The relay's wall clock. No other field depends on it.
     pub time: Timestamp,
@@ -60,11 +61,20 @@ pub struct EventRow {
     pub flow: Option<String>,
     pub destination: Option<String>,
     pub sequence: Option<u64>,
-    /// For `Delivered`, an upper limit of the delay between the two applications.
+    /// For `Delivered`, an upper limit of the delay between the two applications. For other
+    /// events, the trip's age when it, or the report of its rejection, reached this relay.
     pub age_us: Option<u64>,
     pub bound_us: Option<u64>,
     pub network_version: u64,
     pub detail: String,
+    /// The paths of a failed trip, such as `a>b|c>d`.
+    pub route: Option<String>,
+    /// The `gocbRef` of a trip that is a GOOSE frame.
+    pub control_block: Option<String>,
+    /// Its `stNum`.
+    pub st_num: Option<u32>,
+    /// Its `sqNum`.
+    pub sq_num: Option<u32>,
 }
 
 /// A position in a stream. The default value precedes every row.

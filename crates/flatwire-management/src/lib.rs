@@ -12,6 +12,8 @@ pub use events::{EventCursor, EventKind, EventPage, EventQuery, EventRow, EventS
 pub use flatwire_edge::FlowLatency;
 pub use flatwire_node::{HostFault, LinkStatus, RelayStatus};
 pub use logs::{LogCursor, LogPage};
-pub use report::{RelayReport, TripCounters};
+pub use report::{
+    FailedFlow, MAX_FAILED_FLOW_COUNT, RECENT_FAILURE_WINDOW_NS, RelayReport, TripCounters,
+};
 pub use request::{FlowPage, ManagementRequest};
 pub use update::{NetworkArchive, NetworkId, UpdateProgress, create_refusal};

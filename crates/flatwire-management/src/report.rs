@@ -1,6 +1,6 @@
 //! What a relay reports to the console.
 
-use flatwire_model::Grant;
+use flatwire_model::{EndpointId, Grant, NS_PER_S};
 use flatwire_node::RelayStatus;
 use serde::{Deserialize, Serialize};
 
@@ -8,12 +8,34 @@ use crate::EventKind;
 
 /// A trip is slow if its age at the egress exceeds this share of its bound.
 const SLOW_TRIP_PERCENT: u64 = 75;
+/// How long a failed trip stays in [`RelayReport::failed_flows`].
+pub const RECENT_FAILURE_WINDOW_NS: u64 = 15 * 60 * NS_PER_S;
+/// Most entries of [`RelayReport::failed_flows`].
+pub const MAX_FAILED_FLOW_COUNT: usize = 32;
 
 /// The status of a relay, with the counters that only the daemon keeps.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RelayReport {
     pub status: RelayStatus,
     pub trips: TripCounters,
+    /// The flows with the latest failed trips.
+    pub failed_flows: Vec<FailedFlow>,
+}
+
+/// The trips of one flow that failed within [`RECENT_FAILURE_WINDOW_NS`], as one relay knows them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedFlow {
+    /// The flow's source.
+    pub source: EndpointId,
+    /// The flow's name.
+    pub name: String,
+    /// Trips that the sender rejected, or that were not delivered at a destination.
+    pub failed_count: u32,
+    /// Trips that this ingress rejected or got no receipt for. The source's other home relay may
+    /// have delivered them.
+    pub local_failure_count: u32,
+    /// The time since the last of either.
+    pub idle_ns: u64,
 }
 
 /// Totals of the trip events since boot.

@@ -190,7 +190,7 @@ async fn run_periodic_work(driver: SharedDriver) -> anyhow::Result<()> {
             rejected_links.check_links(driver.core.list_links());
             driver.pacer.send_command(ForwarderCommand::ReportStatistics);
             driver.pacer.check_sockets();
-            driver.recorder.expire_trips(driver.clock.now_ns());
+            driver.recorder.expire_trips(driver.clock.now_ns(), driver.core.get_down_links());
         });
         sleep(STATISTICS_INTERVAL).await;
     }

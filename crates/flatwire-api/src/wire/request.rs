@@ -5,9 +5,9 @@ use flatwire_model::FlowId;
 
 use super::flow::decode_spec;
 use super::proto::operation::{Close, List, Open};
-use super::proto::request::{Acknowledge, Attach, Claim, Subscribe};
+use super::proto::request::{Acknowledge, Attach, Claim, ReportRejection, Subscribe};
 use super::proto::{self, operation, request};
-use super::{DecodeError, encode_all, require_field};
+use super::{DecodeError, WireEnum, encode_all, require_field};
 
 impl From<ClientRequest> for proto::Request {
     fn from(request: ClientRequest) -> Self {
@@ -25,6 +25,10 @@ impl From<ClientRequest> for proto::Request {
                 Kind::Claim(Claim { flow: flow.0, session, started_ns })
             }
             ClientRequest::Release { flow } => Kind::Release(flow.0),
+            ClientRequest::ReportRejection { flow, origin_ns, payload, rejection } => {
+                let (flow, rejection) = (flow.0, rejection.to_wire());
+                Kind::ReportRejection(ReportRejection { flow, origin_ns, payload, rejection })
+            }
             ClientRequest::Send(message) => Kind::Send(message.into()),
             ClientRequest::Subscribe { session, started_ns } => {
                 Kind::Subscribe(Subscribe { session, started_ns })
@@ -55,6 +59,10 @@ impl TryFrom<proto::Request> for ClientRequest {
                 Self::Claim { flow: FlowId(flow), session, started_ns }
             }
             Kind::Release(flow) => Self::Release { flow: FlowId(flow) },
+            Kind::ReportRejection(ReportRejection { flow, origin_ns, payload, rejection }) => {
+                let (flow, rejection) = (FlowId(flow), WireEnum::from_wire(rejection)?);
+                Self::ReportRejection { flow, origin_ns, payload, rejection }
+            }
             Kind::Send(message) => Self::Send(message.try_into()?),
             Kind::Subscribe(Subscribe { session, started_ns }) => {
                 Self::Subscribe { session, started_ns }

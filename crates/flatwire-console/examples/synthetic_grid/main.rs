@@ -4,6 +4,7 @@ mod overlay;
 
 use anyhow::Context;
 use flatwire_console::{ConsoleOptions, Overlay, run_console};
+use flatwire_management::HostFault;
 use flatwire_model::{RelayId, Route};
 
 #[tokio::main]
@@ -21,6 +22,8 @@ async fn main() -> anyhow::Result<()> {
     let relays = (0..overlay.network.relays.len()).map(RelayId::from_index);
     let site_relays = relays.filter(|&relay| get_site(relay) == site);
     overlay.state.lock().crashed_relays.extend(site_relays);
+    let fault = HostFault { resource: "event log".into(), cause: "the disk is full".into() };
+    overlay.state.lock().host_faults.insert(RelayId(0), vec![fault]);
     let options = ConsoleOptions {
         listen_address: ([127, 0, 0, 1], 0).into(),
         allowed_hosts: Vec::new(),

@@ -1,7 +1,7 @@
 //! A mock overlay on a generated topology. Routes and flow scans come from the production code;
 //! counters, reservations and latencies are made up. The first relay is the local one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -11,7 +11,9 @@ use flatwire_control::messages::{PlannerStatus, encode};
 use flatwire_control::monitor::{
     Connectivity, FlowDetail, LinkReservation, MAX_RESERVATION_COUNT, MonitorReply, MonitorRequest,
 };
-use flatwire_management::{FlowLatency, LinkStatus, RelayReport, RelayStatus};
+use flatwire_management::{
+    FailedFlow, FlowLatency, HostFault, LinkStatus, RelayReport, RelayStatus,
+};
 use flatwire_model::{
     DirectedLinkId, FlowId, Grant, LinkId, NS_PER_S, Network, PlannerId, RelayId,
 };
@@ -27,6 +29,9 @@ pub struct OverlayState {
     pub crashed_relays: BTreeSet<RelayId>,
     /// The names of the relays and planners whose queries fail although their links are up.
     pub silent_nodes: BTreeSet<String>,
+    /// What each relay, by name, reports as failed.
+    pub failed_flows: BTreeMap<String, Vec<FailedFlow>>,
+    pub host_faults: BTreeMap<RelayId, Vec<HostFault>>,
     /// The encoded size of all replies that would cross a link.
     pub reply_bytes: usize,
 }
@@ -81,7 +86,7 @@ impl SyntheticOverlay {
         });
         let down_links = Vec::from_iter(self.list_down_links());
         Ok(RelayStatus {
-            faults: Vec::new(),
+            faults: self.state.lock().host_faults.get(&id).cloned().unwrap_or_default(),
             name: relay.name.clone(),
             network_version: network.version,
             uptime_ns: 86_400 * NS_PER_S,
@@ -120,7 +125,8 @@ impl Overlay for SyntheticOverlay {
 
     async fn fetch_report(&self, relay: &str) -> Result<RelayReport> {
         let status = self.create_status(self.network.find_relay(relay).expect("a known relay"))?;
-        self.send_reply(relay, RelayReport { status, trips: Default::default() })
+        let failed_flows = self.state.lock().failed_flows.get(relay).cloned().unwrap_or_default();
+        self.send_reply(relay, RelayReport { status, trips: Default::default(), failed_flows })
     }
 
     async fn fetch_planner_status(&self, planner: &str) -> Result<PlannerStatus> {

@@ -261,6 +261,8 @@ impl Edge {
             ClientRequest::Claim { flow, session, started_ns } => {
                 ingress.handle_claim(context, now_ns, client, flow, session, started_ns)?
             }
+            // Only the relay's event log reads it.
+            ClientRequest::ReportRejection { .. } => {}
             ClientRequest::Release { flow } => ingress.handle_release(client, flow),
             ClientRequest::Send(message) => {
                 ingress.handle_send(context, now_ns, client, message);

@@ -103,7 +103,9 @@ impl Context {
     /// Sends a request that belongs to no sender session.
     pub fn send_request(&mut self, home_index: usize, request: ClientRequest) {
         let priority = match request {
-            ClientRequest::Operation { .. } | ClientRequest::Acknowledge(_) => Priority::Normal,
+            ClientRequest::Operation { .. }
+            | ClientRequest::Acknowledge(_)
+            | ClientRequest::ReportRejection { .. } => Priority::Normal,
             _ => Priority::Urgent,
         };
         self.outputs.push_back(EndpointOutput::Request { home_index, request, priority });

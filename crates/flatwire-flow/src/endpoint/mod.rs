@@ -105,6 +105,17 @@ impl EndpointCore {
         self.sender.send(&mut self.context, now_ns, flow, payload)
     }
 
+    /// Tells the home relays of a trip from `origin_ns` that was not sent. Other classes are ignored.
+    pub fn report_rejection(
+        &mut self,
+        flow: FlowId,
+        origin_ns: u64,
+        payload: &Bytes,
+        rejection: Rejection,
+    ) {
+        self.sender.report_rejection(&mut self.context, flow, origin_ns, payload, rejection);
+    }
+
     /// Makes the following `send` on `flow` faster, and returns what a later pass should prefetch.
     pub fn prefetch_session(&self, flow: FlowId) -> Option<&Arc<FlowInfo>> {
         self.sender.prefetch_session(flow)

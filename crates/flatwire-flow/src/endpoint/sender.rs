@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flatwire_model::FlowHealth;
-use flatwire_model::{FlowId, NS_PER_US};
+use flatwire_model::{FlowClass, FlowId, NS_PER_US};
 
 use super::home::Context;
 use super::outcome::Outcomes;
@@ -19,6 +19,8 @@ use crate::prefetch_value;
 const MAX_STEP_SESSION_COUNT: usize = 128;
 /// The time between two such calls.
 const STEP_INTERVAL_NS: u64 = 200 * NS_PER_US;
+/// Most bytes of a rejected trip in its report: an Ethernet frame with tags.
+const MAX_REPORTED_PAYLOAD_BYTES: usize = 1_536;
 
 #[derive(Debug, Default)]
 pub(super) struct Sender {
@@ -127,6 +129,28 @@ impl Sender {
             payload,
         );
         Ok(sequence)
+    }
+
+    pub fn report_rejection(
+        &mut self,
+        context: &mut Context,
+        flow: FlowId,
+        origin_ns: u64,
+        payload: &Bytes,
+        rejection: Rejection,
+    ) {
+        let Some(session) = self.sessions.get_mut(&flow) else { return };
+        if session.info.spec.class != FlowClass::Trip
+            || !session.report_policer.try_take_token(origin_ns)
+        {
+            return;
+        }
+        for (home_index, offset) in context.iter_attached() {
+            let origin_ns = offset.to_earliest_relay_ns(origin_ns);
+            let payload = payload.slice(..payload.len().min(MAX_REPORTED_PAYLOAD_BYTES));
+            let request = ClientRequest::ReportRejection { flow, origin_ns, payload, rejection };
+            context.send_request(home_index, request);
+        }
     }
 
     pub fn handle_attached(

@@ -19,6 +19,8 @@ const DOWN_START_TIMEOUT_NS: u64 = 500 * NS_PER_MS;
 const PARTIAL_START_TIMEOUT_NS: u64 = 1_000 * NS_PER_MS;
 /// How long the start of a session waits for any usable route.
 const START_TIMEOUT_NS: u64 = 4 * NS_PER_S;
+/// The burst, and the rate per second, of a flow's `ClientRequest::ReportRejection`.
+const MAX_REPORT_COUNT: u32 = 128;
 
 #[derive(Debug)]
 pub(super) enum Phase {
@@ -39,6 +41,8 @@ pub(super) struct Session {
     pub first_sequence: u64,
     pub next_sequence: u64,
     pub policer: TokenBucket,
+    /// Limits the reports of rejected trips.
+    pub report_policer: TokenBucket,
     pub reported_health: FlowHealth,
     /// The highest grant version that a home has reported.
     grant_version: u32,
@@ -58,6 +62,11 @@ impl Session {
         let interval_ns = info.spec.message_interval_ns - drift_ns;
         Self {
             policer: TokenBucket::new(info.spec.burst_messages, interval_ns, POLICING_TOLERANCE_NS),
+            report_policer: TokenBucket::new(
+                MAX_REPORT_COUNT,
+                NS_PER_S / MAX_REPORT_COUNT as u64,
+                0,
+            ),
             reported_health: FlowHealth { state: FlowState::Protected, ..info.health },
             info,
             phase: Phase::Starting { requests: Vec::new(), timeout_ns: now_ns },

@@ -3,15 +3,13 @@
 use std::fmt;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
+use flatwire_flow::goose::{
+    CONTROL_BLOCK_REFERENCE_TAG, STATE_NUMBER_TAG, find_pdu_fields, split_header, take_element,
+};
 use macaddr::MacAddr6;
 
-const PDU_TAG: u8 = 0x61;
-const CONTROL_BLOCK_REFERENCE_TAG: u8 = 0x80;
 const STATE_TIME_TAG: u8 = 0x84;
-const STATE_NUMBER_TAG: u8 = 0x85;
 const DATA_TAG: u8 = 0xab;
-/// The size of the length and the two reserved fields that follow the APPID.
-const HEADER_REST_BYTES: usize = 6;
 
 /// The origin of a sequence of states. It displays as the addresses that identify the device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -42,17 +40,9 @@ pub(super) struct FrameSummary {
 
 /// Returns `None` unless the EtherType after any VLAN and HSR tags is that of GOOSE.
 pub(super) fn parse_frame(frame: &[u8]) -> Option<FrameSummary> {
-    let (&group, rest) = frame.split_first_chunk()?;
-    let (&publisher, mut rest) = rest.split_first_chunk()?;
-    let (application_id, rest) = loop {
-        rest = match rest {
-            [0x88, 0xb8, high, low, rest @ ..] => break (u16::from_be_bytes([*high, *low]), rest),
-            [0x81 | 0x91, 0x00, _, _, rest @ ..] | [0x88, 0xa8, _, _, rest @ ..] => rest,
-            [0x89, 0x2f, _, _, _, _, rest @ ..] => rest,
-            _ => return None,
-        };
-    };
-    let (reference_hash, state_hash) = rest.get(HEADER_REST_BYTES..).and_then(hash_pdu).unzip();
+    let [group, publisher, ..] = *frame.as_chunks().0 else { return None };
+    let (application_id, rest) = split_header(frame)?;
+    let (reference_hash, state_hash) = find_pdu_fields(rest).and_then(hash_pdu).unzip();
     let state_hash =
         state_hash.unwrap_or_else(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(rest));
     let control_block = ControlBlock { group, publisher, application_id, reference_hash };
@@ -60,8 +50,7 @@ pub(super) fn parse_frame(frame: &[u8]) -> Option<FrameSummary> {
 }
 
 /// Returns the hashes of the control block's reference and of its state.
-fn hash_pdu(mut input: &[u8]) -> Option<(u64, u64)> {
-    let (PDU_TAG, mut fields) = take_element(&mut input)? else { return None };
+fn hash_pdu(mut fields: &[u8]) -> Option<(u64, u64)> {
     let (mut reference, mut state) = (DefaultHasher::new(), DefaultHasher::new());
     let mut has_state_number = false;
     while !fields.is_empty() {
@@ -76,25 +65,14 @@ fn hash_pdu(mut input: &[u8]) -> Option<(u64, u64)> {
     has_state_number.then(|| (reference.finish(), state.finish()))
 }
 
-/// Removes one BER element from `input`, and returns its tag and value.
-fn take_element<'a>(input: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
-    let (tag, length, rest) = match **input {
-        [tag, length @ ..=0x7f, ref rest @ ..] | [tag, 0x81, length, ref rest @ ..] => {
-            (tag, length.into(), rest)
-        }
-        [tag, 0x82, high, low, ref rest @ ..] => (tag, u16::from_be_bytes([high, low]), rest),
-        _ => return None,
-    };
-    let (value, rest) = rest.split_at_checked(length.into())?;
-    *input = rest;
-    Some((tag, value))
-}
-
 /// The fuzz target: a VLAN tag changes nothing that is parsed from `frame`.
 #[cfg(any(test, fuzzing))]
 pub fn fuzz_goose_frame(frame: &[u8]) {
     let (addresses, body) = frame.split_at(frame.len().min(super::ADDRESS_BYTES));
-    assert_eq!(parse_frame(frame), parse_frame(&[addresses, &[0x81, 0, 0, 7], body].concat()));
+    let tagged_frame = [addresses, &[0x81, 0, 0, 7], body].concat();
+    assert_eq!(parse_frame(frame), parse_frame(&tagged_frame));
+    let parse_identity = flatwire_flow::goose::FrameIdentity::parse;
+    assert_eq!(parse_identity(frame), parse_identity(&tagged_frame));
 }
 
 #[cfg(test)]

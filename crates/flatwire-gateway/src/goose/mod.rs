@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use flatwire_client::Bytes;
+use flatwire_client::{Bytes, Rejection};
+use flatwire_flow::goose::ADDRESS_BYTES;
 use flatwire_model::NS_PER_S;
 use flatwire_sys::ethernet::{get_bound_interface, open_ethernet_socket};
 
@@ -19,10 +20,8 @@ use crate::alarm::AlarmKind;
 use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
 use crate::lan::LanStatus;
 use crate::service::Adapter;
-use crate::uplink::Uplink;
+use crate::uplink::{Uplink, append_frame_identity};
 
-/// The size of the destination and source addresses.
-const ADDRESS_BYTES: usize = 12;
 const BROADCAST_ADDRESS: [u8; 6] = [0xff; 6];
 
 /// Selects the frames that leave the LAN.
@@ -95,13 +94,10 @@ impl GooseAdapter {
                 self.report_foreign_frame(frame);
                 continue;
             };
-            let send = || {
-                let (addresses, body) = frame.split_at(ADDRESS_BYTES);
-                let frame = [addresses, info.vlan_tag.as_slice().as_flattened(), body].concat();
-                self.uplink.send_message(frame.into(), info.age, summary.control_block).is_ok()
-            };
+            let (addresses, body) = frame.split_at(ADDRESS_BYTES);
+            let frame = [addresses, info.vlan_tag.as_slice().as_flattened(), body].concat();
             let time = start.elapsed().saturating_sub(info.age);
-            self.submit_frame(&mut scheduler, time, summary, send);
+            self.submit_frame(&mut scheduler, time, summary, frame.into(), info.age);
         }
     }
 
@@ -110,8 +106,10 @@ impl GooseAdapter {
         scheduler: &mut Scheduler,
         time: Duration,
         summary: FrameSummary,
-        send: impl FnOnce() -> bool,
+        frame: Bytes,
+        age: Duration,
     ) {
+        let send = || self.uplink.send_message(frame.clone(), age, summary.control_block).is_ok();
         let Some(sender) = self.uplink.get_sender() else {
             // Raises the alarm for a flow that is not open.
             send();
@@ -131,6 +129,10 @@ impl GooseAdapter {
                 "the control block exceeds its share of the flow's burst_messages and peak_messages_per_second",
             ),
         };
+        if kind == AlarmKind::MessageRejected {
+            sender.report_rejection(&frame, age, Rejection::RateExceeded);
+        }
+        let detail = append_frame_identity(detail, &frame);
         self.uplink.raise_device_alarm(kind, summary.control_block, detail);
     }
 
@@ -167,6 +169,7 @@ impl Adapter for GooseAdapter {
         let result = lan.check_carrier().and_then(|()| Ok(self.socket.send_packet(frame, None)?));
         let raise_alarm = |error: anyhow::Error| {
             let detail = format_args!("cannot send a frame on {:?}: {error}", self.interface);
+            let detail = append_frame_identity(detail, frame);
             self.uplink.raise_device_alarm(AlarmKind::DeviceError, control_block, detail)
         };
         result.map_err(raise_alarm).is_ok()

@@ -29,10 +29,12 @@ class GooseLink:
 
     def __init__(self, start_gateway: StartGateway, flow: str = LONG_DEADLINE) -> None:
         west_lan, east_lan = create_lan(2), create_lan(2)
-        east = start_gateway("east", format_goose(east_lan[0], ["west"], EAST_GROUP))
+        self.east: Gateway = start_gateway(
+            "east", format_goose(east_lan[0], ["west"], EAST_GROUP)
+        )
         self.table = format_goose(west_lan[0], ["east"], WEST_GROUP)
         self.west: Gateway = start_gateway("west", self.table + flow)
-        east.wait_until_protected()
+        self.east.wait_until_protected()
         self.west.wait_until_protected()
         self.raw, self.received = (
             open_raw_socket(west_lan[1]),

@@ -166,7 +166,7 @@ impl Driver {
                 self.send_event(connection, event, priority);
             }
             RelayOutput::Instruction(instruction) => self.recorder.handle_instruction(instruction),
-            RelayOutput::UnreportedReceipt(event) => self.recorder.handle_receipt(&event),
+            RelayOutput::UnreportedReceipt(event) => self.recorder.handle_receipt(now_ns, &event),
             RelayOutput::Planner(datagram) => {
                 // The sender retries a datagram that an absent or stalled planner misses.
                 if let Some(planner) = self.planners.get(&datagram.destination) {

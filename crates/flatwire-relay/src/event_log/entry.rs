@@ -1,11 +1,15 @@
 //! Events as the relay queues them, and as they are stored.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use flatwire_edge::describe_grant;
+use flatwire_flow::api::FlowInfo;
 pub use flatwire_management::{EventKind, EventRow, EventStream};
-use flatwire_model::{EndpointId, Grant, NS_PER_US, Network};
+use flatwire_model::{EndpointId, Grant, LinkId, NS_PER_US, Network, Route};
 use jiff::Timestamp;
+
+use super::trip::{FailureCause, Trip};
 
 /// An event with identifiers. The writer thread looks up the names.
 pub(super) struct Entry {
@@ -23,6 +27,10 @@ pub(super) struct Fields {
     pub destination: Option<EndpointId>,
     pub sequence: Option<u64>,
     pub age_ns: Option<u64>,
+    pub trip: Option<Arc<Trip>>,
+    pub cause: Option<FailureCause>,
+    /// The links that were out of service when a trip's outcome timed out.
+    pub down_links: Option<Arc<[LinkId]>>,
     pub detail: String,
 }
 
@@ -36,18 +44,29 @@ impl Entry {
             .map(|grant| (grant.spec.source, grant.name.clone()))
             .or_else(|| fields.request.clone())
             .unzip();
+        let destination = fields.destination.and_then(get_name);
+        let frame = fields.trip.as_ref().and_then(|trip| trip.frame.as_ref());
         EventRow {
             time,
             event,
             source: source.and_then(get_name),
             flow,
-            destination: fields.destination.and_then(get_name),
+            route: fields.cause.and(grant).map(|grant| {
+                format_paths(&describe_grant(network, grant, |_| true), destination.as_deref())
+            }),
+            destination,
+            control_block: frame.map(|frame| frame.control_block.clone()),
+            st_num: frame.map(|frame| frame.state_number),
+            sq_num: frame.map(|frame| frame.sequence_number),
             sequence: fields.sequence,
             age_us: fields.age_ns.map(|age_ns| age_ns.div_ceil(NS_PER_US)),
             bound_us: grant.map(|grant| grant.bound_ns.div_ceil(NS_PER_US)),
             network_version: network.version,
-            detail: match grant {
-                Some(grant) if event == EventKind::Installed => format_grant(network, grant),
+            detail: match (grant, fields.cause) {
+                (Some(grant), Some(cause)) => {
+                    format!("{cause}{}", format_down_links(network, grant, fields))
+                }
+                (Some(grant), _) if event == EventKind::Installed => format_grant(network, grant),
                 _ => fields.detail.clone(),
             },
         }
@@ -56,14 +75,35 @@ impl Entry {
 
 fn format_grant(network: &Network, grant: &Grant) -> String {
     let info = describe_grant(network, grant, |_| true);
-    let paths: Vec<_> =
-        info.routes.iter().flat_map(|route| &route.paths).map(|path| path.join(">")).collect();
-    let spec = info.spec;
+    let spec = &info.spec;
     format!(
         "{} to {}, protection {}, paths {}",
         spec.class,
         spec.destinations.join(";"),
         spec.protection,
-        paths.join("|")
+        format_paths(&info, None)
     )
+}
+
+/// Lists the paths to `destination`, or to every destination.
+fn format_paths(info: &FlowInfo, destination: Option<&str>) -> String {
+    let routes =
+        info.routes.iter().filter(|route| destination.is_none_or(|name| route.destination == name));
+    Vec::from_iter(routes.flat_map(|route| &route.paths).map(|path| path.join(">"))).join("|")
+}
+
+/// Lists the hops to `fields.destination` that are in `fields.down_links`, as a suffix of a cause.
+fn format_down_links(network: &Network, grant: &Grant, fields: &Fields) -> String {
+    let down_links = fields.down_links.as_deref().unwrap_or_default();
+    let legs = grant.legs.iter().filter(|leg| Some(leg.destination) == fields.destination);
+    let hops = legs.flat_map(|leg| &leg.routes).flat_map(Route::iter_hops);
+    let links = hops.map(|hop| hop.direction.to_link()).filter(|link| down_links.contains(link));
+    let names = BTreeSet::from_iter(links.filter_map(|link| {
+        let relays = network.links.get(link.to_index())?.relays;
+        Some(relays.map(|relay| network.get_relay(relay).name.as_str()).join(">"))
+    }));
+    if names.is_empty() {
+        return String::new();
+    }
+    format!("; links out of service: {}", Vec::from_iter(names).join("|"))
 }

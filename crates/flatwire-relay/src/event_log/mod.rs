@@ -4,8 +4,10 @@ mod early_acknowledgements;
 mod entry;
 mod lines;
 mod query;
+mod recent_failures;
 mod recorder;
 mod segments;
+mod trip;
 mod writer;
 
 pub use self::entry::{EventKind, EventRow, EventStream};

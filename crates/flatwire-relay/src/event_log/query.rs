@@ -28,14 +28,9 @@ fn describe_damage(
     is_selected.then(|| EventRow {
         time: earliest.or(latest).unwrap_or_default(),
         event: EventKind::Gap,
-        source: None,
-        flow: None,
-        destination: None,
-        sequence: None,
-        age_us: None,
-        bound_us: None,
         network_version: previous.or(next).map_or(0, |row| row.network_version),
         detail: format!("bytes {start} to {end} of {name} are damaged"),
+        ..EventRow::default()
     })
 }
 

@@ -2,20 +2,25 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use flatwire_control::messages::Instruction;
 use flatwire_flow::api::{
     Acknowledgement, ClientRequest, FlowOperation, OperationReply, RelayEvent, RequestId, Verdict,
 };
-use flatwire_model::{EndpointId, FlowClass, FlowId, Grant, MAX_NAME_BYTES, NS_PER_S, Network};
+use flatwire_management::{FailedFlow, TripCounters};
+use flatwire_model::{
+    EndpointId, FlowClass, FlowId, Grant, LinkId, MAX_NAME_BYTES, NS_PER_S, Network,
+};
 use flatwire_node::ConnectionId;
 use jiff::Timestamp;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::early_acknowledgements::EarlyAcknowledgements;
 use super::entry::{Entry, EventKind, EventStream, Fields};
+use super::recent_failures::RecentFailures;
+use super::trip::{FailureCause, Trip};
 use super::writer::EntryQueue;
-use crate::TripCounters;
 
 /// How long after its bound a trip waits for its outcome.
 const OUTCOME_TIMEOUT_NS: u64 = NS_PER_S;
@@ -27,8 +32,9 @@ const MAX_DETAIL_BYTES: usize = 1_024;
 type TripKey = (FlowId, EndpointId, u64);
 
 struct PendingTrip {
-    grant: Arc<Grant>,
-    origin_ns: u64,
+    trip: Arc<Trip>,
+    /// The cause to record if no outcome arrives.
+    timeout_cause: FailureCause,
 }
 
 struct Client {
@@ -51,6 +57,9 @@ pub struct Recorder {
     received_trip_flows: FxHashSet<FlowId>,
     early_acknowledgements: EarlyAcknowledgements,
     rejection_counts: FxHashMap<FlowId, u32>,
+    /// The trips that the core has not answered yet, with their sequence numbers.
+    submitted_trips: BTreeMap<(FlowId, u64), Arc<Trip>>,
+    recent_failures: RecentFailures,
 }
 
 impl Recorder {
@@ -67,6 +76,8 @@ impl Recorder {
             received_trip_flows: FxHashSet::default(),
             early_acknowledgements: EarlyAcknowledgements::default(),
             rejection_counts: FxHashMap::default(),
+            submitted_trips: BTreeMap::new(),
+            recent_failures: RecentFailures::default(),
         };
         recorder.record_change(EventKind::NetworkApplied, "relay started");
         recorder
@@ -122,6 +133,22 @@ impl Recorder {
             ) => {
                 client.opens.insert(*request, truncate_text(name, MAX_NAME_BYTES));
             }
+            (ClientRequest::Send(message), Some(&mut Client { endpoint, .. })) => {
+                if let Some(grant) = self.find_outgoing_grant(endpoint, message.flow) {
+                    let trip = Trip::new(now_ns, grant, message.origin_ns, &message.payload);
+                    self.submitted_trips.insert((message.flow, message.sequence), trip);
+                }
+            }
+            (
+                ClientRequest::ReportRejection { flow, origin_ns, payload, rejection },
+                Some(&mut Client { endpoint, .. }),
+            ) => {
+                if let Some(grant) = self.find_outgoing_grant(endpoint, *flow) {
+                    let trip = Trip::new(now_ns, grant, *origin_ns, payload);
+                    let cause = FailureCause::RejectedBySender(*rejection);
+                    self.record_rejection(now_ns, trip, None, cause);
+                }
+            }
             (ClientRequest::Acknowledge(ranges), Some(&mut Client { endpoint, .. })) => {
                 for range in ranges {
                     if self.trip_flows.contains(&range.flow)
@@ -145,26 +172,19 @@ impl Recorder {
                 self.handle_acceptance(now_ns, flow, sequence)
             }
             RelayEvent::Rejected { flow, sequence, rejection } => {
-                let Some(grant) = self.find_trip_grant(flow) else { return };
-                self.trip_counters.count_event(EventKind::Rejected);
-                let count = self.rejection_counts.entry(flow).or_default();
-                *count += 1;
-                if *count <= MAX_REJECTION_COUNT {
-                    let fields = Fields {
-                        detail: rejection.to_string(),
-                        ..describe_message(grant, sequence)
-                    };
-                    self.push_entry(EventStream::Trips, EventKind::Rejected, fields);
+                if let Some(trip) = self.take_submitted_trip(now_ns, flow, sequence) {
+                    let cause = FailureCause::RejectedByIngress(rejection);
+                    self.record_rejection(now_ns, trip, Some(sequence), cause);
                 }
             }
-            RelayEvent::Receipt { .. } => self.handle_receipt(event),
+            RelayEvent::Receipt { .. } => self.handle_receipt(now_ns, event),
             RelayEvent::Deliver(ref message) => {
                 if let Some(grant) = self.find_trip_grant(message.flow)
                     && let Some(client) = self.clients.get(&connection)
                 {
                     let key = (message.flow, client.endpoint, message.sequence);
-                    let trip = PendingTrip { grant, origin_ns: message.origin_ns };
-                    self.handle_delivery(now_ns, key, trip);
+                    let trip = Trip::new(now_ns, grant, message.origin_ns, &message.payload);
+                    self.handle_delivery(key, trip);
                 }
             }
             RelayEvent::Reply { request, ref reply } => {
@@ -175,17 +195,24 @@ impl Recorder {
     }
 
     /// Records the trips whose outcome is overdue, and the rejections that were only counted.
-    pub fn expire_trips(&mut self, now_ns: u64) {
-        let is_overdue = |_: &TripKey, trip: &mut PendingTrip| {
-            trip.origin_ns + trip.grant.bound_ns + OUTCOME_TIMEOUT_NS < now_ns
+    pub fn expire_trips(&mut self, now_ns: u64, down_links: &Arc<[LinkId]>) {
+        let has_timed_out = |trip: &Trip| {
+            trip.origin_ns + trip.arrival_age_ns + trip.grant.bound_ns + OUTCOME_TIMEOUT_NS < now_ns
         };
-        let trips = self
-            .sent_trips
-            .extract_if(.., is_overdue)
-            .chain(self.received_trips.extract_if(.., is_overdue));
-        for (key, trip) in trips.collect::<Vec<_>>() {
-            self.record_outcome(EventKind::Unconfirmed, key, trip.grant, None);
+        let is_overdue = |_: &TripKey, pending: &mut PendingTrip| has_timed_out(&pending.trip);
+        for (key, pending) in Vec::from_iter(self.sent_trips.extract_if(.., is_overdue)) {
+            self.count_failure(now_ns, &pending.trip, true);
+            let fields = describe_failure(key, pending.trip, pending.timeout_cause);
+            let fields = Fields { down_links: Some(down_links.clone()), ..fields };
+            self.record_outcome(EventKind::Unconfirmed, fields);
         }
+        // These are no failures yet, since the receiver may have answered only its other home.
+        for (key, pending) in Vec::from_iter(self.received_trips.extract_if(.., is_overdue)) {
+            let fields = describe_failure(key, pending.trip, pending.timeout_cause);
+            self.record_outcome(EventKind::Unconfirmed, fields);
+        }
+        self.submitted_trips.retain(|_, trip| !has_timed_out(trip));
+        self.recent_failures.remove_expired(now_ns);
         self.early_acknowledgements.remove_expired(now_ns);
         self.received_trip_flows = self.received_trips.keys().map(|&(flow, ..)| flow).collect();
         for (flow, count) in std::mem::take(&mut self.rejection_counts) {
@@ -200,44 +227,86 @@ impl Recorder {
         }
     }
 
+    pub fn list_failed_flows(&self, now_ns: u64) -> Vec<FailedFlow> {
+        self.recent_failures.list_flows(now_ns)
+    }
+
+    /// Returns `None` unless `flow` is a trip flow.
+    fn take_submitted_trip(
+        &mut self,
+        now_ns: u64,
+        flow: FlowId,
+        sequence: u64,
+    ) -> Option<Arc<Trip>> {
+        let grant = self.find_trip_grant(flow)?;
+        let trip = self.submitted_trips.remove(&(flow, sequence));
+        Some(trip.unwrap_or_else(|| Trip::new(now_ns, grant, now_ns, &[])))
+    }
+
     fn handle_acceptance(&mut self, now_ns: u64, flow: FlowId, sequence: u64) {
-        let Some(grant) = self.find_trip_grant(flow) else { return };
-        for leg in &grant.legs {
+        let Some(trip) = self.take_submitted_trip(now_ns, flow, sequence) else { return };
+        for leg in &trip.grant.legs {
             self.sent_trips.insert(
                 (flow, leg.destination, sequence),
-                PendingTrip { grant: grant.clone(), origin_ns: now_ns },
+                PendingTrip { trip: trip.clone(), timeout_cause: FailureCause::NoReceipt },
             );
         }
-        self.push_entry(EventStream::Trips, EventKind::Accepted, describe_message(grant, sequence));
+        let fields = describe_trip(trip, Some(sequence));
+        self.push_entry(EventStream::Trips, EventKind::Accepted, fields);
+    }
+
+    /// `sequence` is `None` if the sender rejected the trip.
+    fn record_rejection(
+        &mut self,
+        now_ns: u64,
+        trip: Arc<Trip>,
+        sequence: Option<u64>,
+        cause: FailureCause,
+    ) {
+        self.trip_counters.count_event(EventKind::Rejected);
+        self.recent_failures.count_failure(now_ns, &trip.grant, sequence.is_some());
+        let count = self.rejection_counts.entry(trip.grant.flow).or_default();
+        *count += 1;
+        if *count <= MAX_REJECTION_COUNT {
+            let fields = Fields { cause: Some(cause), ..describe_trip(trip, sequence) };
+            self.push_entry(EventStream::Trips, EventKind::Rejected, fields);
+        }
     }
 
     /// Takes a [`RelayEvent::Receipt`], whether or not its sender is still connected.
-    pub fn handle_receipt(&mut self, event: &RelayEvent) {
+    pub fn handle_receipt(&mut self, now_ns: u64, event: &RelayEvent) {
         let &RelayEvent::Receipt { flow, sequence, leg_index, verdict } = event else { return };
         let Some(grant) = self.find_trip_grant(flow) else { return };
-        let event = match verdict {
-            Verdict::Delivered => EventKind::Confirmed,
-            // The copy that the other ingress sent may still be delivered.
-            Verdict::Discarded
-                if self.network.get_endpoint(grant.spec.source).home_relays.len() > 1 =>
-            {
-                return;
-            }
-            Verdict::NotDelivered | Verdict::Discarded => EventKind::NotDelivered,
-        };
         let key = (flow, grant.spec.destinations[usize::from(leg_index)], sequence);
-        if self.sent_trips.remove(&key).is_some() {
-            self.record_outcome(event, key, grant, None);
+        let cause = match verdict {
+            Verdict::Delivered => None,
+            Verdict::NotDelivered => Some(FailureCause::ReportedByReceiver),
+            Verdict::Discarded => Some(FailureCause::Discarded),
+        };
+        // The copy that the other ingress sent may still be delivered.
+        if verdict == Verdict::Discarded
+            && self.network.get_endpoint(grant.spec.source).home_relays.len() > 1
+        {
+            if let Some(pending) = self.sent_trips.get_mut(&key) {
+                pending.timeout_cause = FailureCause::Discarded;
+            }
+            return;
+        }
+        let Some(PendingTrip { trip, .. }) = self.sent_trips.remove(&key) else { return };
+        match cause {
+            Some(cause) => self.record_failure(now_ns, key, trip, cause),
+            None => self.record_outcome(EventKind::Confirmed, describe_outcome(key, trip, None)),
         }
     }
 
-    fn handle_delivery(&mut self, now_ns: u64, key: TripKey, trip: PendingTrip) {
+    fn handle_delivery(&mut self, key: TripKey, trip: Arc<Trip>) {
         if let Some(range) = self.early_acknowledgements.find_range(key) {
             return self.record_acknowledgement(range.arrival_ns, key, trip, range.is_delivered);
         }
-        self.trip_counters.count_arrival(&trip.grant, now_ns.saturating_sub(trip.origin_ns));
+        self.trip_counters.count_arrival(&trip.grant, trip.arrival_age_ns);
         self.received_trip_flows.insert(key.0);
-        self.received_trips.insert(key, trip);
+        let timeout_cause = FailureCause::NoAcknowledgement;
+        self.received_trips.insert(key, PendingTrip { trip, timeout_cause });
     }
 
     fn handle_acknowledgement(
@@ -256,7 +325,7 @@ impl Recorder {
             let expiry_ns = now_ns + grant.bound_ns + OUTCOME_TIMEOUT_NS;
             self.early_acknowledgements.insert_range(now_ns, expiry_ns, endpoint, range);
         }
-        for (key, trip) in trips {
+        for (key, PendingTrip { trip, .. }) in trips {
             self.record_acknowledgement(now_ns, key, trip, range.is_delivered);
         }
     }
@@ -265,13 +334,19 @@ impl Recorder {
         &mut self,
         arrival_ns: u64,
         key: TripKey,
-        trip: PendingTrip,
+        trip: Arc<Trip>,
         is_delivered: bool,
     ) {
-        let event = if is_delivered { EventKind::Delivered } else { EventKind::NotDelivered };
-        // The application took the message before its acknowledgement arrived, and within the bound.
-        let age_ns = arrival_ns.saturating_sub(trip.origin_ns).min(trip.grant.bound_ns);
-        self.record_outcome(event, key, trip.grant, is_delivered.then_some(age_ns));
+        let (age_ns, bound_ns) = (arrival_ns.saturating_sub(trip.origin_ns), trip.grant.bound_ns);
+        if is_delivered {
+            // The application took the message before its acknowledgement arrived, and within the bound.
+            let fields = describe_outcome(key, trip, Some(age_ns.min(bound_ns)));
+            self.record_outcome(EventKind::Delivered, fields);
+        } else if age_ns < bound_ns {
+            self.record_failure(arrival_ns, key, trip, FailureCause::RefusedByReceiver);
+        } else {
+            self.record_failure(arrival_ns, key, trip, FailureCause::ExpiredInReceiver);
+        }
     }
 
     fn handle_reply(
@@ -293,20 +368,27 @@ impl Recorder {
         }
     }
 
+    fn find_outgoing_grant(&self, source: EndpointId, flow: FlowId) -> Option<Arc<Grant>> {
+        self.find_trip_grant(flow).filter(|grant| grant.spec.source == source)
+    }
+
     fn find_trip_grant(&self, flow: FlowId) -> Option<Arc<Grant>> {
         self.grants.get(self.trip_flows.get(&flow)?).cloned()
     }
 
-    fn record_outcome(
-        &mut self,
-        event: EventKind,
-        (_, destination, sequence): TripKey,
-        grant: Arc<Grant>,
-        age_ns: Option<u64>,
-    ) {
+    fn record_failure(&mut self, now_ns: u64, key: TripKey, trip: Arc<Trip>, cause: FailureCause) {
+        self.count_failure(now_ns, &trip, false);
+        self.record_outcome(EventKind::NotDelivered, describe_failure(key, trip, cause));
+    }
+
+    fn count_failure(&mut self, now_ns: u64, trip: &Trip, is_local: bool) {
+        if !trip.has_failed.swap(true, Ordering::Relaxed) {
+            self.recent_failures.count_failure(now_ns, &trip.grant, is_local);
+        }
+    }
+
+    fn record_outcome(&mut self, event: EventKind, fields: Fields) {
         self.trip_counters.count_event(event);
-        let fields =
-            Fields { destination: Some(destination), age_ns, ..describe_message(grant, sequence) };
         self.push_entry(EventStream::Trips, event, fields);
     }
 
@@ -318,8 +400,19 @@ impl Recorder {
     }
 }
 
-fn describe_message(grant: Arc<Grant>, sequence: u64) -> Fields {
-    Fields { grant: Some(grant), sequence: Some(sequence), ..Fields::default() }
+fn describe_trip(trip: Arc<Trip>, sequence: Option<u64>) -> Fields {
+    let (grant, age_ns) = (Some(trip.grant.clone()), Some(trip.arrival_age_ns));
+    Fields { grant, sequence, age_ns, trip: Some(trip), ..Fields::default() }
+}
+
+fn describe_outcome(key: TripKey, trip: Arc<Trip>, age_ns: Option<u64>) -> Fields {
+    let (_, destination, sequence) = key;
+    Fields { destination: Some(destination), age_ns, ..describe_trip(trip, Some(sequence)) }
+}
+
+fn describe_failure(key: TripKey, trip: Arc<Trip>, cause: FailureCause) -> Fields {
+    let age_ns = Some(trip.arrival_age_ns);
+    Fields { cause: Some(cause), ..describe_outcome(key, trip, age_ns) }
 }
 
 fn truncate_text(text: &str, max_bytes: usize) -> String {

@@ -108,6 +108,7 @@ async fn answer_peer_request(driver: &SharedDriver, request: Option<PeerRequest>
             encode(&RelayReport {
                 status: driver.get_status(),
                 trips: driver.recorder.trip_counters,
+                failed_flows: driver.recorder.list_failed_flows(driver.clock.now_ns()),
             })
         }
         Some(PeerRequest::FlowLatency(flow)) => {

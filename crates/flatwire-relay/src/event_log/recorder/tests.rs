@@ -1,4 +1,5 @@
-use flatwire_flow::api::{Message, PROTOCOL_VERSION};
+use flatwire_flow::api::{Message, PROTOCOL_VERSION, Rejection};
+use flatwire_management::RECENT_FAILURE_WINDOW_NS;
 use flatwire_model::{FlowSpec, Leg, NS_PER_MS, Protection, Site};
 
 use super::*;
@@ -44,16 +45,42 @@ fn acknowledgement_before_the_slower_copy_is_its_outcome() {
         Acknowledgement { flow: FLOW, first_sequence, count, is_delivered }
     });
     recorder.handle_request(NS_PER_MS, RECEIVER, &ClientRequest::Acknowledge(ranges.to_vec()));
-    recorder.expire_trips(2 * NS_PER_MS);
+    recorder.expire_trips(2 * NS_PER_MS, &Arc::default());
     for sequence in 9..=13 {
         let payload = Default::default();
         let message =
             Message { flow: FLOW, sequence, predecessor_distance: 0, origin_ns: 0, payload };
         recorder.handle_event(BOUND_NS - 1, RECEIVER, &RelayEvent::Deliver(message));
     }
-    recorder.expire_trips(2 * OUTCOME_TIMEOUT_NS);
+    recorder.expire_trips(2 * OUTCOME_TIMEOUT_NS, &Arc::default());
     let trips = recorder.trip_counters;
     // Only the messages 9 and 12 were never acknowledged.
     assert_eq!([trips.delivered_count, trips.not_delivered_count], [2, 1]);
     assert_eq!([trips.unconfirmed_count, trips.slow_count], [2, 2]);
+}
+
+#[test]
+fn failed_trips_are_counted_until_the_window_ends() {
+    const SENDER: ConnectionId = ConnectionId(1);
+    let mut recorder = create_recorder();
+    let (protocol_version, endpoint) = (PROTOCOL_VERSION, "scada".into());
+    let attach = ClientRequest::Attach { protocol_version, endpoint, client_ns: 0 };
+    recorder.handle_request(0, SENDER, &attach);
+    let (flow, payload, rejection) = (FLOW, Default::default(), Rejection::Expired);
+    let report = ClientRequest::ReportRejection { flow, origin_ns: 0, payload, rejection };
+    // Only the flow's source can report a rejection.
+    recorder.handle_request(0, RECEIVER, &report);
+    assert_eq!(recorder.list_failed_flows(0), []);
+    recorder.handle_request(0, SENDER, &report);
+    recorder.handle_event(0, SENDER, &RelayEvent::Rejected { flow, sequence: 1, rejection });
+    recorder.handle_event(0, SENDER, &RelayEvent::Accepted { flow, sequence: 2 });
+    let mut count_failures = |now_ns| {
+        recorder.expire_trips(now_ns, &Arc::default());
+        let flows = recorder.list_failed_flows(now_ns);
+        flows.first().map(|flow| (flow.failed_count, flow.local_failure_count))
+    };
+    assert_eq!(count_failures(BOUND_NS), Some((1, 1)));
+    assert_eq!(count_failures(60 * NS_PER_S), Some((1, 2)));
+    assert_eq!(count_failures(RECENT_FAILURE_WINDOW_NS), Some((0, 1)));
+    assert_eq!(count_failures(RECENT_FAILURE_WINDOW_NS + 60 * NS_PER_S), None);
 }

@@ -65,7 +65,8 @@ pub async fn export_events(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 /// Keeps a spreadsheet from evaluating a name that an endpoint chose.
 fn escape_formulas(mut row: EventRow) -> EventRow {
-    let names = [&mut row.source, &mut row.flow, &mut row.destination].into_iter().flatten();
+    let EventRow { source, flow, destination, route, control_block, .. } = &mut row;
+    let names = [source, flow, destination, route, control_block].into_iter().flatten();
     for name in names.filter(|name| name.trim_start().starts_with(['=', '+', '-', '@'])) {
         name.insert(0, '\'');
     }
