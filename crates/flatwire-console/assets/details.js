@@ -6,11 +6,13 @@ import {
 } from "./elements.js";
 import { createReservation, formatLinkName } from "./lists.js";
 
-export async function renderRelay({ topology, overview }, id) {
+export async function renderRelay({ topology, overview }, parameters) {
+  const id = Number(parameters.id);
   const { report, error, age_s: ageSeconds } = await fetchJson(`relays/${id}`);
   const { name, site } = topology.relays[id];
   const content = [
     createTitle(name, overview.relay_states[id]),
+    report?.status.faults.map(({ resource, cause }) => createError(`Host fault: ${resource}: ${cause}`)),
     createProperties({
       Site: createLink({ view: "relays", site }, topology.sites[site].name),
       "Last report": ageSeconds == null ? "none yet" : `${formatDuration(ageSeconds)} ago`,
@@ -62,7 +64,8 @@ function renderRelayLinks(topology, relayId, links) {
   return [createElement("h3", {}, "Links, as last reported"), createTable(headings, rows)];
 }
 
-export function renderLink({ topology, overview }, id) {
+export function renderLink({ topology, overview }, parameters) {
+  const id = Number(parameters.id);
   const link = topology.links[id];
   if (!link) throw new Error(`unknown link ${id}`);
   const rows = link.relays.map((relay, side) => {
@@ -76,6 +79,7 @@ export function renderLink({ topology, overview }, id) {
   const content = [
     createTitle(formatLinkName(topology, id), overview.link_states[id]),
     createProperties({
+      Kind: link.is_leased ? "leased, between sites" : "inside a site",
       Capacity: formatRate(link.capacity_bps),
       "Declared latency": formatMilliseconds(link.latency_ns),
       "Shared risk": link.shared_risk_groups.join(", ") || "none",

@@ -28,6 +28,7 @@ export function formatQuery(parameters) {
 
 export const createLink = (parameters, text) => createElement("a", { href: `#${formatQuery(parameters)}` }, text);
 export const createRelayLink = (topology, id) => createLink({ view: "relays", id }, topology.relays[id]?.name ?? `#${id}`);
+export const createFlowLink = ({ source, name }) => createLink({ view: "flows", source, name }, name);
 export const createBadge = (state) => createElement("span", { class: `badge ${state}` }, formatState(state));
 export const createNote = (...children) => createElement("p", { class: "note" }, children);
 export const createError = (text) => createElement("p", { class: "error" }, text);
@@ -58,6 +59,9 @@ export function createBar(ratio) {
   return createElement("div", { class: "bar" }, fill);
 }
 
+/** The rule of `normalize_text`, which the planner applies to flows. */
+export const normalizeText = (text) =>
+  text.toLowerCase().replace(/[\s\u00ad\u200b]/g, "").replace(/[\u2010-\u2015\u2212\ufe58\ufe63\uff0d]/g, "-");
 export const formatState = (state) => state.replaceAll("_", " ");
 export const formatCount = (count) => count.toLocaleString("en-US");
 export const formatPercent = (ratio) => `${Math.round(ratio * 100)}%`;

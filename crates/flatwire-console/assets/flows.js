@@ -1,27 +1,21 @@
 // The flow search and the detail view of one flow.
 
 import {
-  createBadge, createBar, createCaption, createElement, createLink, createNote, createProperties, createRelayLink,
-  createTable, createTitle, createValue, fetchJson, formatCount, formatDuration, formatMilliseconds, formatQuery,
+  createBadge, createBar, createCaption, createElement, createFlowLink, createLink, createNote, createProperties,
+  createRelayLink, createTable, createTitle, createValue, fetchJson, formatCount, formatDuration, formatMilliseconds, formatQuery,
 } from "./elements.js";
-import { formatLinkName } from "./lists.js";
 
 /** These queries cross the overlay under a rate limit. */
 const QUERY_TIMEOUT_MS = 20000;
 
-export async function renderFlows({ topology }, parameters) {
+export async function renderFlows(_model, parameters) {
   const { rows, match_count: matchCount } = await fetchJson(`flows?${formatQuery(parameters)}`, QUERY_TIMEOUT_MS);
   const [last, offset] = [rows.at(-1), Number(parameters.offset ?? 0) + rows.length];
   const nextPage = last && { ...parameters, offset, after_state: last.state, after_class: last.class, after_flow: last.flow };
   const content = [
-    createNote(
-      `${formatCount(matchCount)} found`,
-      parameters.relay && [" through ", createRelayLink(topology, parameters.relay)],
-      topology.links[parameters.link] && ` on ${formatLinkName(topology, parameters.link)}`,
-      ", worst first",
-    ),
+    createNote(`${formatCount(matchCount)} found, worst first`),
     createTable(["Flow", "Class", "State"], rows.map((row) => [
-      [createLink({ view: "flows", id: row.flow }, row.name), createCaption(`${row.source} → ${row.destinations.join(", ")}`)],
+      [createFlowLink(row), createCaption(`${row.source} → ${row.destinations.join(", ")}`)],
       createValue(row.class),
       [createBadge(row.state), row.state === "partly_protected" && createCaption(`survives ${row.survives}`)],
     ])),
@@ -30,8 +24,24 @@ export async function renderFlows({ topology }, parameters) {
   return { content };
 }
 
-export async function renderFlow({ topology }, id) {
-  const flow = await fetchJson(`flows/${id}`, QUERY_TIMEOUT_MS);
+/** The identifier of the flow last shown. It saves a search, but changes when the flow is reopened. */
+let lastFlow = null;
+
+async function fetchFlow({ source, name }) {
+  const isRequested = (flow) => flow?.name === name && (!source || flow.source === source);
+  if (isRequested(lastFlow)) {
+    const flow = await fetchJson(`flows/${lastFlow.flow}`, QUERY_TIMEOUT_MS).catch(() => null);
+    if (isRequested(flow)) return flow;
+  }
+  const { rows } = await fetchJson(`flows?${formatQuery({ source, name })}`, QUERY_TIMEOUT_MS);
+  if (rows.length > 1) throw new Error(`several endpoints have a flow "${name}"; add source to the address`);
+  if (!rows.length) throw new Error(`no flow "${name}"${source ? ` from "${source}"` : ""} is open`);
+  [lastFlow] = rows;
+  return fetchJson(`flows/${lastFlow.flow}`, QUERY_TIMEOUT_MS);
+}
+
+export async function renderFlow({ topology }, parameters) {
+  const flow = await fetchFlow(parameters);
   const { spec, routes } = flow;
   const content = [
     createTitle(flow.name, flow.state),

@@ -1,8 +1,8 @@
-// The tables of relays, links and planners. Each renderer returns `{content, selection}`.
+// The tables of relays, links, planners and failed trips. Each renderer returns `{content, selection}`.
 
 import {
-  createBadge, createBar, createCaption, createLink, createNote, createRelayLink, createTable, createValue,
-  formatCount, formatPercent, formatRate,
+  createBadge, createBar, createCaption, createFlowLink, createLink, createNote, createRelayLink, createTable, createValue,
+  formatCount, formatDuration, formatPercent, formatRate, normalizeText,
 } from "./elements.js";
 
 const PAGE_ROW_COUNT = 100;
@@ -36,8 +36,8 @@ export function createReservation(reservation, coverBps) {
 
 /** Filters and sorts `items` (`{names, state, load}`), and renders the page that `parameters` selects. */
 function renderPage(items, parameters, headings, renderRow) {
-  const text = (parameters.text ?? "").toLowerCase();
-  const matches = items.filter(({ names, state }) => state !== "removed" && names.some((name) => name.toLowerCase().includes(text)));
+  const text = normalizeText(parameters.text ?? "");
+  const matches = items.filter(({ names, state }) => state !== "removed" && names.some((name) => normalizeText(name).includes(text)));
   matches.sort((a, b) => SEVERITY_ORDER.indexOf(b.state) - SEVERITY_ORDER.indexOf(a.state) || (b.load ?? 0) - (a.load ?? 0));
   const offset = Number(parameters.offset ?? 0);
   const nextOffset = offset + PAGE_ROW_COUNT;
@@ -51,24 +51,33 @@ function renderPage(items, parameters, headings, renderRow) {
 
 export function renderRelays({ topology, overview }, parameters) {
   const items = topology.relays
-    .map(({ name, site }, id) => ({ id, site, names: [name, topology.sites[site].name], state: overview.relay_states[id] }))
+    .map(({ name, site }, id) => ({ id, site, names: [name, topology.sites[site].name], state: overview.relay_states[id], load: overview.host_fault_counts[id] }))
     .filter(({ site }) => !parameters.site || site === Number(parameters.site));
   const { content, selectedIds } = renderPage(items, parameters, ["Relay", "Site", "State"],
-    ({ id, site, state }) => [createRelayLink(topology, id), topology.sites[site].name, createBadge(state)]);
+    ({ id, site, state }) => [
+      createRelayLink(topology, id),
+      topology.sites[site].name,
+      [createBadge(state), overview.host_fault_counts[id] > 0 && [" ", createBadge("host_fault")]],
+    ]);
   return { content, selection: { relays: selectedIds } };
 }
 
 export function renderLinks({ topology, overview }, parameters) {
   const items = topology.links.map((link, id) => ({
     id,
-    names: [formatLinkName(topology, id), ...link.shared_risk_groups],
+    names: [
+      formatLinkName(topology, id),
+      link.relays.map((relay) => topology.relays[relay].name).reverse().join("-"),
+      link.is_leased ? "leased" : "",
+      ...link.shared_risk_groups,
+    ],
     state: overview.link_states[id],
     load: getLinkLoad(overview, id),
   }));
   const { content, selectedIds } = renderPage(items, parameters, ["Link", "Cover reserved", "State"], ({ id, names, state, load }) => {
     const [link, side] = [topology.links[id], overview.reservations[2 * id]?.[0] === load ? 0 : 1];
     return [
-      [createLink({ view: "links", id }, names[0]), createCaption(`capacity ${formatRate(link.capacity_bps)}`)],
+      [createLink({ view: "links", id }, names[0]), createCaption(link.is_leased ? createBadge("leased") : "inside a site,", ` capacity ${formatRate(link.capacity_bps)}`)],
       createReservation(overview.reservations[2 * id + side], link.cover_bps[side]),
       createBadge(state),
     ];
@@ -85,4 +94,16 @@ export function renderPlanners({ topology, overview }, parameters) {
     status ? formatCount(status.version.log_index) : "–",
     createBadge(state),
   ]);
+}
+
+export function renderFailures({ topology, overview }, parameters) {
+  const items = overview.failed_flows.map((flow) => ({ ...flow, names: [flow.name, flow.source], load: flow.trip_count }));
+  const headings = ["Flow", `Failed in ${formatDuration(overview.failure_window_s)}`, "Last", "Event log"];
+  const { content } = renderPage(items, parameters, headings, (flow) => [
+    [createFlowLink(flow), createCaption(`from ${flow.source}`)],
+    formatCount(flow.trip_count),
+    createValue(`${formatDuration(flow.idle_s)} ago`),
+    flow.relays.map((relay) => createCaption(createRelayLink(topology, relay))),
+  ]);
+  return { content: [content, createNote("For the cause, age and route of each: flatwire events trips RELAY --flow NAME")] };
 }

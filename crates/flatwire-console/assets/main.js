@@ -1,9 +1,10 @@
 // Polling and navigation. The URL fragment holds the view and its filter as query parameters.
 
+import { renderAlerts } from "./alerts.js";
 import { renderLink, renderRelay } from "./details.js";
-import { createError, createNote, fetchJson, formatQuery, updateChildren } from "./elements.js";
+import { createElement, createError, createLink, createNote, fetchJson, formatQuery, updateChildren } from "./elements.js";
 import { renderFlow, renderFlows } from "./flows.js";
-import { renderLinks, renderPlanners, renderRelays } from "./lists.js";
+import { formatLinkName, renderFailures, renderLinks, renderPlanners, renderRelays } from "./lists.js";
 import { NetworkMap } from "./map.js";
 import { renderSummary } from "./summary.js";
 
@@ -13,9 +14,10 @@ const FLOW_REFRESH_INTERVAL_MS = 5000;
 const PANEL_EXPIRY_MS = 2000;
 const INPUT_DEBOUNCE_MS = 300;
 const VIEWS = new Map([
-  ["flows", { renderList: renderFlows, renderDetail: renderFlow }],
-  ["relays", { renderList: renderRelays, renderDetail: renderRelay }],
-  ["links", { renderList: renderLinks, renderDetail: renderLink }],
+  ["flows", { renderList: renderFlows, renderDetail: renderFlow, detailKey: "name" }],
+  ["failures", { renderList: renderFailures }],
+  ["relays", { renderList: renderRelays, renderDetail: renderRelay, detailKey: "id" }],
+  ["links", { renderList: renderLinks, renderDetail: renderLink, detailKey: "id" }],
   ["planners", { renderList: renderPlanners }],
 ]);
 
@@ -52,6 +54,8 @@ function invalidateOverview(overview) {
     reservations: [],
     planners: overview.planners.map((planner) => ({ ...planner, state: invalidateState(planner.state), status: null })),
     flow_counts: null,
+    failed_flows: [],
+    host_fault_counts: [],
   };
 }
 
@@ -73,8 +77,9 @@ async function refreshOverview() {
     problem = "the console does not answer";
   }
   setTimeout(refreshOverview, REFRESH_INTERVAL_MS);
-  banner.hidden = !problem;
-  updateChildren(banner, problem && `No current data: ${problem}`);
+  const alerts = renderAlerts(model, problem);
+  banner.hidden = !alerts.length;
+  updateChildren(banner, alerts);
   if (!model) return;
   const { topology, overview } = model;
   updateChildren(getElement("summary"), renderSummary(model));
@@ -91,14 +96,35 @@ async function refreshOverview() {
 
 function readParameters() {
   const parameters = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
-  return VIEWS.has(parameters.view) ? parameters : { view: "flows" };
+  return VIEWS.has(parameters.view) ? parameters : { view: "flows", class: "trip" };
+}
+
+const isDetailView = (parameters) => Boolean(parameters[VIEWS.get(parameters.view).detailKey]);
+
+/** Names every condition that limits the list, including those that no form field shows. */
+function showActiveFilter(parameters) {
+  const { view, text, relay, link, site } = parameters;
+  const topology = model?.topology;
+  const conditions = [
+    text?.trim() && `name contains "${text.trim()}"`,
+    parameters.class && `class ${parameters.class}`,
+    parameters.is_impaired && "degraded or down",
+    parameters.source && `from ${parameters.source}`,
+    relay && `through ${topology?.relays[relay]?.name ?? `#${relay}`}`,
+    link && `on ${topology?.links[link] ? formatLinkName(topology, link) : `#${link}`}`,
+    site && `at ${topology?.sites[site]?.name ?? `#${site}`}`,
+  ].filter(Boolean);
+  const element = getElement("active-filter");
+  element.hidden = isDetailView(parameters) || !conditions.length;
+  const badges = conditions.map((condition) => createElement("span", { class: "badge" }, condition));
+  updateChildren(element, ["Filter: ", badges, createLink({ view }, "Clear")]);
 }
 
 async function renderPanel(parameters) {
   if (!model?.overview.is_connected) return { content: createNote("No current data.") };
   const { renderList, renderDetail } = VIEWS.get(parameters.view);
   try {
-    return await (parameters.id && renderDetail ? renderDetail(model, Number(parameters.id)) : renderList(model, parameters));
+    return await (isDetailView(parameters) ? renderDetail : renderList)(model, parameters);
   } catch (error) {
     return { content: createError(`No current data: ${error.message}`) };
   }
@@ -107,6 +133,7 @@ async function renderPanel(parameters) {
 async function refreshPanel() {
   clearTimeout(panelTimer);
   const [generation, parameters] = [++panelGeneration, readParameters()];
+  showActiveFilter(parameters);
   [isPanelPending, isPanelOutdated] = [true, false];
   expiryTimer ??= setTimeout(expirePanel, PANEL_EXPIRY_MS);
   // A hidden tab sends no query, and refreshes when it becomes visible.
@@ -128,7 +155,7 @@ function expirePanel() {
 function showView() {
   const parameters = readParameters();
   for (const tab of document.querySelectorAll("nav a")) tab.setAttribute("aria-current", tab.dataset.view === parameters.view);
-  filterForm.hidden = "id" in parameters;
+  filterForm.hidden = isDetailView(parameters);
   for (const field of filterForm.elements) {
     field.value = parameters[field.name] ?? "";
     field.hidden = field.name !== "text" && parameters.view !== "flows";

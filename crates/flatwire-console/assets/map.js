@@ -34,8 +34,8 @@ export class NetworkMap {
     const { sites, relays } = this.layout;
     this.sites = topology.sites.map(({ name }, id) =>
       createShape("circle", toCircle(sites[id], sites[id].radius), name, { view: "relays", site: id }));
-    this.links = topology.links.map((_, id) =>
-      createShape("line", this.#getLinkGeometry(id), formatLinkName(topology, id), { view: "links", id }));
+    this.links = topology.links.map((link, id) =>
+      createShape("line", this.#getLinkGeometry(id), `${formatLinkName(topology, id)}${link.is_leased ? ", leased" : ""}`, { view: "links", id }));
     this.relays = topology.relays.map(({ name }, id) =>
       createShape("circle", toCircle(relays[id], RELAY_RADIUS), name, { view: "relays", id }));
     this.labels = topology.sites.map(({ name }, id) =>
@@ -52,9 +52,8 @@ export class NetworkMap {
     this.relays.forEach((element, id) => setClass(element, `relay ${overview.relay_states[id]}`));
     this.links.forEach((element, id) => {
       const state = overview.link_states[id];
-      const [first, second] = topology.links[id].relays.map((relay) => topology.relays[relay].site);
       const appearance = state === "up" ? classifyLoad(getLinkLoad(overview, id)) : state;
-      setClass(element, `link ${appearance}${first === second ? " local" : ""}`);
+      setClass(element, `link ${appearance}${topology.links[id].is_leased ? "" : " local"}`);
     });
     this.sites.forEach((element, id) => {
       const hasOutage = layout.sites[id].relayIds.some((relay) => overview.relay_states[relay] === "unreachable");

@@ -1,6 +1,8 @@
 // The tiles above the map.
 
-import { classifyLoad, createCaption, createElement, formatCount, formatPercent, formatQuery, formatRate, formatState } from "./elements.js";
+import {
+  classifyLoad, createCaption, createElement, formatCount, formatDuration, formatPercent, formatQuery, formatRate, formatState,
+} from "./elements.js";
 import { PROBLEM_STATES, getLinkLoad } from "./lists.js";
 
 /** Flows in these states have what they requested, but some single failure cuts them. */
@@ -8,10 +10,12 @@ const LIMITED_STATES = ["partly_protected", "unprotected"];
 const NO_DATA = { value: "–", detail: "no current data", tone: "unknown" };
 
 export function renderSummary({ topology, overview }) {
-  const flows = summarizeFlows(overview.flow_counts);
+  const otherFlows = summarizeFlows(overview.flow_counts?.filter((counts) => counts.class !== "trip"));
   return [
-    createTile("Healthy flows", { view: "flows", is_impaired: flows.isImpaired || null }, flows),
-    createTile("Relays up", { view: "relays" }, summarizeStates(overview.relay_states)),
+    createTile("Trip flows protected", { view: "flows", class: "trip" }, summarizeTripFlows(overview)),
+    createTile(`Trips failed in ${formatDuration(overview.failure_window_s)}`, { view: "failures" }, summarizeFailures(overview)),
+    createTile("Other flows healthy", { view: "flows", is_impaired: otherFlows.isImpaired || null }, otherFlows),
+    createTile("Relays up", { view: "relays" }, summarizeRelays(overview)),
     createTile("Links up", { view: "links" }, summarizeStates(overview.link_states)),
     createTile("Planners up", { view: "planners" }, summarizePlanners(overview)),
     createTile("Cover reserved", { view: "links" }, summarizeCover(topology, overview)),
@@ -39,6 +43,49 @@ function summarizeStates(states) {
   const countState = (expected) => states.filter((state) => state === expected).length;
   const totalCount = states.length - countState("removed");
   return countState("unknown") === totalCount ? NO_DATA : summarizeCounts(totalCount, countState);
+}
+
+const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+function summarizeTripFlows({ flow_counts: flowCounts, failed_flows: failedFlows }) {
+  const counts = flowCounts?.find((entry) => entry.class === "trip");
+  if (!counts) return NO_DATA;
+  const [protectedCount, oneRouteCount] = [counts.protected + counts.partly_protected, counts.degraded + counts.unprotected];
+  const details = [
+    `${formatCount(oneRouteCount)} on one route`,
+    `${formatCount(counts.down)} down`,
+    counts.partly_protected && `${formatCount(counts.partly_protected)} only partly protected`,
+    failedFlows.length && `${formatCount(failedFlows.length)} with failed trips`,
+  ];
+  const tones = [[counts.down + failedFlows.length, "down"], [counts.degraded, "degraded"], [counts.unprotected, "unprotected"]];
+  return {
+    value: `${formatCount(protectedCount)} / ${formatCount(protectedCount + oneRouteCount + counts.down)}`,
+    detail: details.filter(Boolean).join(", "),
+    tone: tones.find(([count]) => count)?.[1] ?? "up",
+  };
+}
+
+/** A relay without a report may know of further failures, so a count of zero is then not healthy. */
+function summarizeFailures({ is_connected: isConnected, failed_flows: flows, relay_states: states }) {
+  if (!isConnected) return NO_DATA;
+  const silentCount = states.filter((state) => ["unknown", "stale", "unreachable"].includes(state)).length;
+  const details = [
+    flows.length && `on ${formatQuantity(flows.length, "flow")}, last ${formatDuration(flows[0].idle_s)} ago`,
+    silentCount && `no report from ${formatQuantity(silentCount, "relay")}`,
+  ];
+  return {
+    value: formatCount(flows.reduce((sum, flow) => sum + flow.trip_count, 0)),
+    detail: details.filter(Boolean).join("; ") || "every relay reports",
+    tone: (flows.length && "down") || (silentCount && "unknown") || "up",
+  };
+}
+
+function summarizeRelays(overview) {
+  const summary = summarizeStates(overview.relay_states);
+  const faultyCount = overview.host_fault_counts.filter(Boolean).length;
+  if (!faultyCount) return summary;
+  const detail = `${formatCount(faultyCount)} with a host fault`;
+  return summary.isImpaired ? { ...summary, detail: `${summary.detail}, ${detail}` } : { ...summary, detail, tone: "degraded" };
 }
 
 function summarizeFlows(flowCounts) {

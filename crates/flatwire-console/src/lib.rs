@@ -4,6 +4,7 @@
 //! read only that store. A browser's flow queries go to the overlay, under a rate limit of their own.
 
 mod collector;
+mod failures;
 mod health;
 mod http;
 mod ledger;

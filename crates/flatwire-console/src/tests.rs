@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_control::monitor::{FlowFilter, FlowRank, FlowScan};
-use flatwire_model::{DirectedLinkId, HealthLabel, PlannerId, RelayId, Route};
+use flatwire_management::FailedFlow;
+use flatwire_model::{DirectedLinkId, EndpointId, HealthLabel, PlannerId, RelayId, Route};
 use tokio::time::sleep;
 
 use self::overlay::SyntheticOverlay;
@@ -178,4 +179,50 @@ fn wildcard_and_link_addresses_are_refused() {
     for address in ["127.0.0.1:80", "[::1]:80", "192.0.2.3:80"] {
         assert!(is_accepted(address), "{address} was refused");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_trip_is_counted_once_and_only_if_no_home_delivered_it() {
+    let context = create_context(40, 10);
+    let network = context.overlay.network.clone();
+    let index = network.endpoints.iter().position(|endpoint| endpoint.home_relays.len() == 2);
+    let source = EndpointId::from_index(index.unwrap());
+    start_collector(&context);
+    // Each home's `failed_count` and `local_failure_count`, if it reports the flow.
+    for (reports, expected_count) in [
+        ([Some((3, 0)), Some((3, 0))], 3),
+        ([Some((0, 5)), None], 0),
+        ([Some((1, 5)), Some((0, 2))], 3),
+    ] {
+        for (&home, report) in network.get_endpoint(source).home_relays.iter().zip(reports) {
+            let flows = report.map(|(failed_count, local_failure_count)| {
+                let name = "trip".into();
+                FailedFlow { source, name, failed_count, local_failure_count, idle_ns: 0 }
+            });
+            let name = network.get_relay(home).name.clone();
+            context.overlay.state.lock().failed_flows.insert(name, Vec::from_iter(flows));
+        }
+        advance_seconds(20).await;
+        let store = context.store.read();
+        let count: u32 = store.list_flow_failures().iter().map(|flow| flow.trip_count).sum();
+        assert_eq!(count, expected_count, "{reports:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn console_that_is_cut_off_suggests_no_planner_restore() {
+    let context = create_context(40, 10);
+    let network = context.overlay.network.clone();
+    let planners = network.planners.iter().map(|planner| planner.name.clone());
+    context.overlay.state.lock().silent_nodes.extend(planners);
+    start_collector(&context);
+    advance_seconds(10).await;
+    assert_eq!(context.store.read().find_isolation(), None);
+    assert!(context.store.read().diagnose_admission_stop().is_some());
+    let neighbors = network.get_relay(RelayId(0)).ports.iter().map(|&id| network.get_receiver(id));
+    context.overlay.state.lock().crashed_relays.extend(neighbors);
+    advance_seconds(10).await;
+    let store = context.store.read();
+    assert_eq!(store.find_isolation().map(|isolation| isolation.reachable_count), Some(1));
+    assert!(store.diagnose_admission_stop().is_none());
 }

@@ -123,8 +123,13 @@ impl FlowDetail {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct FlowFilter {
-    /// A substring of the name of the flow or of one of its endpoints, in any letter case.
+    /// A substring of the name of the flow or of one of its endpoints, in any letter case,
+    /// with any spaces and any kind of dash.
     pub text: String,
+    /// The exact name of the flow.
+    pub name: Option<String>,
+    /// The exact name of its source.
+    pub source: Option<String>,
     pub class: Option<FlowClass>,
     /// Requires the flow to be degraded or down.
     pub is_impaired: bool,
@@ -135,6 +140,12 @@ pub struct FlowFilter {
 }
 
 impl FlowFilter {
+    fn matches_names(&self, network: &Network, grant: &Grant) -> bool {
+        self.name.as_ref().is_none_or(|name| *name == grant.name)
+            && (self.source.as_ref())
+                .is_none_or(|source| *source == network.get_endpoint(grant.spec.source).name)
+    }
+
     fn matches_routes(&self, network: &Network, grant: &Grant) -> bool {
         let iter_directions =
             || grant.iter_routes().flat_map(Route::iter_hops).map(|hop| hop.direction);
@@ -215,12 +226,13 @@ impl FlowScan {
         mut grants: impl Iterator<Item = &'a Grant>,
         connectivity: &Connectivity,
     ) -> FlowScanResult {
-        let (filter, text) = (&self.filter, self.filter.text.to_lowercase());
+        let (filter, text) = (&self.filter, normalize_text(&self.filter.text));
         let (mut result, mut matches) = (FlowScanResult::default(), Vec::new());
         for grant in grants.by_ref().take(MAX_SCANNED_FLOW_COUNT) {
             result.next_cursor = Some(grant.flow);
             let class = grant.spec.class;
             if filter.class.is_some_and(|expected| expected != class)
+                || !filter.matches_names(network, grant)
                 || !matches_text(network, grant, &text)
                 || !filter.matches_routes(network, grant)
             {
@@ -257,8 +269,19 @@ impl FlowScan {
     }
 }
 
-fn matches_text(network: &Network, grant: &Grant, lowercase_text: &str) -> bool {
+fn matches_text(network: &Network, grant: &Grant, normalized_text: &str) -> bool {
     let endpoints = grant.spec.destinations.iter().chain([&grant.spec.source]);
     let mut names = endpoints.map(|&id| &network.get_endpoint(id).name).chain([&grant.name]);
-    lowercase_text.is_empty() || names.any(|name| name.to_lowercase().contains(lowercase_text))
+    normalized_text.is_empty() || names.any(|name| normalize_text(name).contains(normalized_text))
+}
+
+/// Returns `text` in lowercase, without spaces, and with `-` for every dash. The console's
+/// `normalizeText` applies the same rule to relays and links.
+fn normalize_text(text: &str) -> String {
+    let characters = text.chars().filter_map(|character| match character {
+        '\u{2010}'..='\u{2015}' | '\u{2212}' | '\u{fe58}' | '\u{fe63}' | '\u{ff0d}' => Some('-'),
+        '\u{ad}' | '\u{200b}' | '\u{feff}' => None,
+        _ => (!character.is_whitespace()).then_some(character),
+    });
+    characters.flat_map(char::to_lowercase).collect()
 }

@@ -70,8 +70,10 @@ async fn list_flows<O: Overlay>(
     Query(start): Query<PageStart>,
     uri: Uri,
 ) -> Reply {
-    if filter.text.len() > MAX_NAME_BYTES {
-        return Err((StatusCode::BAD_REQUEST, format!("text exceeds {MAX_NAME_BYTES} bytes")));
+    let texts = [Some(&filter.text), filter.name.as_ref(), filter.source.as_ref()];
+    if texts.into_iter().flatten().any(|text| text.len() > MAX_NAME_BYTES) {
+        let message = format!("text, name or source exceeds {MAX_NAME_BYTES} bytes");
+        return Err((StatusCode::BAD_REQUEST, message));
     }
     let scan = FlowScan { filter, after_rank: start.to_rank(), ..FlowScan::default() };
     service.share_query(uri, service.clone().search_flows(scan).boxed())?.await

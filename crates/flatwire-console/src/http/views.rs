@@ -3,7 +3,8 @@
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use flatwire_model::{HealthLabel, LinkId, PlannerId, RelayId};
+use flatwire_management::RECENT_FAILURE_WINDOW_NS;
+use flatwire_model::{HealthLabel, LinkId, NS_PER_S, PlannerId, RelayId};
 use serde_json::{Value, json};
 
 use crate::health::FLOW_CLASSES;
@@ -15,8 +16,11 @@ pub async fn get_topology(State(store): State<SharedStore>) -> Json<Value> {
     let relays =
         network.relays.iter().map(|relay| json!({ "name": relay.name, "site": relay.site }));
     let links = network.links.iter().map(|link| {
+        let [first_site, second_site] = link.relays.map(|relay| network.get_relay(relay).site);
+        let is_leased = first_site != second_site;
         json!({
             "relays": link.relays,
+            "is_leased": is_leased,
             "capacity_bps": link.capacity_bps,
             "cover_bps": link.schedules.map(|schedule| schedule.wire_bps()),
             "latency_ns": link.latency_ns,
@@ -59,6 +63,12 @@ pub async fn get_overview(State(store): State<SharedStore>) -> Json<Value> {
             Value::from_iter(fields.chain([("class".to_owned(), json!(class))]))
         }))
     });
+    let fault_counts = (0..network.relays.len())
+        .map(RelayId::from_index)
+        .map(|relay| store.get_report(relay).map_or(0, |report| report.status.faults.len()));
+    let admission_stop = store.diagnose_admission_stop();
+    let admission_stop =
+        admission_stop.map(|stop| json!({ "cause": stop.cause, "remedy": stop.remedy }));
     Json(json!({
         "network_version": network.version,
         "local_relay": store.local_relay,
@@ -69,6 +79,11 @@ pub async fn get_overview(State(store): State<SharedStore>) -> Json<Value> {
         "reservations": Vec::from_iter(reservations),
         "planners": Value::from_iter(planners),
         "flow_counts": flow_counts,
+        "failed_flows": store.list_flow_failures(),
+        "failure_window_s": RECENT_FAILURE_WINDOW_NS / NS_PER_S,
+        "host_fault_counts": Vec::from_iter(fault_counts),
+        "isolation": store.find_isolation(),
+        "admission_stop": admission_stop,
     }))
 }
 

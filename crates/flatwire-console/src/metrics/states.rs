@@ -103,7 +103,7 @@ fn write_planners(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
         (health != Health::Removed).then_some((labels, 1.0))
     });
     writer.write_family("planner_state", "1 for the planner's current state.", states)?;
-    let stop = store.get_planner_group().diagnose_stop();
+    let stop = store.diagnose_admission_stop();
     let series = [match &stop {
         Some(stop) => (vec![("cause", &*stop.cause), ("remedy", &*stop.remedy)], 1.0),
         None => (vec![("cause", ""), ("remedy", "")], 0.0),

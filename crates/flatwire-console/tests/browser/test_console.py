@@ -22,6 +22,9 @@ from playwright.sync_api import Locator, Page, expect
 
 SOUTH_RELAY = '<img src=x "south" \\1'
 POLL_FLOW = "<i poll"
+TRIP_TILE = "Trip flows protected"
+FAILURE_TILE = "Trips failed in 15"
+OTHER_TILE = "Other flows healthy"
 HEALTHY_ELEMENTS = (
     ":is(#summary, #map, #panel) :is(.up, .protected, .in_service, .load-low)"
 )
@@ -45,18 +48,54 @@ def get_rows(page: Page) -> Locator:
     return page.locator("#panel tbody tr")
 
 
+def check_link_search(page: Page) -> None:
+    expect(page.locator("#active-filter")).to_have_text("Filter: class tripClear")
+    page.get_by_role("link", name="Links", exact=True).click()
+    expect(get_rows(page).locator(".leased")).to_have_count(4)
+    for text in [" west-1 - north-1 ", "NORTH\u20111\u2014west\u22121"]:
+        page.get_by_label("Search").fill(text)
+        expect(page.locator("#active-filter")).to_contain_text(text.strip())
+        expect(get_rows(page)).to_have_text([re.compile("west-1 . north-1leased")])
+    page.get_by_role("link", name="Clear").click()
+    expect(get_rows(page)).to_have_count(6)
+
+
+def check_failed_trip(page: Page, cluster: Cluster) -> None:
+    """No receiver is attached, so a trip fails although both its routes are in service."""
+    options = cluster.get_endpoint_options("protection")
+    command = [FLATWIRE, "send", "line-7", "OPEN", *options]
+    assert subprocess.run(command, check=False).returncode != 0
+    expect(get_tile(page, FAILURE_TILE)).to_have_class("card down")
+    expect(get_tile(page, TRIP_TILE)).to_have_class("card down")
+    get_tile(page, FAILURE_TILE).click()
+    expect(get_rows(page)).to_have_text([re.compile("line-7from protection[1-9]")])
+    save_screenshot(page, "cluster-failed-trip")
+    page.get_by_role("link", name="line-7").click()
+
+
 def check_healthy_cluster(page: Page, prometheus: Prometheus) -> None:
     expect(get_tile(page, "Relays up")).to_contain_text("6 / 6")
     expect(get_tile(page, "Links up")).to_contain_text("6 / 6")
     expect_tile(page, "Planners up", "3 / 3", "no faults")
-    expect(get_tile(page, "Healthy flows")).to_contain_text("2 / 2")
+    expect(get_tile(page, TRIP_TILE)).to_contain_text("1 / 10 on one route, 0 down")
+    expect(get_tile(page, OTHER_TILE)).to_contain_text("1 / 1")
+    expect(get_tile(page, FAILURE_TILE)).to_contain_text("every relay reports")
+    expect(page.get_by_role("alert")).to_be_hidden()
+    expect(get_rows(page)).to_have_text([re.compile("line-7.*protected")])
+    save_screenshot(page, "cluster-first-screen")
+    check_link_search(page)
+    page.get_by_role("link", name="Flows", exact=True).click()
     expect(get_tile(page, "Cover reserved")).to_contain_text(re.compile(r"[1-9]\d*%of"))
     expect(get_rows(page).filter(has_text=POLL_FLOW)).to_contain_text(
         re.compile("partly protectedsurvives any one link.* except")
     )
-    page.get_by_label("Search").fill("BREAK")
-    expect(get_rows(page)).to_have_text([re.compile("line-7.*protected")])
+    for text in ["BREAK", " Line \u2013 7\u00a0"]:
+        with page.expect_response(re.compile(r"api/flows\?.*text=")):
+            page.get_by_label("Search").fill(text)
+        expect(get_rows(page)).to_have_text([re.compile("line-7.*protected")])
     page.get_by_role("link", name="line-7").click()
+    expect(page).to_have_url(re.compile("#view=flows&source=protection&name=line-7$"))
+    page.reload()
     expect(page.locator("#panel")).to_contain_text("west-1 → north-1 → east-1")
     expect(page.locator("#panel")).to_contain_text(f"west-2 → {SOUTH_RELAY} → east-2")
     # The emulated links alone take 2 ms.
@@ -79,9 +118,13 @@ def check_relay_crash(page: Page, prometheus: Prometheus) -> None:
     expect(page.locator("#panel h2 .badge")).to_have_text("degraded")
     expect(page.locator("#map .selection.down")).not_to_have_count(0)
     expect_tile(page, "Relays up", "5 / 6", "1 unreachable")
-    expect(get_tile(page, "Healthy flows")).to_contain_text("1 down, 1 degraded")
+    expect(get_tile(page, TRIP_TILE)).to_contain_text("0 / 11 on one route, 0 down")
+    expect_tile(page, OTHER_TILE, "0 / 1", "1 down")
+    expect(get_tile(page, FAILURE_TILE)).to_contain_text("no report from 1 relay")
     expect(page.locator("#map .link.down")).to_have_count(2)
-    get_tile(page, "Healthy flows").click()
+    get_tile(page, TRIP_TILE).click()
+    expect(get_rows(page)).to_have_text([re.compile("line-7.*degraded")])
+    get_tile(page, OTHER_TILE).click()
     expect(get_rows(page)).to_have_text(
         [re.compile(f"{POLL_FLOW}.*down"), re.compile("line-7.*degraded")]
     )
@@ -138,14 +181,10 @@ def test_real_cluster_through_crashes(
     console = start_process(FLATWIRE, "console", "--listen=127.0.0.1:0", relay_option)
     url = read_url(stack.enter_context(console))
     prometheus = Prometheus(stack, tmp_path / "prometheus", url)
-    for flow in [
-        ("line-7", "--to=breaker", "--class=trip"),
-        (POLL_FLOW, "--to=meter", "--class=control"),
-    ]:
-        cluster.run_until_success(
-            "protection", "flow", "open", "--deadline-ms=200", *flow
-        )
-    stack.enter_context(
+    # The flow line-7 is a standing circuit.
+    options = ["--deadline-ms=200", "--to=meter", "--class=control"]
+    cluster.run_until_success("protection", "flow", "open", POLL_FLOW, *options)
+    receiver = stack.enter_context(
         start_process(FLATWIRE, "receive", *cluster.get_endpoint_options("breaker"))
     )
     cluster.run_until_success("protection", "send", "line-7", "OPEN", "CLOSE", "OPEN")
@@ -153,6 +192,9 @@ def test_real_cluster_through_crashes(
     with open_page(url) as page:
         check_healthy_cluster(page, prometheus)
         check_unanswered_flow_query(page)
+        receiver.terminate()
+        receiver.wait()
+        check_failed_trip(page, cluster)
         assert page.request.post(f"{url}api/flows").status == 405
         assert page.request.get(f"{url}api/flows/999").status == 404
         assert page.request.get(f"{url}api/flows?text={'x' * 129}").status == 400
@@ -171,21 +213,35 @@ def test_real_cluster_through_crashes(
             "--class=alarm",
             "--deadline-ms=200",
         )
-        expect(get_tile(page, "Healthy flows")).to_contain_text("1 / 3")
+        expect(get_tile(page, OTHER_TILE)).to_contain_text("1 / 2")
         cluster.crash_node("relays", "east-1")
         cluster.crash_node("relays", "east-2")
-        expect_tile(page, "Healthy flows", "0 / 3", "3 down")
+        expect_tile(page, OTHER_TILE, "0 / 2", "2 down")
+        expect(get_tile(page, TRIP_TILE)).to_contain_text("0 on one route, 1 down")
         # Both links of east-2 have no reachable end.
         expect(get_tile(page, "Links up")).to_contain_text("2 down, 2 unknown")
 
         cluster.crash_node("planners", "north")
         expect_tile(page, "Planners up", "1 / 3", "no leader")
-        expect(get_tile(page, "Healthy flows")).to_contain_text("no current data")
-        get_tile(page, "Healthy flows").click()
+        expect(get_tile(page, TRIP_TILE)).to_contain_text("no current data")
+        expect(page.get_by_role("alert")).to_contain_text(
+            re.compile(
+                "Admission has stopped: no planner leads.*Remedy: start or reconnect"
+            )
+        )
+        save_screenshot(page, "cluster-admission-stopped")
+        get_tile(page, TRIP_TILE).click()
         expect(page.locator("#panel")).to_contain_text(
             "No current data: no planner leader"
         )
         wait_for_alert(prometheus, "NoPlannerLeader", "severity", "critical")
+
+        cluster.crash_node("relays", "north-1")
+        expect(page.get_by_role("alert")).to_contain_text(
+            "This console is cut off: its relay west-1 reaches 2 of 6 relays"
+        )
+        expect(page.get_by_role("alert")).not_to_contain_text("Remedy")
+        save_screenshot(page, "cluster-cut-off")
 
         cluster.crash_node("relays", "west-1")
         expect(page.get_by_role("alert")).to_contain_text("is unreachable")
@@ -200,12 +256,14 @@ def test_grid_of_1000_relays(stack: contextlib.ExitStack) -> None:
     )
     with open_page(read_url(console)) as page:
         expect(page.locator("#map .relay")).to_have_count(1000)
+        expect(get_rows(page).locator("td:nth-child(2)")).to_have_text(["trip"] * 50)
+        expect(page.locator("#map .relay.unknown")).to_have_count(0)
+        save_screenshot(page, "large-first-screen")
+        page.get_by_role("link", name="Clear").click()
         expect(page.locator("#panel")).to_contain_text("100,000 found")
         expect(get_rows(page)).to_have_count(50)
         expect(get_rows(page).first).to_contain_text("down")
-        expect(page.locator("#map .relay.unknown")).to_have_count(0)
         expect(get_tile(page, "Cover reserved")).to_contain_text("%")
-        save_screenshot(page, "large-overview")
 
         first_row_text = get_rows(page).first.text_content() or ""
         page.get_by_role("link", name="Next page").click()
@@ -227,13 +285,16 @@ def test_grid_of_1000_relays(stack: contextlib.ExitStack) -> None:
         )
         save_screenshot(page, "large-links")
 
+        expect(get_tile(page, "Relays up")).to_contain_text("1 with a host fault")
         get_tile(page, "Relays up").click()
-        get_rows(page).filter(
-            has=page.locator(".up"), has_not_text="capacity"
-        ).first.get_by_role("link").click()
+        get_rows(page).filter(has_text="host fault").get_by_role("link").click()
+        expect(page.locator("#panel .error")).to_have_text(
+            "Host fault: event log: the disk is full"
+        )
         expect(page.locator("#panel")).to_contain_text("Uptime")
         expect(page.locator("#map .selection")).to_be_in_viewport()
         save_screenshot(page, "large-relay")
         page.get_by_role("link", name="Flows through this relay").click()
-        expect(page.locator("#panel")).to_contain_text("found through")
+        expect(page.locator("#active-filter")).to_contain_text("through")
+        expect(page.locator("#panel")).to_contain_text("found")
         check_console_stop(page, console)
