@@ -15,6 +15,7 @@ const UNREACHABLE: u8 = u8::MAX;
 #[derive(Debug, Default)]
 pub struct DistanceTable {
     port_count: usize,
+    pub neighbors: Vec<RelayId>,
     /// Indexed by `relay * port_count + port`.
     hop_counts: Vec<u8>,
 }
@@ -39,7 +40,8 @@ impl DistanceTable {
                 }
             }
         }
-        Self { port_count: ports.len(), hop_counts }
+        let neighbors = ports.iter().map(|&port| network.get_receiver(port)).collect();
+        Self { port_count: ports.len(), neighbors, hop_counts }
     }
 
     /// Iterates over the ports through which `egress` is at most `hop_limit` hops away, each with
@@ -77,13 +79,20 @@ impl Default for DuplicateTable {
 }
 
 impl DuplicateTable {
+    pub fn has_copy(&self, body: &[u8]) -> bool {
+        let tag = body.last_chunk().map_or(0, |tag| u64::from_le_bytes(*tag)) >> 8;
+        self.entries[tag as usize % TABLE_SIZE] >> 8 == tag
+    }
+
     /// Records a copy. Returns whether `body` is new, or `hop_limit` exceeds that of its earlier copies.
     pub fn insert_copy(&mut self, body: &[u8], hop_limit: u8) -> bool {
         let Some(tag) = body.last_chunk() else { return false };
         let tag = u64::from_le_bytes(*tag);
         let new_entry = tag & !0xff | (u64::from(hop_limit) + 1);
         let entry = &mut self.entries[(tag >> 8) as usize % TABLE_SIZE];
-        let is_new = *entry >> 8 != tag >> 8 || *entry < new_entry;
+        let is_new = *entry >> 8 != tag >> 8
+            || *entry < new_entry
+                && (flatwire_model::COPY_PARAMETERS[3] == 1 || (new_entry & !*entry) & 64 != 0);
         if is_new {
             *entry = new_entry;
         }

@@ -14,8 +14,30 @@ use crate::EdgeOutput;
 use crate::context::Context;
 use crate::keys::RecordKind;
 
-/// How many hops a copy may take beyond the longest booked path of its leg.
-const DETOUR_HOP_COUNT: usize = 2;
+/// Returns the relays that the selected strategy lets a copy for `egress` pass, or 0 for all.
+fn compute_relay_mask(context: &Context, leg: &Leg, egress: RelayId) -> u128 {
+    let (network, strategy) = (&context.network, flatwire_model::COPY_PARAMETERS[0]);
+    if strategy == 0 {
+        return 0;
+    }
+    let add_relay = |mask: u128, relay: RelayId| mask | 1 << relay.0;
+    let hops = leg.routes.iter().flat_map(Route::iter_hops);
+    let relays = hops.map(|hop| network.get_receiver(hop.direction));
+    let booked_mask = relays.chain(leg.routes.iter().map(|route| route.ingress)).fold(0, add_relay);
+    if strategy == 2 {
+        return booked_mask;
+    }
+    let list_successors = |&id: &RelayId| {
+        let relay = network.get_relay(id);
+        let ports = relay.ports.iter().filter(|port| {
+            (relay.transit || id == context.relay) && !context.down_links.contains(&port.to_link())
+        });
+        let receivers = ports.map(|&port| network.get_receiver(port));
+        Vec::from_iter(receivers.map(|next| (next, 1 + 3 * (booked_mask >> next.0 & 1))))
+    };
+    let path = pathfinding::prelude::dijkstra(&context.relay, list_successors, |&id| id == egress);
+    path.map_or(booked_mask, |(relays, _)| relays.into_iter().fold(0, add_relay))
+}
 
 /// One spare copy of each message of a flow.
 pub(super) struct SpareCopy {
@@ -49,11 +71,18 @@ pub(super) fn select_copies(context: &Context, grant: &Grant, state: FlowState) 
         let mut egresses: SmallVec<[_; 2]> = egresses.take(if is_trip { 2 } else { 1 }).collect();
         egresses.dedup();
         let paths = leg.routes.iter().flat_map(|route| &route.paths);
-        let hop_count = paths.map(|path| path.hops.len()).max().unwrap_or(0) + DETOUR_HOP_COUNT;
+        let hop_count = paths.map(|path| path.hops.len()).max().unwrap_or(0)
+            + flatwire_model::COPY_PARAMETERS[1];
         let hop_limit = hop_count.min(MAX_COPY_HOP_COUNT.into()) as u8;
         copies.extend(egresses.into_iter().map(|egress| SpareCopy {
             leg_index,
-            header: CopyHeader { egress, hop_limit, is_trip },
+            header: CopyHeader {
+                egress,
+                hop_limit,
+                is_trip,
+                is_urgent: state != FlowState::Protected && flatwire_model::COPY_PARAMETERS[6] == 1,
+                relay_mask: compute_relay_mask(context, leg, egress),
+            },
         }));
     }
     copies

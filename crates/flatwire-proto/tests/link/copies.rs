@@ -28,7 +28,7 @@ fn start_network(network: Network) -> Harness {
 }
 
 fn create_header(hop_limit: u8) -> CopyHeader {
-    CopyHeader { egress: RelayId(2), hop_limit, is_trip: true }
+    CopyHeader { egress: RelayId(2), hop_limit, is_trip: true, is_urgent: false, relay_mask: 0 }
 }
 
 /// Sends a copy from relay 0.
