@@ -71,22 +71,7 @@ pub struct CopyHeader {
     pub hop_limit: u8,
     /// Copies of trips precede those of other classes.
     pub is_trip: bool,
-    /// The copy has met a failure, so it precedes the other copies of its class.
-    pub is_urgent: bool,
-    /// For the comparison of strategies: one bit for each relay that may receive the copy, or 0 for all.
-    pub relay_mask: u128,
 }
-
-/// The parameters of the comparison in `journal/spare-copies.md`, from `FLATWIRE_COPIES`: the strategy
-/// (0 flood, 1 third route, 2 cross-copies), the detour in hops, the fan-out, and whether a copy with a
-/// higher hop limit is forwarded again; then the queue order (0 expiry, 1 detour, 2 newest), whether a
-/// copy is cancelled once the neighbor has it, whether copies that meet a silent link go first, and the
-/// hop limit added there.
-pub static COPY_PARAMETERS: std::sync::LazyLock<[usize; 8]> = std::sync::LazyLock::new(|| {
-    let text = std::env::var("FLATWIRE_COPIES").unwrap_or_else(|_| "0,2,64,1,1,0,0,0".to_owned());
-    let values: Vec<_> = text.split(',').map(|value| value.parse().expect("an integer")).collect();
-    values.try_into().expect("FLATWIRE_COPIES has eight values")
-});
 
 /// A record that originates at this relay. A path is not empty and starts with a local port.
 #[derive(Clone, Debug, PartialEq, Eq)]

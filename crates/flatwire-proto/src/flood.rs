@@ -1,61 +1,58 @@
 //! The bounded flood of spare copies: on which ports a copy leaves, and which copies are duplicates.
 //!
-//! A copy goes to every neighbor from which its egress is within its hop limit. The distances come
-//! from the network description alone, so a copy passes a failure before anything has detected it.
+//! A copy goes to the neighbors that are nearest to its egress, if that is within its hop limit. The
+//! distances come from the network description alone, so a copy passes a failure before anything has
+//! detected it.
 
 use std::collections::VecDeque;
 
-use flatwire_model::{AdminState, DirectedLinkId, Network, PortIndex, RelayId};
+use arrayvec::ArrayVec;
+use flatwire_model::{AdminState, DirectedLinkId, MAX_COPY_HOP_COUNT, Network, PortIndex, RelayId};
 
+/// Most links on which a relay forwards one copy. `journal/spare-copies.md` compares other values.
+pub const MAX_FAN_OUT: usize = 4;
 /// Entries of the duplicate table, which takes 16 KiB.
 const TABLE_SIZE: usize = 2_048;
-const UNREACHABLE: u8 = u8::MAX;
 
-/// The hop counts from this relay to every relay, through each port.
-#[derive(Debug, Default)]
-pub struct DistanceTable {
-    port_count: usize,
-    pub neighbors: Vec<RelayId>,
-    /// Indexed by `relay * port_count + port`.
-    hop_counts: Vec<u8>,
+/// A port, and the length of the shortest path through it.
+#[derive(Clone, Copy, Debug)]
+pub struct NextHop {
+    pub port: PortIndex,
+    pub hop_count: u8,
 }
+
+/// For each relay, the best ports toward it. There is one more than the fan-out, since a copy never
+/// returns through its arrival port.
+#[derive(Debug, Default)]
+pub struct DistanceTable(Vec<ArrayVec<NextHop, { MAX_FAN_OUT + 1 }>>);
 
 impl DistanceTable {
     pub fn new(network: &Network, relay: RelayId) -> Self {
-        let ports = &network.get_relay(relay).ports;
-        let mut hop_counts = vec![UNREACHABLE; network.relays.len() * ports.len()];
-        let mut queue = VecDeque::new();
-        for (port_index, &port) in ports.iter().enumerate() {
-            queue.push_back((port, 1));
-            while let Some((direction, hop_count)) = queue.pop_front() {
-                let receiver = network.get_receiver(direction);
-                let entry = &mut hop_counts[receiver.to_index() * ports.len() + port_index];
-                if *entry != UNREACHABLE || receiver == relay || is_removed(network, direction) {
-                    continue;
-                }
-                *entry = hop_count;
-                let receiver = network.get_relay(receiver);
-                if receiver.transit && hop_count + 1 < UNREACHABLE {
-                    queue.extend(receiver.ports.iter().map(|&next| (next, hop_count + 1)));
-                }
+        let mut table = Self(vec![ArrayVec::new(); network.relays.len()]);
+        // One breadth-first search for all ports, so that each list is in order of distance.
+        let ports = network.get_relay(relay).ports.iter().enumerate();
+        let mut queue = VecDeque::from_iter(ports.map(|(index, &direction)| {
+            (direction, NextHop { port: PortIndex::from_index(index), hop_count: 1 })
+        }));
+        while let Some((direction, next_hop)) = queue.pop_front() {
+            let receiver = network.get_receiver(direction);
+            let next_hops = &mut table.0[receiver.to_index()];
+            let is_added = receiver != relay
+                && next_hops.iter().all(|known| known.port != next_hop.port)
+                && !is_removed(network, direction)
+                && next_hops.try_push(next_hop).is_ok();
+            let receiver = network.get_relay(receiver);
+            if is_added && receiver.transit && next_hop.hop_count < MAX_COPY_HOP_COUNT {
+                let next_hop = NextHop { hop_count: next_hop.hop_count + 1, ..next_hop };
+                queue.extend(receiver.ports.iter().map(|&direction| (direction, next_hop)));
             }
         }
-        let neighbors = ports.iter().map(|&port| network.get_receiver(port)).collect();
-        Self { port_count: ports.len(), neighbors, hop_counts }
+        table
     }
 
-    /// Iterates over the ports through which `egress` is at most `hop_limit` hops away, each with
-    /// the number of hops that its shortest path leaves unused.
-    pub fn iter_ports(
-        &self,
-        egress: RelayId,
-        hop_limit: u8,
-    ) -> impl Iterator<Item = (PortIndex, u8)> {
-        let start = egress.to_index() * self.port_count;
-        let hop_counts = self.hop_counts.get(start..start + self.port_count).unwrap_or_default();
-        hop_counts.iter().enumerate().filter_map(move |(index, &hop_count)| {
-            Some((PortIndex::from_index(index), hop_limit.checked_sub(hop_count)?))
-        })
+    /// Returns the best ports toward `egress`, nearest first.
+    pub fn get_next_hops(&self, egress: RelayId) -> &[NextHop] {
+        self.0.get(egress.to_index()).map_or(&[], ArrayVec::as_slice)
     }
 }
 
@@ -64,38 +61,21 @@ fn is_removed(network: &Network, direction: DirectedLinkId) -> bool {
     [network.get_link(direction).state, receiver.state].contains(&AdminState::Removed)
 }
 
-/// Recent copies, in a direct-mapped table. A collision evicts an entry, which costs only a repeated
-/// transmission. Guaranteed records never pass through this table.
+/// The last 8 bytes of the authentication tags of recent copies, in a direct-mapped table. A collision
+/// costs only a repeated transmission. Guaranteed records never pass through this table.
 #[derive(Debug)]
-pub struct DuplicateTable {
-    /// 56 bits of a body's authentication tag, then the highest hop limit seen with it, plus 1.
-    entries: Box<[u64; TABLE_SIZE]>,
-}
+pub struct DuplicateTable(Box<[u64; TABLE_SIZE]>);
 
 impl Default for DuplicateTable {
     fn default() -> Self {
-        Self { entries: Box::new([0; _]) }
+        Self(Box::new([u64::MAX; _]))
     }
 }
 
 impl DuplicateTable {
-    pub fn has_copy(&self, body: &[u8]) -> bool {
-        let tag = body.last_chunk().map_or(0, |tag| u64::from_le_bytes(*tag)) >> 8;
-        self.entries[tag as usize % TABLE_SIZE] >> 8 == tag
-    }
-
-    /// Records a copy. Returns whether `body` is new, or `hop_limit` exceeds that of its earlier copies.
-    pub fn insert_copy(&mut self, body: &[u8], hop_limit: u8) -> bool {
-        let Some(tag) = body.last_chunk() else { return false };
-        let tag = u64::from_le_bytes(*tag);
-        let new_entry = tag & !0xff | (u64::from(hop_limit) + 1);
-        let entry = &mut self.entries[(tag >> 8) as usize % TABLE_SIZE];
-        let is_new = *entry >> 8 != tag >> 8
-            || *entry < new_entry
-                && (flatwire_model::COPY_PARAMETERS[3] == 1 || (new_entry & !*entry) & 64 != 0);
-        if is_new {
-            *entry = new_entry;
-        }
-        is_new
+    /// Records the copy with this `body`, and returns whether it is new.
+    pub fn insert_copy(&mut self, body: &[u8]) -> bool {
+        let Some(tag) = body.last_chunk().copied().map(u64::from_be_bytes) else { return false };
+        std::mem::replace(&mut self.0[tag as usize % TABLE_SIZE], tag) != tag
     }
 }

@@ -10,7 +10,7 @@ use flatwire_model::{
 
 use crate::clock_filter::scale_by_ppm;
 use crate::event_queue::EventQueue;
-use crate::flood::{DistanceTable, DuplicateTable};
+use crate::flood::{DistanceTable, DuplicateTable, MAX_FAN_OUT, NextHop};
 use crate::link::{Link, LinkConfig, RoutedRecord};
 use crate::queue::{CopyClass, HopTimes, RecordClass};
 use crate::session::PlaintextBuffer;
@@ -63,48 +63,28 @@ impl LinkTable {
         link.map(|link| link.queue.push_record(&record, class)).is_some()
     }
 
-    /// Queues a spare copy on each link that reaches its egress within its hop limit.
+    /// Queues a spare copy on the best links that reach its egress within its hop limit.
     fn flood_copy(
         &mut self,
-        now_ns: u64,
         distances: &DistanceTable,
         header: CopyHeader,
         origin_ns: u64,
         max_age_ns: u64,
         body: &[u8],
     ) {
-        let CopyHeader { egress, mut hop_limit, is_trip, mut is_urgent, relay_mask } = header;
-        let parameters = *flatwire_model::COPY_PARAMETERS;
-        let ports = distances.iter_ports(egress, 64).filter(|(port, _)| {
-            self.get_link(*port).is_some()
-                && (relay_mask == 0
-                    || relay_mask >> distances.neighbors[port.to_index()].0 & 1 == 1)
-        });
-        let mut ports: Vec<_> =
-            ports.map(|(port, unused_count)| (64 - unused_count, port)).collect();
-        ports.sort();
-        let is_suspect = |port| {
-            parameters[6] == 1 && self.get_link(port).is_some_and(|link| link.is_suspect(now_ns))
-        };
-        let mut best_ports = ports.iter().filter(|port| port.0 == ports[0].0);
-        if !is_urgent && best_ports.any(|port| is_suspect(port.1)) {
-            is_urgent = true;
-            hop_limit = MAX_COPY_HOP_COUNT.min(hop_limit + parameters[7] as u8);
-        }
-        let mut count = 0;
-        ports.retain(|port| {
-            count += usize::from(!is_suspect(port.1));
-            count <= parameters[2] && port.0 <= hop_limit
-        });
-        let header = CopyHeader { hop_limit: hop_limit.saturating_sub(1), is_urgent, ..header };
+        let CopyHeader { egress, hop_limit, is_trip } = header;
+        let header = CopyHeader { hop_limit: hop_limit.saturating_sub(1), ..header };
         let record = Record::Copy { timing: Timing::default(), header, body };
         let expiry_ns = origin_ns + max_age_ns;
-        for (hop_count, port) in ports {
-            if let Some(link) = self.get_link_mut(port) {
-                let unused_hop_count = hop_limit - hop_count;
-                let class =
-                    CopyClass { origin_ns, expiry_ns, is_trip, is_urgent, unused_hop_count };
+        let mut link_count = 0;
+        for &NextHop { port, hop_count } in distances.get_next_hops(egress) {
+            if link_count < MAX_FAN_OUT
+                && let Some(unused_hop_count) = hop_limit.checked_sub(hop_count)
+                && let Some(link) = self.get_link_mut(port)
+            {
+                let class = CopyClass { origin_ns, expiry_ns, is_trip, unused_hop_count };
                 link.queue.push_record(&record, RecordClass::Copy(class));
+                link_count += 1;
             }
         }
     }
@@ -195,19 +175,11 @@ impl Forwarder {
                 if origin_ns == 0
                     || origin_ns + max_age_ns <= arrival_ns
                     || is_local && !events.has_space_for_copy()
-                    || !self.recent_copies.insert_copy(
-                        body,
-                        if is_local {
-                            0
-                        } else {
-                            header.hop_limit | u8::from(header.is_urgent) << 6
-                        },
-                    )
+                    || !self.recent_copies.insert_copy(body)
                 {
                     return;
                 } else if !is_local {
                     return self.links.flood_copy(
-                        arrival_ns,
                         &self.distances,
                         header,
                         origin_ns,
@@ -311,8 +283,8 @@ impl Forwarder {
             }
             OutboundRecord::Copy { mut header, origin_ns, max_age_ns, ref body } => {
                 header.hop_limit = header.hop_limit.min(MAX_COPY_HOP_COUNT);
-                self.recent_copies.insert_copy(body, header.hop_limit);
-                self.links.flood_copy(now_ns, &self.distances, header, origin_ns, max_age_ns, body);
+                self.recent_copies.insert_copy(body);
+                self.links.flood_copy(&self.distances, header, origin_ns, max_age_ns, body);
             }
             OutboundRecord::Control { ref path, priority, ref body } => {
                 let path: &ArrayVec<u8, MAX_CONTROL_HOP_COUNT> =

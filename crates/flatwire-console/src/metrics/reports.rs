@@ -50,6 +50,8 @@ const LINK_METRICS: &[Metric<LinkStatistics>] = &[
     ("floor_latency_seconds", "Measured floor latency; 0 if unknown.", |link| {
         link.floor_latency_ns
     }),
+    ("received_copies_total", "Spare copies received.", |link| link.received_copies),
+    ("dropped_copies_total", "Spare copies that found no padding.", |link| link.dropped_copies),
     ("delayed_cells_total", "Received cells above the latency limit.", |link| link.delayed_cells),
     ("sent_cells_total", "Cells sent to the neighbor.", |link| link.sent_cells),
     ("received_cells_total", "Cells received from the neighbor.", |link| link.received_cells),

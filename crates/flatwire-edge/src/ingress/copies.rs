@@ -14,30 +14,12 @@ use crate::EdgeOutput;
 use crate::context::Context;
 use crate::keys::RecordKind;
 
-/// Returns the relays that the selected strategy lets a copy for `egress` pass, or 0 for all.
-fn compute_relay_mask(context: &Context, leg: &Leg, egress: RelayId) -> u128 {
-    let (network, strategy) = (&context.network, flatwire_model::COPY_PARAMETERS[0]);
-    if strategy == 0 {
-        return 0;
-    }
-    let add_relay = |mask: u128, relay: RelayId| mask | 1 << relay.0;
-    let hops = leg.routes.iter().flat_map(Route::iter_hops);
-    let relays = hops.map(|hop| network.get_receiver(hop.direction));
-    let booked_mask = relays.chain(leg.routes.iter().map(|route| route.ingress)).fold(0, add_relay);
-    if strategy == 2 {
-        return booked_mask;
-    }
-    let list_successors = |&id: &RelayId| {
-        let relay = network.get_relay(id);
-        let ports = relay.ports.iter().filter(|port| {
-            (relay.transit || id == context.relay) && !context.down_links.contains(&port.to_link())
-        });
-        let receivers = ports.map(|&port| network.get_receiver(port));
-        Vec::from_iter(receivers.map(|next| (next, 1 + 3 * (booked_mask >> next.0 & 1))))
-    };
-    let path = pathfinding::prelude::dijkstra(&context.relay, list_successors, |&id| id == egress);
-    path.map_or(booked_mask, |(relays, _)| relays.into_iter().fold(0, add_relay))
-}
+/// How many hops a copy may take beyond the longest booked path of its leg.
+const DETOUR_HOP_COUNT: usize = 2;
+/// A longer path meets more stalls, so it gets one more hop for this many.
+const HOPS_PER_EXTRA_HOP: usize = 8;
+/// The way around a double failure is not much shorter for a flow between neighbors.
+const MIN_HOP_LIMIT: usize = 6;
 
 /// One spare copy of each message of a flow.
 pub(super) struct SpareCopy {
@@ -71,18 +53,12 @@ pub(super) fn select_copies(context: &Context, grant: &Grant, state: FlowState) 
         let mut egresses: SmallVec<[_; 2]> = egresses.take(if is_trip { 2 } else { 1 }).collect();
         egresses.dedup();
         let paths = leg.routes.iter().flat_map(|route| &route.paths);
-        let hop_count = paths.map(|path| path.hops.len()).max().unwrap_or(0)
-            + flatwire_model::COPY_PARAMETERS[1];
-        let hop_limit = hop_count.min(MAX_COPY_HOP_COUNT.into()) as u8;
+        let hop_count = paths.map(|path| path.hops.len()).max().unwrap_or(0);
+        let hop_limit = hop_count + DETOUR_HOP_COUNT + hop_count / HOPS_PER_EXTRA_HOP;
+        let hop_limit = hop_limit.clamp(MIN_HOP_LIMIT, MAX_COPY_HOP_COUNT.into()) as u8;
         copies.extend(egresses.into_iter().map(|egress| SpareCopy {
             leg_index,
-            header: CopyHeader {
-                egress,
-                hop_limit,
-                is_trip,
-                is_urgent: state != FlowState::Protected && flatwire_model::COPY_PARAMETERS[6] == 1,
-                relay_mask: compute_relay_mask(context, leg, egress),
-            },
+            header: CopyHeader { egress, hop_limit, is_trip },
         }));
     }
     copies

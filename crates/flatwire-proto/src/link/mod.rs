@@ -29,7 +29,6 @@ pub(crate) struct Link {
     pub sessions: SessionTable,
     /// Records up to this origin may have waited through a pause of the local clock.
     pub clock_pause_ns: u64,
-    pub last_arrival_ns: u64,
     port: PortIndex,
     config: LinkConfig,
     handshake: HandshakeState,
@@ -49,7 +48,6 @@ impl Link {
             statistics: LinkStatistics::default(),
             sessions: SessionTable::new(),
             clock_pause_ns: 0,
-            last_arrival_ns: 0,
             port,
             config,
             handshake: HandshakeState::default(),
@@ -94,11 +92,6 @@ impl Link {
         let cell_ns =
             self.config.compute_serialization_ns(Schedule { cells_per_slot: 1, ..schedule });
         cell_count.min(period_ns.div_ceil(cell_ns))
-    }
-
-    /// Returns whether the neighbor has just missed a slot.
-    pub fn is_suspect(&self, now_ns: u64) -> bool {
-        self.last_arrival_ns + self.config.inbound_schedule.period_ns() + 2_500_000 < now_ns
     }
 
     fn is_silent(&self) -> bool {

@@ -115,7 +115,6 @@ impl Link {
         }
         peer.next_cell_index = cell_index + 1;
         self.statistics.received_cells += 1;
-        self.last_arrival_ns = arrival_ns;
         self.statistics.lost_cells = self.statistics.lost_cells.saturating_add(lost_count);
         let counted_count = lost_count.min(MAX_LOSS_SLOTS_PER_GAP * u64::from(cells_per_slot));
         self.health.record_cell(counted_count, verdict.is_timely);
@@ -144,7 +143,6 @@ impl Link {
                 }
                 Record::Copy { timing, header, body } => {
                     self.statistics.received_copies += 1;
-                    self.queue.record_received_copy(body);
                     let origin_ns = peer.compute_origin_ns(timing, start_ns);
                     let max_age_ns = timing.slack_ns.max(0) as u64;
                     route_record(

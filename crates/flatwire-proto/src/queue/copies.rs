@@ -18,8 +18,6 @@ pub(crate) struct CopyQueue {
     queue: DeadlineQueue<COPY_LIMIT>,
     /// How many more copies the current slot may remove.
     slot_quota: usize,
-    /// The copies that the neighbor has sent, and so does not need.
-    pub received: crate::flood::DuplicateTable,
 }
 
 impl CopyQueue {
@@ -40,13 +38,7 @@ impl CopyQueue {
     /// Returns `false` if the queue is full for the copy's class.
     pub(crate) fn push_record(&mut self, handle: RecordHandle, class: CopyClass) -> bool {
         let detour_rank = MAX_COPY_HOP_COUNT - class.unused_hop_count;
-        let order = flatwire_model::COPY_PARAMETERS[4];
-        let detour_rank = if order == 1 { detour_rank } else { 0 };
-        let class =
-            if order == 2 { CopyClass { expiry_ns: !class.origin_ns, ..class } } else { class };
-        let rank = u64::from(!class.is_trip) << 7
-            | u64::from(!class.is_urgent) << 6
-            | u64::from(detour_rank);
+        let rank = u64::from(!class.is_trip) << 7 | u64::from(detour_rank);
         let key = rank << EXPIRY_BITS | class.expiry_ns >> (u64::BITS - EXPIRY_BITS);
         (class.is_trip || self.record_count() < COPY_LIMIT / 2)
             && self.queue.push_record(key, 0, handle)

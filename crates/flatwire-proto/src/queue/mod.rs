@@ -63,10 +63,6 @@ impl SendQueue {
         self.push_record(&Record::Link { body: &message.encode() }, RecordClass::Link);
     }
 
-    pub fn record_received_copy(&mut self, body: &[u8]) {
-        self.scheduler.copies.received.insert_copy(body, 0);
-    }
-
     pub(crate) fn has_link_message(&self) -> bool {
         self.scheduler.has_link_message()
     }

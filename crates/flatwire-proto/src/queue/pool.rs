@@ -25,7 +25,6 @@ pub(crate) struct CopyClass {
     pub origin_ns: u64,
     pub expiry_ns: u64,
     pub is_trip: bool,
-    pub is_urgent: bool,
     /// The hop limit less the length of the shortest path through this link.
     pub unused_hop_count: u8,
 }

@@ -20,7 +20,7 @@ pub(crate) struct Scheduler {
     guaranteed: DeadlineQueue<GUARANTEED_LIMIT>,
     spare: DeadlineQueue<SPARE_LIMIT>,
     control: ControlQueue,
-    pub copies: CopyQueue,
+    copies: CopyQueue,
     /// Slots up to this time are filled or were lost in a stall.
     served_until_ns: u64,
     overdue_count: u64,
@@ -118,13 +118,6 @@ impl Scheduler {
                 Stream::Spare => self.spare.pop_record(pool),
                 Stream::Copy => self.copies.pop_record(pool),
             }?;
-            if stream == Stream::Copy
-                && flatwire_model::COPY_PARAMETERS[5] == 1
-                && self.copies.received.has_copy(&pool[handle].bytes)
-            {
-                pool.free_record(handle);
-                continue;
-            }
             let expiry_ns = match pool[handle].class {
                 RecordClass::Guaranteed(times) => times.deadline_ns + MAX_BOUND_NS,
                 RecordClass::Control { expiry_ns, .. } => expiry_ns,

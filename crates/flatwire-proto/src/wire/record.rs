@@ -18,7 +18,6 @@ const KIND_COPY: usize = 3;
 /// The times, then the trip flag and the egress.
 const COPY_HEADER_BYTES: usize = TIMING_BYTES + 2;
 const TRIP_FLAG: u16 = 1 << 15;
-const URGENT_FLAG: u16 = 1 << 14;
 const TIME_FIELD_BITS: u32 = 20;
 const MAX_TIME_QUANTA: i64 = (1 << (TIME_FIELD_BITS - 1)) - 1;
 const QUANTUM_NS: i64 = SLACK_QUANTUM_NS as i64;
@@ -94,7 +93,7 @@ impl<'a> Record<'a> {
                 (TIMING_BYTES, hop_count * HOP_ENTRY_BYTES)
             }
             KIND_CONTROL => (1, hop_count),
-            KIND_COPY => (COPY_HEADER_BYTES, get_mask_bytes()),
+            KIND_COPY => (COPY_HEADER_BYTES, 0),
             KIND_LINK if hop_count == 0 => (0, 0),
             _ => return Err(Malformed),
         };
@@ -115,16 +114,8 @@ impl<'a> Record<'a> {
             KIND_COPY => {
                 let timing = Timing::decode(read_array(&mut header)?);
                 let target = u16::from_be_bytes(read_array(&mut header)?);
-                let (egress, is_trip) =
-                    (RelayId(target & !(TRIP_FLAG | URGENT_FLAG)), target & TRIP_FLAG != 0);
-                let relay_mask = path.try_into().map_or(0, u128::from_be_bytes);
-                let header = CopyHeader {
-                    egress,
-                    hop_limit: hop_count as u8,
-                    is_trip,
-                    is_urgent: target & URGENT_FLAG != 0,
-                    relay_mask,
-                };
+                let (egress, is_trip) = (RelayId(target & !TRIP_FLAG), target & TRIP_FLAG != 0);
+                let header = CopyHeader { egress, hop_limit: hop_count as u8, is_trip };
                 Self::Copy { timing, header, body }
             }
             _ => Self::Link { body },
@@ -144,21 +135,13 @@ impl<'a> Record<'a> {
                 append_parts(output, (KIND_CONTROL, path.len()), [priority as u8], path, body);
             }
             Self::Copy { timing, header, body } => {
-                let target = header.egress.0
-                    | if header.is_trip { TRIP_FLAG } else { 0 }
-                    | if header.is_urgent { URGENT_FLAG } else { 0 };
+                let target = header.egress.0 | if header.is_trip { TRIP_FLAG } else { 0 };
                 let kind = (KIND_COPY, header.hop_limit.into());
-                let mask = header.relay_mask.to_be_bytes();
-                let fields = [&target.to_be_bytes()[..], &mask[..get_mask_bytes()]].concat();
-                append_parts(output, kind, timing.encode(), &fields, body);
+                append_parts(output, kind, timing.encode(), &target.to_be_bytes(), body);
             }
             Self::Link { body } => append_parts(output, (KIND_LINK, 0), [], &[], body),
         }
     }
-}
-
-fn get_mask_bytes() -> usize {
-    if flatwire_model::COPY_PARAMETERS[0] == 0 { 0 } else { 16 }
 }
 
 /// Appends a record. The constant length of `header` saves a `memcpy` call.

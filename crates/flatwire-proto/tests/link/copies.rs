@@ -28,7 +28,7 @@ fn start_network(network: Network) -> Harness {
 }
 
 fn create_header(hop_limit: u8) -> CopyHeader {
-    CopyHeader { egress: RelayId(2), hop_limit, is_trip: true, is_urgent: false, relay_mask: 0 }
+    CopyHeader { egress: RelayId(2), hop_limit, is_trip: true }
 }
 
 /// Sends a copy from relay 0.
@@ -50,7 +50,7 @@ fn take_tags(harness: &mut Harness) -> Vec<u64> {
 }
 
 #[test]
-fn copy_takes_every_path_within_its_hop_limit_and_arrives_once() {
+fn copy_takes_the_paths_within_its_hop_limit_and_arrives_once() {
     let mut harness = start_network(create_ring());
     for (tag, hop_limit, expected_counts) in [(1, 2, [1, 0]), (2, 3, [2, 1]), (3, 31, [3, 2])] {
         send_short_copy(&mut harness, create_header(hop_limit), tag);
@@ -61,6 +61,24 @@ fn copy_takes_every_path_within_its_hop_limit_and_arrives_once() {
     harness.get_channel(1, 2).loss_rate = 1.0;
     send_short_copy(&mut harness, create_header(3), 4);
     assert_eq!(take_tags(&mut harness), [4]);
+}
+
+#[test]
+fn relay_forwards_a_copy_on_at_most_four_links() {
+    let mut network = create_line(3, Schedule::default(), 100_000_000);
+    for index in 3..9 {
+        let relay = network.add_relay(&format!("r{index}"), SiteId(0)).unwrap();
+        network.relays[index].public_key = create_private_key(index).to_public_key();
+        for end in [0, 2].map(RelayId) {
+            network.add_link(Link::new([end, relay], LATENCY_NS, 100_000_000)).unwrap();
+        }
+    }
+    let mut harness = start_network(network);
+    send_short_copy(&mut harness, create_header(31), 1);
+    assert_eq!(take_tags(&mut harness), [1]);
+    let counts =
+        [1, 3, 4, 5, 6, 7, 8].map(|relay| harness.get_statistics(relay, 0).received_copies);
+    assert_eq!(counts.iter().sum::<u64>(), 4);
 }
 
 #[test]

@@ -24,9 +24,11 @@ const TRIAL_NS: u64 = 2_500 * MS;
 const FAILURE_OFFSET_NS: u64 = 1_050 * MS;
 const TRIP_OFFSETS_NS: std::ops::Range<u64> = 1_000 * MS..1_400 * MS;
 const RECOVERY_OFFSET_NS: u64 = 1_800 * MS;
+/// The mean interval between the trips of one generated flow in a storm.
+const STORM_INTERVAL_MS: u64 = 100;
 const TRIALS_PER_RUN: u64 = 8;
 
-/// Generates a grid with its planned schedules, in which only trips are sent, at their peak rates.
+/// Generates a grid with its planned schedules, in which only trips are sent, at a storm's rate.
 fn create_scenario(relay_count: usize, seed: u64) -> Scenario {
     let options =
         GenerateOptions { relay_count, seed, setups_per_second: Some(0), ..Default::default() };
@@ -37,7 +39,7 @@ fn create_scenario(relay_count: usize, seed: u64) -> Scenario {
     scenario.faults.clear();
     scenario.messages.clear();
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let min_interval_ns = read_parameter("FLATWIRE_TRIP_INTERVAL_MS", 0) * MS;
+    let min_interval_ns = read_parameter("FLATWIRE_TRIP_INTERVAL_MS", STORM_INTERVAL_MS) * MS;
     for (flow_index, flow) in (0..).zip(&scenario.flows) {
         let (interval_ns, size_bytes) =
             (flow.spec.message_interval_ns.max(min_interval_ns), flow.spec.max_message_bytes);
@@ -167,7 +169,8 @@ fn count_failed_trials(scenario: &Arc<Scenario>, options: SimulationOptions) -> 
     failed_trials.len()
 }
 
-/// `FLATWIRE_RELAY_COUNT` and `FLATWIRE_RUN_COUNT` set the size.
+/// `FLATWIRE_RELAY_COUNT` and `FLATWIRE_RUN_COUNT` set the size. With `FLATWIRE_TRIP_INTERVAL_MS=0`, every
+/// flow sends at its peak rate, which exceeds the padding of some links.
 #[test]
 #[ignore = "slow; .ci/suites/simulation.sh runs it"]
 fn double_failures_that_leave_an_admissible_path_cost_no_trip() {
@@ -180,13 +183,7 @@ fn double_failures_that_leave_an_admissible_path_cost_no_trip() {
     let seeds = (first_seed..first_seed + run_count).into_par_iter();
     let (failed_count, booked_failed_count): (usize, _) = rayon::join(
         || seeds.map(|seed| count_failed_trials(&scenario, create_options(seed, false))).sum(),
-        || {
-            if std::env::var("FLATWIRE_COPIES").is_ok() {
-                8
-            } else {
-                count_failed_trials(&scenario, create_options(first_seed, true))
-            }
-        },
+        || count_failed_trials(&scenario, create_options(first_seed, true)),
     );
     let trial_count = (run_count * TRIALS_PER_RUN) as usize;
     println!(
