@@ -107,12 +107,15 @@ fn duplicate_table_never_suppresses_a_guaranteed_record() {
 
 #[test]
 fn copy_that_looks_too_old_suppresses_no_other() {
-    let mut harness = Harness::connect_line(3);
-    // The bodies end in the same bytes. The first copy expires on the first link, the second on the last.
-    for (max_age_ms, hop_limit, expected_tags) in [(2, 3, &[][..]), (4, 2, &[]), (40, 3, &[7])] {
-        let body = harness.create_body(7, BODY_BYTES);
-        send_copy(&mut harness, create_header(hop_limit), max_age_ms, body);
-        assert_eq!(take_tags(&mut harness), expected_tags);
+    let mut harness = start_network(create_ring());
+    // Bodies with one tag end in the same bytes. The first copy expires at relay 1 or at the egress.
+    for (tag, first_max_age_ms, second_hop_limit) in [(7, 2, 2), (8, 4, 3)] {
+        let body = harness.create_body(tag, BODY_BYTES);
+        send_copy(&mut harness, create_header(2), first_max_age_ms, body);
+        assert!(take_tags(&mut harness).is_empty());
+        let body = harness.create_body(tag, BODY_BYTES);
+        send_copy(&mut harness, create_header(second_hop_limit), 40, body);
+        assert_eq!(take_tags(&mut harness), [tag]);
     }
 }
 
