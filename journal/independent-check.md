@@ -7,7 +7,7 @@ console's metrics.
 
 ```sh
 cargo build --release && tests/promises/run.sh    # as root; --plans, --seed and --jobs are optional
-tests/promises/run.sh --old-binary PATH           # adds the upgrade plans, which start on that release
+CLIENT_SOURCE=OLD_WHEEL tests/promises/run.sh --old-binary PATH    # the upgrade plans, which start on that release
 ```
 
 ## Promises and checks
@@ -20,6 +20,7 @@ on the `short` and `setup-storm` plans. *Timing* checks need a host that runs ev
 | P1 | Only UDP cells of the scheduled size cross a link | `cell_size` | safety |
 | P1 | The cell rate is the scheduled one, in calm and storm | `cell_rate` | timing |
 | P2 | A grant has the requested bound and protection; a refusal has a cause | `grants`, `disjoint_routes` | safety |
+| P2 | No protection is granted while one of two homes is dead | `dead_homes` | timing |
 | P2 | Booked payload fits each link | `booked_rate` | safety |
 | P3 | No duplicate, reordering or corruption, also across sessions | `duplicates`, `order`, `integrity` | safety |
 | P3 | Nothing older than its bound is delivered; a reported age is an upper limit | `age` | safety |
@@ -27,7 +28,10 @@ on the `short` and `setup-storm` plans. *Timing* checks need a host that runs ev
 | P3 | Each message gets a result | `silent_loss` | safety |
 | P3 | It comes within the bound plus 1 s | `result_delay` | timing |
 | P3, P4 | A flow with a surviving route loses nothing; forwarding and restarted senders need no planner | `owed_delivery` | timing |
-| P3 | Senders see `degraded` and `down` | `flow_states` | timing |
+| P3 | Senders see the state and the survived failures that the routes give | `flow_states` | timing |
+| P3 | No flow list reports more than the routes give | `listed_health` | safety |
+| P4 | The ledger holds exactly the published circuits; a revoked one never delivers again | `listed_circuits`, `revoked_circuits` | safety |
+| P4 | A close that the library repeats reports the flow as open | `close_results` | safety |
 | P4 | No granted flow is dropped; no closed or refused one exists | `ledger_contents`, `spurious_close` | safety |
 | P2, P4 | A repeated open makes one flow with one bound; identifiers are not reused | `flow_identity` | safety |
 | P4 | An earlier attempt of an answered open or close has no effect | `ledger_contents`, `spurious_close` | safety |
@@ -76,10 +80,15 @@ every relay in turn.
 | `power-loss` | In that storm one, two or all planners, and two homes, lose what they have not synced to their ext4 images |
 | `full-links` | A relay and then the leader fail while idle flows take all capacity that becomes free |
 | `slower-network` | In a setup storm, four versions lengthen the planners' round trips, so each restarts Raft; the leader fails after three of them |
-| `upgrade-storm` | In a setup storm, each release reads the other's snapshots, over links and from its own disk |
-| `upgrade-relays-first`, `upgrade-planners-first` | One node at a time, with five leader crashes, a drain and two wiped planners on the way. Configurations must pass `check`, and event logs must keep every old row |
-| `upgrade-cold` | All nodes at once, so no peer can supply a ledger; then back, and forward again |
-| `upgrade-restore` | New planners restore an old backup under old relays |
+| `frozen-routes` | With no planner, up to two relays and three links fail. All twelve flows must report exactly what trying each single failure on their listed routes gives |
+| `weaker-network` | Versions put every link of both egresses in one risk group, or remove two links of a home by force; each is then undone |
+| `late-restore` | A backup of full links is restored after a version with half the cells and a stricter policy, with the local relay running and stopped |
+| `circuits` | With no planner: cold starts after a repair, with one transit relay missing, and a restart of each relay, in which circuits lose nothing |
+| `circuit-changes` | Six versions drain a link under the circuits; a close and an open with another specification are refused |
+| `circuit-disks` | Cold starts with no planner, on disks that lack one circuit and list a revoked one, and on empty disks of up to all relays |
+| `upgrade` | All nodes at once, with a forgotten relay and planner that `status` must name. Configurations must pass `check`, and event logs must keep every old row |
+| `upgrade-storm` | The same in a setup storm, with a snapshot and a cut log |
+| `upgrade-restore` | New planners restore an old backup |
 
 ## Findings before 0.1.0
 
@@ -369,6 +378,76 @@ No test was found that asserts the cell rate towards a dead neighbor on real soc
 gap. It was measured once instead, from the captures of eight plans of this run: 499 to 501 of 500 cells a second, in each of
 25 intervals of 1.5 to 4.3 s in which the receiving relay was dead.
 
+## Check of 0.4.0
+
+A third model, which wrote none of the product, added the six plans from `frozen-routes` on, and five checks. The grid now has fixed
+schedules: those that 0.3.0 chose for the data links, and 512 bytes on the others. Otherwise the optimizer would have changed every plan's load.
+
+### Findings
+
+| | Finding | Reproduction | Cause | State |
+|---|---|---|---|---|
+| 9 | **Safety:** a pause of an ingress's virtual machine delivered stale messages of senders on other hosts: 31 in three pauses, up to 988 ms old with a bound of 400 | Preload a `clock_gettime` that subtracts the pause, and stop both ingresses for 0.06, 0.5 and 1 s in a storm. Nine such pauses of transit relays and egresses gave none | The ingress rejects only an origin that is a whole bound in its future, and moves an earlier one to the present. A message from the start of the pause to a receiver at the same relay meets no link that would show the pause. And until its next ping a sender states origins that are late by the pause, which hid a further stall of 50 ms | Open, and [documented](../docs/wire-format.md#clocks). A lower threshold would only narrow it; the ingress must learn of the pause from its pacer, and reject each sender until that has measured its offset again |
+| 10 | A cluster of ten relays needs 3.2 cores, and needed 1 | An idle transit relay with six links at 2 ms: the pacer takes 35% of a core, and took 10% with `insecure_coalesce` | The window's waits also run under `--share-cores` | Open. Pinned to two cores of a busy host, the cluster was not ready in 60 s; 0.3.0 was after 17 s |
+| 11 | A lab test failed once with `RoutesNotDisjoint` | Not reproduced; the cause is from reading | The test opens each permanent flow twice. A stall in between causes a repair, and the second answer has the degraded routes, as P2 permits. The audit accepts that only after an injected fault | Open; an error of the test |
+
+`flow open` printed `down` for a new flow because the ingress still counted a restarted egress as starting. `444bbd7` makes the command wait
+up to 1 s for the state; a client's `FlowInfo` still has the state of the first answer.
+
+With the same preloaded library, slewing `CLOCK_MONOTONIC` and `CLOCK_BOOTTIME` of seven relays by ±8.3% for 6 s failed no check. It slews no sleep and no packet timestamp.
+
+### Runs
+
+Seed 1, on 32 cores at load averages of 100 to 240. Each failure was examined before its plan ran again.
+
+RUNS
+
+Wrong guesses: `nice` has no effect between autogroups. The event loop seemed to cost as much as the pacer, but that row of `ps` was the process's total.
+A check that the emptied grid admits no more flows than at first failed with 64 against 59, and was dropped: both sets fitted, and the route search had packed them differently.
+
+### Review of the stricter checkers
+
+| Commit | As strict as before? | Planted fault |
+|---|---|---|
+| `a6a6058` | Yes. The classifier's statistic is unchanged. Two tests at 1% each give up to 2% of false alarms | Late and skipped slots in storm blocks |
+| `8eae4a5` | Yes: it replaces a constant "not owed", and every cause that counted as a partial failure still does | Nine cases of loss, latency and pauses |
+| `30fa5a5`, `a42fb51` | Stricter, with three exceptions. The reverse direction is no longer foreign, but audited itself. Cells in a recorded pause are not audited. One skipped slot before a timely cell is excused by any stall of the sender's cores, where it needed one of a period less 1 ms | Independently: real cells at exact times, with 10 ms, 20 ms or the storm removed. 0.3.0 passes all three, and 0.4.0 none; both pass the whole capture |
+| `47a9855` | Yes | The test reads the step from the relay's log timestamps |
+| `bea4772` | Only a message changes | |
+| `78d9932` | Yes. `ConsoleDown` leaves gateways to `GatewayDown`, at the same severity and delay | The previous rules fail 13 of today's cases |
+
+### Review of changed tests
+
+Every hunk from release 0.3.0 to `99c14eb` that removes a line of a test, a test module or a simulator check was read. No fault test changed its seed or a time limit.
+
+| Change | As strict? |
+|---|---|
+| The pacer's tests of decoys, tick avoidance, latency steering, padding, throttling and the standby thread went with their code | Yes, but two properties remain and **lost their tests**: that send calls stay apart after a stall, and that links have different, bounded delays (`release_noise_is_bounded_and_differs_between_links`) |
+| The two tests of a diverging follower and the two rolling upgrades are gone | Yes: releases refuse each other now, and `upgrade` asserts that. No plan goes back to the previous release any more |
+| `capacity_stays_booked_until_the_ingress_has_stopped` closes through a second home, and expects one booked route, not two | Yes: only a home may close, and the other home's route is rightly released |
+| Three tests in `reroutes.rs` expect `HomeUnavailable` where a flow was granted | Yes; each keeps a granted flow. The second search after an egress crash is now shown only without protection |
+| Deadlines and latencies in `assert_flows_are_moved`, `repair_in_two_steps_does_not_wait_for_the_hold_time` and `survivor_is_tightened_before_a_partner_that_overstates_ages` | Yes: they recreate the situation under the new bound, and the assertions are unchanged |
+| The admission oracle charges one booked record of blocking, not 340 bytes; the simulator's hop time calls `HopTiming::total_ns` | Yes: both follow the new bound |
+| Planning tests ask for `FailureHeadroom::All`, and `route_bound_includes_the_replacement_routes` is gone | **No**, by design: by default only trips have room for a repair |
+| The simulator's recovery check no longer compares final states, and skips flows that an operator's action affects | Yes: the check of flow states compares them throughout, and earlier profiles have no operator |
+| `message_interval_ns` of the extreme request fell from `u64::MAX` to `MAX_REFILL_NS` | Yes: `contract_limits.rs` covers the refusal above it |
+| The restart in `restarted_sender_gets_a_new_fit` is 0.5 s later | Yes: the assertions are unchanged |
+| `random_faults.rs` of the edge draws from 15 faults, not 14 | Stricter, although its seeds now give other histories |
+
+### Known faults of 0.3.0 without a test on real processes
+
+The nine reproduction scripts of those faults pass on `737c83a`. Every other fault has a test of the project on real processes, except these.
+
+| Fault | What there is |
+|---|---|
+| The console stays green while the leader is out of reach | The browser test withholds the console's answer, and stops two planners. No test fails both routes while the leader is cut off |
+| Trips beside alarms, and 2,711 endpoints, at one relay | `edge_load.rs` tests admission; delivery is only [measured](relay-processing-time.md) |
+| A tiny rate; a list of risk groups; a carrier queue; a refused version in `configure` | Library or virtual-time tests. The scripts show the first three on real processes |
+| A slewed clock; a paused virtual machine | Virtual time, and the emulation above |
+| A close from a relay that is no home | Virtual time |
+| `List` scans the whole ledger | No test; by reading, it now reads one page of an index |
+| Both protection figures in the report; the checkers; three alert cases | Synthetic records, and promtool |
+
 ## Not covered
 
 - Delivery of 40 ms trips is not asserted, because Python on a shared host stalls for longer. They
@@ -376,7 +455,8 @@ gap. It was measured once instead, from the captures of eight plans of this run:
 - Send times within 1 ms, and statistical leaks. Six link directions are captured.
 - The admission test itself: `booked_rate` is only a necessary condition.
 - Recovery times are printed, not asserted. Routes are short, mostly two hops.
-- Torn or reordered writes within a disk's own cache, clock drift, added latency, `--lost-planner`, and network updates that change keys, schedules or members.
+- Torn or reordered writes within a disk's own cache, clock drift, added latency, `--lost-planner`, and network updates that change keys or members.
+- The gateway, a circuit's burst after a restart or changed specification, and the gain of spare copies. Copies take part in every safety check.
 - Storms of more than about 300 grants a second, ledgers of more than a few hundred open flows, and an upgrade of a rotated event log.
 - Two running receivers that reach different homes only, which the promise excludes.
 - A repair on full links still releases a route that is out of service while the other is in service. No plan fails

@@ -217,13 +217,8 @@ def check_reservation_leak(events: list[Event]) -> Iterator[str]:
 
 
 def check_capacity_leak(events: list[Event]) -> Iterator[str]:
+    """Different releases have different admission tests, so their counts do not compare."""
     for before, after in pairwise(select_events(events, "capacity")):
-        if after["flow_count"] < before["flow_count"]:
-            yield f"the empty grid admitted {before} before the faults and {after} after them"
-
-
-def check_capacity_excess(events: list[Event]) -> Iterator[str]:
-    """Both probes ran under the same schedules, so a higher count means outdated ones."""
-    for before, after in pairwise(select_events(events, "capacity")):
-        if after["flow_count"] > before["flow_count"]:
+        is_comparable = before["binary"] == after["binary"]
+        if is_comparable and after["flow_count"] < before["flow_count"]:
             yield f"the empty grid admitted {before} before the faults and {after} after them"

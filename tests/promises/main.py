@@ -43,7 +43,6 @@ SAFETY_CHECKS = [
 TIMING_CHECKS = [
     check_captures.check_cell_rate,
     check_ledger.check_admission_delay,
-    check_ledger.check_capacity_excess,
     check_ledger.check_capacity_leak,
     check_ledger.check_dead_homes,
     check_messages.check_result_delay,

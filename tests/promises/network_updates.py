@@ -66,10 +66,7 @@ def close_probes(client: flatwire.Client) -> None:
 
 
 def plan_late_restores(cluster: Cluster) -> Plan:
-    """Back up full links, publish half the cells and a stricter policy, and restore the backup.
-
-    `booked_rate` and `capacity_excess` then show which schedules the restored ledger uses.
-    """
+    """Back up full links, publish half the cells and a stricter policy, and restore the backup."""
     large_spec = create_spec(["single-receiver"], "other", 2500, 3000, "none", 1)
     sockets = cluster.summary["endpoints"]["dual-sender"]
     config = f"--config={cluster.nodes['planner-c1']['config_file']}"
@@ -84,7 +81,7 @@ def plan_late_restores(cluster: Cluster) -> Plan:
             start = time.monotonic()
             publish_version(cluster, Version(data_cell_count=2))
             client.open_flow("probe-large", **large_spec)
-            assert open_probes(client), "the larger schedules admitted no flow"
+            large_count = open_probes(client)
             run_command(BINARY, "planner", "backup", backup_file, config)
             close_probes(client)
             # Closed flows stay booked for their hold time, which refuses the version meanwhile.
@@ -99,7 +96,10 @@ def plan_late_restores(cluster: Cluster) -> Plan:
             assert_refused(
                 partial(client.open_flow, "probe-large", **large_spec), "policy"
             )
-            open_probes(client)
+            flow_count = open_probes(client)
+            assert flow_count < 0.75 * large_count, (
+                f"{flow_count} flows fit after the restore, and {large_count} before it"
+            )
             yield Fault("restored ledger on full links", duration_s=1)
             close_probes(client)
         start_senders()

@@ -148,7 +148,10 @@ def record_capacity(cluster: Cluster) -> None:
                 client.open_flow(f"probe-{flow_count}", **spec)
             except flatwire.RefusedError as error:
                 cluster.record.append_event(
-                    "capacity", flow_count=flow_count, reason=str(error)
+                    "capacity",
+                    flow_count=flow_count,
+                    reason=str(error),
+                    binary=cluster.binaries["a1"],
                 )
                 break
         record_ledger(cluster, "a2")

@@ -112,7 +112,7 @@ def create_record() -> dict[str, Event]:
                 "time": time + 0.1,
                 "flows": [create_listed_flow()],
             },
-            f"capacity:{time}": {"flow_count": 20},
+            f"capacity:{time}": {"flow_count": 20, "binary": "flatwire"},
             f"reservations:{time}": {"nonzero": {}},
         }
     return record
@@ -135,7 +135,6 @@ PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
     ("listed_health", "ledger:5", {"flows": [create_listed_flow("a1 t3 b2")]}),
     ("listed_health", "ledger:5", {"flows": [create_listed_flow("a2 t3 b1")]}),
     ("listed_health", "ledger:5", {"flows": [create_listed_flow(routes=[])]}),
-    ("capacity_excess", "capacity:5", {"flow_count": 21}),
     ("flow_states", "state", {"survives": ["link"]}),
     ("grants", "grant", {"bound_ms": 401}),
     ("grants", "grant", {"protection": "relay"}),
