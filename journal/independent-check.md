@@ -387,7 +387,7 @@ schedules: those that 0.3.0 chose for the data links, and 512 bytes on the other
 
 | | Finding | Reproduction | Cause | State |
 |---|---|---|---|---|
-| 9 | **Safety:** a pause of an ingress's virtual machine delivered stale messages of senders on other hosts: 31 in three pauses, up to 988 ms old with a bound of 400 | Preload a `clock_gettime` that subtracts the pause, and stop both ingresses for 0.06, 0.5 and 1 s in a storm. Nine such pauses of transit relays and egresses gave none | The ingress rejects only an origin that is a whole bound in its future, and moves an earlier one to the present. A message from the start of the pause to a receiver at the same relay meets no link that would show the pause. And until its next ping a sender states origins that are late by the pause, which hid a further stall of 50 ms | Open, and [documented](../docs/wire-format.md#clocks). A lower threshold would only narrow it; the ingress must learn of the pause from its pacer, and reject each sender until that has measured its offset again |
+| 9 | **Safety:** a pause of an ingress's virtual machine delivered stale messages of senders on other hosts: 31 in three pauses, up to 988 ms old with a bound of 400 | Preload a `clock_gettime` that subtracts the pause, and stop both ingresses for 0.06, 0.5 and 1 s in a storm. Nine such pauses of transit relays and egresses gave none | The ingress rejects only an origin that is a whole bound in its future, and moves an earlier one to the present. A message from the start of the pause to a receiver at the same relay meets no link that would show the pause. And until its next ping a sender states origins that are late by the pause, which hid a further stall of 50 ms | Open. A lower threshold would only narrow it; the ingress must learn of the pause from its pacer, and reject each sender until that has measured its offset again |
 | 10 | A cluster of ten relays needs 3.2 cores, and needed 1 | An idle transit relay with six links at 2 ms: the pacer takes 35% of a core, and took 10% with `insecure_coalesce` | The window's waits also run under `--share-cores` | Open. Pinned to two cores of a busy host, the cluster was not ready in 60 s; 0.3.0 was after 17 s |
 | 11 | A lab test failed once with `RoutesNotDisjoint` | Not reproduced; the cause is from reading | The test opens each permanent flow twice. A stall in between causes a repair, and the second answer has the degraded routes, as P2 permits. The audit accepts that only after an injected fault | Open; an error of the test |
 
@@ -398,9 +398,24 @@ With the same preloaded library, slewing `CLOCK_MONOTONIC` and `CLOCK_BOOTTIME` 
 
 ### Runs
 
-Seed 1, on 32 cores at load averages of 100 to 240. Each failure was examined before its plan ran again.
+Seed 1, on 32 cores at load averages of 100 to 240. Plans ran again only after the cause of their failure was found or the load was lowered.
 
-RUNS
+| Commit | Clusters, priority | Passed every check | Failures |
+|---|---|---|---|
+| `2e2a68f` | 6, default; then 3 at nice -15 | 0 of 9 | `recovery` and `cell_rate`, down to a tenth of the cells, or no start. The hypervisor took 38% of the CPU time |
+| `2e2a68f` | 5, `chrt -r 1` | 5 of 6 | `late-restore`: an error of the plan, whose larger schedule exceeded the lab's rate limit |
+| `0a6e123`, with spare copies | 6, then 8, the same | 10 of 25 | `late-restore`: an error of the plan, as the restore rightly closed flows of a lower class than its probes. `replay`: the dropped check below. `fenced`: `cell_rate`. Twelve: `recovery` and `cell_rate`, three also `capacity_leak`, after eight clusters had saturated the host. The run was stopped |
+| `0a6e123` | 3, the same | 7 of 7 | None |
+| `c3d9780` | 2, the same | 0 of 9 | All: `cell_rate`. Four: `capacity_leak`. `five-failover`: three owed deliveries. `lost-fence` and `backlog`: `recovery`; the first also `result_delay` |
+
+The runs recorded over a million offered messages, 52,000 grants and 600 faults. **No safety check other than `recovery` failed,** apart from finding 9 and the errors of the plan.
+But the check is incomplete: 22 of the 37 plans and none of the 3 upgrades passed every check, and `alarms`, `full-links`, `slower-network`, `realtime` and `upgrade-storm` never ran to their end.
+
+In the last row the hypervisor took 3 to 18% of the CPU time when sampled, and gaps of 30 to 120 ms began at the same instants in both clusters.
+`lost-fence` and `backlog` failed in the same 40 s, in which their recorders were stalled for 12 and 14 s and the relays sent about a quarter of their cells, so links stayed in `high_loss`.
+The relays lost more time than the recorders; that the pacer catches up too slowly is an inference. The three missed deliveries were reported as `not_delivered`, and were not traced further.
+Three of the failures of `capacity_leak` came while links were out of service or heartbeats failed. The fourth was 59 flows after an upgrade against 60 before it. A new grid of 0.4.0 admits 59 too,
+so the check **no longer compares counts of different releases**.
 
 Wrong guesses: `nice` has no effect between autogroups. The event loop seemed to cost as much as the pacer, but that row of `ps` was the process's total.
 A check that the emptied grid admits no more flows than at first failed with 64 against 59, and was dropped: both sets fitted, and the route search had packed them differently.
@@ -418,7 +433,7 @@ A check that the emptied grid admits no more flows than at first failed with 64 
 
 ### Review of changed tests
 
-Every hunk from release 0.3.0 to `99c14eb` that removes a line of a test, a test module or a simulator check was read. No fault test changed its seed or a time limit.
+Every hunk from release 0.3.0 to `1d1f84c` that removes a line of a test, a test module or a simulator check was read. No fault test changed its seed or a time limit.
 
 | Change | As strict? |
 |---|---|
