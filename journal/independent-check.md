@@ -417,6 +417,8 @@ The relays lost more time than the recorders; that the pacer catches up too slow
 Three of the failures of `capacity_leak` came while links were out of service or heartbeats failed. The fourth was 59 flows after an upgrade against 60 before it. A new grid of 0.4.0 admits 59 too,
 so the check **no longer compares counts of different releases**.
 
+`dead_homes` fired once, on a flow inside its destination's only home. The product [grants that deliberately](flow-state.md), so the check now exempts it; P2's wording does not.
+
 Wrong guesses: `nice` has no effect between autogroups. The event loop seemed to cost as much as the pacer, but that row of `ps` was the process's total.
 A check that the emptied grid admits no more flows than at first failed with 64 against 59, and was dropped: both sets fitted, and the route search had packed them differently.
 
