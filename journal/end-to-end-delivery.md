@@ -29,7 +29,7 @@ the field to link past its own rejections. Two ingresses cannot, because the oth
 A session is a random 62-bit start of the sequence numbers, so it costs no field of its own. Relays compare sessions by
 start time, converted to their own clock, which survives their restart.
 
-The seeded fault test (`crates/flatwire-edge/tests/delivery/random_faults.rs`) found two reorderings in my first version,
+The seeded fault test (`crates/core/flatwire-edge/tests/delivery/random_faults.rs`) found two reorderings in my first version,
 which passed every scripted ordering test:
 
 - Seed 136: three sessions within one bound. The third waited for the second's messages, of which there were none, and

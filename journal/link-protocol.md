@@ -2,7 +2,7 @@
 
 `docs/wire-format.md` states the result. [A later entry](bound-without-double-counting.md) revises blocking, the guard, ages and link state.
  Unless a figure is given, a choice below rests on the argument
-and on the named test in `crates/flatwire-proto/tests/link`; the alternative was not built.
+and on the named test in `crates/core/flatwire-proto/tests/link`; the alternative was not built.
 
 ## Three byte streams per cell
 

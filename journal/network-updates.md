@@ -24,7 +24,7 @@ undercut flows that were admitted in between.
 
 ## Results
 
-`crates/flatwire/tests/operations.rs`: four or five relay processes, a trip every 10 ms, a 1 s
+`crates/tools/flatwire/tests/operations.rs`: four or five relay processes, a trip every 10 ms, a 1 s
 deadline, on a heavily loaded host. One run each.
 
 | Change | Missed trips |

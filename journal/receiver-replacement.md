@@ -6,7 +6,7 @@ A relay fences the old receiver with an event on its stream. A stalled process f
 were already in its socket. Release 0.2.0 suspended deliveries when the ping timer was over 100 ms late, which left stalls
 under 350 ms undetected, and its manual named one consequence: reordering.
 
-Scripted tests in virtual time (`crates/flatwire-edge/tests/delivery/replacement.rs`) showed three on that release:
+Scripted tests in virtual time (`crates/core/flatwire-edge/tests/delivery/replacement.rs`) showed three on that release:
 
 | Broken part of P3 | Condition |
 |---|---|

@@ -7,7 +7,7 @@ trap 'rm -rf "$environment"' EXIT
 python3 -m venv "$environment"
 "$environment/bin/pip" install --quiet response-time-analysis==0.1.1 mypy ruff
 
-checker=crates/flatwire-admission/examples/check_oracle.py
+checker=crates/core/flatwire-admission/examples/check_oracle.py
 "$environment/bin/ruff" check --no-cache "$checker"
 "$environment/bin/mypy" --strict --cache-dir "$environment/cache" "$checker"
 cargo run --quiet -p flatwire-admission --example oracle_cases | "$environment/bin/python" "$checker"

@@ -15,4 +15,4 @@ python3 -m venv "$environment"
 "$environment/bin/pip" install --quiet --disable-pip-version-check pytest playwright==1.66.1
 
 cargo build --workspace --example synthetic_grid
-"$environment/bin/python" -B -m pytest -q -p no:cacheprovider crates/flatwire-console/tests/browser "$@"
+"$environment/bin/python" -B -m pytest -q -p no:cacheprovider crates/daemons/flatwire-console/tests/browser "$@"

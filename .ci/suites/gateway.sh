@@ -11,4 +11,4 @@ python3 -m venv "$environment"
 
 unshare --net --pid --mount-proc --kill-child sh -c 'ip link set lo up && "$@"' sh \
     "$environment/bin/python" -B -m pytest -q -p no:cacheprovider \
-    crates/flatwire-gateway/tests/devices "$@"
+    crates/daemons/flatwire-gateway/tests/devices "$@"

@@ -1,0 +1,316 @@
+//! From the example inventory to successive network versions.
+
+use std::fs;
+use std::path::Path;
+
+use flatwire_admission::{Ledger, Purpose};
+use flatwire_config::{KeyKind, RelayConfig, SecretKey};
+use flatwire_model::AdminState;
+use flatwire_setup::{
+    Configuration, ConfigureOptions, check_path, configure_network, create_certificate,
+};
+use tempfile::TempDir;
+
+struct Workspace {
+    directory: TempDir,
+    options: ConfigureOptions,
+}
+
+impl Workspace {
+    fn create() -> Self {
+        let authority_key = SecretKey::generate(KeyKind::Authority);
+        let options = ConfigureOptions {
+            authority_key,
+            added_authorities: Vec::new(),
+            removed_authorities: Vec::new(),
+            plan: Default::default(),
+        };
+        let workspace = Self { directory: TempDir::new().unwrap(), options };
+        let path = workspace.directory.path();
+        for entry in
+            fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../examples/inventory"))
+                .unwrap()
+                .flatten()
+        {
+            fs::copy(entry.path(), path.join(entry.file_name())).unwrap();
+        }
+        let keys = [
+            ("relays", "center", "CENTER_KEY"),
+            ("relays", "north", "NORTH_KEY"),
+            ("relays", "east", "EAST_KEY"),
+            ("planners", "center", "PLANNER_KEY"),
+        ];
+        for (table, site, placeholder) in keys {
+            let key = SecretKey::create(
+                &path.join(format!("hosts/{site}-1/keys/{placeholder}.key")),
+                KeyKind::Node,
+            )
+            .unwrap();
+            workspace.edit_table(table, |text| {
+                text.replace(placeholder, &key.to_public_key().to_string())
+            });
+        }
+        create_certificate(&path.join("alice.crt"), &path.join("alice.pem")).unwrap();
+        fs::write(path.join("users.csv"), "name,endpoints,role,certificate_file,relays\nalice,,operator,alice.crt,\n1234,north-*,,,north-1\n").unwrap();
+        workspace
+    }
+
+    fn edit_table(&self, table: &str, edit: impl FnOnce(&str) -> String) {
+        let path = self.directory.path().join(table).with_extension("csv");
+        fs::write(&path, edit(&fs::read_to_string(&path).unwrap_or_default())).unwrap();
+    }
+
+    fn configure_network(&self) -> anyhow::Result<Configuration> {
+        configure_network(self.directory.path(), self.directory.path(), &self.options)
+    }
+}
+
+fn reverse_rows(text: &str) -> String {
+    let mut lines: Vec<_> = text.lines().collect();
+    lines[1..].reverse();
+    lines.join("\r\n")
+}
+
+#[test]
+fn host_files_are_valid() {
+    let workspace = Workspace::create();
+    let configuration = workspace.configure_network().unwrap();
+    assert_eq!(configuration.warnings.len(), 1, "{:?}", configuration.warnings);
+    let hosts = workspace.directory.path().join("hosts");
+    for file in [
+        "center-1/relay.toml",
+        "center-1/planner.toml",
+        "north-1/relay.toml",
+        "east-1/network.toml",
+    ] {
+        let expected = "network version 1 with 3 relays, 3 links, 2 endpoints, 1 planners, 2 policy rules and 1 certificates";
+        assert_eq!(check_path(&hosts.join(file)).unwrap().summary, expected);
+    }
+    let count_users = |relay: &str| {
+        RelayConfig::read(&hosts.join(relay).join("relay.toml")).unwrap().api.unix_users.len()
+    };
+    assert_eq!(["center-1", "north-1"].map(count_users), [0, 1]);
+}
+
+#[test]
+fn row_order_and_link_orientation_do_not_matter() {
+    let workspace = Workspace::create();
+    workspace.configure_network().unwrap();
+    for table in ["sites", "relays", "links", "endpoints"] {
+        workspace.edit_table(table, reverse_rows);
+    }
+    workspace.edit_table("links", |text| {
+        text.replacen("a,b", "b,a", 1)
+            .replace(",a_", ",c_")
+            .replace(",b_", ",a_")
+            .replace(",c_", ",b_")
+    });
+    assert!(!workspace.configure_network().unwrap().is_changed);
+}
+
+#[test]
+fn deleted_row_keeps_its_identifier() {
+    let workspace = Workspace::create();
+    let first = workspace.configure_network().unwrap().network;
+    let links = fs::read_to_string(workspace.directory.path().join("links.csv")).unwrap();
+    workspace.edit_table("links", |text| text.replace(text.lines().nth(1).unwrap(), ""));
+    let second = workspace.configure_network().unwrap().network;
+    second.check_successor(first.get_network()).unwrap();
+    assert_eq!(second.get_network().links[0].state, AdminState::Removed);
+    workspace.edit_table("links", |_| links);
+    assert_eq!(
+        workspace.configure_network().unwrap().network.get_network().links,
+        first.get_network().links
+    );
+}
+
+#[test]
+fn authority_key_is_rotated_with_an_overlap() {
+    let mut workspace = Workspace::create();
+    workspace.configure_network().unwrap();
+    let (old_key, new_key) =
+        (workspace.options.authority_key.clone(), SecretKey::generate(KeyKind::Authority));
+    workspace.options.added_authorities = vec![new_key.to_public_key()];
+    let mut sign_version = |key: &SecretKey, removed_authorities| {
+        workspace.options.authority_key = key.clone();
+        workspace.options.removed_authorities = removed_authorities;
+        workspace.configure_network().map(|configuration| configuration.network)
+    };
+    assert!(sign_version(&new_key, Vec::new()).is_err());
+    let overlap = sign_version(&old_key, Vec::new()).unwrap();
+    sign_version(&new_key, vec![old_key.to_public_key()])
+        .unwrap()
+        .check_successor(overlap.get_network())
+        .unwrap();
+    assert!(sign_version(&old_key, Vec::new()).is_err());
+}
+
+#[test]
+fn errors_name_the_file_line_and_cause() {
+    let schedule = "a,b,cell_bytes,period_us,cells_per_slot\ncenter-1,east-1,512,1000,9";
+    let cases = [
+        ("links", "10.2.0.2", "10.2.0.256", "line 3: b_address"),
+        ("links", "10.2.0.1", "10.1.0.1", "line 3: the relay already uses 10.1.0.1:7460"),
+        ("links", ",2,0,", ",2,,", "line 2: min_latency_ms is missing"),
+        ("links", ",2,0,", ",2,3,", "line 2: min_latency_ms"),
+        ("links", "wan0", "", "line 2: a link between two sites needs"),
+        ("links", "wan1", "wan 1", "line 3: a_interface"),
+        ("links", ":03:02", "", "line 4: b_mac"),
+        ("planners", "center-1,", "center-1,0", "line 2: public_key must be"),
+        ("policy", "north-gateway,center", "nroth-gateway,center", "line 3: sources"),
+        ("policy", "control", "contrl", "line 2: class"),
+        ("policy", ",4", ",-1", "line 2: max_flows"),
+        ("users", "alice.crt", "alice.pem", "line 2: "),
+        ("users", "operator", "admin", "line 2: role"),
+        ("schedule", "", schedule, "line 2: the schedule of center-1>east-1"),
+    ];
+    for (table, old, new, expected) in cases {
+        let workspace = Workspace::create();
+        workspace.edit_table(table, |text| text.replace(old, new));
+        let message = check_path(workspace.directory.path()).unwrap_err().to_string();
+        assert!(message.contains(&format!("{table}.csv, {expected}")), "{message}");
+    }
+}
+
+#[test]
+fn relay_without_a_path_to_a_planner_fails_the_check() {
+    let remove_links = |workspace: &Workspace, part: &str| {
+        workspace.edit_table("links", |text| {
+            text.split_inclusive('\n').filter(|line| !line.contains(part)).collect()
+        })
+    };
+    let expect_failure = |workspace: &Workspace| {
+        let expected = "relay \"east-1\" cannot reach planner";
+        let configuration = workspace.configure_network().unwrap();
+        assert!(configuration.warnings.iter().any(|warning| warning.contains(expected)));
+        for path in [workspace.directory.path(), &configuration.network_file] {
+            let message = format!("{:#}", check_path(path).unwrap_err());
+            assert!(message.contains(expected), "{message}");
+        }
+    };
+    let isolated = Workspace::create();
+    remove_links(&isolated, "east-1");
+    expect_failure(&isolated);
+
+    let behind_stub = Workspace::create();
+    remove_links(&behind_stub, "center-1,east-1");
+    check_path(behind_stub.directory.path()).unwrap();
+    behind_stub.edit_table("relays", |text| {
+        let values = ["transit", "true", "false", "true"].into_iter();
+        values.zip(text.lines()).map(|(value, line)| format!("{value},{line}\n")).collect()
+    });
+    expect_failure(&behind_stub);
+}
+
+#[test]
+fn plan_and_configure_read_the_same_latency_limits() {
+    let workspace = Workspace::create();
+    workspace.edit_table("links", |text| text.replacen(",2,0,", ",2,1.5,", 1));
+    let planned = flatwire_inventory::Inventory::read(workspace.directory.path()).unwrap().network;
+    let configured = workspace.configure_network().unwrap().network;
+    for network in [&planned, &**configured.get_network()] {
+        let limits_ns: Vec<_> = network.links.iter().map(|link| link.min_latency_ns).collect();
+        assert_eq!(limits_ns, [1_500_000, 0, 0]);
+    }
+}
+
+#[test]
+fn drain_lasts_until_the_state_is_explicitly_active() {
+    let workspace = Workspace::create();
+    let relays = fs::read_to_string(workspace.directory.path().join("relays.csv")).unwrap();
+    for (state, expected) in [
+        ("draining", AdminState::Draining),
+        ("", AdminState::Draining),
+        ("active", AdminState::Active),
+    ] {
+        let states = ["state", state].into_iter().chain(std::iter::repeat(""));
+        workspace.edit_table("relays", |_| {
+            states.zip(relays.lines()).map(|(state, line)| format!("{state},{line}\n")).collect()
+        });
+        let network = workspace.configure_network().unwrap().network;
+        assert_eq!(network.get_network().relays[0].state, expected);
+    }
+}
+
+#[test]
+fn refused_version_leaves_no_trace_in_the_next_one() {
+    let workspace = Workspace::create();
+    let Configuration { network: first, network_file, .. } = workspace.configure_network().unwrap();
+    let schedule_file = workspace.directory.path().join("schedule.csv");
+    let row = "a,b,cell_bytes,period_us,cells_per_slot\ncenter-1,north-1,192,20000,1\n";
+    fs::write(&schedule_file, row).unwrap();
+    assert_eq!(workspace.configure_network().unwrap().network.get_network().version, 2);
+    flatwire_setup::record_refusal(&network_file, &first).unwrap();
+    fs::remove_file(&schedule_file).unwrap();
+    assert_eq!(workspace.configure_network().unwrap().network.get_network(), first.get_network());
+    fs::write(&schedule_file, row).unwrap();
+    workspace.configure_network().unwrap();
+    assert!(!workspace.configure_network().unwrap().is_changed);
+}
+
+const FLOW_COLUMNS: &str = "name,source,destinations,class,deadline_ms,max_message_bytes,burst_messages,peak_messages_per_second,standing";
+
+impl Workspace {
+    /// Replaces the forecast by standing flows from north to center, each with its name and burst.
+    fn configure_circuits(&self, flows: &[(&str, u32)]) -> Configuration {
+        let rows = flows.iter().map(|(name, burst)| {
+            format!("{name},north-gateway,center-gateway,control,60,256,{burst},200,yes\n")
+        });
+        self.edit_table("flows", |_| format!("{FLOW_COLUMNS}\n{}", String::from_iter(rows)));
+        self.configure_network().unwrap()
+    }
+}
+
+fn list_circuits(configuration: &Configuration) -> Vec<(String, u64)> {
+    let entries = configuration.network.get_network().circuits.get_entries().iter();
+    entries.map(|entry| (entry.to_circuit().name, entry.revision)).collect()
+}
+
+#[test]
+fn standing_row_changes_only_its_own_circuit() {
+    let workspace = Workspace::create();
+    let first = workspace.configure_circuits(&[("a", 1), ("b", 1)]);
+    for table in ["relays", "links", "endpoints"] {
+        workspace.edit_table(table, reverse_rows);
+    }
+    assert!(!workspace.configure_circuits(&[("b", 1), ("a", 1)]).is_changed);
+
+    let second = workspace.configure_circuits(&[("a", 1), ("b", 2), ("c", 12)]);
+    second.network.check_successor(first.network.get_network()).unwrap();
+    assert_eq!(list_circuits(&second), [("a".into(), 1), ("b".into(), 2), ("c".into(), 2)]);
+    let networks = [&first, &second].map(|version| version.network.get_network());
+    let mut ledger = Ledger::new(networks[1].clone());
+    let replaced = networks[0].circuits.iter_circuits().filter(|circuit| circuit.name == "b");
+    for circuit in replaced.chain(networks[1].circuits.iter_circuits()) {
+        let routes = Vec::from_iter(circuit.iter_routes().cloned());
+        ledger.book_circuit(&circuit, &routes, Purpose::Setup).unwrap();
+    }
+
+    let third = workspace.configure_circuits(&[("c", 12)]);
+    assert_eq!(list_circuits(&third), [("c".into(), 2)]);
+    assert_eq!(third.network.get_network().links, networks[1].links);
+}
+
+#[test]
+fn circuit_stays_if_no_plan_replaces_it_and_goes_if_the_policy_denies_it() {
+    let workspace = Workspace::create();
+    let first = workspace.configure_circuits(&[("a", 1)]);
+    workspace.edit_table("links", |text| text.replace(text.lines().nth(3).unwrap(), ""));
+    let second = workspace.configure_network().unwrap();
+    assert!(
+        second.warnings.iter().any(|warning| warning.contains("\"a\" keeps its previous circuit")),
+        "{:?}",
+        second.warnings
+    );
+    assert_eq!(second.network.get_network().circuits, first.network.get_network().circuits);
+
+    let third = workspace.configure_circuits(&[("a", 13), ("b", 1)]);
+    for expected in ["\"a\" would be denied by policy", "\"b\" only protection none"] {
+        assert!(
+            third.warnings.iter().any(|warning| warning.contains(expected)),
+            "{:?}",
+            third.warnings
+        );
+    }
+    assert_eq!(list_circuits(&third), [("b".into(), 2)]);
+}

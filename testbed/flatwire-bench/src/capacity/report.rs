@@ -1,0 +1,149 @@
+//! The results of the capacity benchmark.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::capacity::instance::CoverModel;
+
+/// A way to admit flows, or a limit on all of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scheme {
+    FifoWithUniformCaps,
+    /// With a delay cap fitted to each link's offered load.
+    Fifo,
+    Wfq,
+    WfqWithPacking,
+    WfqWithPackingAndRouteChoice,
+    FastestRoutesEqualBudgets,
+    FastestRoutesFittedBudgets,
+    /// The production search and ledger.
+    Flatwire,
+    /// As if each record were 8 bytes shorter.
+    ShorterHeaders,
+    /// As if each hop's fixed allowances were 0.5 ms shorter.
+    TighterAllowances,
+    MovedFlows,
+    SharedReservations,
+    /// The same arrival order with the whole budget at every hop.
+    Yardstick,
+    LpBound,
+}
+
+impl Scheme {
+    /// The production scheme, the baselines and the limits.
+    pub const COMPARISONS: [Self; 7] = [
+        Self::FifoWithUniformCaps,
+        Self::Fifo,
+        Self::Wfq,
+        Self::WfqWithPackingAndRouteChoice,
+        Self::Flatwire,
+        Self::Yardstick,
+        Self::LpBound,
+    ];
+    /// The variations that isolate one design choice each.
+    pub const VARIATIONS: [Self; 7] = [
+        Self::WfqWithPacking,
+        Self::FastestRoutesEqualBudgets,
+        Self::FastestRoutesFittedBudgets,
+        Self::ShorterHeaders,
+        Self::TighterAllowances,
+        Self::MovedFlows,
+        Self::SharedReservations,
+    ];
+}
+
+/// Counts of protected 40 ms flows on one grid.
+#[derive(Clone, Debug, Serialize)]
+pub struct GridResult {
+    pub seed: u64,
+    pub cover_model: CoverModel,
+    pub leased_bps: u64,
+    pub offered: usize,
+    pub admitted: BTreeMap<Scheme, usize>,
+}
+
+/// Flows admitted by flatwire, divided by those of other schemes, each summed over grids.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Ratios {
+    pub ratio_to_fifo: f64,
+    pub ratio_to_fifo_with_uniform_caps: f64,
+    pub ratio_to_wfq: f64,
+    pub ratio_to_wfq_with_packing_and_route_choice: f64,
+    pub ratio_to_yardstick: f64,
+    pub ratio_to_lp_bound: f64,
+}
+
+/// The whole result. It displays as a table of means.
+#[derive(Clone, Debug, Serialize)]
+pub struct CapacityReport {
+    /// Over the grids of both cover models.
+    #[serde(flatten)]
+    pub overall: Ratios,
+    pub uneven: Ratios,
+    pub sized: Ratios,
+    pub grids: Vec<GridResult>,
+}
+
+/// Returns the mean of `get_count` over the grids of `model`, or over all grids for `None`.
+fn compute_mean(
+    grids: &[GridResult],
+    model: Option<CoverModel>,
+    get_count: impl Fn(&GridResult) -> Option<&usize>,
+) -> f64 {
+    let selected = grids.iter().filter(|grid| model.is_none_or(|model| grid.cover_model == model));
+    selected.clone().filter_map(get_count).sum::<usize>() as f64 / selected.count() as f64
+}
+
+const MODELS: [Option<CoverModel>; 3] = [Some(CoverModel::Uneven), Some(CoverModel::Sized), None];
+
+fn compute_ratio(grids: &[GridResult], model: Option<CoverModel>, scheme: Scheme) -> f64 {
+    let [own, other] = [Scheme::Flatwire, scheme]
+        .map(|scheme| compute_mean(grids, model, |grid| grid.admitted.get(&scheme)));
+    own / other
+}
+
+impl CapacityReport {
+    pub(crate) fn new(grids: Vec<GridResult>) -> Self {
+        let [uneven, sized, overall] = MODELS.map(|model| {
+            let compute = |scheme| compute_ratio(&grids, model, scheme);
+            Ratios {
+                ratio_to_fifo: compute(Scheme::Fifo),
+                ratio_to_fifo_with_uniform_caps: compute(Scheme::FifoWithUniformCaps),
+                ratio_to_wfq: compute(Scheme::Wfq),
+                ratio_to_wfq_with_packing_and_route_choice: compute(
+                    Scheme::WfqWithPackingAndRouteChoice,
+                ),
+                ratio_to_yardstick: compute(Scheme::Yardstick),
+                ratio_to_lp_bound: compute(Scheme::LpBound),
+            }
+        });
+        Self { overall, uneven, sized, grids }
+    }
+}
+
+impl fmt::Display for CapacityReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let offered = compute_mean(&self.grids, None, |grid| Some(&grid.offered));
+        writeln!(
+            formatter,
+            "Mean flows admitted of {offered:.0} offered (flatwire's ratio to it)"
+        )?;
+        writeln!(formatter, "{:30}{:>15}{:>15}{:>15}", "cover", "uneven", "sized", "both")?;
+        for scheme in self.grids.iter().take(1).flat_map(|grid| grid.admitted.keys()) {
+            write!(formatter, "{:30}", format!("{scheme:?}"))?;
+            for model in MODELS {
+                let mean = compute_mean(&self.grids, model, |grid| grid.admitted.get(scheme));
+                write!(
+                    formatter,
+                    "{mean:8.0} ({:.2})",
+                    compute_ratio(&self.grids, model, *scheme)
+                )?;
+            }
+            writeln!(formatter)?;
+        }
+        Ok(())
+    }
+}
