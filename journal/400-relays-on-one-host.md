@@ -1,7 +1,7 @@
 # 400 relays on one host
 
 Single runs on a 32-core virtual machine, without link-time optimization.
-`docs/performance/scale.md` has the current figures.
+[Scale](results-0.3.0/scale.md) has the figures of release 0.3.0.
 
 ## The launch
 

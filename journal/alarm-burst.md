@@ -55,7 +55,7 @@ packing, and costs no memory. The changes:
 
 Removing allocations and one lookup gained nothing by itself: a boxed entry is one more dependent miss. Huge pages
 were again not worth their memory. The rows come from differently loaded machines. The final comparison in
-[one series](../docs/performance/api.md) shows a smaller gain, from 42 to 34 ms, with overlapping ranges.
+[one series](results-0.3.0/api.md) shows a smaller gain, from 42 to 34 ms, with overlapping ranges.
 
 ## Third round: the roofline
 
@@ -120,7 +120,7 @@ on within their bound. The ledger therefore sums a processing time for each rela
 | Also 25 µs for each endpoint (chosen) | 6,944 with 30 endpoints, 4,888 with 400 | Release builds on a machine of their own: 400 connections delayed a trip by under 10 ms. The model gives 46 and 64 ms for 8,000 and 12,000 records, whose slowest bursts took 41 and 54 ms |
 
 The ingress had never been measured near its limit. The full-rate scenario needs up to about 6,400 records at one relay and the
-400-relay reference grid 1,350, so the cost cannot rise further. [Current figures](../docs/performance/api.md) include bursts at the limit.
+400-relay reference grid 1,350, so the cost cannot rise further. [The figures of 0.3.0](results-0.3.0/api.md) include bursts at the limit.
 
 ## Not solved
 

@@ -12,7 +12,7 @@ flatwire demo    # as an unprivileged user
 The host was a 32-core AMD EPYC virtual machine that was compiling at the same time (load average 44
 to 81), and the binary was a release build without link-time optimization. Each column is the first
 and only run of that commit. The counts are results; the timings show only the order of magnitude.
-`docs/performance/scale.md` compares it with a later commit.
+[Scale](results-0.3.0/scale.md) compares it with a later commit.
 
 | | Seed 1 | Seed 2 | Seed 3 | Demo |
 |---|---|---|---|---|

@@ -225,7 +225,7 @@ Every hunk from `ca933f7` to `8bed245` that alters a test, checker, workload or 
 | `ec1a2f9` | The boot model polls twice, and one poll is a planted defect | Stricter. Five nodes with two boots are checked by default only from one prefix of steps |
 
 These improve a figure without improving the product, so such figures do not compare with those of 0.1.0. On an idle
-machine, the relays of 0.1.0 [also miss no trip](../docs/performance/full-rate.md) under the new lab.
+machine, the relays of 0.1.0 [also miss no trip](results-0.3.0/full-rate.md) under the new lab.
 
 | Benchmark | Change |
 |---|---|

@@ -101,7 +101,7 @@ No switch removes the violation, so its cause is **not found**. The first row ha
 also ran first for each seed and met the most stalls, so this does not separate the product from the host. The next experiment needs a random order and 0.2.0 as a variant.
 
 Three alternating runs of seed 21 on another machine then violated P1 twice with each release
-([table](../docs/performance/full-rate.md#machine-with-host-stalls)). So 0.2.0 is not free of it. Over all alternating runs,
+([table](results-0.3.0/full-rate.md#machine-with-host-stalls)). So 0.2.0 is not free of it. Over all alternating runs,
 the count is 7 of 12 for the new relays and 2 of 12 for the old, so a regression remains likely.
 
 ## What remains

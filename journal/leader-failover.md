@@ -56,7 +56,7 @@ These are limits that tests assert in virtual time. The changes were not measure
 In the simulated reference grid, with a leader crash and a relay crash, p99 setup latency fell from 1,078 ms on `6f1a581`
 to 295 ms on `09df1b0`, and the maximum from 4,360 to 383 ms (one run each). The schedules and the client's
 [handling of a silent home](retried-requests.md#leaving-a-silent-home) also changed between those commits.
-[Admission performance](../docs/performance/admission.md) has the figures for real processes.
+[Admission performance](results-0.3.0/admission.md) has the figures for real processes.
 
 ## What remains
 

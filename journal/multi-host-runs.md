@@ -1,7 +1,7 @@
 # Runs on several hosts
 
 The hosts were virtual machines joined by user-space tunnels, with a least round trip of 1.1 to
-3.4 ms. `docs/performance/scale.md` has the current figures.
+3.4 ms. [Scale](results-0.3.0/scale.md) has the figures of release 0.3.0.
 
 ## Measuring latency without a common clock
 

@@ -83,7 +83,7 @@ The benchmark still judges the captures as taken; `audit capture --line-rate-bps
 
 ## The final runs
 
-[The results](../docs/performance/leak.md) include three leaks among the runs of 1,500 blocks.
+[The results](results-0.3.0/leak.md) include three leaks among the runs of 1,500 blocks.
 
 I had predicted the two at 200,000 cells a second. I had not predicted that the one with its own core would still leak after
 serialization, in stalls over 400 µs. That build padded reads and fills for send calls of 47 µs, while a captured link's call takes

@@ -4,7 +4,7 @@
 
 `benchmarks/single-host.sh full-rate` missed 5,409 of 30,964 trips with release 0.1.0, and the audit counted
 1,314 dropped flows. The timer probe saw almost no stalls. Thousands of messages were already older than their
-bound at the ingress. [Current figures](../docs/performance/full-rate.md) are elsewhere; the runs below are
+bound at the ingress. [The figures of 0.3.0](results-0.3.0/full-rate.md) are elsewhere; the runs below are
 single ones on the default seed unless a count is given, on 32-core virtual machines whose hypervisor had
 other tenants.
 

@@ -1,5 +1,7 @@
 # Client API
 
+Results as published with release 0.3.0, which "today" and "current" mean here. [Newer figures](../../docs/performance.md) replace them.
+
 ```sh
 flatwire bench api --flows-per-round 0 [--node-executable FLATWIRE_0.2.0]
 ```
@@ -10,7 +12,7 @@ Latency counts from that instant to the receiving application. During each burst
 same relays, to the alarms' receiver and to another endpoint.
 
 The alarm flows have a bound of 400 ms, so that a late alarm is still timed. **With a bound of 40 ms, admission allows one relay
-[about 7,000 alarms](../api.md#limits), not 12,000.** Receivers at different relays divide the work.
+[about 7,000 alarms](../../docs/api.md#limits), not 12,000.** Receivers at different relays divide the work.
 
 Figures are median [range] of three alternating runs. All columns use today's benchmark and client library. On the shared
 machine, builds were paused but other programs ran.
@@ -28,7 +30,7 @@ machine, builds were paused but other programs ran.
 
 The limit rests on such measurements and is no proof. On a shared machine its margin is thin at an ingress with hundreds of connections,
 and no limit covers a host that stalls for most of a bound. The sender of a late alarm is told.
-[The journal](../../journal/alarm-burst.md) has the cost of each stage.
+[The journal](../alarm-burst.md) has the cost of each stage.
 
 ## Short-lived flows
 

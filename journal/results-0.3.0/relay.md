@@ -1,5 +1,7 @@
 # Relay performance
 
+Results as published with release 0.3.0, which "today" and "current" mean here. [Newer figures](../../docs/performance.md) replace them.
+
 Hardware: virtual machines with 32 AMD EPYC cores on shared hosts.
 
 ## Cell rate and schedule
@@ -29,7 +31,7 @@ of the send call, and includes the noise.
 | 224,000 with 250 µs periods, 2 s | 0; 18,963 | 104,732; 95,119 | 5.7; 5.3 | **not sustained** |
 
 A timer probe on another core was never over 0.3 ms late. It cannot see the short slowdowns of the measured core that cause most late cells
-([journal](../../journal/late-cells.md)). With the default period of 1,080 µs, full cells were not late more often than empty ones. With 250 µs, lateness reveals the load.
+([journal](../late-cells.md)). With the default period of 1,080 µs, full cells were not late more often than empty ones. With 250 µs, lateness reveals the load.
 
 | CPU at 200,000 cells a second, % | Receive | Fill and seal | Send | Spin | Total | Of which softirq |
 |---|---|---|---|---|---|---|

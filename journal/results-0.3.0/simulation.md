@@ -1,7 +1,9 @@
 # Simulation results
 
+Results as published with release 0.3.0, which "today" and "current" mean here. [Newer figures](../../docs/performance.md) replace them.
+
 These figures are in virtual time, from commit `2ac8b4a`. They do not depend on the host, and computation and
-disk syncs take no time in them (see [the model](../simulator.md#model)). Run times are from one run each on
+disk syncs take no time in them (see [the model](../../docs/simulator.md#model)). Run times are from one run each on
 8-core AMD EPYC virtual machines, whose speed varies by up to a factor of 2.
 
 ## Whole grids
@@ -60,7 +62,7 @@ Targets that are not met:
 ## Single faults
 
 `cargo test -p flatwire-sim -- --include-ignored --show-output` prints these. The grids have 12 or 18
-relays. [faults.md](../faults.md) names the tests.
+relays. [faults.md](../../docs/faults.md) names the tests.
 
 | Fault | Result | Target |
 |---|---|---|
@@ -77,7 +79,7 @@ relays. [faults.md](../faults.md) names the tests.
 
 These are sums of `flatwire lab sweep --seed N --seed-count 5000` for N = 0 and 5000. A seed takes about one CPU second.
 
-Seed 8360 failed on `2ac8b4a`. The table is from a repeat with [the fix](../../journal/simulator.md#what-it-found), `3ca6bd4`.
+Seed 8360 failed on `2ac8b4a`. The table is from a repeat with [the fix](../simulator.md#what-it-found), `3ca6bd4`.
 
 | Figure | Value |
 |---|---|

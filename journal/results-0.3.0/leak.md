@@ -1,9 +1,11 @@
 # Leak test results
 
+Results as published with release 0.3.0, which "today" and "current" mean here. [Newer figures](../../docs/performance.md) replace them.
+
 The target is that no link is distinguishable at the 1% level. It is **not met**. Fourteen runs were chosen in advance. Of the 12
 at ordinary cell rates, 10 found no leak, one found a leak that a repeat did not confirm, and one has no result. Both runs at
 200,000 cells a second leaked.
-[The method](../leak-test.md) explains the columns.
+[The method](../../docs/leak-test.md) explains the columns.
 
 ```sh
 sudo flatwire bench leak --network netns --watch ROLE [--one-core] --blocks 60 --block-s 60
@@ -47,7 +49,7 @@ Here and above, the watched relays send 2 to 4 cells on each of five links, ever
 | | Transit | 0.497 [0.472, 0.523]; 0.475 [0.450, 0.502] | 0.488 | no leak found | 4 µs |
 | | Control center | 0.514 [0.486, 0.541]; 0.503 [0.476, 0.530] | 0.338 | no leak found | 4 µs |
 
-In the leaking run, the gaps between cells were 0.34 µs shorter in storm. The [analysis](../../journal/pacer-gaps.md#the-final-runs)
+In the leaking run, the gaps between cells were 0.34 µs shorter in storm. The [analysis](../pacer-gaps.md#the-final-runs)
 points to a chance match with the pacer's own wander, but does not prove it.
 
 ## 200,000 cells a second

@@ -1,5 +1,7 @@
 # 12 relays at 200,000 cells a second each
 
+Results as published with release 0.3.0, which "today" and "current" mean here. [Newer figures](../../docs/performance.md) replace them.
+
 ```sh
 SEED=21 benchmarks/single-host.sh full-rate DIRECTORY [--node-executable FLATWIRE_0.2.0]
 ```
@@ -54,8 +56,8 @@ still missed in two of three runs, which violates P3.**
 | P1 | held in all | violated, held, host_limited |
 | P4 | held, violated, held | held in all |
 
-P2 held in every run, and no flow was refused for a relay's [message limit](../api.md#limits). The journal shows
-[where trips and setups wait](../../journal/trips-before-other-work.md).
+P2 held in every run, and no flow was refused for a relay's [message limit](../../docs/api.md#limits). The journal shows
+[where trips and setups wait](../trips-before-other-work.md).
 
 ## Machine with host stalls
 

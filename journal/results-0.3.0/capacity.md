@@ -1,5 +1,7 @@
 # Capacity, cover and planning time
 
+Results as published with release 0.3.0, which "today" and "current" mean here. [Newer figures](../../docs/performance.md) replace them.
+
 ## Flows per leased megabit
 
 ```sh
@@ -27,8 +29,8 @@ The yardstick and the LP bound choose among up to eight route pairs a flow, and 
 
 Six times FIFO exceeds the LP bound. With one deadline and bursts of one message, FIFO with tuned caps is nearly the same scheme as
 WFQ. It loses 42% of its 40 ms flows when slower classes share its queues, which this benchmark does not offer
-([journal](../../journal/capacity.md#why-fifo-is-this-strong)).
-The journal also shows [where a route's 40 ms go](../../journal/capacity.md#where-the-milliseconds-and-the-bytes-go), and what each part is worth.
+([journal](../capacity.md#why-fifo-is-this-strong)).
+The journal also shows [where a route's 40 ms go](../capacity.md#where-the-milliseconds-and-the-bytes-go), and what each part is worth.
 
 ## Planned cover
 
@@ -44,7 +46,7 @@ plan. Every flow is admitted, and every permanent flow also in a shuffled order.
 |---|---|---|---|
 | Flows | 18,000 | 18,000 | 34,000 |
 | **Cover between sites, Gbit/s** | **29.0** | **19.7** | **30.1** |
-| [Lower bound](../planning.md#how-schedules-are-chosen) on the same routes and repairs; on any routes | 5.8; 2.3 | 5.3; 2.3 | 6.3; 2.3 |
+| [Lower bound](../../docs/planning.md#how-schedules-are-chosen) on the same routes and repairs; on any routes | 5.8; 2.3 | 5.3; 2.3 | 6.3; 2.3 |
 | Cover within sites, Gbit/s | 57 | 44 | 57 |
 | Busiest relay, cells a second | 145,000 | 124,000 | 148,000 |
 | Slots a second of all relays, millions | 2.1 | 2.0 | 2.1 |

@@ -1,5 +1,7 @@
 # Console performance
 
+Results as published with release 0.3.0, which "today" and "current" mean here. [Newer figures](../../docs/performance.md) replace them.
+
 These figures come from a mock overlay of 1,000 relays and 100,000 flows. They are counts and virtual time,
 so they do not depend on the hardware. The console has not run against 1,000 real relays.
 

@@ -1,11 +1,13 @@
 # The whole storm on real processes
 
+Results as published with release 0.3.0, which "today" and "current" mean here. [Newer figures](../../docs/performance.md) replace them.
+
 Each run has a twentyfold storm, a setup storm, a crash of the planner leader and a crash of the
 busiest relay. The target is no missed trip and a p99.99 under 20 ms. **No run on separate hosts or
 with 400 relays met it.** [Full rate](full-rate.md) covers 12 relays at 200,000 cells a second.
 
 These hosts cannot carry the schedules of the whole load, so the 400-relay and separate-host runs are
-[fitted](../lab.md#large-grids-on-small-hosts):
+[fitted](../../docs/lab.md#large-grids-on-small-hosts):
 
 - Schedules are planned for every trip flow and one in 100 of the others. All flows are offered.
 - **Deadlines are raised** for the trips that such schedules cannot admit, by at least 15% and to a
@@ -26,7 +28,7 @@ benchmarks/multi-host-bundle.sh 400 hosts.csv bundle --min-period-us 2000 --max-
 benchmarks/multi-host-bundle.sh 400 hosts.csv bundle --min-period-us 2000 --max-relay-cell-rate 4500  # 400
 ```
 
-Then follow [Running a scenario on several hosts](../multi-host.md). Run C and the hosts with 2 cores had
+Then follow [Running a scenario on several hosts](../../docs/multi-host.md). Run C and the hosts with 2 cores had
 `--wait-strategy insecure_coalesce`, which does not mask send times.
 
 | | 12 hosts, A | B | C | 63 hosts | 400 hosts |
@@ -61,7 +63,7 @@ Then follow [Running a scenario on several hosts](../multi-host.md). Run C and t
 No run had a duplicate, reordering, corruption, late delivery or silent loss. P1 failed on 1 and 6 late cells without a
 matching stall, and was otherwise `host_limited`. A leak test of 24 blocks finds only gross leaks; see [Leaks](leak.md).
 On 63 hosts, 3,826 requests from the control centers got no answer within 15 s; the cause is not traced. On 400 hosts,
-the refusals and the P2 failure followed [a relay that hung](../../journal/hang-at-start.md).
+the refusals and the P2 failure followed [a relay that hung](../hang-at-start.md).
 
 `benchmarks/trace_trips.py bundle/scenario result` adds up the stalls and network delay that probes
 outside the overlay saw along each route of each trip. A stall of any core counts, so it overstates the
@@ -82,7 +84,7 @@ PERIOD_US=12000 benchmarks/single-host.sh 400-relays result
 ```
 
 **A 32-core AMD EPYC virtual machine does not carry this storm.** Each column is one run of `8f9b68e`, on loopback, with no
-headroom for restoration. Host stalls explain under 1% of the misses; in [profiled runs](../../journal/400-relays-on-one-host.md),
+headroom for restoration. Host stalls explain under 1% of the misses; in [profiled runs](../400-relays-on-one-host.md),
 the relays' cores were full in the storm.
 
 | Slots | 12 ms | 12 ms, `insecure_coalesce` | 24 ms |
@@ -130,7 +132,7 @@ on a 32-core AMD EPYC virtual machine that kept time. Each commit plans its own 
 | CPU of all relays, cores | 4.0, 4.0, 4.1 | 4.0, 3.8, 4.1 |
 
 **Trips are 0.3 ms slower than the baseline's at p50, and 0.9 ms at p99.** The lower maximum is
-[the lab's gain](../../journal/baseline.md#was-release-020-worse), not the relays'. On a host whose hypervisor was busy,
+[the lab's gain](../baseline.md#was-release-020-worse), not the relays'. On a host whose hypervisor was busy,
 release 0.2.0 did worse than the baseline, and `flatwire demo` missed 12 to 36 of its 2,922 trips in three of nine runs.
 Those measurements were not repeated.
 
@@ -140,4 +142,4 @@ These runs are from before release 0.1.0. 36 relays ran for 90 s on 11 or 12 vir
 100 ms, through partitions and the power loss of up to all three planners' hosts at once. Two of five runs passed
 `audit history`. Two failed on faults of the lab that are fixed, and one on 24 messages that missed
 their bound while a tunnel's round trip was up to 87 ms. P2 and P4 held in all five, and none had a
-duplicate, reordering or silent loss. [The journal](../../journal/multi-host-runs.md) lists them.
+duplicate, reordering or silent loss. [The journal](../multi-host-runs.md) lists them.

@@ -1,0 +1,96 @@
+# Journal
+
+Each file records one design decision or investigation: the problem, the options with their numbers, and what failed. A file
+describes the code as it was then. [`docs/`](../docs) describes the product, and has the [current figures](../docs/performance.md).
+
+## Delay bound, admission and planning
+
+| File | Subject |
+|---|---|
+| [admission-test.md](admission-test.md) | The test that decides whether a link has room for a flow |
+| [bound-without-double-counting.md](bound-without-double-counting.md) | Eight slow or jittery hops in 40 ms; clocks and link supervision |
+| [relay-processing-time.md](relay-processing-time.md) | Booking a relay's CPU time, and what a message costs |
+| [route-search.md](route-search.md) | Finding and repairing disjoint routes under a deadline |
+| [capacity.md](capacity.md) | Flows per leased megabit against FIFO, WFQ and the LP bound |
+| [choosing-schedules.md](choosing-schedules.md) | Sizing each link's cover for a forecast |
+| [standing-circuits.md](standing-circuits.md) | Running flows without a planner, safely with old disks |
+
+## Links, pacer and leaks
+
+| File | Subject |
+|---|---|
+| [link-protocol.md](link-protocol.md) | Cells, records, ages and rekeying |
+| [pacer.md](pacer.md) | Ways to wait for a slot |
+| [pacer-leaks.md](pacer-leaks.md) | The first timing leaks and their causes |
+| [pacer-stalls.md](pacer-stalls.md) | Host stalls that follow the load |
+| [pacer-masking.md](pacer-masking.md) | Spacing send calls, and decoy stalls |
+| [pacer-gaps.md](pacer-gaps.md) | A leak in the gaps between cells on one core |
+| [leak-test.md](leak-test.md) | Detecting a leak without false alarms |
+| [cell-rate.md](cell-rate.md) | The cell rate of one core; [io-paths/](io-paths) compares the kernel's I/O paths |
+| [late-cells.md](late-cells.md) | Late cells at 200,000 a second, with the experiment's [patch](late-cells.patch) |
+| [trip-latency.md](trip-latency.md) | Trip latency on fast links, with the experiment's [patch](trip-latency.patch) |
+| [hang-at-start.md](hang-at-start.md) | A relay that hung at its start |
+
+## Messages, API and gateway
+
+| File | Subject |
+|---|---|
+| [end-to-end-delivery.md](end-to-end-delivery.md) | Once, in order and never late, with two homes at each end |
+| [relay-api.md](relay-api.md) | The relay daemon and its client API |
+| [receiver-replacement.md](receiver-replacement.md) | Fencing a stalled receiver |
+| [retried-requests.md](retried-requests.md) | One outcome for a request that is repeated through another relay |
+| [alarm-burst.md](alarm-burst.md) | 12,000 simultaneous alarms through the API |
+| [trips-at-full-rate.md](trips-at-full-rate.md) | Why trips were missed at 200,000 cells a second |
+| [trips-before-other-work.md](trips-before-other-work.md) | Where a trip can still queue behind other classes |
+| [gateway.md](gateway.md) | Carrying GOOSE, UDP and TCP for unchanged devices |
+| [gateway-faults.md](gateway-faults.md) | The gateway's silent losses |
+
+## Planner and control traffic
+
+| File | Subject |
+|---|---|
+| [control-transport.md](control-transport.md) | One transport for receipts, Raft and snapshots |
+| [setup-storm.md](setup-storm.md) | Admission throughput and latency |
+| [setup-pauses.md](setup-pauses.md) | Why grants paused without a crash |
+| [setup-overload.md](setup-overload.md) | Setups beyond the planner's or a link's limit |
+| [leader-failover.md](leader-failover.md) | Replacing a failed leader before the election timeout |
+| [restoring-protection.md](restoring-protection.md) | Restoring protection after a relay crash |
+| [flow-state.md](flow-state.md) | One rule for a flow's reported state |
+| [planner-boot-rule.md](planner-boot-rule.md) | A planner with an old or empty disk |
+| [ledger-damage.md](ledger-damage.md) | Detecting a flipped bit in the ledger |
+| [ledger-loss-and-upgrades.md](ledger-loss-and-upgrades.md) | A ledger that disagrees with the relays, or with another release |
+
+## Deployment and operation
+
+| File | Subject |
+|---|---|
+| [deployment.md](deployment.md) | From spreadsheets to a signed network file |
+| [network-updates.md](network-updates.md) | Changing the network under traffic |
+| [commit-proofs.md](commit-proofs.md) | Which network version a node may trust |
+| [host-faults.md](host-faults.md) | A relay whose interfaces, ports or disk fail |
+| [console.md](console.md) | Monitoring that fits inside cells |
+| [trip-outcomes-and-alerts.md](trip-outcomes-and-alerts.md) | Trip outcomes of dual-homed endpoints, and their alerts |
+| [failed-trips.md](failed-trips.md) | Recording the cause of a failed trip |
+
+## Test equipment
+
+| File | Subject |
+|---|---|
+| [simulator.md](simulator.md) | The deterministic simulator, and what it found |
+| [reference-grid.md](reference-grid.md) | The shape of the generated grid |
+| [link-emulator.md](link-emulator.md) | Adding latency in user space |
+| [lab-core-layout.md](lab-core-layout.md) | How the lab divides a host's cores |
+| [test-scheduling.md](test-scheduling.md) | Why test clusters did not start on a busy host |
+| [owed-deliveries.md](owed-deliveries.md) | Which missed messages break a promise |
+| [stricter-checks.md](stricter-checks.md) | Checks that passed what they should not |
+| [independent-check.md](independent-check.md) | A check of the promises that shares no code with the product |
+
+## Earlier results
+
+| File | Subject |
+|---|---|
+| [baseline.md](baseline.md) | The first commit on which the main job ran |
+| [400-relays-on-one-host.md](400-relays-on-one-host.md) | 400 relay processes on 32 cores |
+| [multi-host-runs.md](multi-host-runs.md) | The first runs on separate hosts |
+| [leak-results-0.2.0.md](leak-results-0.2.0.md) | The leak runs of release 0.2.0 |
+| [results-0.3.0/](results-0.3.0) | The results pages of release 0.3.0: [scale](results-0.3.0/scale.md), [full rate](results-0.3.0/full-rate.md), [simulation](results-0.3.0/simulation.md), [relay](results-0.3.0/relay.md), [leaks](results-0.3.0/leak.md), [admission](results-0.3.0/admission.md), [API](results-0.3.0/api.md), [capacity](results-0.3.0/capacity.md), [gateway](results-0.3.0/gateway.md), [console](results-0.3.0/console.md) |
