@@ -11,7 +11,6 @@ use flatwire_model::{EndpointId, NS_PER_MS};
 use super::table::{EgressFlow, MessageKey};
 use super::{Egress, Timer};
 use crate::context::Context;
-use crate::receipt::Receipt;
 
 /// Sequence numbers this close belong to one sender session.
 const SESSION_RADIUS: u64 = 1 << 24;
@@ -158,15 +157,9 @@ impl Egress {
     ) {
         let last_sequence = sequence.saturating_add(u64::from(count) - 1);
         let Some(flow) = self.flows.get_flow_mut(id) else { return };
-        if is_at_or_before(last_sequence, flow.copy_state.booked_sequence) {
-            return;
-        }
-        for source in &flow.sources {
-            if source.destination == destination && !source.is_booked {
-                let (leg_index, first_sequence) = (source.leg_index, sequence as u32);
-                let receipt = Receipt { flow: id, leg_index, verdict, first_sequence, count };
-                self.receipts.push(context, now_ns, source.ingress, receipt);
-            }
+        if !is_at_or_before(last_sequence, flow.copy_state.booked_sequence) {
+            let key = (destination, id, sequence);
+            self.send_receipt(context, now_ns, key, count, verdict, |source| !source.is_booked);
         }
     }
 }

@@ -247,7 +247,8 @@ impl Egress {
         self.forward_successors(context, now_ns, key);
         if message.is_undelivered {
             context.counters.discarded_message_count += 1;
-            self.send_receipt(context, now_ns, key, 1, Verdict::Discarded);
+            // An ingress fails a message only once every egress of its copies has discarded it.
+            self.send_receipt(context, now_ns, key, 1, Verdict::Discarded, |_| true);
         }
     }
 

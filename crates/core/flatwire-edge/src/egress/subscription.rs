@@ -4,7 +4,7 @@ use flatwire_flow::api::{Acknowledgement, IncomingFlow, Message, RelayEvent, Ver
 use flatwire_model::{EndpointId, FlowId};
 
 use super::message::Content;
-use super::table::EgressFlow;
+use super::table::{EgressFlow, Source};
 use super::{Egress, MessageKey, Timer};
 use crate::ConnectionId;
 use crate::context::{Client, Context};
@@ -138,7 +138,7 @@ impl Egress {
             self.finish_message((client.endpoint, flow, key.1));
         }
         let verdict = if is_delivered { Verdict::Delivered } else { Verdict::NotDelivered };
-        self.send_receipt(context, now_ns, first_key, count, verdict);
+        self.send_receipt(context, now_ns, first_key, count, verdict, |source| source.is_booked);
         self.record_acknowledgement(context, now_ns, first_key, count, verdict);
     }
 
@@ -149,11 +149,11 @@ impl Egress {
         (destination, id, sequence): MessageKey,
         count: u32,
         verdict: Verdict,
+        is_recipient: fn(&Source) -> bool,
     ) {
         let Some(flow) = self.flows.get_flow_mut(id) else { return };
-        // An ingress fails a message only once every egress of its copies has discarded it.
         let sources = flow.sources.iter().filter(|source| source.destination == destination);
-        for source in sources.filter(|source| source.is_booked || verdict == Verdict::Discarded) {
+        for source in sources.filter(|source| is_recipient(source)) {
             let (leg_index, first_sequence) = (source.leg_index, sequence as u32);
             let receipt = Receipt { flow: id, leg_index, verdict, first_sequence, count };
             self.receipts.push(context, now_ns, source.ingress, receipt);
