@@ -76,7 +76,14 @@ pub fn start_pacer(
         match configure_thread(options) {
             Ok((status, _cpu_lock)) => {
                 let _ = status_sender.send(Ok(status));
-                let mut worker = Worker::new(forwarder, clock, ports, channels, generate_seed());
+                let mut worker = Worker::new(
+                    forwarder,
+                    clock,
+                    ports,
+                    channels,
+                    status.has_priority,
+                    generate_seed(),
+                );
                 while !stop_flag.load(Ordering::Relaxed) {
                     worker.run_step();
                 }

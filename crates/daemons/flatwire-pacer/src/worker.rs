@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use flatwire_model::MAX_PORT_COUNT;
 use flatwire_model::timing::MAX_READ_INTERVAL_NS;
+use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
 use flatwire_sys::notifier::Notifier;
 use flatwire_sys::udp::ReceiveBatch;
@@ -48,7 +49,10 @@ pub struct Worker {
     ports: Vec<Port>,
     channels: Channels,
     batch: ReceiveBatch,
+    planned_window: Window,
+    /// The timing of the current window.
     window: Window,
+    has_priority: bool,
     sleep_debt: SleepDebt,
     lead: MaskingDelay,
     shift: MaskingDelay,
@@ -69,6 +73,7 @@ impl Worker {
         clock: RelayClock,
         ports: Vec<Port>,
         channels: Channels,
+        has_priority: bool,
         seed: [u8; 32],
     ) -> Self {
         let mut worker = Self {
@@ -77,7 +82,9 @@ impl Worker {
             ports,
             channels,
             batch: ReceiveBatch::default(),
+            planned_window: Window::default(),
             window: Window::default(),
+            has_priority,
             sleep_debt: SleepDebt::default(),
             shift: MaskingDelay::new(seed, 0),
             gap: MaskingDelay::new(seed, 1),
@@ -120,12 +127,16 @@ impl Worker {
         if sleep_count > 1 {
             return None;
         }
+        // At normal priority, the waits of a late window take CPU time from the threads that made it
+        // late, and the links of an overloaded host would never catch up.
+        let is_starved = !self.has_priority && wake_ns > planned_ns + SEND_JITTER_NS;
+        self.window = if is_starved { Window::default() } else { self.planned_window };
         let cutoff_ns = planned_ns.max(wake_ns + self.window.read_ns);
         let read_ns = self.clock.spin_until(cutoff_ns);
         self.read_input(read_ns);
-        self.shift_ns = self.shift.sample_delay_ns(cutoff_ns, self.window.shift_range_ns);
-        self.lead_ns =
-            self.window.lead_ns + self.lead.sample_delay_ns(cutoff_ns, self.window.lead_range_ns);
+        self.shift_ns = self.shift.sample_delay_ns(cutoff_ns, self.planned_window.shift_range_ns);
+        self.lead_ns = self.planned_window.lead_ns
+            + self.lead.sample_delay_ns(cutoff_ns, self.planned_window.lead_range_ns);
         Some(cutoff_ns)
     }
 
@@ -215,8 +226,8 @@ impl Worker {
         let schedules = Vec::from_iter(self.forwarder.iter_schedules());
         let slot_sizes = schedules.iter().map(|[_, inbound]| inbound.slot_bytes());
         self.batch.prefault_buffers(slot_sizes.max().unwrap_or(0) as usize);
-        self.window = Window::new(&schedules);
-        self.lead_ns = self.window.lead_ns;
-        self.channels.load.set_busy_fraction(self.window.busy_fraction);
+        self.planned_window = Window::new(&schedules);
+        self.lead_ns = self.planned_window.lead_ns;
+        self.channels.load.set_busy_fraction(self.planned_window.busy_fraction);
     }
 }

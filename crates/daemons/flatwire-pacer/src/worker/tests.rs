@@ -51,7 +51,7 @@ fn create_worker(schedule: Schedule, sink: &UdpSocket) -> Worker {
     };
     let clock = RelayClock::new();
     let forwarder = Forwarder::new(clock.now_ns(), &network, hub);
-    Worker::new(forwarder, clock, ports, channels, [2; 32])
+    Worker::new(forwarder, clock, ports, channels, true, [2; 32])
 }
 
 /// Runs the phases of one step with their costs, and appends its send calls to `calls`.
@@ -121,6 +121,20 @@ fn cells_are_late_for_less_than_four_times_the_length_of_a_stall() {
         let calls = simulate_relay(schedule, FULL_CELL_NS, &[5_000]);
         let late_ns = count_late_calls(&calls) / LINK_COUNT as u64 * schedule.period_ns();
         assert!((3..20).contains(&(late_ns / NS_PER_MS)), "late_ns = {late_ns} for {schedule:?}");
+    }
+}
+
+#[test]
+fn only_a_late_pacer_without_priority_omits_its_waits() {
+    advance_time(NS_PER_S);
+    let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for (has_priority, stall_ns, has_waits) in
+        [(true, 5 * NS_PER_MS, true), (false, 0, true), (false, 5 * NS_PER_MS, false)]
+    {
+        let mut worker = Worker { has_priority, ..create_worker(Schedule::default(), &sink) };
+        advance_time(stall_ns);
+        worker.wait_for_cutoff().unwrap();
+        assert_eq!(worker.window.guard_ns > 0, has_waits, "{has_priority}, {stall_ns}");
     }
 }
 
