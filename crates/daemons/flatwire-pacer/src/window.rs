@@ -29,7 +29,7 @@ const GAP_RANGE_NS: u64 = 40 * NS_PER_US;
 /// The last send call is planned to start this long after the slot time at the latest.
 const MAX_RELEASE_DELAY_NS: u64 = 900 * NS_PER_US;
 /// Windows take at most this fraction of the time. The rest is for catching up after a stall.
-const MAX_BUSY_FRACTION: f64 = 0.75;
+const MAX_BUSY_FRACTION: f64 = 0.7;
 /// The part of the time between the send calls that the guard may take.
 const MAX_GUARD_SHARE: f64 = 0.6;
 
@@ -62,6 +62,8 @@ pub struct Window {
     pub gap_range_ns: u64,
     /// What each send call is given beyond its estimate.
     call_padding_ns: u64,
+    /// Whether the period is too short for the whole window.
+    is_shortened: bool,
     /// The expected fraction of the time for which the pacer runs.
     pub busy_fraction: f64,
 }
@@ -89,7 +91,7 @@ impl Window {
             estimate_read_ns(inbound) * period_ns.div_ceil(inbound.period_ns()).min(4)
         });
         // The guard also holds the read of the cells that arrive during the lead.
-        let guard_ns = sum_links(&|[outbound, _]| estimate_fill_ns(outbound)) + read_ns / 2;
+        let guard_ns = sum_links(&|[outbound, _]| estimate_fill_ns(outbound)) + read_ns / 4;
 
         let free_ns = (MAX_BUSY_FRACTION * period_ns as f64 - mean_send_ns as f64).max(0.0);
         let guard_ns = guard_ns.min((MAX_GUARD_SHARE * free_ns) as u64);
@@ -100,11 +102,15 @@ impl Window {
         // The gaps of one window are rarely all in the tail, so one tail is allowed for.
         let max_delay_ns = MAX_DELAY_FACTOR * shift_range_ns
             + scale_work(gaps_ns + call_paddings_ns + (MAX_DELAY_FACTOR - 1) * GAP_RANGE_NS);
-        let slack_ns = MAX_RELEASE_DELAY_NS.saturating_sub(guard_ns + send_ns);
+        let slack_ns = MAX_RELEASE_DELAY_NS.saturating_sub(guard_ns + send_ns * 3 / 2);
         let delay_scale = (slack_ns as f64 / max_delay_ns as f64).min(1.0);
         let scale_delay = |time_ns: u64| (time_ns as f64 * delay_scale) as u64;
+        // The read is work, so a lead that is too short for it would only delay the release.
+        let least_lead_ns =
+            (read_ns * 3 / 5).min((period_ns * 9 / 10).saturating_sub(mean_send_ns + guard_ns));
         Self {
-            lead_ns: scale_work(WAKE_LATENCY_NS + read_ns),
+            lead_ns: scale_work(WAKE_LATENCY_NS + read_ns).max(least_lead_ns),
+            is_shortened: work_scale < 1.0,
             lead_range_ns: scale_work(LEAD_RANGE_NS),
             read_ns: scale_work(read_ns),
             guard_ns,
@@ -113,6 +119,19 @@ impl Window {
             call_padding_ns: scale_delay(scale_work(CALL_PADDING_NS)),
             busy_fraction: (scale_work(padding_ns) + guard_ns + mean_send_ns) as f64
                 / period_ns as f64,
+        }
+    }
+
+    /// Returns the timing of a window whose slots are late already.
+    pub fn to_late_window(self, has_priority: bool) -> Self {
+        if !has_priority {
+            // Waiting would take CPU time from the threads that made it late, and the links of an
+            // overloaded host would never catch up.
+            Self::default()
+        } else if self.is_shortened {
+            Self { gap_range_ns: 0, call_padding_ns: 0, ..self }
+        } else {
+            self
         }
     }
 
@@ -138,7 +157,7 @@ mod tests {
         for (period_us, cells_per_slot) in [(1_000, 25), (1_000, 50), (250, 7)] {
             let schedule = Schedule { cell_bytes: 512, period_us, cells_per_slot };
             let window = Window::new(&[[schedule; 2]; 8]);
-            assert!(window.busy_fraction <= MAX_BUSY_FRACTION, "{window:?}");
+            assert!(window.busy_fraction <= MAX_BUSY_FRACTION && window.is_shortened, "{window:?}");
         }
     }
 }

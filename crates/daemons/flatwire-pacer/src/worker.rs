@@ -127,13 +127,15 @@ impl Worker {
         if sleep_count > 1 {
             return None;
         }
-        // At normal priority, the waits of a late window take CPU time from the threads that made it
-        // late, and the links of an overloaded host would never catch up.
-        let is_starved = !self.has_priority && wake_ns > planned_ns + SEND_JITTER_NS;
-        self.window = if is_starved { Window::default() } else { self.planned_window };
+        self.window = self.planned_window;
+        if wake_ns > planned_ns + SEND_JITTER_NS / 2 {
+            self.window = self.window.to_late_window(self.has_priority);
+        }
         let cutoff_ns = planned_ns.max(wake_ns + self.window.read_ns);
         let read_ns = self.clock.spin_until(cutoff_ns);
-        self.read_input(read_ns);
+        if wake_ns < planned_ns {
+            self.read_input(read_ns);
+        }
         self.shift_ns = self.shift.sample_delay_ns(cutoff_ns, self.planned_window.shift_range_ns);
         self.lead_ns = self.planned_window.lead_ns
             + self.lead.sample_delay_ns(cutoff_ns, self.planned_window.lead_range_ns);
