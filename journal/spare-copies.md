@@ -73,7 +73,8 @@ uses the storm's rate; `FLATWIRE_TRIP_INTERVAL_MS=0` restores the peak.
 At the peak, the flood as kept still fails 4 of 24 trials, and misses 4 of 10,238 trips where the booked routes miss 255.
 
 On a grid of 100 relays at the storm's rate, 2 of 48 trials cost a trip (`FLATWIRE_SEED=100 FLATWIRE_RELAY_COUNT=100 FLATWIRE_RUN_COUNT=6`).
-Both misses came 200 to 300 ms after the failure, during the repair. Their cause is not traced.
+They lost three single trips, 200 to 300 ms after the failure. The two that I traced were accepted on 8-hop flows that were `down` with no
+repair, whose other trips arrived. That suggests a shortage of padding on the one remaining plane, which is not confirmed.
 
 ## Opening a copy at either home
 
