@@ -77,6 +77,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [crate-layout.md](crate-layout.md) | A daemon executable without test equipment, and the layers of the crates |
 | [simulator.md](simulator.md) | The deterministic simulator, and what it found |
 | [reference-grid.md](reference-grid.md) | The shape of the generated grid |
 | [link-emulator.md](link-emulator.md) | Adding latency in user space |

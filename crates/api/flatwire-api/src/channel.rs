@@ -55,6 +55,7 @@ pub struct TlsAddress {
     pub relay_certificate_file: PathBuf,
     /// The client's certificate, which the network's policy must list.
     pub certificate_file: PathBuf,
+    /// The private key of the client's certificate.
     pub private_key_file: PathBuf,
 }
 

@@ -19,8 +19,11 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum EventStream {
+    /// The outcome of each trip.
     Trips,
+    /// Grants, removals and refusals.
     Admissions,
+    /// Network versions and operators' commands.
     Changes,
 }
 
@@ -30,8 +33,11 @@ pub enum EventStream {
 pub enum EventKind {
     /// The ingress put a trip on its routes.
     Accepted,
+    /// The trip was certainly not sent.
     Rejected,
+    /// The ingress learned that a destination took the trip.
     Confirmed,
+    /// The ingress learned that a destination did not take the trip, and never will.
     NotDelivered,
     /// This relay did not learn the outcome within 1 s after the bound.
     Unconfirmed,
@@ -39,10 +45,13 @@ pub enum EventKind {
     Delivered,
     /// The relay got a flow's grant, or new routes for it.
     Installed,
+    /// The relay deleted a flow.
     Removed,
+    /// A request for a flow was refused.
     Refused,
     /// A network version, with its schedules, took effect.
     NetworkApplied,
+    /// An operator gave a command through this relay.
     OperatorCommand,
     /// A forced network version closed a flow that it does not permit.
     ForcedClose,
@@ -56,16 +65,24 @@ pub enum EventKind {
 pub struct EventRow {
     /// The relay's wall clock. No other field depends on it.
     pub time: Timestamp,
+    /// What happened.
     pub event: EventKind,
+    /// The name of the sending endpoint.
     pub source: Option<String>,
+    /// The name of the flow.
     pub flow: Option<String>,
+    /// The name of the receiving endpoint.
     pub destination: Option<String>,
+    /// The sequence number of the trip.
     pub sequence: Option<u64>,
     /// For `Delivered`, an upper limit of the delay between the two applications. For other
     /// events, the trip's age when it, or the report of its rejection, reached this relay.
     pub age_us: Option<u64>,
+    /// The flow's bound, rounded up.
     pub bound_us: Option<u64>,
+    /// The version in effect at `time`.
     pub network_version: u64,
+    /// A cause or a description, depending on `event`.
     pub detail: String,
     /// The paths of a failed trip, such as `a>b|c>d`.
     pub route: Option<String>,
@@ -89,10 +106,15 @@ pub struct EventCursor {
 /// Selects the rows from `cursor` on that match every filter.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EventQuery {
+    /// The part of the record to read.
     pub stream: EventStream,
+    /// The earliest time to include.
     pub since: Option<Timestamp>,
+    /// The earliest time to exclude.
     pub until: Option<Timestamp>,
+    /// The name of a flow.
     pub flow: Option<String>,
+    /// Where to continue.
     pub cursor: EventCursor,
 }
 

@@ -16,7 +16,9 @@ pub const MAX_FAILED_FLOW_COUNT: usize = 32;
 /// The status of a relay, with the counters that only the daemon keeps.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RelayReport {
+    /// What `flatwire status` shows.
     pub status: RelayStatus,
+    /// Totals since boot.
     pub trips: TripCounters,
     /// The flows with the latest failed trips.
     pub failed_flows: Vec<FailedFlow>,
@@ -41,10 +43,15 @@ pub struct FailedFlow {
 /// Totals of the trip events since boot.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct TripCounters {
+    /// Counts [`EventKind::Rejected`].
     pub rejected_count: u64,
+    /// Counts [`EventKind::Confirmed`].
     pub confirmed_count: u64,
+    /// Counts [`EventKind::Delivered`].
     pub delivered_count: u64,
+    /// Counts [`EventKind::NotDelivered`].
     pub not_delivered_count: u64,
+    /// Counts [`EventKind::Unconfirmed`].
     pub unconfirmed_count: u64,
     /// Trips that reached this egress after more than 75% of their bound.
     pub slow_count: u64,

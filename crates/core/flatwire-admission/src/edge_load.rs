@@ -151,12 +151,12 @@ fn create_refusal(network: &Network, relay: RelayId) -> Refusal {
 }
 
 impl EdgeLoads {
-    pub fn new(network: &Network) -> Self {
+    pub(crate) fn new(network: &Network) -> Self {
         Self(Vec::new()).with_network(network)
     }
 
     /// Returns the same loads for a later version of the network, which can have more relays.
-    pub fn with_network(&self, network: &Network) -> Self {
+    pub(crate) fn with_network(&self, network: &Network) -> Self {
         let mut loads = Vec::from_iter(self.0.iter().map(|load| RelayLoad::clone(load)));
         loads.resize(network.relays.len().max(loads.len()), RelayLoad::default());
         loads.iter_mut().for_each(|load| load.endpoint_count = 0);
@@ -169,7 +169,7 @@ impl EdgeLoads {
     }
 
     /// Names a relay whose speed in `next` is lower than in `current` and too low for its load.
-    pub fn check_speeds(&self, current: &Network, next: &Network) -> Result<(), Refusal> {
+    pub(crate) fn check_speeds(&self, current: &Network, next: &Network) -> Result<(), Refusal> {
         let mut relays = current.relays.iter().zip(&next.relays).zip(&self.0);
         let index = relays.position(|((old, new), load)| {
             new.speed_percent < old.speed_percent
@@ -179,7 +179,7 @@ impl EdgeLoads {
     }
 
     /// Returns whether `end_count` more routes of `spec` can start or end at `relay`.
-    pub fn has_room(
+    pub(crate) fn has_room(
         &self,
         network: &Network,
         spec: &FlowSpec,
@@ -193,7 +193,7 @@ impl EdgeLoads {
     }
 
     /// Names an end of `routes` that lacks the time for them.
-    pub fn check_routes(
+    pub(crate) fn check_routes(
         &self,
         network: &Network,
         spec: &FlowSpec,
@@ -207,12 +207,12 @@ impl EdgeLoads {
         full_ends.map_or(Ok(()), |ends| Err(create_refusal(network, ends[0])))
     }
 
-    pub fn add_route(&mut self, spec: &FlowSpec, route: &Route) {
+    pub(crate) fn add_route(&mut self, spec: &FlowSpec, route: &Route) {
         self.update_loads(spec, [route.ingress, route.egress], u64::strict_add);
     }
 
     /// Subtracts a route that was added before.
-    pub fn subtract_route(&mut self, spec: &FlowSpec, route: &Route) {
+    pub(crate) fn subtract_route(&mut self, spec: &FlowSpec, route: &Route) {
         self.update_loads(spec, [route.ingress, route.egress], u64::strict_sub);
     }
 

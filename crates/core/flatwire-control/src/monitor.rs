@@ -27,23 +27,28 @@ pub type FlowCounts = [[u32; HealthLabel::ALL.len()]; 5];
 
 /// A query for the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum MonitorRequest {
+    /// Takes one step of a search through the flows.
     ScanFlows(FlowScan),
+    /// Describes one flow.
     GetFlow(FlowId),
     /// Lists the reservations of consecutive link directions.
-    ListReservations {
-        first_index: usize,
-    },
+    ListReservations { first_index: usize },
+    /// Returns what the leader has spent its time on.
     GetActivities,
 }
 
 /// The answer to the [`MonitorRequest`] variant at the same position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MonitorReply {
+    /// The result of one step of a search.
     Flows(Box<FlowScanResult>),
     /// `None` unless the flow is active.
     Flow(Option<FlowDetail>),
+    /// Consecutive link directions, from the requested one on.
     Reservations(Vec<LinkReservation>),
+    /// The planner that answered, and its totals.
     Activities(PlannerId, ActivityReport),
 }
 
@@ -59,6 +64,7 @@ pub struct LinkReservation {
 /// The part of the network that one relay knows to be working.
 #[derive(Clone, Debug)]
 pub struct Connectivity {
+    /// The links that are out of service.
     pub down_links: BTreeSet<LinkId>,
     reachable_relays: Vec<bool>,
 }
@@ -96,7 +102,9 @@ impl Connectivity {
 /// An active flow and the state of its routes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowDetail {
+    /// Its routes and bound.
     pub grant: Arc<Grant>,
+    /// What it survives now.
     pub health: FlowHealth,
     /// Whether each of [`Grant::iter_routes`] is in service.
     pub routes_in_service: Vec<bool>,
@@ -130,6 +138,7 @@ pub struct FlowFilter {
     pub name: Option<String>,
     /// The exact name of its source.
     pub source: Option<String>,
+    /// Matches only flows of this class.
     pub class: Option<FlowClass>,
     /// Requires the flow to be degraded or down.
     pub is_impaired: bool,
@@ -160,8 +169,11 @@ impl FlowFilter {
 /// The sort key of a listing: the worst state first, then by class priority, then the oldest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowRank {
+    /// The first key.
     pub state: HealthLabel,
+    /// The second key.
     pub class: FlowClass,
+    /// The third key. Identifiers increase with time.
     pub flow: FlowId,
 }
 
@@ -174,16 +186,22 @@ impl FlowRank {
 /// One line of a listing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowRow {
+    /// Its position in the listing.
     pub rank: FlowRank,
+    /// What the flow survives now.
     pub tolerance: FaultTolerance,
+    /// Unique among the flows of `source`.
     pub name: String,
+    /// The sender.
     pub source: EndpointId,
+    /// The receivers.
     pub destinations: Vec<EndpointId>,
 }
 
 /// One step of a search through the active flows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowScan {
+    /// Selects the flows.
     pub filter: FlowFilter,
     /// The scan starts past this flow.
     pub cursor: Option<FlowId>,

@@ -21,6 +21,7 @@ pub struct RequestId(pub u64);
 pub enum Priority {
     /// May overtake the items of the other priorities, because it depends on none of them.
     Urgent,
+    /// Is written in order, without delay.
     Normal,
     /// Keeps its order among the `Normal` items, but may wait a few milliseconds to share a write.
     Deferrable,
@@ -34,6 +35,7 @@ impl From<FlowClass> for Priority {
 
 /// What a client sends to a home relay.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum ClientRequest {
     /// The first request of a connection.
     Attach { protocol_version: u32, endpoint: String, client_ns: u64 },
@@ -57,6 +59,7 @@ pub enum ClientRequest {
 
 /// What a home relay sends to a client.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum RelayEvent {
     /// Answers `Attach`. `home_count` is the endpoint's number of home relays.
     Attached { relay: String, home_count: u8, client_ns: u64, relay_ns: u64 },
@@ -94,6 +97,7 @@ pub enum RelayEvent {
 /// A message on either API hop.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Message {
+    /// The flow that carries it.
     pub flow: FlowId,
     /// Consecutive within a sender session, from a random start.
     pub sequence: u64,
@@ -101,15 +105,20 @@ pub struct Message {
     pub predecessor_distance: u8,
     /// No later than the instant at which the sending application handed the message over.
     pub origin_ns: u64,
+    /// The application's bytes.
     pub payload: Bytes,
 }
 
 /// The receiver's final statement on `count` consecutive messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Acknowledgement {
+    /// The flow of the messages.
     pub flow: FlowId,
+    /// The sequence number of the first.
     pub first_sequence: u64,
+    /// At least 1.
     pub count: u32,
+    /// Whether the application took them, or never will.
     pub is_delivered: bool,
 }
 
@@ -129,6 +138,7 @@ pub enum Verdict {
 /// A client increments its request `epoch` when it abandons an attempt. The ledger ignores requests
 /// below the endpoint's highest epoch, so that attempt cannot take effect after a later one.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum FlowOperation {
     /// `closed_flow` is the latest closed generation of `name` that the client knows of.
     Open { name: String, spec: FlowSpec<String>, closed_flow: Option<FlowId>, epoch: u64 },
@@ -143,26 +153,22 @@ pub enum FlowOperation {
 
 /// The answer to a [`FlowOperation`].
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum OperationReply {
     /// Answers `Open` and `Find`.
     Granted(Box<FlowInfo>),
+    /// The operation changed nothing.
     Refused(Refusal),
     /// The client repeats `Open` with this `closed_flow`.
-    StaleGeneration {
-        closed_flow: FlowId,
-    },
+    StaleGeneration { closed_flow: FlowId },
     /// The client repeats `Open` or `Close` with at least this `epoch`.
-    StaleEpoch {
-        epoch: u64,
-    },
+    StaleEpoch { epoch: u64 },
+    /// Answers `Find` for a name that is not installed.
     NotFound,
-    Closed {
-        was_open: bool,
-    },
-    Listed {
-        flows: Vec<FlowInfo>,
-        has_more: bool,
-    },
+    /// Answers `Close`.
+    Closed { was_open: bool },
+    /// Answers `List` with one page.
+    Listed { flows: Vec<FlowInfo>, has_more: bool },
     /// No planner answered in time. The operation may still take effect.
     Pending,
 }
@@ -170,9 +176,13 @@ pub enum OperationReply {
 /// A grant, with names in place of identifiers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowInfo {
+    /// Identifies this generation of the flow.
     pub flow: FlowId,
+    /// Unique among the open flows of its source.
     pub name: String,
+    /// The contract that was granted.
     pub spec: FlowSpec<String>,
+    /// The worst-case delay, which does not exceed the deadline.
     pub bound_ns: u64,
     /// The routes at the time of the reply.
     pub routes: Vec<RouteInfo>,
@@ -183,6 +193,7 @@ pub struct FlowInfo {
 /// One route of a grant. A route with several paths survives only while all of them do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RouteInfo {
+    /// The name of the receiving endpoint.
     pub destination: String,
     /// The relay names of each path, from ingress to egress.
     pub paths: Vec<Vec<String>>,
@@ -191,10 +202,15 @@ pub struct RouteInfo {
 /// What a receiver knows about a flow.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IncomingFlow {
+    /// Identifies this generation of the flow.
     pub flow: FlowId,
+    /// The name that the sender gave it.
     pub name: String,
+    /// The name of the sending endpoint.
     pub source: String,
+    /// The kind of traffic.
     pub class: FlowClass,
+    /// The worst-case delay.
     pub bound_ns: u64,
 }
 
@@ -205,6 +221,7 @@ pub enum IngressStatus {
     Starting,
     /// The flow is not installed on this relay.
     Absent,
+    /// The relay takes messages, and reports the state of its routes.
     Accepting(RouteHealth),
 }
 
@@ -229,24 +246,34 @@ pub struct RouteHealth {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum Rejection {
+    /// The flow is closed, or this client has no session on it.
     #[error("the flow is not open for sending")]
     NotOpen,
+    /// The payload exceeds `max_message_bytes`.
     #[error("the message exceeds the flow's max_message_bytes")]
     TooLarge,
+    /// The flow's token bucket is empty.
     #[error("the message exceeds the flow's burst_messages and peak_messages_per_second")]
     RateExceeded,
+    /// Another client has since opened the flow for sending.
     #[error("a later sender session owns the flow")]
     Fenced,
+    /// The client has no connection to a home relay.
     #[error("no home relay is connected")]
     Disconnected,
+    /// The relay has restarted, and does not know the flow yet.
     #[error("the relay restarted and has not yet read its flows from a planner")]
     AwaitingPlanner,
+    /// The relay has restarted, and records of its previous boot may be in flight.
     #[error("the relay restarted and its earlier records are still draining")]
     Draining,
+    /// No route can take the message.
     #[error("no route has a message key and capacity for the message")]
     NoRoute,
+    /// The message could no longer meet its bound.
     #[error("the message was older than the flow's bound when it reached the ingress")]
     Expired,
+    /// The client skipped or reused a sequence number.
     #[error("the sequence number does not follow the session's previous one")]
     OutOfSequence,
 }

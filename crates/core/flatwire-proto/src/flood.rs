@@ -10,13 +10,13 @@ use arrayvec::ArrayVec;
 use flatwire_model::{AdminState, DirectedLinkId, MAX_COPY_HOP_COUNT, Network, PortIndex, RelayId};
 
 /// Most links on which a relay forwards one copy. `journal/spare-copies.md` compares other values.
-pub const MAX_FAN_OUT: usize = 4;
+pub(crate) const MAX_FAN_OUT: usize = 4;
 /// Entries of the duplicate table, which takes 16 KiB.
 const TABLE_SIZE: usize = 2_048;
 
 /// A port, and the length of the shortest path through it.
 #[derive(Clone, Copy, Debug)]
-pub struct NextHop {
+pub(crate) struct NextHop {
     pub port: PortIndex,
     pub hop_count: u8,
 }
@@ -24,10 +24,10 @@ pub struct NextHop {
 /// For each relay, the best ports toward it. There is one more than the fan-out, since a copy never
 /// returns through its arrival port.
 #[derive(Debug, Default)]
-pub struct DistanceTable(Vec<ArrayVec<NextHop, { MAX_FAN_OUT + 1 }>>);
+pub(crate) struct DistanceTable(Vec<ArrayVec<NextHop, { MAX_FAN_OUT + 1 }>>);
 
 impl DistanceTable {
-    pub fn new(network: &Network, relay: RelayId) -> Self {
+    pub(crate) fn new(network: &Network, relay: RelayId) -> Self {
         let mut table = Self(vec![ArrayVec::new(); network.relays.len()]);
         // One breadth-first search for all ports, so that each list is in order of distance.
         let ports = network.get_relay(relay).ports.iter().enumerate();
@@ -51,7 +51,7 @@ impl DistanceTable {
     }
 
     /// Returns the best ports toward `egress`, nearest first.
-    pub fn get_next_hops(&self, egress: RelayId) -> &[NextHop] {
+    pub(crate) fn get_next_hops(&self, egress: RelayId) -> &[NextHop] {
         self.0.get(egress.to_index()).map_or(&[], ArrayVec::as_slice)
     }
 }
@@ -64,7 +64,7 @@ fn is_removed(network: &Network, direction: DirectedLinkId) -> bool {
 /// The last 8 bytes of the authentication tags of recent copies, in a direct-mapped table. A collision
 /// costs only a repeated transmission. Guaranteed records never pass through this table.
 #[derive(Debug)]
-pub struct DuplicateTable(Box<[u64; TABLE_SIZE]>);
+pub(crate) struct DuplicateTable(Box<[u64; TABLE_SIZE]>);
 
 impl Default for DuplicateTable {
     fn default() -> Self {
@@ -74,7 +74,7 @@ impl Default for DuplicateTable {
 
 impl DuplicateTable {
     /// Records the copy with this `body`, and returns whether it is new.
-    pub fn insert_copy(&mut self, body: &[u8]) -> bool {
+    pub(crate) fn insert_copy(&mut self, body: &[u8]) -> bool {
         let Some(tag) = body.last_chunk().copied().map(u64::from_be_bytes) else { return false };
         std::mem::replace(&mut self.0[tag as usize % TABLE_SIZE], tag) != tag
     }

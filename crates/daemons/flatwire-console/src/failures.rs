@@ -10,7 +10,7 @@ use crate::store::Store;
 
 /// The recently failed trips of one flow.
 #[derive(Debug, PartialEq, Eq, Serialize)]
-pub struct FlowFailures<'a> {
+pub(crate) struct FlowFailures<'a> {
     pub source: &'a str,
     pub name: &'a str,
     pub trip_count: u32,
@@ -22,7 +22,7 @@ pub struct FlowFailures<'a> {
 
 impl Store {
     /// Returns the flows with failed trips in the fresh reports, the latest failure first.
-    pub fn list_flow_failures(&self) -> Vec<FlowFailures<'_>> {
+    pub(crate) fn list_flow_failures(&self) -> Vec<FlowFailures<'_>> {
         let mut flows = BTreeMap::<_, Vec<_>>::new();
         for relay in (0..self.relays.len()).map(RelayId::from_index) {
             for flow in self.get_report(relay).into_iter().flat_map(|report| &report.failed_flows) {

@@ -10,7 +10,7 @@ use serde::Serialize;
 use crate::store::{Sample, Store};
 
 /// The classes in the order of [`FlowCounts`].
-pub const FLOW_CLASSES: [FlowClass; 5] =
+pub(crate) const FLOW_CLASSES: [FlowClass; 5] =
     [FlowClass::Trip, FlowClass::Alarm, FlowClass::Control, FlowClass::Telemetry, FlowClass::Other];
 
 /// The state of a relay, link or planner.
@@ -35,14 +35,14 @@ pub enum Health {
 
 /// The part of the network that a console still reaches while it is cut off.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Isolation {
+pub(crate) struct Isolation {
     pub reachable_count: usize,
     pub relay_count: usize,
 }
 
 impl Store {
     /// Returns `Some` if the local relay reaches under half of the relays, or no other site.
-    pub fn find_isolation(&self) -> Option<Isolation> {
+    pub(crate) fn find_isolation(&self) -> Option<Isolation> {
         let local_site =
             self.network.get_relay(self.local_relay.filter(|_| self.is_connected())?).site;
         let relays = self.network.relays.iter().zip(&self.relays);
@@ -57,7 +57,7 @@ impl Store {
 
     /// Returns `None` until every planner was queried, and while the console is cut off: the
     /// planners that it cannot reach may then be admitting flows, and the remedy would be wrong.
-    pub fn diagnose_admission_stop(&self) -> Option<AdmissionStop> {
+    pub(crate) fn diagnose_admission_stop(&self) -> Option<AdmissionStop> {
         let mut planners = (0..self.planners.len()).map(PlannerId::from_index);
         let is_known = self.is_connected()
             && self.find_isolation().is_none()
@@ -66,7 +66,7 @@ impl Store {
     }
 
     /// Returns whether the local relay answers.
-    pub fn is_connected(&self) -> bool {
+    pub(crate) fn is_connected(&self) -> bool {
         self.down_links.get_fresh().is_some()
     }
 
@@ -74,11 +74,11 @@ impl Store {
         sample.get_fresh().filter(|_| self.is_connected())
     }
 
-    pub fn get_report(&self, relay: RelayId) -> Option<&RelayReport> {
+    pub(crate) fn get_report(&self, relay: RelayId) -> Option<&RelayReport> {
         self.read_sample(&self.relays[relay.to_index()].report)
     }
 
-    pub fn get_planner_status(&self, planner: PlannerId) -> Option<&PlannerStatus> {
+    pub(crate) fn get_planner_status(&self, planner: PlannerId) -> Option<&PlannerStatus> {
         self.read_sample(&self.planners[planner.to_index()])
             .filter(|_| self.is_planner_reachable(planner))
     }
@@ -87,24 +87,24 @@ impl Store {
         self.relays[self.network.planners[planner.to_index()].relay.to_index()].is_reachable
     }
 
-    pub fn get_flow_counts(&self) -> Option<&FlowCounts> {
+    pub(crate) fn get_flow_counts(&self) -> Option<&FlowCounts> {
         self.read_sample(&self.flow_counts).filter(|_| self.find_leader().is_some())
     }
 
-    pub fn get_reservation(&self, direction: DirectedLinkId) -> Option<LinkReservation> {
+    pub(crate) fn get_reservation(&self, direction: DirectedLinkId) -> Option<LinkReservation> {
         self.read_sample(&self.reservations)?.get(direction.to_index()).copied()
     }
 
     /// Returns the planner that reports itself as leader, if a majority of the planners agrees.
-    pub fn find_leader(&self) -> Option<PlannerId> {
+    pub(crate) fn find_leader(&self) -> Option<PlannerId> {
         self.get_planner_group().find_leader().map(|(leader, _)| leader)
     }
 
-    pub fn get_planner_group(&self) -> PlannerGroup<'_> {
+    pub(crate) fn get_planner_group(&self) -> PlannerGroup<'_> {
         PlannerGroup::new(&self.network, |planner| self.get_planner_status(planner))
     }
 
-    pub fn get_relay_health(&self, relay: RelayId) -> Health {
+    pub(crate) fn get_relay_health(&self, relay: RelayId) -> Health {
         let entry = &self.relays[relay.to_index()];
         let was_queried = entry.report.error.is_some() || entry.report.get_age().is_some();
         match (self.network.get_relay(relay).state, self.get_report(relay)) {
@@ -119,7 +119,7 @@ impl Store {
         }
     }
 
-    pub fn get_link_health(&self, id: LinkId) -> Health {
+    pub(crate) fn get_link_health(&self, id: LinkId) -> Health {
         let link = &self.network.links[id.to_index()];
         let is_observed =
             link.relays.iter().any(|relay| self.relays[relay.to_index()].is_reachable);
@@ -132,7 +132,7 @@ impl Store {
         }
     }
 
-    pub fn get_planner_health(&self, planner: PlannerId) -> Health {
+    pub(crate) fn get_planner_health(&self, planner: PlannerId) -> Health {
         let has_failed = self.is_connected()
             && (self.planners[planner.to_index()].error.is_some()
                 || !self.is_planner_reachable(planner));

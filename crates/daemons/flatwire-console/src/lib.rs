@@ -28,6 +28,7 @@ pub const DEFAULT_MAX_RATE_KBPS: NonZeroU32 = NonZeroU32::new(96).unwrap();
 /// The settings of a console.
 #[derive(Clone, Debug)]
 pub struct ConsoleOptions {
+    /// Where the pages and metrics are served.
     pub listen_address: SocketAddr,
     /// The DNS names that a request's `Host` header may have, besides `localhost`.
     pub allowed_hosts: Vec<String>,

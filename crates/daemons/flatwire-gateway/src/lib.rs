@@ -21,5 +21,5 @@ mod uplink;
 
 pub use config::GatewayConfig;
 pub use gateway::run_gateway;
-#[cfg(fuzzing)]
+#[cfg(any(test, fuzzing))]
 pub use goose::fuzz_goose_frame;

@@ -24,7 +24,7 @@ pub(crate) struct Uplink {
 }
 
 impl Uplink {
-    pub fn new(service: Service, alarms: Arc<Alarms>) -> Arc<Self> {
+    pub(crate) fn new(service: Service, alarms: Arc<Alarms>) -> Arc<Self> {
         let sent_count = alarms.get_message_counter(&service.name, "sent");
         Arc::new(Self {
             device: service.device.to_string().into(),
@@ -36,25 +36,30 @@ impl Uplink {
         })
     }
 
-    pub fn raise_alarm(&self, kind: AlarmKind, detail: impl Display) {
+    pub(crate) fn raise_alarm(&self, kind: AlarmKind, detail: impl Display) {
         self.raise_device_alarm(kind, &self.device, detail);
     }
 
-    pub fn raise_device_alarm(&self, kind: AlarmKind, device: impl Display, detail: impl Display) {
+    pub(crate) fn raise_device_alarm(
+        &self,
+        kind: AlarmKind,
+        device: impl Display,
+        detail: impl Display,
+    ) {
         self.alarms.raise_for_device(&self.service.name, kind, device, detail);
     }
 
-    pub fn get_device(&self) -> Arc<str> {
+    pub(crate) fn get_device(&self) -> Arc<str> {
         self.device.clone()
     }
 
-    pub fn get_sender(&self) -> Option<Arc<FlowSender>> {
+    pub(crate) fn get_sender(&self) -> Option<Arc<FlowSender>> {
         self.sender.borrow().clone()
     }
 
     /// Sends a message that reached this host from `device` `age` ago. Anything but a confirmation
     /// raises an alarm.
-    pub fn send_message(
+    pub(crate) fn send_message(
         self: &Arc<Self>,
         payload: Bytes,
         age: Duration,
@@ -76,14 +81,14 @@ impl Uplink {
     }
 
     /// Waits until the flow is open and its contract allows a message.
-    pub async fn wait_for_capacity(&self) {
+    pub(crate) async fn wait_for_capacity(&self) {
         let _ = self.sender.subscribe().wait_for(Option::is_some).await;
         if let Some(sender) = self.get_sender() {
             sender.wait_for_capacity().await;
         }
     }
 
-    pub fn report_state(&self, state: FlowState) {
+    pub(crate) fn report_state(&self, state: FlowState) {
         let (kind, detail) = match state {
             FlowState::Protected => (AlarmKind::FlowProtected, "every route is in service"),
             FlowState::Degraded => {
@@ -101,21 +106,21 @@ impl Uplink {
         }
     }
 
-    pub fn handle_flow_closed(&self) {
+    pub(crate) fn handle_flow_closed(&self) {
         self.raise_alarm(AlarmKind::FlowUnavailable, "the flow was closed");
         self.flow_closed.notify_waiters();
     }
 
     /// Completes when the flow is closed after this call.
-    pub fn wait_for_close(&self) -> Notified<'_> {
+    pub(crate) fn wait_for_close(&self) -> Notified<'_> {
         self.flow_closed.notified()
     }
 
-    pub fn get_open_sender(&self) -> Option<Arc<FlowSender>> {
+    pub(crate) fn get_open_sender(&self) -> Option<Arc<FlowSender>> {
         self.get_sender().filter(|sender| sender.get_state().is_some())
     }
 
-    pub fn set_sender(&self, sender: FlowSender) {
+    pub(crate) fn set_sender(&self, sender: FlowSender) {
         let flow = sender.get_info().flow;
         if self.get_open_sender().is_none_or(|current| current.get_info().flow != flow) {
             let state = sender.get_state().unwrap_or(FlowState::Down);

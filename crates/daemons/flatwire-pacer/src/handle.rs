@@ -26,8 +26,11 @@ const PORT_UPDATE_CAPACITY: usize = 16;
 /// The UDP addresses of one link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PortAddress {
+    /// The link, as the forwarder knows it.
     pub port: PortIndex,
+    /// The address to which its socket is bound.
     pub local: SocketAddr,
+    /// The neighbor's address.
     pub peer: SocketAddr,
 }
 

@@ -24,7 +24,7 @@ use crate::window::Window;
 use crate::{Activity, PacerLoad, RelayClock};
 
 /// The thread's ends of the channels to its [`PacerHandle`](crate::PacerHandle).
-pub struct Channels {
+pub(crate) struct Channels {
     pub commands: Consumer<ForwarderCommand>,
     pub events: Producer<ForwarderEvent>,
     pub port_updates: Consumer<Vec<Port>>,
@@ -43,7 +43,7 @@ struct PendingSend {
     call_ns: u64,
 }
 
-pub struct Worker {
+pub(crate) struct Worker {
     forwarder: Forwarder,
     clock: RelayClock,
     ports: Vec<Port>,
@@ -68,7 +68,7 @@ pub struct Worker {
 
 impl Worker {
     /// `seed` determines the masking delays and must be secret.
-    pub fn new(
+    pub(crate) fn new(
         forwarder: Forwarder,
         clock: RelayClock,
         ports: Vec<Port>,
@@ -99,7 +99,7 @@ impl Worker {
     }
 
     /// Sleeps, and then serves one window or, if that is far off, only reads.
-    pub fn run_step(&mut self) {
+    pub(crate) fn run_step(&mut self) {
         if let Some(cutoff_ns) = self.wait_for_cutoff() {
             let mut ready_ns = cutoff_ns + self.window.guard_ns;
             self.fill_slots(cutoff_ns);

@@ -43,7 +43,7 @@ pub fn compute_core_share(pacer: &PacerHandle, config: &PacerConfig, host_cores:
 ///
 /// Every trip passes through the event loop, so it preempts the host's ordinary threads. Only a
 /// flood makes it drop to normal priority; an alarm burst lasts a fraction of [`CHECK_INTERVAL`].
-pub async fn schedule_event_loop(
+pub(crate) async fn schedule_event_loop(
     driver: SharedDriver,
     config: PacerConfig,
     host_cores: Vec<usize>,

@@ -80,6 +80,7 @@ pub struct Arguments {
 /// The latencies of a set of messages.
 #[derive(Debug, Serialize)]
 pub struct BurstReport {
+    /// Over the messages that arrived.
     pub latency: Quantiles,
     /// The messages that the application did not take within 40 ms.
     pub missed_count: usize,
@@ -101,6 +102,7 @@ impl BurstReport {
 pub struct Report {
     /// From `send` to `receive` between two endpoints of one relay: two API hops and no link.
     pub local_latency: Quantiles,
+    /// With 3,000 open flows.
     pub memory_mib_at_3000_flows: f64,
     /// Simultaneous alarms, timed from the instant at which all of them were due.
     pub bursts: Vec<BurstReport>,
@@ -108,6 +110,7 @@ pub struct Report {
     pub trips_to_alarm_receiver: BurstReport,
     /// The same trips at another endpoint of the same relays.
     pub trips_to_other_receiver: BurstReport,
+    /// After the bursts of alarms.
     pub memory_mib_after_bursts: f64,
     /// After each round of short-lived flows, while the alarm flows stay open.
     pub memory_mib_by_round: Vec<f64>,

@@ -11,14 +11,14 @@ pub use batch::{BatchItem, decode_batch};
 pub use queue::{BatchSender, BatchStream, QueueError, QueueSize, create_queue};
 
 /// Code generated from `relay.proto`.
-#[allow(clippy::all, reason = "generated code")]
+#[allow(clippy::all, missing_docs, unreachable_pub, reason = "generated code")]
 pub mod proto {
     tonic::include_proto!("flatwire.v1");
 }
 
 /// The client and server of `relay.proto` with encoded batches, for [`create_queue`] and
 /// [`decode_batch`].
-#[allow(clippy::all, reason = "generated code")]
+#[allow(clippy::all, missing_docs, unreachable_pub, reason = "generated code")]
 pub mod service {
     tonic::include_proto!("service/flatwire.v1");
 }

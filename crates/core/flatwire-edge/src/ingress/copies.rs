@@ -76,7 +76,7 @@ fn select_egress(context: &Context, leg: &Leg, route: &Route) -> Option<RelayId>
 
 impl SpareCopy {
     /// Seals `message` for the copy's egress. Returns whether any fragment was sent.
-    pub fn send_message(
+    pub(crate) fn send_message(
         &self,
         context: &mut Context,
         grant: &GrantSummary,

@@ -49,7 +49,7 @@ pub(crate) struct Ingress {
 impl Ingress {
     /// Installs `grant`. A version that is not enabled leaves an enabled one in use, so that the
     /// egress can be prepared first.
-    pub fn install_flow(
+    pub(crate) fn install_flow(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -79,7 +79,7 @@ impl Ingress {
         self.update_flow_state(context, now_ns, id);
     }
 
-    pub fn remove_flow(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
+    pub(crate) fn remove_flow(&mut self, context: &mut Context, now_ns: u64, id: FlowId) {
         if let Some(flow) = self.flows.get_mut(&id) {
             let end_ns = now_ns + flow.grant.bound_ns + RETENTION_NS;
             let deletion_ns =
@@ -89,22 +89,22 @@ impl Ingress {
         }
     }
 
-    pub fn get_wait_limit(&self, id: FlowId) -> Option<WaitLimit> {
+    pub(crate) fn get_wait_limit(&self, id: FlowId) -> Option<WaitLimit> {
         self.wait_limits.get(&id).copied()
     }
 
-    pub fn prefetch_flows(&self, ids: impl Iterator<Item = FlowId>) {
+    pub(crate) fn prefetch_flows(&self, ids: impl Iterator<Item = FlowId>) {
         let flows = prefetch_entries(ids.filter_map(|id| self.flows.get(&id).map(Box::as_ref)));
         flows.iter().for_each(|flow| flow.prefetch_routes());
         let claims = flows.iter().filter_map(|flow| self.claims.get(&flow.claim_key));
         prefetch_entries(claims.map(Box::as_ref)).into_iter().for_each(Claim::prefetch_messages);
     }
 
-    pub fn get_grant(&self, id: FlowId) -> Option<&Grant> {
+    pub(crate) fn get_grant(&self, id: FlowId) -> Option<&Grant> {
         Some(&self.flows.get(&id)?.grant)
     }
 
-    pub fn find_open_grant(&self, source: EndpointId, name: &str) -> Option<&Grant> {
+    pub(crate) fn find_open_grant(&self, source: EndpointId, name: &str) -> Option<&Grant> {
         // The identifiers of circuits say nothing about their age relative to other flows.
         let mut flows = self.iter_named_flows(source, name).filter_map(|id| self.flows.get(&id));
         let flow = flows.find(|flow| flow.is_open() || !flow.grant.flow.is_circuit())?;
@@ -112,11 +112,11 @@ impl Ingress {
     }
 
     /// Resolves the paths' ports again, after a change of the network description.
-    pub fn rebuild_routes(&mut self, context: &Context) {
+    pub(crate) fn rebuild_routes(&mut self, context: &Context) {
         self.flows.values_mut().for_each(|flow| flow.replace_routes(context, flow.grant.clone()));
     }
 
-    pub fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
         self.advance_scan(context, now_ns);
         let due = self.timeouts.extract_if(..=(now_ns, FlowId(u64::MAX)), |_| true);
         for (_, id) in due.take(MAX_STEP_ITEM_COUNT).collect::<Vec<_>>() {
@@ -129,7 +129,7 @@ impl Ingress {
         }
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let timeout_ns = self.timeouts.first().map(|(timeout_ns, _)| *timeout_ns);
         timeout_ns.into_iter().chain(self.scan.poll_timeout()).min()
     }

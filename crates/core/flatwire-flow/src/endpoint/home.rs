@@ -68,7 +68,7 @@ pub(super) struct Context {
 }
 
 impl Context {
-    pub fn new(home_count: usize, is_receiver: bool) -> Self {
+    pub(crate) fn new(home_count: usize, is_receiver: bool) -> Self {
         let max_ping_interval_ns =
             if is_receiver { RECEIVER_PING_INTERVAL_NS } else { SENDER_PING_INTERVAL_NS };
         let homes = (0..home_count.clamp(1, MAX_HOME_COUNT)).map(|_| Home::Connecting).collect();
@@ -82,7 +82,7 @@ impl Context {
     }
 
     /// Returns the clock offset of a home if it is attached.
-    pub fn get_offset(&self, home_index: usize) -> Option<ClockOffset> {
+    pub(crate) fn get_offset(&self, home_index: usize) -> Option<ClockOffset> {
         match self.homes.get(home_index)? {
             Home::Connected(connection) => connection.offset,
             Home::Connecting | Home::Unreachable => None,
@@ -90,18 +90,18 @@ impl Context {
     }
 
     /// Iterates over the index and clock offset of each attached home.
-    pub fn iter_attached(&self) -> impl Iterator<Item = (usize, ClockOffset)> + use<> {
+    pub(crate) fn iter_attached(&self) -> impl Iterator<Item = (usize, ClockOffset)> + use<> {
         let homes: [_; MAX_HOME_COUNT] =
             std::array::from_fn(|index| Some((index, self.get_offset(index)?)));
         homes.into_iter().flatten()
     }
 
-    pub fn is_unreachable(&self, home_index: usize) -> bool {
+    pub(crate) fn is_unreachable(&self, home_index: usize) -> bool {
         matches!(self.homes[home_index], Home::Unreachable)
     }
 
     /// Sends a request that belongs to no sender session.
-    pub fn send_request(&mut self, home_index: usize, request: ClientRequest) {
+    pub(crate) fn send_request(&mut self, home_index: usize, request: ClientRequest) {
         let priority = match request {
             ClientRequest::Operation { .. }
             | ClientRequest::Acknowledge(_)
@@ -112,7 +112,7 @@ impl Context {
     }
 
     /// Sends a request of a sender session on a flow of `class`.
-    pub fn send_flow_request(
+    pub(crate) fn send_flow_request(
         &mut self,
         home_index: usize,
         class: FlowClass,
@@ -122,7 +122,7 @@ impl Context {
         self.outputs.push_back(EndpointOutput::Request { home_index, request, priority });
     }
 
-    pub fn open_connection(&mut self, now_ns: u64, home_index: usize) {
+    pub(crate) fn open_connection(&mut self, now_ns: u64, home_index: usize) {
         self.homes[home_index] = Home::Connected(Connection {
             offset: None,
             last_ping_ns: now_ns,
@@ -135,19 +135,19 @@ impl Context {
     }
 
     /// Also drops the queued requests, whose instants refer to the clock of that connection's relay.
-    pub fn close_connection(&mut self, home_index: usize) {
+    pub(crate) fn close_connection(&mut self, home_index: usize) {
         self.homes[home_index] = Home::Unreachable;
         self.outputs.retain(|output| !matches!(output, EndpointOutput::Request { home_index: index, .. } if *index == home_index));
     }
 
-    pub fn set_ping_phase(&mut self, home_index: usize, relay_name: &str) {
+    pub(crate) fn set_ping_phase(&mut self, home_index: usize, relay_name: &str) {
         if let Home::Connected(connection) = &mut self.homes[home_index] {
             connection.ping_phase_ns =
                 FxBuildHasher.hash_one(relay_name) % self.max_ping_interval_ns;
         }
     }
 
-    pub fn handle_round_trip(
+    pub(crate) fn handle_round_trip(
         &mut self,
         now_ns: u64,
         home_index: usize,
@@ -179,13 +179,13 @@ impl Context {
     }
 
     /// Returns whether a home is connected and answers in time.
-    pub fn is_responsive(&self, home_index: usize) -> bool {
+    pub(crate) fn is_responsive(&self, home_index: usize) -> bool {
         matches!(self.homes.get(home_index), Some(Home::Connected(connection))
             if connection.timeout_count < UNRESPONSIVE_TIMEOUT_COUNT)
     }
 
     /// Starts the reply timeout of each connection on which it is not running.
-    pub fn expect_replies(&mut self, now_ns: u64) {
+    pub(crate) fn expect_replies(&mut self, now_ns: u64) {
         for home in &mut self.homes {
             if let Home::Connected(connection) = home {
                 connection.reply_timeout_ns.get_or_insert(now_ns + REPLY_TIMEOUT_NS);
@@ -194,14 +194,14 @@ impl Context {
     }
 
     /// Records that a home has sent an event.
-    pub fn record_activity(&mut self, home_index: usize) {
+    pub(crate) fn record_activity(&mut self, home_index: usize) {
         if let Home::Connected(connection) = &mut self.homes[home_index] {
             (connection.reply_timeout_ns, connection.timeout_count) = (None, 0);
         }
     }
 
     /// Sends a ping if one is due, and then returns whether the connection must be replaced.
-    pub fn send_due_ping(&mut self, now_ns: u64, home_index: usize) -> Option<bool> {
+    pub(crate) fn send_due_ping(&mut self, now_ns: u64, home_index: usize) -> Option<bool> {
         let Home::Connected(connection) = &mut self.homes[home_index] else { return None };
         if connection.get_timeout_ns() > now_ns {
             return None;
@@ -216,7 +216,7 @@ impl Context {
         Some(has_failed)
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let get_timeout = |home: &Home| match home {
             Home::Connected(connection) => Some(connection.get_timeout_ns()),
             Home::Connecting | Home::Unreachable => None,

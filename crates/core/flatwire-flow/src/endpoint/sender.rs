@@ -36,7 +36,7 @@ pub(super) struct Sender {
 
 impl Sender {
     /// Completes `request` once the flow is usable. A session that is not fenced continues.
-    pub fn start_session(
+    pub(crate) fn start_session(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -63,7 +63,7 @@ impl Sender {
         self.update_session(context, now_ns, flow);
     }
 
-    pub fn release_session(&mut self, context: &mut Context, flow: FlowId) {
+    pub(crate) fn release_session(&mut self, context: &mut Context, flow: FlowId) {
         self.set_phase(context, flow, Phase::Fenced, Some(OperationError::NotFound));
         if let Some(session) = self.sessions.remove(&flow) {
             self.names.remove(&(session.info.name.clone(), flow));
@@ -77,25 +77,25 @@ impl Sender {
         }
     }
 
-    pub fn get_active_session(&self, flow: FlowId) -> Option<&Session> {
+    pub(crate) fn get_active_session(&self, flow: FlowId) -> Option<&Session> {
         self.sessions
             .get(&flow)
             .map(Box::as_ref)
             .filter(|session| matches!(session.phase, Phase::Active))
     }
 
-    pub fn prefetch_session(&self, flow: FlowId) -> Option<&Arc<FlowInfo>> {
+    pub(crate) fn prefetch_session(&self, flow: FlowId) -> Option<&Arc<FlowInfo>> {
         let session = self.sessions.get(&flow)?;
         prefetch_value::<Session>(session);
         Some(&session.info)
     }
 
-    pub fn find_flow(&self, name: &str) -> Option<FlowId> {
+    pub(crate) fn find_flow(&self, name: &str) -> Option<FlowId> {
         let keys = (name.to_owned(), FlowId(0))..=(name.to_owned(), FlowId(u64::MAX));
         self.names.range(keys).next_back().map(|(_, flow)| *flow)
     }
 
-    pub fn send(
+    pub(crate) fn send(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -131,7 +131,7 @@ impl Sender {
         Ok(sequence)
     }
 
-    pub fn report_rejection(
+    pub(crate) fn report_rejection(
         &mut self,
         context: &mut Context,
         flow: FlowId,
@@ -153,7 +153,7 @@ impl Sender {
         }
     }
 
-    pub fn handle_attached(
+    pub(crate) fn handle_attached(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -168,19 +168,24 @@ impl Sender {
         self.outcomes.handle_attached(context, now_ns, home_index, offset);
     }
 
-    pub fn handle_disconnected(&mut self, context: &mut Context, now_ns: u64, home_index: usize) {
+    pub(crate) fn handle_disconnected(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        home_index: usize,
+    ) {
         self.sessions.values_mut().for_each(|session| session.statuses[home_index] = None);
         self.update_sessions(context, now_ns);
     }
 
     /// Reports the changes of state that follow from a change of a home. Timeouts continue what
     /// exceeds one step.
-    pub fn update_sessions(&mut self, context: &mut Context, now_ns: u64) {
+    pub(crate) fn update_sessions(&mut self, context: &mut Context, now_ns: u64) {
         self.update_sessions_from(context, now_ns, FlowId(0));
     }
 
     /// Takes the instants of `RelayEvent::Claimed`, converted to the client's clock.
-    pub fn handle_claimed(&mut self, flow: FlowId, drained_ns: i64, bucket_full_ns: i64) {
+    pub(crate) fn handle_claimed(&mut self, flow: FlowId, drained_ns: i64, bucket_full_ns: i64) {
         if let Some(session) = self.sessions.get_mut(&flow)
             && matches!(session.phase, Phase::Starting { .. })
         {
@@ -190,7 +195,7 @@ impl Sender {
         }
     }
 
-    pub fn handle_status(
+    pub(crate) fn handle_status(
         &mut self,
         context: &mut Context,
         now_ns: u64,
@@ -209,14 +214,14 @@ impl Sender {
         self.release_session(context, flow);
     }
 
-    pub fn handle_fenced(&mut self, context: &mut Context, flow: FlowId) {
+    pub(crate) fn handle_fenced(&mut self, context: &mut Context, flow: FlowId) {
         if self.get_active_session(flow).is_some() {
             context.events.push_back(EndpointEvent::FlowEnded { flow, reason: Rejection::Fenced });
         }
         self.set_phase(context, flow, Phase::Fenced, Some(OperationError::Fenced));
     }
 
-    pub fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
         while self.timeouts.first().is_some_and(|(timeout_ns, _)| *timeout_ns <= now_ns)
             && let Some((_, flow)) = self.timeouts.pop_first()
         {
@@ -228,7 +233,7 @@ impl Sender {
         self.outcomes.handle_timeout(context, now_ns);
     }
 
-    pub fn poll_timeout(&self) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
         let start_ns = self.timeouts.first().map(|(timeout_ns, _)| *timeout_ns);
         let update_ns = self.next_update.map(|(time_ns, _)| time_ns);
         [start_ns, update_ns, self.outcomes.poll_timeout()].into_iter().flatten().min()

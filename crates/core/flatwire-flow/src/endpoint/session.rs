@@ -56,7 +56,7 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(now_ns: u64, info: Arc<FlowInfo>, first_sequence: u64) -> Self {
+    pub(crate) fn new(now_ns: u64, info: Arc<FlowInfo>, first_sequence: u64) -> Self {
         // The application may pace itself by another clock than this one.
         let drift_ns = info.spec.message_interval_ns / (1_000_000 / (2 * CLOCK_DRIFT_PPM));
         let interval_ns = info.spec.message_interval_ns - drift_ns;
@@ -80,7 +80,7 @@ impl Session {
         }
     }
 
-    pub fn send_claim(&self, context: &mut Context, home_index: usize, offset: ClockOffset) {
+    pub(crate) fn send_claim(&self, context: &mut Context, home_index: usize, offset: ClockOffset) {
         let (flow, session) = (self.info.flow, self.first_sequence);
         let started_ns = offset.to_latest_relay_ns(self.started_ns);
         let request = ClientRequest::Claim { flow, session, started_ns };
@@ -88,7 +88,7 @@ impl Session {
     }
 
     /// Returns the time at which the session becomes active unless a home reports something new.
-    pub fn compute_start_ns(&mut self, context: &Context, now_ns: u64) -> u64 {
+    pub(crate) fn compute_start_ns(&mut self, context: &Context, now_ns: u64) -> u64 {
         let statuses = &self.statuses[..context.homes.len()];
         let state = self.compute_health(context).state;
         let is_settled = statuses.iter().enumerate().all(|(home_index, status)| match status {
@@ -119,7 +119,7 @@ impl Session {
     }
 
     /// Returns whether a home has reported a later grant version since the last call.
-    pub fn update_grant_version(&mut self) -> bool {
+    pub(crate) fn update_grant_version(&mut self) -> bool {
         let previous_version = self.grant_version;
         for status in &self.statuses {
             if let Some(IngressStatus::Accepting(health)) = status {
@@ -129,14 +129,14 @@ impl Session {
         self.grant_version > previous_version
     }
 
-    pub fn is_closed(&self, context: &Context) -> bool {
+    pub(crate) fn is_closed(&self, context: &Context) -> bool {
         let statuses = &self.statuses[..context.homes.len()];
         statuses.iter().all(|status| *status == Some(IngressStatus::Absent))
     }
 
     /// Combines the views of the homes that can carry a message. A paused relay cannot report its
     /// own failure, so the worse view applies.
-    pub fn compute_health(&self, context: &Context) -> FlowHealth {
+    pub(crate) fn compute_health(&self, context: &Context) -> FlowHealth {
         let mut views = (0..MAX_HOME_COUNT)
             .filter_map(|home_index| self.get_health(context, home_index))
             .filter(|health| health.local_route_counts.iter().any(|&count| count > 0));

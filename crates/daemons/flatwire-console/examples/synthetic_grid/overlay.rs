@@ -25,7 +25,7 @@ use serde::Serialize;
 use crate::Overlay;
 
 #[derive(Default)]
-pub struct OverlayState {
+pub(crate) struct OverlayState {
     pub crashed_relays: BTreeSet<RelayId>,
     /// The names of the relays and planners whose queries fail although their links are up.
     pub silent_nodes: BTreeSet<String>,
@@ -37,7 +37,7 @@ pub struct OverlayState {
 }
 
 #[derive(Clone)]
-pub struct SyntheticOverlay {
+pub(crate) struct SyntheticOverlay {
     pub network: Arc<Network>,
     /// Indexed by flow identifier.
     pub grants: Arc<[Arc<Grant>]>,
@@ -45,7 +45,7 @@ pub struct SyntheticOverlay {
 }
 
 impl SyntheticOverlay {
-    pub fn generate(relay_count: usize, flow_count: u64) -> Result<Self> {
+    pub(crate) fn generate(relay_count: usize, flow_count: u64) -> Result<Self> {
         let options = GenerateOptions { relay_count, flow_scale: 0.02, ..Default::default() };
         let (network, flows) = generate_unsized_grid(&options)?;
         let network = Arc::new(network);

@@ -57,7 +57,7 @@ impl PageStart {
     }
 }
 
-pub fn build_router(context: Arc<Context<impl Overlay>>) -> Router {
+pub(crate) fn build_router(context: Arc<Context<impl Overlay>>) -> Router {
     Router::new()
         .route("/api/flows", get(list_flows))
         .route("/api/flows/{flow}", get(get_flow))

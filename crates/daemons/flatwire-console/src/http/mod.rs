@@ -38,7 +38,10 @@ const ASSETS: &[(&str, &str, &str)] = &[
     ("/summary.js", JAVASCRIPT, include_str!("../../assets/summary.js")),
 ];
 
-pub fn build_router(context: Arc<Context<impl Overlay>>, allowed_hosts: Vec<String>) -> Router {
+pub(crate) fn build_router(
+    context: Arc<Context<impl Overlay>>,
+    allowed_hosts: Vec<String>,
+) -> Router {
     let mut router = Router::new()
         .route("/metrics", get(get_metrics))
         .route("/api/topology", get(views::get_topology))

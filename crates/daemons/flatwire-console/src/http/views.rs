@@ -11,7 +11,7 @@ use crate::health::FLOW_CLASSES;
 use crate::store::SharedStore;
 
 /// Returns what changes only with the network version.
-pub async fn get_topology(State(store): State<SharedStore>) -> Json<Value> {
+pub(crate) async fn get_topology(State(store): State<SharedStore>) -> Json<Value> {
     let network = store.read().network.clone();
     let relays =
         network.relays.iter().map(|relay| json!({ "name": relay.name, "site": relay.site }));
@@ -36,7 +36,7 @@ pub async fn get_topology(State(store): State<SharedStore>) -> Json<Value> {
 }
 
 /// Returns the state of every element. An unknown quantity is `null`.
-pub async fn get_overview(State(store): State<SharedStore>) -> Json<Value> {
+pub(crate) async fn get_overview(State(store): State<SharedStore>) -> Json<Value> {
     let store = store.read();
     let network = &store.network;
     let relays =
@@ -88,7 +88,7 @@ pub async fn get_overview(State(store): State<SharedStore>) -> Json<Value> {
 }
 
 /// Returns the relay's report, if it is fresh.
-pub async fn get_relay(
+pub(crate) async fn get_relay(
     State(store): State<SharedStore>,
     Path(relay): Path<RelayId>,
 ) -> Result<Json<Value>, (StatusCode, String)> {

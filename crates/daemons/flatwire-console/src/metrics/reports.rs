@@ -65,7 +65,7 @@ const LINK_METRICS: &[Metric<LinkStatistics>] = &[
     ("dropped_records_total", "Records that expired or overflowed.", |link| link.dropped_records),
 ];
 
-pub fn write_reports(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
+pub(crate) fn write_reports(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
     let (mut relays, mut trips, mut links) = (Vec::new(), Vec::new(), Vec::new());
     for report in
         (0..store.relays.len()).filter_map(|index| store.get_report(RelayId::from_index(index)))

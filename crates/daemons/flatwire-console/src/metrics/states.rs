@@ -42,7 +42,7 @@ const LINK_METRICS: [LinkMetric; 5] = [
     }),
 ];
 
-pub fn write_states(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
+pub(crate) fn write_states(writer: &mut FamilyWriter, store: &Store) -> fmt::Result {
     let (is_connected, version) = (store.is_connected(), store.network.version);
     writer.write_gauge(
         "console_connected",

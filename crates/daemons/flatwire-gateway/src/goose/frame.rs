@@ -79,7 +79,7 @@ pub fn fuzz_goose_frame(frame: &[u8]) {
 pub(super) mod tests {
     use super::*;
 
-    pub fn build_frame(publisher: u8, reference: u8, state: u8, repeat: u8) -> Vec<u8> {
+    pub(crate) fn build_frame(publisher: u8, reference: u8, state: u8, repeat: u8) -> Vec<u8> {
         let header =
             [1, 0x0c, 0xcd, 1, 0, 1, 2, 0, 0, 0, 0, publisher, 0x88, 0xb8, 0, 3, 0, 23, 0, 0, 0, 0];
         let pdu =

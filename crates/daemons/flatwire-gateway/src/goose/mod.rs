@@ -12,7 +12,7 @@ use flatwire_flow::goose::ADDRESS_BYTES;
 use flatwire_model::NS_PER_S;
 use flatwire_sys::ethernet::{get_bound_interface, open_ethernet_socket};
 
-#[cfg(fuzzing)]
+#[cfg(any(test, fuzzing))]
 pub use self::frame::fuzz_goose_frame;
 use self::frame::{FrameSummary, format_address, parse_frame};
 use self::scheduler::{Contract, Scheduler, Throttle};
@@ -34,7 +34,7 @@ pub(crate) struct FrameFilter {
 
 impl FrameFilter {
     /// Returns whether some frame matches both filters.
-    pub fn overlaps(&self, other: &Self) -> bool {
+    pub(crate) fn overlaps(&self, other: &Self) -> bool {
         let intersects = |first: &[[u8; 6]], second: &[[u8; 6]]| {
             first.iter().any(|address| second.contains(address))
         };
@@ -45,7 +45,7 @@ impl FrameFilter {
     }
 
     /// Returns the least number of control blocks that the filter selects.
-    pub fn count_devices(&self) -> usize {
+    pub(crate) fn count_devices(&self) -> usize {
         self.groups.len().max(self.publishers.len()).max(1)
     }
 
@@ -66,7 +66,7 @@ pub(crate) struct GooseAdapter {
 }
 
 impl GooseAdapter {
-    pub fn open(
+    pub(crate) fn open(
         interface: &str,
         filter: FrameFilter,
         interface_filters: Vec<FrameFilter>,
@@ -81,7 +81,7 @@ impl GooseAdapter {
     }
 
     /// Sends the LAN's matching frames to the peers. Never returns.
-    pub async fn forward_frames(self: Arc<Self>) {
+    pub(crate) async fn forward_frames(self: Arc<Self>) {
         let mut buffer = vec![0; PACKET_BUFFER_BYTES];
         let (mut scheduler, start) = (Scheduler::new(self.filter.count_devices()), Instant::now());
         loop {

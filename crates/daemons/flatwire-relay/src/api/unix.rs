@@ -19,7 +19,7 @@ use crate::listener::bind_unix_listener;
 const MAX_UNKNOWN_CONNECTION_COUNT: usize = 16;
 
 /// Listens at `path`, and yields the connections to serve.
-pub fn bind_api_socket(
+pub(crate) fn bind_api_socket(
     path: &Path,
     driver: SharedDriver,
 ) -> anyhow::Result<impl Stream<Item = io::Result<GatedStream<LocalStream>>> + use<>> {

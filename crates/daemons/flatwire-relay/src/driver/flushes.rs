@@ -28,7 +28,7 @@ impl ConnectionQueue {
 
 /// The connections that have unwritten events.
 #[derive(Default)]
-pub struct FlushQueue {
+pub(crate) struct FlushQueue {
     normal: ConnectionQueue,
     deferrable: ConnectionQueue,
     /// How many of the first `deferrable` connections belong to the current round.
@@ -38,7 +38,7 @@ pub struct FlushQueue {
 
 impl FlushQueue {
     /// Records that `connection` has an event of `priority`. An urgent one is written at once.
-    pub fn push_connection(&mut self, connection: ConnectionId, priority: Priority) {
+    pub(crate) fn push_connection(&mut self, connection: ConnectionId, priority: Priority) {
         let queue = match priority {
             Priority::Urgent => return,
             Priority::Normal => &mut self.normal,
@@ -50,7 +50,7 @@ impl FlushQueue {
     }
 
     /// Returns the next connection to flush. Deferrable events wait while `is_burst` is set.
-    pub fn pop_connection(&mut self, now_ns: u64, is_burst: bool) -> Option<ConnectionId> {
+    pub(crate) fn pop_connection(&mut self, now_ns: u64, is_burst: bool) -> Option<ConnectionId> {
         if is_burst || !self.normal.order.is_empty() {
             return self.normal.pop_connection();
         }
@@ -64,7 +64,7 @@ impl FlushQueue {
     }
 
     /// Returns the time from which [`Self::pop_connection`] has a result.
-    pub fn poll_timeout(&self, is_burst: bool) -> Option<u64> {
+    pub(crate) fn poll_timeout(&self, is_burst: bool) -> Option<u64> {
         if !self.normal.order.is_empty() {
             return Some(0);
         }

@@ -44,38 +44,38 @@ type QueryResult = Result<QueryReply, RequestError>;
 /// Gives the runtime's tasks direct access to the [`Driver`], so no queue lies between a client
 /// and the ingress. The runtime has one thread, so the mutex is never contended.
 #[derive(Clone)]
-pub struct SharedDriver(Arc<(Mutex<Driver>, Notify)>);
+pub(crate) struct SharedDriver(Arc<(Mutex<Driver>, Notify)>);
 
 impl SharedDriver {
-    pub fn new(driver: Driver) -> Self {
+    pub(crate) fn new(driver: Driver) -> Self {
         Self(Arc::new((Mutex::new(driver), Notify::new())))
     }
 
     /// Locks the driver, for an access that gives the core no input.
-    pub fn lock(&self) -> MutexGuard<'_, Driver> {
+    pub(crate) fn lock(&self) -> MutexGuard<'_, Driver> {
         self.0.0.lock().expect("no task panics while it holds the driver")
     }
 
     /// Applies `change`, and has the main loop step the core.
-    pub fn update<T>(&self, change: impl FnOnce(&mut Driver) -> T) -> T {
+    pub(crate) fn update<T>(&self, change: impl FnOnce(&mut Driver) -> T) -> T {
         let result = change(&mut self.lock());
         self.0.1.notify_one();
         result
     }
 
-    pub async fn wait_for_update(&self) {
+    pub(crate) async fn wait_for_update(&self) {
         self.0.1.notified().await;
     }
 
     /// Sends `query` through the overlay and waits for its answer.
-    pub async fn run_query(&self, query: Query) -> Result<QueryReply, Status> {
+    pub(crate) async fn run_query(&self, query: Query) -> Result<QueryReply, Status> {
         let result = self.update(|driver| driver.start_query(query))?.await;
         let result = result.map_err(|_| Status::unavailable("the relay is stopping"))?;
         result.map_err(|error| Status::failed_precondition(error.to_string()))
     }
 }
 
-pub struct Driver {
+pub(crate) struct Driver {
     pub core: RelayCore,
     pub pacer: Pacer,
     pub clock: RelayClock,
@@ -99,7 +99,7 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(
+    pub(crate) fn new(
         core: RelayCore,
         pacer: Pacer,
         clock: RelayClock,
@@ -130,14 +130,14 @@ impl Driver {
     }
 
     /// Gives the core a later network version, and detaches the clients whose credentials it revokes.
-    pub fn apply_network(&mut self, network: Arc<Network>) {
+    pub(crate) fn apply_network(&mut self, network: Arc<Network>) {
         self.access.load_credentials(&network);
         self.recorder.handle_network(network.clone());
         self.core.handle_network(self.clock.now_ns(), network);
         self.detach_revoked_clients();
     }
 
-    pub fn get_status(&self) -> RelayStatus {
+    pub(crate) fn get_status(&self) -> RelayStatus {
         RelayStatus { faults: list_faults(), ..self.core.get_status(self.clock.now_ns()) }
     }
 

@@ -35,7 +35,7 @@ pub(super) struct Fields {
 }
 
 impl Entry {
-    pub fn to_row(&self) -> EventRow {
+    pub(crate) fn to_row(&self) -> EventRow {
         let Self { time, network, event, fields } = self;
         let (time, event) = (*time, *event);
         let get_name = |id: EndpointId| Some(network.endpoints.get(id.to_index())?.name.clone());

@@ -23,7 +23,7 @@ pub(super) struct RecentFailures {
 
 impl RecentFailures {
     /// `is_local` is true if the source's other home relay may have delivered the trip.
-    pub fn count_failure(&mut self, now_ns: u64, grant: &Arc<Grant>, is_local: bool) {
+    pub(crate) fn count_failure(&mut self, now_ns: u64, grant: &Arc<Grant>, is_local: bool) {
         let (_, buckets) =
             self.flows.entry(grant.flow).or_insert_with(|| (grant.clone(), VecDeque::new()));
         let mut bucket = buckets
@@ -35,7 +35,7 @@ impl RecentFailures {
         buckets.push_back(bucket);
     }
 
-    pub fn remove_expired(&mut self, now_ns: u64) {
+    pub(crate) fn remove_expired(&mut self, now_ns: u64) {
         self.flows.retain(|_, (_, buckets)| {
             buckets.retain(|bucket| bucket.last_failure_ns + RECENT_FAILURE_WINDOW_NS > now_ns);
             !buckets.is_empty()
@@ -43,7 +43,7 @@ impl RecentFailures {
     }
 
     /// Returns the flows with the latest failures.
-    pub fn list_flows(&self, now_ns: u64) -> Vec<FailedFlow> {
+    pub(crate) fn list_flows(&self, now_ns: u64) -> Vec<FailedFlow> {
         let mut flows = Vec::from_iter(self.flows.values().filter_map(|(grant, buckets)| {
             Some(FailedFlow {
                 source: grant.spec.source,

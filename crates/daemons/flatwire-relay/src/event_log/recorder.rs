@@ -43,7 +43,7 @@ struct Client {
     opens: BTreeMap<RequestId, String>,
 }
 
-pub struct Recorder {
+pub(crate) struct Recorder {
     pub(crate) trip_counters: TripCounters,
     queue: EntryQueue,
     network: Arc<Network>,
@@ -63,7 +63,7 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(queue: EntryQueue, network: Arc<Network>) -> Self {
+    pub(crate) fn new(queue: EntryQueue, network: Arc<Network>) -> Self {
         let recorder = Self {
             trip_counters: TripCounters::default(),
             queue,
@@ -83,18 +83,18 @@ impl Recorder {
         recorder
     }
 
-    pub fn handle_network(&mut self, network: Arc<Network>) {
+    pub(crate) fn handle_network(&mut self, network: Arc<Network>) {
         self.network = network;
         self.record_change(EventKind::NetworkApplied, "");
     }
 
     /// Adds an event to [`EventStream::Changes`].
-    pub fn record_change(&self, event: EventKind, detail: &str) {
+    pub(crate) fn record_change(&self, event: EventKind, detail: &str) {
         let detail = truncate_text(detail, MAX_DETAIL_BYTES);
         self.push_entry(EventStream::Changes, event, Fields { detail, ..Fields::default() });
     }
 
-    pub fn handle_instruction(&mut self, instruction: Instruction) {
+    pub(crate) fn handle_instruction(&mut self, instruction: Instruction) {
         let (event, grant) = match instruction {
             Instruction::Install { grant, .. } => {
                 self.trip_flows.extend((grant.spec.class == FlowClass::Trip).then_some(grant.flow));
@@ -113,7 +113,7 @@ impl Recorder {
     }
 
     /// Takes each request that the driver has authorized.
-    pub fn handle_request(
+    pub(crate) fn handle_request(
         &mut self,
         now_ns: u64,
         connection: ConnectionId,
@@ -162,11 +162,16 @@ impl Recorder {
         }
     }
 
-    pub fn handle_disconnect(&mut self, connection: ConnectionId) {
+    pub(crate) fn handle_disconnect(&mut self, connection: ConnectionId) {
         self.clients.remove(&connection);
     }
 
-    pub fn handle_event(&mut self, now_ns: u64, connection: ConnectionId, event: &RelayEvent) {
+    pub(crate) fn handle_event(
+        &mut self,
+        now_ns: u64,
+        connection: ConnectionId,
+        event: &RelayEvent,
+    ) {
         match *event {
             RelayEvent::Accepted { flow, sequence } => {
                 self.handle_acceptance(now_ns, flow, sequence)
@@ -195,7 +200,7 @@ impl Recorder {
     }
 
     /// Records the trips whose outcome is overdue, and the rejections that were only counted.
-    pub fn expire_trips(&mut self, now_ns: u64, down_links: &Arc<[LinkId]>) {
+    pub(crate) fn expire_trips(&mut self, now_ns: u64, down_links: &Arc<[LinkId]>) {
         let has_timed_out = |trip: &Trip| {
             trip.origin_ns + trip.arrival_age_ns + trip.grant.bound_ns + OUTCOME_TIMEOUT_NS < now_ns
         };
@@ -227,7 +232,7 @@ impl Recorder {
         }
     }
 
-    pub fn list_failed_flows(&self, now_ns: u64) -> Vec<FailedFlow> {
+    pub(crate) fn list_failed_flows(&self, now_ns: u64) -> Vec<FailedFlow> {
         self.recent_failures.list_flows(now_ns)
     }
 
@@ -274,7 +279,7 @@ impl Recorder {
     }
 
     /// Takes a [`RelayEvent::Receipt`], whether or not its sender is still connected.
-    pub fn handle_receipt(&mut self, now_ns: u64, event: &RelayEvent) {
+    pub(crate) fn handle_receipt(&mut self, now_ns: u64, event: &RelayEvent) {
         let &RelayEvent::Receipt { flow, sequence, leg_index, verdict } = event else { return };
         let Some(grant) = self.find_trip_grant(flow) else { return };
         let key = (flow, grant.spec.destinations[usize::from(leg_index)], sequence);

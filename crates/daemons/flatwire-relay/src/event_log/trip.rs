@@ -20,7 +20,7 @@ pub(super) struct Trip {
 }
 
 impl Trip {
-    pub fn new(now_ns: u64, grant: Arc<Grant>, origin_ns: u64, payload: &[u8]) -> Arc<Self> {
+    pub(crate) fn new(now_ns: u64, grant: Arc<Grant>, origin_ns: u64, payload: &[u8]) -> Arc<Self> {
         let origin_ns = origin_ns.min(now_ns);
         Arc::new(Self {
             grant,

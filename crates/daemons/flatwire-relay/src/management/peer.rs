@@ -22,7 +22,7 @@ const MAX_EVENT_ROW_COUNT: usize = 512;
 
 /// Any node of the network may send these, so none of them changes state.
 #[derive(Serialize, Deserialize)]
-pub enum PeerRequest {
+pub(crate) enum PeerRequest {
     Status,
     Logs(LogCursor),
     /// Answered with the `NetworkId` in effect, if that version is known to be committed.
@@ -41,7 +41,7 @@ pub enum PeerRequest {
 }
 
 /// Sends `request` to the relay `name` and decodes its reply.
-pub async fn query_peer<T: DeserializeOwned>(
+pub(crate) async fn query_peer<T: DeserializeOwned>(
     driver: &SharedDriver,
     name: &str,
     request: &PeerRequest,
@@ -53,7 +53,7 @@ pub async fn query_peer<T: DeserializeOwned>(
 }
 
 /// Sends `request` to `relay` and decodes its reply.
-pub async fn query_relay<T: DeserializeOwned>(
+pub(crate) async fn query_relay<T: DeserializeOwned>(
     driver: &SharedDriver,
     relay: RelayId,
     request: &PeerRequest,
@@ -68,7 +68,7 @@ pub async fn query_relay<T: DeserializeOwned>(
 }
 
 /// Answers the requests of other relays.
-pub async fn serve_peer_requests(driver: SharedDriver) -> anyhow::Result<()> {
+pub(crate) async fn serve_peer_requests(driver: SharedDriver) -> anyhow::Result<()> {
     let (sender, mut requests) = mpsc::channel::<(ReplyHandle, _)>(MAX_QUEUED_REQUEST_COUNT);
     driver.lock().peer_requests = Some(sender);
     while let Some((handle, request)) = requests.recv().await {

@@ -11,7 +11,7 @@ use findings::{Severity, check_host, check_pacing, check_speed};
 use crate::output::{print_json, print_table};
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Measure whether this host can keep a relay's schedule; run it before starting the relay
     Doctor {
         /// Cells a second to emit; `flatwire schedule` gives a relay's rate
@@ -26,7 +26,7 @@ pub enum Command {
     },
 }
 
-pub fn run_command(
+pub(crate) fn run_command(
     Command::Doctor { cells_per_second, duration_s, json }: Command,
 ) -> anyhow::Result<ExitCode> {
     eprintln!("Running the pacer on loopback for {duration_s} s.");

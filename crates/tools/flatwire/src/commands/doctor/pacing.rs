@@ -48,7 +48,7 @@ fn receive_cells(socket: &CellSocket, batch: &mut ReceiveBatch, capture: &mut Ca
 
 /// Emits at least `cells_per_second` with default settings, and returns the fraction of a core that
 /// an event loop would have, and a report for each link.
-pub fn measure_pacing(
+pub(crate) fn measure_pacing(
     cells_per_second: u32,
     duration: Duration,
 ) -> anyhow::Result<(PacerStatus, f64, Vec<CaptureReport>)> {

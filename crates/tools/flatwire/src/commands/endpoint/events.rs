@@ -11,7 +11,7 @@ use super::connection::RelayArguments;
 use crate::output::print_json;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// trips, admissions or changes
     stream: EventStream,
     /// Another relay to read, through the overlay
@@ -35,7 +35,7 @@ pub struct Arguments {
     connection: RelayArguments,
 }
 
-pub async fn export_events(arguments: Arguments) -> anyhow::Result<ExitCode> {
+pub(crate) async fn export_events(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { stream, name, state_directory, since, until, flow, json, connection } =
         arguments;
     if let Some(directory) = &state_directory {
