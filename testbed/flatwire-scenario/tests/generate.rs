@@ -1,9 +1,9 @@
 //! Properties of the reference load.
 
 use flatwire_admission::{PlanOptions, choose_schedules};
-use flatwire_model::{FlowClass, NS_PER_MS, NS_PER_S};
-use flatwire_scenario::generate::{GenerateOptions, generate_scenario};
-use flatwire_scenario::{Message, Scenario, create_forecast};
+use flatwire_model::{FlowClass, NS_PER_MS, NS_PER_S, Protection};
+use flatwire_scenario::generate::{GenerateOptions, Shape, generate_scenario};
+use flatwire_scenario::{Message, Scenario, create_forecast, resolve_protection};
 
 fn generate_grid(relay_count: usize, seed: u64) -> Scenario {
     generate_scenario(&GenerateOptions { relay_count, seed, ..Default::default() }).unwrap()
@@ -103,5 +103,22 @@ fn leak_blocks_precede_the_storm_and_carry_the_load_of_their_label() {
         let message_count =
             scenario.messages.iter().map(|message| message.time_ns).filter(is_in_block).count();
         assert_eq!((open_count, message_count > 300), (50 * usize::from(is_storm), is_storm));
+    }
+}
+
+#[test]
+fn rings_have_slow_lines_and_spurs_without_a_second_route() {
+    let options = GenerateOptions {
+        relay_count: 30,
+        shape: Shape::Rings,
+        flow_scale: 0.2,
+        ..Default::default()
+    };
+    let mut scenario = generate_scenario(&options).unwrap();
+    let leased = scenario.network.links.iter().filter(|link| !link.shared_risk_groups.is_empty());
+    assert!(leased.into_iter().all(|link| (2_000_000..=100_000_000).contains(&link.capacity_bps)));
+    resolve_protection(&scenario.network, &mut scenario.flows);
+    for protection in [Protection::None, Protection::Full] {
+        assert!(scenario.flows.iter().any(|flow| flow.spec.protection == protection));
     }
 }

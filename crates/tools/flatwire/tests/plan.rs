@@ -50,6 +50,30 @@ fn plan_names_the_limiting_link_and_its_upgrade() {
 }
 
 #[test]
+fn plan_from_a_previous_plan_keeps_its_circuits() {
+    let directory = tempfile::tempdir().unwrap();
+    write_inventory(directory.path(), 10);
+    let read = |name: &str| std::fs::read_to_string(directory.path().join(name)).unwrap();
+    let write_flows =
+        |text: &str| std::fs::write(directory.path().join("flows.csv"), text).unwrap();
+    let flows =
+        read("flows.csv").replace('\n', ",yes,\n").replacen(",yes,", ",standing,protection", 1);
+    write_flows(&flows);
+    run_flatwire(directory.path(), "plan . --output-directory first", 0);
+    write_flows(&(flows + "added,x,y,alarm,40,200,1,1,yes,none\n"));
+    let summary =
+        run_flatwire(directory.path(), "plan . --previous first --output-directory second", 0);
+    assert!(
+        summary.contains("alarm: 10 of 11 flows admitted with full protection, 1 on one route"),
+        "{summary}"
+    );
+    let (first, second) = (read("first/circuits.csv"), read("second/circuits.csv"));
+    let (added, kept): (Vec<_>, Vec<_>) = second.lines().partition(|row| row.starts_with("added,"));
+    assert_eq!((added.len(), kept.len()), (1, 1 + 2 * 11));
+    assert_eq!(kept, Vec::from_iter(first.lines()));
+}
+
+#[test]
 fn dry_run_accounts_for_the_whole_bound_or_names_the_refusal() {
     let directory = tempfile::tempdir().unwrap();
     write_inventory(directory.path(), 0);
@@ -76,4 +100,5 @@ fn admitted_flows_lie_between_the_baselines_and_the_lp_bound() {
     let get_ratio = |key| report[key].as_f64().unwrap();
     assert!(get_ratio("ratio_to_fifo") > 1.0 && get_ratio("ratio_to_wfq") > 1.0, "{report}");
     assert!(get_ratio("ratio_to_lp_bound") <= 1.0, "{report}");
+    assert!(get_ratio("planned_ratio_to_lp_bound") <= 1.0, "{report}");
 }

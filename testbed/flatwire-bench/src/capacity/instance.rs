@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use flatwire_admission::{
-    Ledger, Outages, RESERVED_PERCENT, Traffic, compute_delay_limit_ns, compute_hop_uncertainty_ns,
-    find_placement, fit_schedule,
+    FailureHeadroom, ForecastFlow, Ledger, Outages, PlanOptions, RESERVED_PERCENT, Traffic,
+    choose_schedules, compute_delay_limit_ns, compute_hop_uncertainty_ns, find_placement,
+    fit_schedule,
 };
 use flatwire_model::timing::HopTiming;
 use flatwire_model::{DirectedLinkId, FlowClass, FlowSpec, Leg, Network, Route, Schedule};
-use flatwire_scenario::generate::{GenerateError, GenerateOptions, generate_unsized_grid};
+use flatwire_scenario::generate::{GenerateError, GenerateOptions, Shape, generate_unsized_grid};
+use flatwire_scenario::resolve_protection;
 use rand::SeedableRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -30,6 +32,8 @@ pub enum CoverModel {
     Uneven,
     /// Rates follow the load on the fastest routes.
     Sized,
+    /// Rings with spurs, at the rates of the generator.
+    Rings,
 }
 
 pub(crate) struct Request {
@@ -56,10 +60,11 @@ pub(crate) struct Instance {
 
 impl Instance {
     /// Generates the grid and shuffles its trips and alarms.
-    pub fn generate(relay_count: usize, seed: u64) -> Result<Self, GenerateError> {
-        let options = GenerateOptions { relay_count, seed, ..GenerateOptions::default() };
+    pub fn generate(relay_count: usize, shape: Shape, seed: u64) -> Result<Self, GenerateError> {
+        let options = GenerateOptions { relay_count, shape, seed, ..GenerateOptions::default() };
         let (network, mut flows) = generate_unsized_grid(&options)?;
         flows.retain(|flow| flow.spec.class <= FlowClass::Alarm);
+        resolve_protection(&network, &mut flows);
         flows.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
         let offered_bytes = vec![0.0; network.iter_directions().len()];
         let mut instance = Self { network, requests: Vec::new(), offered_bytes };
@@ -116,9 +121,12 @@ impl Instance {
         candidates
     }
 
-    /// Sets the leased capacities so that their mean is `mean_bps`.
+    /// Sets the leased capacities so that their mean is `mean_bps`. Those of rings stay.
     pub fn assign_cover(&mut self, model: CoverModel, mean_bps: u64, seed: u64) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
+        if model == CoverModel::Rings {
+            return;
+        }
         let leased: Vec<_> =
             self.network.iter_directions().step_by(2).filter(|&id| self.is_leased(id)).collect();
         let get_load = |id: &DirectedLinkId| {
@@ -127,7 +135,7 @@ impl Instance {
         let mean_load = leased.iter().map(get_load).sum::<f64>() / leased.len() as f64;
         let draw_weight = |direction| match model {
             CoverModel::Uneven => *UNEVEN_WEIGHTS.choose(&mut random).expect("there are weights"),
-            CoverModel::Sized => get_load(direction) + mean_load / 4.0,
+            _ => get_load(direction) + mean_load / 4.0,
         };
         let weights: Vec<f64> = leased.iter().map(draw_weight).collect();
         let bps_per_weight = (mean_bps * leased.len() as u64) as f64 / weights.iter().sum::<f64>();
@@ -135,6 +143,23 @@ impl Instance {
             self.network.links[direction.to_link().to_index()].capacity_bps =
                 (weight * bps_per_weight) as u64;
         }
+    }
+
+    /// Counts the requests that `flatwire plan` admits as standing flows. Unlike the other schemes,
+    /// it knows them all in advance, but it puts trips first, lets the sites take turns, and fills
+    /// a line to 95%.
+    pub fn count_planned_flows(&self) -> usize {
+        let to_flow = |(index, request): (usize, &Request)| ForecastFlow {
+            name: index.to_string(),
+            spec: request.spec.clone(),
+            is_standing: true,
+            open_ns: 0,
+            close_ns: None,
+        };
+        let forecast = Vec::from_iter(self.requests.iter().enumerate().map(to_flow));
+        let options = PlanOptions { failure_headroom: FailureHeadroom::None, ..Default::default() };
+        let plan = choose_schedules(&self.network, &forecast, &options);
+        plan.map_or(0, |plan| plan.outcomes.iter().flatten().count())
     }
 
     pub fn is_leased(&self, direction: DirectedLinkId) -> bool {

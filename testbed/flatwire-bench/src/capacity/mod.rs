@@ -11,7 +11,7 @@ mod upper_bound;
 mod wfq;
 
 use flatwire_model::{NS_PER_US, Route};
-use flatwire_scenario::generate::GenerateError;
+use flatwire_scenario::generate::{GenerateError, Shape};
 use rayon::prelude::*;
 
 use self::edf::Experiment;
@@ -35,25 +35,26 @@ pub struct CapacityOptions {
     pub schemes: Vec<Scheme>,
 }
 
-/// Counts the flows that each scheme admits on each grid, under both cover models.
+/// Counts the flows that each scheme admits on each grid, under each cover model.
 pub fn measure_capacity(options: &CapacityOptions) -> Result<CapacityReport, GenerateError> {
-    let measure_grid = |seed| {
-        let mut instance = Instance::generate(options.relay_count, seed)?;
-        Ok([CoverModel::Uneven, CoverModel::Sized].map(|cover_model| {
-            instance.assign_cover(cover_model, options.mean_leased_bps, seed);
-            let count = |&scheme: &Scheme| (scheme, count_admitted_flows(&instance, scheme));
-            GridResult {
-                seed,
-                cover_model,
-                leased_bps: instance.sum_leased_bps(),
-                offered: instance.requests.len(),
-                admitted: options.schemes.par_iter().map(count).collect(),
-            }
-        }))
+    let measure_grid = |(seed, cover_model)| {
+        let shape = if cover_model == CoverModel::Rings { Shape::Rings } else { Shape::Mesh };
+        let mut instance = Instance::generate(options.relay_count, shape, seed)?;
+        instance.assign_cover(cover_model, options.mean_leased_bps, seed);
+        let count = |&scheme: &Scheme| (scheme, count_admitted_flows(&instance, scheme));
+        Ok(GridResult {
+            seed,
+            cover_model,
+            leased_bps: instance.sum_leased_bps(),
+            offered: instance.requests.len(),
+            admitted: options.schemes.par_iter().map(count).collect(),
+        })
     };
-    let grids: Result<Vec<_>, GenerateError> =
-        options.seeds.clone().into_par_iter().map(measure_grid).collect();
-    Ok(CapacityReport::new(grids?.into_flattened()))
+    let models = [CoverModel::Uneven, CoverModel::Sized, CoverModel::Rings];
+    let cases =
+        Vec::from_iter(options.seeds.clone().flat_map(|seed| models.map(|model| (seed, model))));
+    let grids: Result<Vec<_>, GenerateError> = cases.into_par_iter().map(measure_grid).collect();
+    Ok(CapacityReport::new(grids?))
 }
 
 fn count_admitted_flows(instance: &Instance, scheme: Scheme) -> usize {
@@ -72,6 +73,7 @@ fn count_admitted_flows(instance: &Instance, scheme: Scheme) -> usize {
         // Under overload, detours can cost more flows than they admit.
         Scheme::WfqWithPackingAndRouteChoice => count_wfq(true, true).max(count_wfq(true, false)),
         Scheme::Flatwire => count_edf(|run| run.count_flows(|_, _| {})),
+        Scheme::Planned => instance.count_planned_flows(),
         Scheme::Yardstick => count_edf(|run| run.count_yardstick_flows()),
         Scheme::LpBound => upper_bound::compute_lp_bound(instance),
         Scheme::FastestRoutesEqualBudgets => count_edf(|run| run.count_flows_with_equal_budgets()),

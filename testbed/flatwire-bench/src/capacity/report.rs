@@ -27,6 +27,8 @@ pub enum Scheme {
     TighterAllowances,
     MovedFlows,
     SharedReservations,
+    /// Standing circuits from the offline optimizer.
+    Planned,
     /// The same arrival order with the whole budget at every hop.
     Yardstick,
     LpBound,
@@ -34,12 +36,13 @@ pub enum Scheme {
 
 impl Scheme {
     /// The production scheme, the baselines and the limits.
-    pub const COMPARISONS: [Self; 7] = [
+    pub const COMPARISONS: [Self; 8] = [
         Self::FifoWithUniformCaps,
         Self::Fifo,
         Self::Wfq,
         Self::WfqWithPackingAndRouteChoice,
         Self::Flatwire,
+        Self::Planned,
         Self::Yardstick,
         Self::LpBound,
     ];
@@ -74,30 +77,36 @@ pub struct Ratios {
     pub ratio_to_wfq_with_packing_and_route_choice: f64,
     pub ratio_to_yardstick: f64,
     pub ratio_to_lp_bound: f64,
+    /// The same for standing circuits, where the other ratios are for online admission.
+    pub planned_ratio_to_lp_bound: f64,
 }
 
 /// The whole result. It displays as a table of means.
 #[derive(Clone, Debug, Serialize)]
 pub struct CapacityReport {
-    /// Over the grids of both cover models.
+    /// Over the uneven and the sized grids.
     #[serde(flatten)]
     pub overall: Ratios,
     pub uneven: Ratios,
     pub sized: Ratios,
+    pub rings: Ratios,
     pub grids: Vec<GridResult>,
 }
 
-/// Returns the mean of `get_count` over the grids of `model`, or over all grids for `None`.
+/// Returns the mean of `get_count` over the grids of `model`, or over all meshes for `None`.
 fn compute_mean(
     grids: &[GridResult],
     model: Option<CoverModel>,
     get_count: impl Fn(&GridResult) -> Option<&usize>,
 ) -> f64 {
-    let selected = grids.iter().filter(|grid| model.is_none_or(|model| grid.cover_model == model));
+    let selected = grids.iter().filter(|grid| {
+        model.map_or(grid.cover_model != CoverModel::Rings, |model| grid.cover_model == model)
+    });
     selected.clone().filter_map(get_count).sum::<usize>() as f64 / selected.count() as f64
 }
 
-const MODELS: [Option<CoverModel>; 3] = [Some(CoverModel::Uneven), Some(CoverModel::Sized), None];
+const MODELS: [Option<CoverModel>; 4] =
+    [Some(CoverModel::Uneven), Some(CoverModel::Sized), None, Some(CoverModel::Rings)];
 
 fn compute_ratio(grids: &[GridResult], model: Option<CoverModel>, scheme: Scheme) -> f64 {
     let [own, other] = [Scheme::Flatwire, scheme]
@@ -107,7 +116,7 @@ fn compute_ratio(grids: &[GridResult], model: Option<CoverModel>, scheme: Scheme
 
 impl CapacityReport {
     pub(crate) fn new(grids: Vec<GridResult>) -> Self {
-        let [uneven, sized, overall] = MODELS.map(|model| {
+        let [uneven, sized, overall, rings] = MODELS.map(|model| {
             let compute = |scheme| compute_ratio(&grids, model, scheme);
             Ratios {
                 ratio_to_fifo: compute(Scheme::Fifo),
@@ -118,9 +127,10 @@ impl CapacityReport {
                 ),
                 ratio_to_yardstick: compute(Scheme::Yardstick),
                 ratio_to_lp_bound: compute(Scheme::LpBound),
+                planned_ratio_to_lp_bound: compute(Scheme::LpBound) / compute(Scheme::Planned),
             }
         });
-        Self { overall, uneven, sized, grids }
+        Self { overall, uneven, sized, rings, grids }
     }
 }
 
@@ -131,7 +141,11 @@ impl fmt::Display for CapacityReport {
             formatter,
             "Mean flows admitted of {offered:.0} offered (flatwire's ratio to it)"
         )?;
-        writeln!(formatter, "{:30}{:>15}{:>15}{:>15}", "cover", "uneven", "sized", "both")?;
+        writeln!(
+            formatter,
+            "{:30}{:>15}{:>15}{:>15}{:>15}",
+            "cover", "uneven", "sized", "both", "rings"
+        )?;
         for scheme in self.grids.iter().take(1).flat_map(|grid| grid.admitted.keys()) {
             write!(formatter, "{:30}", format!("{scheme:?}"))?;
             for model in MODELS {

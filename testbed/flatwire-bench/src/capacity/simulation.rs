@@ -102,7 +102,7 @@ fn simulate_streams(links: &CellLinks, streams: &[Stream]) -> f64 {
 
 #[test]
 fn admitted_flows_keep_their_bounds_and_miss_them_on_slower_links() {
-    let mut instance = Instance::generate(40, 1).unwrap();
+    let mut instance = Instance::generate(40, flatwire_scenario::generate::Shape::Mesh, 1).unwrap();
     instance.assign_cover(CoverModel::Uneven, 3_000_000, 1);
     let mut links = CellLinks::new(&instance, 192, false);
     let caps_ns = crate::capacity::fifo::fit_caps_ns(&instance, &links, 0.75, 0.5, 16.0);

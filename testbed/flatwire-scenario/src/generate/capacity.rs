@@ -6,7 +6,7 @@ use rand::RngExt;
 
 use super::topology::PORT_CAPACITY_BPS;
 use super::{GenerateError, Random};
-use crate::{Flow, create_forecast};
+use crate::{Flow, create_forecast, resolve_protection};
 
 /// Rates that carriers lease: T1, E1, bonded E1, E3, DS3, STM-1, STM-4 and Ethernet services.
 const LEASED_RATES_KBPS: [u64; 13] = [
@@ -50,6 +50,17 @@ pub(super) fn size_links(
         }
     }
     Ok(unconstrained_plan)
+}
+
+/// Returns the plan for the permanent flows on the rates that `network` has.
+pub(super) fn plan_permanent_flows(
+    network: &Network,
+    flows: &[Flow],
+) -> Result<Plan, GenerateError> {
+    let mut flows =
+        Vec::from_iter(flows.iter().filter(|flow| flow.close_time_ns.is_none()).cloned());
+    resolve_protection(network, &mut flows);
+    Ok(choose_schedules(network, &create_forecast(&flows), &PlanOptions::default())?)
 }
 
 /// Returns whether `refusal` is for a home relay's processing time, which no link rate changes.

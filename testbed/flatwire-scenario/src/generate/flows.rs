@@ -8,7 +8,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::topology::{Grid, compute_distances};
-use super::{GenerateOptions, LONG_TRIP_HOP_COUNT, Random, STORM_FACTOR, scale_count};
+use super::{GenerateOptions, LONG_TRIP_HOP_COUNT, Random, STORM_FACTOR, Shape, scale_count};
 use crate::Flow;
 
 const REFERENCE_ENDPOINT_COUNT: usize = 12_000;
@@ -60,7 +60,10 @@ pub(super) fn generate_flows(
         random,
         site_distribution,
         nearest_centers: find_nearest_centers(grid),
-        long_trip_pairs: find_long_trip_pairs(grid, &sites),
+        long_trip_pairs: match options.shape {
+            Shape::Mesh => find_long_trip_pairs(grid, &sites),
+            Shape::Rings => Vec::new(),
+        },
         nearby_sites: find_nearby_sites(grid),
         sites,
     };
@@ -199,7 +202,7 @@ fn find_nearest_centers(grid: &Grid) -> Vec<usize> {
 
 impl FlowGenerator<'_> {
     fn draw_trip_pair(&mut self, index: usize) -> [EndpointId; 2] {
-        if index.is_multiple_of(10) {
+        if index.is_multiple_of(10) && !self.long_trip_pairs.is_empty() {
             return choose_item(&self.long_trip_pairs, self.random);
         }
         let source_site = self.random.sample(&self.site_distribution);
@@ -255,7 +258,7 @@ impl FlowGenerator<'_> {
         Flow {
             name: format!("{class}-{index}"),
             spec: self.draw_spec(class, index),
-            has_explicit_protection: true,
+            has_explicit_protection: self.options.shape == Shape::Mesh,
             open_time_ns: 0,
             is_standing: true,
             close_time_ns: None,

@@ -5,6 +5,7 @@ mod capacity;
 mod flows;
 mod hosts;
 mod messages;
+mod rings;
 mod topology;
 
 use std::ops::Range;
@@ -31,12 +32,25 @@ const MAX_TRANSIENT_FLOW_COUNT: f64 = 1e7;
 
 type Random = rand_chacha::ChaCha8Rng;
 
+/// The topology of a generated grid.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Shape {
+    /// Two or three disjoint planes, on lines that are sized to the load
+    #[default]
+    Mesh,
+    /// Rings with spurs, on lines of 2 to 100 Mbit/s that do not hold every flow
+    Rings,
+}
+
 /// The parameters of a generated scenario. Equal options give equal scenarios.
 #[derive(Clone, Debug, clap::Args)]
 pub struct GenerateOptions {
     /// Number of relays, 6 to 2000; 18 or more give 8-hop trips
     #[arg(long = "relays", value_name = "N", default_value_t = Self::default().relay_count)]
     pub relay_count: usize,
+    /// Topology of the grid
+    #[arg(long, value_enum, default_value_t)]
+    pub shape: Shape,
     /// Seed of the random number generator
     #[arg(long, default_value_t = Self::default().seed)]
     pub seed: u64,
@@ -67,6 +81,7 @@ impl Default for GenerateOptions {
     fn default() -> Self {
         Self {
             relay_count: 24,
+            shape: Shape::default(),
             seed: 1,
             duration_s: 20.0,
             flow_scale: 1.0,
@@ -112,6 +127,13 @@ impl GenerateOptions {
         check_range("setups_per_second * duration_s", setup_count, 0.0, MAX_TRANSIENT_FLOW_COUNT)
     }
 
+    fn generate_grid(&self, random: &mut Random) -> topology::Grid {
+        match self.shape {
+            Shape::Mesh => topology::generate_grid(self.relay_count, random),
+            Shape::Rings => rings::generate_rings(self.relay_count, random),
+        }
+    }
+
     fn get_setup_rate(&self) -> u32 {
         self.setups_per_second.unwrap_or(scale_count(2_000, self.relay_count) as u32)
     }
@@ -132,20 +154,21 @@ fn scale_count(reference_count: usize, relay_count: usize) -> usize {
     (reference_count * relay_count).div_ceil(REFERENCE_RELAY_COUNT)
 }
 
-/// Generates only the grid and its permanent flows. Every link has the capacity of a gigabit port.
+/// Generates only the grid and its permanent flows. Every link of a mesh has the capacity of a
+/// gigabit port.
 pub fn generate_unsized_grid(
     options: &GenerateOptions,
 ) -> Result<(Network, Vec<Flow>), GenerateError> {
     options.validate()?;
     let mut random = Random::seed_from_u64(options.seed);
-    let mut grid = topology::generate_grid(options.relay_count, &mut random);
+    let mut grid = options.generate_grid(&mut random);
     let flows = flows::generate_flows(&mut grid, options, 0..0, &mut random);
     hosts::size_hosts(&mut grid.network, &flows);
     Ok((grid.network, flows))
 }
 
-/// Generates a scenario whose links admit every trip and alarm with full protection. In the
-/// middle of its storm, the relay that carries the most flows crashes.
+/// Generates a scenario. The links of a mesh admit every trip and alarm with full protection. In
+/// the middle of its storm, the relay that carries the most flows crashes.
 pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario, GenerateError> {
     options.validate()?;
     let mut random = Random::seed_from_u64(options.seed);
@@ -158,7 +181,7 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario, Generate
         storm_end_s: lead_s + options.duration_s * 4.0 / 5.0,
         leak_blocks: blocks.iter().map(|block| block.is_storm).collect(),
     };
-    let mut grid = topology::generate_grid(options.relay_count, &mut random);
+    let mut grid = options.generate_grid(&mut random);
     let mut flows = flows::generate_flows(&mut grid, options, manifest.storm_ns(), &mut random);
     let templates =
         Vec::from_iter(flows.iter().filter(|flow| flow.close_time_ns.is_some()).cloned());
@@ -170,7 +193,10 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario, Generate
     let mut network = grid.network;
     network.policy = Policy::allow_all();
     hosts::size_hosts(&mut network, &flows);
-    let plan = capacity::size_links(&mut network, &flows, &mut random)?;
+    let plan = match options.shape {
+        Shape::Mesh => capacity::size_links(&mut network, &flows, &mut random)?,
+        Shape::Rings => capacity::plan_permanent_flows(&network, &flows)?,
+    };
     Ok(Scenario {
         loss_rates: vec![options.loss_rate; network.links.len()],
         messages: messages::generate_messages(

@@ -36,12 +36,15 @@ pub(super) struct Grid {
     /// The backbone consists of the sites with an index below this count, in order.
     pub backbone_site_count: usize,
     /// Three where the relay count allows, so that protection can be restored after a crash.
-    plane_count: usize,
+    pub plane_count: usize,
+}
+
+pub(super) fn count_sites(relay_count: usize) -> usize {
+    scale_count(REFERENCE_SITE_COUNT, relay_count).max(MIN_SITE_COUNT).min(relay_count / 2)
 }
 
 pub(super) fn generate_grid(relay_count: usize, random: &mut Random) -> Grid {
-    let site_count =
-        scale_count(REFERENCE_SITE_COUNT, relay_count).max(MIN_SITE_COUNT).min(relay_count / 2);
+    let site_count = count_sites(relay_count);
     let mut grid = Grid {
         backbone_site_count: site_count.min(LONG_TRIP_HOP_COUNT + 1),
         plane_count: (relay_count / site_count).min(3),
@@ -52,8 +55,7 @@ pub(super) fn generate_grid(relay_count: usize, random: &mut Random) -> Grid {
         grid.connect_plane(plane, random);
     }
     grid.add_cross_links(random);
-    grid.add_access_relays(relay_count, random);
-    flatwire_inventory::add_planners(&mut grid.network).expect("each site has relays");
+    grid.complete_sites(relay_count, random);
     grid
 }
 
@@ -104,7 +106,7 @@ impl Grid {
         }
     }
 
-    fn add_site(&mut self, is_control_center: bool, x_km: f64, y_km: f64) {
+    pub fn add_site(&mut self, is_control_center: bool, x_km: f64, y_km: f64) {
         let index = self.site_relays.len();
         let name = format!("{}{index:02}", if is_control_center { "cc" } else { "sub" });
         let site = Site { name, is_control_center, x_km: x_km.round(), y_km: y_km.round() };
@@ -138,7 +140,7 @@ impl Grid {
         (first.x_km - second.x_km).hypot(first.y_km - second.y_km)
     }
 
-    fn create_leased_link(
+    pub fn create_leased_link(
         &self,
         relays: [RelayId; 2],
         conduit: String,
@@ -243,7 +245,8 @@ impl Grid {
         (west[a] + east[b]).min(west[b] + east[a]) + 1 < hop_count as u64
     }
 
-    fn add_access_relays(&mut self, relay_count: usize, random: &mut Random) {
+    /// Adds access relays until there are `relay_count` relays, and the planners.
+    pub fn complete_sites(&mut self, relay_count: usize, random: &mut Random) {
         let sites = self.network.sites.iter().enumerate();
         let weights: Vec<(usize, f64)> = sites
             .map(|(index, site)| {
@@ -258,6 +261,7 @@ impl Grid {
                 self.add_relay(site);
             }
         }
+        flatwire_inventory::add_planners(&mut self.network).expect("each site has relays");
     }
 }
 

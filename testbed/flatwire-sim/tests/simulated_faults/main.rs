@@ -6,6 +6,7 @@ mod copies;
 mod grid;
 mod links;
 mod planners;
+mod plans;
 mod planted;
 mod relays;
 mod results;

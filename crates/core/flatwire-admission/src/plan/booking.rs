@@ -150,7 +150,8 @@ impl Optimizer<'_> {
             Ok(legs) => return Ok(legs),
             Err(refusal) => refusal,
         };
-        if *failed_search_count < MAX_FAILED_SEARCH_COUNT || flow.is_trip() {
+        if !flow.has_margin() && (*failed_search_count < MAX_FAILED_SEARCH_COUNT || flow.is_trip())
+        {
             match search_placement(ledger, &Outages::default(), flow.spec) {
                 Some(placement) => return book_legs(ledger, flow, placement.legs),
                 None => *failed_search_count += 1,

@@ -111,13 +111,19 @@ impl FlowState<'_> {
         }
     }
 
+    /// Returns whether its room is planned for less than its bound.
+    pub fn has_margin(&self) -> bool {
+        self.traffic.bound_ns < Traffic::new(self.spec, 1).bound_ns
+    }
+
     pub fn compute_burst_bytes(&self) -> u64 {
         self.traffic.count_records(0) * self.traffic.body_bytes as u64
     }
 
     /// Starts from the routes of an earlier plan, and keeps them where possible.
     pub fn pin_routes(&mut self, legs: &[Leg], replacements: &[Replacement]) {
-        self.is_kept = true;
+        // An online trip has shown its margin by getting these routes.
+        (self.is_kept, self.traffic) = (true, Traffic::new(self.spec, 1));
         for (leg_index, (state, leg)) in self.legs.iter_mut().zip(legs).enumerate() {
             state.replace_routes(self.spec, leg.routes.clone());
             state.is_pinned = true;

@@ -27,6 +27,7 @@ use crate::link::Share;
 const BATCH_COUNT: usize = 256;
 /// Waking threads costs more than fitting this many legs.
 const MIN_TASK_SIZE: usize = 6;
+pub(super) const DEFAULT_SLOT_MARGIN: f64 = 1.02;
 /// The most times that slots grow after the last sweep.
 const MAX_SETTLING_COUNT: usize = 12;
 /// The most choices of one leg.
@@ -91,7 +92,7 @@ impl<'a> Optimizer<'a> {
             network: problem.network.clone(),
             links,
             flows,
-            slot_margin: 1.02,
+            slot_margin: DEFAULT_SLOT_MARGIN,
             retired_indices: BTreeSet::new(),
             trip_wait_share,
             random: ChaCha8Rng::seed_from_u64(0),

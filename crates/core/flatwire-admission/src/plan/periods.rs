@@ -12,7 +12,7 @@ use super::slots::{SlotRule, compute_slot_limit_bytes, create_schedule, size_sch
 use super::{PlanError, PlanOptions};
 
 /// Small hosts spend a large part of a core on waking more often than this.
-const BASE_PERIOD_US: u32 = 1_000;
+pub(super) const BASE_PERIOD_US: u32 = 1_000;
 /// The shortest period, and the step of all periods that are not multiples of the base period.
 pub(super) const PERIOD_STEP_US: u32 = 250;
 const MAX_PERIOD_US: u32 = 50_000;

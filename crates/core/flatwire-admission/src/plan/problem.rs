@@ -14,10 +14,15 @@ use super::slots::SlotRule;
 use super::transition::PreviousCircuit;
 use super::{ForecastFlow, PlanOptions, Progress, ScheduleOrigin};
 use crate::demand::Traffic;
+use crate::link::Share;
 use crate::topology::is_leased;
 
 /// The cost of cover inside a site, relative to leased cover. It takes only processing time.
 const SITE_WEIGHT: f64 = 0.35;
+
+/// The room for an online trip with a burst is planned without this fraction of its slack, since
+/// the online search divides the slack less well and may find other flows there first.
+const ONLINE_TRIP_MARGIN_DIVISOR: u64 = 10;
 
 #[derive(Clone)]
 pub(super) struct Problem<'a> {
@@ -100,7 +105,7 @@ impl<'a> Problem<'a> {
     pub fn create_flow(&self, forecast_index: usize, role: Role) -> FlowState<'a> {
         let spec = &self.forecast[forecast_index].spec;
         let legs = spec.destinations.iter().zip(&self.choices[forecast_index]);
-        FlowState {
+        let mut flow = FlowState {
             forecast_index,
             spec,
             traffic: Traffic::new(spec, 1),
@@ -109,7 +114,16 @@ impl<'a> Problem<'a> {
             is_kept: role != Role::Margin && self.kept_indices.contains(&forecast_index),
             is_active: true,
             legs: legs.map(|(&id, choices)| LegState::new(id, choices.clone())).collect(),
+        };
+        if flow.is_trip() && flow.get_share() == Share::Unreserved {
+            let choice = flow.legs[0].get_choice();
+            let slacks_ns = choice.iter().map(|path| {
+                self.finder.compute_leg_slack_ns(&path.directions, choice, flow.traffic.bound_ns)
+            });
+            flow.traffic.bound_ns -=
+                slacks_ns.min().unwrap_or_default() / ONLINE_TRIP_MARGIN_DIVISOR;
         }
+        flow
     }
 
     /// Lists the standing flows, pinned to their previous circuits, and the room for online flows.

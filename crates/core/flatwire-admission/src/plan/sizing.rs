@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 
+use flatwire_model::budget::BUDGET_GRID_NS;
 use flatwire_model::timing::HopTiming;
 use flatwire_model::{
-    DirectedLinkId, MAX_BLOCKING_BYTES, MAX_RECORD_BYTES, Network, Relay, Schedule,
+    DirectedLinkId, MAX_BLOCKING_BYTES, MAX_RECORD_BYTES, NS_PER_S, Network, Relay, Schedule,
     compute_record_bytes,
 };
 use rayon::prelude::*;
 
 use super::link_model::LinkModel;
 use super::load::RATE_COLUMN;
-use super::optimizer::Optimizer;
+use super::optimizer::{DEFAULT_SLOT_MARGIN, Optimizer};
 use super::periods::list_live_ports;
 use super::slots::{
     MAX_CELL_PAYLOAD_BYTES, MIN_SLOT_BYTES, SlotRule, compute_guaranteed_rate,
-    compute_slot_limit_bytes, create_schedule, find_slot_bytes, size_schedule,
+    compute_slot_limit_bytes, create_schedule, find_slot_bytes, fit_schedule, size_schedule,
 };
 use crate::bound::compute_hop_uncertainty_ns;
 use crate::ledger::Ledger;
@@ -123,14 +124,80 @@ impl Optimizer<'_> {
         }
         for (id, link) in self.network.iter_directions().zip(&mut self.links) {
             let (rule, needed_rate) = (self.rules[id.to_index()], needed_rates[id.to_index()]);
-            if may_shrink || needed_rate > compute_guaranteed_rate(link.schedule) {
+            // A schedule in use changes only once half of its reserve is gone.
+            let sufficient = rule.get_least_schedule().filter(|&least| {
+                self.slot_margin <= DEFAULT_SLOT_MARGIN
+                    && needed_rate
+                        <= compute_guaranteed_rate(least) * (1.0 + link.reserve_ratio / 2.0)
+            });
+            if let Some(schedule) = sufficient {
+                link.schedule = schedule;
+            } else if may_shrink || needed_rate > compute_guaranteed_rate(link.schedule) {
                 let rate = (needed_rate * self.slot_margin).max(link.min_rate);
                 let sized = size_schedule(link.schedule.period_us, rate, link.max_slot_bytes);
                 link.schedule = rule.constrain_schedule(sized);
             }
+        }
+        self.limit_serialization();
+        for (id, link) in self.network.iter_directions().zip(&mut self.links) {
             self.network.set_schedule(id, link.schedule);
             link.fixed_delay_ns = HopTiming::new(&self.network, id).total_ns();
             link.uncertainty_ns = compute_hop_uncertainty_ns(&self.network, id);
+        }
+    }
+
+    /// Cuts the slots of a trip's path in proportion, if their serialization would leave it less
+    /// than one period a hop.
+    fn limit_serialization(&mut self) {
+        let mut limits_bytes = vec![u64::MAX; self.links.len()];
+        for flow in self.flows.iter().filter(|flow| flow.is_active && flow.is_trip()) {
+            for (leg, path) in flow
+                .legs
+                .iter()
+                .flat_map(|leg| leg.get_choice().iter().map(move |path| (leg, path)))
+            {
+                let links = path.directions.iter().map(|&id| (id, &self.links[id.to_index()]));
+                let least_ns: u64 =
+                    links.clone().map(|(_, link)| BUDGET_GRID_NS[link.budget_indices[0]]).sum();
+                let slack_ns = self.problem.finder.compute_leg_slack_ns(
+                    &path.directions,
+                    leg.get_choice(),
+                    flow.traffic.bound_ns,
+                );
+                let compute_serialization_ns = |(id, link): (DirectedLinkId, &LinkModel)| {
+                    (link.schedule.slot_wire_bits() * NS_PER_S)
+                        .div_ceil(self.network.get_link(id).capacity_bps)
+                };
+                let serialization_ns: u64 = links.clone().map(compute_serialization_ns).sum();
+                if slack_ns >= least_ns + serialization_ns {
+                    continue;
+                }
+                let factor = slack_ns.saturating_sub(least_ns) as f64 / serialization_ns as f64;
+                let cut_slot = |(id, link): (DirectedLinkId, &LinkModel)| {
+                    let wire_bps = (link.schedule.wire_bps() as f64 * factor) as u64;
+                    let schedule = fit_schedule(link.schedule.period_us, wire_bps)?;
+                    let record_bytes =
+                        compute_record_bytes(flow.traffic.body_bytes, path.directions.len());
+                    (schedule.slot_guaranteed_bytes() >= record_bytes as u64)
+                        .then(|| (id.to_index(), schedule.slot_payload_bytes()))
+                };
+                // Slots that are too small for the trip's record would not save it.
+                for (index, bytes) in
+                    links.map(cut_slot).collect::<Option<Vec<_>>>().unwrap_or_default()
+                {
+                    limits_bytes[index] = limits_bytes[index].min(bytes);
+                }
+            }
+        }
+        for ((link, rule), limit_bytes) in self.links.iter_mut().zip(&self.rules).zip(limits_bytes)
+        {
+            if limit_bytes < link.schedule.slot_payload_bytes() {
+                link.schedule =
+                    rule.constrain_schedule(create_schedule(link.schedule.period_us, limit_bytes));
+                link.max_slot_bytes = link.schedule.slot_payload_bytes();
+                link.max_rate = compute_guaranteed_rate(link.schedule);
+                link.min_rate = link.min_rate.min(link.max_rate * MAX_UNBOOKED_FRACTION);
+            }
         }
     }
 

@@ -84,7 +84,11 @@ impl Solution {
         self.iter_refused().next().is_none()
     }
 
-    pub fn count_missing_replacements(&self) -> usize {
+    pub fn is_complete(&self) -> bool {
+        self.admits_all() && self.count_missing_replacements() == 0
+    }
+
+    fn count_missing_replacements(&self) -> usize {
         self.gaps.iter().map(|gap| gap.capacity_limited_count).sum()
     }
 

@@ -1,25 +1,27 @@
 //! Runs the optimizer until every flow is admitted, or keeps the best of a limited number of tries.
 
-use flatwire_model::{DirectedLinkId, FlowClass};
+use flatwire_model::{DirectedLinkId, FlowClass, Network};
 
 use super::booking::Booking;
 use super::flows::{FlowState, Role, sort_by_priority};
 use super::hop_cost::Norm;
 use super::online::select_peak_flows;
-use super::optimizer::{Optimizer, Sweep};
-use super::periods::MAX_WAIT_SHARE;
+use super::optimizer::{DEFAULT_SLOT_MARGIN, Optimizer, Sweep};
+use super::periods::{BASE_PERIOD_US, MAX_WAIT_SHARE};
 use super::problem::Problem;
 use super::slots::SlotRule;
 use super::solution::Solution;
-use super::{Plan, PlanError, ScheduleOrigin};
+use super::{Plan, PlanError, PlanOptions, ScheduleOrigin};
 
 /// The norm of each sweep of the first round. A low one lets loads move far, a high one is exact.
 const FIRST_NORMS: [u32; 7] = [8, 8, 16, 16, 32, 64, 128];
 const LATER_NORMS: [u32; 4] = [16, 32, 64, 128];
 /// The slot margins of the later rounds, in turn. The large ones leave room for refused flows.
-const LATER_SLOT_MARGINS: [f64; 4] = [1.02, 1.25, 1.02, 1e3];
-/// The later rounds of one try may together refit about this many flows.
-const LATER_FLOW_COUNT: usize = 40_000;
+const LATER_SLOT_MARGINS: [f64; 4] = [DEFAULT_SLOT_MARGIN, 1.25, DEFAULT_SLOT_MARGIN, 1e3];
+/// The most later rounds of one try, for small and for other forecasts.
+const ROUND_COUNTS: [usize; 2] = [16, 3];
+/// With fewer flows than this, each refusal is worth further tries with other periods.
+const SMALL_FLOW_COUNT: usize = 100;
 /// The parts of their slack that the slot waits of trips may take, in the order of the tries.
 const TRIP_WAIT_SHARES: [f64; 3] = [MAX_WAIT_SHARE, 0.4, 0.15];
 /// How far slots may grow toward their limits around kept circuits, in the order of the tries.
@@ -58,27 +60,52 @@ impl<'a> Problem<'a> {
     /// Returns the best plan. Unless `is_thorough`, it stops after the first booking, and what it
     /// admits is a lower limit of what the thorough search does.
     pub fn find_plan(&'a self, is_thorough: bool) -> Result<Plan, PlanError> {
+        let solution = self.find_solution(is_thorough)?;
+        let is_short = |network: &Network, id| network.get_schedule(id).period_us < BASE_PERIOD_US;
+        let rules = self.list_rules(SlotRule::Fixed);
+        let is_new = |id: DirectedLinkId| {
+            rules[id.to_index()] == SlotRule::Free || !is_short(self.network, id)
+        };
+        let short_ids = Vec::from_iter(
+            self.network.iter_directions().filter(|&id| is_short(&solution.network, id)),
+        );
+        if !short_ids.is_empty() && short_ids.into_iter().all(is_new) {
+            // A period below the base period can double a small host's load, so it must admit more.
+            let options = PlanOptions { min_period_us: BASE_PERIOD_US, ..self.options.clone() };
+            let slower =
+                Problem { options: &options, ..self.clone() }.find_solution(is_thorough)?;
+            if slower.admissions >= solution.admissions {
+                return Ok(slower.into_plan(self));
+            }
+        }
+        Ok(solution.into_plan(self))
+    }
+
+    fn find_solution(&'a self, is_thorough: bool) -> Result<Solution, PlanError> {
         let flows = self.list_flows();
         let attempt =
             Attempt { trip_wait_share: MAX_WAIT_SHARE, is_thorough, has_only_trips: false };
-        let has_previous = self.options.schedule_origins.contains(&ScheduleOrigin::Previous)
-            || flows.iter().any(|flow| flow.is_kept);
-        let solution = if has_previous {
-            let unchanged = self.solve(
-                flows.clone(),
-                self.list_rules(SlotRule::Fixed),
-                Attempt { is_thorough: false, ..attempt },
-            )?;
-            if unchanged.admits_all() && unchanged.count_missing_replacements() == 0 {
-                unchanged
-            } else {
-                let rules = self.list_rules(|from| SlotRule::Grow { from, growth: 1.0 });
-                self.solve_around_kept(flows, &rules, unchanged, attempt)?
-            }
-        } else {
-            self.solve_trips_first(flows, attempt)?
-        };
-        Ok(solution.into_plan(self))
+        if !self.options.schedule_origins.contains(&ScheduleOrigin::Previous)
+            && self.kept_indices.is_empty()
+        {
+            return self.solve_trips_first(flows, attempt);
+        }
+        let fixed_rules = self.list_rules(SlotRule::Fixed);
+        let growing_rules = self.list_rules(|from| SlotRule::Grow { from, growth: 1.0 });
+        // Previous schedules include room for the online flows. A replay shows whether it suffices.
+        let has_room = !fixed_rules.contains(&SlotRule::Free);
+        let placed = Vec::from_iter(
+            flows.iter().filter(|flow| !has_room || flow.role == Role::Standing).cloned(),
+        );
+        let brief = Attempt { is_thorough: false, ..attempt };
+        let mut best = self.solve(placed.clone(), fixed_rules, brief)?;
+        if !best.is_complete() {
+            best = best.select_better(self.solve(placed, growing_rules.clone(), brief)?);
+        }
+        if best.admits_all() {
+            return Ok(best);
+        }
+        self.solve_around_kept(flows, &growing_rules, best, attempt)
     }
 
     /// If a trip is refused, plans the trips alone, and then the other flows around them.
@@ -88,25 +115,40 @@ impl<'a> Problem<'a> {
         attempt: Attempt,
     ) -> Result<Solution, PlanError> {
         let rules = self.list_rules(|_| SlotRule::Free);
-        let best = self.solve(flows.clone(), rules.clone(), attempt)?;
+        let mut best = self.solve(flows.clone(), rules.clone(), attempt)?;
+        for trip_wait_share in TRIP_WAIT_SHARES.into_iter().skip(1) {
+            if attempt.is_thorough && flows.len() < SMALL_FLOW_COUNT && !best.admits_all() {
+                let next = self.solve(
+                    flows.clone(),
+                    rules.clone(),
+                    Attempt { trip_wait_share, ..attempt },
+                )?;
+                best = if next.admissions > best.admissions { next } else { best };
+            }
+        }
         let trips = Vec::from_iter(flows.iter().filter(|flow| flow.is_trip()).cloned());
         let indices = self.iter_routable(true).chain(self.iter_routable(false));
         let trip_count =
             indices.filter(|&i| self.forecast[i].spec.class == FlowClass::Trip).count();
-        if best.admissions.trip_count == trip_count || !attempt.is_thorough {
+        // Trips that have shown their margin alone may leave it to the other flows.
+        let shares_margins =
+            flows.len() < SMALL_FLOW_COUNT && trips.iter().any(FlowState::has_margin);
+        let least_count = best.admissions.trip_count + usize::from(!shares_margins);
+        if least_count > trip_count || best.admits_all() || !attempt.is_thorough {
             return Ok(best);
         }
         let mut improved: Option<(Solution, f64)> = None;
         for trip_wait_share in TRIP_WAIT_SHARES {
-            let known =
-                improved.as_ref().map_or(&best, |improved| &improved.0).admissions.trip_count;
-            if known < trip_count {
+            let goal = improved
+                .as_ref()
+                .map_or(least_count.max(1), |improved| improved.0.admissions.trip_count + 1);
+            if goal <= trip_count {
                 let next = self.solve(
                     trips.clone(),
                     rules.clone(),
                     Attempt { trip_wait_share, has_only_trips: true, ..attempt },
                 )?;
-                if next.admissions.trip_count > known {
+                if next.admissions.trip_count >= goal {
                     improved = Some((next, trip_wait_share));
                 }
             }
@@ -168,8 +210,14 @@ impl<'a> Problem<'a> {
             return Ok(best);
         }
         flows.iter_mut().flat_map(|flow| &mut flow.legs).for_each(|leg| leg.is_pinned = false);
-        let anew = self.solve(flows, map_rules(&|_| SlotRule::Free), attempt)?;
-        Ok(if anew.admissions > best.admissions { anew } else { best })
+        let mut wait_shares = vec![attempt.trip_wait_share, MAX_WAIT_SHARE];
+        wait_shares.dedup();
+        for trip_wait_share in wait_shares {
+            let attempt = Attempt { trip_wait_share, ..attempt };
+            let anew = self.solve(flows.clone(), map_rules(&|_| SlotRule::Free), attempt)?;
+            best = if anew.admissions > best.admissions { anew } else { best };
+        }
+        Ok(best)
     }
 
     /// Optimizes for all `flows`. While some are refused, later rounds optimize for those that
@@ -180,13 +228,14 @@ impl<'a> Problem<'a> {
         rules: Vec<SlotRule>,
         attempt: Attempt,
     ) -> Result<Solution, PlanError> {
-        let round_count = (LATER_FLOW_COUNT / flows.len().max(1)).clamp(3, 16);
+        let round_count = ROUND_COUNTS[usize::from(flows.len() >= SMALL_FLOW_COUNT)];
         let is_trip = |index: &usize| self.forecast[*index].spec.class == FlowClass::Trip;
         let mut online_indices = Vec::from_iter(self.iter_routable(false));
         online_indices.retain(|index| is_trip(index) || !attempt.has_only_trips);
         online_indices.sort_by_key(|index| {
             (self.forecast[*index].open_ns, !self.kept_indices.contains(index), !is_trip(index))
         });
+        let has_placeholders = flows.iter().any(|flow| flow.role == Role::Online);
         let flows = sort_by_priority(self.network, flows);
         let mut optimizer = Optimizer::new(self, flows, rules, attempt.trip_wait_share)?;
         let mut sweeps = create_sweeps(&FIRST_NORMS, 2, true);
@@ -200,7 +249,7 @@ impl<'a> Problem<'a> {
                 (solution.admits_all(), solution.bookings.iter().any(is_short));
             let refused = select_peak_flows(self.network, self.forecast, solution.iter_refused());
             best = best.into_iter().chain([solution]).reduce(Solution::select_better);
-            if admits_all || (lacks_capacity && !attempt.is_thorough) {
+            if admits_all || ((lacks_capacity || !has_placeholders) && !attempt.is_thorough) {
                 break;
             }
             if lacks_capacity {

@@ -11,10 +11,13 @@ use super::{ForecastFlow, Plan, PlanError, PlanOptions, is_link_limit};
 
 /// A rate at which no line limits a plan.
 const UNLIMITED_BPS: u64 = 100_000_000_000;
+const TOLERATED_LOSS_PERCENT: usize = 5;
 const RATE_STEP_BPS: u64 = 100_000;
 /// The multiples of its cover on unlimited lines that a line is given, in the order of the tries.
 /// The large ones serve trips that lack the time to serialize a slot.
-const COVER_FACTORS: [f64; 10] = [0.7, 0.85, 1.0, 1.2, 1.5, 2.0, 3.0, 5.0, 10.0, 30.0];
+const COVER_FACTORS: [f64; 10] = [0.8, 1.0, 1.15, 1.35, 1.6, 2.0, 3.0, 5.0, 10.0, 30.0];
+/// From this many flows on, only every second factor is tried.
+const LARGE_FLOW_COUNT: usize = 3_000;
 /// The parts of its upgrade that a line tries to do without, in the order of the tries.
 const REDUCTIONS: [f64; 4] = [1.0, 0.3, 0.15, 0.07];
 /// The tries that lower the rates may together plan about this many flows.
@@ -36,6 +39,8 @@ struct Search<'a> {
     problem: Problem<'a>,
     /// The plan on unlimited lines.
     ideal: Plan,
+    /// The numbers of trips and of all flows that advice must admit.
+    target_counts: [usize; 2],
 }
 
 fn count_missing_replacements(plan: &Plan) -> usize {
@@ -69,11 +74,20 @@ impl Problem<'_> {
 
 impl Search<'_> {
     fn is_enough(&self, plan: &Plan, has_headroom: bool) -> bool {
-        let [counts, ideal_counts] =
-            [plan, &self.ideal].map(|plan| self.problem.count_admitted(plan));
-        counts.into_iter().zip(ideal_counts).all(|(count, ideal_count)| count >= ideal_count)
-            && (!has_headroom
+        let mut counts = self.problem.count_admitted(plan).into_iter().zip(self.target_counts);
+        // A plan that refuses flows even on unlimited lines has no headroom to aim for.
+        let needs_headroom = has_headroom && !self.problem.has_link_refusal(&self.ideal);
+        counts.all(|(count, target_count)| count >= target_count)
+            && (!needs_headroom
                 || count_missing_replacements(plan) <= count_missing_replacements(&self.ideal))
+    }
+
+    fn is_better(&self, plan: &Plan, other: &Plan, has_headroom: bool) -> bool {
+        let [rank, other_rank] = [plan, other].map(|plan| {
+            let missing_count = if has_headroom { count_missing_replacements(plan) } else { 0 };
+            (self.problem.count_admitted(plan), std::cmp::Reverse(missing_count))
+        });
+        rank > other_rank
     }
 
     /// Returns a plan for `rates_bps`. If it is enough, it is the one that the user would get.
@@ -109,29 +123,36 @@ impl Search<'_> {
             .collect()
     }
 
-    /// Raises the rates of `plan` until they are enough, and then lowers them line by line.
-    fn upgrade_plan(&self, mut plan: Plan, has_headroom: bool) -> Result<Plan, PlanError> {
-        let least_bps = list_rates_bps(&plan.network);
-        let mut rates_bps = least_bps.clone();
-        for factor in COVER_FACTORS.into_iter().map(Some).chain([None]) {
-            if self.is_enough(&plan, has_headroom) {
+    /// Raises the rates of `plan` until they are enough, and then lowers them line by line. If no
+    /// rates are enough, returns the plan that admits the most.
+    fn upgrade_plan(&self, mut best: Plan, has_headroom: bool) -> Result<Plan, PlanError> {
+        let least_bps = list_rates_bps(&best.network);
+        let (mut rates_bps, mut suspects) =
+            (least_bps.clone(), self.list_suspects(&best, has_headroom));
+        let step = if self.problem.forecast.len() < LARGE_FLOW_COUNT { 1 } else { 2 };
+        for factor in COVER_FACTORS.into_iter().skip(step - 1).step_by(step) {
+            if self.is_enough(&best, has_headroom) {
                 break;
             }
-            let Some(factor) = factor else {
-                plan = self.ideal.clone();
-                break;
-            };
             let old_bps = rates_bps.clone();
-            for index in self.list_suspects(&plan, has_headroom) {
+            for &index in &suspects {
                 let cover_bps = self.ideal.network.links[index].schedules.map(|s| s.wire_bps());
                 let needed_bps = cover_bps[0].max(cover_bps[1]) * 100 / MAX_CAPACITY_PERCENT;
                 rates_bps[index] = rates_bps[index].max(round_rate_bps(factor * needed_bps as f64));
             }
             if rates_bps != old_bps {
-                plan = self.try_rates(&rates_bps, has_headroom)?;
+                let plan = self.try_rates(&rates_bps, has_headroom)?;
+                suspects = self.list_suspects(&plan, has_headroom);
+                if self.is_enough(&plan, has_headroom) || self.is_better(&plan, &best, has_headroom)
+                {
+                    best = plan;
+                }
             }
         }
-        self.lower_rates(plan, &least_bps, has_headroom)
+        if self.is_enough(&best, has_headroom) {
+            return self.lower_rates(best, &least_bps, has_headroom);
+        }
+        self.problem.plan_with_rates(&list_rates_bps(&best.network), true)
     }
 
     fn lower_rates(
@@ -186,16 +207,23 @@ pub fn find_upgrades(
     if !problem.has_link_refusal(plan) && count_missing_replacements(plan) == 0 {
         return Ok(None);
     }
-    let unlimited_bps = list_rates_bps(network).into_iter().map(|bps| bps.max(UNLIMITED_BPS));
-    let ideal = problem.plan_with_rates(&Vec::from_iter(unlimited_bps), true)?;
-    let search = Search { problem, ideal };
+    let unlimited_bps =
+        Vec::from_iter(network.links.iter().map(|link| link.capacity_bps.max(UNLIMITED_BPS)));
+    let ideal = problem.plan_with_rates(&unlimited_bps, true)?;
+    let mut target_counts = problem.count_admitted(&ideal);
+    // Where the cell rate or a fixed schedule refuses flows, their number varies from plan to plan.
+    if problem.has_link_refusal(&ideal) {
+        target_counts[1] -= target_counts[1] * TOLERATED_LOSS_PERCENT / 100;
+    }
+    let search = Search { problem, ideal, target_counts };
     if search.is_enough(plan, true) {
         return Ok(None);
     }
     let required = search.upgrade_plan(plan.clone(), false)?;
-    Ok(Some(Upgrades {
+    let upgrades = Upgrades {
         required_bps: list_rates_bps(&required.network),
         admitted_count: required.outcomes.iter().flatten().count(),
         headroom_bps: list_rates_bps(&search.upgrade_plan(required, true)?.network),
-    }))
+    };
+    Ok((upgrades.headroom_bps != list_rates_bps(network)).then_some(upgrades))
 }

@@ -11,5 +11,6 @@ mod oracle;
 mod planning;
 mod repair;
 mod routes;
+mod scarcity;
 mod support;
 mod version_1;

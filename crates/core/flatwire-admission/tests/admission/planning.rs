@@ -309,7 +309,7 @@ fn cover_of_one_link_is_near_its_lower_bound() {
 }
 
 /// Puts each relay into a site of its own, so that every link is leased.
-fn lease_all_links(mut network: Network) -> Network {
+pub fn lease_all_links(mut network: Network) -> Network {
     for index in 0..network.relays.len() {
         let site = Site { name: format!("site{index}"), ..network.sites[0].clone() };
         network.relays[index].site = network.add_site(site).unwrap();

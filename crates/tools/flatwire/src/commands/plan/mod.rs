@@ -62,18 +62,22 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         return dry_run::run_request(&arguments.request, plan, &flows);
     };
     write_plan(&output_directory, &plan, &flows)?;
+    progress_bar.suspend(|| {
+        summary::print_cover(&plan, compute_least_cover_bps(&plan, &forecast));
+        summary::print_admissions(&plan, &flows);
+        summary::report_restoration_gaps(&output_directory, &plan)
+    })?;
+    progress_bar.set_prefix("trying faster lines: ");
     let upgrades = find_upgrades(&network, &forecast, &options, &plan)?;
     progress_bar.finish_and_clear();
-    summary::print_cover(&plan, compute_least_cover_bps(&plan, &forecast));
-    summary::print_admissions(&plan, &flows);
-    summary::report_restoration_gaps(&output_directory, &plan)?;
     summary::report_upgrades(&output_directory, &plan, upgrades.as_ref())?;
     Ok(ExitCode::SUCCESS)
 }
 
 /// Returns a progress bar that follows the planning done with `options`.
 pub(super) fn attach_progress_bar(options: &mut PlanOptions) -> anyhow::Result<ProgressBar> {
-    let style = ProgressStyle::with_template("{elapsed:>4} {msg:16} {wide_bar} {pos}/{len}")?;
+    let style =
+        ProgressStyle::with_template("{elapsed:>4} {prefix}{msg:16} {wide_bar} {pos}/{len}")?;
     let progress_bar = ProgressBar::no_length().with_style(style);
     let shared_bar = progress_bar.clone();
     options.on_progress = Some(Arc::new(move |progress: Progress| {
