@@ -389,7 +389,7 @@ schedules: those that 0.3.0 chose for the data links, and 512 bytes on the other
 |---|---|---|---|---|
 | 9 | **Safety:** a pause of an ingress's virtual machine delivered stale messages of senders on other hosts: 31 in three pauses, up to 988 ms old with a bound of 400 | Preload a `clock_gettime` that subtracts the pause, and stop both ingresses for 0.06, 0.5 and 1 s in a storm. Nine such pauses of transit relays and egresses gave none | The ingress rejects only an origin that is a whole bound in its future, and moves an earlier one to the present. A message from the start of the pause to a receiver at the same relay meets no link that would show the pause. And until its next ping a sender states origins that are late by the pause, which hid a further stall of 50 ms | Open. A lower threshold would only narrow it; the ingress must learn of the pause from its pacer, and reject each sender until that has measured its offset again |
 | 10 | A cluster of ten relays needs 3.2 cores, and needed 1 | An idle transit relay with six links at 2 ms: the pacer takes 35% of a core, and took 10% with `insecure_coalesce` | The window's waits also run under `--share-cores` | Open. Pinned to two cores of a busy host, the cluster was not ready in 60 s; 0.3.0 was after 17 s |
-| 11 | A lab test failed once with `RoutesNotDisjoint` | Not reproduced; the cause is from reading | The test opens each permanent flow twice. A stall in between causes a repair, and the second answer has the degraded routes, as P2 permits. The audit accepts that only after an injected fault | Open; an error of the test |
+| 11 | A lab test failed once with `RoutesNotDisjoint` | Not reproduced; the cause is from reading | The test opens each permanent flow twice. A stall in between causes a repair, and the second answer has the degraded routes, as P2 permits. The audit accepts that only after an injected fault | An error of the test, fixed: the replay now makes the only request, and repeats it until the grant (`retries_initial_flows`). The audit is unchanged, so a repair between a flow's activation and its first answer would still fail the test |
 
 `flow open` printed `down` for a new flow because the ingress still counted a restarted egress as starting. `444bbd7` makes the command wait
 up to 1 s for the state; a client's `FlowInfo` still has the state of the first answer.

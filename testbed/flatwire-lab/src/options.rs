@@ -53,6 +53,10 @@ pub struct ClusterOptions {
     pub keeps_emulator_awake: bool,
     /// The most cores that get a timer probe, which takes 4% to 8% of a virtual core.
     pub max_probe_count: usize,
+    /// Whether a replay repeats the request for an initial flow until it is granted. A host stall can
+    /// take a link out of service and cause a refusal, so a test whose flows all fit turns this on.
+    /// It is off here because a measurement must report refusals (journal/independent-check.md).
+    pub retries_initial_flows: bool,
     /// Runs after the lab's own settings, so it can pin a relay.
     pub edit_relay: ConfigEditor<RelayId, RelayConfig>,
     /// Changes each planner's configuration before it is written.
@@ -75,6 +79,7 @@ impl ClusterOptions {
             allows_realtime: false,
             keeps_emulator_awake: true,
             max_probe_count: usize::MAX,
+            retries_initial_flows: false,
             edit_relay: Arc::new(|_, _| {}),
             edit_planner: Arc::new(|_, _| {}),
         }

@@ -181,7 +181,8 @@ impl Endpoint {
         }
         if flow.open_time_ns == 0 {
             // A planner that is busy before the replay must not lighten the scenario's load.
-            if matches!(result, Err(OperationError::Refused(Refusal::Overloaded))) {
+            let is_overloaded = matches!(result, Err(OperationError::Refused(Refusal::Overloaded)));
+            if is_overloaded || (context.retries_initial_flows && result.is_err()) {
                 return self.request_flow(now_ns, flow_index, flow.spec.protection, context);
             }
             context.timeline.open_window.advance_end();

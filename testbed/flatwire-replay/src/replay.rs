@@ -72,6 +72,8 @@ pub(crate) struct Context {
     pub bucket_full_ns: Vec<u64>,
     /// The driver's largest lateness so far. No offer is held back for longer.
     pub max_offer_delay_ns: u64,
+    /// See [`Replay::retry_initial_flows`].
+    pub retries_initial_flows: bool,
     pub timeline: Timeline,
     pub progress: ReplayProgress,
     pub outputs: VecDeque<ReplayOutput>,
@@ -126,6 +128,7 @@ impl Replay {
                 timeline,
                 bucket_full_ns: vec![0; scenario.flows.len()],
                 max_offer_delay_ns: 0,
+                retries_initial_flows: false,
                 progress: ReplayProgress::default(),
                 outputs: VecDeque::new(),
                 rng: ChaCha8Rng::from_seed(rng.random()),
@@ -153,6 +156,11 @@ impl Replay {
     pub fn pace_initial_flows(&mut self, interval_ns: &Range<u64>) {
         self.context.timeline.open_times_ns =
             spread_open_times(&self.context.scenario, interval_ns);
+    }
+
+    /// Repeats the request for an initial flow after every error, until the flow is granted.
+    pub fn retry_initial_flows(&mut self) {
+        self.context.retries_initial_flows = true;
     }
 
     /// Sets the instant of the scenario's time 0.

@@ -76,6 +76,9 @@ impl LoadDriver {
         for (mut replay, thread) in replays.into_iter().zip(threads) {
             replay.skip_until(options.skipped_ns);
             replay.pace_initial_flows(&options.open_interval_ns);
+            if cluster.get_options().retries_initial_flows {
+                replay.retry_initial_flows();
+            }
             let shard = Shard::new(replay, options.clone());
             driver.shards.push(shard.get_handles());
 

@@ -72,9 +72,7 @@ async fn check_faults(fault_rows: &str) -> anyhow::Result<()> {
     let directory = write_loaded_scenario(fault_rows);
     let scenario =
         Scenario { faults: Scenario::read(directory.path())?.faults, ..create_loaded_scenario() };
-    let cluster =
-        Cluster::start(scenario, ClusterOptions::new(env!("CARGO_BIN_EXE_flatwire"))).await?;
-    reserve_permanent_flows(&cluster).await?;
+    let cluster = start_retrying_cluster(scenario).await?;
     let recording = replay_scenario(&cluster, directory.path(), &ProgressBar::hidden()).await?;
     let report = recording.write_report(cluster.get_scenario(), directory.path())?;
     ensure!(report.history.is_safe(), "{}", report.history);
@@ -83,25 +81,36 @@ async fn check_faults(fault_rows: &str) -> anyhow::Result<()> {
     cluster.check_processes()
 }
 
-/// A stall can take a link out of service, and the load driver does not repeat a refused request.
-async fn reserve_permanent_flows(cluster: &Cluster) -> anyhow::Result<()> {
-    let get_name = |&endpoint| cluster.get_network().get_endpoint(endpoint).name.clone();
-    for Flow { name, spec, .. } in
-        cluster.get_scenario().flows.iter().filter(|flow| flow.close_time_ns.is_none())
-    {
-        let client = cluster.connect_sender(&get_name(&spec.source)).await?;
-        let options = FlowOptions {
-            deadline: Duration::from_nanos(spec.deadline_ns),
-            max_message_bytes: spec.max_message_bytes,
-            burst_messages: spec.burst_messages,
-            peak_messages_per_second: 1e9 / spec.message_interval_ns as f64,
-            protection: spec.protection,
-            ..FlowOptions::new(spec.class, spec.destinations.iter().map(get_name))
-        };
-        retry_until_ok(async || Ok(client.reserve_flow(name, options.clone()).await.map(drop)?))
-            .await?;
-    }
-    Ok(())
+/// Starts a cluster whose replay begins only after it was granted every permanent flow.
+async fn start_retrying_cluster(scenario: Scenario) -> anyhow::Result<Cluster> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_flatwire"));
+    Cluster::start(scenario, ClusterOptions { retries_initial_flows: true, ..options }).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replay_repeats_the_refused_request_of_a_permanent_flow() -> anyhow::Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let mut scenario = create_loaded_scenario();
+    scenario.messages.clear();
+    scenario.flows.truncate(1);
+    let cluster = start_retrying_cluster(scenario).await?;
+    // Without b1, `sender` and `receiver` have no disjoint routes.
+    let relay = cluster.find_relay("b1")?;
+    cluster.inject_fault(&FaultAction::CrashRelay(relay))?;
+    let restart = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        cluster.inject_fault(&FaultAction::RestartRelay(relay))
+    };
+    let progress = ProgressBar::hidden();
+    tokio::try_join!(replay_scenario(&cluster, directory.path(), &progress), restart)?;
+    let management = cluster.connect_management(cluster.find_relay("b0")?)?;
+    retry_until_ok(async || {
+        let flows = management.list_flows().await?;
+        assert_eq!(Vec::from_iter(flows.iter().map(|info| &*info.name)), ["dual-homed"]);
+        Ok(())
+    })
+    .await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
