@@ -5,19 +5,15 @@ Needs root, and one relay on the host. No timer probe and no link emulator runs 
 """
 
 import argparse
-import csv
 import json
 import subprocess
 import time
 from pathlib import Path
 
+from tables import read_rows
+
 CAPTURE_MARGIN_S = 1
 PORTS_PER_LINK = 4
-
-
-def read_rows(path: Path) -> list[dict[str, str]]:
-    with path.open() as file:
-        return list(csv.DictReader(file))
 
 
 def list_source_ports(bundle: Path, address: str) -> dict[str, int]:

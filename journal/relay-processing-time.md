@@ -50,7 +50,7 @@ slow bursts on a shared machine, and the burst path was left alone: its profile 
 
 ## Messages that arrive one at a time
 
-With `benchmarks/leak_grid.py` in a permanent storm, an ingress handles 1,500 messages and 375 short-lived flows a second. Its event loop
+With `benchmarks/grids.py` in a permanent storm, an ingress handles 1,500 messages and 375 short-lived flows a second. Its event loop
 took 17% of a core of the large machine, about 60 µs for each request. In a profile on a busy machine the kernel had 38% of the samples, and three quarters of
 that were wake-ups. No function of the relay had 2%: all of it runs with cold caches. `strace` showed two kinds of needless wake-up.
 
