@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
+
 from testbed import Cluster, Gateway
 
 StartGateway = Callable[[str, str], Gateway]

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from conftest import SERVICE
 from inventory_cluster import InventoryCluster, run_flatwire
+
 from testbed import PORTS, Gateway, format_table
 
 

@@ -11,6 +11,7 @@ import pytest
 from conftest import SERVICE, StartGateway
 from test_datagrams import EAST_GROUP, WEST_GROUP, collect_frames, format_goose
 from test_lan_faults import LONG_DEADLINE, PUBLISHER
+
 from testbed import (
     FLATWIRE,
     PORTS,

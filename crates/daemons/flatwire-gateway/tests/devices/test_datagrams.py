@@ -14,6 +14,7 @@ import dpkt
 import pytest
 from conftest import SERVICE, StartGateway
 from pyiec61850.goose import GoosePublisher, GooseSubscriber
+
 from testbed import (
     PORTS,
     Cluster,

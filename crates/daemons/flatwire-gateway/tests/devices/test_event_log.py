@@ -10,6 +10,7 @@ from typing import Any
 import pytest
 from conftest import SERVICE, StartGateway
 from test_contracts import GooseLink, build_state
+
 from testbed import FLATWIRE, Cluster, wait_until
 
 DEADLINE_MS = 1_000

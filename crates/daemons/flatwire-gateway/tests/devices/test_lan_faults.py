@@ -6,6 +6,7 @@ import time
 import pytest
 from conftest import SERVICE, StartGateway
 from test_datagrams import EAST_GROUP, WEST_GROUP, collect_frames, format_goose
+
 from testbed import (
     PORTS,
     Gateway,

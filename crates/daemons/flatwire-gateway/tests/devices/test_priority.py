@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from conftest import SERVICE, StartGateway
 from test_datagrams import WEST_GROUP, format_goose
+
 from testbed import (
     PORTS,
     build_frame,

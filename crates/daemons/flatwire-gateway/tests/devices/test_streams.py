@@ -11,6 +11,7 @@ from dnp3.database import AnalogInputConfig, Database
 from dnp3.master import DefaultSOEHandler, Master, MasterConfig, MasterTcpRunner
 from dnp3.outstation import Outstation, OutstationConfig, OutstationTcpRunner
 from test_datagrams import read_capture
+
 from testbed import PORTS, Cluster, format_table, wait_until
 
 HOST = "127.0.0.1"
