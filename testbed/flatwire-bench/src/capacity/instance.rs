@@ -45,7 +45,7 @@ pub(crate) struct Request {
 
 impl Request {
     /// Returns the part of a link that the request may fill. Every scheme keeps the rest for trips.
-    pub fn get_usable_fraction(&self) -> f64 {
+    pub(crate) fn get_usable_fraction(&self) -> f64 {
         if self.spec.class == FlowClass::Trip { 1.0 } else { 1.0 - RESERVED_PERCENT as f64 / 100.0 }
     }
 }
@@ -60,7 +60,11 @@ pub(crate) struct Instance {
 
 impl Instance {
     /// Generates the grid and shuffles its trips and alarms.
-    pub fn generate(relay_count: usize, shape: Shape, seed: u64) -> Result<Self, GenerateError> {
+    pub(crate) fn generate(
+        relay_count: usize,
+        shape: Shape,
+        seed: u64,
+    ) -> Result<Self, GenerateError> {
         let options = GenerateOptions { relay_count, shape, seed, ..GenerateOptions::default() };
         let (network, mut flows) = generate_unsized_grid(&options)?;
         flows.retain(|flow| flow.spec.class <= FlowClass::Alarm);
@@ -122,7 +126,7 @@ impl Instance {
     }
 
     /// Sets the leased capacities so that their mean is `mean_bps`. Those of rings stay.
-    pub fn assign_cover(&mut self, model: CoverModel, mean_bps: u64, seed: u64) {
+    pub(crate) fn assign_cover(&mut self, model: CoverModel, mean_bps: u64, seed: u64) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         if model == CoverModel::Rings {
             return;
@@ -148,7 +152,7 @@ impl Instance {
     /// Counts the requests that `flatwire plan` admits as standing flows. Unlike the other schemes,
     /// it knows them all in advance, but it puts trips first, lets the sites take turns, and fills
     /// a line to 95%.
-    pub fn count_planned_flows(&self) -> usize {
+    pub(crate) fn count_planned_flows(&self) -> usize {
         let to_flow = |(index, request): (usize, &Request)| ForecastFlow {
             name: index.to_string(),
             spec: request.spec.clone(),
@@ -162,16 +166,16 @@ impl Instance {
         plan.map_or(0, |plan| plan.outcomes.iter().flatten().count())
     }
 
-    pub fn is_leased(&self, direction: DirectedLinkId) -> bool {
+    pub(crate) fn is_leased(&self, direction: DirectedLinkId) -> bool {
         flatwire_admission::is_leased(&self.network, direction)
     }
 
-    pub fn sum_leased_bps(&self) -> u64 {
+    pub(crate) fn sum_leased_bps(&self) -> u64 {
         let leased = self.network.iter_directions().filter(|&direction| self.is_leased(direction));
         leased.map(|direction| self.get_cover_bps(direction)).sum()
     }
 
-    pub fn get_cover_bps(&self, direction: DirectedLinkId) -> u64 {
+    pub(crate) fn get_cover_bps(&self, direction: DirectedLinkId) -> u64 {
         if self.is_leased(direction) {
             self.network.get_link(direction).capacity_bps
         } else {
@@ -180,7 +184,7 @@ impl Instance {
     }
 
     /// Returns the network with the schedule that `create_schedule` gives for each cover rate.
-    pub fn create_network(&self, create_schedule: impl Fn(u64) -> Schedule) -> Network {
+    pub(crate) fn create_network(&self, create_schedule: impl Fn(u64) -> Schedule) -> Network {
         let mut network = self.network.clone();
         for direction in network.iter_directions() {
             network.set_schedule(direction, create_schedule(self.get_cover_bps(direction)));
@@ -189,7 +193,7 @@ impl Instance {
     }
 
     /// Fills each link with the shortest period whose slots carry at least `min_slot_bytes`.
-    pub fn create_packed_network(&self, min_slot_bytes: u64) -> Network {
+    pub(crate) fn create_packed_network(&self, min_slot_bytes: u64) -> Network {
         self.create_network(|cover_bps| {
             (0..16)
                 .filter_map(|exponent| fit_schedule(250 << exponent, cover_bps))
@@ -203,7 +207,7 @@ impl Instance {
 pub(crate) struct FixedDelays(Vec<u64>);
 
 impl FixedDelays {
-    pub fn new(network: &Network) -> Self {
+    pub(crate) fn new(network: &Network) -> Self {
         let compute_delay_ns = |direction| {
             HopTiming::new(network, direction).total_ns()
                 + compute_hop_uncertainty_ns(network, direction)
@@ -212,7 +216,7 @@ impl FixedDelays {
     }
 
     /// Returns the part of the deadline that is left for queueing on `route`.
-    pub fn compute_slack_ns(&self, request: &Request, route: &Route) -> u64 {
+    pub(crate) fn compute_slack_ns(&self, request: &Request, route: &Route) -> u64 {
         let fixed_ns = route.iter_hops().map(|hop| self.0[hop.direction.to_index()]).sum();
         compute_delay_limit_ns(request.traffic.bound_ns, route.iter_hops().count())
             .saturating_sub(fixed_ns)

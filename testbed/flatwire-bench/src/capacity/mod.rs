@@ -28,10 +28,13 @@ const ALLOWANCE_SAVING_NS: u64 = 500 * NS_PER_US;
 /// The grids and schemes to measure.
 #[derive(Clone, Debug)]
 pub struct CapacityOptions {
+    /// The size of each grid.
     pub relay_count: usize,
+    /// Each seed generates one grid.
     pub seeds: std::ops::Range<u64>,
     /// The mean cover of one direction of a leased link.
     pub mean_leased_bps: u64,
+    /// The schemes to run on each grid.
     pub schemes: Vec<Scheme>,
 }
 

@@ -11,13 +11,19 @@ use crate::capacity::instance::CoverModel;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Scheme {
+    /// FIFO queues, with the same delay cap on every link.
     FifoWithUniformCaps,
     /// With a delay cap fitted to each link's offered load.
     Fifo,
+    /// Weighted fair queueing.
     Wfq,
+    /// Weighted fair queueing, with several records in a cell.
     WfqWithPacking,
+    /// The same, with a choice among routes.
     WfqWithPackingAndRouteChoice,
+    /// Deadline scheduling on the fastest routes, with the same budget at every hop.
     FastestRoutesEqualBudgets,
+    /// Deadline scheduling on the fastest routes, with budgets fitted to each hop.
     FastestRoutesFittedBudgets,
     /// The production search and ledger.
     Flatwire,
@@ -25,12 +31,15 @@ pub enum Scheme {
     ShorterHeaders,
     /// As if each hop's fixed allowances were 0.5 ms shorter.
     TighterAllowances,
+    /// As if admitted flows could be moved to other routes.
     MovedFlows,
+    /// As if flows could share reservations.
     SharedReservations,
     /// Standing circuits from the offline optimizer.
     Planned,
     /// The same arrival order with the whole budget at every hop.
     Yardstick,
+    /// The upper bound from a linear program.
     LpBound,
 }
 
@@ -61,21 +70,32 @@ impl Scheme {
 /// Counts of protected 40 ms flows on one grid.
 #[derive(Clone, Debug, Serialize)]
 pub struct GridResult {
+    /// The seed of the grid.
     pub seed: u64,
+    /// How its schedules were chosen.
     pub cover_model: CoverModel,
+    /// The total capacity of its leased lines.
     pub leased_bps: u64,
+    /// The flows that were requested.
     pub offered: usize,
+    /// The flows that each scheme admitted.
     pub admitted: BTreeMap<Scheme, usize>,
 }
 
 /// Flows admitted by flatwire, divided by those of other schemes, each summed over grids.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Ratios {
+    /// Against [`Scheme::Fifo`].
     pub ratio_to_fifo: f64,
+    /// Against [`Scheme::FifoWithUniformCaps`].
     pub ratio_to_fifo_with_uniform_caps: f64,
+    /// Against [`Scheme::Wfq`].
     pub ratio_to_wfq: f64,
+    /// Against [`Scheme::WfqWithPackingAndRouteChoice`].
     pub ratio_to_wfq_with_packing_and_route_choice: f64,
+    /// Against [`Scheme::Yardstick`].
     pub ratio_to_yardstick: f64,
+    /// Against [`Scheme::LpBound`].
     pub ratio_to_lp_bound: f64,
     /// The same for standing circuits, where the other ratios are for online admission.
     pub planned_ratio_to_lp_bound: f64,
@@ -87,9 +107,13 @@ pub struct CapacityReport {
     /// Over the uneven and the sized grids.
     #[serde(flatten)]
     pub overall: Ratios,
+    /// Over the grids with uneven cover.
     pub uneven: Ratios,
+    /// Over the grids whose cover is sized for the load.
     pub sized: Ratios,
+    /// Over the grids of rings with spurs.
     pub rings: Ratios,
+    /// The counts behind the ratios.
     pub grids: Vec<GridResult>,
 }
 

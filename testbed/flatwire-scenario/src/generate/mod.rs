@@ -96,11 +96,15 @@ impl Default for GenerateOptions {
 
 /// The reason why no scenario was generated.
 #[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum GenerateError {
+    /// An option is outside its range.
     #[error("{parameter} {value} is outside the range {minimum} to {maximum}")]
     OutOfRange { parameter: &'static str, value: f64, minimum: f64, maximum: f64 },
+    /// No capacity of the links would admit a generated flow.
     #[error("flow {flow} does not fit even on 1 Gbit/s links: {reason}")]
     Infeasible { flow: String, reason: String },
+    /// The grid has no schedules.
     #[error(transparent)]
     Plan(#[from] PlanError),
 }

@@ -106,7 +106,7 @@ impl Grid {
         }
     }
 
-    pub fn add_site(&mut self, is_control_center: bool, x_km: f64, y_km: f64) {
+    pub(crate) fn add_site(&mut self, is_control_center: bool, x_km: f64, y_km: f64) {
         let index = self.site_relays.len();
         let name = format!("{}{index:02}", if is_control_center { "cc" } else { "sub" });
         let site = Site { name, is_control_center, x_km: x_km.round(), y_km: y_km.round() };
@@ -140,7 +140,7 @@ impl Grid {
         (first.x_km - second.x_km).hypot(first.y_km - second.y_km)
     }
 
-    pub fn create_leased_link(
+    pub(crate) fn create_leased_link(
         &self,
         relays: [RelayId; 2],
         conduit: String,
@@ -246,7 +246,7 @@ impl Grid {
     }
 
     /// Adds access relays until there are `relay_count` relays, and the planners.
-    pub fn complete_sites(&mut self, relay_count: usize, random: &mut Random) {
+    pub(crate) fn complete_sites(&mut self, relay_count: usize, random: &mut Random) {
         let sites = self.network.sites.iter().enumerate();
         let weights: Vec<(usize, f64)> = sites
             .map(|(index, site)| {

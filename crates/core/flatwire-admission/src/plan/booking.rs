@@ -30,7 +30,7 @@ pub(super) struct Booking {
 
 impl Booking {
     /// Returns whether other schedules or faster links might avoid its refusal.
-    pub fn lacks_capacity(&self) -> bool {
+    pub(crate) fn lacks_capacity(&self) -> bool {
         self.legs.as_ref().is_err_and(is_link_limit)
     }
 }
@@ -72,7 +72,7 @@ fn book_legs(ledger: &mut Ledger, flow: &FlowState, legs: Vec<Leg>) -> Result<Ve
 impl Optimizer<'_> {
     /// Books every flow that fits, active or not, and makes the refused ones inactive. Returns
     /// the network with the smallest slots that hold the bookings.
-    pub fn book_flows(&mut self) -> (Network, Vec<Booking>, Vec<RestorationGap>) {
+    pub(crate) fn book_flows(&mut self) -> (Network, Vec<Booking>, Vec<RestorationGap>) {
         let mut ledger = Ledger::new(Arc::new(self.network.clone()));
         let mut outcomes = vec![Ok(Vec::new()); self.flows.len()];
         let mut failed_search_count = 0;

@@ -40,7 +40,7 @@ pub(super) struct LegState {
 }
 
 impl LegState {
-    pub fn new(destination: EndpointId, choices: Vec<Choice>) -> Self {
+    pub(crate) fn new(destination: EndpointId, choices: Vec<Choice>) -> Self {
         Self {
             destination,
             choices,
@@ -54,12 +54,12 @@ impl LegState {
         }
     }
 
-    pub fn get_choice(&self) -> &Choice {
+    pub(crate) fn get_choice(&self) -> &Choice {
         &self.choices[self.choice_index]
     }
 
     /// Returns the index of `choice`, which is appended if it is new.
-    pub fn insert_choice(&mut self, choice: Choice) -> usize {
+    pub(crate) fn insert_choice(&mut self, choice: Choice) -> usize {
         let known_index = self.choices.iter().position(|known| has_same_paths(known, &choice));
         known_index.unwrap_or_else(|| {
             self.choices.push(choice);
@@ -68,7 +68,7 @@ impl LegState {
     }
 
     /// Takes `routes`, and returns the demand of the former ones.
-    pub fn replace_routes(&mut self, spec: &FlowSpec, routes: Vec<Route>) -> Vec<HopLoad> {
+    pub(crate) fn replace_routes(&mut self, spec: &FlowSpec, routes: Vec<Route>) -> Vec<HopLoad> {
         if !routes.is_empty() {
             self.choice_index = self.insert_choice(convert_routes(&routes));
         }
@@ -76,7 +76,7 @@ impl LegState {
         std::mem::replace(&mut self.loads, list_hop_loads(spec, &self.routes))
     }
 
-    pub fn to_leg(&self) -> Leg {
+    pub(crate) fn to_leg(&self) -> Leg {
         Leg { destination: self.destination, routes: self.routes.clone() }
     }
 }
@@ -96,14 +96,14 @@ pub(super) struct FlowState<'a> {
 }
 
 impl FlowState<'_> {
-    pub fn is_trip(&self) -> bool {
+    pub(crate) fn is_trip(&self) -> bool {
         self.spec.class == FlowClass::Trip
     }
 
     /// Returns the part of a link that the flow may fill. Only a circuit may use the reserved
     /// share. Every flow leaves room for one blocking record, without which no later flow could
     /// join its links, except a trip of one record, whose demand that would double.
-    pub fn get_share(&self) -> Share {
+    pub(crate) fn get_share(&self) -> Share {
         match (self.role, self.is_trip()) {
             (_, true) if self.traffic.count_records(0) == 1 => Share::Whole,
             (Role::Standing, _) => Share::Extensible,
@@ -112,16 +112,16 @@ impl FlowState<'_> {
     }
 
     /// Returns whether its room is planned for less than its bound.
-    pub fn has_margin(&self) -> bool {
+    pub(crate) fn has_margin(&self) -> bool {
         self.traffic.bound_ns < Traffic::new(self.spec, 1).bound_ns
     }
 
-    pub fn compute_burst_bytes(&self) -> u64 {
+    pub(crate) fn compute_burst_bytes(&self) -> u64 {
         self.traffic.count_records(0) * self.traffic.body_bytes as u64
     }
 
     /// Starts from the routes of an earlier plan, and keeps them where possible.
-    pub fn pin_routes(&mut self, legs: &[Leg], replacements: &[Replacement]) {
+    pub(crate) fn pin_routes(&mut self, legs: &[Leg], replacements: &[Replacement]) {
         // An online trip has shown its margin by getting these routes.
         (self.is_kept, self.traffic) = (true, Traffic::new(self.spec, 1));
         for (leg_index, (state, leg)) in self.legs.iter_mut().zip(legs).enumerate() {

@@ -71,7 +71,7 @@ pub(super) fn keeps_bound(network: &Network, flow_spec: &FlowSpec, leg: &Leg) ->
 }
 
 impl<'a> Optimizer<'a> {
-    pub fn new(
+    pub(crate) fn new(
         problem: &'a Problem<'a>,
         flows: Vec<FlowState<'a>>,
         rules: Vec<SlotRule>,
@@ -103,7 +103,7 @@ impl<'a> Optimizer<'a> {
     }
 
     /// Runs `sweeps`, and leaves slots that hold the load and routes that keep their bounds.
-    pub fn run_sweeps(&mut self, sweeps: &[Sweep]) -> Result<(), PlanError> {
+    pub(crate) fn run_sweeps(&mut self, sweeps: &[Sweep]) -> Result<(), PlanError> {
         self.clear_replacement_curves();
         for (index, sweep) in sweeps.iter().enumerate() {
             self.problem.report_progress("optimizing", index, sweeps.len());
@@ -172,7 +172,7 @@ impl<'a> Optimizer<'a> {
 
     /// Returns the cheapest choice of `leg` and its routes. Unless `tries_all`, other choices are
     /// tried only if the present one does not fit.
-    pub fn fit_leg(
+    pub(crate) fn fit_leg(
         &self,
         flow: &FlowState,
         leg: &LegState,
@@ -230,7 +230,7 @@ impl<'a> Optimizer<'a> {
     }
 
     /// Replaces the routes of a leg.
-    pub fn set_routes(&mut self, (flow_index, leg_index): LegIndex, routes: Vec<Route>) {
+    pub(crate) fn set_routes(&mut self, (flow_index, leg_index): LegIndex, routes: Vec<Route>) {
         let flow = &mut self.flows[flow_index];
         let leg = &mut flow.legs[leg_index];
         if leg.routes != routes {
@@ -284,7 +284,7 @@ impl<'a> Optimizer<'a> {
     }
 
     /// Gives each leg a choice that avoids the links that are expensive at present.
-    pub fn add_detours(&mut self) {
+    pub(crate) fn add_detours(&mut self) {
         let costs: Vec<f64> = self.links.par_iter().map(LinkModel::compute_marginal_cost).collect();
         let finder = self.problem.finder.with_weights(&costs);
         let get_key =

@@ -143,7 +143,7 @@ fn create_format(
 }
 
 impl<'a> PeriodChooser<'a> {
-    pub fn new(
+    pub(crate) fn new(
         network: &'a Network,
         links: &'a [LinkModel],
         rules: &[SlotRule],
@@ -209,7 +209,7 @@ impl<'a> PeriodChooser<'a> {
 
     /// Returns the period of each direction. Unless `saves_slots`, only the cell rate cap
     /// lengthens one.
-    pub fn choose_periods_us(
+    pub(crate) fn choose_periods_us(
         mut self,
         options: &PlanOptions,
         saves_slots: bool,

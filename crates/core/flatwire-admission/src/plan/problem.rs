@@ -46,7 +46,7 @@ pub(super) struct Problem<'a> {
 }
 
 impl<'a> Problem<'a> {
-    pub fn new(
+    pub(crate) fn new(
         network: &'a Network,
         forecast: &'a [ForecastFlow],
         options: &'a PlanOptions,
@@ -89,20 +89,25 @@ impl<'a> Problem<'a> {
         problem
     }
 
-    pub fn report_progress(&self, stage: &'static str, completed_count: usize, total_count: usize) {
+    pub(crate) fn report_progress(
+        &self,
+        stage: &'static str,
+        completed_count: usize,
+        total_count: usize,
+    ) {
         if let Some(on_progress) = &self.options.on_progress {
             on_progress(Progress { stage, completed_count, total_count });
         }
     }
 
     /// Iterates over the indices of the standing or of the online flows that have routes.
-    pub fn iter_routable(&self, is_standing: bool) -> impl Iterator<Item = usize> {
+    pub(crate) fn iter_routable(&self, is_standing: bool) -> impl Iterator<Item = usize> {
         (0..self.forecast.len()).filter(move |&index| {
             self.forecast[index].is_standing == is_standing && !self.choices[index].is_empty()
         })
     }
 
-    pub fn create_flow(&self, forecast_index: usize, role: Role) -> FlowState<'a> {
+    pub(crate) fn create_flow(&self, forecast_index: usize, role: Role) -> FlowState<'a> {
         let spec = &self.forecast[forecast_index].spec;
         let legs = spec.destinations.iter().zip(&self.choices[forecast_index]);
         let mut flow = FlowState {
@@ -127,7 +132,7 @@ impl<'a> Problem<'a> {
     }
 
     /// Lists the standing flows, pinned to their previous circuits, and the room for online flows.
-    pub fn list_flows(&self) -> Vec<FlowState<'a>> {
+    pub(crate) fn list_flows(&self) -> Vec<FlowState<'a>> {
         let mut flows = Vec::from_iter(self.iter_routable(true).map(|index| {
             let mut flow = self.create_flow(index, Role::Standing);
             if let Some(circuit) =
@@ -146,7 +151,7 @@ impl<'a> Problem<'a> {
     }
 
     /// Finds the previous circuit of a standing flow whose specification is unchanged.
-    pub fn find_circuit(&self, forecast_index: usize) -> Option<&Circuit> {
+    pub(crate) fn find_circuit(&self, forecast_index: usize) -> Option<&Circuit> {
         Some(&self.previous[*self.previous_indices.get(&forecast_index)?].circuit)
     }
 
@@ -158,7 +163,7 @@ impl<'a> Problem<'a> {
                 .all(|leg| self.previous_finder.is_valid_leg(&circuit.spec, leg, None))
     }
 
-    pub fn can_replace_route(
+    pub(crate) fn can_replace_route(
         &self,
         spec: &FlowSpec,
         leg: &Leg,
@@ -172,7 +177,10 @@ impl<'a> Problem<'a> {
 
     /// Returns the rule of each direction, where `get_previous_rule` gives that of a previous
     /// schedule. One that the capacity or the options no longer allow is chosen anew.
-    pub fn list_rules(&self, get_previous_rule: impl Fn(Schedule) -> SlotRule) -> Vec<SlotRule> {
+    pub(crate) fn list_rules(
+        &self,
+        get_previous_rule: impl Fn(Schedule) -> SlotRule,
+    ) -> Vec<SlotRule> {
         let Self { network, options, .. } = *self;
         let is_over_cap = Vec::from_iter(network.relays.iter().map(|relay| {
             let rates = list_live_ports(network, relay).into_iter().map(|index| {

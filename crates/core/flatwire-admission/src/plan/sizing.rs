@@ -81,7 +81,7 @@ fn divide_cell_rate(
 
 impl Optimizer<'_> {
     /// Derives each direction's reserve and blocking from the paths that cross it.
-    pub fn update_reserves(&mut self) {
+    pub(crate) fn update_reserves(&mut self) {
         let mut crossings =
             vec![Crossings { has_only_trips: true, ..Crossings::default() }; self.links.len()];
         for (flow, leg) in
@@ -116,7 +116,7 @@ impl Optimizer<'_> {
 
     /// Gives each direction the slot that its load needs, times `slot_margin`, and updates the
     /// delays that depend on it. Unless `may_shrink`, a slot that suffices stays as it is.
-    pub fn update_slots(&mut self, may_shrink: bool) {
+    pub(crate) fn update_slots(&mut self, may_shrink: bool) {
         let needed_rates: Vec<f64> =
             self.links.par_iter().map(LinkModel::compute_needed_rate).collect();
         if may_shrink {
@@ -243,7 +243,7 @@ impl Optimizer<'_> {
 
     /// Returns the least slot payload with which the demand of `link` passes the ledger's test.
     /// If `is_extensible`, a record of any size must be able to join it.
-    pub fn find_needed_bytes(link: &LinkLedger, is_extensible: bool) -> u64 {
+    pub(crate) fn find_needed_bytes(link: &LinkLedger, is_extensible: bool) -> u64 {
         find_slot_bytes(link.schedule.period_us, link.schedule.slot_payload_bytes(), |schedule| {
             let resized = LinkLedger::new(schedule, 0, link.pricing);
             resized.covers_demand_of(link)
@@ -256,7 +256,7 @@ impl Optimizer<'_> {
 
     /// Returns the network of `ledger` with every slot cut to what its demand and reserve
     /// need, or to `least_bytes`. A smaller slot lengthens no delay.
-    pub fn trim_slots(&self, ledger: &Ledger, least_bytes: &[u64]) -> Network {
+    pub(crate) fn trim_slots(&self, ledger: &Ledger, least_bytes: &[u64]) -> Network {
         let trim_slot = |(index, link): (usize, &Arc<LinkLedger>)| -> Schedule {
             let model = &self.links[index];
             let booked_bytes = match link.booked_bytes_per_second() {

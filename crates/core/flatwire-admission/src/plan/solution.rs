@@ -40,7 +40,7 @@ pub(super) struct Solution {
 
 impl Solution {
     /// Books the flows of `optimizer`, and then admits the flows at `online_indices` as a planner would.
-    pub fn new(optimizer: &mut Optimizer, online_indices: &[usize]) -> Self {
+    pub(crate) fn new(optimizer: &mut Optimizer, online_indices: &[usize]) -> Self {
         let Problem { forecast, .. } = *optimizer.problem;
         let (network, bookings, gaps) = optimizer.book_flows();
         let mut ledger = Ledger::new(Arc::new(network.clone()));
@@ -75,16 +75,16 @@ impl Solution {
     }
 
     /// Iterates over the forecast indices of the flows that are refused for a link.
-    pub fn iter_refused(&self) -> impl Iterator<Item = usize> {
+    pub(crate) fn iter_refused(&self) -> impl Iterator<Item = usize> {
         let is_refused = |outcome: &Outcome| outcome.as_ref().is_err_and(is_link_limit);
         self.outcomes.iter().filter(move |entry| is_refused(entry.1)).map(|entry| *entry.0)
     }
 
-    pub fn admits_all(&self) -> bool {
+    pub(crate) fn admits_all(&self) -> bool {
         self.iter_refused().next().is_none()
     }
 
-    pub fn is_complete(&self) -> bool {
+    pub(crate) fn is_complete(&self) -> bool {
         self.admits_all() && self.count_missing_replacements() == 0
     }
 
@@ -93,7 +93,7 @@ impl Solution {
     }
 
     /// Returns the one that admits more, or else has more replacement routes or less leased cover.
-    pub fn select_better(self, other: Self) -> Self {
+    pub(crate) fn select_better(self, other: Self) -> Self {
         let [rank, other_rank] = [&self, &other].map(|solution| {
             let network = &solution.network;
             let leased = network.iter_directions().filter(|&id| is_leased(network, id));
@@ -103,7 +103,7 @@ impl Solution {
         if other_rank > rank { other } else { self }
     }
 
-    pub fn into_plan(mut self, problem: &Problem) -> Plan {
+    pub(crate) fn into_plan(mut self, problem: &Problem) -> Plan {
         self.bookings.sort_by_key(|booking| booking.forecast_index);
         let standing = self.bookings.into_iter().filter(|booking| booking.role == Role::Standing);
         self.network.circuits.set_circuits(standing.filter_map(|booking| {

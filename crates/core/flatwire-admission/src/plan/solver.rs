@@ -59,7 +59,7 @@ fn activate_refused_flows(flows: &mut [FlowState], round: usize) {
 impl<'a> Problem<'a> {
     /// Returns the best plan. Unless `is_thorough`, it stops after the first booking, and what it
     /// admits is a lower limit of what the thorough search does.
-    pub fn find_plan(&'a self, is_thorough: bool) -> Result<Plan, PlanError> {
+    pub(crate) fn find_plan(&'a self, is_thorough: bool) -> Result<Plan, PlanError> {
         let solution = self.find_solution(is_thorough)?;
         let is_short = |network: &Network, id| network.get_schedule(id).period_us < BASE_PERIOD_US;
         let rules = self.list_rules(SlotRule::Fixed);

@@ -10,7 +10,7 @@ const PLANE_COUNT: usize = 3;
 
 /// Creates nine sites in a row, with one relay on each of three planes. Copies of `line` join
 /// adjacent sites. Endpoints 0 and 1 are homed on two relays of the first and of the last site.
-pub fn create_ladder(line: &Link) -> Network {
+pub(crate) fn create_ladder(line: &Link) -> Network {
     let mut network = Network::default();
     for site_index in 0..=HOP_COUNT {
         let name = format!("s{site_index}");
@@ -41,7 +41,7 @@ fn create_line(capacity_bps: u64, latency_us: u64, period_us: u32, cell_bytes: u
     Link { schedules: [schedule; 2], ..link }
 }
 
-pub fn create_trip(deadline_ms: u64) -> FlowSpec {
+pub(crate) fn create_trip(deadline_ms: u64) -> FlowSpec {
     FlowSpec {
         deadline_ns: deadline_ms * NS_PER_MS,
         max_message_bytes: 96,

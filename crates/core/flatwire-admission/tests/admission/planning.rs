@@ -11,7 +11,7 @@ use crate::routes::create_parallel_paths;
 use crate::support::*;
 
 /// Creates standing flows from endpoint `source` to endpoint `destination`.
-pub fn create_flows(
+pub(crate) fn create_flows(
     class: FlowClass,
     [source, destination]: [u32; 2],
     flow_count: usize,
@@ -32,7 +32,7 @@ fn create_forecast(class: FlowClass, flow_count: usize) -> Vec<ForecastFlow> {
 
 /// Counts the admitted flows, after checking the plan as a planner would: every schedule fits its
 /// link, the circuits fit together, and so do the replacement routes for each failure.
-pub fn count_admitted(plan: &Plan) -> usize {
+pub(crate) fn count_admitted(plan: &Plan) -> usize {
     let network = &plan.network;
     for direction in network.iter_directions() {
         assert!(
@@ -76,7 +76,7 @@ fn with_headroom(failure_headroom: FailureHeadroom) -> PlanOptions {
 }
 
 /// Plans `forecast` again, starting from the schedules and circuits of `network`.
-pub fn replan(network: &Network, forecast: &[ForecastFlow]) -> Plan {
+pub(crate) fn replan(network: &Network, forecast: &[ForecastFlow]) -> Plan {
     let schedule_origins = vec![ScheduleOrigin::Previous; network.iter_directions().len()];
     choose_schedules(network, forecast, &PlanOptions { schedule_origins, ..PlanOptions::default() })
         .unwrap()
@@ -309,7 +309,7 @@ fn cover_of_one_link_is_near_its_lower_bound() {
 }
 
 /// Puts each relay into a site of its own, so that every link is leased.
-pub fn lease_all_links(mut network: Network) -> Network {
+pub(crate) fn lease_all_links(mut network: Network) -> Network {
     for index in 0..network.relays.len() {
         let site = Site { name: format!("site{index}"), ..network.sites[0].clone() };
         network.relays[index].site = network.add_site(site).unwrap();

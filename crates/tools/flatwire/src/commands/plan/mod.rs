@@ -18,13 +18,13 @@ use flatwire_inventory::{
 use indicatif::{ProgressBar, ProgressStyle};
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Choose schedules for a forecast of flows, and admit the flows offline
     Plan(Arguments),
 }
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub(crate) struct Arguments {
     /// Directory with sites.csv, relays.csv, links.csv, endpoints.csv and flows.csv
     scenario: PathBuf,
     /// Directory that receives schedule.csv, circuits.csv, admissions.csv, upgrades.csv and restoration_gaps.csv
@@ -44,7 +44,7 @@ pub struct Arguments {
     request: dry_run::Request,
 }
 
-pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let Command::Plan(arguments) = command;
     let mut network = Inventory::read(&arguments.scenario)?.network;
     let mut flows = read_flows(&arguments.scenario, &network)?;
