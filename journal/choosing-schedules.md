@@ -1,5 +1,7 @@
 # Choosing schedules
 
+This page describes the planner of releases 0.1.0 to 0.3.0. [Solving standing flows together](standing-plan.md) replaced it.
+
 Schedules must admit a forecast under the *online* planner, whose budgets depend on the order of requests. An optimal offline
 assignment would prove nothing about that. So a closed-form estimate is followed by replays through the planner's own search, in
 which links grow wherever a flow or a repair does not fit. The sections are in the order of the work: "Less cover" revises
