@@ -13,6 +13,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [route-search.md](route-search.md) | Finding and repairing disjoint routes under a deadline |
 | [capacity.md](capacity.md) | Flows per leased megabit against FIFO, WFQ and the LP bound |
 | [choosing-schedules.md](choosing-schedules.md) | Sizing each link's cover for a forecast |
+| [standing-plan.md](standing-plan.md) | Solving routes, budgets and schedules of standing flows together |
 | [standing-circuits.md](standing-circuits.md) | Running flows without a planner, safely with old disks |
 
 ## Links, pacer and leaks
