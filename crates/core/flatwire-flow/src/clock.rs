@@ -1,6 +1,6 @@
 //! Limits on the offset between a client's and a relay's monotonic clocks.
 
-use flatwire_model::timing::{CLOCK_DRIFT_PPM, EGRESS_ALLOWANCE_NS};
+use flatwire_model::timing::{CLOCK_DRIFT_PPM, EGRESS_ALLOWANCE_NS, PAUSE_BACKLOG_NS};
 
 /// An interval that contains `relay clock - client clock`. Delay only ever widens it, so a stall on
 /// either side cannot make a converted instant look more recent than it is.
@@ -10,7 +10,7 @@ pub(crate) struct ClockOffset {
     upper_ns: i64,
     /// The client time at which the limits hold without allowance for drift.
     measured_ns: u64,
-    /// The relay time at which its clock was last found to have lost time, and `upper_ns` before.
+    /// The latest origin that may precede the end of the relay's last pause, and `upper_ns` before it.
     pause: Option<(u64, i64)>,
 }
 
@@ -29,8 +29,15 @@ impl ClockOffset {
     /// Intersects with a newer `sample`. If they are disjoint, a clock has exceeded its drift limit
     /// and the sample replaces the interval.
     pub(crate) fn merge(&mut self, sample: Self) {
-        let sample = sample.inherit_pause(*self);
+        let mut sample = sample.inherit_pause(*self);
         let (lower_ns, upper_ns) = self.get_limits(sample.measured_ns);
+        // A ping overtakes the messages that were sent during the pause, whose origins may follow it.
+        if sample.upper_ns < lower_ns
+            && let Some((pause_ns, _)) = &mut sample.pause
+        {
+            let backlog_ns = upper_ns.abs_diff(sample.lower_ns).min(PAUSE_BACKLOG_NS);
+            *pause_ns = pause_ns.saturating_add(backlog_ns);
+        }
         let (lower_ns, upper_ns) = (lower_ns.max(sample.lower_ns), upper_ns.min(sample.upper_ns));
         *self = if lower_ns <= upper_ns { Self { lower_ns, upper_ns, ..sample } } else { sample };
     }

@@ -23,6 +23,8 @@ pub const CLOCK_DRIFT_PPM: u64 = 100;
 pub const INGRESS_ALLOWANCE_NS: u64 = NS_PER_MS;
 /// Allowance from a cell's arrival at the egress to the receiving application.
 pub const EGRESS_ALLOWANCE_NS: u64 = 2 * NS_PER_MS;
+/// After a clock pause, a relay reads what its clients sent during the pause within this time.
+pub const PAUSE_BACKLOG_NS: u64 = 50 * NS_PER_MS;
 /// Sender jitter that policing tolerates.
 pub const POLICING_TOLERANCE_NS: u64 = 10 * NS_PER_MS;
 /// Largest bound of a flow. A longer deadline is granted with this bound.

@@ -2,7 +2,7 @@
 
 use flatwire_flow::PREFETCH_BATCH_SIZE;
 use flatwire_flow::api::{Message, Rejection, RelayEvent};
-use flatwire_model::{FlowId, RelayId};
+use flatwire_model::{FlowId, NS_PER_MS, RelayId};
 
 use super::Ingress;
 use super::claim::Claim;
@@ -11,6 +11,10 @@ use crate::receipt::Receipt;
 
 /// Most flows that one connection may claim.
 const MAX_CLAIM_COUNT: usize = 131_072;
+
+/// Most by which an origin may follow the relay's time. A sender states a lower bound, so this covers
+/// only clocks that exceed their drift limit, by up to 0.5% of a ping interval.
+const MAX_ORIGIN_LEAD_NS: u64 = 3 * NS_PER_MS;
 
 impl Ingress {
     /// Starts or resumes a sender session. An error ends the connection.
@@ -147,8 +151,8 @@ impl Ingress {
         } else {
             Rejection::AwaitingPlanner
         })?;
-        // The sender's clock has run while this one stood still, for longer than the bound.
-        if message.origin_ns >= now_ns + flow.summary.bound_ns {
+        // The sender's clock has run while this one stood still, so the message's age is unknown.
+        if message.origin_ns > now_ns + MAX_ORIGIN_LEAD_NS {
             return Err(Rejection::Expired);
         }
         message.origin_ns = message.origin_ns.min(now_ns);

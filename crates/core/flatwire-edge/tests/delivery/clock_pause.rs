@@ -1,8 +1,50 @@
-//! An egress whose clock stands still, as in a paused virtual machine, while its receiver runs.
+//! A relay whose clock stands still, as in a paused virtual machine, while its clients run.
 
-use flatwire_model::NS_PER_MS;
+use flatwire_flow::api::Rejection;
+use flatwire_model::{Grant, NS_PER_MS};
 
 use crate::harness::*;
+
+fn pause_relay_and_clock(harness: &mut Harness, relay: usize, pause_ms: u64) {
+    harness.pause_relay(relay, pause_ms);
+    harness.relays[relay].offset_ns -= pause_ms * NS_PER_MS;
+}
+
+#[test]
+fn outdated_offset_hides_no_later_stall_and_is_measured_again() {
+    // The start times cover one ping interval of the sender.
+    for start_ms in (0..500).step_by(50) {
+        let mut harness = Harness::start(build_single_homed_grant());
+        harness.run_ms(start_ms);
+        pause_relay_and_clock(&mut harness, 0, 60);
+        harness.run_ms(70);
+        harness.send(SENDER, "stale").unwrap();
+        harness.delay_requests(0, 50);
+        harness.run_ms(180);
+        harness.send(SENDER, "fresh").unwrap();
+        harness.run_ms(20);
+        assert_eq!(harness.get_payloads(RECEIVER), ["fresh"], "start_ms = {start_ms}");
+        assert_eq!(harness.get_rejections(SENDER), [Rejection::Expired], "start_ms = {start_ms}");
+    }
+}
+
+#[test]
+fn message_sent_during_the_pause_is_not_delivered_to_a_local_receiver() {
+    for send_ms in [0, 5, 12, 30, 45, 100] {
+        let grant = build_grant("source", vec![("local_sink", vec![build_route(&[&[0]])])]);
+        let mut harness = Harness::start(Grant { bound_ns: 400 * NS_PER_MS, ..grant });
+        harness.run_ms(1_000);
+        pause_relay_and_clock(&mut harness, 0, 1_000);
+        harness.run_ms(send_ms);
+        harness.send(SENDER, "stale").unwrap();
+        // The relay answers the receiver's pings first, and reads the message 30 ms after it resumes.
+        harness.delay_requests(0, 1_030 - send_ms);
+        harness.run_ms(1_200);
+        harness.send(SENDER, "fresh").unwrap();
+        harness.run_ms(50);
+        assert_eq!(harness.get_payloads(RECEIVER), ["fresh"], "send_ms = {send_ms}");
+    }
+}
 
 #[test]
 fn record_that_the_pacer_passed_on_before_the_pause_is_not_delivered() {
@@ -14,8 +56,7 @@ fn record_that_the_pacer_passed_on_before_the_pause_is_not_delivered() {
         harness.run_ms(2);
         let record = harness.records.pop().unwrap();
         let egress = *record.relays.last().unwrap();
-        harness.pause_relay(egress, pause_ms);
-        harness.relays[egress].offset_ns -= pause_ms * NS_PER_MS;
+        pause_relay_and_clock(&mut harness, egress, pause_ms);
         harness.run_ms(pause_ms);
         if pause_ms > 4_000 {
             harness.disconnect(RECEIVER, 0);

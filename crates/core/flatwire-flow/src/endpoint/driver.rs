@@ -5,7 +5,7 @@ use rand::Rng;
 
 use super::home::Home;
 use super::{EndpointCore, EndpointEvent, EndpointOutput, MAX_HOME_COUNT, SESSION_MARGIN_NS};
-use crate::api::{ClientRequest, PROTOCOL_VERSION, RelayEvent};
+use crate::api::{ClientRequest, PROTOCOL_VERSION, Rejection, RelayEvent};
 use crate::clock::ClockOffset;
 
 /// How long startup waits for the second home after the first has answered.
@@ -182,6 +182,10 @@ impl EndpointCore {
                 sender.outcomes.handle_answer(context, home_index, (flow, sequence), Ok(()))
             }
             RelayEvent::Rejected { flow, sequence, rejection } => {
+                // A pause of the relay's clock may have invalidated the offset.
+                if rejection == Rejection::Expired {
+                    context.schedule_early_ping(now_ns, home_index);
+                }
                 sender.outcomes.handle_answer(context, home_index, (flow, sequence), Err(rejection))
             }
             RelayEvent::Receipt { flow, sequence, leg_index, verdict } => sender

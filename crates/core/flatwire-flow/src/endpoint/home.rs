@@ -178,6 +178,14 @@ impl Context {
             connection.next_ping_ns.min(connection.last_ping_ns + self.max_ping_interval_ns);
     }
 
+    /// Advances the next ping to the earliest time that the ping interval allows.
+    pub fn schedule_early_ping(&mut self, now_ns: u64, home_index: usize) {
+        if let Home::Connected(connection) = &mut self.homes[home_index] {
+            let earliest_ns = now_ns.max(connection.last_ping_ns + connection.ping_interval_ns);
+            connection.next_ping_ns = connection.next_ping_ns.min(earliest_ns);
+        }
+    }
+
     /// Returns whether a home is connected and answers in time.
     pub(crate) fn is_responsive(&self, home_index: usize) -> bool {
         matches!(self.homes.get(home_index), Some(Home::Connected(connection))

@@ -1,6 +1,7 @@
 //! The receive path of a link.
 
-use flatwire_model::{ControlPriority, CopyHeader, NS_PER_MS, Schedule};
+use flatwire_model::timing::PAUSE_BACKLOG_NS;
+use flatwire_model::{ControlPriority, CopyHeader, Schedule};
 
 use super::Link;
 use super::peer::Peer;
@@ -16,9 +17,6 @@ use crate::wire::timeline::Timeline;
 
 /// A gap counts toward the loss rate with at most this many slots: an outage is not a lossy link.
 const MAX_LOSS_SLOTS_PER_GAP: u64 = 4;
-
-/// After a clock pause, the relay reads what its clients sent during the pause within this time.
-const PAUSE_BACKLOG_NS: u64 = 50 * NS_PER_MS;
 
 /// A record with times on the local clock. `path` starts with the next hop, or is empty.
 #[derive(Clone, Copy, Debug)]
