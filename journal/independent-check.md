@@ -387,7 +387,7 @@ schedules: those that 0.3.0 chose for the data links, and 512 bytes on the other
 
 | | Finding | Reproduction | Cause | State |
 |---|---|---|---|---|
-| 9 | **Safety:** a pause of an ingress's virtual machine delivered stale messages of senders on other hosts: 31 in three pauses, up to 988 ms old with a bound of 400 | Preload a `clock_gettime` that subtracts the pause, and stop both ingresses for 0.06, 0.5 and 1 s in a storm. Nine such pauses of transit relays and egresses gave none | The ingress rejects only an origin that is a whole bound in its future, and moves an earlier one to the present. A message from the start of the pause to a receiver at the same relay meets no link that would show the pause. And until its next ping a sender states origins that are late by the pause, which hid a further stall of 50 ms | Open. A lower threshold would only narrow it; the ingress must learn of the pause from its pacer, and reject each sender until that has measured its offset again |
+| 9 | **Safety:** a pause of an ingress's virtual machine delivered stale messages of senders on other hosts: 31 in three pauses, up to 988 ms old with a bound of 400 | Preload a `clock_gettime` that subtracts the pause, and stop both ingresses for 0.06, 0.5 and 1 s in a storm. Nine such pauses of transit relays and egresses gave none | The ingress rejects only an origin that is a whole bound in its future, and moves an earlier one to the present. A message from the start of the pause to a receiver at the same relay meets no link that would show the pause. And until its next ping a sender states origins that are late by the pause, which hid a further stall of 50 ms | Narrowed: both cases fail in virtual time before the change and pass after it; the emulation was not repeated. The threshold is 3 ms (the simulator's 0.5% drift needs 2.5), a rejected sender pings early, and a receiver distrusts up to 50 ms of origins after the pong that showed the pause. Still open: a second stall as long as the pause before the sender's next ping. The ingress would have to learn of the pause from its pacer and reject each sender until it has measured again, but no request proves that: a ping overtakes messages and is also sent on a timeout. It needs a new field or a forced reconnect |
 | 10 | A cluster of ten relays needs 3.2 cores, and needed 1 | An idle transit relay with six links at 2 ms: the pacer takes 35% of a core, and took 10% with `insecure_coalesce` | The window's waits also run under `--share-cores` | Open. Pinned to two cores of a busy host, the cluster was not ready in 60 s; 0.3.0 was after 17 s |
 | 11 | A lab test failed once with `RoutesNotDisjoint` | Not reproduced; the cause is from reading | The test opens each permanent flow twice. A stall in between causes a repair, and the second answer has the degraded routes, as P2 permits. The audit accepts that only after an injected fault | An error of the test, fixed: the replay now makes the only request, and repeats it until the grant (`retries_initial_flows`). The audit is unchanged, so a repair between a flow's activation and its first answer would still fail the test |
 
