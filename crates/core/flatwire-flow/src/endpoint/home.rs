@@ -179,7 +179,7 @@ impl Context {
     }
 
     /// Advances the next ping to the earliest time that the ping interval allows.
-    pub fn schedule_early_ping(&mut self, now_ns: u64, home_index: usize) {
+    pub(crate) fn schedule_early_ping(&mut self, now_ns: u64, home_index: usize) {
         if let Home::Connected(connection) = &mut self.homes[home_index] {
             let earliest_ns = now_ns.max(connection.last_ping_ns + connection.ping_interval_ns);
             connection.next_ping_ns = connection.next_ping_ns.min(earliest_ns);
