@@ -86,6 +86,11 @@ async fn bad_input_gets_a_message_that_names_its_cause() {
         (format!("{open} breaker --burst-messages 0"), 1, "burst_messages"),
         (format!("{open} breaker --peak-messages-per-second 0"), 1, "must be positive"),
         (
+            format!("{open} breaker --deadline-ms 1000 --peak-messages-per-second 1e-11"),
+            1,
+            "peak_messages_per_second must exceed",
+        ),
+        (
             format!("{open} breaker --deadline-ms 1000 --peak-messages-per-second 90000"),
             1,
             "link r",

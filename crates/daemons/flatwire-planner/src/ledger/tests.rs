@@ -79,3 +79,28 @@ fn request_epoch_survives_a_snapshot_and_never_decreases_or_expires() {
     state.apply_batch(Arc::new(Batch { clock_ms: 1 << 40, ..Batch::default() }), 0);
     assert_eq!(state.get_request_epoch(source), 7);
 }
+
+/// A scan of `flows` would also return the flow that is removed from the index.
+#[test]
+fn listing_reads_the_source_index_from_its_cursor() {
+    let mut state = LedgerState::new(create_network(4, Policy::allow_all()));
+    for batch in create_log() {
+        state.apply_batch(Arc::new(batch), 0);
+    }
+    let commands = vec![Command::Close { flow: FlowId(2), close_id: None }];
+    state.apply_batch(Arc::new(Batch { commands, ..Batch::default() }), 0);
+    let restored = LedgerState::from_image(state.to_image()).unwrap();
+    let list_first_ids = |state: &LedgerState, source, after: Option<u64>| {
+        let records = state.iter_source_flows(EndpointId(source), after.map(FlowId));
+        Vec::from_iter(records.take(2).map(|record| record.grant.flow.0))
+    };
+    for mut state in [state, restored] {
+        assert_eq!(list_first_ids(&state, 0, None), [1, 3]);
+        assert_eq!(list_first_ids(&state, 0, Some(3)), [4, 5]);
+        assert!(list_first_ids(&state, 0, Some(u64::MAX)).is_empty());
+        assert!(list_first_ids(&state, 1, None).is_empty());
+        assert_eq!(state.iter_flows_after(Some(FlowId(3))).next().unwrap().grant.flow, FlowId(4));
+        state.source_flows.remove(&(EndpointId(0), FlowId(3)));
+        assert_eq!(list_first_ids(&state, 0, None), [1, 4]);
+    }
+}
