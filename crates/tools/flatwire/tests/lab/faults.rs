@@ -3,8 +3,10 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
-use flatwire_client::{FlowClass, FlowOptions, FlowState, Outcome};
+use anyhow::{Context, bail, ensure};
+use flatwire_client::{
+    FlowClass, FlowOptions, FlowState, OperationError, Outcome, Protection, Refusal,
+};
 use flatwire_lab::{Cluster, ClusterOptions, replay_scenario};
 use flatwire_scenario::{FaultAction, Flow, Scenario};
 use indicatif::ProgressBar;
@@ -94,12 +96,26 @@ async fn replay_repeats_the_refused_request_of_a_permanent_flow() -> anyhow::Res
     let mut scenario = create_loaded_scenario();
     scenario.messages.clear();
     scenario.flows.truncate(1);
+    // The planner postpones the refusal of a trip flow during an outage.
+    scenario.flows[0].spec.class = FlowClass::Control;
     let cluster = start_retrying_cluster(scenario).await?;
     // Without b1, `sender` and `receiver` have no disjoint routes.
     let relay = cluster.find_relay("b1")?;
     cluster.inject_fault(&FaultAction::CrashRelay(relay))?;
+    let client = cluster.connect_sender("sender").await?;
+    let options = FlowOptions::new(FlowClass::Control, ["receiver"]);
+    let options = FlowOptions { protection: Protection::Full, ..options };
+    // Until the planner learns of the crash, it still grants routes through b1.
+    retry_until_ok(async || {
+        client.close_flow("probe").await?;
+        match client.reserve_flow("probe", options.clone()).await {
+            Err(OperationError::Refused(Refusal::NoRoute { .. })) => Ok(()),
+            result => bail!("expected NoRoute, got {result:?}"),
+        }
+    })
+    .await?;
     let restart = async {
-        tokio::time::sleep(Duration::from_secs(3)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
         cluster.inject_fault(&FaultAction::RestartRelay(relay))
     };
     let progress = ProgressBar::hidden();
