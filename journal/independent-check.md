@@ -417,7 +417,7 @@ The relays lost more time than the recorders; that the pacer catches up too slow
 Three of the failures of `capacity_leak` came while links were out of service or heartbeats failed. The fourth was 59 flows after an upgrade against 60 before it. A new grid of 0.4.0 admits 59 too,
 so the check **no longer compares counts of different releases**.
 
-`dead_homes` fired once, on a flow inside its destination's only home. The product [grants that deliberately](flow-state.md), so the check now exempts it; P2's wording does not.
+`dead_homes` fired once, on a flow inside its destination's only home. The product [grants that deliberately](flow-state.md), so the check now exempts it, and P2 now states the exception.
 
 Wrong guesses: `nice` has no effect between autogroups. The event loop seemed to cost as much as the pacer, but that row of `ps` was the process's total.
 A check that the emptied grid admits no more flows than at first failed with 64 against 59, and was dropped: both sets fitted, and the route search had packed them differently.
@@ -459,10 +459,10 @@ The nine reproduction scripts of those faults pass on `737c83a`. Every other fau
 |---|---|
 | The console stays green while the leader is out of reach | The browser test withholds the console's answer, and stops two planners. No test fails both routes while the leader is cut off |
 | Trips beside alarms, and 2,711 endpoints, at one relay | `edge_load.rs` tests admission; delivery is only [measured](relay-processing-time.md) |
-| A tiny rate; a list of risk groups; a carrier queue; a refused version in `configure` | Library or virtual-time tests. The scripts show the first three on real processes |
+| A tiny rate; a list of risk groups; a carrier queue; a refused version in `configure` | Library or virtual-time tests. The scripts show the first three on real processes. Tests of `flow open` and `plan` for the first two were added afterwards |
 | A slewed clock; a paused virtual machine | Virtual time, and the emulation above |
 | A close from a relay that is no home | Virtual time |
-| `List` scans the whole ledger | No test; by reading, it now reads one page of an index |
+| `List` scans the whole ledger | A unit test of the index, added afterwards; by reading, `List` takes one page of it |
 | Both protection figures in the report; the checkers; three alert cases | Synthetic records, and promtool |
 
 ## Not covered

@@ -102,3 +102,20 @@ fn admitted_flows_lie_between_the_baselines_and_the_lp_bound() {
     assert!(get_ratio("ratio_to_lp_bound") <= 1.0, "{report}");
     assert!(get_ratio("planned_ratio_to_lp_bound") <= 1.0, "{report}");
 }
+
+#[test]
+fn comma_separated_shared_risk_groups_each_prevent_full_protection() {
+    let directory = tempfile::tempdir().unwrap();
+    write_inventory(directory.path(), 0);
+    // The first link of one path has the list, and that of the other path has `group`.
+    for (group, expected) in [("duct-1", "relay"), ("duct-2", "relay"), ("duct-3", "full")] {
+        let links = format!(
+            "a,b,latency_ms,capacity_bps,shared_risk_group\n\
+             a,m,1,1e8,\"duct-1, duct-2\"\nm,b,1,1e8,\na,n,1,1e8,{group}\nn,b,1,1e8,\n"
+        );
+        std::fs::write(directory.path().join("links.csv"), links).unwrap();
+        run_flatwire(directory.path(), "plan . --output-directory out", 0);
+        let text = std::fs::read_to_string(directory.path().join("out/admissions.csv")).unwrap();
+        assert!(text.contains(&format!("trip,admitted,,40000,{expected},")), "{group}: {text}");
+    }
+}
