@@ -148,7 +148,7 @@ impl CorePlan {
 
     /// Gives the emulator up to a quarter of the cores. Each relay gets two cores or one to itself
     /// if enough remain for the load driver and the planners.
-    fn divide_cores(
+    pub(crate) fn divide_cores(
         all_cores: Vec<usize>,
         relay_count: usize,
         emulator_thread_count: usize,
@@ -195,6 +195,12 @@ impl CorePlan {
             plan.process_cores[position] = *core;
         }
         plan
+    }
+
+    /// Returns those of `shared_cores` to which no relay's event loop is pinned.
+    pub fn list_client_cores(&self) -> Vec<usize> {
+        let cores = self.shared_cores.iter().filter(|core| !self.event_loop_cores.contains(core));
+        cores.copied().collect()
     }
 
     /// Returns the cores of the process of this host's relay at `position`.

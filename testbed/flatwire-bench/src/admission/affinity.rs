@@ -17,7 +17,7 @@ impl AffinityGuard {
     /// clients stand for other machines, which share no core with a pacer.
     pub(crate) fn new(plan: &CorePlan) -> io::Result<Self> {
         let (original, mut restricted) = (sched_getaffinity(Pid::this())?, CpuSet::new());
-        for &core in &plan.shared_cores[plan.event_loop_cores.len()..] {
+        for core in plan.list_client_cores() {
             restricted.set(core)?;
         }
         replace_affinity(&original, &restricted)?;

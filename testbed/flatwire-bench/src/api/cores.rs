@@ -18,7 +18,7 @@ pub(crate) struct Cores {
 impl Cores {
     /// Divides the cores that no relay has to itself. On a small host the applications share them.
     pub(crate) fn new(plan: &CorePlan) -> Self {
-        match &plan.shared_cores[plan.event_loop_cores.len()..] {
+        match &plan.list_client_cores()[..] {
             [alarm_receiver, trips, devices @ ..] if devices.len() >= SUBSTATION_COUNT => Self {
                 devices: devices.to_vec(),
                 alarm_receiver: vec![*alarm_receiver],

@@ -48,16 +48,20 @@ pub(super) fn plan_threads(plan: &CorePlan, local_relays: &[RelayId]) -> Vec<Dri
             flow_count: 0,
         }
     };
-    let core_sets = match plan.event_loop_cores.len() {
-        0 => vec![&plan.shared_cores[..]; (plan.shared_cores.len() / 2).max(2)],
-        count => plan.shared_cores[count..].chunks(1).collect(),
+    let client_cores = plan.list_client_cores();
+    let core_sets = if plan.event_loop_cores.is_empty() {
+        vec![&client_cores[..]; (client_cores.len() / 2).max(2)]
+    } else {
+        client_cores.chunks(1).collect()
     };
     let mut threads = Vec::new();
     for (index, cores) in core_sets.into_iter().take(MAX_SEPARATE_THREAD_COUNT).enumerate() {
         threads.push(create_thread(index % 3 == 0, None, cores));
     }
     for (&relay, &core) in local_relays.iter().zip(&plan.event_loop_cores) {
-        threads.push(create_thread(false, Some(relay), &[core]));
+        if plan.shared_cores.contains(&core) {
+            threads.push(create_thread(false, Some(relay), &[core]));
+        }
     }
     threads
 }
@@ -121,4 +125,25 @@ fn group_endpoints<'a>(
     let mut groups = Vec::from_iter(groups);
     groups.sort_by_key(|(_, group)| Reverse(group.flow_count));
     groups
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_core_layout_has_both_kinds_of_thread_on_shared_cores() {
+        for core_count in 1..=64 {
+            for relay_count in 1..=32 {
+                let plan = CorePlan::divide_cores((0..core_count).collect(), relay_count, 2);
+                let relays = Vec::from_iter((0..relay_count).map(RelayId::from_index));
+                let threads = plan_threads(&plan, &relays);
+                for has_trips in [false, true] {
+                    assert!(threads.iter().any(|thread| thread.has_trips == has_trips), "{plan:?}");
+                }
+                let mut cores = threads.iter().flat_map(|thread| &thread.cores);
+                assert!(cores.all(|core| plan.shared_cores.contains(core)), "{plan:?}");
+            }
+        }
+    }
 }
