@@ -47,6 +47,9 @@ def assert_files_are_intact(cluster: Cluster, old_logs: EventLogs) -> None:
     for key, rows in read_event_logs(cluster, BINARY).items():
         expected = old_logs[key]
         assert expected or key[0] != "a1", f"the old event log {key} is empty"
+        # A column that this release adds must be empty in every old row.
+        new_columns = dict.fromkeys(rows[0]) if rows else {}
+        expected = [new_columns | row for row in expected]
         assert rows[: len(expected)] == expected, (
             f"event log {key} does not begin with its {len(expected)} old rows"
         )
