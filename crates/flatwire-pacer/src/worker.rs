@@ -14,6 +14,7 @@ use flatwire_sys::notifier::Notifier;
 use flatwire_sys::udp::ReceiveBatch;
 use rtrb::{Consumer, Producer};
 
+use crate::experiment::{EDGE_END_NS, EDGE_WINDOW_NS, EXPERIMENT};
 use crate::masking::MaskingDelay;
 use crate::port::Port;
 use crate::port_reader::ReadContext;
@@ -96,7 +97,9 @@ impl Worker {
             }
         }
         // Waking another virtual CPU can stall this one, so it follows the send calls.
-        if std::mem::take(&mut self.has_new_events) {
+        if !EXPERIMENT.edge_window
+            && (std::mem::take(&mut self.has_new_events) || EXPERIMENT.always_notify)
+        {
             self.channels.notifier.notify();
         }
     }
@@ -116,6 +119,11 @@ impl Worker {
             return None;
         }
         let cutoff_ns = planned_ns.max(wake_ns + self.window.read_ns);
+        if EXPERIMENT.edge_window {
+            EDGE_END_NS.store(cutoff_ns - 10_000, std::sync::atomic::Ordering::Relaxed);
+            self.channels.notifier.notify();
+            self.clock.sleep_until(cutoff_ns - 25_000);
+        }
         let read_ns = self.clock.spin_until(cutoff_ns);
         self.read_input(read_ns);
         self.shift_ns = self.shift.sample_delay_ns(cutoff_ns, self.window.shift_range_ns);
@@ -205,5 +213,18 @@ impl Worker {
         let slot_sizes = schedules.iter().map(|[_, inbound]| inbound.slot_bytes());
         self.batch.prefault_buffers(slot_sizes.max().unwrap_or(0) as usize);
         self.window = Window::new(&schedules);
+        if EXPERIMENT.edge_window {
+            self.window.lead_ns += EDGE_WINDOW_NS - 30_000;
+            self.window.read_ns += EDGE_WINDOW_NS - 30_000;
+        }
+        if EXPERIMENT.no_shift {
+            self.window.shift_range_ns = 0;
+        }
+        if EXPERIMENT.no_gap {
+            self.window.gap_range_ns = 0;
+        }
+        if EXPERIMENT.no_lead {
+            (self.window.lead_ns, self.window.read_ns, self.window.guard_ns) = (0, 0, 0);
+        }
     }
 }

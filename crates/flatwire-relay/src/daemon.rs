@@ -45,11 +45,23 @@ const PRIORITY_POLICY: PriorityPolicy = PriorityPolicy {
     resume_utilization: 0.6,
 };
 
+static EDGE_NOTIFIER: std::sync::OnceLock<Arc<flatwire_pacer::Notifier>> =
+    std::sync::OnceLock::new();
+
 /// Runs a relay on the calling thread until SIGTERM or SIGINT.
 pub fn run_relay(config: RelayConfig, clock: RelayClock) -> anyhow::Result<()> {
     let _state_lock = lock_state_directory(&config.node.state_directory)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .on_thread_start(|| drop(set_normal_priority()))
+        .on_thread_park(|| {
+            if let Some(notifier) = EDGE_NOTIFIER.get() {
+                let mut descriptors = [nix::poll::PollFd::new(
+                    std::os::fd::AsFd::as_fd(&**notifier),
+                    nix::poll::PollFlags::POLLIN,
+                )];
+                let _ = nix::poll::poll(&mut descriptors, nix::poll::PollTimeout::from(100_u8));
+            }
+        })
         .enable_all()
         .build()?;
     runtime.block_on(async {
@@ -138,10 +150,25 @@ async fn run_core(driver: SharedDriver) -> anyhow::Result<()> {
     let notifier =
         AsyncFd::with_interest(driver.lock().pacer.handle.notifier(), Interest::READABLE)?;
     let read_scheduler = driver.lock().read_scheduler.clone();
+    use flatwire_pacer::experiment::{EDGE_END_NS, EXPERIMENT};
+    let (cpu, clock) = {
+        let driver = driver.lock();
+        (driver.pacer.handle.status().cpu, driver.clock.clone())
+    };
+    if EXPERIMENT.same_core
+        && let Some(cpu) = cpu
+    {
+        flatwire_sys::thread::set_affinity(&[cpu])?;
+    }
+    if EXPERIMENT.edge_window {
+        let _ = EDGE_NOTIFIER.set(driver.lock().pacer.handle.notifier());
+    }
     let mut timer = pin!(sleep(Duration::ZERO));
     loop {
         let delay = driver.lock().step_core();
-        if delay.is_zero() {
+        if delay.is_zero()
+            || clock.now_ns() < EDGE_END_NS.load(std::sync::atomic::Ordering::Relaxed)
+        {
             tokio::task::yield_now().await;
             continue;
         }
