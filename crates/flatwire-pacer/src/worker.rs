@@ -153,12 +153,15 @@ impl Worker {
     /// Makes the call of `send` its gap after `ready_ns`, or after now if that is later. Returns when
     /// the call ended.
     fn send_slot(&mut self, ready_ns: u64, send: PendingSend) -> u64 {
-        let release_ns = ready_ns.max(self.clock.now_ns()) + send.gap_ns;
+        let now_ns = self.clock.now_ns();
+        let release_ns =
+            send.gap_ns + if now_ns < ready_ns + send.gap_ns { ready_ns } else { now_ns };
         let sent_ns = self.clock.spin_until(release_ns);
         if let Some(slot) = self.ports[send.port_index].send_slot(sent_ns, &mut self.forwarder) {
             self.channels.load.record_lateness(sent_ns.saturating_sub(slot.slot_time_ns));
         }
-        self.record_activity(Activity::Send, sent_ns)
+        self.record_activity(Activity::Send, sent_ns);
+        sent_ns + EXPERIMENT.pad_ns
     }
 
     /// Passes commands and received cells to the forwarder, and its events to the ring.
@@ -217,6 +220,8 @@ impl Worker {
             self.window.lead_ns += EDGE_WINDOW_NS - 30_000;
             self.window.read_ns += EDGE_WINDOW_NS - 30_000;
         }
+        (self.window.gap_range_ns, self.window.shift_range_ns) =
+            (EXPERIMENT.gap_ns, EXPERIMENT.shift_ns);
         if EXPERIMENT.no_shift {
             self.window.shift_range_ns = 0;
         }
