@@ -26,7 +26,10 @@ pub static EXPERIMENT: LazyLock<Experiment> = LazyLock::new(|| {
         gap_ns: read_ns("gap", 40),
         shift_ns: read_ns("shift", 120),
         always_notify: words.contains("notify"),
-        same_core: words.contains("samecore") || words.contains("edge"),
+        same_core: words.contains("samecore")
+            || (words.contains("same2")
+                && std::fs::metadata("/sys/devices/system/cpu/cpu2").is_err())
+            || words.contains("edge"),
         edge_window: words.contains("edge"),
         no_shift: words.contains("noshift"),
         no_gap: words.contains("nogap"),
