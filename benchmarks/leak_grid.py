@@ -110,7 +110,12 @@ def write_load(directory: Path, block_count: int, setups_per_second: int) -> Non
         flows,
     )
     write_rows(directory / "messages.csv", "time_s,flow,bytes", messages)
-    manifest = {"duration_s": block_count + 1, "leak_blocks": blocks}
+    manifest = {
+        "duration_s": block_count + 1,
+        "storm_start_s": block_count,
+        "storm_end_s": block_count,
+        "leak_blocks": blocks,
+    }
     (directory / "manifest.json").write_text(json.dumps(manifest))
 
 
