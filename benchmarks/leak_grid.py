@@ -16,7 +16,6 @@ PLANES = (0, 1)
 SOURCE_SITES = (1, 1, 1, 0)
 DESTINATION_SITES = (2, 4)
 ENDPOINTS_PER_SITE = 12
-CALM_MESSAGES_PER_SECOND = 100
 STORM_FACTOR = 20
 # Name, flow count, deadline_ms, max_message_bytes, burst_messages, peak_messages_per_second
 CLASSES = (("trip", 12, 60, 96, 2, 50), ("alarm", 120, 200, 128, 4, 40))
@@ -81,7 +80,9 @@ def draw_times(block: int, count: int) -> list[float]:
     return sorted(round(block + random.uniform(1e-4, 1), 5) for _ in range(count))
 
 
-def write_load(directory: Path, block_count: int, setups_per_second: int) -> None:
+def write_load(
+    directory: Path, block_count: int, calm_message_rate: int, setups_per_second: int
+) -> None:
     blocks = [index % 2 == 0 for index in range(block_count)]
     random.shuffle(blocks)
     flows: list[Row] = [
@@ -92,7 +93,7 @@ def write_load(directory: Path, block_count: int, setups_per_second: int) -> Non
     permanent_flows = list(flows)
     messages: list[Row] = []
     for block, is_storm in enumerate(blocks):
-        count = CALM_MESSAGES_PER_SECOND * (STORM_FACTOR if is_storm else 1)
+        count = calm_message_rate * (STORM_FACTOR if is_storm else 1)
         # Round-robin order keeps each flow within its contract.
         for time_s in draw_times(block, count):
             flow = permanent_flows[len(messages) % len(permanent_flows)]
@@ -123,6 +124,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--blocks", type=int, default=1500)
+    parser.add_argument("--calm-messages-per-second", type=int, default=100)
     parser.add_argument("--setups-per-second", type=int, default=500)
     parser.add_argument("--period-us", type=int, default=1000)
     parser.add_argument("--seed", type=int, default=1)
@@ -131,7 +133,10 @@ def main() -> None:
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     write_topology(arguments.output_directory, arguments.period_us)
     write_load(
-        arguments.output_directory, arguments.blocks, arguments.setups_per_second
+        arguments.output_directory,
+        arguments.blocks,
+        arguments.calm_messages_per_second,
+        arguments.setups_per_second,
     )
 
 

@@ -18,6 +18,7 @@ pub enum Activity {
 pub struct PacerLoad {
     times_ns: [AtomicU64; 3],
     max_lateness_ns: AtomicU64,
+    busy_fraction_bits: AtomicU64,
 }
 
 impl PacerLoad {
@@ -29,6 +30,15 @@ impl PacerLoad {
     /// Returns the longest time from a slot time to one of its send calls since the previous call.
     pub fn take_max_lateness_ns(&self) -> u64 {
         self.max_lateness_ns.swap(0, Ordering::Relaxed)
+    }
+
+    /// Returns the fraction of the time that the windows of the present schedules take.
+    pub fn get_busy_fraction(&self) -> f64 {
+        f64::from_bits(self.busy_fraction_bits.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn set_busy_fraction(&self, fraction: f64) {
+        self.busy_fraction_bits.store(fraction.to_bits(), Ordering::Relaxed);
     }
 
     pub(crate) fn add_time(&self, activity: Activity, duration_ns: u64) {

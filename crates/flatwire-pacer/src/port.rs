@@ -3,8 +3,10 @@
 use flatwire_model::PortIndex;
 use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_proto::{Forwarder, Slot};
-use flatwire_sys::udp::CellSocket;
+use flatwire_sys::udp::{CellSocket, ReceiveBatch};
 
+use crate::RelayClock;
+use crate::clock::read_wall_time_ns;
 use crate::port_reader::{PortReader, ReadContext};
 
 #[derive(Debug)]
@@ -19,6 +21,8 @@ pub struct Port {
 
 impl Port {
     pub fn new(index: PortIndex, socket: CellSocket) -> Self {
+        // Without timestamps, a gap starts with its call.
+        let _ = socket.enable_transmit_timestamps();
         Self { index, filled_slot: None, cells: Vec::new(), socket, reader: PortReader::default() }
     }
 
@@ -43,6 +47,18 @@ impl Port {
         let result = self.socket.send_cells(&self.cells, slot.schedule.cell_bytes.into());
         forwarder.record_send(&slot, now_ns, result.is_err());
         Some(slot)
+    }
+
+    /// Returns when the first cell of the latest send call reached the device, if the driver says.
+    pub fn read_transmit_time_ns(
+        &self,
+        clock: &RelayClock,
+        batch: &mut ReceiveBatch,
+    ) -> Option<u64> {
+        let wall_time_ns = self.socket.read_transmit_time_ns(batch)?;
+        // The wall clock is read first, so that a stall between the reads shortens no gap.
+        let age_ns = read_wall_time_ns().checked_sub(wall_time_ns)?;
+        clock.now_ns().checked_sub(age_ns)
     }
 
     /// Passes waiting cells to the forwarder.

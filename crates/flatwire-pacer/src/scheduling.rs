@@ -38,7 +38,8 @@ pub fn configure_thread(options: PacerOptions) -> io::Result<(PacerStatus, Optio
     // At normal priority, a pinned thread could not escape a busy neighbor.
     let needs_cpu = options.cpu.is_none() && has_priority;
     let (claimed_cpu, lock_file) = if needs_cpu { claim_cpu()?.unzip() } else { (None, None) };
-    let cpu = options.cpu.or(claimed_cpu);
+    let only_cpu = <[usize; 1]>::try_from(get_affinity()?).ok().map(|[cpu]| cpu);
+    let cpu = options.cpu.or(claimed_cpu).or(only_cpu);
     let has_own_cpu = cpu.is_some() && get_affinity()? != cpu.as_slice();
     if let Some(cpu) = cpu {
         set_affinity(&[cpu]).map_err(|error| {

@@ -1,30 +1,35 @@
 //! The lengths of the phases of a window, which depend on the published schedules alone.
 //!
 //! ```text
-//! wake-up        cut-off        release   release
-//!    | lead: read   | guard: fill  | gap, send | gap, send | sleep
+//! wake-up        cut-off              release      release
+//!    | lead: read   | guard: fill  | gap | call | gap | call | sleep
 //! ```
 
 use flatwire_model::{NS_PER_US, Schedule};
 
 use crate::masking::MAX_DELAY_FACTOR;
 
-/// Exceeds the usual time for which a halted virtual CPU oversleeps.
-const WAKE_LATENCY_NS: u64 = 80 * NS_PER_US;
+/// The usual time for which a halted virtual CPU oversleeps.
+const WAKE_LATENCY_NS: u64 = 50 * NS_PER_US;
+/// The range of the secret part of the lead. A core that the load keeps awake oversleeps less, so
+/// the share of oversleeps that outlast the lead must not be constant.
+const LEAD_RANGE_NS: u64 = 200 * NS_PER_US;
 /// Upper estimates for a read or a fill: for each link, and for each KiB of full cells.
 const LINK_COST_NS: u64 = 5 * NS_PER_US;
 const READ_KIB_COST_NS: u64 = 2_000;
 const FILL_KIB_COST_NS: u64 = 1_000;
 /// Estimates for a send call, and for each cell in it.
 const SEND_CALL_COST_NS: u64 = 10 * NS_PER_US;
-const SEND_CELL_COST_NS: u64 = 1_200;
+const SEND_CELL_COST_NS: u64 = NS_PER_US;
+/// Exceeds the time for which a send call is longer if it wakes another CPU, which depends on the load.
+const CALL_PADDING_NS: u64 = 30 * NS_PER_US;
 /// The ranges of the masking delay: the part that all links share, and that of each send call.
 const SHIFT_RANGE_NS: u64 = 120 * NS_PER_US;
 const GAP_RANGE_NS: u64 = 40 * NS_PER_US;
 /// The last send call is planned to start this long after the slot time at the latest.
 const MAX_RELEASE_DELAY_NS: u64 = 900 * NS_PER_US;
 /// Windows take at most this fraction of the time. The rest is for catching up after a stall.
-const MAX_BUSY_FRACTION: f64 = 0.8;
+const MAX_BUSY_FRACTION: f64 = 0.75;
 /// The part of the time between the send calls that the guard may take.
 const MAX_GUARD_SHARE: f64 = 0.6;
 
@@ -43,8 +48,10 @@ fn estimate_send_ns(schedule: Schedule) -> u64 {
 /// The timing of a relay's windows.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Window {
-    /// From the wake-up to the cut-off.
+    /// The least time from the wake-up to the cut-off.
     pub lead_ns: u64,
+    /// The range of the secret time that is added to `lead_ns`.
+    pub lead_range_ns: u64,
     /// The part of the lead that a late wake-up does not shorten.
     pub read_ns: u64,
     /// From the cut-off to the earliest release.
@@ -53,6 +60,8 @@ pub struct Window {
     pub shift_range_ns: u64,
     /// The range of the secret delay before each send call.
     pub gap_range_ns: u64,
+    /// What each send call is given beyond its estimate.
+    call_padding_ns: u64,
     /// The expected fraction of the time for which the pacer runs.
     pub busy_fraction: f64,
 }
@@ -72,8 +81,10 @@ impl Window {
             estimate_send_ns(outbound) * period_ns / outbound.period_ns()
         });
         let gaps_ns = schedules.len() as u64 * GAP_RANGE_NS;
-        let mean_gaps_ns =
-            sum_links(&|[outbound, _]| GAP_RANGE_NS * 3 / 5 * period_ns / outbound.period_ns());
+        let call_paddings_ns = (schedules.len() as u64 - 1) * CALL_PADDING_NS;
+        let mean_wait_ns = GAP_RANGE_NS * 3 / 5 + CALL_PADDING_NS;
+        let mean_waits_ns =
+            sum_links(&|[outbound, _]| mean_wait_ns * period_ns / outbound.period_ns());
         let read_ns = sum_links(&|[_, inbound]| {
             estimate_read_ns(inbound) * period_ns.div_ceil(inbound.period_ns()).min(4)
         });
@@ -82,25 +93,32 @@ impl Window {
 
         let free_ns = (MAX_BUSY_FRACTION * period_ns as f64 - mean_send_ns as f64).max(0.0);
         let guard_ns = guard_ns.min((MAX_GUARD_SHARE * free_ns) as u64);
-        let padding_ns = WAKE_LATENCY_NS + read_ns + mean_gaps_ns;
+        let padding_ns = WAKE_LATENCY_NS + LEAD_RANGE_NS * 3 / 5 + read_ns + mean_waits_ns;
         let work_scale = ((free_ns - guard_ns as f64) / padding_ns as f64).min(1.0);
         let scale_work = |time_ns: u64| (time_ns as f64 * work_scale) as u64;
         let shift_range_ns = SHIFT_RANGE_NS.min(period_ns / 4);
         // The gaps of one window are rarely all in the tail, so one tail is allowed for.
         let max_delay_ns = MAX_DELAY_FACTOR * shift_range_ns
-            + scale_work(gaps_ns + (MAX_DELAY_FACTOR - 1) * GAP_RANGE_NS);
+            + scale_work(gaps_ns + call_paddings_ns + (MAX_DELAY_FACTOR - 1) * GAP_RANGE_NS);
         let slack_ns = MAX_RELEASE_DELAY_NS.saturating_sub(guard_ns + send_ns);
         let delay_scale = (slack_ns as f64 / max_delay_ns as f64).min(1.0);
         let scale_delay = |time_ns: u64| (time_ns as f64 * delay_scale) as u64;
         Self {
             lead_ns: scale_work(WAKE_LATENCY_NS + read_ns),
+            lead_range_ns: scale_work(LEAD_RANGE_NS),
             read_ns: scale_work(read_ns),
             guard_ns,
             shift_range_ns: scale_delay(shift_range_ns),
             gap_range_ns: scale_delay(scale_work(GAP_RANGE_NS)),
+            call_padding_ns: scale_delay(scale_work(CALL_PADDING_NS)),
             busy_fraction: (scale_work(padding_ns) + guard_ns + mean_send_ns) as f64
                 / period_ns as f64,
         }
+    }
+
+    /// Returns the time from the start of a send call for `schedule` to the start of the next gap.
+    pub fn compute_call_ns(&self, schedule: Schedule) -> u64 {
+        estimate_send_ns(schedule) + self.call_padding_ns
     }
 }
 
@@ -111,7 +129,7 @@ mod tests {
     #[test]
     fn a_substation_sleeps_for_over_half_of_the_time() {
         let window = Window::new(&[[Schedule::default(); 2]; 4]);
-        assert!((0.2..0.4).contains(&window.busy_fraction), "{window:?}");
+        assert!((0.2..0.5).contains(&window.busy_fraction), "{window:?}");
         assert_eq!((window.shift_range_ns, window.gap_range_ns), (SHIFT_RANGE_NS, GAP_RANGE_NS));
     }
 

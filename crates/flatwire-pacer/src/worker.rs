@@ -36,8 +36,10 @@ pub struct Channels {
 struct PendingSend {
     /// An index into `Worker::ports`.
     port_index: usize,
-    /// The secret delay from the end of the previous call, or of the guard.
+    /// The secret delay from the planned end of the previous call, or of the guard.
     gap_ns: u64,
+    /// The planned length of the call.
+    call_ns: u64,
 }
 
 pub struct Worker {
@@ -48,8 +50,11 @@ pub struct Worker {
     batch: ReceiveBatch,
     window: Window,
     sleep_debt: SleepDebt,
+    lead: MaskingDelay,
     shift: MaskingDelay,
     gap: MaskingDelay,
+    /// The secret time from the next wake-up to its cut-off.
+    lead_ns: u64,
     /// The secret delay from the next slot time to its cut-off.
     shift_ns: u64,
     /// In sending order.
@@ -76,6 +81,8 @@ impl Worker {
             sleep_debt: SleepDebt::default(),
             shift: MaskingDelay::new(seed, 0),
             gap: MaskingDelay::new(seed, 1),
+            lead: MaskingDelay::new(seed, 2),
+            lead_ns: 0,
             shift_ns: 0,
             pending_sends: Vec::with_capacity(MAX_PORT_COUNT),
             has_new_events: false,
@@ -105,7 +112,7 @@ impl Worker {
         let due_ns = slots.map(|slot| slot.prepare_ns).min();
         let now_ns = self.clock.now_ns();
         let planned_ns = due_ns.unwrap_or(now_ns + 2 * MAX_READ_INTERVAL_NS) + self.shift_ns;
-        let idle_ns = planned_ns.saturating_sub(now_ns + self.window.lead_ns);
+        let idle_ns = planned_ns.saturating_sub(now_ns + self.lead_ns);
         let sleep_count = idle_ns.div_ceil(MAX_READ_INTERVAL_NS).max(1);
         self.clock.sleep_until(self.sleep_debt.plan_sleep(now_ns, now_ns + idle_ns / sleep_count));
         let wake_ns = self.clock.now_ns();
@@ -117,6 +124,8 @@ impl Worker {
         let read_ns = self.clock.spin_until(cutoff_ns);
         self.read_input(read_ns);
         self.shift_ns = self.shift.sample_delay_ns(cutoff_ns, self.window.shift_range_ns);
+        self.lead_ns =
+            self.window.lead_ns + self.lead.sample_delay_ns(cutoff_ns, self.window.lead_range_ns);
         Some(cutoff_ns)
     }
 
@@ -126,29 +135,37 @@ impl Worker {
         self.pending_sends.clear();
         for (port_index, port) in self.ports.iter().enumerate() {
             let slot = self.forwarder.get_next_slot(port.index);
-            if slot.is_some_and(|slot| slot.prepare_ns <= cutoff_ns) {
+            if let Some(slot) = slot.filter(|slot| slot.prepare_ns <= cutoff_ns) {
+                let call_ns = self.window.compute_call_ns(slot.schedule);
                 let gap_ns = self.gap.sample_delay_ns(cutoff_ns, self.window.gap_range_ns);
                 let position = self.gap.sample_index(self.pending_sends.len() + 1);
-                self.pending_sends.insert(position, PendingSend { port_index, gap_ns });
+                self.pending_sends.insert(position, PendingSend { port_index, gap_ns, call_ns });
             }
         }
         let mut release_ns = cutoff_ns + self.window.guard_ns;
         for send in &self.pending_sends {
             release_ns += send.gap_ns;
             self.ports[send.port_index].fill_slot(release_ns, &mut self.forwarder);
+            release_ns += send.call_ns;
         }
         self.record_activity(Activity::Fill, start_ns);
     }
 
-    /// Makes the call of `send` its gap after `ready_ns`, or after now if that is later. Returns when
-    /// the call ended.
+    /// Makes the call of `send` its gap after `ready_ns` or, if that time has passed, its gap after
+    /// now. Returns the planned end of the call.
     fn send_slot(&mut self, ready_ns: u64, send: PendingSend) -> u64 {
-        let release_ns = ready_ns.max(self.clock.now_ns()) + send.gap_ns;
+        let now_ns = self.clock.now_ns();
+        let release_ns =
+            send.gap_ns + if now_ns < ready_ns + send.gap_ns { ready_ns } else { now_ns };
         let sent_ns = self.clock.spin_until(release_ns);
         if let Some(slot) = self.ports[send.port_index].send_slot(sent_ns, &mut self.forwarder) {
             self.channels.load.record_lateness(sent_ns.saturating_sub(slot.slot_time_ns));
         }
-        self.record_activity(Activity::Send, sent_ns)
+        // An interrupt before the cell reached the device would otherwise shorten the next gap.
+        let transmit_ns =
+            self.ports[send.port_index].read_transmit_time_ns(&self.clock, &mut self.batch);
+        self.record_activity(Activity::Send, sent_ns);
+        sent_ns.max(transmit_ns.unwrap_or(0)) + send.call_ns
     }
 
     /// Passes commands and received cells to the forwarder, and its events to the ring.
@@ -170,11 +187,8 @@ impl Worker {
         self.record_activity(Activity::Receive, now_ns);
     }
 
-    /// Returns the current time.
-    fn record_activity(&self, activity: Activity, start_ns: u64) -> u64 {
-        let now_ns = self.clock.now_ns();
-        self.channels.load.add_time(activity, now_ns.saturating_sub(start_ns));
-        now_ns
+    fn record_activity(&self, activity: Activity, start_ns: u64) {
+        self.channels.load.add_time(activity, self.clock.now_ns().saturating_sub(start_ns));
     }
 
     fn read_commands(&mut self, now_ns: u64) {
@@ -202,5 +216,6 @@ impl Worker {
         let slot_sizes = schedules.iter().map(|[_, inbound]| inbound.slot_bytes());
         self.batch.prefault_buffers(slot_sizes.max().unwrap_or(0) as usize);
         self.window = Window::new(&schedules);
+        self.channels.load.set_busy_fraction(self.window.busy_fraction);
     }
 }

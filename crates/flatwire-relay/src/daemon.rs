@@ -11,7 +11,6 @@ use flatwire_model::{AdminState, Network, RelayId};
 use flatwire_node::RelayCore;
 use flatwire_pacer::RelayClock;
 use flatwire_proto::ForwarderCommand;
-use flatwire_sys::priority::{PriorityPolicy, maintain_priority};
 use flatwire_sys::thread::{get_affinity, set_affinity, set_normal_priority};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -33,20 +32,12 @@ use crate::operations::{NODE_KEY_RESOURCE, RestartRequest, UpdateState, start_up
 use crate::pacer::Pacer;
 use crate::planner_socket::serve_planners;
 use crate::rejected_links::RejectedLinks;
+use crate::scheduling::schedule_event_loop;
 use crate::state_directory::lock_state_directory;
 
 const STATISTICS_INTERVAL: Duration = Duration::from_secs(1);
 /// Small against the 1 ms resolution of the runtime's timers.
 const TIMER_TOLERANCE: Duration = Duration::from_micros(100);
-
-/// Every trip passes through the event loop, so it preempts the host's ordinary threads. Only a
-/// flood takes more than `max_utilization`; an alarm burst lasts a fraction of `check_interval`.
-const PRIORITY_POLICY: PriorityPolicy = PriorityPolicy {
-    realtime_priority: 10,
-    check_interval: Duration::from_millis(250),
-    max_utilization: 0.9,
-    resume_utilization: 0.6,
-};
 
 /// Runs a relay on the calling thread until SIGTERM or SIGINT.
 pub fn run_relay(config: RelayConfig, clock: RelayClock) -> anyhow::Result<()> {
@@ -68,8 +59,13 @@ fn run_version(
     network: SignedNetwork,
     clock: RelayClock,
 ) -> anyhow::Result<()> {
+    let host_cores = get_affinity()?;
+    // A thread for blocking work must not stay on a core that the event loop shares with the pacer.
+    let blocking_cores = config.pacer.is_automatic().then(|| host_cores.clone());
     let runtime = tokio::runtime::Builder::new_current_thread()
-        .on_thread_start(|| drop(set_normal_priority()))
+        .on_thread_start(move || {
+            let _ = (set_normal_priority(), blocking_cores.as_deref().map(set_affinity));
+        })
         .enable_all()
         .build()?;
     runtime.block_on(async {
@@ -77,6 +73,7 @@ fn run_version(
         let mut interrupt = signal(SignalKind::interrupt())?;
         let (driver, _event_writer) = start_driver(config, network.get_network().clone(), clock)?;
         let mut tasks = start_tasks(config, &driver).await?;
+        tasks.spawn(schedule_event_loop(driver.clone(), config.pacer.clone(), host_cores));
         start_updates(&driver, network, &mut tasks);
         tokio::select! {
             Some(result) = tasks.join_next() => return result?,
@@ -146,13 +143,6 @@ async fn start_tasks(
     tasks.spawn(run_core(driver.clone()));
     tasks.spawn(run_periodic_work(driver.clone()));
     tasks.spawn(monitor_speed(driver.clone()));
-    let pacer_status = driver.lock().pacer.handle.status();
-    if pacer_status.has_priority && pacer_status.has_own_cpu {
-        tokio::spawn(async {
-            let error = maintain_priority(PRIORITY_POLICY, sleep).await;
-            tracing::warn!(%error, "the event loop has normal priority");
-        });
-    }
     if let Some(path) = &config.api.planner_socket {
         tasks.spawn(serve_planners(bind_unix_listener(path)?, driver.clone()));
     }

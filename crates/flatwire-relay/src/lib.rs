@@ -21,6 +21,7 @@ mod planner_socket;
 mod recent_log;
 mod rejected_links;
 mod report;
+mod scheduling;
 mod state_directory;
 
 pub use api::access::compute_fingerprint;

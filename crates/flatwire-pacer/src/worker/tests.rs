@@ -61,9 +61,10 @@ fn simulate_step(worker: &mut Worker, fill_cell_ns: u64, calls: &mut Vec<SendCal
     let cell_count = u64::from(slot.schedule.cells_per_slot);
     worker.fill_slots(cutoff_ns);
     advance_time(fill_cell_ns * cell_count * worker.pending_sends.len() as u64);
+    let mut ready_ns = cutoff_ns + worker.window.guard_ns;
     for send in worker.pending_sends.clone() {
-        let start_ns = worker.send_slot(cutoff_ns + worker.window.guard_ns, send);
-        calls.push(SendCall { start_ns, slot_time_ns: slot.slot_time_ns });
+        ready_ns = worker.send_slot(ready_ns, send);
+        calls.push(SendCall { start_ns: ready_ns - send.call_ns, slot_time_ns: slot.slot_time_ns });
         advance_time(SEND_CALL_NS + SEND_CELL_NS * cell_count);
     }
 }
@@ -129,11 +130,11 @@ fn a_relay_with_long_periods_reads_between_its_windows() {
     let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
     let mut worker = create_worker(SLOW_SLOTS, &sink);
     for _ in 0..100 {
-        let start_ns = worker.clock.now_ns();
+        let (start_ns, lead_ns) = (worker.clock.now_ns(), worker.lead_ns);
         let end_ns = match worker.wait_for_cutoff() {
             Some(cutoff_ns) => {
                 worker.fill_slots(cutoff_ns);
-                cutoff_ns - worker.window.lead_ns
+                cutoff_ns - lead_ns
             }
             None => worker.clock.now_ns(),
         };

@@ -1,7 +1,7 @@
 //! Receiving batches of cells.
 
 use std::os::fd::AsRawFd;
-use std::ptr;
+use std::{io, ptr};
 
 use arrayvec::ArrayVec;
 
@@ -80,7 +80,7 @@ impl CellSocket {
         batch: &'a mut ReceiveBatch,
         max_count: usize,
     ) -> impl ExactSizeIterator<Item = Datagram<'a>> + use<'a> {
-        let datagram_count = self.fill_batch(batch, max_count);
+        let datagram_count = self.fill_batch(batch, max_count, 0);
         let buffers = batch.buffers.chunks_exact(BUFFER_BYTES);
         buffers.zip(&batch.metadata[..datagram_count]).map(|(buffer, metadata)| Datagram {
             bytes: &buffer[..metadata.length],
@@ -89,7 +89,26 @@ impl CellSocket {
         })
     }
 
-    fn fill_batch(&self, batch: &mut ReceiveBatch, max_count: usize) -> usize {
+    /// Makes the kernel note when the device driver gets the first cell of each send call. The
+    /// timestamps occupy the receive buffer until [`Self::read_transmit_time_ns`] removes them.
+    pub fn enable_transmit_timestamps(&self) -> io::Result<()> {
+        let flags = libc::SOF_TIMESTAMPING_TX_SOFTWARE | libc::SOF_TIMESTAMPING_OPT_TSONLY;
+        self.set_option(libc::SOL_SOCKET, libc::SO_TIMESTAMPING, flags as libc::c_int)
+    }
+
+    /// Removes the waiting transmit timestamps and returns the first, on the wall clock.
+    pub fn read_transmit_time_ns(&self, batch: &mut ReceiveBatch) -> Option<u64> {
+        // Usually only one waits, so a whole batch of headers is not worth preparing.
+        const MAX_COUNT: usize = 2;
+        let mut message_count = self.fill_batch(batch, MAX_COUNT, libc::MSG_ERRQUEUE);
+        let wall_time_ns = batch.metadata[..message_count].first()?.wall_time_ns;
+        while message_count == MAX_COUNT {
+            message_count = self.fill_batch(batch, MAX_COUNT, libc::MSG_ERRQUEUE);
+        }
+        wall_time_ns
+    }
+
+    fn fill_batch(&self, batch: &mut ReceiveBatch, max_count: usize, flags: libc::c_int) -> usize {
         let base = batch.buffers.as_mut_ptr();
         let (mut vectors, mut controls) = (BatchVec::new(), BatchVec::new());
         for index in 0..max_count.min(ReceiveBatch::CAPACITY) {
@@ -107,7 +126,7 @@ impl CellSocket {
         // SAFETY: each header points to its own part of `batch.buffers` and `controls`, with the
         // right lengths, and all of them outlive the call.
         let result = unsafe {
-            libc::recvmmsg(descriptor, headers.as_mut_ptr(), capacity, 0, ptr::null_mut())
+            libc::recvmmsg(descriptor, headers.as_mut_ptr(), capacity, flags, ptr::null_mut())
         };
         let datagram_count = usize::try_from(result).unwrap_or(0);
         for (metadata, header) in batch.metadata.iter_mut().zip(&headers[..datagram_count]) {
