@@ -78,7 +78,8 @@ impl MaskingDelay {
         let mut tail = 0.0;
         for (band, (wander, limit)) in self.tails.iter_mut().zip(MAX_TAIL_PROBABILITIES).enumerate()
         {
-            let probability = limit * wander.sample_value(elapsed_ns, rng);
+            let probability =
+                *crate::experiment::TAIL_FACTOR * limit * wander.sample_value(elapsed_ns, rng);
             if rng.random_bool(probability) {
                 tail = band as f64 + rng.random::<f64>();
             }

@@ -61,7 +61,7 @@ pub struct Window {
     /// The range of the secret delay before each send call.
     pub gap_range_ns: u64,
     /// What each send call is given beyond its estimate.
-    call_padding_ns: u64,
+    pub call_padding_ns: u64,
     /// The expected fraction of the time for which the pacer runs.
     pub busy_fraction: f64,
 }

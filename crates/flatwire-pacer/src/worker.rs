@@ -165,7 +165,8 @@ impl Worker {
         let transmit_ns =
             self.ports[send.port_index].read_transmit_time_ns(&self.clock, &mut self.batch);
         self.record_activity(Activity::Send, sent_ns);
-        sent_ns.max(transmit_ns.unwrap_or(0)) + send.call_ns
+        sent_ns.max(transmit_ns.filter(|_| *crate::experiment::USES_TIMESTAMPS).unwrap_or(0))
+            + send.call_ns
     }
 
     /// Passes commands and received cells to the forwarder, and its events to the ring.
@@ -216,6 +217,17 @@ impl Worker {
         let slot_sizes = schedules.iter().map(|[_, inbound]| inbound.slot_bytes());
         self.batch.prefault_buffers(slot_sizes.max().unwrap_or(0) as usize);
         self.window = Window::new(&schedules);
+        let window = &mut self.window;
+        for (key, time_ns) in [
+            ("lead", &mut window.lead_ns),
+            ("range", &mut window.lead_range_ns),
+            ("shift", &mut window.shift_range_ns),
+            ("gap", &mut window.gap_range_ns),
+            ("pad", &mut window.call_padding_ns),
+        ] {
+            *time_ns =
+                crate::experiment::read_value(key).map_or(*time_ns, |time_us| time_us * 1_000);
+        }
         self.channels.load.set_busy_fraction(self.window.busy_fraction);
     }
 }
