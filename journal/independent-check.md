@@ -387,8 +387,8 @@ schedules: those that 0.3.0 chose for the data links, and 512 bytes on the other
 
 | | Finding | Reproduction | Cause | State |
 |---|---|---|---|---|
-| 9 | **Safety:** a pause of an ingress's virtual machine delivered stale messages of senders on other hosts: 31 in three pauses, up to 988 ms old with a bound of 400 | Preload a `clock_gettime` that subtracts the pause, and stop both ingresses for 0.06, 0.5 and 1 s in a storm. Nine such pauses of transit relays and egresses gave none | The ingress rejects only an origin that is a whole bound in its future, and moves an earlier one to the present. A message from the start of the pause to a receiver at the same relay meets no link that would show the pause. And until its next ping a sender states origins that are late by the pause, which hid a further stall of 50 ms | Narrowed: both cases fail in virtual time before the change and pass after it; the emulation was not repeated. The threshold is 3 ms (the simulator's 0.5% drift needs 2.5), a rejected sender pings early, and a receiver distrusts up to 50 ms of origins after the pong that showed the pause. Still open: a second stall as long as the pause before the sender's next ping. The ingress would have to learn of the pause from its pacer and reject each sender until it has measured again, but no request proves that: a ping overtakes messages and is also sent on a timeout. It needs a new field or a forced reconnect |
-| 10 | A cluster of ten relays needs 3.2 cores, and needed 1 | An idle transit relay with six links at 2 ms: the pacer takes 35% of a core, and took 10% with `insecure_coalesce` | The window's waits also run under `--share-cores` | Open. Pinned to two cores of a busy host, the cluster was not ready in 60 s; 0.3.0 was after 17 s |
+| 9 | **Safety:** a pause of an ingress's virtual machine delivered stale messages of senders on other hosts: 31 in three pauses, up to 988 ms old with a bound of 400 | Preload a `clock_gettime` that subtracts the pause, and stop both ingresses for 0.06, 0.5 and 1 s in a storm. Nine such pauses of transit relays and egresses gave none | The ingress rejects only an origin that is a whole bound in its future, and moves an earlier one to the present. A message from the start of the pause to a receiver at the same relay meets no link that would show the pause. And until its next ping a sender states origins that are late by the pause, which hid a further stall of 50 ms | Narrowed: both cases fail in virtual time before the change and pass after it. One repeat of the emulation on `1a07192`, with six pauses of ingresses, delivered no stale message among 12,545. It failed `cell_rate` (links at 436 to 458 of 500 cells/s, with CI on the same host; not traced). The threshold is 3 ms (the simulator's 0.5% drift needs 2.5), a rejected sender pings early, and a receiver distrusts up to 50 ms of origins after the pong that showed the pause. Still open: a second stall as long as the pause before the sender's next ping. The ingress would have to learn of the pause from its pacer and reject each sender until it has measured again, but no request proves that: a ping overtakes messages and is also sent on a timeout. It needs a new field or a forced reconnect |
+| 10 | A cluster of ten relays needs 3.2 cores, and needed 1 | An idle transit relay with six links at 2 ms: the pacer takes 35% of a core, and took 10% with `insecure_coalesce` | The window's waits also run under `--share-cores` | Pinned to two cores of a busy host, the cluster was not ready in 60 s; 0.3.0 was after 17 s. Since then a late pacer without real-time priority omits its waits, and the lab and planner fault tests pass on a two-core host. These plans were not tried there |
 | 11 | A lab test failed once with `RoutesNotDisjoint` | Not reproduced; the cause is from reading | The test opens each permanent flow twice. A stall in between causes a repair, and the second answer has the degraded routes, as P2 permits. The audit accepts that only after an injected fault | An error of the test, fixed: the replay now makes the only request, and repeats it until the grant (`retries_initial_flows`). The audit is unchanged, so a repair between a flow's activation and its first answer would still fail the test |
 
 `flow open` printed `down` for a new flow because the ingress still counted a restarted egress as starting. `444bbd7` makes the command wait
@@ -409,7 +409,7 @@ Seed 1, on 32 cores at load averages of 100 to 240. Plans ran again only after t
 | `c3d9780` | 2, the same | 0 of 9 | All: `cell_rate`. Four: `capacity_leak`. `five-failover`: three owed deliveries. `lost-fence` and `backlog`: `recovery`; the first also `result_delay` |
 
 The runs recorded over a million offered messages, 52,000 grants and 600 faults. **No safety check other than `recovery` failed,** apart from finding 9 and the errors of the plan.
-But the check is incomplete: 22 of the 37 plans and none of the 3 upgrades passed every check, and `alarms`, `full-links`, `slower-network`, `realtime` and `upgrade-storm` never ran to their end.
+But these runs were incomplete: 22 of the 37 plans and none of the 3 upgrades passed every check, and `alarms`, `full-links`, `slower-network`, `realtime` and `upgrade-storm` never ran to their end.
 
 In the last row the hypervisor took 3 to 18% of the CPU time when sampled, and gaps of 30 to 120 ms began at the same instants in both clusters.
 `lost-fence` and `backlog` failed in the same 40 s, in which their recorders were stalled for 12 and 14 s and the relays sent about a quarter of their cells, so links stayed in `high_loss`.
@@ -421,6 +421,17 @@ so the check **no longer compares counts of different releases**.
 
 Wrong guesses: `nice` has no effect between autogroups. The event loop seemed to cost as much as the pacer, but that row of `ps` was the process's total.
 A check that the emptied grid admits no more flows than at first failed with 64 against 59, and was dropped: both sets fitted, and the route search had packed them differently.
+
+### Repeat after the last fixes
+
+The same plans and checks ran on the release build of `1a07192`, with seed 1, on 13 idle eight-core hosts with one cluster each.
+**All 37 regular plans passed every check,** with about 876,000 offered messages. So the failures of `recovery` and `cell_rate` above do not occur without a loaded host.
+
+| Upgrade plan | Result |
+|---|---|
+| `upgrade-restore` | Passed |
+| `upgrade`, `upgrade-storm` | The comparison of event logs failed on the new, empty columns. That was an error of the check; `ec73aa1` replaces it, and a reviewer who did not write it found it as strict |
+| The same two, with that check | **`close_results` fails.** 1 to 6 closes were sent about 40 ms before the grid stopped, and 0.3.0 committed them. It stores no id of a close, so 0.4.0 answered the repeated request with "was not open". The flows were closed. Not fixed: the ledger of 0.3.0 lacks the fact |
 
 ### Review of the stricter checkers
 
