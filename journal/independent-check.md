@@ -468,13 +468,21 @@ The nine reproduction scripts of those faults pass on `737c83a`. Every other fau
 
 | Fault | What there is |
 |---|---|
-| The console stays green while the leader is out of reach | The browser test withholds the console's answer, and stops two planners. No test fails both routes while the leader is cut off |
 | Trips beside alarms, and 2,711 endpoints, at one relay | `edge_load.rs` tests admission; delivery is only [measured](relay-processing-time.md) |
-| A tiny rate; a list of risk groups; a carrier queue; a refused version in `configure` | Library or virtual-time tests. The scripts show the first three on real processes. Tests of `flow open` and `plan` for the first two were added afterwards |
+| A tiny rate; a list of risk groups; a carrier queue | Library or virtual-time tests. The scripts show them on real processes. Tests of `flow open` and `plan` for the first two were added afterwards |
 | A slewed clock; a paused virtual machine | Virtual time, and the emulation above |
 | A close from a relay that is no home | Virtual time |
 | `List` scans the whole ledger | A unit test of the index, added afterwards; by reading, `List` takes one page of it |
-| Both protection figures in the report; the checkers; three alert cases | Synthetic records, and promtool |
+| Both protection figures in the report; the checkers; three alert cases | Synthetic records, and promtool. Real runs show both figures in the demo, and a report that opens with "322 of 51621 trips were missed" |
+
+Two rows were added on real processes last. A flow's page lost its state 1.9 s after both routes and the way to the leader failed, where 0.3.0 took 16 s.
+The test of a refused schedule first failed with `EXDEV`: `nsenter --wd` leaves the working directory on a mount of another namespace, so a rename from an absolute to a relative path fails.
+
+### A failure of the gateway suite
+
+`test_iec104_commands_are_each_executed_once` failed once, while the emulation of finding 9 ran a second cluster on the same host. Both routes left service,
+and the gateway reset the connection, as it must after a lost message. The other cluster lost a tenth of its cells in the same minute, so a starved host is the inferred cause.
+One run of the suite alone passed all 40 tests. The test is unchanged.
 
 ## Not covered
 

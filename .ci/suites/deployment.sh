@@ -82,6 +82,23 @@ echo "--- The policy denies what it does not list"
 wait_until run_on center-1 sh -c \
     "flatwire flow open trip --endpoint center-gateway --to north-gateway --class trip 2>&1 | grep 'denied by policy'"
 
+echo "--- A refused schedule fails the dry run and leaves no trace"
+flatwire schedule deployment/network.toml --csv >schedule-in-effect.csv
+printf '%s\n' a,b,cell_bytes,period_us,cells_per_slot {center-1\,north-1,center-1\,east-1},192,20000,1 >inventory/schedule.csv
+flatwire configure inventory --authority-key authority.key --output-directory deployment
+# The paths are absolute, because the working directory is a mount of another namespace.
+for options in --dry-run --wait-s=60; do
+    exit_code=0
+    run_on center-1 flatwire publish "$PWD/deployment/network.toml" $options 2>publish.log || exit_code=$?
+    grep "would not fit" publish.log
+    ((exit_code == 2))
+done
+rm inventory/schedule.csv
+flatwire configure inventory --authority-key authority.key --output-directory deployment
+flatwire schedule deployment/network.toml --csv | diff schedule-in-effect.csv -
+run_on center-1 flatwire fetch "$PWD/fetched.toml"
+flatwire schedule fetched.toml --csv | diff schedule-in-effect.csv -
+
 echo "--- Healthy trips between dual-homed endpoints raise no alert"
 check_monitoring
 

@@ -173,6 +173,29 @@ def check_console_stop(page: Page, console: subprocess.Popen[str]) -> None:
     expect(page.locator(HEALTHY_ELEMENTS)).to_have_count(0)
 
 
+def test_flow_page_drops_its_state_when_cut_off_from_the_leader(
+    stack: contextlib.ExitStack, tmp_path: Path
+) -> None:
+    cluster = Cluster(stack, tmp_path / "cluster")
+    # The leader is then at another site, behind the relays of the flow's routes.
+    cluster.crash_node("planners", "west")
+    relay_option = f"--relay={cluster.summary['relays']['west-1']['socket']}"
+    console = start_process(FLATWIRE, "console", "--listen=127.0.0.1:0", relay_option)
+    url = read_url(stack.enter_context(console))
+
+    with open_page(url) as page:
+        page.get_by_role("link", name="line-7").click()
+        expect(page.locator("#panel h2 .badge")).to_have_text("protected")
+        cluster.crash_node("relays", "north-1")
+        cluster.crash_node("relays", SOUTH_RELAY)
+        expect(page.locator("#panel .protected")).to_have_count(0, timeout=8000)
+        expect(page.locator("#panel")).to_have_text(
+            "No current data: no planner leader is reachable"
+        )
+        expect(get_tile(page, TRIP_TILE)).to_have_class("card unknown")
+        expect(page.get_by_role("alert")).to_contain_text("This console is cut off")
+
+
 def test_real_cluster_through_crashes(
     stack: contextlib.ExitStack, tmp_path: Path
 ) -> None:
