@@ -70,12 +70,7 @@ fn false_timestamps_cannot_exceed_the_booked_demand() {
         "source",
         build_requests((0..1_000).map(|index| relay_ns - 50 * NS_PER_MS + index * NS_PER_MS)),
     );
-    let starts: Vec<u64> = harness
-        .records
-        .iter()
-        .filter(|record| record.relays == [0, 2])
-        .map(|record| record.nominal_start_ns)
-        .collect();
+    let starts = harness.get_nominal_starts_ns(&[0, 2]);
     assert!((5..=10).contains(&starts.len()));
     for (index, start_ns) in starts.iter().enumerate() {
         assert!(index as u64 <= 4 + (start_ns - starts[0] + 5_000) / 9_995_000);

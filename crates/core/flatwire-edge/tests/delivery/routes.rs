@@ -111,12 +111,7 @@ fn burst_is_sent_at_once_with_spaced_nominal_starts() {
     harness.send(SENDER, vec![0; 500]).unwrap();
     harness.send(SENDER, "short").unwrap();
     harness.run_ms(1);
-    let starts: Vec<u64> = harness
-        .records
-        .iter()
-        .filter(|record| record.relays == [0, 2])
-        .map(|record| record.nominal_start_ns)
-        .collect();
+    let starts = harness.get_nominal_starts_ns(&[0, 2]);
     assert_eq!(starts, [0, 1, 2].map(|index| starts[0] + index * NS_PER_MS));
 }
 

@@ -284,6 +284,12 @@ impl Harness {
         self.relays[relay].inbox.push((self.now_ns + delay_ms * NS_PER_MS, input));
     }
 
+    /// Returns the nominal start of each booked record whose route is `relays`.
+    pub(crate) fn get_nominal_starts_ns(&self, relays: &[usize]) -> Vec<u64> {
+        let records = self.records.iter().filter(|record| record.relays == relays);
+        records.map(|record| record.nominal_start_ns).collect()
+    }
+
     pub(crate) fn get_payloads(&self, client: usize) -> Vec<Bytes> {
         self.clients[client]
             .deliveries
