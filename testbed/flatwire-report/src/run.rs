@@ -103,6 +103,9 @@ pub struct RunInfo {
     pub cold_start_ns: Option<u64>,
     /// The resources of each relay and planner.
     pub processes: Vec<ProcessUsage>,
+    /// Describes each host of which no journal was found.
+    #[serde(default)]
+    pub lost_hosts: Vec<String>,
     /// The checks on internal state.
     pub checks: Vec<Check>,
     /// Further figures, copied to `report.json`.

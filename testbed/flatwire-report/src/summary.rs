@@ -181,7 +181,9 @@ impl Report {
     }
 
     fn list_host_figures(&self) -> Vec<Figure> {
-        let mut figures = Vec::new();
+        let lost_hosts = self.run.lost_hosts.iter();
+        let mut figures =
+            Vec::from_iter(lost_hosts.map(|host| ("Host without a journal", host.clone())));
         if let Some(probe) = &self.run.timer_probe {
             let unexplained_count: u64 =
                 self.captures.values().map(|link| link.stalls.unexplained_cell_count).sum();

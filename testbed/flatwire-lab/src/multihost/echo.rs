@@ -109,6 +109,7 @@ struct Echo {
 impl Echo {
     fn exchange_packets(mut self, stop_flag: &StopFlag) -> anyhow::Result<RoundTrips> {
         let mut buffer = [0; 64];
+        let first_request_ns = read_clock_ns().max(self.start_ns);
         for tick_index in (0..).take_while(|_| !stop_flag.is_set()) {
             let time_ns = read_clock_ns();
             self.journal.append_record(&Record::Heartbeat { time_ns })?;
@@ -135,6 +136,8 @@ impl Echo {
             }
         }
         for (&index, peer) in &mut self.peers {
+            // A peer that never replied was unreachable throughout.
+            peer.reached_ns.get_or_insert(first_request_ns);
             record_outage(&self.journal, index, peer, read_clock_ns())?;
             if let Some(record) = peer.round_trips.end_slow_interval(index) {
                 self.journal.append_record(&record)?;

@@ -48,7 +48,7 @@ pub(super) fn read_incarnations(
         }
     }
     incarnations.sort_by_key(|incarnation| (incarnation.host, incarnation.attempt));
-    check_one_run(bundle, &incarnations)?;
+    check_one_run(&incarnations)?;
     let has_run_throughout = |host: &usize| {
         let mut candidates = incarnations
             .iter()
@@ -67,7 +67,7 @@ pub(super) fn read_incarnations(
     Ok((incarnations, reference))
 }
 
-fn check_one_run(bundle: &Bundle, incarnations: &[Incarnation]) -> anyhow::Result<()> {
+fn check_one_run(incarnations: &[Incarnation]) -> anyhow::Result<()> {
     for [first, second] in incarnations.array_windows() {
         let [first_path, second_path] =
             [first, second].map(|incarnation| incarnation.directory.display());
@@ -80,17 +80,14 @@ fn check_one_run(bundle: &Bundle, incarnations: &[Incarnation]) -> anyhow::Resul
             "{first_path} and {second_path} are the same journal"
         );
     }
-    for (index, host) in bundle.layout.hosts.iter().enumerate() {
-        ensure!(
-            incarnations.iter().any(|incarnation| incarnation.host == index),
-            "no journal of host {} was found",
-            host.address
-        );
-    }
     Ok(())
 }
 
 impl Incarnation {
+    pub(super) fn from_lifetime(host: usize, lifetime_ns: Range<u64>) -> Self {
+        Self { host, lifetime_ns, ..Self::default() }
+    }
+
     /// Returns `None` for a start that ended before it launched its processes.
     fn read(bundle: &Bundle, path: &Path) -> anyhow::Result<Option<Self>> {
         let records = read_records(path)?;

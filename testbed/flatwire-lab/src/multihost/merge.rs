@@ -14,6 +14,7 @@ use pcap_file::pcap::PcapReader;
 
 use super::bundle::Bundle;
 use super::incarnation::{Incarnation, read_incarnations};
+use super::lost_hosts::{LostHost, find_lost_hosts};
 use super::outages::derive_outside_faults;
 use crate::capture::{create_writer, write_frame};
 use crate::run::recording::write_stalls;
@@ -40,7 +41,13 @@ pub struct MergeArguments {
 pub fn merge_results(arguments: &MergeArguments) -> anyhow::Result<Report> {
     let (bundle, output_directory) =
         (Bundle::read(&arguments.bundle)?, &arguments.output_directory);
-    let (incarnations, reference) = read_incarnations(&bundle, &arguments.host_outputs)?;
+    let (mut incarnations, reference) = read_incarnations(&bundle, &arguments.host_outputs)?;
+    let find_incarnation = |host| incarnations.iter().find(|incarnation| incarnation.host == host);
+    let starter = bundle.list_reference_hosts().into_iter().find_map(find_incarnation);
+    let starter = starter.expect("a reference host ran throughout");
+    let start_ns = starter.timebase.convert_time(starter.agreed_start_ns);
+    let end_ns = start_ns + bundle.scenario.manifest.duration_ns();
+    let lost_hosts = find_lost_hosts(&bundle, &incarnations, &(start_ns..end_ns))?;
     prepare_output_directory(output_directory)?;
     merge_captures(&incarnations, &output_directory.join("captures"))?;
     let probes = incarnations.iter().filter_map(|incarnation| {
@@ -51,14 +58,14 @@ pub fn merge_results(arguments: &MergeArguments) -> anyhow::Result<Report> {
     });
     write_stalls(output_directory, probes)?;
     write_slow_exchanges(&bundle, &incarnations, output_directory)?;
-    let run_info = merge_run_info(&bundle, &incarnations, reference);
-    let start_host = bundle.list_reference_hosts()[0];
-    let starter = incarnations
-        .iter()
-        .find(|incarnation| incarnation.host == start_host)
-        .expect("every host has a journal");
-    let start_ns = starter.timebase.convert_time(starter.agreed_start_ns);
-    let end_ns = start_ns + bundle.scenario.manifest.duration_ns();
+    let run_info = RunInfo {
+        lost_hosts: lost_hosts
+            .iter()
+            .map(|host| host.format_description(&bundle, start_ns))
+            .collect(),
+        ..merge_run_info(&bundle, &incarnations, reference)
+    };
+    incarnations.extend(lost_hosts.iter().map(LostHost::to_incarnation));
     let mut observations = derive_outside_faults(&bundle, &incarnations);
     observations.retain(|fault| fault.time_ns < end_ns);
     for mut observation in incarnations.into_iter().flat_map(|incarnation| incarnation.observations)

@@ -7,6 +7,7 @@ mod host;
 mod hosts;
 mod incarnation;
 mod journal;
+mod lost_hosts;
 mod merge;
 mod outages;
 mod round_trips;

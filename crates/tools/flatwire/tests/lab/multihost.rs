@@ -1,66 +1,135 @@
 //! `lab bundle`, `lab host` and `lab merge`, with loopback addresses as the hosts.
 
-use std::path::Path;
-use std::process::Stdio;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Output, Stdio};
 use std::time::{Duration, SystemTime};
+
+use serde_json::Value;
+use tempfile::TempDir;
 
 use crate::commands::{create_lab_command, read_safe_report};
 use crate::load::write_loaded_scenario;
 
 const PREPARATION_TIME: Duration = Duration::from_secs(15);
 
-#[test]
-#[ignore = "waits 15 s for an agreed start time; .ci/suites/lab.sh runs it"]
-fn merged_history_is_safe_and_shows_the_restart_of_a_host() {
-    let scenario = write_loaded_scenario("2,crash_relay,b2,");
-    let [hosts_file, bundle, results, merged] =
-        ["hosts.csv", "bundle", "results", "merged"].map(|name| scenario.path().join(name));
-    let prefix = format!("127.255.{}", rand::random::<u8>());
-    let hosts = format!("address,role\n{prefix}.1,load\n{prefix}.2,\n{prefix}.3,\n{prefix}.4,\n");
-    std::fs::write(&hosts_file, hosts).unwrap();
-    let output = create_lab_command("bundle", scenario.path(), &bundle)
-        .arg("--hosts")
-        .arg(hosts_file)
-        .output()
-        .unwrap();
-    assert!(output.status.success(), "{output:?}");
+/// A run on one load host and three relay hosts.
+struct HostsRun {
+    scenario: TempDir,
+    bundle: PathBuf,
+    results: PathBuf,
+    merged: PathBuf,
+    /// The first three bytes of every host's address.
+    prefix: String,
+    start_time: u64,
+    children: Vec<Child>,
+}
 
-    let start_time = (SystemTime::UNIX_EPOCH.elapsed().unwrap() + PREPARATION_TIME).as_secs();
-    let start_host = |index: usize| {
-        let mut command = create_lab_command("host", &bundle, &results);
-        command
-            .arg(format!("--host={prefix}.{}", index + 1))
-            .arg(format!("--start-time={start_time}"));
-        command
+impl HostsRun {
+    fn start(fault_rows: &str) -> Self {
+        let scenario = write_loaded_scenario(fault_rows);
+        let [hosts_file, bundle, results, merged] =
+            ["hosts.csv", "bundle", "results", "merged"].map(|name| scenario.path().join(name));
+        let prefix = format!("127.{}.{}", rand::random_range(240..=255), rand::random::<u8>());
+        let hosts =
+            format!("address,role\n{prefix}.1,load\n{prefix}.2,\n{prefix}.3,\n{prefix}.4,\n");
+        std::fs::write(&hosts_file, hosts).unwrap();
+        let output = create_lab_command("bundle", scenario.path(), &bundle)
+            .arg("--hosts")
+            .arg(hosts_file)
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let start_time = (SystemTime::UNIX_EPOCH.elapsed().unwrap() + PREPARATION_TIME).as_secs();
+        let mut run =
+            Self { scenario, bundle, results, merged, prefix, start_time, children: Vec::new() };
+        run.children = (0..4).map(|index| run.start_host(index)).collect();
+        run
+    }
+
+    fn start_host(&self, index: usize) -> Child {
+        create_lab_command("host", &self.bundle, &self.results)
+            .arg(format!("--host={}.{}", self.prefix, index + 1))
+            .arg(format!("--start-time={}", self.start_time))
             .args(["--share-cores", "--work-directory"])
-            .arg(scenario.path())
+            .arg(self.scenario.path())
             .stderr(Stdio::piped())
             .spawn()
             .unwrap()
-    };
-    let mut children = Vec::from_iter((0..4).map(start_host));
-    let status_file =
-        scenario.path().join(format!("{start_time}-host2/planner-1/state/status.json"));
-    while !std::fs::read_to_string(&status_file).is_ok_and(|status| status.contains("true")) {
-        assert!(
-            children[2].try_wait().unwrap().is_none(),
-            "host 2 ended before its planner joined"
-        );
-        std::thread::sleep(Duration::from_millis(50));
-    }
-    children[2].kill().and_then(|()| children[2].wait()).unwrap();
-    std::thread::sleep(Duration::from_secs(2));
-    children[2] = start_host(2);
-    for output in children.into_iter().map(|child| child.wait_with_output().unwrap()) {
-        assert!(output.status.success(), "{output:?}");
     }
 
-    let output = create_lab_command("merge", &bundle, &merged).arg(results).output().unwrap();
-    let report = read_safe_report(&output, &merged);
+    fn kill_host_after_planner_joined(&mut self, index: usize) {
+        let status_file =
+            format!("{}-host{index}/planner-{}/state/status.json", self.start_time, index - 1);
+        let (status_file, child) =
+            (self.scenario.path().join(status_file), &mut self.children[index]);
+        while !std::fs::read_to_string(&status_file).is_ok_and(|status| status.contains("true")) {
+            assert!(
+                child.try_wait().unwrap().is_none(),
+                "host {index} ended before its planner joined"
+            );
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        child.kill().and_then(|()| child.wait()).unwrap();
+    }
+
+    fn merge_results(&self) -> Output {
+        create_lab_command("merge", &self.bundle, &self.merged).arg(&self.results).output().unwrap()
+    }
+
+    /// Waits for the hosts, and returns the merged report and history.
+    fn wait_and_merge(&mut self) -> (Value, String) {
+        for output in self.children.drain(..).map(|child| child.wait_with_output().unwrap()) {
+            assert!(output.status.success(), "{output:?}");
+        }
+        let report = read_safe_report(&self.merge_results(), &self.merged);
+        (report, std::fs::read_to_string(self.merged.join("history.csv")).unwrap())
+    }
+
+    fn remove_journal(&self, index: usize) {
+        let directory = self.results.join(format!("{}-host{index}-0", self.start_time));
+        std::fs::remove_dir_all(directory).unwrap();
+    }
+}
+
+#[test]
+#[ignore = "waits 15 s for an agreed start time; .ci/suites/lab.sh runs it"]
+fn merged_history_is_safe_and_shows_the_restart_of_a_host() {
+    let mut run = HostsRun::start("2,crash_relay,b2,");
+    run.kill_host_after_planner_joined(2);
+    std::thread::sleep(Duration::from_secs(2));
+    run.children[2] = run.start_host(2);
+    let (report, history) = run.wait_and_merge();
     assert_eq!(report["run"]["processes"].as_array().unwrap().len(), 9);
-    check_open_times(&merged, start_time);
-    let history = std::fs::read_to_string(merged.join("history.csv")).unwrap();
+    check_open_times(&run.merged, run.start_time);
     for detail in ["crash_relay a1", "restart_planner s1", "crash_relay b2"] {
+        assert_eq!(history.matches(detail).count(), 1, "{detail}");
+    }
+
+    run.remove_journal(3);
+    let report = read_safe_report(&run.merge_results(), &run.merged);
+    let prefix = &run.prefix;
+    let expected = format!("{prefix}.4: it answered its neighbors, so no crash is assumed");
+    assert_eq!(report["run"]["lost_hosts"], serde_json::json!([expected]));
+    run.remove_journal(0);
+    let error = String::from_utf8(run.merge_results().stderr).unwrap();
+    assert!(error.contains(&format!("host {prefix}.1 was found; it ran clients")), "{error}");
+}
+
+#[test]
+#[ignore = "waits 15 s for an agreed start time; .ci/suites/lab.sh runs it"]
+fn nodes_of_a_host_without_a_journal_count_as_crashed() {
+    let mut run = HostsRun::start("");
+    run.kill_host_after_planner_joined(2);
+    run.children.remove(2).wait().unwrap();
+    run.remove_journal(2);
+    let (report, history) = run.wait_and_merge();
+    let expected = format!("{}.3: its nodes count as crashed", run.prefix);
+    assert!(
+        report["run"]["lost_hosts"][0].as_str().unwrap().starts_with(&expected),
+        "{}",
+        report["run"]
+    );
+    for detail in ["crash_relay a1", "crash_relay b1", "crash_planner s1"] {
         assert_eq!(history.matches(detail).count(), 1, "{detail}");
     }
 }
