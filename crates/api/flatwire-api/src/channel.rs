@@ -1,9 +1,9 @@
 //! The gRPC connection to one relay, and the raw streams on it.
 
-use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, io};
 
 use flatwire_flow::Bytes;
 use flatwire_flow::api::{ClientRequest, RelayEvent};
@@ -13,12 +13,14 @@ use futures_util::future::ready;
 use hyper_util::rt::TokioIo;
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
-use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
+use tonic::codegen::http::uri::Authority;
+use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Status, Streaming};
 use tower::service_fn;
 
-use crate::error::{ConnectError, describe_root_cause};
-use crate::tls::{PinnedVerifier, read_identity};
+use crate::error::{ConnectError, find_root_cause};
+use crate::tls::create_client_config;
+use crate::tls_stream::TlsStream;
 use crate::wire::proto::JsonDocument;
 use crate::wire::service::relay_client::RelayClient;
 use crate::wire::{BatchSender, MAX_FRAME_BYTES, QueueSize, create_queue, decode_batch};
@@ -86,32 +88,28 @@ impl RelayChannel {
     /// Creates a channel without connecting. Must be called inside a tokio runtime.
     pub fn new(address: impl Into<RelayAddress>) -> Result<Self, ConnectError> {
         let address = address.into();
-        let endpoint = match &address {
-            RelayAddress::Unix(_) => Ok(Endpoint::from_static("http://localhost")),
-            RelayAddress::Tls(tls) => {
-                let verifier = PinnedVerifier::new(&tls.relay_certificate_file)?;
-                let config = ClientTlsConfig::new()
-                    .domain_name(TLS_SERVER_NAME)
-                    .timeout(TCP_TIMEOUT)
-                    .identity(read_identity(tls)?);
-                Endpoint::from_shared(format!("https://{address}")).and_then(|endpoint| {
-                    endpoint
-                        .connect_timeout(TCP_TIMEOUT)
-                        .http2_keep_alive_interval(TCP_TIMEOUT)
-                        .keep_alive_timeout(TCP_TIMEOUT)
-                        .tls_config_with_verifier(config, verifier)
-                })
-            }
-        };
-        let endpoint = endpoint.map_err(|error| {
-            ConnectError::InvalidOptions(format!("{address}: {}", describe_root_cause(&error)))
-        })?;
-        let endpoint =
-            endpoint.initial_stream_window_size(EVENT_WINDOW_BYTES).max_frame_size(MAX_FRAME_BYTES);
+        // The connectors ignore the URI.
+        let endpoint = Endpoint::from_static("http://localhost")
+            .initial_stream_window_size(EVENT_WINDOW_BYTES)
+            .max_frame_size(MAX_FRAME_BYTES);
         let channel = match address.clone() {
             RelayAddress::Unix(path) => endpoint
                 .connect_with_connector_lazy(service_fn(move |_| connect_socket(path.clone()))),
-            RelayAddress::Tls(_) => endpoint.connect_lazy(),
+            RelayAddress::Tls(tls) => {
+                if !tls.address.parse::<Authority>().is_ok_and(|parsed| parsed.port().is_some()) {
+                    return Err(ConnectError::InvalidOptions(format!(
+                        "address {:?} is not host:port",
+                        tls.address
+                    )));
+                }
+                let config = create_client_config(&tls)?;
+                endpoint
+                    .http2_keep_alive_interval(TCP_TIMEOUT)
+                    .keep_alive_timeout(TCP_TIMEOUT)
+                    .connect_with_connector_lazy(service_fn(move |_| {
+                        connect_tls(tls.address.clone(), config.clone())
+                    }))
+            }
         };
         let client = RelayClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
         Ok(Self { address: address.to_string().into(), client })
@@ -143,8 +141,17 @@ impl RelayChannel {
     }
 }
 
-async fn connect_socket(path: PathBuf) -> std::io::Result<TokioIo<LocalStream>> {
+async fn connect_socket(path: PathBuf) -> io::Result<TokioIo<LocalStream>> {
     LocalStream::new(UnixStream::connect(path).await?).map(TokioIo::new)
+}
+
+async fn connect_tls(
+    address: String,
+    config: Arc<rustls::ClientConfig>,
+) -> io::Result<TokioIo<TlsStream>> {
+    tokio::time::timeout(2 * TCP_TIMEOUT, TlsStream::connect(&address, config))
+        .await?
+        .map(TokioIo::new)
 }
 
 /// The receiving half of a raw stream.
@@ -167,18 +174,19 @@ impl EventStream {
 
 fn convert_status(address: &str, status: Status) -> ConnectError {
     let address = address.to_owned();
-    let source = std::error::Error::source(&status);
-    let cause = source.map_or_else(|| status.message().to_owned(), describe_root_cause);
+    let source = std::error::Error::source(&status).map(find_root_cause);
+    let cause = source.map_or_else(|| status.message().to_owned(), ToString::to_string);
+    // An error of the operating system, such as a socket file's mode, may be temporary.
+    let is_certificate_refused =
+        source.and_then(|source| source.downcast_ref::<io::Error>()).is_some_and(|error| {
+            error.kind() == io::ErrorKind::PermissionDenied && error.raw_os_error().is_none()
+        });
     match status.code() {
         Code::Unauthenticated
         | Code::PermissionDenied
         | Code::InvalidArgument
         | Code::FailedPrecondition => ConnectError::Refused { address, cause },
-        // The HTTP/2 layer keeps only the text of a TLS alert.
-        _ if cause.ends_with("alert: AccessDenied") => ConnectError::Refused {
-            address,
-            cause: "the certificate is not in the network's policy".to_owned(),
-        },
+        _ if is_certificate_refused => ConnectError::Refused { address, cause },
         _ => ConnectError::Unreachable { address, cause },
     }
 }

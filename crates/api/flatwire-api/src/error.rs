@@ -1,5 +1,6 @@
 //! The error of a connection to a relay.
 
+use std::error::Error;
 use std::path::PathBuf;
 
 /// A failure to reach a relay, or a relay's refusal of the caller.
@@ -20,10 +21,12 @@ pub enum ConnectError {
     Refused { address: String, cause: String },
 }
 
-/// Returns the text of the innermost source of `error`.
-pub(crate) fn describe_root_cause(mut error: &dyn std::error::Error) -> String {
+/// Returns the innermost source of `error`.
+pub(crate) fn find_root_cause<'a>(
+    mut error: &'a (dyn Error + 'static),
+) -> &'a (dyn Error + 'static) {
     while let Some(source) = error.source() {
         error = source;
     }
-    error.to_string()
+    error
 }

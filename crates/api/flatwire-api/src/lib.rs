@@ -3,6 +3,7 @@
 mod channel;
 mod error;
 mod tls;
+mod tls_stream;
 pub mod wire;
 
 pub use channel::{

@@ -6,9 +6,8 @@ use std::sync::Arc;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{self, WebPkiSupportedAlgorithms};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{CertificateError, DigitallySignedStruct, SignatureScheme};
-use tonic::transport::Identity;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, SignatureScheme};
 
 use crate::channel::TlsAddress;
 use crate::error::ConnectError;
@@ -17,11 +16,23 @@ fn create_file_error(path: &Path, cause: impl ToString) -> ConnectError {
     ConnectError::File { path: path.to_owned(), cause: cause.to_string() }
 }
 
-/// Reads the client's certificate and private key.
-pub(crate) fn read_identity(tls: &TlsAddress) -> Result<Identity, ConnectError> {
-    let read_file =
-        |path: &Path| std::fs::read(path).map_err(|error| create_file_error(path, error));
-    Ok(Identity::from_pem(read_file(&tls.certificate_file)?, read_file(&tls.private_key_file)?))
+/// Reads the certificates and the private key that `tls` names.
+pub(crate) fn create_client_config(tls: &TlsAddress) -> Result<Arc<ClientConfig>, ConnectError> {
+    let verifier = PinnedVerifier::new(&tls.relay_certificate_file)?;
+    let certificates = read_certificates(&tls.certificate_file)?;
+    let key_file = &tls.private_key_file;
+    let key = PrivateKeyDer::from_pem_file(key_file)
+        .map_err(|error| create_file_error(key_file, error))?;
+    let mut config =
+        ClientConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider supports TLS 1.3")
+            .dangerous()
+            .with_custom_certificate_verifier(verifier)
+            .with_client_auth_cert(certificates, key)
+            .map_err(|error| create_file_error(key_file, error))?;
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    Ok(Arc::new(config))
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, ConnectError> {
@@ -36,13 +47,13 @@ fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Connec
 /// Accepts the certificates in a file, which it reads at each handshake, so that a running client
 /// follows a rotation.
 #[derive(Debug)]
-pub(crate) struct PinnedVerifier {
+struct PinnedVerifier {
     certificate_file: PathBuf,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl PinnedVerifier {
-    pub(crate) fn new(certificate_file: &Path) -> Result<Arc<Self>, ConnectError> {
+    fn new(certificate_file: &Path) -> Result<Arc<Self>, ConnectError> {
         read_certificates(certificate_file)?;
         Ok(Arc::new(Self {
             certificate_file: std::path::absolute(certificate_file)
