@@ -3,7 +3,7 @@
 use crate::MAX_REFILL_NS;
 
 /// Admits a burst of messages at once, and one more for each interval.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct TokenBucket {
     interval_ns: u64,
     /// How long before `full_ns` the bucket has its first token.
@@ -35,6 +35,28 @@ impl TokenBucket {
         let conforming_ns = time_ns.max(self.get_conforming_ns());
         self.full_ns = self.full_ns.max(time_ns).saturating_add(self.interval_ns);
         conforming_ns
+    }
+
+    /// Like [`Self::take_token`] for `token_count` tokens. Returns when the last of them conforms.
+    pub fn take_tokens(&mut self, time_ns: u64, token_count: u64) -> u64 {
+        let duration_ns = self.interval_ns.saturating_mul(token_count);
+        self.full_ns = self.full_ns.max(time_ns).saturating_add(duration_ns);
+        time_ns.max(self.get_conforming_ns().saturating_sub(self.interval_ns))
+    }
+
+    /// Returns whether `token_count` messages would conform at `time_ns`.
+    pub fn has_tokens(&self, time_ns: u64, token_count: u64) -> bool {
+        self.clone().take_tokens(time_ns, token_count) == time_ns
+    }
+
+    /// Takes the burst, interval and tolerance of `template` from `time_ns` on. As many tokens are
+    /// missing as before, but at most all, so an overdrawn bucket becomes an empty one.
+    pub fn set_parameters(&mut self, time_ns: u64, template: &Self) {
+        let refill_ns = u128::from(self.full_ns.saturating_sub(time_ns))
+            * u128::from(template.interval_ns)
+            / u128::from(self.interval_ns.max(1));
+        let refill_ns = refill_ns.min(u128::from(template.lead_ns + template.interval_ns));
+        *self = Self { full_ns: time_ns.saturating_add(refill_ns as u64), ..*template };
     }
 
     /// Removes a token if there is one at `time_ns`, and returns whether there was.
@@ -71,6 +93,27 @@ mod tests {
             let mut bucket = TokenBucket::new(burst_messages, u64::MAX, 10);
             let times = (0..burst_messages + 2).map(|_| bucket.take_token(1_000));
             assert_eq!(times.filter(|&time_ns| time_ns == 1_000).count(), burst_messages as usize);
+        }
+    }
+
+    #[test]
+    fn several_tokens_conform_when_the_last_single_one_would() {
+        for token_count in 1..6 {
+            let [mut bucket, mut reference] = [TokenBucket::new(3, 100, 10); 2];
+            let times = Vec::from_iter((0..token_count).map(|_| reference.take_token(1_000)));
+            assert_eq!(bucket.has_tokens(1_000, token_count), token_count <= 3);
+            assert_eq!(Some(&bucket.take_tokens(1_000, token_count)), times.last());
+            assert_eq!(bucket.get_full_ns(), reference.get_full_ns());
+        }
+    }
+
+    #[test]
+    fn new_parameters_keep_the_missing_tokens_up_to_the_burst() {
+        for (taken_count, expected_full_ns) in [(0, 1_000), (2, 1_060), (9, 1_120)] {
+            let mut bucket = TokenBucket::new(3, 100, 0);
+            bucket.take_tokens(1_000, taken_count);
+            bucket.set_parameters(1_000, &TokenBucket::new(4, 30, 0));
+            assert_eq!(bucket.get_full_ns(), expected_full_ns);
         }
     }
 

@@ -4,6 +4,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use flatwire_control::messages::encode;
+use flatwire_model::{NS_PER_S, TokenBucket};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
@@ -22,39 +23,39 @@ pub(crate) struct RateLimits {
 
 impl RateLimits {
     pub(crate) fn new(total_kbps: NonZeroU32) -> Self {
-        let create_limiter = |share: f64, burst_s| RateLimiter {
-            bytes_per_second: f64::from(total_kbps.get()) * 125.0 * share,
-            burst: Duration::from_secs(burst_s),
-            drain_time: Mutex::new(Instant::now()),
+        let create_limiter = |share_percent: u64, burst_s: u64| {
+            let bits_per_second = u64::from(total_kbps.get()) * 10 * share_percent;
+            let byte_interval_ns = (8 * NS_PER_S).div_ceil(bits_per_second);
+            let bucket = Mutex::new(TokenBucket::new(1, byte_interval_ns, burst_s * NS_PER_S));
+            RateLimiter { byte_interval_ns, start: Instant::now(), bucket }
         };
         Self {
-            relays: create_limiter(0.6, 1),
-            planners: create_limiter(0.1, 2),
-            reservations: create_limiter(0.05, 2),
-            browsers: create_limiter(0.25, 10),
+            relays: create_limiter(60, 1),
+            planners: create_limiter(10, 2),
+            reservations: create_limiter(5, 2),
+            browsers: create_limiter(25, 10),
         }
     }
 }
 
-/// A leaky bucket of bytes. The size of a reply is charged on arrival and delays later queries.
+/// Has one token for each byte. The size of a reply is charged on arrival and delays later queries.
 #[derive(Debug)]
 pub(crate) struct RateLimiter {
-    bytes_per_second: f64,
-    burst: Duration,
-    /// The time at which the bucket is empty.
-    drain_time: Mutex<Instant>,
+    byte_interval_ns: u64,
+    /// Time 0 of `bucket`.
+    start: Instant,
+    bucket: Mutex<TokenBucket>,
 }
 
 impl RateLimiter {
     pub(crate) fn compute_transfer_time(&self, byte_count: usize) -> Duration {
-        Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second)
+        Duration::from_nanos(byte_count as u64 * self.byte_interval_ns)
     }
 
-    /// Adds `byte_count` to the bucket, and returns the time from which that is within the burst.
+    /// Takes `byte_count` tokens, and returns the time from which they conform.
     pub(crate) fn charge_bytes(&self, byte_count: usize) -> Instant {
-        let (mut drain_time, now) = (self.drain_time.lock(), Instant::now());
-        *drain_time = now.max(*drain_time) + self.compute_transfer_time(byte_count);
-        now + (*drain_time - now).saturating_sub(self.burst)
+        let now_ns = self.start.elapsed().as_nanos() as u64;
+        self.start + Duration::from_nanos(self.bucket.lock().take_tokens(now_ns, byte_count as u64))
     }
 
     pub(crate) async fn acquire_bytes(&self, byte_count: usize) {

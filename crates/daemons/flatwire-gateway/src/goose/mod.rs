@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use flatwire_client::{Bytes, Rejection};
 use flatwire_flow::goose::ADDRESS_BYTES;
-use flatwire_model::NS_PER_S;
 use flatwire_sys::ethernet::{get_bound_interface, open_ethernet_socket};
 
 #[cfg(any(test, fuzzing))]
@@ -116,8 +115,8 @@ impl GooseAdapter {
             return;
         };
         let spec = &sender.get_info().spec;
-        let rate_per_second = NS_PER_S as f64 / spec.message_interval_ns as f64;
-        let contract = Contract { burst: spec.burst_messages.into(), rate_per_second };
+        let contract =
+            Contract { burst_messages: spec.burst_messages, interval_ns: spec.message_interval_ns };
         let (kind, detail) = match scheduler.submit_frame(time, contract, summary, send) {
             Ok(()) => return,
             Err(Throttle::Repeat) => (

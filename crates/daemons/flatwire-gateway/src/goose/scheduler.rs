@@ -7,25 +7,45 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use flatwire_model::{NS_PER_S, TokenBucket};
+
 use super::frame::{ControlBlock, FrameSummary};
 
 /// Further control blocks share one allowance.
 const MAX_CONTROL_BLOCK_COUNT: usize = 4_096;
 /// Above the longest repeat interval of a publisher, which is 60 s.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(70);
-const PURGE_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_TIMEOUT_NS: u64 = 70 * NS_PER_S;
+const PURGE_INTERVAL_NS: u64 = NS_PER_S;
 /// Smallest burst of a share: a state and its first three repeats.
-const MIN_SHARE_BURST: f64 = 4.0;
-/// The fraction of the bucket that a control block above its share cannot use.
-const EXCESS_RESERVE_FRACTION: f64 = 0.75;
+const MIN_SHARE_BURST: u32 = 4;
+/// The part of the bucket that a control block above its share cannot use.
+const EXCESS_RESERVE_PERCENT: u64 = 75;
 /// Keeps the jitter of timestamps from refusing a frame for which a whole token was expected.
-const TOKEN_TOLERANCE: f64 = 0.01;
+const TOKEN_TOLERANCE_PERCENT: u64 = 1;
 
 /// The parameters of a token bucket.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Contract {
-    pub burst: f64,
-    pub rate_per_second: f64,
+    pub burst_messages: u32,
+    pub interval_ns: u64,
+}
+
+impl Contract {
+    /// Returns a full bucket with `1 / share_count` of the rate and of the burst, but with a burst
+    /// of at least `min_burst`.
+    fn create_share(self, share_count: u64, min_burst: u32) -> TokenBucket {
+        let interval_ns = self.interval_ns.saturating_mul(share_count);
+        let burst = u64::from(self.burst_messages);
+        let whole_count = (burst / share_count) as u32;
+        let remainder = if whole_count < min_burst { 0 } else { burst % share_count };
+        let tolerance_ns =
+            remainder * self.interval_ns + interval_ns / 100 * TOKEN_TOLERANCE_PERCENT;
+        TokenBucket::new(whole_count.max(min_burst), interval_ns, tolerance_ns)
+    }
+
+    fn create_bucket(self) -> TokenBucket {
+        self.create_share(1, 1)
+    }
 }
 
 /// The reason why a frame must not use a token.
@@ -37,57 +57,43 @@ pub(super) enum Throttle {
     Excess,
 }
 
-#[derive(Default)]
-struct Bucket {
-    used_tokens: f64,
-    time: Duration,
-}
-
-impl Bucket {
-    /// Refills the bucket up to `time`, and returns its level.
-    fn refill_tokens(&mut self, time: Duration, contract: Contract) -> f64 {
-        let refill = time.saturating_sub(self.time).as_secs_f64() * contract.rate_per_second;
-        self.used_tokens = (self.used_tokens - refill).clamp(0.0, contract.burst);
-        self.time = self.time.max(time);
-        contract.burst - self.used_tokens + TOKEN_TOLERANCE
-    }
-
-    /// Returns whether a frame conforms. One that does not empties the bucket, so no frame of a
-    /// storm conforms.
-    fn meter_frame(&mut self, time: Duration, contract: Contract) -> bool {
-        let level = self.refill_tokens(time, contract);
-        self.used_tokens += 1.0;
-        level >= 1.0
-    }
+/// Returns whether a frame conforms to the parameters of `template`. One that does not empties
+/// `bucket`, so no frame of a storm conforms.
+fn meter_token(bucket: &mut TokenBucket, time_ns: u64, template: &TokenBucket) -> bool {
+    bucket.set_parameters(time_ns, template);
+    bucket.take_token(time_ns) == time_ns
 }
 
 #[derive(Default)]
 struct BlockState {
-    frames: Bucket,
+    frames: TokenBucket,
     /// Meters the new states alone, so that a control block's repeats never block its own trip.
-    states: Bucket,
+    states: TokenBucket,
+    last_frame_ns: u64,
     seen_state_hash: Option<u64>,
     sent_state_hash: Option<u64>,
     /// Whether a second frame has arrived. Frames with random headers do not shrink the shares.
     is_established: bool,
 }
 
+#[derive(Default)]
 pub(super) struct Scheduler {
     /// The number of devices for which the configuration sizes the flow.
     device_count: usize,
     /// Mirrors the client library's policer.
-    flow: Bucket,
+    flow: TokenBucket,
     blocks: HashMap<ControlBlock, BlockState>,
     established_count: usize,
     /// Meters the first frame of each control block.
-    first_frames: Bucket,
-    next_purge: Duration,
+    first_frames: TokenBucket,
+    /// The latest arrival time. Receive timestamps can be slightly out of order.
+    time_ns: u64,
+    next_purge_ns: u64,
 }
 
 impl Scheduler {
     pub(crate) fn new(device_count: usize) -> Self {
-        let (flow, blocks, established_count, first_frames, next_purge) = Default::default();
-        Self { device_count, flow, blocks, established_count, first_frames, next_purge }
+        Self { device_count, ..Self::default() }
     }
 
     /// Calls `send` unless `frame`, which arrived at `time`, must leave the tokens of `contract` to
@@ -99,23 +105,26 @@ impl Scheduler {
         frame: FrameSummary,
         send: impl FnOnce() -> bool,
     ) -> Result<(), Throttle> {
-        self.purge_blocks(time);
-        let is_within_share = self.meter_frame(time, contract, frame);
+        self.time_ns = self.time_ns.max(time.as_nanos() as u64);
+        let (time_ns, burst) = (self.time_ns, u64::from(contract.burst_messages));
+        self.purge_blocks(time_ns);
+        let is_within_share = self.meter_frame(time_ns, contract, frame);
         let block = self.blocks.get_mut(&frame.control_block);
         let sent_state_hash = block.as_ref().and_then(|block| block.sent_state_hash);
         let is_repeat = sent_state_hash == Some(frame.state_hash);
         // One token for the next state of this control block, and two for each other's.
-        let repeat_reserve = (2.0 * self.established_count as f64 - 1.0).min(contract.burst / 2.0);
+        let repeat_reserve = (2 * self.established_count as u64).saturating_sub(1).min(burst / 2);
         let reserve = match (is_within_share, is_repeat) {
-            (true, false) => 0.0,
-            (true, true) => repeat_reserve.floor(),
-            (false, _) => (contract.burst * EXCESS_RESERVE_FRACTION).floor(),
+            (true, false) => 0,
+            (true, true) => repeat_reserve,
+            (false, _) => burst * EXCESS_RESERVE_PERCENT / 100,
         };
-        if self.flow.refill_tokens(time, contract) < reserve + 1.0 && reserve > 0.0 {
+        self.flow.set_parameters(time_ns, &contract.create_bucket());
+        if reserve > 0 && !self.flow.has_tokens(time_ns, reserve + 1) {
             return Err(if is_repeat { Throttle::Repeat } else { Throttle::Excess });
         }
         if send() {
-            self.flow.used_tokens += 1.0;
+            self.flow.take_token(time_ns);
             if let Some(block) = block {
                 block.sent_state_hash = Some(frame.state_hash);
             }
@@ -124,14 +133,12 @@ impl Scheduler {
     }
 
     /// Returns whether `frame` is within the share of its control block.
-    fn meter_frame(&mut self, time: Duration, contract: Contract, frame: FrameSummary) -> bool {
-        let share_count = self.device_count.max(self.established_count) as f64;
-        let share = Contract {
-            burst: (contract.burst / share_count).max(MIN_SHARE_BURST),
-            rate_per_second: contract.rate_per_second / share_count,
-        };
+    fn meter_frame(&mut self, time_ns: u64, contract: Contract, frame: FrameSummary) -> bool {
+        let share_count = self.device_count.max(self.established_count).max(1) as u64;
+        let share = contract.create_share(share_count, MIN_SHARE_BURST);
         let is_known = self.blocks.contains_key(&frame.control_block);
-        let is_allowed = is_known || self.first_frames.meter_frame(time, contract);
+        let is_allowed =
+            is_known || meter_token(&mut self.first_frames, time_ns, &contract.create_bucket());
         if !is_known && self.blocks.len() >= MAX_CONTROL_BLOCK_COUNT {
             return is_allowed;
         }
@@ -139,24 +146,25 @@ impl Scheduler {
         if is_known && !std::mem::replace(&mut block.is_established, true) {
             self.established_count += 1;
         }
-        let is_frame_conforming = block.frames.meter_frame(time, share);
+        block.last_frame_ns = time_ns;
+        let is_frame_conforming = meter_token(&mut block.frames, time_ns, &share);
         let seen_state_hash = block.seen_state_hash.replace(frame.state_hash);
         let is_conforming = if seen_state_hash != Some(frame.state_hash) {
-            block.states.meter_frame(time, share)
+            meter_token(&mut block.states, time_ns, &share)
         } else {
             is_frame_conforming
         };
         is_allowed && is_conforming
     }
 
-    fn purge_blocks(&mut self, time: Duration) {
-        if time < self.next_purge {
+    fn purge_blocks(&mut self, time_ns: u64) {
+        if time_ns < self.next_purge_ns {
             return;
         }
-        self.next_purge = time + PURGE_INTERVAL;
+        self.next_purge_ns = time_ns + PURGE_INTERVAL_NS;
         let is_full = self.blocks.len() >= MAX_CONTROL_BLOCK_COUNT;
         self.blocks.retain(|_, block| {
-            time < block.frames.time + IDLE_TIMEOUT && (block.is_established || !is_full)
+            time_ns < block.last_frame_ns + IDLE_TIMEOUT_NS && (block.is_established || !is_full)
         });
         self.established_count = self.blocks.values().filter(|block| block.is_established).count();
     }

@@ -1,7 +1,5 @@
 //! Publishers in virtual time, against the client library's policer and the default profile.
 
-use flatwire_model::TokenBucket;
-
 use super::*;
 use crate::goose::frame::parse_frame;
 use crate::goose::frame::tests::build_frame;
@@ -34,9 +32,10 @@ fn publish_states(reference: u8, change_times_ms: &[u64], offsets_ms: &[u64]) ->
 
 /// Returns the frames that are not sent on a flow for `device_count` devices.
 fn find_dropped_frames(device_count: u32, mut frames: Vec<Frame>) -> Vec<Frame> {
-    let (burst, rate) = (8 * device_count, 100 * device_count);
-    let contract = Contract { burst: burst.into(), rate_per_second: rate.into() };
-    let mut policer = TokenBucket::new(burst, 1_000_000_000 / u64::from(rate), 0);
+    let (burst_messages, interval_ns) =
+        (8 * device_count, NS_PER_S / u64::from(100 * device_count));
+    let contract = Contract { burst_messages, interval_ns };
+    let mut policer = TokenBucket::new(burst_messages, interval_ns, 0);
     let mut scheduler = Scheduler::new(device_count as usize);
     frames.sort();
     frames.retain(|&Frame { time_us, publisher, reference, state, repeat }| {
