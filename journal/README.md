@@ -84,6 +84,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [simulator.md](simulator.md) | The deterministic simulator, and what it found |
 | [reference-grid.md](reference-grid.md) | The shape of the generated grid |
 | [link-emulator.md](link-emulator.md) | Adding latency in user space |
+| [run-queue-waits.md](run-queue-waits.md) | Late cells of pacers without real-time priority |
 | [lab-core-layout.md](lab-core-layout.md) | How the lab divides a host's cores |
 | [test-scheduling.md](test-scheduling.md) | Why test clusters did not start on a busy host |
 | [owed-deliveries.md](owed-deliveries.md) | Which missed messages break a promise |

@@ -14,6 +14,6 @@ mod tests;
 mod verdict;
 
 pub use report::{Report, write_report};
-pub use run::{Check, CoreProbe, ProbeResult, ProcessUsage, RelayTiming, RunInfo};
+pub use run::{Check, CoreProbe, ProbeResult, ProcessUsage, RelayTiming, RunInfo, RunQueueWait};
 pub use stalls::StallAudit;
 pub use verdict::{LinkReport, Verdict, Verdicts};

@@ -43,6 +43,15 @@ pub struct CoreProbe {
     pub result: ProbeResult,
 }
 
+/// Time for which a thread was runnable while the kernel ran other threads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunQueueWait {
+    /// An interval that contains the wait, in capture time.
+    pub interval_ns: Range<u64>,
+    /// The length of the wait, as the kernel counted it.
+    pub duration_ns: u64,
+}
+
 /// Where one relay's pacer ran, and how it kept its schedules during the replay.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayTiming {
@@ -58,6 +67,9 @@ pub struct RelayTiming {
     pub slot_count: u64,
     /// Slots that were over 1 ms late or skipped.
     pub late_slot_count: u64,
+    /// Ordered by their end. Recorded only for a captured relay whose pacer lacks real-time priority.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub run_queue_waits: Vec<RunQueueWait>,
 }
 
 /// The resources that one relay or planner used.

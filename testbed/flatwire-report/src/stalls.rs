@@ -1,13 +1,19 @@
-//! Decides whether stalls of the sender's own cores account for the cells that were off schedule.
+//! Decides whether stalls of the sender's pacer account for the cells that were off schedule.
 
 use std::ops::Range;
 
 use flatwire_audit::capture::{Liveness, MAX_SCHEDULE_ERROR_NS, Schedule, Segment};
 
-use crate::run::RunInfo;
+use crate::run::{RunInfo, RunQueueWait};
 
-/// For each core of one relay, the times at which its probe was stalled, ordered and disjoint.
-pub(crate) struct SenderStalls<'a>(Vec<&'a [Range<u64>]>);
+/// The times at which the host kept one relay's pacer from running.
+pub(crate) struct SenderStalls<'a> {
+    /// For each core of the pacer, the stalls of its probe, ordered and disjoint.
+    core_stalls: Vec<&'a [Range<u64>]>,
+    run_queue_waits: &'a [RunQueueWait],
+    /// The length of the longest `interval_ns` in `run_queue_waits`.
+    max_wait_interval_ns: u64,
+}
 
 /// The departures of one link from its schedule that the capture checker does not count.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize)]
@@ -20,25 +26,49 @@ pub struct StallAudit {
     pub unexplained_silence_count: u64,
 }
 
+/// Returns how much of `interval_ns` the ordered, disjoint `stalls` cover.
+fn sum_overlap_ns(stalls: &[Range<u64>], interval_ns: &Range<u64>) -> u64 {
+    let later = &stalls[stalls.partition_point(|stall| stall.end <= interval_ns.start)..];
+    let overlapping = later.iter().take_while(|stall| stall.start < interval_ns.end);
+    overlapping
+        .map(|stall| stall.end.min(interval_ns.end) - stall.start.max(interval_ns.start))
+        .sum()
+}
+
 impl<'a> SenderStalls<'a> {
     /// Selects the probes of the relay that sends the direction with the capture name `A__B`.
     pub(crate) fn new(run: &'a RunInfo, capture_name: &str) -> Self {
-        let probes =
-            run.find_sender(capture_name).into_iter().flat_map(|relay| run.iter_probes(relay));
-        Self(probes.map(|probe| &probe.stalls[..]).collect())
+        let sender = run.find_sender(capture_name);
+        let probes = sender.into_iter().flat_map(|relay| run.iter_probes(relay));
+        let run_queue_waits = sender.map_or(&[][..], |relay| &relay.run_queue_waits);
+        let lengths_ns =
+            run_queue_waits.iter().map(|wait| wait.interval_ns.end - wait.interval_ns.start);
+        Self {
+            core_stalls: probes.map(|probe| &probe.stalls[..]).collect(),
+            run_queue_waits,
+            max_wait_interval_ns: lengths_ns.max().unwrap_or(0),
+        }
     }
 
-    /// Returns the longest time that one core was stalled in `interval_ns`. A pacer runs on one
-    /// core at a time, so the stalls of several cores do not add up.
+    /// Returns the longest time for which the pacer could not run in `interval_ns`. It runs on one
+    /// core at a time, so the stalls of several cores do not add up. A wait in the run queue counts
+    /// only as far as it can lie outside that core's stalls.
     fn compute_overlap_ns(&self, interval_ns: &Range<u64>) -> u64 {
+        let [first_index, end_index] =
+            [interval_ns.start, interval_ns.end + self.max_wait_interval_ns].map(|time_ns| {
+                self.run_queue_waits.partition_point(|wait| wait.interval_ns.end <= time_ns)
+            });
+        let waits = &self.run_queue_waits[first_index..end_index.max(first_index)];
         let compute_core_overlap_ns = |stalls: &&[Range<u64>]| {
-            let later = &stalls[stalls.partition_point(|stall| stall.end <= interval_ns.start)..];
-            let overlapping = later.iter().take_while(|stall| stall.start < interval_ns.end);
-            overlapping
-                .map(|stall| stall.end.min(interval_ns.end) - stall.start.max(interval_ns.start))
-                .sum()
+            let waits_ns = waits.iter().filter_map(|wait| {
+                let start_ns = wait.interval_ns.start.max(interval_ns.start);
+                let end_ns = wait.interval_ns.end.min(interval_ns.end);
+                let length_ns = end_ns.checked_sub(start_ns)?;
+                Some(wait.duration_ns.min(length_ns - sum_overlap_ns(stalls, &(start_ns..end_ns))))
+            });
+            sum_overlap_ns(stalls, interval_ns) + waits_ns.sum::<u64>()
         };
-        self.0.iter().map(compute_core_overlap_ns).max().unwrap_or(0)
+        self.core_stalls.iter().map(compute_core_overlap_ns).max().unwrap_or(0)
     }
 
     /// Compares the late cells, skipped slots and silences of a capture with the stalls.

@@ -7,7 +7,10 @@ use flatwire_audit::history::{ClassReport, HistoryReport, RelayOutage, TrafficBi
 use flatwire_scenario::generate::{GenerateOptions, generate_scenario};
 
 use crate::html::render_page;
-use crate::{CoreProbe, LinkReport, ProbeResult, RelayTiming, Report, RunInfo, Verdict, Verdicts};
+use crate::{
+    CoreProbe, LinkReport, ProbeResult, RelayTiming, Report, RunInfo, RunQueueWait, Verdict,
+    Verdicts,
+};
 
 const MS: u64 = 1_000_000;
 const SCHEDULE: Schedule = Schedule { cell_bytes: 512, period_ns: MS, cells_per_slot: 1 };
@@ -15,11 +18,20 @@ const SCHEDULE: Schedule = Schedule { cell_bytes: 512, period_ns: MS, cells_per_
 /// The index of a host, a core, and the start and end of its stall in milliseconds.
 type Stall = (usize, usize, u64, u64);
 
-/// Audits 10 s of the link from relay `a`, which runs on cores 0 and 1 of host 0.
 fn audit_link(
     get_time_ms: impl Fn(u64) -> Option<u64>,
     stalls: &[Stall],
     outages: &[RelayOutage],
+) -> LinkReport {
+    audit_link_with_waits(get_time_ms, stalls, outages, Vec::new())
+}
+
+/// Audits 10 s of the link from relay `a`, which runs on cores 0 and 1 of host 0.
+fn audit_link_with_waits(
+    get_time_ms: impl Fn(u64) -> Option<u64>,
+    stalls: &[Stall],
+    outages: &[RelayOutage],
+    run_queue_waits: Vec<RunQueueWait>,
 ) -> LinkReport {
     let create_cell = |cell_index| {
         let time_ns = get_time_ms(cell_index)? * MS;
@@ -30,7 +42,12 @@ fn audit_link(
         let stalls = Vec::from_iter(std::iter::once(start_ms * MS..end_ms * MS));
         CoreProbe { host_index, core, result: ProbeResult { stalls, ..ProbeResult::default() } }
     });
-    let relay = RelayTiming { name: "a".to_owned(), cores: vec![0, 1], ..RelayTiming::default() };
+    let relay = RelayTiming {
+        name: "a".to_owned(),
+        cores: vec![0, 1],
+        run_queue_waits,
+        ..RelayTiming::default()
+    };
     let run = RunInfo {
         core_probes: core_probes.collect(),
         relay_timings: vec![relay],
@@ -55,6 +72,27 @@ fn late_cells_need_a_simultaneous_stall_of_one_core_of_the_sender() {
         let expected = if expected_count == 0 { Verdict::HostLimited } else { Verdict::Violated };
         let actual = (link.get_verdict(), link.stalls.unexplained_cell_count);
         assert_eq!(actual, (expected, expected_count), "{stalls:?}");
+    }
+}
+
+#[test]
+fn run_queue_wait_excuses_only_its_own_duration_outside_the_stall_of_a_core() {
+    let get_time_ms = |index| Some(if (100..105).contains(&index) { 105 } else { index });
+    for (stall_ms, wait_interval_ms, wait_ms, expected) in [
+        (0..0, 99..106, 5, Verdict::HostLimited),
+        (0..0, 99..106, 1, Verdict::Violated),
+        (0..0, 90..99, 8, Verdict::Violated),
+        (0..0, 105..120, 14, Verdict::Violated),
+        (100..103, 102..106, 2, Verdict::HostLimited),
+        (100..103, 100..103, 3, Verdict::Violated),
+    ] {
+        let wait = RunQueueWait {
+            interval_ns: wait_interval_ms.start * MS..wait_interval_ms.end * MS,
+            duration_ns: wait_ms * MS,
+        };
+        let stalls = [(0, 0, stall_ms.start, stall_ms.end)];
+        let link = audit_link_with_waits(get_time_ms, &stalls, &[], vec![wait.clone()]);
+        assert_eq!(link.get_verdict(), expected, "{stall_ms:?}, {wait:?}");
     }
 }
 

@@ -21,7 +21,7 @@ pub enum Verdict {
     NotChecked,
     /// The run kept the promise.
     Held,
-    /// Cells were over 1 ms off schedule, and stalls of the sender's cores account for each.
+    /// Cells were over 1 ms off schedule, and the host kept the sender's pacer from running each time.
     HostLimited,
     /// The run broke the promise.
     Violated,
@@ -78,7 +78,7 @@ impl LinkReport {
             (
                 stalls.unexplained_cell_count == 0,
                 format!(
-                    "{} late or skipped cells without a stall of the sender's cores",
+                    "{} late or skipped cells without a stall of the sender's pacer",
                     stalls.unexplained_cell_count
                 ),
             ),

@@ -148,6 +148,10 @@ impl Incarnation {
                     {
                         *stall = convert_range(stall.clone());
                     }
+                    let timings = info.relay_timings.iter_mut();
+                    for wait in timings.flat_map(|timing| &mut timing.run_queue_waits) {
+                        wait.interval_ns = convert_range(wait.interval_ns.clone());
+                    }
                     self.run_info = Some(RunInfo { timer_probe: Some(probe), ..info });
                 }
             }

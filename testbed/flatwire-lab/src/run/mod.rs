@@ -4,6 +4,7 @@ mod arguments;
 mod interrupt;
 pub(crate) mod recording;
 mod relay_timing;
+mod run_queue_probe;
 pub(crate) mod session;
 
 use std::path::Path;

@@ -1,11 +1,12 @@
 //! The cores on which the relays' pacers run, and the slots that they sent late.
 
 use flatwire_management::RelayStatus;
-use flatwire_model::NodeId;
+use flatwire_model::{NodeId, RelayId};
 use flatwire_report::RelayTiming;
 use nix::sched::{CpuSet, sched_getaffinity};
 use nix::unistd::Pid;
 
+use super::run_queue_probe::WaitLog;
 use crate::cluster::Cluster;
 
 /// Returns the cores on which a thread may run, or none if it has exited.
@@ -41,14 +42,29 @@ pub(super) fn read_relay_cores(cluster: &Cluster) -> Vec<RelayTiming> {
     timings.collect()
 }
 
+fn find_captured_relay(cluster: &Cluster, timing: &RelayTiming) -> Option<RelayId> {
+    let network = cluster.get_network();
+    let directions = cluster.get_options().captured_directions.iter();
+    let mut senders = directions.map(|&direction| network.get_sender(direction));
+    senders.find(|&relay| network.get_relay(relay).name == timing.name)
+}
+
+/// Opens a log for each captured relay whose pacer has normal priority, unless probes are off.
+pub(super) fn open_wait_logs(cluster: &Cluster, timings: &[RelayTiming]) -> Vec<WaitLog> {
+    if cluster.get_options().max_probe_count == 0 {
+        return Vec::new();
+    }
+    let logs = timings.iter().enumerate().filter_map(|(index, timing)| {
+        let pid = cluster.get_pid(NodeId::Relay(find_captured_relay(cluster, timing)?))?;
+        WaitLog::open(index, find_pacer_thread(pid)?)
+    });
+    logs.collect()
+}
+
 /// Returns the cores to probe. If not all can be, those of the captured relays come first.
 pub(super) fn choose_probe_cores(cluster: &Cluster, timings: &[RelayTiming]) -> Vec<usize> {
-    let (network, options) = (cluster.get_network(), cluster.get_options());
-    let is_captured = |timing: &&RelayTiming| {
-        let mut directions = options.captured_directions.iter();
-        directions
-            .any(|&direction| network.get_relay(network.get_sender(direction)).name == timing.name)
-    };
+    let options = cluster.get_options();
+    let is_captured = |timing: &&RelayTiming| find_captured_relay(cluster, timing).is_some();
     let captured = Vec::from_iter(timings.iter().filter(is_captured));
     let mut cores = cluster.get_core_plan().all_cores.clone();
     cores.sort_by_key(|core| !captured.iter().any(|timing| timing.cores.contains(core)));

@@ -13,7 +13,8 @@ use flatwire_report::{Check, RunInfo};
 use indicatif::ProgressBar;
 
 use super::Recording;
-use super::relay_timing::{choose_probe_cores, read_relay_cores, set_slot_counts};
+use super::relay_timing::{choose_probe_cores, open_wait_logs, read_relay_cores, set_slot_counts};
+use super::run_queue_probe::RunQueueProbe;
 use crate::clock::{read_clock_ns, sleep_until};
 use crate::cluster::{Cluster, ProcessUsage};
 use crate::load::{LoadDriver, LoadOptions};
@@ -86,6 +87,7 @@ impl<'a> Session<'a> {
         self.wait_until(start_ns, start_ns - PROBE_LEAD_NS).await;
         let mut relay_timings = read_relay_cores(cluster);
         let probe = TimerProbe::start(&choose_probe_cores(cluster, &relay_timings))?;
+        let run_queue_probe = RunQueueProbe::start(open_wait_logs(cluster, &relay_timings))?;
         self.wait_until(start_ns, start_ns - CAPTURE_LEAD_NS).await;
         let captures = cluster.start_captures(capture_directory)?;
         cluster.take_emulator_statistics();
@@ -99,6 +101,7 @@ impl<'a> Session<'a> {
         captures.finish()?;
         self.wait_for_outcomes(end_ns).await;
         let (core_probes, elapsed_ns) = (probe.finish(), read_clock_ns() - usage_start_ns);
+        run_queue_probe.finish(&mut relay_timings);
         let statuses = collect_relay_status(cluster).await;
         set_slot_counts(&mut relay_timings, [&initial_statuses, &statuses], elapsed_ns);
         let run_info = RunInfo {
