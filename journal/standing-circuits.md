@@ -21,9 +21,8 @@ hazard: a relay with an old disk sends on capacity that the ledger has since giv
 
 Only the chosen rule was built and model-checked; the others were rejected on paper.
 
-It is weaker than the candidate in one case: if every relay on a route loses the version, nobody objects. The model shows
-this (`rule_fails_if_every_relay_on_the_route_loses_the_revocation`). The candidate would confine that traffic to the same
-old relays, which is where the route lies anyway.
+It is weaker than the candidate in one case: if every relay on a route loses the version, nobody objects. See
+[the third rule](#when-every-relay-of-a-route-is-old).
 
 The order in the ledger matters. My first version freed a route once both ends had confirmed, in any order. Then one old
 disk suffices: the ingress confirms, restarts on the old version, and asks the egress before that has the new one. The model
@@ -31,6 +30,34 @@ finds this as `EgressBeforeIngress`. It also needs the lower limit on a witness'
 transit relay does not have yet), and the filter on instructions (a deposed leader can reach a relay that has not registered).
 
 Witnesses compare the circuit table's revision, not the network version, so a key rotation in progress delays no circuit.
+
+## When every relay of a route is old
+
+Release 0.4.0 accepted this case, on the argument that the traffic stays among old relays. That argument was wrong. Transit relays hold no
+flow state, so current flows cross old relays at once. And the witnesses catch up one by one while the ingress keeps its confirmation, so
+the released route then crosses relays that are current.
+
+**The route cannot be forbidden.** Take a set of relays that is cut off, with disks of revision 2. In one history revision 2 is the latest, and they
+must run the circuit. In another, revision 3 released it and the disks were rolled back. Their inputs are equal in both, so they run it in both.
+What can be required is that it delays nothing, and a flow on the released capacity can only arrive over a link that can also carry the revision.
+
+| Option | Why not, or why |
+|---|---|
+| Stop stored circuits on hearing of a later revision | A cut-off substation would lose its valid trips for the length of a download, just when its line returns |
+| A witness delays its own catch-up until the ingresses that it confirmed have stopped | It forgets them when it restarts, and an ingress may be unreachable |
+| Keep a link closed until the relays behind it have caught up | Not local: the harmed link can be many hops in. One stuck relay would keep links closed |
+| A revision in each record | Changes the size of every record, and so the admission of every stored circuit |
+| **One bit in the record, and the revision in the link status** | Chosen, and the only one built. Cells keep their order, so the last status stands for a revision in each record |
+
+The hop count had a free bit. The status grew from 18 to 22 bytes, within the control share. A registered ingress sets no bit, so an ordinary rollout demotes nothing.
+Only committed revisions are stated: a refused file on one host would otherwise demote every stored circuit, and the stated value never falls.
+
+My first design compared the neighbor's own version. That demotes a current circuit at every old relay that it crosses. Stating the highest *known*
+revision demotes exactly the records of outdated ingresses. The model needs four parts, and finds a counterexample without each: the sender's
+statement, the check on leaving the queue, the mark on later hops, and forgetting a statement when the neighbor restarts.
+
+At a relay that has the later version the rule holds at once. At an old one it holds from the status on, which a lost cell delays by one
+status interval; until it has caught up, such a relay may run an old schedule anyway.
 
 ## Other decisions
 

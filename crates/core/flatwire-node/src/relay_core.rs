@@ -10,7 +10,7 @@ use flatwire_edge::{ConnectionId, Edge, EdgeOutput};
 use flatwire_flow::api::ClientRequest;
 use flatwire_model::{AdminState, ControlDatagram, InboundRecord, Network, PortIndex, RelayId};
 use flatwire_proto::{
-    ForwarderCommand, ForwarderEvent, LinkKeyExchange, LinkState, LinkStatistics,
+    ForwarderCommand, ForwarderEvent, LinkKeyExchange, LinkState, LinkStatistics, RouteSource,
 };
 
 use crate::{LinkStatus, Query, QueryId, QueryReply, RelayOutput, RelayStatus};
@@ -29,6 +29,9 @@ pub struct RelayCore {
     key_exchange: LinkKeyExchange,
     links: BTreeMap<PortIndex, (LinkState, LinkStatistics)>,
     next_query_token: OperationToken,
+    /// What the forwarder was last told, or `None` before the first command.
+    route_source: Option<RouteSource>,
+    unannounced_revision: Option<u32>,
 }
 
 impl RelayCore {
@@ -49,6 +52,8 @@ impl RelayCore {
             network,
             links: BTreeMap::new(),
             next_query_token: FIRST_QUERY_TOKEN,
+            route_source: None,
+            unannounced_revision: None,
         }
     }
 
@@ -116,6 +121,11 @@ impl RelayCore {
         self.network = network;
     }
 
+    /// Reports that the version in effect is committed, so that it outdates all earlier ones.
+    pub fn confirm_network(&mut self) {
+        self.unannounced_revision = Some(self.get_revision());
+    }
+
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now_ns: u64) {
         self.handle_edge_timeout(now_ns);
@@ -148,14 +158,21 @@ impl RelayCore {
 
     /// Returns the next output. Messages precede control traffic.
     pub fn poll_output(&mut self, now_ns: u64) -> Option<RelayOutput> {
-        if let Some(command) = self.key_exchange.poll_command() {
+        if self.route_source.is_none() {
+            return self.poll_route_source();
+        }
+        let command = self.unannounced_revision.take().map(ForwarderCommand::AnnounceRevision);
+        if let Some(command) = command.or_else(|| self.key_exchange.poll_command()) {
             return Some(RelayOutput::Forwarder(command));
         }
         loop {
             if let Some(output) = self.poll_edge_output(now_ns) {
                 return Some(output);
             }
-            let output = self.control.poll_output(now_ns)?;
+            let Some(output) = self.control.poll_output(now_ns) else {
+                // The edge has now left the routes of the previous source.
+                return self.poll_route_source();
+            };
             if let Some(output) = self.route_control_output(now_ns, output) {
                 return Some(output);
             }
@@ -246,6 +263,21 @@ impl RelayCore {
             control,
             edge: self.edge.get_status(),
         }
+    }
+
+    fn get_revision(&self) -> u32 {
+        self.network.circuits.get_revision().number.try_into().unwrap_or(u32::MAX)
+    }
+
+    /// Returns a command if the source of this relay's routes has changed.
+    fn poll_route_source(&mut self) -> Option<RelayOutput> {
+        let source = match self.control.runs_stored_circuits() {
+            true => RouteSource::Stored { revision: self.get_revision() },
+            false => RouteSource::Leader,
+        };
+        let command = ForwarderCommand::SetRouteSource(source);
+        (self.route_source.replace(source) != Some(source))
+            .then_some(RelayOutput::Forwarder(command))
     }
 
     /// Passes `output` to the control layer, or returns it for the driver.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use flatwire_model::{InboundRecord, Network, OutboundRecord, PortIndex, Schedule};
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyExchangeCommand, KeyExchangeEvent};
+use crate::{KeyExchangeCommand, KeyExchangeEvent, RouteSource};
 
 /// A request from the rest of the relay.
 #[derive(Debug)]
@@ -17,6 +17,10 @@ pub enum ForwarderCommand {
     KeyExchange(KeyExchangeCommand),
     /// Adds, removes and reschedules links. This is the only command that allocates.
     SetNetwork(Arc<Network>),
+    /// Applies to the guaranteed records of later [`Self::Send`] commands.
+    SetRouteSource(RouteSource),
+    /// Reports the revision number of a committed circuit table, which the neighbors then learn.
+    AnnounceRevision(u32),
     /// Requests one [`ForwarderEvent::Statistics`] per link.
     ReportStatistics,
 }

@@ -15,7 +15,7 @@ use crate::link::{Link, LinkConfig, RoutedRecord};
 use crate::queue::{CopyClass, HopTimes, RecordClass};
 use crate::session::PlaintextBuffer;
 use crate::wire::record::{Record, Timing};
-use crate::{ForwarderCommand, ForwarderEvent, LinkStatistics, Slot};
+use crate::{ForwarderCommand, ForwarderEvent, LinkStatistics, RouteSource, Slot};
 
 const MIN_RESIDENT_RECORDS: usize = 256;
 /// Gives room for 40 ms of cells with three records each.
@@ -44,13 +44,23 @@ impl LinkTable {
             RoutedRecord::Guaranteed {
                 nominal_start_ns: eligible_ns,
                 origin_ns,
+                source,
                 path: [port, budget, path @ ..],
                 body,
             } => {
                 let deadline_ns = eligible_ns + BudgetIndex(*budget).to_ns();
-                let class =
-                    RecordClass::Guaranteed(HopTimes { eligible_ns, deadline_ns, origin_ns });
-                (port, Record::Guaranteed { timing: Timing::default(), path, body }, class)
+                let class = RecordClass::Guaranteed(HopTimes {
+                    eligible_ns,
+                    deadline_ns,
+                    origin_ns,
+                    source,
+                });
+                let is_stored = source != RouteSource::Leader;
+                (
+                    port,
+                    Record::Guaranteed { timing: Timing::default(), is_stored, path, body },
+                    class,
+                )
             }
             RoutedRecord::Control { priority, path: [port, path @ ..], body } => {
                 let class =
@@ -102,6 +112,10 @@ pub struct Forwarder {
     /// Records up to this origin may have waited while the local clock stood still, so their age is
     /// unknown.
     clock_pause_ns: u64,
+    /// The source of the routes that start here.
+    route_source: RouteSource,
+    /// The highest revision of the circuit table that was announced here or at a connected relay.
+    known_revision: u32,
 }
 
 impl Forwarder {
@@ -115,6 +129,8 @@ impl Forwarder {
             events: EventQueue::default(),
             plaintext: Box::new([0; _]),
             clock_pause_ns: 0,
+            route_source: RouteSource::Leader,
+            known_revision: 0,
         };
         forwarder.set_network(now_ns, network);
         forwarder
@@ -150,6 +166,10 @@ impl Forwarder {
                 }
             }
             ForwarderCommand::SetNetwork(network) => self.set_network(now_ns, &network),
+            ForwarderCommand::SetRouteSource(source) => self.route_source = source,
+            ForwarderCommand::AnnounceRevision(revision) => {
+                self.known_revision = self.known_revision.max(revision);
+            }
             ForwarderCommand::ReportStatistics => {
                 for port in (0..self.links.0.len()).map(PortIndex::from_index) {
                     if let Some(statistics) = self.get_statistics(port) {
@@ -199,6 +219,7 @@ impl Forwarder {
         };
         link.handle_cell(arrival_ns, cell, &mut self.plaintext, &mut self.events, route_record);
         self.clock_pause_ns = self.clock_pause_ns.max(link.clock_pause_ns);
+        self.known_revision = self.known_revision.max(link.get_stated_revision());
         link.statistics.dropped_records += dropped_count;
         link.statistics.unroutable_records += unroutable_count;
         self.links.0[port.to_index()] = Some(link);
@@ -232,6 +253,7 @@ impl Forwarder {
     ) -> Option<Slot> {
         let link = self.links.get_link_mut(port)?;
         link.queue.clock_pause_ns = self.clock_pause_ns;
+        link.queue.set_known_revision(self.known_revision);
         link.fill_slot(release_ns, buffer, &mut self.events)
     }
 
@@ -278,7 +300,9 @@ impl Forwarder {
             OutboundRecord::Guaranteed { ref path, origin_ns, nominal_start_ns, ref body } => {
                 let path: &ArrayVec<u8, { MAX_HOP_COUNT * HOP_ENTRY_BYTES }> =
                     &path.iter().flat_map(|hop| [hop.port.0, hop.budget.0]).collect();
-                let record = RoutedRecord::Guaranteed { nominal_start_ns, origin_ns, path, body };
+                let source = self.route_source;
+                let record =
+                    RoutedRecord::Guaranteed { nominal_start_ns, origin_ns, source, path, body };
                 self.links.forward_record(now_ns, record);
             }
             OutboundRecord::Copy { mut header, origin_ns, max_age_ns, ref body } => {

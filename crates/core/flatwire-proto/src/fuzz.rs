@@ -101,6 +101,7 @@ fn create_greeting(sessions: &SessionTable) -> [u8; CELL_BYTES] {
     writer.write_timeline(&Timeline::new(Schedule::default(), 0, 1_000 * NS_PER_S));
     let mut queue = crate::queue::SendQueue::default();
     let status = Status {
+        known_revision: 0,
         is_receiving: true,
         is_delayed: false,
         offset_ns: NS_PER_MS as i64,

@@ -120,15 +120,13 @@ impl RelayHost {
         }
         let local_ns = self.clock.to_local_ns(now_ns);
         let ports = network.get_relay(self.id).ports.iter();
+        let private_key = self.private_key.clone();
+        let mut core =
+            RelayCore::new(local_ns, self.id, network.clone(), private_key, random.random());
+        core.confirm_network();
         self.process = Some(Box::new(Process {
             forwarder: Forwarder::new(local_ns, network, self.id),
-            core: RelayCore::new(
-                local_ns,
-                self.id,
-                network.clone(),
-                self.private_key.clone(),
-                random.random(),
-            ),
+            core,
             monitors: ports
                 .map(|&direction| ScheduleMonitor::new(network.get_schedule(direction)))
                 .collect(),

@@ -63,6 +63,7 @@ impl RelayHost {
             process.core.set_private_key(private_key);
         }
         process.core.handle_network(local_ns, network);
+        process.core.confirm_network();
         process.timeout_ns = local_ns;
         self.request_wake(now_ns);
     }

@@ -182,6 +182,41 @@ fn circuits_are_added_moved_and_removed_under_traffic_without_a_missed_trip() {
     assert_no_missed_trip(&finish_checked(simulation));
 }
 
+#[test]
+fn circuit_of_old_disks_takes_only_spare_capacity_once_a_later_version_is_heard_of() {
+    let count_overdue_records = |are_disks_old: bool| {
+        let mut grid = Grid::create_ring(MEDIUM, 6.0);
+        grid.add_flow("e0", "f0", 2).spec.protection = Protection::None;
+        add_circuits(&mut grid);
+        let flow = Flow { name: "added".into(), ..grid.scenario.flows[0].clone() };
+        let mut circuits = Vec::from_iter(grid.scenario.network.circuits.iter_circuits());
+        let mut ledger = Ledger::new(Arc::new(grid.scenario.network.clone()));
+        circuits.extend(place_circuit(&mut ledger, &Outages::default(), &flow));
+        let mut actions =
+            vec![(100 * MS, OperatorAction::Publish(NetworkChange::SetCircuits(circuits)))];
+        // Sites e and f restart while they are cut off, and run the circuit of their version.
+        for group in ["d0", "d1", "f0", "f1"] {
+            grid.add_fault(1_900, CutGroup(group.into()));
+            grid.add_fault(3_000, RestoreGroup(group.into()));
+        }
+        for relay in ["e0", "e1", "f0", "f1"].map(|name| grid.get_relay(name)) {
+            if are_disks_old {
+                actions.push((2_000 * MS, OperatorAction::WipeRelay(relay)));
+            } else {
+                grid.add_fault(2_000, CrashRelay(relay));
+                grid.add_fault(2_001, RestartRelay(relay));
+            }
+        }
+        let mut simulation = grid.start_simulation();
+        simulation.set_operator_plan(OperatorPlan { actions, ..OperatorPlan::default() });
+        let result = finish_checked(simulation);
+        assert_outage_within(&result, 0, 1_900..2_900);
+        result.counters.overdue_records
+    };
+    assert_eq!(count_overdue_records(false), 0);
+    assert!(count_overdue_records(true) > 0);
+}
+
 /// One seed of each profile.
 #[test]
 fn random_scenarios_with_circuits_keep_every_promise() {

@@ -52,7 +52,7 @@ pub(crate) struct StoredCircuits {
     relay: RelayId,
     network: Arc<Network>,
     circuits: BTreeMap<FlowId, LocalCircuit>,
-    is_registered: bool,
+    pub is_registered: bool,
     pub witnesses: Witnesses,
 }
 

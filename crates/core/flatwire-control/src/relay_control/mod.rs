@@ -150,6 +150,11 @@ impl RelayControl {
         );
     }
 
+    /// Returns whether the routes that start here still come from the stored network version.
+    pub fn runs_stored_circuits(&self) -> bool {
+        !self.agent.circuits.is_registered
+    }
+
     /// Summarizes the control layer's state.
     pub fn get_status(&self) -> ControlStatus {
         ControlStatus {

@@ -82,6 +82,11 @@ impl Link {
         statistics
     }
 
+    /// Returns the highest revision of the circuit table that the neighbor has stated.
+    pub(crate) fn get_stated_revision(&self) -> u32 {
+        self.peer.as_ref().map_or(0, |peer| peer.stated_revision.revision)
+    }
+
     pub(crate) fn count_inbound_cells_per_slot(&self) -> u64 {
         let schedule =
             self.peer.as_ref().map_or(self.config.inbound_schedule, |peer| peer.schedule);

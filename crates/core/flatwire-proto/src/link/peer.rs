@@ -10,6 +10,7 @@ use super::LinkConfig;
 use crate::clock_filter::{ClockFilter, DeclaredDelay};
 use crate::health::LinkHealth;
 use crate::queue::SendQueue;
+use crate::route_source::StatedRevision;
 use crate::wire::link_message::{LinkMessage, Status};
 use crate::wire::record::Timing;
 use crate::wire::timeline::Timeline;
@@ -38,6 +39,7 @@ pub(crate) struct Peer {
     pub acknowledged_cell_index: Option<u64>,
     /// The neighbor announces its timeline and waits for a status.
     pub needs_status: bool,
+    pub stated_revision: StatedRevision,
     /// From the mapped deadline to the next nominal start.
     jitter_ns: i64,
     /// The latest status queued for the neighbor, and when.
@@ -58,6 +60,7 @@ impl Peer {
             cell_ns: 0,
             acknowledged_cell_index: None,
             needs_status: true,
+            stated_revision: StatedRevision::default(),
             jitter_ns: 0,
             sent_status: None,
             requests: ArrayVec::new(),
@@ -100,6 +103,7 @@ impl Peer {
     /// Handles a status that the neighbor sent at `peer_time_ns`.
     pub(crate) fn handle_status(&mut self, status: Status, peer_time_ns: u64) {
         self.filter.add_report(status.offset_ns, peer_time_ns);
+        self.stated_revision.add_statement(status.known_revision, peer_time_ns);
         self.is_receiving = status.is_receiving;
         self.is_delayed = status.is_delayed;
         if status.is_receiving {
@@ -135,6 +139,7 @@ impl Peer {
                 .requests
                 .first()
                 .map_or(self.next_cell_index, |(cells, _)| cells.start),
+            known_revision: queue.get_known_revision(),
         };
         let interval_ns = compute_status_interval_ns(schedule);
         let is_due = self.sent_status.is_none_or(|(sent, sent_ns)| {
@@ -142,6 +147,7 @@ impl Peer {
                 || status.acknowledged_cell_index
                     >= sent.acknowledged_cell_index + STATUS_INTERVAL_CELLS
                 || (sent.is_receiving, sent.is_delayed) != (status.is_receiving, status.is_delayed)
+                || sent.known_revision != status.known_revision
                 || sent.offset_ns.abs_diff(status.offset_ns) > FILTER_ERROR_NS
         });
         if std::mem::take(&mut self.needs_status) || is_due {

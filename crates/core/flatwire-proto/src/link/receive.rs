@@ -5,6 +5,7 @@ use flatwire_model::{ControlPriority, CopyHeader, Schedule};
 
 use super::Link;
 use super::peer::Peer;
+use crate::RouteSource;
 use crate::clock_filter::ClockFilter;
 use crate::event_queue::EventQueue;
 use crate::reassembly::Reassembler;
@@ -12,7 +13,7 @@ use crate::session::{OpenedCell, PlaintextBuffer};
 use crate::wire::Malformed;
 use crate::wire::cell::{read_segment, read_send_delay_ns};
 use crate::wire::link_message::LinkMessage;
-use crate::wire::record::Record;
+use crate::wire::record::{OUTDATED_SLACK_NS, Record};
 use crate::wire::timeline::Timeline;
 
 /// A gap counts toward the loss rate with at most this many slots: an outage is not a lossy link.
@@ -21,9 +22,24 @@ const MAX_LOSS_SLOTS_PER_GAP: u64 = 4;
 /// A record with times on the local clock. `path` starts with the next hop, or is empty.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum RoutedRecord<'a> {
-    Guaranteed { nominal_start_ns: u64, origin_ns: u64, path: &'a [u8], body: &'a [u8] },
-    Copy { header: CopyHeader, origin_ns: u64, max_age_ns: u64, body: &'a [u8] },
-    Control { priority: ControlPriority, path: &'a [u8], body: &'a [u8] },
+    Guaranteed {
+        nominal_start_ns: u64,
+        origin_ns: u64,
+        source: RouteSource,
+        path: &'a [u8],
+        body: &'a [u8],
+    },
+    Copy {
+        header: CopyHeader,
+        origin_ns: u64,
+        max_age_ns: u64,
+        body: &'a [u8],
+    },
+    Control {
+        priority: ControlPriority,
+        path: &'a [u8],
+        body: &'a [u8],
+    },
 }
 
 impl Link {
@@ -131,11 +147,25 @@ impl Link {
         let mut handshake_message = None;
         let mut handle_record = |record: Record, start_ns| {
             match record {
-                Record::Guaranteed { timing, path, body } => {
+                Record::Guaranteed { mut timing, is_stored, path, body } => {
+                    let source = if !is_stored {
+                        RouteSource::Leader
+                    } else if timing.slack_ns == OUTDATED_SLACK_NS {
+                        timing.slack_ns = 0;
+                        RouteSource::Outdated
+                    } else {
+                        peer.stated_revision.get_source(start_ns)
+                    };
                     let nominal_start_ns = peer.compute_nominal_start_ns(timing, start_ns);
                     let origin_ns = peer.compute_origin_ns(timing, start_ns);
                     route_record(
-                        RoutedRecord::Guaranteed { nominal_start_ns, origin_ns, path, body },
+                        RoutedRecord::Guaranteed {
+                            nominal_start_ns,
+                            origin_ns,
+                            source,
+                            path,
+                            body,
+                        },
                         events,
                     );
                 }

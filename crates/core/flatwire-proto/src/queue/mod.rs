@@ -17,8 +17,8 @@ use scheduler::Scheduler;
 
 use crate::wire::cell::{CellWriter, Stream};
 use crate::wire::link_message::LinkMessage;
-use crate::wire::record::{Record, Timing};
-use crate::{LinkStatistics, Slot};
+use crate::wire::record::{OUTDATED_SLACK_NS, Record, Timing};
+use crate::{LinkStatistics, RouteSource, Slot};
 
 /// A record that continues in the next segment of its stream.
 #[derive(Debug)]
@@ -61,6 +61,15 @@ impl SendQueue {
 
     pub(crate) fn push_link_message(&mut self, message: &LinkMessage) {
         self.push_record(&Record::Link { body: &message.encode() }, RecordClass::Link);
+    }
+
+    pub(crate) fn get_known_revision(&self) -> u32 {
+        self.scheduler.known_revision
+    }
+
+    /// Outdates the records, queued ones included, of stored circuit tables before `revision`.
+    pub(crate) fn set_known_revision(&mut self, revision: u32) {
+        self.scheduler.known_revision = revision;
     }
 
     pub(crate) fn has_link_message(&self) -> bool {
@@ -172,6 +181,9 @@ impl SendQueue {
         let record = &mut self.pool[handle];
         let slot_time_ns = self.slot_time_ns as i64;
         let times = match record.class {
+            RecordClass::Guaranteed(times) if times.source == RouteSource::Outdated => {
+                Some((OUTDATED_SLACK_NS, times.origin_ns))
+            }
             RecordClass::Guaranteed(times) => {
                 Some((times.deadline_ns as i64 - slot_time_ns, times.origin_ns))
             }

@@ -4,12 +4,13 @@ use std::ops::{Index, IndexMut};
 
 use flatwire_model::ControlPriority;
 
+use crate::RouteSource;
 use crate::wire::record::{Record, RecordBytes};
 
 /// How many records ahead of its use an entry is prefetched.
 pub(crate) const PREFETCH_DISTANCE: usize = 4;
 
-/// The local times of a guaranteed record on one hop.
+/// The local times of a guaranteed record on one hop, and its entitlement to them.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct HopTimes {
     /// The nominal start. The record has a claim on every slot from this time on.
@@ -17,6 +18,7 @@ pub(crate) struct HopTimes {
     pub deadline_ns: u64,
     /// Zero if the age is unknown.
     pub origin_ns: u64,
+    pub source: RouteSource,
 }
 
 /// The local times and the priority of a spare copy.
@@ -49,6 +51,8 @@ pub(crate) struct StoredRecord {
     pub class: RecordClass,
     pub bytes: RecordBytes,
 }
+
+const _: () = assert!(size_of::<StoredRecord>() == 6 * align_of::<StoredRecord>());
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RecordHandle(u32);

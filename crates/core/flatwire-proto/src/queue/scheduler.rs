@@ -7,8 +7,8 @@ use super::control::ControlQueue;
 use super::copies::CopyQueue;
 use super::deadline::DeadlineQueue;
 use super::pool::{RecordClass, RecordHandle, RecordPool};
-use crate::LinkStatistics;
 use crate::wire::cell::Stream;
+use crate::{LinkStatistics, RouteSource};
 
 const GUARANTEED_LIMIT: usize = 32_768;
 const SPARE_LIMIT: usize = 16_384;
@@ -17,6 +17,8 @@ const OVERDUE_KEY_OFFSET: u64 = 1 << 63;
 
 #[derive(Debug, Default)]
 pub(crate) struct Scheduler {
+    /// The highest revision of the circuit table that this relay knows of.
+    pub known_revision: u32,
     guaranteed: DeadlineQueue<GUARANTEED_LIMIT>,
     spare: DeadlineQueue<SPARE_LIMIT>,
     control: ControlQueue,
@@ -75,7 +77,10 @@ impl Scheduler {
             RecordClass::Guaranteed(times) if is_retransmission => {
                 self.spare.push_record(times.deadline_ns, times.eligible_ns, handle)
             }
-            RecordClass::Guaranteed(times) if times.eligible_ns <= self.served_until_ns => {
+            RecordClass::Guaranteed(times)
+                if times.eligible_ns <= self.served_until_ns
+                    || times.source == RouteSource::Outdated =>
+            {
                 self.overdue_count += 1;
                 self.spare.push_record(
                     OVERDUE_KEY_OFFSET + times.deadline_ns,
@@ -118,6 +123,13 @@ impl Scheduler {
                 Stream::Spare => self.spare.pop_record(pool),
                 Stream::Copy => self.copies.pop_record(pool),
             }?;
+            if let RecordClass::Guaranteed(times) = &mut pool[handle].class {
+                times.source = times.source.check_revision(self.known_revision);
+                if stream == Stream::Guaranteed && times.source == RouteSource::Outdated {
+                    self.push_record(handle, false, pool);
+                    continue;
+                }
+            }
             let expiry_ns = match pool[handle].class {
                 RecordClass::Guaranteed(times) => times.deadline_ns + MAX_BOUND_NS,
                 RecordClass::Control { expiry_ns, .. } => expiry_ns,

@@ -24,6 +24,8 @@ pub(crate) struct Status {
     pub offset_ns: i64,
     /// No cell below this index will be requested again.
     pub acknowledged_cell_index: u64,
+    /// The highest revision of the circuit table that the relay knows of.
+    pub known_revision: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,6 +46,7 @@ impl LinkMessage {
                 output.extend([TYPE_STATUS, flags]);
                 output.extend(status.offset_ns.to_be_bytes());
                 output.extend(status.acknowledged_cell_index.to_be_bytes());
+                output.extend(status.known_revision.to_be_bytes());
             }
             Self::Retransmit(cells) => {
                 // Only the newest cells of a longer range can still be in the neighbor's history.
@@ -77,6 +80,7 @@ impl LinkMessage {
                     is_delayed: flags & FLAG_DELAYED != 0,
                     offset_ns,
                     acknowledged_cell_index,
+                    known_revision: u32::from_be_bytes(read_array(input)?),
                 })
             }
             [TYPE_RETRANSMIT] => {

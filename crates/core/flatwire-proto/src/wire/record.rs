@@ -18,10 +18,15 @@ const KIND_COPY: usize = 3;
 /// The times, then the trip flag and the egress.
 const COPY_HEADER_BYTES: usize = TIMING_BYTES + 2;
 const TRIP_FLAG: u16 = 1 << 15;
+/// In the hop count of a guaranteed record: its route comes from a stored circuit table.
+const STORED_FLAG: usize = 16;
 const TIME_FIELD_BITS: u32 = 20;
 const MAX_TIME_QUANTA: i64 = (1 << (TIME_FIELD_BITS - 1)) - 1;
 const QUANTUM_NS: i64 = SLACK_QUANTUM_NS as i64;
+/// Marks a record of a stored route as outdated. No hop deadline is that far ahead.
+pub(crate) const OUTDATED_SLACK_NS: i64 = MAX_TIME_QUANTA * QUANTUM_NS;
 
+const _: () = assert!(MAX_HOP_COUNT <= STORED_FLAG);
 const _: () = assert!(MAX_TIME_QUANTA * QUANTUM_NS > MAX_BOUND_NS as i64);
 
 /// An encoded record.
@@ -68,8 +73,9 @@ impl Timing {
 /// A view of a record. `path` holds the hops after the link that carries the record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Record<'a> {
-    /// `path` is a sequence of (port, budget index) pairs.
-    Guaranteed { timing: Timing, path: &'a [u8], body: &'a [u8] },
+    /// `path` is a sequence of (port, budget index) pairs. `is_stored` is set if the ingress has
+    /// the route from its stored circuit table.
+    Guaranteed { timing: Timing, is_stored: bool, path: &'a [u8], body: &'a [u8] },
     /// `header.hop_limit` excludes the link that carries the record.
     Copy { timing: Timing, header: CopyHeader, body: &'a [u8] },
     /// `path` is a sequence of ports.
@@ -89,8 +95,8 @@ impl<'a> Record<'a> {
         let (kind, hop_count, body_bytes) = (prefix >> 14, prefix >> 9 & 31, prefix & 511);
         let (header_bytes, path_bytes) = match kind {
             _ if body_bytes > MAX_RECORD_BODY_BYTES => return Err(Malformed),
-            KIND_GUARANTEED if hop_count < MAX_HOP_COUNT => {
-                (TIMING_BYTES, hop_count * HOP_ENTRY_BYTES)
+            KIND_GUARANTEED if hop_count & !STORED_FLAG < MAX_HOP_COUNT => {
+                (TIMING_BYTES, (hop_count & !STORED_FLAG) * HOP_ENTRY_BYTES)
             }
             KIND_CONTROL => (1, hop_count),
             KIND_COPY => (COPY_HEADER_BYTES, 0),
@@ -105,7 +111,8 @@ impl<'a> Record<'a> {
         let (path, body) = bytes.split_at(path_bytes);
         Ok(Some(match kind {
             KIND_GUARANTEED => {
-                Self::Guaranteed { timing: Timing::decode(read_array(&mut header)?), path, body }
+                let timing = Timing::decode(read_array(&mut header)?);
+                Self::Guaranteed { timing, is_stored: hop_count & STORED_FLAG != 0, path, body }
             }
             KIND_CONTROL => {
                 let priority = ControlPriority::ALL.get(usize::from(header[0])).ok_or(Malformed)?;
@@ -127,8 +134,8 @@ impl<'a> Record<'a> {
     pub(crate) fn encode_into(&self, output: &mut RecordBytes) {
         output.clear();
         match *self {
-            Self::Guaranteed { timing, path, body } => {
-                let hop_count = path.len() / HOP_ENTRY_BYTES;
+            Self::Guaranteed { timing, is_stored, path, body } => {
+                let hop_count = path.len() / HOP_ENTRY_BYTES + usize::from(is_stored) * STORED_FLAG;
                 append_parts(output, (KIND_GUARANTEED, hop_count), timing.encode(), path, body);
             }
             Self::Control { priority, path, body } => {

@@ -129,6 +129,11 @@ impl Harness {
         self.nodes[relay].clock_offset_ns -= duration_ns;
     }
 
+    pub(crate) fn send_command(&mut self, relay: usize, command: ForwarderCommand) {
+        let now_ns = self.nodes[relay].to_local_ns(self.now_ns);
+        self.nodes[relay].forwarder.handle_command(now_ns, command);
+    }
+
     pub(crate) fn get_channel(&mut self, sender: usize, receiver: usize) -> &mut Channel {
         self.channels.entry((sender, receiver)).or_default()
     }
@@ -193,8 +198,7 @@ impl Harness {
     ) {
         let path = relays.windows(2).map(|pair| self.get_port(pair[0], pair[1])).collect();
         let record = OutboundRecord::Control { path, priority, body: body.try_into().unwrap() };
-        let now_ns = self.nodes[relays[0]].to_local_ns(self.now_ns);
-        self.nodes[relays[0]].forwarder.handle_command(now_ns, ForwarderCommand::Send(record));
+        self.send_command(relays[0], ForwarderCommand::Send(record));
     }
 
     /// Sends one record of varying size per `interval_ns`, and returns their delay bound.

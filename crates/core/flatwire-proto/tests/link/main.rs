@@ -8,5 +8,6 @@ mod faults;
 mod harness;
 mod latency;
 mod latency_limits;
+mod outdated_routes;
 mod queue_key;
 mod reconfiguration;

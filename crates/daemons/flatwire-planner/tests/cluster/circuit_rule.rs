@@ -213,8 +213,9 @@ fn rule_holds_while_one_relay_on_the_route_keeps_the_revocation() {
     }
 }
 
+/// `outdated_rule` checks that such a route delays no other flow.
 #[test]
-fn rule_fails_if_every_relay_on_the_route_loses_the_revocation() {
+fn route_is_used_if_every_relay_on_it_loses_the_revocation() {
     let rule =
         Rule { old_disks: &[INGRESS, TRANSIT, EGRESS], awaits_transit: true, omission: None };
     rule.checker().spawn_bfs().join().assert_any_discovery(NO_RELEASED_USE);

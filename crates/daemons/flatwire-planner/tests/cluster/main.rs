@@ -12,6 +12,7 @@ mod flows;
 mod full_links;
 mod harness;
 mod network;
+mod outdated_rule;
 mod overload;
 mod reroutes;
 mod retries;

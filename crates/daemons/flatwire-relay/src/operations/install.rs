@@ -50,6 +50,7 @@ pub(crate) async fn install_network(
         });
     }
     if adoption != Adoption::Ignore {
+        driver.update(|driver| driver.core.confirm_network());
         state.set_committed(committed);
     }
     Ok(adoption)
