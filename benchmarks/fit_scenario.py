@@ -78,15 +78,10 @@ def main() -> None:
         metavar="N",
         help="plan for one in N other flows",
     )
-    parser.add_argument(
-        "--links", type=Path, help="plan with this links.csv, such as a bundle's"
-    )
     arguments, plan_options = parser.parse_known_args()
     flows = list(read_rows(arguments.scenario / "flows.csv"))
     with tempfile.TemporaryDirectory() as directory:
         shutil.copytree(arguments.scenario, directory, dirs_exist_ok=True)
-        if arguments.links:
-            shutil.copy(arguments.links, Path(directory, "links.csv"))
         command = [
             arguments.flatwire,
             "plan",

@@ -6,17 +6,20 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use flatwire_admission::Plan;
 use flatwire_config::file::create_secret_file;
 use flatwire_config::{FormatVersion, write_deployment};
 use flatwire_model::{
-    CircuitTable, Credential, DirectedLinkId, NamePattern, Principal, RelayId, Role, Schedule,
+    CircuitTable, Credential, DirectedLinkId, NS_PER_MS, NamePattern, Principal, RelayId, Role,
+    Schedule,
 };
 use flatwire_scenario::output::write_json;
-use flatwire_scenario::{PlanArguments, Scenario};
+use flatwire_scenario::{Flow, PlanArguments, Scenario};
 use flatwire_setup::{create_certificate, read_fingerprint};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::deadlines::extend_long_trips;
 use super::hosts::{Host, assign_endpoints, assign_relays, list_host_indices, read_hosts};
 use crate::options::ClusterOptions;
 use crate::run::{find_busiest_directions, plan_with_overrides};
@@ -50,6 +53,13 @@ pub struct BundleArguments {
     /// Upper limit of the one-way latency of the fastest cells between two hosts
     #[arg(long, value_name = "US")]
     pub network_floor_latency_us: Option<u32>,
+    /// Lower limit on the capacity of a link between two hosts. A faster link serializes a slot
+    /// sooner, which makes up for some of the latency between hosts
+    #[arg(long, value_name = "BPS", default_value_t = 0)]
+    pub min_capacity_bps: u64,
+    /// Deadline of the tenth of the trip flows that have the longest routes
+    #[arg(long, value_name = "MS")]
+    pub long_trip_deadline_ms: Option<u32>,
     /// Also emulate, and so rate-limit, the links that need no added latency or loss
     #[arg(long)]
     pub emulate_all_links: bool,
@@ -88,8 +98,9 @@ pub(super) struct Layout {
 /// `secrets.json`: the path in a work directory, and the content, of each key and certificate.
 type Secrets = Vec<(PathBuf, String)>;
 
-/// Plans the scenario, divides it among the hosts and writes the bundle.
-pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<()> {
+/// Plans the scenario, divides it among the hosts and writes the bundle. Returns the plan and
+/// the flows that it has outcomes for.
+pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<(Plan, Vec<Flow>)> {
     let mut scenario = Scenario::read(&arguments.scenario)?;
     let hosts = read_hosts(&arguments.hosts)?;
     let network = &mut scenario.network;
@@ -106,6 +117,7 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<()> {
         if first_host == second_host {
             declare_min_latency(link, 0);
         } else {
+            link.capacity_bps = link.capacity_bps.max(arguments.min_capacity_bps);
             link.latency_ns = link.latency_ns.max(network_latency_ns);
             declare_min_latency(link, network_latency_ns);
             link.min_latency_ns +=
@@ -116,6 +128,10 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<()> {
                 .or(link.floor_latency_ns)
                 .map(|floor_ns| floor_ns.clamp(link.min_latency_ns, link.latency_ns));
         }
+    }
+    if let Some(deadline_ms) = arguments.long_trip_deadline_ms {
+        let deadline_ns = u64::from(deadline_ms) * NS_PER_MS;
+        extend_long_trips(&mut scenario, &arguments.plan.to_options(), deadline_ns)?;
     }
     let plan = plan_with_overrides(&mut scenario, &arguments.plan, arguments.schedule.as_deref())?;
     let directory = &arguments.output_directory;
@@ -137,7 +153,8 @@ pub fn write_bundle(arguments: &BundleArguments) -> anyhow::Result<()> {
         first_port,
         load_credential: write_secrets(&scenario, &directory.join("secrets.json"))?,
     };
-    Ok(write_json(&directory.join("bundle.json"), &layout)?)
+    write_json(&directory.join("bundle.json"), &layout)?;
+    Ok((plan, scenario.flows))
 }
 
 /// A link has one emulator, and only on the sender's host does it see the send times.

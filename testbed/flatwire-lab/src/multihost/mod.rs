@@ -2,6 +2,7 @@
 //! host's share from an agreed start time, and [`merge_results`] joins what the hosts recorded.
 
 mod bundle;
+mod deadlines;
 mod echo;
 mod host;
 mod hosts;

@@ -15,6 +15,8 @@ use flatwire_scenario::Scenario;
 use flatwire_scenario::output::{write_json, write_schedule};
 use indicatif::{ProgressBar, ProgressStyle};
 
+use crate::commands::plan::summary;
+
 /// The shell's convention for a command that SIGINT ended.
 const EXIT_INTERRUPTED: u8 = 130;
 const DEFAULT_RUN_CAPTURE_COUNT: usize = 4;
@@ -52,7 +54,9 @@ pub(crate) enum Command {
 pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Bundle(arguments) => {
-            write_bundle(&arguments)?;
+            let (plan, flows) = write_bundle(&arguments)?;
+            summary::print_cover(&plan);
+            summary::print_admissions(&plan, &flows);
             let directory = arguments.output_directory.display();
             println!("Copy {directory} to every host and run `flatwire lab host` there.");
             Ok(ExitCode::SUCCESS)

@@ -1,7 +1,7 @@
 //! `flatwire plan`.
 
 mod dry_run;
-mod summary;
+pub(super) mod summary;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -63,7 +63,8 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     };
     write_plan(&output_directory, &plan, &flows)?;
     progress_bar.suspend(|| {
-        summary::print_cover(&plan, compute_least_cover_bps(&plan, &forecast));
+        summary::print_cover(&plan);
+        summary::print_lower_bound(compute_least_cover_bps(&plan, &forecast));
         summary::print_admissions(&plan, &flows);
         summary::report_restoration_gaps(&output_directory, &plan)
     })?;

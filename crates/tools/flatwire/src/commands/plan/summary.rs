@@ -10,7 +10,7 @@ use flatwire_model::Protection;
 
 const MAX_PRINTED_ROW_COUNT: usize = 10;
 
-pub(crate) fn print_cover(plan: &Plan, least_cover_bps: u64) {
+pub(crate) fn print_cover(plan: &Plan) {
     let network = &plan.network;
     let (mut leased_bps, mut site_bps, mut max_cell_rate) = (0, 0, 0.0_f64);
     for relay in &network.relays {
@@ -27,6 +27,9 @@ pub(crate) fn print_cover(plan: &Plan, least_cover_bps: u64) {
         format_rate(leased_bps),
         format_rate(site_bps)
     );
+}
+
+pub(crate) fn print_lower_bound(least_cover_bps: u64) {
     if least_cover_bps > 0 {
         println!("lower bound between sites for the circuits: {}", format_rate(least_cover_bps));
     }
