@@ -28,7 +28,8 @@ pub const QUEUE_DATAGRAM_COUNT: usize = 16_384;
 pub const VERSION_CHANNEL: u8 = u8::MAX;
 const PROTOCOL_VERSION: u8 = 3;
 const MAX_FRAME_BYTES: usize = 4_096;
-const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
+/// The pause between two attempts to reach the relay.
+pub const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The planner's side: spawns a task that stays connected to `relay_socket` until a returned
 /// channel is dropped. Datagrams that are sent while there is no connection are discarded.
@@ -60,7 +61,7 @@ pub fn connect_to_relay(
 }
 
 /// The planner's side: sends each value of `local` to the relay, and stores the relay's in `remote`,
-/// across reconnections. `report_refusal` learns whether the relay closes connections without an answer.
+/// across reconnections. `report_refusal` learns of each attempt whether the relay closed it without an answer.
 pub async fn follow_relay_versions(
     relay_socket: &Path,
     local: watch::Receiver<Option<SignedNetwork>>,
@@ -68,16 +69,17 @@ pub async fn follow_relay_versions(
     mut report_refusal: impl FnMut(bool),
 ) -> std::convert::Infallible {
     loop {
+        let mut is_refused = false;
         if let Ok(stream) = open_stream(relay_socket, VERSION_CHANNEL).await {
-            let mut is_refused = true;
+            is_refused = true;
             let _ = exchange_versions(stream, local.clone(), |network| {
                 is_refused = false;
                 report_refusal(false);
                 remote.send_replace(network);
             })
             .await;
-            report_refusal(is_refused);
         }
+        report_refusal(is_refused);
         tokio::time::sleep(RECONNECT_INTERVAL).await;
     }
 }

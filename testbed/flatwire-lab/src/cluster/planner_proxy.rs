@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use flatwire_config::planner_socket::VERSION_CHANNEL;
+use flatwire_config::planner_socket::{RECONNECT_INTERVAL, VERSION_CHANNEL};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
@@ -34,8 +34,16 @@ async fn forward_connection(
     relay_socket: PathBuf,
     is_partitioned: Arc<AtomicBool>,
 ) -> io::Result<()> {
-    let mut relay = UnixStream::connect(relay_socket).await?;
     let preamble = planner.read_u16().await?;
+    let mut relay = loop {
+        match UnixStream::connect(&relay_socket).await {
+            // The planner takes a closed version channel for a refusal by a running relay.
+            Err(_) if preamble as u8 == VERSION_CHANNEL => {
+                tokio::time::sleep(RECONNECT_INTERVAL).await
+            }
+            result => break result?,
+        }
+    };
     relay.write_u16(preamble).await?;
     if preamble as u8 == VERSION_CHANNEL {
         // Each version is sent once, so a discarded frame would not be repeated.
@@ -66,6 +74,38 @@ async fn forward_frames(
         }
         if reader.buffer().is_empty() {
             writer.flush().await?;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_config::planner_socket::{
+        exchange_versions, follow_relay_versions, read_planner_id,
+    };
+    use tokio::sync::watch;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn planner_that_starts_before_its_relay_sees_no_refusal() {
+        let directory = tempfile::tempdir().unwrap();
+        let [proxy_socket, relay_socket] =
+            ["proxy", "relay"].map(|name| directory.path().join(name));
+        let listener = UnixListener::bind(&proxy_socket).unwrap();
+        tokio::spawn(run_proxy(listener, relay_socket.clone(), Arc::default()));
+        let (versions, remote) = (watch::Sender::new(None), watch::Sender::new(None));
+        let (relay_versions, mut answers) = (versions.subscribe(), remote.subscribe());
+        tokio::spawn(async move {
+            tokio::time::sleep(5 * RECONNECT_INTERVAL).await;
+            let (mut stream, _) = UnixListener::bind(relay_socket)?.accept().await?;
+            read_planner_id(&mut stream).await?;
+            exchange_versions(stream, relay_versions, drop).await
+        });
+        let assert_accepted = |is_refused: bool| assert!(!is_refused);
+        tokio::select! {
+            never = follow_relay_versions(&proxy_socket, versions.subscribe(), &remote, assert_accepted) => match never {},
+            result = answers.changed() => result.unwrap(),
         }
     }
 }
