@@ -1,5 +1,6 @@
 //! Input that the client library and a correct transit relay never produce.
 
+use flatwire_control::messages::{Operation, derive_close_id};
 use flatwire_edge::ConnectionId;
 use flatwire_flow::api::*;
 use flatwire_model::NS_PER_MS;
@@ -102,5 +103,23 @@ fn unknown_or_foreign_endpoint_is_detached_with_the_cause() {
             exchange_requests(&mut harness, endpoint, []),
             [RelayEvent::Detached { reason: reason.into() }]
         );
+    }
+}
+
+#[test]
+fn close_without_an_identifier_is_recognizable_after_a_restart_of_the_relay() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    let name = harness.grant.name.clone();
+    let operation = FlowOperation::Close { name, flow: Some(FLOW), epoch: 0, close_id: None };
+    for _ in 0..2 {
+        let request =
+            ClientRequest::Operation { request: RequestId(0), operation: operation.clone() };
+        exchange_requests(&mut harness, "source", [request]);
+        let (_, submitted) = harness.operations.pop().unwrap();
+        assert!(
+            matches!(submitted, Operation::Close { close_id, .. } if close_id == derive_close_id(FLOW)),
+            "{submitted:?}"
+        );
+        harness.restart_relay(0);
     }
 }

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use flatwire_control::messages::derive_close_id;
 use flatwire_model::NetworkError;
 use flatwire_model::version_1::{
     EndpointId, FlowId, Grant, Leg, Network, RelayId, Route, convert_all,
@@ -32,7 +33,7 @@ impl From<Command> for super::Command {
             Command::Book(grant) => Self::Book(Arc::new(grant.into())),
             Command::Activate(flow) => Self::Activate(flow),
             Command::Abort { flow, relay } => Self::Abort { flow, relay },
-            Command::Close(flow) => Self::Close { flow, close_id: None },
+            Command::Close(flow) => Self::Close { flow, close_id: Some(derive_close_id(flow)) },
             Command::Reroute { flow, version, legs } => {
                 Self::Reroute { flow, version, legs: convert_all(legs) }
             }
@@ -121,7 +122,7 @@ struct Tombstone {
 
 impl From<Tombstone> for super::tombstones::Tombstone {
     fn from(Tombstone { key, flow, clock_ms }: Tombstone) -> Self {
-        Self { key, flow, clock_ms, close_id: None }
+        Self { key, flow, clock_ms, close_id: Some(derive_close_id(flow)) }
     }
 }
 

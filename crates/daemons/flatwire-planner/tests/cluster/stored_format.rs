@@ -3,8 +3,9 @@
 
 use std::path::PathBuf;
 
+use flatwire_control::messages::{Operation, OperationResult, derive_close_id};
 use flatwire_control::operator::decompress_network as decompress;
-use flatwire_model::{FlowId, RelayId};
+use flatwire_model::{EndpointId, FlowId, RelayId};
 use flatwire_planner::{Backup, PlannerError, Storage};
 use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 
@@ -63,6 +64,32 @@ async fn planners_start_from_a_version_1_database() {
         cluster.start_planner(id);
     }
     cluster.assert_converged([FlowId(1), FlowId(3)]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn close_that_a_version_1_database_has_committed_is_recognized_when_repeated() {
+    let mut cluster = start_cluster(2).await;
+    restart_from_fixture(&mut cluster, DATABASE_FIXTURE);
+    let repeated = Operation::Close {
+        source: EndpointId(INGRESS.0.into()),
+        name: "b".into(),
+        flow: Some(FlowId(2)),
+        epoch: 0,
+        close_id: derive_close_id(FlowId(2)),
+    };
+    let other = Operation::Close {
+        source: EndpointId(INGRESS.0.into()),
+        name: "b".into(),
+        flow: None,
+        epoch: 0,
+        close_id: u64::MAX,
+    };
+    for (close, was_open) in [(repeated, true), (other, false)] {
+        assert_eq!(
+            cluster.run_operation(INGRESS, close).await,
+            OperationResult::Closed { was_open }
+        );
+    }
 }
 
 /// Both fixtures hold one flow and a staged network version 2, which was signed in format version 1
