@@ -1,20 +1,22 @@
 # Three test hosts and the first steps of docs/deployment.md. The caller defines create_host, which
 # records in host_pids a process in the host's namespaces.
 
-# Fills the directory $1 with the examples and a Python environment that has c104.
+create_host_environment() {
+    create_environment c104==2.2.1
+}
+
+# Fills the directory $1 with the examples, and with links to the executables in bin.
 prepare_work_directory() {
-    python3 -m venv "$1/venv"
-    "$1/venv/bin/pip" install --quiet --disable-pip-version-check c104==2.2.1
     local binary
     binary=$(realpath "${FLATWIRE_BINARY:-target/release/flatwire}")
-    ln -s "$binary" "$1/venv/bin/flatwire"
-    ln -s "$(dirname "$binary")/flatwired" "$1/venv/bin/flatwired"
+    mkdir "$1/bin"
+    ln -s "$binary" "$(dirname "$binary")/flatwired" "$1/bin"
     cp -r examples/inventory examples/iec104 "$1"
 }
 
 # Runs the calling script again in the directory $1. Every process and namespace ends with it.
 run_isolated() {
-    PATH=$1/venv/bin:$PATH unshare --net --pid --mount-proc --kill-child --wd="$1" bash "$(realpath "$0")" --isolated
+    PATH=$1/bin:$suite_directory/venv/bin:$PATH unshare --net --pid --mount-proc --kill-child --wd="$1" bash "$(realpath "$0")" --isolated
 }
 
 hosts=(center-1 north-1 east-1)

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds target/flatwire_VERSION_ARCHITECTURE.deb and prints its path.
+# Builds the package and prints its path: $1, by default target/flatwire_VERSION_ARCHITECTURE.deb.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 umask 022
@@ -37,6 +37,6 @@ sed -e "s/@VERSION@/$version/" -e "s/@ARCHITECTURE@/$architecture/" \
     packaging/debian/control | install_file DEBIAN/control
 install -m 755 packaging/debian/{postinst,prerm} "$root/DEBIAN"
 
-package=target/flatwire_${version}_$architecture.deb
+package=${1:-target/flatwire_${version}_$architecture.deb}
 dpkg-deb --root-owner-group --build "$root" "$package" >&2
 echo "$package"

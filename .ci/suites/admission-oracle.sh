@@ -1,13 +1,19 @@
 #!/usr/bin/env bash
 # Compares the admission test with pyRTA, an independent response-time analysis.
-set -euo pipefail
+source "$(dirname "$0")/../suite.sh"
 
-environment=$(mktemp -d)
-trap 'rm -rf "$environment"' EXIT
-python3 -m venv "$environment"
-"$environment/bin/pip" install --quiet response-time-analysis==0.1.1 mypy ruff
+prepare_suite() {
+    create_environment response-time-analysis==0.1.1 mypy ruff
+    # With --workspace the dependencies have the features of `cargo test`, which has built them.
+    cargo build --quiet --workspace --example oracle_cases
+}
 
-checker=crates/core/flatwire-admission/examples/check_oracle.py
-"$environment/bin/ruff" check --no-cache "$checker"
-"$environment/bin/mypy" --strict --cache-dir "$environment/cache" "$checker"
-cargo run --quiet -p flatwire-admission --example oracle_cases | "$environment/bin/python" "$checker"
+run_suite() {
+    local checker=crates/core/flatwire-admission/examples/check_oracle.py
+    PATH=$suite_directory/venv/bin:$PATH
+    ruff check --no-cache "$checker"
+    mypy --strict --cache-dir "$suite_directory/cache" "$checker"
+    target/debug/examples/oracle_cases | python "$checker"
+}
+
+dispatch_suite "$@"

@@ -1,18 +1,19 @@
 #!/usr/bin/env bash
 # Tests the alert rules, then the console in Chromium and with a Prometheus server: against a real
 # cluster, and against a synthetic grid of 1,000 relays. Screenshots go to target/console-screenshots.
-set -euo pipefail
+source "$(dirname "$0")/../suite.sh"
 
-if ! type chromium prometheus promtool >/dev/null 2>&1; then
-    apt-get update -qq && apt-get install -qq -y --no-install-recommends chromium prometheus
-fi
-promtool check config packaging/prometheus/prometheus.yml
-promtool test rules packaging/prometheus/alerts.test.yml
+prepare_suite() {
+    install_packages chromium prometheus
+    create_environment pytest playwright==1.66.1
+    cargo build --quiet --workspace --example synthetic_grid
+}
 
-environment=$(mktemp -d)
-trap 'rm -rf "$environment"' EXIT
-python3 -m venv "$environment"
-"$environment/bin/pip" install --quiet --disable-pip-version-check pytest playwright==1.66.1
+run_suite() {
+    promtool check config packaging/prometheus/prometheus.yml
+    promtool test rules packaging/prometheus/alerts.test.yml
+    "$suite_directory/venv/bin/python" -B -m pytest -q -p no:cacheprovider \
+        crates/daemons/flatwire-console/tests/browser "$@"
+}
 
-cargo build --workspace --example synthetic_grid
-"$environment/bin/python" -B -m pytest -q -p no:cacheprovider crates/daemons/flatwire-console/tests/browser "$@"
+dispatch_suite "$@"

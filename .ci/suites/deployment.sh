@@ -2,20 +2,26 @@
 # Follows docs/deployment.md on three hosts, each a network and mount namespace, up to an IEC 104
 # command. Then checks the firewall against a capture, the alerts with a Prometheus server, failed
 # resources of a host, and wrong wall clocks. Needs root.
-set -euo pipefail
+source "$(dirname "$0")/../suite.sh"
 source "$(dirname "$0")/../hosts.sh"
 source "$(dirname "$0")/../deployment/monitoring.sh"
 source "$(dirname "$0")/../deployment/host_faults.sh"
 
-if [[ ${1-} != --isolated ]]; then
-    if ! type nft tcpdump faketime prometheus promtool >/dev/null 2>&1; then
-        apt-get update -qq && apt-get install -qq -y --no-install-recommends nftables tcpdump faketime prometheus
-    fi
+prepare_suite() {
+    install_packages iproute2 nftables tcpdump faketime prometheus
+    create_host_environment
+}
+
+run_suite() {
     work=$(mktemp -d)
     trap 'rm -rf "$work"' EXIT
     prepare_work_directory "$work"
     cp -r packaging/prometheus "$work"
     run_isolated "$work"
+}
+
+if [[ ${1-} != --isolated ]]; then
+    dispatch_suite "$@"
     exit
 fi
 

@@ -1,7 +1,14 @@
 #!/usr/bin/env bash
 # Runs two short fault plans of tests/promises with the checks that hold under any host stall.
-set -euo pipefail
-if ! command -v nft >/dev/null || ! command -v ip >/dev/null; then
-    apt-get update -qq && apt-get install -qq -y iproute2 nftables
-fi
-tests/promises/run.sh --plans short setup-storm --jobs 1 --safety-only
+source "$(dirname "$0")/../suite.sh"
+
+prepare_suite() {
+    install_packages iproute2 nftables
+    tests/promises/run.sh --prepare
+}
+
+run_suite() {
+    tests/promises/run.sh --run --plans short setup-storm --jobs 1 --safety-only
+}
+
+dispatch_suite "$@"

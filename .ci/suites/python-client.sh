@@ -1,10 +1,19 @@
 #!/usr/bin/env bash
 # Installs the Python client with pip, and runs it and the examples against a real cluster.
-set -euo pipefail
-environment=target/python-client-venv
+source "$(dirname "$0")/../suite.sh"
+
 package=crates/api/flatwire-python
-python3 -m venv $environment
-$environment/bin/pip install --quiet --disable-pip-version-check pytest mypy ./$package
-$environment/bin/mypy --strict $package/examples
-$environment/bin/stubtest flatwire
-FLATWIRE=$PWD/target/release/flatwire $environment/bin/pytest -q -p no:cacheprovider $package/tests
+
+prepare_suite() {
+    # pip selects other features than `cargo build --release`, which would then rebuild.
+    CARGO_TARGET_DIR=$PWD/target/python-client create_environment pytest mypy ./$package
+}
+
+run_suite() {
+    PATH=$suite_directory/venv/bin:$PATH
+    mypy --strict --cache-dir "$suite_directory/cache" $package/examples
+    stubtest flatwire
+    FLATWIRE=$PWD/target/release/flatwire pytest -q -p no:cacheprovider $package/tests
+}
+
+dispatch_suite "$@"

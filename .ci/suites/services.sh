@@ -1,27 +1,35 @@
 #!/usr/bin/env bash
 # Follows "Run as services" in docs/deployment.md on three containers that boot systemd and have the
-# Debian package installed. Needs root. DEBIAN_ROOT names an earlier debootstrap result to copy.
-set -euo pipefail
+# Debian package installed. Needs root. The Debian root is kept for later runs.
+source "$(dirname "$0")/../suite.sh"
 source "$(dirname "$0")/../hosts.sh"
 
-if [[ ${1-} != --isolated ]]; then
-    if ! type debootstrap systemd-nspawn curl >/dev/null 2>&1; then
-        apt-get update -qq && apt-get install -qq -y --no-install-recommends debootstrap systemd-container curl
+prepare_suite() {
+    install_packages iproute2 debootstrap systemd-container curl
+    create_host_environment
+    if [[ ! -d $suite_directory/root ]]; then
+        rm -rf "$suite_directory/partial-root"
+        debootstrap --variant=minbase --include=systemd,dbus,nftables,iproute2 \
+            "$(source /etc/os-release && echo "$VERSION_CODENAME")" "$suite_directory/partial-root" >/dev/null
+        mv "$suite_directory/partial-root" "$suite_directory/root"
     fi
+    packaging/build-deb.sh "$suite_directory/flatwire.deb"
+}
+
+run_suite() {
     work=$(mktemp -d)
     cgroup=$(findmnt -nfo TARGET -t cgroup2)$(sed -n 's/^0:://p' /proc/self/cgroup)/flatwire-test-$$
     mkdir "$cgroup"
     trap 'rm -rf "$work"; find "$cgroup" -depth -type d -delete' EXIT
     prepare_work_directory "$work"
-    if [[ -n ${DEBIAN_ROOT-} ]]; then
-        cp -a "$DEBIAN_ROOT" "$work/root"
-    else
-        debootstrap --variant=minbase --include=systemd,dbus,nftables,iproute2 \
-            "$(source /etc/os-release && echo "$VERSION_CODENAME")" "$work/root" >/dev/null
-    fi
-    cp "$(packaging/build-deb.sh)" "$work/root/flatwire.deb"
+    cp -a "$suite_directory/root" "$work/root"
+    cp "$suite_directory/flatwire.deb" "$work/root"
     chroot "$work/root" dpkg --install /flatwire.deb
     (echo $BASHPID >"$cgroup/cgroup.procs" && run_isolated "$work")
+}
+
+if [[ ${1-} != --isolated ]]; then
+    dispatch_suite "$@"
     exit
 fi
 

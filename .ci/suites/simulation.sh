@@ -1,6 +1,14 @@
 #!/usr/bin/env bash
 # The slow simulator tests and a quick sweep over random scenarios.
-set -euo pipefail
+source "$(dirname "$0")/../suite.sh"
 
-cargo test --workspace --test simulated_faults -- --ignored
-target/release/flatwire lab sweep --seed 12 --seed-count 100
+prepare_suite() {
+    cargo test --quiet --workspace --test simulated_faults --no-run
+}
+
+run_suite() {
+    cargo test --workspace --test simulated_faults -- --ignored
+    target/release/flatwire lab sweep --seed 12 --seed-count 100
+}
+
+dispatch_suite "$@"

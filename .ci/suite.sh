@@ -1,0 +1,34 @@
+# Shared by the suites. Each defines prepare_suite, which installs and builds, and run_suite, and
+# then calls dispatch_suite with its arguments.
+set -euo pipefail
+
+# Holds what prepare_suite leaves for run_suite.
+suite_directory=$PWD/target/ci/$(basename "$0" .sh)
+
+# Installs the Debian packages that are missing. Suites may call it at the same time.
+install_packages() {
+    local package missing_packages=()
+    for package in "$@"; do
+        [[ $(dpkg-query -Wf '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing_packages+=("$package")
+    done
+    ((${#missing_packages[@]} > 0)) || return 0
+    flock /run/lock/flatwire-ci-apt sh -c \
+        'apt-get update -qq && apt-get install -qq -y --no-install-recommends "$@" >/dev/null' sh "${missing_packages[@]}"
+}
+
+# Installs Python packages into $suite_directory/venv.
+create_environment() {
+    python3 -m venv "$suite_directory/venv"
+    "$suite_directory/venv/bin/pip" install --quiet --disable-pip-version-check "$@"
+}
+
+# `--prepare` and `--run` select one phase; otherwise both run. Other arguments go to run_suite.
+dispatch_suite() {
+    local phase=both
+    [[ ${1-} != --prepare && ${1-} != --run ]] || { phase=$1 && shift; }
+    if [[ $phase != --run ]]; then
+        mkdir -p "$suite_directory"
+        prepare_suite
+    fi
+    [[ $phase == --prepare ]] || run_suite "$@"
+}
