@@ -191,7 +191,8 @@ fn parse_action(network: &Network, row: &Row<'_>) -> Result<FaultAction, FileErr
         "revert_planner_disk" => RevertPlannerDisk(get_planner()?),
         "pause_endpoint_ms" => PauseEndpointMs(get_endpoint()?, get_pause_ms()?),
         "reconnect_endpoint" => ReconnectEndpoint(get_endpoint()?),
-        action => {
+        _ => {
+            let action = row.get_text("action")?;
             let supported = <FaultAction as strum::VariantNames>::VARIANTS.join(", ");
             return Err(row.create_error(format!(
                 "action {action:?} is not supported; supported actions: {supported}"

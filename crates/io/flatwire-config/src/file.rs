@@ -66,7 +66,16 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
 pub(crate) fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, FileError> {
     toml::from_str(text).map_err(|error| {
         let offset = error.span().map_or(0, |span| span.start);
-        FileError::at_line(path, find_line(text, offset), error.message())
+        let line = find_line(text, offset);
+        let is_invisible = |character: &char| character.is_whitespace() && !character.is_ascii();
+        let line_text = text.lines().nth(line as usize - 1).unwrap_or_default();
+        let hint = line_text.chars().find(is_invisible).map_or_else(String::new, |character| {
+            format!(
+                "; the line has U+{:04X}, which TOML does not accept as a space",
+                u32::from(character)
+            )
+        });
+        FileError::at_line(path, line, format!("{}{hint}", error.message()))
     })
 }
 

@@ -78,6 +78,9 @@ fn errors_name_the_line_and_cause() {
     assert!(
         RelayConfig::read(path).unwrap_err().to_string().contains("line 4: unknown field `nmae`")
     );
+    replace_text(path, "nmae =", "name\u{a0}=");
+    let error = RelayConfig::read(path).unwrap_err();
+    assert!(error.line == Some(4) && error.cause.contains("U+00A0"), "{error}");
     replace_text(
         &deployment.network_file,
         "format_version = 2",

@@ -37,13 +37,22 @@ pub(super) fn read_hosts(path: &Path) -> Result<Vec<Host>, FileError> {
     let mut addresses = HashSet::new();
     let hosts = read_table(path, &["address"], |row| {
         let address = row.get_text("address")?.to_lowercase();
+        if !address
+            .chars()
+            .all(|character| character.is_ascii_alphanumeric() || ".-_".contains(character))
+        {
+            return Err(row.create_error(format!(
+                "address {address:?} is neither a host name nor an IPv4 address"
+            )));
+        }
         if !addresses.insert(address.clone()) {
             return Err(row.create_error(format!("address {address:?} is already listed")));
         }
         let is_load_host = match row.get_optional_text("role").map(normalize_keyword).as_deref() {
             None | Some("relays") => false,
             Some("load") => true,
-            Some(role) => {
+            Some(_) => {
+                let role = row.get_text("role")?;
                 return Err(
                     row.create_error(format!("role {role:?} is neither \"relays\" nor \"load\""))
                 );
@@ -104,6 +113,18 @@ mod tests {
 
     fn create_hosts(roles: &[bool]) -> Vec<Host> {
         roles.iter().map(|&is_load_host| Host { address: String::new(), is_load_host }).collect()
+    }
+
+    #[test]
+    fn malformed_rows_are_quoted_as_written() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (row, expected) in
+            [("a:1,load", r#"address "a:1" is neither"#), ("a,Load 2", r#"role "Load 2""#)]
+        {
+            std::fs::write(&file, format!("address,role\n{row}\n")).unwrap();
+            let error = read_hosts(file.path()).unwrap_err();
+            assert!(error.line == Some(2) && error.cause.contains(expected), "{error}");
+        }
     }
 
     #[test]
