@@ -169,15 +169,7 @@ class Endpoint:
                 self.record.append_event("retry", flow=key, reason=str(error))
                 time.sleep(0.1)
                 continue
-            info = flow.info
-            self.record.append_event(
-                "grant",
-                flow=key,
-                spec=spec,
-                bound_ms=info.bound_ms,
-                protection=info.protection,
-                paths=info.paths,
-            )
+            self.record.append_grant(key, spec, flow.info)
             return flow
 
     def close_flow(self, name: str) -> None:

@@ -133,13 +133,8 @@ def plan_abandoned_closes(cluster: Cluster) -> Plan:
             with suppress(flatwire.PendingError):
                 predecessor.close_flow(name)
                 raise AssertionError(f"{key} was closed through a paused relay")
-            info = successor.open_flow(name, **spec).info
-            cluster.record.append_event(
-                "grant",
-                flow=key,
-                spec=spec,
-                bound_ms=info.bound_ms,
-                protection=info.protection,
+            cluster.record.append_grant(
+                key, spec, successor.open_flow(name, **spec).info
             )
             start_leader = apply_fault(
                 cluster, "kill", sort_planners(cluster)[:kills_leader]

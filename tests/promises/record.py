@@ -23,6 +23,17 @@ class Record:
         event = {"kind": kind, "time": time.monotonic(), **fields}
         os.write(self.descriptor, (json.dumps(event) + "\n").encode())
 
+    def append_grant(self, flow: str, spec: dict[str, Any], info: Any) -> None:
+        """Append the answer to an open. `info` is the client's `FlowInfo`."""
+        self.append_event(
+            "grant",
+            flow=flow,
+            spec=spec,
+            bound_ms=info.bound_ms,
+            protection=info.protection,
+            paths=info.paths,
+        )
+
     def read_events(self) -> list[Event]:
         """Return all complete lines, parsing only those added since the last call."""
         with self.path.open("rb") as file:
