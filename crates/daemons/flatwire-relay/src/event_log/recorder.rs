@@ -1,13 +1,14 @@
 //! Derives events from the requests, events and instructions that pass through the driver.
 
+mod egress;
+mod ingress;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use flatwire_control::messages::Instruction;
-use flatwire_flow::api::{
-    Acknowledgement, ClientRequest, FlowOperation, OperationReply, RelayEvent, RequestId, Verdict,
-};
+use flatwire_flow::api::{ClientRequest, FlowOperation, OperationReply, RelayEvent, RequestId};
 use flatwire_management::{FailedFlow, TripCounters};
 use flatwire_model::{
     EndpointId, FlowClass, FlowId, Grant, LinkId, MAX_NAME_BYTES, NS_PER_S, Network,
@@ -236,124 +237,6 @@ impl Recorder {
         self.recent_failures.list_flows(now_ns)
     }
 
-    /// Returns `None` unless `flow` is a trip flow.
-    fn take_submitted_trip(
-        &mut self,
-        now_ns: u64,
-        flow: FlowId,
-        sequence: u64,
-    ) -> Option<Arc<Trip>> {
-        let grant = self.find_trip_grant(flow)?;
-        let trip = self.submitted_trips.remove(&(flow, sequence));
-        Some(trip.unwrap_or_else(|| Trip::new(now_ns, grant, now_ns, &[])))
-    }
-
-    fn handle_acceptance(&mut self, now_ns: u64, flow: FlowId, sequence: u64) {
-        let Some(trip) = self.take_submitted_trip(now_ns, flow, sequence) else { return };
-        for leg in &trip.grant.legs {
-            self.sent_trips.insert(
-                (flow, leg.destination, sequence),
-                PendingTrip { trip: trip.clone(), timeout_cause: FailureCause::NoReceipt },
-            );
-        }
-        let fields = describe_trip(trip, Some(sequence));
-        self.push_entry(EventStream::Trips, EventKind::Accepted, fields);
-    }
-
-    /// `sequence` is `None` if the sender rejected the trip.
-    fn record_rejection(
-        &mut self,
-        now_ns: u64,
-        trip: Arc<Trip>,
-        sequence: Option<u64>,
-        cause: FailureCause,
-    ) {
-        self.trip_counters.count_event(EventKind::Rejected);
-        self.recent_failures.count_failure(now_ns, &trip.grant, sequence.is_some());
-        let count = self.rejection_counts.entry(trip.grant.flow).or_default();
-        *count += 1;
-        if *count <= MAX_REJECTION_COUNT {
-            let fields = Fields { cause: Some(cause), ..describe_trip(trip, sequence) };
-            self.push_entry(EventStream::Trips, EventKind::Rejected, fields);
-        }
-    }
-
-    /// Takes a [`RelayEvent::Receipt`], whether or not its sender is still connected.
-    pub(crate) fn handle_receipt(&mut self, now_ns: u64, event: &RelayEvent) {
-        let &RelayEvent::Receipt { flow, sequence, leg_index, verdict } = event else { return };
-        let Some(grant) = self.find_trip_grant(flow) else { return };
-        let key = (flow, grant.spec.destinations[usize::from(leg_index)], sequence);
-        let cause = match verdict {
-            Verdict::Delivered => None,
-            Verdict::NotDelivered => Some(FailureCause::ReportedByReceiver),
-            Verdict::Discarded => Some(FailureCause::Discarded),
-        };
-        // The copy that the other ingress sent may still be delivered.
-        if verdict == Verdict::Discarded
-            && self.network.get_endpoint(grant.spec.source).home_relays.len() > 1
-        {
-            if let Some(pending) = self.sent_trips.get_mut(&key) {
-                pending.timeout_cause = FailureCause::Discarded;
-            }
-            return;
-        }
-        let Some(PendingTrip { trip, .. }) = self.sent_trips.remove(&key) else { return };
-        match cause {
-            Some(cause) => self.record_failure(now_ns, key, trip, cause),
-            None => self.record_outcome(EventKind::Confirmed, describe_outcome(key, trip, None)),
-        }
-    }
-
-    fn handle_delivery(&mut self, key: TripKey, trip: Arc<Trip>) {
-        if let Some(range) = self.early_acknowledgements.find_range(key) {
-            return self.record_acknowledgement(range.arrival_ns, key, trip, range.is_delivered);
-        }
-        self.trip_counters.count_arrival(&trip.grant, trip.arrival_age_ns);
-        self.received_trip_flows.insert(key.0);
-        let timeout_cause = FailureCause::NoAcknowledgement;
-        self.received_trips.insert(key, PendingTrip { trip, timeout_cause });
-    }
-
-    fn handle_acknowledgement(
-        &mut self,
-        now_ns: u64,
-        endpoint: EndpointId,
-        range: &Acknowledgement,
-    ) {
-        let end_sequence = range.first_sequence.saturating_add(range.count.into());
-        let keys =
-            (range.flow, endpoint, range.first_sequence)..(range.flow, endpoint, end_sequence);
-        let trips: Vec<_> = self.received_trips.extract_if(keys, |_, _| true).collect();
-        if trips.len() < range.count as usize
-            && let Some(grant) = self.find_trip_grant(range.flow)
-        {
-            let expiry_ns = now_ns + grant.bound_ns + OUTCOME_TIMEOUT_NS;
-            self.early_acknowledgements.insert_range(now_ns, expiry_ns, endpoint, range);
-        }
-        for (key, PendingTrip { trip, .. }) in trips {
-            self.record_acknowledgement(now_ns, key, trip, range.is_delivered);
-        }
-    }
-
-    fn record_acknowledgement(
-        &mut self,
-        arrival_ns: u64,
-        key: TripKey,
-        trip: Arc<Trip>,
-        is_delivered: bool,
-    ) {
-        let (age_ns, bound_ns) = (arrival_ns.saturating_sub(trip.origin_ns), trip.grant.bound_ns);
-        if is_delivered {
-            // The application took the message before its acknowledgement arrived, and within the bound.
-            let fields = describe_outcome(key, trip, Some(age_ns.min(bound_ns)));
-            self.record_outcome(EventKind::Delivered, fields);
-        } else if age_ns < bound_ns {
-            self.record_failure(arrival_ns, key, trip, FailureCause::RefusedByReceiver);
-        } else {
-            self.record_failure(arrival_ns, key, trip, FailureCause::ExpiredInReceiver);
-        }
-    }
-
     fn handle_reply(
         &mut self,
         connection: ConnectionId,
@@ -371,10 +254,6 @@ impl Recorder {
                 Fields { request, detail, ..Fields::default() },
             );
         }
-    }
-
-    fn find_outgoing_grant(&self, source: EndpointId, flow: FlowId) -> Option<Arc<Grant>> {
-        self.find_trip_grant(flow).filter(|grant| grant.spec.source == source)
     }
 
     fn find_trip_grant(&self, flow: FlowId) -> Option<Arc<Grant>> {

@@ -1,0 +1,153 @@
+//! The sites, relays, links, endpoints and planners of a network.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{DirectedLinkId, RelayId, SiteId};
+use crate::schedule::Schedule;
+
+/// The [`Relay::speed_percent`] that a small two-core virtual machine exceeds.
+pub const DEFAULT_SPEED_PERCENT: u16 = 50;
+/// Highest [`Relay::speed_percent`].
+pub const MAX_SPEED_PERCENT: u16 = 10_000;
+
+/// The X25519 public key of a node, or the Ed25519 public key of an authority.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
+
+impl std::fmt::Display for PublicKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+impl std::str::FromStr for PublicKey {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self)
+    }
+}
+
+/// The operator's intent for a relay, link, endpoint or planner.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumString,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum AdminState {
+    /// In normal use.
+    #[default]
+    Active,
+    /// Keeps running, but receives no new route.
+    Draining,
+    /// Kept only so that later identifiers and ports keep their indices.
+    Removed,
+}
+
+/// A substation or control center.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Site {
+    /// Unique among the sites.
+    pub name: String,
+    /// False for a substation.
+    pub is_control_center: bool,
+    /// The horizontal position on a map.
+    pub x_km: f64,
+    /// The vertical position on a map.
+    pub y_km: f64,
+}
+
+/// A relay process.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relay {
+    /// Unique among the relays.
+    pub name: String,
+    /// Where it is installed.
+    pub site: SiteId,
+    /// Whether routes may pass through this relay, as opposed to starting or ending at it.
+    pub transit: bool,
+    /// The speed of the host, as `flatwire doctor` measures it. It limits the messages that start
+    /// or end at this relay.
+    pub speed_percent: u16,
+    /// Authenticates its links and control sessions.
+    pub public_key: PublicKey,
+    /// The operator's intent.
+    pub state: AdminState,
+    /// Outgoing link directions, indexed by [`PortIndex`](crate::PortIndex).
+    pub ports: Vec<DirectedLinkId>,
+}
+
+/// A bidirectional link. The arrays are indexed by [`DirectedLinkId::to_side`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Link {
+    /// The two ends.
+    pub relays: [RelayId; 2],
+    /// The UDP address of each end; absent in a network that is only planned or simulated.
+    pub addresses: Option<[SocketAddr; 2]>,
+    /// The schedule on which each end sends.
+    pub schedules: [Schedule; 2],
+    /// Declared upper limit of the one-way latency, without serialization.
+    pub latency_ns: u64,
+    /// Declared lower limit of the one-way latency.
+    pub min_latency_ns: u64,
+    /// Declared upper limit of the latency of the fastest cells. `latency_ns` applies if it is absent.
+    pub floor_latency_ns: Option<u64>,
+    /// Capacity of each direction, all headers included.
+    pub capacity_bps: u64,
+    /// Links that have a group in common can fail together.
+    pub shared_risk_groups: Vec<String>,
+    /// The operator's intent.
+    pub state: AdminState,
+}
+
+impl Link {
+    /// Creates an active link with default schedules, no addresses and no shared risk.
+    pub fn new(relays: [RelayId; 2], latency_ns: u64, capacity_bps: u64) -> Self {
+        Self {
+            relays,
+            addresses: None,
+            schedules: [Schedule::default(); 2],
+            latency_ns,
+            min_latency_ns: latency_ns,
+            floor_latency_ns: None,
+            capacity_bps,
+            shared_risk_groups: Vec::new(),
+            state: AdminState::Active,
+        }
+    }
+}
+
+/// An application that attaches to one or two relays.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Endpoint {
+    /// Unique among the endpoints.
+    pub name: String,
+    /// The one or two relays that it attaches to.
+    pub home_relays: Vec<RelayId>,
+    /// The operator's intent.
+    pub state: AdminState,
+}
+
+/// A planner replica, which reaches the network through `relay`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Planner {
+    /// Unique among the planners.
+    pub name: String,
+    /// The relay on the same host.
+    pub relay: RelayId,
+    /// Authenticates its control sessions.
+    pub public_key: PublicKey,
+    /// The operator's intent.
+    pub state: AdminState,
+}
