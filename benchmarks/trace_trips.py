@@ -15,7 +15,7 @@ exchanges that the trip met. The limit is the bound for a missed trip, and 20 ms
   product   Some route was less disturbed.
 
 Stalls of any core count, so the host delay is an upper estimate. The last line applies the rule for
-missed trips to the delivered ones, which shows how often it blames the hosts wrongly.
+missed trips to the delivered ones, which shows how often it wrongly attributes a miss to the hosts.
 OUTPUT_DIRECTORY/trip_trace.csv gets a row for each route of each missed or slow trip.
 """
 

@@ -20,7 +20,7 @@ on the `short` and `setup-storm` plans. *Timing* checks need a host that runs ev
 | P1 | Only UDP cells of the scheduled size cross a link | `cell_size` | safety |
 | P1 | The cell rate is the scheduled one, in calm and storm | `cell_rate` | timing |
 | P2 | A grant has the requested bound and protection; a refusal has a cause | `grants`, `disjoint_routes` | safety |
-| P2 | No protection is granted while one of two homes is dead | `dead_homes` | timing |
+| P2 | No protection is granted while one of two homes is dead | `failed_homes` | timing |
 | P2 | Booked payload fits each link | `booked_rate` | safety |
 | P3 | No duplicate, reordering or corruption, also across sessions | `duplicates`, `order`, `integrity` | safety |
 | P3 | Nothing older than its bound is delivered; a reported age is an upper limit | `age` | safety |
@@ -417,7 +417,7 @@ The relays lost more time than the recorders; that the pacer catches up too slow
 Three of the failures of `capacity_leak` came while links were out of service or heartbeats failed. The fourth was 59 flows after an upgrade against 60 before it. A new grid of 0.4.0 admits 59 too,
 so the check **no longer compares counts of different releases**.
 
-`dead_homes` fired once, on a flow inside its destination's only home. The product [grants that deliberately](flow-state.md), so the check now exempts it, and P2 now states the exception.
+`failed_homes` fired once, on a flow inside its destination's only home. The product [grants that deliberately](flow-state.md), so the check now exempts it, and P2 now states the exception.
 
 Wrong guesses: `nice` has no effect between autogroups. The event loop seemed to cost as much as the pacer, but that row of `ps` was the process's total.
 A check that the emptied grid admits no more flows than at first failed with 64 against 59, and was dropped: both sets fitted, and the route search had packed them differently.

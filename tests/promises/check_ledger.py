@@ -176,8 +176,8 @@ def check_minority(events: list[Event]) -> Iterator[str]:
                     yield f"{fault['name']}: {answer} without a majority"
 
 
-def check_dead_homes(events: list[Event]) -> Iterator[str]:
-    """No new flow gets protection while one of an endpoint's two homes has been dead for a while."""
+def check_failed_homes(events: list[Event]) -> Iterator[str]:
+    """No new flow gets protection while one of an endpoint's two homes has been down for a while."""
     outages, kill_times = [], {}
     for action in select_events(events, "action"):
         if action["action"] in ["kill", "terminate"]:
@@ -196,7 +196,7 @@ def check_dead_homes(events: list[Event]) -> Iterator[str]:
             for relay, start, end in outages:
                 is_home = any(relay in HOMES[endpoint] for endpoint in endpoints)
                 if is_home and start < request["time"] and grant["time"] < end:
-                    yield f"{grant} while {relay} was dead"
+                    yield f"{grant} while {relay} was down"
 
 
 def check_admission_delay(events: list[Event]) -> Iterator[str]:

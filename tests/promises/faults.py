@@ -271,7 +271,7 @@ def plan_fenced_receivers(cluster: Cluster) -> Plan:
 
 
 def plan_long_fault(method: str, nodes: list[str], cluster: Cluster) -> Plan:
-    """Outlast the 60 s for which the ledger remembers a closed name."""
+    """Outlast the 60 s for which the ledger retains a closed name."""
     yield from inject_fault(
         cluster, method, nodes, Fault("long", DUAL_HOMED, duration_s=72)
     )

@@ -44,7 +44,7 @@ TIMING_CHECKS = [
     check_captures.check_cell_rate,
     check_ledger.check_admission_delay,
     check_ledger.check_capacity_leak,
-    check_ledger.check_dead_homes,
+    check_ledger.check_failed_homes,
     check_messages.check_result_delay,
     check_messages.check_owed_delivery,
     check_messages.check_flow_states,

@@ -151,7 +151,7 @@ PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
     ("flow_identity", "ledger:5", {"flows": [create_listed_flow(flow=2)]}),
     ("flow_identity", "ledger:5", {"flows": [create_listed_flow(name="other")]}),
     ("close_results", "close", {"was_open": False}),
-    ("dead_homes", "action:kill", {"time": 0}),
+    ("failed_homes", "action:kill", {"time": 0}),
     ("spurious_close", "state", {"state": "closed"}),
     ("disjoint_routes", "ledger:5", {"flows": [create_listed_flow("a2 t1 b2")]}),
     ("disjoint_routes", "ledger:5", {"flows": [create_listed_flow("a2 t2 b2")]}),

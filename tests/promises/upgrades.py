@@ -80,18 +80,18 @@ def wait_for_mismatch(cluster: Cluster, relay: str, resource: str) -> None:
     wait_until_empty(list_missing_faults)
 
 
-def upgrade_grid(cluster: Cluster, forgotten_nodes: dict[str, tuple[str, str]]) -> Plan:
+def upgrade_grid(cluster: Cluster, stale_nodes: dict[str, tuple[str, str]]) -> Plan:
     """Stop all nodes and start them on this release.
 
-    Each key of `forgotten_nodes` first starts on the previous release. Its value is the relay
+    Each key of `stale_nodes` first starts on the previous release. Its value is the relay
     and the resource whose fault must name the mismatch.
     """
     start_nodes = apply_fault(cluster, "terminate", list(cluster.nodes))
     old_logs = read_event_logs(cluster, cluster.initial_binary)
-    cluster.binaries |= dict.fromkeys(cluster.nodes.keys() - forgotten_nodes, BINARY)
+    cluster.binaries |= dict.fromkeys(cluster.nodes.keys() - stale_nodes, BINARY)
     yield Fault("stop the grid", has_quorum=False, duration_s=0)
     start_nodes()
-    for node, (relay, resource) in forgotten_nodes.items():
+    for node, (relay, resource) in stale_nodes.items():
         wait_for_mismatch(cluster, relay, resource)
         cluster.binaries[node] = BINARY
         apply_fault(cluster, "terminate", [node])()
@@ -109,11 +109,11 @@ def kill_leader(cluster: Cluster) -> Plan:
 def plan_upgrade(cluster: Cluster) -> Plan:
     """Upgrade a grid that has published a version, and publish the next one afterwards."""
     yield from drain_relay(cluster, "t3")
-    forgotten_nodes = {
+    stale_nodes = {
         "t3": ("a1", "handshake with t3"),
         "planner-c2": ("c2", "planner socket"),
     }
-    yield from upgrade_grid(cluster, forgotten_nodes)
+    yield from upgrade_grid(cluster, stale_nodes)
     yield from drain_relay(cluster, "t3", "--undo")
     yield from kill_leader(cluster)
 

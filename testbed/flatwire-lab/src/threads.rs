@@ -10,7 +10,7 @@ pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Tells the threads of a [`ThreadGroup`] when to return.
+/// Signals to the threads of a [`ThreadGroup`] when to return.
 #[derive(Clone, Default)]
 pub struct StopFlag(Arc<AtomicBool>);
 

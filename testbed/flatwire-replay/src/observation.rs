@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 /// One event on the driver's clock.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Observation {
-    /// When the driver saw it.
+    /// The time of the observation, on the driver's clock.
     pub time_ns: u64,
-    /// What it saw.
+    /// What the driver observed.
     pub kind: ObservationKind,
 }
 
@@ -41,7 +41,7 @@ pub enum ObservationKind {
     Accepted { message_index: u32 },
     /// The message was certainly not sent.
     Rejected { message_index: u32, rejection: Rejection },
-    /// The receiver knows only the sequence number; `Offered` maps it to the message.
+    /// The receiver has only the sequence number; `Offered` maps it to the message.
     Delivered { flow_index: u32, sequence: u64, endpoint: EndpointId, crc32: u32 },
     /// The sender learned that `endpoint` took the message.
     Confirmed { message_index: u32, endpoint: EndpointId },

@@ -1,4 +1,4 @@
-//! Hands messages to the client library.
+//! Submits messages to the client library.
 //!
 //! If the driver offers one message late and the next on time, it breaks a traffic contract that
 //! the scenario keeps. It then holds the next one back until the contract allows it, which shows

@@ -251,7 +251,7 @@ impl Replay {
         timeouts.into_iter().flatten().min()
     }
 
-    /// Returns the next thing for the driver to do.
+    /// Returns the driver's next action.
     pub fn poll_output(&mut self) -> Option<ReplayOutput> {
         self.context.outputs.pop_front()
     }

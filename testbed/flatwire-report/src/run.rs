@@ -1,4 +1,4 @@
-//! What the lab or the simulator knows about a run beyond its output files.
+//! The conditions of a run that its output files do not record.
 
 use std::ops::Range;
 
@@ -13,7 +13,7 @@ pub struct ProbeResult {
     pub tick_count: u64,
     /// Ticks that were served more than 1 ms late.
     pub late_tick_count: u64,
-    /// The lateness of the latest one.
+    /// The largest lateness of a tick.
     pub max_lateness_ns: u64,
     /// From the due time to the wake-up of each late tick, in capture time.
     pub stalls: Vec<Range<u64>>,

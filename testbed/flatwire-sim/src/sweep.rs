@@ -26,7 +26,7 @@ pub fn simulate_seed(
 /// Totals over the runs of a sweep.
 #[derive(Debug, Default, serde::Serialize)]
 pub struct SweepSummary {
-    /// The runs.
+    /// The number of runs, one for each seed.
     pub seed_count: u64,
     /// The seeds that failed each check.
     pub failed_seeds: BTreeMap<String, Vec<u64>>,

@@ -41,7 +41,7 @@ pub enum EventKind {
     NotDelivered,
     /// This relay did not learn the outcome within 1 s after the bound.
     Unconfirmed,
-    /// The receiving application told the egress that it took a trip within the bound.
+    /// The receiving application reported to the egress that it took a trip within the bound.
     Delivered,
     /// The relay got a flow's grant, or new routes for it.
     Installed,
@@ -114,7 +114,7 @@ pub struct EventQuery {
     pub until: Option<Timestamp>,
     /// The name of a flow.
     pub flow: Option<String>,
-    /// Where to continue.
+    /// The position after the previous page.
     pub cursor: EventCursor,
 }
 

@@ -24,7 +24,7 @@ pub struct RelayReport {
     pub failed_flows: Vec<FailedFlow>,
 }
 
-/// The trips of one flow that failed within [`RECENT_FAILURE_WINDOW_NS`], as one relay knows them.
+/// The trips of one flow that failed within [`RECENT_FAILURE_WINDOW_NS`], as one relay recorded them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FailedFlow {
     /// The flow's source.

@@ -53,7 +53,7 @@ impl NetworkArchive {
 /// How far the latest committed network version has taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UpdateProgress {
-    /// The number of that version.
+    /// The network version that the update installs.
     pub version: u64,
     /// Whether the ledger still withholds new routes from added and changed links.
     pub is_transitional: bool,

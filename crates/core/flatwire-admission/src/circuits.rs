@@ -76,7 +76,7 @@ pub fn find_planned_repair(
         let mut replacements: Vec<_> = (circuit.replacements.iter())
             .filter(|replacement| usize::from(replacement.leg_index) == leg_index)
             .collect();
-        // The others avoid the failure too if they pass, but their room was planned for another one.
+        // The others avoid the failure too if they pass, but their capacity was planned for another one.
         replacements.sort_by_key(|replacement| !replacement.failures.iter().any(is_present));
         for replacement in replacements {
             let mut candidate = standing.clone();

@@ -60,7 +60,7 @@ impl Ledger {
 
     /// Returns the ledger with the same demand on a later version of the network, or names a link
     /// or relay whose new schedule or speed does not cover its demand.
-    /// [`check_bound`](crate::check_bound) tells whether a grant's bound survives the change.
+    /// [`check_bound`](crate::check_bound) returns whether a grant's bound survives the change.
     pub fn with_network(&self, network: Arc<Network>) -> Result<Self, Refusal> {
         let mut ledger = Self::new(network);
         ledger.edge_loads = self.edge_loads.with_network(ledger.network());

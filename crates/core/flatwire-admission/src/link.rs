@@ -17,10 +17,10 @@ pub const MAX_RATE_PERCENT: u64 = 90;
 /// The part of a link's supply that a booking may fill.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Share {
-    /// Leaves [`RESERVED_PERCENT`], and room for a record of any size, to trips and replacements.
+    /// Leaves [`RESERVED_PERCENT`], and capacity for a record of any size, to trips and replacements.
     Unreserved,
     Whole,
-    /// Leaves room for a record of any size, without which a later flow may fit with no budget.
+    /// Leaves capacity for a record of any size, without which a later flow may fit with no budget.
     Extensible,
 }
 
@@ -152,7 +152,7 @@ impl LinkLedger {
         self.compute_max_record_bytes(BUDGET_COUNT) > MAX_BLOCKING_BYTES as u64
     }
 
-    /// Returns whether the link has the rate for a path, and room for its records to block others.
+    /// Returns whether the link has the rate for a path, and capacity for its records to block others.
     /// Neither depends on the path's budget: a record that is due takes more than one that blocks.
     pub(crate) fn can_carry_records(
         &self,
@@ -262,8 +262,8 @@ impl LinkLedger {
         {
             return None;
         }
-        // The first `record_count` records fit. The next must not be due before there is room for
-        // it, and wherever it is due, all records that have room there can be skipped.
+        // The first `record_count` records fit. The next must not be due before there is capacity for
+        // it, and wherever it is due, all records that have capacity there can be skipped.
         let (mut budget_ns, mut record_count) = (0, 0);
         while record_count < tail_count {
             let free_index =

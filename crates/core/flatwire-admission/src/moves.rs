@@ -1,4 +1,4 @@
-//! Makes room for a refused flow by moving admitted flows off its limiting link, make before break.
+//! Frees capacity for a refused flow by moving admitted flows off its limiting link, make before break.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -27,7 +27,7 @@ pub struct Repair {
     pub settle_ns: u64,
 }
 
-/// The routes of one leg, judged against the outages and the operator's intent.
+/// The routes of one leg, checked against the outages and the operator's intent.
 struct LegHealth<'a> {
     /// The routes that need no replacement.
     kept: Vec<&'a Route>,
@@ -84,7 +84,7 @@ pub fn needs_repair(network: &Network, outages: &Outages, grant: &Grant) -> bool
     grant.legs.iter().any(|leg| !LegHealth::new(network, outages, &grant.spec, leg).is_complete())
 }
 
-/// Finds replacement routes for as many legs of `grant` as the ledger has room for. Returns `None`
+/// Finds replacement routes for as many legs of `grant` as the ledger has capacity for. Returns `None`
 /// if nothing can be improved. The result may be partial, or only prepare
 /// the live routes for a much longer partner, so [`needs_repair`] can remain true.
 pub fn find_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<Repair> {

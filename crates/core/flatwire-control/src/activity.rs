@@ -36,11 +36,11 @@ impl Activity {
 /// The totals of one activity since the planner started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ActivityTotals {
-    /// How often it ran.
+    /// The number of executions.
     pub count: u64,
     /// How many took at least [`SLOW_ACTIVITY_DURATION`].
     pub slow_count: u64,
-    /// The time that it took.
+    /// The summed duration of the executions.
     pub duration: Duration,
 }
 

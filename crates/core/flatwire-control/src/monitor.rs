@@ -61,7 +61,7 @@ pub struct LinkReservation {
     pub bytes_per_second: u64,
 }
 
-/// The part of the network that one relay knows to be working.
+/// The part of the network that is in service in one relay's view.
 #[derive(Clone, Debug)]
 pub struct Connectivity {
     /// The links that are out of service.
@@ -169,11 +169,11 @@ impl FlowFilter {
 /// The sort key of a listing: the worst state first, then by class priority, then the oldest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowRank {
-    /// The first key.
+    /// The first sort key.
     pub state: HealthLabel,
-    /// The second key.
+    /// The second sort key.
     pub class: FlowClass,
-    /// The third key. Identifiers increase with time.
+    /// The third sort key. Identifiers increase with time.
     pub flow: FlowId,
 }
 

@@ -1,4 +1,4 @@
-//! What a [`RelayControl`](crate::RelayControl) asks of the rest of its relay.
+//! What a [`RelayControl`](crate::RelayControl) requests from the rest of its relay.
 
 use std::sync::Arc;
 
@@ -28,7 +28,7 @@ pub enum ControlOutput {
     PlannerReply { request: RequestId, result: Result<PlannerReply, RequestError> },
 }
 
-/// What the control layer tells the ingress and egress.
+/// The control layer's notifications to the ingress and egress.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum EdgeInput {
@@ -57,7 +57,7 @@ pub struct ControlStatus {
     pub incarnation: Option<u64>,
     /// The planner that last acted as leader, unless it has stopped answering.
     pub leader: Option<PlannerId>,
-    /// The latest Raft term that the relay knows of.
+    /// The latest Raft term that the relay has seen.
     pub term: u64,
     /// The links of the whole network that are out of service.
     pub down_links: Vec<LinkId>,
@@ -74,7 +74,7 @@ pub struct ControlStatus {
 pub struct ControlCounters {
     /// The control datagrams that originated here.
     pub sent_datagram_count: u64,
-    /// Their size.
+    /// The sum of their payload bytes.
     pub sent_bytes: u64,
     /// The packets that the transport declared lost.
     pub lost_packet_count: u64,

@@ -12,7 +12,7 @@ use flatwire_model::{
 use crate::keys::MessageKeys;
 use crate::{ConnectionId, EdgeCounters, EdgeOutput};
 
-/// How long past the bound a message, or a removed flow, is remembered for its outcome.
+/// How long past the bound a message, or a removed flow, is retained for its outcome.
 pub(crate) const RETENTION_NS: u64 = NS_PER_S;
 
 /// Most flows or timers of one kind that one call processes, so that a trip never waits for more.

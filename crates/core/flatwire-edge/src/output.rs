@@ -1,4 +1,4 @@
-//! What an [`Edge`](crate::Edge) asks of the rest of its relay.
+//! What an [`Edge`](crate::Edge) requests from the rest of its relay.
 
 use flatwire_control::messages::{Operation, OperationToken};
 use flatwire_flow::api::{Priority, RelayEvent};

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-/// Most old gaps that are remembered. Flows with different budgets share a key, so nonces arrive far
+/// Most old gaps that are retained. Flows with different budgets share a key, so nonces arrive far
 /// out of order and a window of fixed width would drop the only copy of a slow message.
 const MAX_GAP_COUNT: usize = 8_192;
-/// A gap this close to the highest nonce is never forgotten. The egress itself reorders the
+/// A gap this close to the highest nonce is never evicted. The egress itself reorders the
 /// records of a burst, of which it queues up to 32,768.
 const RECENT_NONCE_COUNT: u32 = 131_072;
 
@@ -62,7 +62,7 @@ mod tests {
     }
 
     #[test]
-    fn forgets_the_oldest_gap_and_never_a_seen_nonce() {
+    fn evicts_the_oldest_gap_and_never_a_seen_nonce() {
         let mut filter = ReplayFilter::default();
         assert!((0..20_000).all(|index| filter.insert(20 * index)));
         assert_eq!(filter.gaps.len(), MAX_GAP_COUNT);

@@ -53,7 +53,7 @@ pub enum ClientRequest {
     Subscribe { session: u64, started_ns: u64 },
     /// Reports what the receiving application took, and what it never will.
     Acknowledge(Vec<Acknowledgement>),
-    /// Tells the event log of a trip that the sender rejected itself. It has no answer.
+    /// Reports to the event log a trip that the sender rejected itself. It has no answer.
     ReportRejection { flow: FlowId, origin_ns: u64, payload: Bytes, rejection: Rejection },
 }
 
@@ -103,7 +103,7 @@ pub struct Message {
     pub sequence: u64,
     /// `sequence` less that of the latest earlier message that may still be delivered; 0 if none.
     pub predecessor_distance: u8,
-    /// No later than the instant at which the sending application handed the message over.
+    /// No later than the instant at which the sending application submitted the message.
     pub origin_ns: u64,
     /// The application's bytes.
     pub payload: Bytes,
@@ -122,7 +122,7 @@ pub struct Acknowledgement {
     pub is_delivered: bool,
 }
 
-/// What the receiving side knows about a message.
+/// The state of a message on the receiving side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Verdict {
     /// The application took it.
@@ -140,7 +140,7 @@ pub enum Verdict {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum FlowOperation {
-    /// `closed_flow` is the latest closed generation of `name` that the client knows of.
+    /// `closed_flow` is the latest closed generation of `name` that the client has seen.
     Open { name: String, spec: FlowSpec<String>, closed_flow: Option<FlowId>, epoch: u64 },
     /// Looks `name` up among the flows installed on the relay, without a planner.
     Find { name: String },
@@ -199,7 +199,7 @@ pub struct RouteInfo {
     pub paths: Vec<Vec<String>>,
 }
 
-/// What a receiver knows about a flow.
+/// A flow's description for its receivers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IncomingFlow {
     /// Identifies this generation of the flow.
@@ -261,7 +261,7 @@ pub enum Rejection {
     /// The client has no connection to a home relay.
     #[error("no home relay is connected")]
     Disconnected,
-    /// The relay has restarted, and does not know the flow yet.
+    /// The relay has restarted, and has not read its flows from a planner yet.
     #[error("the relay restarted and has not yet read its flows from a planner")]
     AwaitingPlanner,
     /// The relay has restarted, and records of its previous boot may be in flight.

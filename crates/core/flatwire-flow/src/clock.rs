@@ -51,7 +51,7 @@ impl ClockOffset {
     }
 
     /// Returns whether a message from `relay_ns` may be older than `bound_ns` because one of the two
-    /// clocks stood still, as in a paused virtual machine.
+    /// clocks were stopped, as in a paused virtual machine.
     pub(crate) fn may_hide_age(&self, now_ns: u64, relay_ns: u64, bound_ns: u64) -> bool {
         let is_in_future =
             self.to_earliest_client_ns(now_ns, relay_ns) > (now_ns + EGRESS_ALLOWANCE_NS) as i64;

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 /// Sender sessions start at random 62-bit sequence numbers, so numbers this close share a session.
 const SESSION_RADIUS: u64 = 1 << 24;
-/// Sessions that are remembered however old they are.
+/// Sessions that are retained regardless of age.
 const RETAINED_SESSION_COUNT: usize = 4;
 /// Most sessions of one flow that have unexpired messages at the same time.
 const MAX_SESSION_COUNT: usize = 1_024;

@@ -31,7 +31,7 @@ impl Circuit {
         self.legs.iter().flat_map(|leg| &leg.routes)
     }
 
-    /// Returns whether a sender cannot tell the two circuits apart.
+    /// Returns whether a sender cannot distinguish the two circuits.
     pub fn has_same_contract(&self, other: &Self) -> bool {
         (&self.name, &self.spec, self.bound_ns) == (&other.name, &other.spec, other.bound_ns)
     }
@@ -90,7 +90,7 @@ impl Network {
 /// the circuit's bound beside the leg's other route.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replacement {
-    /// The schedules have room for `route` while any one of these is out of service.
+    /// The schedules have capacity for `route` while any one of these is out of service.
     pub failures: Vec<Failure>,
     /// An index into the circuit's legs.
     pub leg_index: u8,

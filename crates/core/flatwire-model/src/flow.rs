@@ -1,4 +1,4 @@
-//! What a sender requests, and the states that it is told about.
+//! What a sender requests, and the states that are reported to it.
 
 use serde::{Deserialize, Serialize};
 

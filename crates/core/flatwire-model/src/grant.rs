@@ -46,7 +46,7 @@ impl Grant {
 pub struct Leg {
     /// The receiving endpoint.
     pub destination: EndpointId,
-    /// One or two.
+    /// One route, or two for a protected flow.
     pub routes: Vec<Route>,
 }
 

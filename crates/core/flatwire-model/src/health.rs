@@ -69,7 +69,7 @@ impl fmt::Display for FaultTolerance {
 /// A flow's state, and what it survives in that state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowHealth {
-    /// The state that clients are told.
+    /// The state that is reported to clients.
     pub state: FlowState,
     /// The failures that cost no message.
     pub tolerance: FaultTolerance,

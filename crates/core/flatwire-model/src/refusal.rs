@@ -14,7 +14,7 @@ pub enum Refusal {
     /// The network's policy does not permit the request.
     #[error("denied by policy: {0}")]
     Policy(String),
-    /// The name is in use with a different contract.
+    /// The name is in use with a different contract, or a later request has superseded this one.
     #[error("the flow name is already open with another specification")]
     Conflict,
     /// The topology has no routes with the requested protection.

@@ -1,4 +1,4 @@
-//! What a [`RelayCore`](crate::RelayCore) asks of its driver, and the driver's own queries.
+//! What a [`RelayCore`](crate::RelayCore) requests from its driver, and the driver's own queries.
 
 use flatwire_control::messages::{
     Instruction, Operation, OperationResult, OperationToken, PlannerReply, PlannerRequest,

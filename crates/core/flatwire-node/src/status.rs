@@ -50,7 +50,7 @@ pub struct LinkStatus {
 }
 
 impl RelayStatus {
-    /// Returns whether the relay has read its flows and knows a planner leader.
+    /// Returns whether the relay has read its flows and has a planner leader.
     pub fn is_ready(&self) -> bool {
         self.control.incarnation.is_some() && self.leader.is_some()
     }

@@ -72,7 +72,7 @@ impl LinkState {
 /// One send slot of a link. All times are on the relay's clock and independent of the payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slot {
-    /// The link.
+    /// The link's index on this relay.
     pub port: PortIndex,
     /// Gives the size and number of the slot's cells.
     pub schedule: Schedule,

@@ -15,7 +15,7 @@ const SETTLED_SAMPLE_COUNT: u8 = 16;
 const MIN_SAMPLE_SPACING_NS: u64 = SEND_JITTER_NS;
 /// What the hosts add to a round trip.
 const ROUND_TRIP_MARGIN_NS: i64 = 2 * HOST_LATENCY_NS as i64;
-/// How fast an earlier, shorter round trip is forgotten.
+/// How fast an earlier, shorter round trip loses its weight.
 const RELAXATION_PPM: u64 = 20;
 /// A minimum that falls faster than this shows a stopped clock, and not a wrong rate.
 const MAX_RATE_ERROR_PPM: u64 = 250_000;
@@ -58,7 +58,7 @@ pub(crate) struct SampleVerdict {
     pub is_timely: bool,
     /// The cell's latency, if the two directions have the same minimum.
     pub estimated_latency_ns: u64,
-    /// The local clock has stood still, as in a paused virtual machine.
+    /// The local clock was stopped, as in a paused virtual machine.
     pub shows_clock_pause: bool,
 }
 
@@ -115,7 +115,7 @@ impl ClockFilter {
             self.minimum_ns += added_ns as i64;
             self.smoothed_ns += added_ns as i64;
             self.declared = declared;
-            self.forget_round_trips();
+            self.clear_round_trips();
             self.update_least_round_trip();
         }
     }
@@ -169,7 +169,7 @@ impl ClockFilter {
             offset_ns > report.offset_ns + slew_ns + FILTER_ERROR_NS as i64
         });
         if has_step {
-            self.forget_round_trips();
+            self.clear_round_trips();
         }
         self.report = Some(Report { offset_ns, peer_time_ns });
         self.update_least_round_trip();
@@ -234,10 +234,10 @@ impl ClockFilter {
     fn update_offsets(&mut self, elapsed_ns: u64, sample_ns: i64) {
         let slew_ns = scale_by_ppm(elapsed_ns, FILTER_SLEW_PPM);
         self.updated_ns += elapsed_ns;
-        // A negative round trip proves that a clock stood still, as in a suspended virtual machine.
+        // A negative round trip proves that a clock was stopped, as in a suspended virtual machine.
         if self.report.is_some() && self.round_trip_ns().is_none() {
             self.minimum_ns = sample_ns;
-            self.forget_round_trips();
+            self.clear_round_trips();
         }
         self.minimum_ns = sample_ns.min(self.minimum_ns + slew_ns);
         let max_fall_ns = scale_by_ppm(elapsed_ns, MAX_RATE_ERROR_PPM);
@@ -265,7 +265,7 @@ impl ClockFilter {
         is_timely
     }
 
-    fn forget_round_trips(&mut self) {
+    fn clear_round_trips(&mut self) {
         (self.least_round_trip_ns, self.round_trip_limit) = (i64::MAX, None);
     }
 

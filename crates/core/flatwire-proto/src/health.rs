@@ -78,7 +78,7 @@ impl LinkHealth {
     pub(crate) fn update_state(&mut self, failure: Option<LinkState>) -> LinkState {
         let was_in_service = self.state.is_in_service();
         let state_age_ns = self.active_ns - self.state_changed_ns;
-        // Only a received cell ends the hold-down: the link may be dead again before its timeout.
+        // Only a received cell ends the hold-down: the link may have failed again before its timeout.
         let held_down_ns = match self.state {
             LinkState::HoldDown => self.last_cell_ns.saturating_sub(self.state_changed_ns),
             _ => 0,

@@ -1,6 +1,6 @@
 //! Noise KK handshakes for all links of a relay, kept off the pacer thread.
 //!
-//! The relay at side 0 of a link initiates. The forwarder owns the timers and asks for each
+//! The relay at side 0 of a link initiates. The forwarder owns the timers and requests each
 //! (re)transmission, so this state machine only reacts to events.
 
 use std::collections::VecDeque;
@@ -55,7 +55,7 @@ struct PortState {
     peer_key: PublicKey,
     /// The forwarder discards the keys of a link that is removed.
     is_removed: bool,
-    /// Changes when the link is listed again, because its cell indices then start anew.
+    /// Changes when the link is listed again, because its cell indices then restart.
     boot_id: u64,
     /// The handshake in progress and its first message.
     initiation: Option<(Initiator, HandshakeMessage)>,
@@ -63,7 +63,7 @@ struct PortState {
     response: Option<(HandshakeMessage, HandshakeMessage)>,
 }
 
-/// Runs the handshakes that the [`Forwarder`](crate::Forwarder) asks for.
+/// Runs the handshakes that the [`Forwarder`](crate::Forwarder) requests.
 #[derive(Debug)]
 pub struct LinkKeyExchange {
     network: Arc<Network>,

@@ -52,12 +52,15 @@ pub(crate) enum OpenedCell<'a> {
 pub(crate) struct SessionTable {
     sessions: [Option<Box<Session>>; 4],
     /// Seals padding while there is no current session. Nobody else has this key.
-    throwaway: Cipher,
+    placeholder_cipher: Cipher,
 }
 
 impl SessionTable {
     pub(crate) fn new() -> Self {
-        Self { sessions: Default::default(), throwaway: Cipher::new(&SymmetricKey::generate()) }
+        Self {
+            sessions: Default::default(),
+            placeholder_cipher: Cipher::new(&SymmetricKey::generate()),
+        }
     }
 
     pub(crate) fn get_session(&self, role: KeyRole) -> Option<&Session> {
@@ -95,7 +98,7 @@ impl SessionTable {
 
     pub(crate) fn seal_cell(&self, cell_index: u64, cell: &mut [u8]) {
         let session = self.get_session(KeyRole::Current);
-        let cipher = session.map_or(&self.throwaway, |session| &session.send);
+        let cipher = session.map_or(&self.placeholder_cipher, |session| &session.send);
         let (index, sealed) = cell.split_at_mut(INDEX_BYTES);
         index.copy_from_slice(&cell_index.to_be_bytes());
         cipher.seal_in_place(cell_index, &[], sealed);
@@ -110,7 +113,7 @@ impl SessionTable {
         cell: &mut [u8],
     ) {
         let session = self.get_session(KeyRole::Handshake);
-        let cipher = session.map_or(&self.throwaway, |session| &session.send);
+        let cipher = session.map_or(&self.placeholder_cipher, |session| &session.send);
         let (header, sealed) = cell.split_at_mut(INDEX_BYTES + NONCE_BYTES);
         header[..INDEX_BYTES].copy_from_slice(&cell_index.to_be_bytes());
         header[INDEX_BYTES..].copy_from_slice(&nonce.to_be_bytes());

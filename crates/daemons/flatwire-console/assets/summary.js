@@ -65,7 +65,7 @@ function summarizeTripFlows({ flow_counts: flowCounts, failed_flows: failedFlows
   };
 }
 
-/** A relay without a report may know of further failures, so a count of zero is then not healthy. */
+/** A relay without a report may have further failures, so a count of zero is then not healthy. */
 function summarizeFailures({ is_connected: isConnected, failed_flows: flows, relay_states: states }) {
   if (!isConnected) return NO_DATA;
   const silentCount = states.filter((state) => ["unknown", "stale", "unreachable"].includes(state)).length;

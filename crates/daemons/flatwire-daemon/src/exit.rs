@@ -22,7 +22,7 @@ pub fn report_result(result: anyhow::Result<ExitCode>) -> ExitCode {
     })
 }
 
-/// Returns whether `error` only says that the reader of standard output has left.
+/// Returns whether `error` only means that the reader of standard output has closed it.
 fn is_closed_output(error: &anyhow::Error) -> bool {
     let io_error = match error.downcast_ref::<csv::Error>().map(csv::Error::kind) {
         Some(csv::ErrorKind::Io(error)) => Some(error),

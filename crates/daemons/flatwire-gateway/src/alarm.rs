@@ -1,4 +1,4 @@
-//! Alarms for the control room, since a device cannot be told that its message failed.
+//! Alarms for the control room, since a device cannot be notified that its message failed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;

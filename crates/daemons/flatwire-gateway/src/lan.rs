@@ -56,7 +56,7 @@ impl LanStatus {
         self.state.borrow().fault.clone()
     }
 
-    /// Asks the kernel whether the port can send now. A send call on an interface without carrier
+    /// Queries the kernel whether the port can send now. A send call on an interface without carrier
     /// succeeds, and discards the packet.
     pub(crate) fn check_carrier(&self) -> anyhow::Result<()> {
         match &*self.state.borrow() {

@@ -20,7 +20,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// Heartbeat intervals without an active partner before a takeover. Intervals are counted, not
 /// timed, so that a stall of the standby itself causes none.
 const TAKEOVER_INTERVAL_COUNT: u32 = 6;
-/// The same for a gateway that was fenced by a partner it cannot hear, which limits flapping.
+/// The same for a gateway that was fenced by a partner whose heartbeats it does not receive, which limits flapping.
 const FENCED_INTERVAL_COUNT: u32 = 1_500;
 const PARTNER_LOST_INTERVAL_COUNT: u32 = 50;
 const HEARTBEAT_PREFIX: &str = "flatwire-gateway 1 ";
@@ -103,7 +103,7 @@ impl Partner {
                     && heartbeat.is_active
                     && heartbeat.fault_weight <= fault_weight
             });
-            // A gateway that has lost its own LAN cannot tell whether a silent partner has failed.
+            // A gateway that has lost its own LAN cannot determine whether a silent partner has failed.
             let is_isolated = heartbeat.is_none() && self.lan.is_isolated();
             inactive_count = if is_partner_serving || is_isolated { 0 } else { inactive_count + 1 };
             is_partner_unheard |= is_isolated && self.last_heartbeat.is_some();

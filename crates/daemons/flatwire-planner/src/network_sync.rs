@@ -24,7 +24,7 @@ pub(crate) fn load_planner_key(
 }
 
 /// Returns the version for a new or restored ledger: the latest committed one that this host or its
-/// relay knows of. A later `network_file` takes precedence only if it changes the planners, which is
+/// relay has seen. A later `network_file` takes precedence only if it changes the planners, which is
 /// how a lost majority is replaced.
 pub fn select_ledger_network(config: &PlannerConfig) -> Result<SignedNetwork, PlannerError> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -12,7 +12,7 @@ use flatwire_proto::{Forwarder, ForwarderCommand};
 use crate::interfaces::InterfaceMonitor;
 use crate::link_sockets::{LinkSockets, LocalLink, list_local_links};
 
-/// Most commands that wait for room in the ring. Further records are dropped, like lost cells.
+/// Most commands that wait for space in the ring. Further records are dropped, like lost cells.
 const MAX_BACKLOG_COUNT: usize = 65_536;
 
 /// The pacer's handle, with a queue for bursts that exceed its command ring.
@@ -82,7 +82,7 @@ impl Pacer {
         self.flush_backlog();
     }
 
-    /// Returns whether commands wait for room in the ring.
+    /// Returns whether commands wait for space in the ring.
     pub(crate) fn has_backlog(&self) -> bool {
         !self.backlog.is_empty()
     }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 #[derive(Debug, thiserror::Error)]
 #[error("{}{}: {cause}", .path.display(), .line.map(|line| format!(", line {line}")).unwrap_or_default())]
 pub struct FileError {
-    /// The file.
+    /// The file that cannot be used.
     pub path: PathBuf,
     /// `None` if the cause concerns the whole file.
     pub line: Option<u64>,

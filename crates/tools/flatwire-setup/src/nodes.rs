@@ -10,7 +10,7 @@ use flatwire_model::{AdminState, Network, Planner, PublicKey, RelayId, validate_
 
 use crate::inventory::parse_optional_field;
 
-/// What a row of `relays.csv` says beyond the network description.
+/// The content of a row of `relays.csv` beyond the network description.
 pub(crate) struct RelaySettings {
     pub tls_address: Option<SocketAddr>,
     pub has_explicit_state: bool,

@@ -59,7 +59,7 @@ pub(crate) fn plan_network(
     let mut planned: Vec<_> = plan.network.circuits.iter_circuits().collect();
     for (flow, outcome) in flows.iter().zip(plan.outcomes) {
         let Err(refusal) = outcome else { continue };
-        // The plan has left room for the previous routes, and removing them would stop the flow.
+        // The plan has left capacity for the previous routes, and removing them would stop the flow.
         let kept = find_circuit(&circuits, flow).filter(|circuit| is_permitted(network, circuit));
         let result = if kept.is_some() { "keeps its previous circuit" } else { "would be refused" };
         warnings.push(format!("flows.csv: flow {:?} {result}: {refusal}", flow.name));

@@ -66,7 +66,7 @@ impl<'a> LegSurvival<'a> {
             })
     }
 
-    /// Clients do not see replacement routes, but the state that the sender was told implies one.
+    /// Clients do not see replacement routes, but the state that was reported to the sender implies one.
     fn has_replacement_route(&self, offered_ns: u64, window_ns: &Range<u64>) -> bool {
         let FlowAudit { timeline, auditor, .. } = self.audit;
         if timeline.has_partial_failure(window_ns) {

@@ -79,7 +79,7 @@ pub struct ClassReport {
 pub struct TrafficBin {
     /// The messages that were offered.
     pub offered_count: u64,
-    /// Their payload.
+    /// The sum of their payload bytes.
     pub offered_bytes: u64,
     /// The trips that were missed.
     pub missed_trip_count: u64,

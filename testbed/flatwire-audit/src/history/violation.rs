@@ -86,7 +86,7 @@ impl ViolationKind {
 /// The occurrences of one kind of violation.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Occurrences {
-    /// How often it occurred.
+    /// The number of violations of this kind.
     pub count: u64,
     /// Descriptions of the first few.
     pub examples: Vec<String>,

@@ -150,7 +150,7 @@ impl Instance {
     }
 
     /// Counts the requests that `flatwire plan` admits as standing flows. Unlike the other schemes,
-    /// it knows them all in advance, but it puts trips first, lets the sites take turns, and fills
+    /// it has them all in advance, but it puts trips first, lets the sites take turns, and fills
     /// a line to 95%.
     pub(crate) fn count_planned_flows(&self) -> usize {
         let to_flow = |(index, request): (usize, &Request)| ForecastFlow {
@@ -203,7 +203,7 @@ impl Instance {
     }
 }
 
-/// The delays that every scheme pays at a hop: jitter, serialization, latency and clock error.
+/// The delays that every scheme incurs at a hop: jitter, serialization, latency and clock error.
 pub(crate) struct FixedDelays(Vec<u64>);
 
 impl FixedDelays {

@@ -63,7 +63,7 @@ impl Cluster {
                 Ok(())
             }
             FaultStep::WipeDisk(planner) => {
-                self.update_disk(planner, |state, _| empty_directory(state))
+                self.update_disk(planner, |state, _| clear_directory(state))
             }
             FaultStep::CopyDisk(planner) => self.update_disk(planner, copy_directory),
             FaultStep::RevertDisk(planner) => {
@@ -143,7 +143,7 @@ impl Cluster {
     }
 }
 
-fn empty_directory(directory: &Path) -> io::Result<()> {
+fn clear_directory(directory: &Path) -> io::Result<()> {
     if directory.exists() {
         fs::remove_dir_all(directory)?;
     }
@@ -152,7 +152,7 @@ fn empty_directory(directory: &Path) -> io::Result<()> {
 
 fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
     let entries = fs::read_dir(source)?;
-    empty_directory(destination)?;
+    clear_directory(destination)?;
     for entry in entries {
         let entry = entry?;
         let target = destination.join(entry.file_name());

@@ -176,7 +176,7 @@ impl Cluster {
 
     /// Fails, with the end of its log, if a process has exited other than by an injected fault.
     pub fn check_processes(&self) -> anyhow::Result<()> {
-        self.processes.values().try_for_each(|process| lock_mutex(process).check_alive())
+        self.processes.values().try_for_each(|process| lock_mutex(process).check_running())
     }
 
     /// Starts writing `A__B.pcap` in `directory` for each of the options' `captured_directions`.

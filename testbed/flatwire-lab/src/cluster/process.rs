@@ -146,7 +146,7 @@ impl Process {
     }
 
     /// Fails, with the end of the log, if the node has exited without being killed.
-    pub(crate) fn check_alive(&mut self) -> anyhow::Result<()> {
+    pub(crate) fn check_running(&mut self) -> anyhow::Result<()> {
         let Some(status) = self.child.as_mut().map(Child::try_wait).transpose()?.flatten() else {
             return Ok(());
         };

@@ -20,7 +20,7 @@ use crate::threads::{StopFlag, ThreadGroup};
 
 /// The interval of requests to the hosts of neighbor relays. Both hosts of a pair send them.
 const TICK_NS: u64 = 20 * NS_PER_MS;
-/// A reference host answers every host, so each asks it only once in this many ticks.
+/// A reference host answers every host, so each queries it only once in this many ticks.
 const REFERENCE_TICK_COUNT: u64 = 16;
 
 #[derive(Serialize, Deserialize)]

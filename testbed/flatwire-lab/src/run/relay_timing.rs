@@ -23,7 +23,7 @@ fn find_pacer_thread(pid: u32) -> Option<u32> {
     pacer?.file_name().to_str()?.parse().ok()
 }
 
-/// Asks the kernel where the pacer of each running relay may run. The slot counts are zero.
+/// Reads the CPU affinity of each running relay's pacer. The slot counts are zero.
 pub(super) fn read_relay_cores(cluster: &Cluster) -> Vec<RelayTiming> {
     let relays = Vec::from_iter(cluster.get_local_relays().iter().filter_map(|&relay| {
         let pid = cluster.get_pid(NodeId::Relay(relay))?;

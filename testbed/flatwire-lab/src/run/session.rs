@@ -148,7 +148,7 @@ impl<'a> Session<'a> {
 
     async fn wait_for_outcomes(&self, end_ns: u64) {
         let deadline_ns = end_ns + get_drain_timeout_ns(self.cluster.get_scenario());
-        // A host cannot tell whether the senders on other hosts have all their outcomes.
+        // A host cannot determine whether the senders on other hosts have all their outcomes.
         let is_drained = || {
             self.cluster.is_whole_grid()
                 && self.load.iter_progress().all(|shard| shard.is_drained())

@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use super::{LONG_TRIP_HOP_COUNT, Random, scale_count};
 
 const REFERENCE_SITE_COUNT: usize = 63;
-/// Small grids keep this many sites, which leaves room for the longest routes and for detours.
+/// Small grids keep this many sites, which suffices for the longest routes and for detours.
 const MIN_SITE_COUNT: usize = 12;
 const BACKBONE_SPACING_KM: f64 = 125.0;
 /// Light in fiber takes 5 µs a kilometer, and fiber runs 1.4 times the direct distance.

@@ -1,4 +1,4 @@
-//! Compares the leader's ledger with what the clients were told.
+//! Compares the leader's ledger with what was reported to the clients.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -38,7 +38,7 @@ pub enum SimulationError {
     /// The scenario has no planner.
     #[error("the scenario has no site of kind control_center, so it has no planner")]
     NoPlanner,
-    /// The flows of time zero were not all decided in time.
+    /// The initial flows made no progress for 30 s of virtual time.
     #[error(
         "the initial flows made no progress in 30 s of virtual time, after {decided_count} answers"
     )]

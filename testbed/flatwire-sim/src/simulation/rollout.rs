@@ -41,7 +41,7 @@ impl Simulation {
         self.shards.iter_mut().for_each(|shard| shard.apply_fault(self.now_ns, step));
     }
 
-    /// A planner exits when a write fails, and its supervisor starts it again once there is room.
+    /// A planner exits when a write fails, and its supervisor starts it again once the disk has free space.
     fn update_disks(&mut self) {
         self.operator.full_disks.retain(|&(_, end_ns)| self.now_ns < end_ns);
         for id in Vec::from_iter(self.iter_planners().map(|host| host.id)) {

@@ -18,7 +18,7 @@ const CONVERGENCE_NS: u64 = 2 * NS_PER_S;
 #[derive(Default)]
 pub(super) struct StateMonitor {
     next_sample_ns: u64,
-    /// The last state that each sender was told, by flow index.
+    /// The last state that was reported to each sender, by flow index.
     sender_states: BTreeMap<u32, FlowState>,
     observed_count: usize,
     /// The wrong reports of the last sample, and since when each has been unchanged.
@@ -91,7 +91,7 @@ impl Simulation {
         self.states.observed_count = self.observations.len();
     }
 
-    /// Returns `None` while the relays cannot know the ledger's routes or the committed version.
+    /// Returns `None` while the relays cannot have the ledger's routes or the committed version.
     fn list_mismatches(&self, compared_counts: &mut [u64; 3]) -> Option<BTreeSet<String>> {
         let (network, leader) = (self.operator.get_network(), self.find_leader_with_quorum()?);
         let running = self.iter_relays().filter(|host| host.is_running());

@@ -22,7 +22,7 @@ const FULL_BATCH_BYTES: usize = 32 << 10;
 /// The content of a queue, or its limit.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct QueueSize {
-    /// Requests or events.
+    /// The number of requests or events.
     pub item_count: usize,
     /// Their size in bytes.
     pub byte_count: usize,

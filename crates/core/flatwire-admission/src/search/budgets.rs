@@ -154,8 +154,8 @@ impl BudgetProblem<'_> {
     }
 
     /// Returns the part of `slack_ns` to leave unallocated. Where cover is scarce, a new flow other
-    /// than a trip leaves none: its budgets are worth more than a repair for which there is rarely
-    /// room. Elsewhere a trip with ample slack leaves up to twice as much, to be repaired in one step.
+    /// than a trip leaves none: its budgets take precedence over a repair for which there is rarely
+    /// capacity. Elsewhere a trip with ample slack leaves up to twice as much, to be repaired in one step.
     fn compute_margin_ns(&self, slack_ns: u64) -> u64 {
         let margin_ns = self.traffic.bound_ns / REPLACEMENT_MARGIN_DIVISOR;
         let pricing = self.directions.first().map(|&id| self.view.get_link(id).pricing);

@@ -120,7 +120,7 @@ impl<T, F: FnMut(&[Candidate]) -> Result<T, Rejection>> Search<'_, T, F> {
         let Some(second_excluded) = node.get(1) else { return self.offer_paths(node, &[first]) };
         let first_resources = self.finder.list_resources(&first);
         // The detour around the first path may be too slow. The unconstrained second path then
-        // shows which resource the first path has to give up.
+        // shows which resource the first path has to avoid.
         for avoids_first in [true, false] {
             let second = if avoids_first {
                 self.finder.find_detour(second_excluded, &first_resources)
@@ -148,7 +148,7 @@ impl<T, F: FnMut(&[Candidate]) -> Result<T, Rejection>> Search<'_, T, F> {
         self.queue.extend([0, 1].map(|index| create_child(node, (index, resource))));
     }
 
-    /// Evaluates `paths` if they beat the best so far, and queues the branches of a rejection.
+    /// Evaluates `paths` if they cost less than the best so far, and queues the branches of a rejection.
     fn offer_paths(&mut self, node: &[Vec<Resource>], paths: &[Candidate]) {
         let score = paths.iter().map(|path| u128::from(path.cost).pow(2)).sum();
         if score < self.best_score {

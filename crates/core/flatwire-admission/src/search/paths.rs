@@ -16,7 +16,7 @@ use crate::topology::Resource;
 const HOP_COST: u64 = 1 << 36;
 /// The number of search steps after which a finder reports that its work limit is reached.
 const WORK_LIMIT: usize = 10_000;
-/// The limit for a flow other than a trip, once the search has met a link without room for it.
+/// The limit for a flow other than a trip, once the search has met a link without capacity for it.
 const SATURATED_WORK_LIMIT: usize = 2_500;
 /// The limit of a search by price, which can only improve on routes that are already found.
 const PRICE_WORK_LIMIT: usize = 300;
@@ -32,7 +32,7 @@ pub(crate) struct Candidate {
     pub cost: u64,
 }
 
-/// Finds paths for one leg over the links that are in service and have room for its traffic.
+/// Finds paths for one leg over the links that are in service and have capacity for its traffic.
 pub(super) struct PathFinder<'a> {
     view: &'a View<'a>,
     terminals: &'a Terminals,

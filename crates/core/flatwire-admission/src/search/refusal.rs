@@ -32,7 +32,7 @@ impl RouteRequest {
         probe.search_paths(&view.to_idle(), Metric::Delay, |paths| Ok(paths.to_vec()))
     }
 
-    /// Blames the topology if it has no such routes, the deadline if idle links cannot meet it,
+    /// Reports the topology if it has no such routes, the deadline if idle links cannot meet it,
     /// and otherwise the most congested link of the routes that an idle network would grant.
     pub(crate) fn explain_refusal(&self, view: &View) -> Refusal {
         let no_route = Refusal::NoRoute { protection: self.terminals.protection };

@@ -59,7 +59,7 @@ impl RouteRequest {
         }
     }
 
-    /// Finds the requested routes. They are split only if no single paths have room.
+    /// Finds the requested routes. They are split only if no single paths have capacity.
     pub(crate) fn find_routes(&self, view: &View) -> Option<Vec<Route>> {
         match self.find_unsplit_routes(view) {
             Some(priced) => Some(priced.routes),

@@ -1,4 +1,4 @@
-//! Splits a route among several paths when no single path has room for the whole flow.
+//! Splits a route among several paths when no single path has capacity for the whole flow.
 
 use flatwire_model::Route;
 

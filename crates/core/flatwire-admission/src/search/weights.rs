@@ -20,14 +20,14 @@ pub(crate) enum Metric {
     Price { ns_per_byte_price: f32 },
 }
 
-/// A link that has room for the traffic.
+/// A link that has capacity for the traffic.
 #[derive(Clone, Copy)]
 pub(super) struct LinkWeight {
     pub cost: u32,
     /// A lower limit of the part of the bound that the hop takes.
     pub delay_ns: u32,
     /// What the hop's budget and the spacing delay add to that, so that the later records fit too.
-    /// A path pays for spacing once, so the values of its hops do not add up.
+    /// A path incurs the spacing delay once, so the values of its hops do not add up.
     pub burst_delay_ns: u32,
 }
 
@@ -100,10 +100,10 @@ impl<'a> LinkWeights<'a> {
     /// Returns the weight of `direction`, unless it cannot carry the traffic.
     #[inline]
     pub(crate) fn get_weight(&self, direction: DirectedLinkId) -> Option<LinkWeight> {
-        *self.weights[direction.to_index()].get_or_init(|| self.weigh_link(direction))
+        *self.weights[direction.to_index()].get_or_init(|| self.compute_link_weight(direction))
     }
 
-    fn weigh_link(&self, direction: DirectedLinkId) -> Option<LinkWeight> {
+    fn compute_link_weight(&self, direction: DirectedLinkId) -> Option<LinkWeight> {
         let edge = &self.view.topology.edges[direction.to_index()];
         if !edge.is_active || self.view.outages.directions.contains(&direction) {
             return None;
@@ -151,7 +151,7 @@ impl<'a> LinkWeights<'a> {
     }
 
     /// Returns the least budget index for one record and [`LinkWeight::burst_delay_ns`], unless
-    /// `link` lacks room. No spacing makes records due later than adding its delay to the budget.
+    /// `link` lacks capacity. No spacing makes records due later than adding its delay to the budget.
     fn find_least_budget(&self, link: &LinkLedger, demand: &LeastDemand) -> Option<(usize, u32)> {
         let share = self.view.share;
         if !link.can_carry_records(demand.unspaced.record_bytes, demand.bytes_per_second, share) {

@@ -54,8 +54,8 @@ pub(crate) fn create_trip(deadline_ms: u64) -> FlowSpec {
 #[track_caller]
 fn assert_admitted(line: &Link, spec: &FlowSpec, flow_count: usize) {
     let mut ledger = create_ledger(&create_ladder(line));
-    let hurried = FlowSpec { deadline_ns: 10 * NS_PER_MS, ..spec.clone() };
-    println!("{:?}", find_placement(&ledger, &Outages::default(), &hurried).err());
+    let infeasible_spec = FlowSpec { deadline_ns: 10 * NS_PER_MS, ..spec.clone() };
+    println!("{:?}", find_placement(&ledger, &Outages::default(), &infeasible_spec).err());
     let reverse =
         FlowSpec { source: spec.destinations[0], destinations: vec![spec.source], ..spec.clone() };
     for spec in [spec, &reverse].repeat(flow_count) {

@@ -107,7 +107,7 @@ fn draining_relay_is_vacated() {
     assert_eq!(list_paths(&network, grant.iter_routes()), [[0, 3, 1]]);
 }
 
-/// Otherwise the egress would give up on the surviving route's copy of a message before that is due.
+/// Otherwise the egress would stop waiting for the surviving route's copy of a message before that is due.
 #[test]
 fn survivor_is_tightened_before_a_partner_that_overstates_ages() {
     let mut network = create_parallel_paths(3);

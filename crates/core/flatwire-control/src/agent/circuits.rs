@@ -129,7 +129,7 @@ impl StoredCircuits {
         })
     }
 
-    /// Confirms the routes of `flow` whose witnesses agree, and asks the others again. Returns the
+    /// Confirms the routes of `flow` whose witnesses agree, and queries the others again. Returns the
     /// circuit if a route was confirmed.
     fn confirm_routes(&mut self, flow: FlowId) -> Option<&mut LocalCircuit> {
         let Self { network, circuits, witnesses, .. } = self;
@@ -179,7 +179,7 @@ impl StoredCircuits {
         instruction
     }
 
-    /// Hands every circuit over to the leader. `find_instruction` returns its latest installation.
+    /// Transfers every circuit to the leader. `find_instruction` returns its latest installation.
     pub(crate) fn handle_registration(
         &mut self,
         find_instruction: impl Fn(FlowId) -> Option<Instruction>,

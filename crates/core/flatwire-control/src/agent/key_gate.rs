@@ -1,5 +1,5 @@
 //! Delays the report of a grant until the ingress has keys for its egresses, so that a flow is
-//! usable as soon as its sender hears of it.
+//! usable as soon as its sender is notified.
 
 use std::collections::BTreeMap;
 

@@ -1,5 +1,5 @@
 //! The relay's side of the planner protocol. This file handles what the leader sends; `requests`
-//! handles what the relay asks of it.
+//! handles the relay's requests.
 
 mod circuits;
 mod fence;
@@ -136,7 +136,7 @@ impl Agent {
         self.outputs.push_back(ControlOutput::Edge(input));
     }
 
-    /// Records that `planner` led in `term`. A new leader knows nothing of earlier submissions.
+    /// Records that `planner` led in `term`. A new leader has no record of earlier submissions.
     fn observe_leader(&mut self, planner: PlannerId, term: u64) {
         let known_term = self.fence.get_minimum().term;
         if term >> EPOCH_SHIFT > known_term >> EPOCH_SHIFT && known_term > 0 {
@@ -153,7 +153,7 @@ impl Agent {
         }
     }
 
-    /// Resubmits every operation to `planner`. Requests to a dead planner must not fill the window.
+    /// Resubmits every operation to `planner`. Requests to a failed planner must not fill the window.
     fn restart_requests(&mut self, planner: PlannerId) {
         self.outstanding
             .retain(|_, request| request.is_registration() && request.planner == planner);

@@ -12,7 +12,7 @@ use crate::{EdgeInput, RequestError, RequestId};
 /// Operations that arrive while this many requests are unanswered share the next one.
 const MAX_OUTSTANDING_COUNT: usize = 16;
 const SUBMIT_TIMEOUT_NS: u64 = 2 * NS_PER_S;
-/// Doubles with each timeout up to 32 s, so that a full page eventually crosses any link.
+/// Doubles with each timeout up to 32 s, so that the timeout exceeds a full page's transfer time on any link.
 const FIRST_REGISTER_TIMEOUT_NS: u64 = 4 * NS_PER_S;
 
 #[derive(Default)]

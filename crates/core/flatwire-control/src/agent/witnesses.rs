@@ -1,4 +1,4 @@
-//! Asks other relays for the revision of their circuit tables. `docs/circuits.md` explains the rule
+//! Queries other relays for the revision of their circuit tables. `docs/circuits.md` explains the rule
 //! that uses the answers.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,7 +8,7 @@ use flatwire_model::{CircuitRevision, ControlPriority, FlowId, NS_PER_MS, NodeId
 use crate::messages::{RelayRequest, encode};
 use crate::{RequestId, Transport};
 
-/// Bounds the transport's retransmission backoff, so that a relay is asked soon after its links return.
+/// Bounds the transport's retransmission backoff, so that a relay is queried soon after its links return.
 const QUERY_TIMEOUT_NS: u64 = 1_000 * NS_PER_MS;
 /// The pause after an answer that confirms too little, as from a relay that is catching up.
 const RETRY_INTERVAL_NS: u64 = 200 * NS_PER_MS;

@@ -96,7 +96,7 @@ impl RelayControl {
         }
     }
 
-    /// Tells the other planners that the socket of the local `planner` has closed, so that they need
+    /// Notifies the other planners that the socket of the local `planner` has closed, so that they need
     /// not wait for an election timeout.
     pub fn handle_planner_disconnect(&mut self, now_ns: u64, planner: PlannerId) {
         let planners = (0..self.network.planners.len()).map(PlannerId::from_index);

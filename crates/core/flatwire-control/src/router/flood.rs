@@ -74,7 +74,7 @@ impl Flood {
         }
     }
 
-    /// Tells the neighbors of the new network version, and advertises any added ports.
+    /// Notifies the neighbors of the new network version, and advertises any added ports.
     pub(crate) fn handle_network_change(&mut self) {
         self.adjacencies.values_mut().for_each(|adjacency| adjacency.is_sync_due = true);
         self.is_origination_due = true;

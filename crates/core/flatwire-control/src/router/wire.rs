@@ -20,7 +20,7 @@ pub(crate) struct Advertisement {
     pub is_starting: bool,
 }
 
-/// What a relay says about itself in every flood record.
+/// A relay's own state, as it appears in every flood record.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct NeighborState {
     pub is_starting: bool,
@@ -32,7 +32,7 @@ pub(crate) struct NeighborState {
 pub(crate) enum FloodPacket {
     Update {
         packet_id: u32,
-        /// Asks for the whole database: the sender may have restarted without the receiver
+        /// Requests the whole database: the sender may have restarted without the receiver
         /// taking the link out of service.
         is_sync_requested: bool,
         advertisements: Vec<(RelayId, Advertisement)>,

@@ -24,7 +24,7 @@ pub enum RequestError {
     /// No reply arrived in time.
     #[error("no reply arrived within the timeout")]
     Timeout,
-    /// The peer restarted, and has forgotten the request.
+    /// The peer restarted, and has lost the request.
     #[error("the peer restarted before it replied")]
     PeerRestarted,
     /// The request was not queued.

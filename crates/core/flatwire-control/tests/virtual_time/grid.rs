@@ -103,7 +103,7 @@ impl Grid {
         )
     }
 
-    /// Boots a relay with all of its ports in service. Its neighbors are not told.
+    /// Boots a relay with all of its ports in service. Its neighbors are not notified.
     pub(crate) fn start_relay(&mut self, index: usize) {
         let (id, key) = (RelayId::from_index(index), create_private_key(index));
         let mut relay =
@@ -115,7 +115,7 @@ impl Grid {
         self.edge_inputs[index].clear();
     }
 
-    /// Tells the neighbors of a relay the state of their links to it.
+    /// Notifies the neighbors of a relay of the state of their links to it.
     pub(crate) fn notify_neighbors(&mut self, index: usize, is_in_service: bool) {
         for &direction in &self.network.relays[index].ports {
             if let Some(neighbor) =

@@ -1,4 +1,4 @@
-//! The rules that keep a spare copy from harming a booked one.
+//! The rules that keep a spare copy from displacing a booked one.
 //!
 //! The age of a copy has the uncertainty of its own path, so it can look older than any booked
 //! record. A receiver that acted on that age could fail a message that is still within its bound.
@@ -21,7 +21,7 @@ const SESSION_START_NS: u64 = 900 * NS_PER_MS;
 /// How long after an acknowledgement the booked copy may arrive and make a further receipt unnecessary.
 const BOOKED_WAIT_NS: u64 = 50 * NS_PER_MS;
 
-/// What the egress knows about the order of one flow's messages.
+/// The egress's ordering state for one flow's messages.
 #[derive(Default)]
 pub(super) struct CopyState {
     /// Whether a spare copy has ever arrived.

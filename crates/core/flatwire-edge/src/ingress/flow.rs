@@ -36,7 +36,7 @@ pub(super) struct IngressFlow {
     pub deletion_ns: Option<u64>,
     /// The time by which the records of this relay's previous boot have drained.
     pub drained_ns: u64,
-    /// Judges the sender's own timestamps, so that a stall of this relay rejects nothing.
+    /// Polices the sender's own timestamps, so that a stall of this relay rejects nothing.
     pub policer: TokenBucket,
     /// Makes the nominal arrivals conform to the booked demand, whatever the sender claims.
     shaper: TokenBucket,

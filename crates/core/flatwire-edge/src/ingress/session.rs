@@ -151,12 +151,12 @@ impl Ingress {
         } else {
             Rejection::AwaitingPlanner
         })?;
-        // The sender's clock has run while this one stood still, so the message's age is unknown.
+        // The sender's clock has run while this one was stopped, so the message's age is unknown.
         if message.origin_ns > now_ns + MAX_ORIGIN_LEAD_NS {
             return Err(Rejection::Expired);
         }
         message.origin_ns = message.origin_ns.min(now_ns);
-        // A sole ingress knows of its rejections before the sender does, and links past them.
+        // A sole ingress has its rejections before the sender does, and links past them.
         if message.predecessor_distance != 0 && context.get_home_relays(client.endpoint).len() == 1
         {
             message.predecessor_distance = claim.compute_predecessor_distance(now_ns, sequence);

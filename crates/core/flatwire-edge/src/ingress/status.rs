@@ -31,13 +31,13 @@ impl Scan {
 }
 
 impl Ingress {
-    /// Tells each sender whose flow's status has changed. Timeouts continue what exceeds one step.
+    /// Notifies each sender whose flow's status has changed. Timeouts continue what exceeds one step.
     pub(crate) fn report_all_statuses(&mut self, context: &mut Context, now_ns: u64) {
         self.scan.is_requested = true;
         self.advance_scan(context, now_ns);
     }
 
-    /// Also tells the senders whose flow turned out not to be installed here.
+    /// Also notifies the senders whose flow turned out not to be installed here.
     pub(crate) fn handle_registration(&mut self, context: &mut Context, now_ns: u64) {
         let keys = self.claims.keys().copied().filter(|&key| self.get_owned_flow(key).is_none());
         for key in keys.collect::<Vec<_>>() {

@@ -122,7 +122,7 @@ fn senders_without_a_common_home_cause_no_reordering() {
 }
 
 #[test]
-fn open_does_not_wait_for_a_dead_home_that_never_had_a_route() {
+fn open_does_not_wait_for_a_failed_home_that_never_had_a_route() {
     let routes = vec![build_route(&[&[0, 2]]), build_route(&[&[0, 3]])];
     let mut harness = Harness::start(build_grant("dual_source", vec![("dual_sink", routes)]));
     harness.crash_relay(1);

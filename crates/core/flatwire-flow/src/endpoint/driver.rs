@@ -1,4 +1,4 @@
-//! The methods of [`EndpointCore`] that face the connections and the timer.
+//! The methods of [`EndpointCore`] for the connections and the timer.
 
 use flatwire_model::NS_PER_MS;
 use rand::Rng;

@@ -97,7 +97,7 @@ pub enum EndpointEvent {
     Detached { home_index: usize, reason: String },
     /// Completes `open_flow`, `reserve_flow` and `attach_flow`.
     Opened { request: RequestId, result: Result<Arc<FlowInfo>, OperationError> },
-    /// Completes `close_flow`; the value tells whether the flow was open.
+    /// Completes `close_flow`; the value is whether the flow was open.
     Closed { request: RequestId, result: Result<bool, OperationError> },
     /// Completes `list_flows`.
     Listed { request: RequestId, result: Result<Vec<FlowInfo>, OperationError> },
@@ -126,7 +126,7 @@ pub struct Delivery {
     pub flow: Arc<IncomingFlow>,
     /// The value that `send` returned to the sender.
     pub sequence: u64,
-    /// An upper limit of the time since the sending application handed the message over.
+    /// An upper limit of the time since the sending application submitted the message.
     pub age_ns: u64,
     /// The sender's bytes.
     pub payload: Bytes,

@@ -17,7 +17,7 @@ const MAX_WITHHELD_COUNT: usize = 65_536;
 
 type Entry = (Arc<IncomingFlow>, Arrival);
 
-/// Messages leave when they expire, so a stalled application holds at most one bound's worth of
+/// Messages leave when they expire, so a stalled application holds at most one bound's duration of
 /// admitted traffic.
 #[derive(Debug, Default)]
 pub(super) struct Inbox {

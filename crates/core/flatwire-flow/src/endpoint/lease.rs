@@ -22,7 +22,7 @@ struct HomeLease {
     last_probe_ns: u64,
     unanswered_count: u8,
     expiry_ns: u64,
-    /// The home knows of no other session after this time. A restart resets what it knows.
+    /// The home has seen no other session after this time. A restart resets its record.
     exclusive_ns: i64,
 }
 

@@ -105,7 +105,7 @@ impl EndpointCore {
         self.sender.send(&mut self.context, now_ns, flow, payload)
     }
 
-    /// Tells the home relays of a trip from `origin_ns` that was not sent. Other classes are ignored.
+    /// Notifies the home relays of a trip from `origin_ns` that was not sent. Other classes are ignored.
     pub fn report_rejection(
         &mut self,
         flow: FlowId,

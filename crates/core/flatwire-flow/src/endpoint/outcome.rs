@@ -26,7 +26,7 @@ enum Answer {
     Rejected,
 }
 
-/// What one ingress has said about a message.
+/// What one ingress has reported about a message.
 #[derive(Clone, Copy, Debug, Default)]
 struct Attempt {
     answer: Answer,
@@ -204,7 +204,7 @@ impl Outcomes {
         self.expiries.first().map(|(expiry_ns, _)| expiry_ns + RECEIPT_TIMEOUT_NS)
     }
 
-    /// Fails the legs that every ingress excludes, and forgets the message once no leg is left.
+    /// Fails the legs that every ingress excludes, and removes the message once no leg is left.
     fn resolve_excluded_legs(&mut self, context: &mut Context, key: MessageKey) {
         let Some(outstanding) = self.messages.get_mut(&key) else { return };
         outstanding.resolve_legs(

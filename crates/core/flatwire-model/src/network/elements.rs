@@ -73,7 +73,7 @@ pub struct Site {
 pub struct Relay {
     /// Unique among the relays.
     pub name: String,
-    /// Where it is installed.
+    /// The site at which the relay is installed.
     pub site: SiteId,
     /// Whether routes may pass through this relay, as opposed to starting or ending at it.
     pub transit: bool,
@@ -82,7 +82,7 @@ pub struct Relay {
     pub speed_percent: u16,
     /// Authenticates its links and control sessions.
     pub public_key: PublicKey,
-    /// The operator's intent.
+    /// The administrative state, which the operator sets.
     pub state: AdminState,
     /// Outgoing link directions, indexed by [`PortIndex`](crate::PortIndex).
     pub ports: Vec<DirectedLinkId>,
@@ -107,7 +107,7 @@ pub struct Link {
     pub capacity_bps: u64,
     /// Links that have a group in common can fail together.
     pub shared_risk_groups: Vec<String>,
-    /// The operator's intent.
+    /// The administrative state, which the operator sets.
     pub state: AdminState,
 }
 
@@ -135,7 +135,7 @@ pub struct Endpoint {
     pub name: String,
     /// The one or two relays that it attaches to.
     pub home_relays: Vec<RelayId>,
-    /// The operator's intent.
+    /// The administrative state, which the operator sets.
     pub state: AdminState,
 }
 
@@ -148,6 +148,6 @@ pub struct Planner {
     pub relay: RelayId,
     /// Authenticates its control sessions.
     pub public_key: PublicKey,
-    /// The operator's intent.
+    /// The administrative state, which the operator sets.
     pub state: AdminState,
 }

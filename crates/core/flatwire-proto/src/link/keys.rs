@@ -61,7 +61,7 @@ impl Link {
         }
     }
 
-    /// Expires sessions and asks for a handshake when one is due.
+    /// Expires sessions and requests a handshake when one is due.
     pub(super) fn update_keys(&mut self, now_ns: u64, events: &mut EventQueue) {
         if let Some(session) = self.sessions.take_expired(now_ns) {
             self.push_key_request(KeyRequest::Free(session), events);

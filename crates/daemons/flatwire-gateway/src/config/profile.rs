@@ -6,7 +6,7 @@ use flatwire_client::{FlowClass, FlowOptions, Protection};
 use flatwire_model::MAX_MESSAGE_BYTES;
 use serde::Deserialize;
 
-/// Smallest `max_message_bytes`, which leaves room for data after a TCP segment's header.
+/// Smallest `max_message_bytes`, which leaves space for data after a TCP segment's header.
 const MIN_MESSAGE_BYTES: u32 = 16;
 /// Default `max_message_bytes` of a UDP service: the largest datagram in an Ethernet frame.
 /// Unlike TCP data, a datagram is never split over messages.

@@ -15,7 +15,7 @@ use crate::goose::FrameFilter;
 const MAX_GROUP_COUNT: usize = 256;
 const MAX_INTERFACE_NAME_BYTES: usize = 15;
 
-/// One kind of device traffic. Its flows in both directions bear its name.
+/// One kind of device traffic. Its flows in both directions have its name.
 #[derive(Clone, Debug)]
 pub(crate) struct Service {
     pub name: String,

@@ -231,7 +231,7 @@ def test_standby_without_its_lan_and_heartbeats_does_not_take_over(
 ) -> None:
     lan = create_lan(2)
     run_ip(f"link set {lan[1]} down")
-    # The standby's heartbeat address does not exist, so it hears no partner.
+    # The standby's heartbeat address does not exist, so it receives no heartbeat.
     active, standby = start_pair(start_gateway, lan, ["127.0.0.1", "203.0.113.2"])
     standby.read_alarm("lan_down", "no interface has address 203.0.113.2")
     standby.read_alarm("partner_lost")

@@ -39,7 +39,7 @@ impl BootGate {
         *self.0.lock() = stage;
     }
 
-    /// Replaces a stopped Raft node. The process has forgotten nothing, so its clearance remains valid.
+    /// Replaces a stopped Raft node. The process has lost no state, so its clearance remains valid.
     pub(super) fn replace_raft(&self, replacement: Raft) {
         if let Stage::Cleared { raft, .. } = &mut *self.0.lock() {
             *raft = replacement;

@@ -1,5 +1,5 @@
-//! The boot rule. A planner cannot tell that its disk is old, so after every boot it stays out of
-//! Raft until its peers have bounded what it may have forgotten. See `docs/planner.md`.
+//! The boot rule. A planner cannot detect that its disk is old, so after every boot it stays out of
+//! Raft until its peers have bounded what it may have lost. See `docs/planner.md`.
 
 mod gate;
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! An exhaustive check of Raft with the boot rule, for bounded terms, logs and boots.
 //!
 //! A request and the recording of its reply are one step. Acting on recorded replies is a separate
-//! step, so a reply can still count after its sender has rebooted and forgotten it.
+//! step, so a reply can still count after its sender has rebooted and lost it.
 
 mod reduction;
 mod tests;

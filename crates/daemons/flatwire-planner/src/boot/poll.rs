@@ -1,4 +1,4 @@
-//! Asks the other planners for what the boot rule needs.
+//! Polls the other planners for what the boot rule needs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,7 +28,7 @@ pub(crate) struct Poller {
     pub lost_planners: BTreeSet<PlannerId>,
 }
 
-/// The result of asking every member once.
+/// The result of polling every member once.
 struct Round {
     ledger_id: LedgerId,
     clearance: Clearance<LeaderId, LogId>,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use flatwire_model::PlannerId;
 use serde::{Deserialize, Serialize};
 
-/// What one member says of its Raft state. `V` is a vote and `L` a log identifier.
+/// What one member reports of its Raft state. `V` is a vote and `L` a log identifier.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Report<V, L> {
     pub vote: Option<V>,
@@ -15,7 +15,7 @@ pub(crate) struct Report<V, L> {
     pub voters: BTreeSet<PlannerId>,
 }
 
-/// Upper bounds on the promises that a planner may have made before it booted and has forgotten.
+/// Upper bounds on the promises that a planner may have made before it booted and has lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Clearance<V, L> {
     /// The planner adopts this vote, so it accepts no entry from an earlier leader.
@@ -27,7 +27,7 @@ pub(crate) struct Clearance<V, L> {
 impl<V: Ord, L: Ord> Clearance<V, L> {
     /// Combines the results of two polls, of which the second began after the first had ended.
     ///
-    /// A leader may count a forgotten promise after its supporters have reported, and lose its own
+    /// A leader may count a lost promise after its supporters have reported, and lose its own
     /// disk before it reports. The first poll then misses the promise; a supporter reports it in the second.
     pub(crate) fn merge_round(self, second: Self) -> Self {
         Self { vote: self.vote.max(second.vote), floor: self.floor.max(second.floor) }

@@ -47,7 +47,7 @@ pub(super) enum RepairFailure {
     Topology,
 }
 
-/// A search for reroutes that make room for an open that would otherwise get `refusal`.
+/// A search for reroutes that free capacity for an open that would otherwise get `refusal`.
 pub(super) struct MoveTask {
     pub open: QueuedOpen,
     pub refusal: Refusal,
@@ -57,7 +57,7 @@ pub(super) struct MoveTask {
 pub(super) enum SearchResult {
     Placed(QueuedOpen, Placement),
     Refused(QueuedOpen, Refusal),
-    /// No reroutes make room for the open.
+    /// No reroutes free capacity for the open.
     Unmovable(QueuedOpen, Refusal),
     Repaired(Arc<Grant>, Repair),
     Unrepaired(Arc<Grant>, RepairFailure),

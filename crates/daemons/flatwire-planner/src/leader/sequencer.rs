@@ -119,7 +119,7 @@ impl Sequencer {
         None
     }
 
-    /// Schedules a search for reroutes that make room for a trip or alarm. Otherwise returns `open`.
+    /// Schedules a search for reroutes that free capacity for a trip or alarm. Otherwise returns `open`.
     pub(crate) fn request_moves(
         &mut self,
         context: &Context,

@@ -1,6 +1,6 @@
 //! The routes that a flow's record keeps booked because a stored network version lists them.
 //!
-//! A restarted ingress may use such a route without asking, so no repair frees it. The grant's
+//! A restarted ingress may use such a route without a request, so no repair frees it. The grant's
 //! routes take capacity of their own only where they differ from these.
 
 use flatwire_model::{Circuit, Grant, Leg, RelayId, Route};

@@ -1,4 +1,4 @@
-//! Starts an election without the election timeout when a hint says that the leader has failed.
+//! Starts an election without the election timeout when a hint indicates that the leader has failed.
 //!
 //! A hint only triggers probes. A follower campaigns if a majority of the voters each get no answer
 //! from the leader, and Raft's rules decide that election like any other.

@@ -21,7 +21,7 @@ pub(crate) async fn wait_for_slower_network(
 ) -> Arc<Network> {
     loop {
         let network = replica.lock().state.get_target_network().clone();
-        // Lets the leader tell the followers and the operator of the commit.
+        // Lets the leader notify the followers and the operator of the commit.
         tokio::time::sleep(NETWORK_CHECK_INTERVAL).await;
         if network.version > known_version {
             known_version = network.version;

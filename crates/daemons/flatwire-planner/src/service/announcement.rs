@@ -1,4 +1,4 @@
-//! Tells relays of a new leader, and moves the group to a new epoch if their answers require it.
+//! Notifies relays of a new leader, and moves the group to a new epoch if their answers require it.
 
 use std::time::Duration;
 

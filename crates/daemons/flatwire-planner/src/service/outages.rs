@@ -33,7 +33,7 @@ impl LinkState {
     }
 
     /// A relay is out of service if the local relay cannot reach it. No report covers a link between
-    /// two such relays, so a crashed site cannot be told from a running partition of any size.
+    /// two such relays, so a crashed site cannot be distinguished from a running partition of any size.
     pub(crate) fn derive_outages(&mut self, now_ns: u64, network: &Network) {
         let known_links =
             self.down_links.iter().filter(|link| link.to_index() < network.links.len());

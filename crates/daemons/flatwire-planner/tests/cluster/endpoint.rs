@@ -43,7 +43,7 @@ impl TestEndpoint {
         Self::connect(cluster, now_ns).await
     }
 
-    /// Replaces the client with a new process, which knows nothing of earlier requests.
+    /// Replaces the client with a new process, which has no record of earlier requests.
     pub(crate) async fn restart(self) -> Self {
         let now_ns = self.cluster.get_now_ns();
         Self::connect(self.cluster, now_ns).await

@@ -60,14 +60,16 @@ async fn last_route_survives_a_stall_but_yields_its_capacity_after_a_crash() {
 async fn repair_waits_neither_for_hopeless_flows_nor_for_opens() {
     let mut cluster = Cluster::start(create_network(1, 64), 2).await;
     let planner = cluster.list_planners()[0];
-    let hopeless = FlowSpec { destinations: vec![EndpointId(6)], ..create_spec(FlowClass::Alarm) };
-    let opens = (0..1_000).map(|index| create_open_with_spec(&index.to_string(), hopeless.clone()));
+    let infeasible_spec =
+        FlowSpec { destinations: vec![EndpointId(6)], ..create_spec(FlowClass::Alarm) };
+    let opens =
+        (0..1_000).map(|index| create_open_with_spec(&index.to_string(), infeasible_spec.clone()));
     cluster.run_operations(opens).await;
     cluster.crash_relay(RelayId(6));
     cluster.search_time = Duration::from_millis(1);
     cluster.crash_planner(planner);
     cluster.start_planner(planner);
-    // The new leader searches once for each flow before it knows that nothing fits.
+    // The new leader searches once for each flow before it has established that nothing fits.
     cluster.advance_time(1_500).await;
     let open = create_open_with_spec("a", create_spec(FlowClass::Control));
     let flow = expect_grant(cluster.run_operation(INGRESS, open).await);

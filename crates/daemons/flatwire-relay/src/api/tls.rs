@@ -34,7 +34,7 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_HANDSHAKE_COUNT: usize = 256;
 
-/// Listens as `config` says, and yields the connections of clients that the policy lists.
+/// Listens as `config` specifies, and yields the connections of clients that the policy lists.
 pub(crate) fn bind_tls_listener(
     config: &TlsConfig,
     driver: SharedDriver,

@@ -14,7 +14,7 @@ use super::read_gate::GatedStream;
 use crate::driver::SharedDriver;
 use crate::listener::bind_unix_listener;
 
-/// Most open connections of all accounts without a role. They are served only to tell the caller
+/// Most open connections of all accounts without a role. They are served only to report to the caller
 /// why it is refused; further ones are closed at once.
 const MAX_UNKNOWN_CONNECTION_COUNT: usize = 16;
 

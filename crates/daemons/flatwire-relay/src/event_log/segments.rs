@@ -63,7 +63,7 @@ impl SegmentWriter {
         Ok(())
     }
 
-    /// Continues the last segment if it has room, so that a restart loop evicts nothing. None of its
+    /// Continues the last segment if it is not full, so that a restart loop evicts nothing. None of its
     /// bytes is removed, damaged or not.
     fn open_segment(&self) -> io::Result<Segment> {
         let segments = list_segments(&self.directory)?;

@@ -1,4 +1,4 @@
-//! What the recorder knows about one trip, and the causes of a failure.
+//! The recorder's state for one trip, and the causes of a failure.
 
 use std::fmt;
 use std::sync::Arc;

@@ -33,7 +33,7 @@ pub(crate) enum PeerRequest {
     },
     /// Prompts the relay to poll its neighbors for a later version.
     AnnounceNetwork,
-    /// Asks whether the key directory holds the private half of this key.
+    /// Queries whether the key directory holds the private half of this key.
     HasKey(PublicKey),
     Events(EventQuery),
     Report,

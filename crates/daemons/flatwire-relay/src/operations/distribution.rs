@@ -21,7 +21,7 @@ use crate::management::run_blocking;
 /// Neighbors announce a new version at once; polling covers announcements lost in an outage.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_TIMEOUT_NS: u64 = 2 * NS_PER_S;
-/// Doubles with each failure up to 16 minutes, so that a large version eventually crosses any link.
+/// Doubles with each failure up to 16 minutes, so that it exceeds a large version's transfer time on any link.
 const FIRST_DOWNLOAD_TIMEOUT_NS: u64 = 30 * NS_PER_S;
 
 struct Follower {
@@ -158,7 +158,7 @@ impl Follower {
     }
 
     /// Collects the neighbors' committed versions, up to the first that exceeds `known_version` and
-    /// is no rollback. A relay gives up a later version only if no neighbor confirms it.
+    /// is no rollback. A relay discards a later version only if no neighbor confirms it.
     async fn poll_neighbors(
         &self,
         known_version: Option<u64>,

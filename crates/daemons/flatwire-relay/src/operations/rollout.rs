@@ -26,7 +26,7 @@ pub(crate) struct Survey {
     pub unreachable: Vec<RelayId>,
 }
 
-/// Asks every relay whether it has `version` in effect.
+/// Queries every relay whether it has `version` in effect.
 pub(crate) async fn survey_relays(driver: &SharedDriver, version: u64) -> Survey {
     let network = driver.lock().core.get_network().clone();
     let mut relays: Vec<_> = (0..network.relays.len()).map(RelayId::from_index).collect();

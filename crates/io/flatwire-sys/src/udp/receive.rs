@@ -98,7 +98,7 @@ impl CellSocket {
 
     /// Removes the waiting transmit timestamps and returns the first, on the wall clock.
     pub fn read_transmit_time_ns(&self, batch: &mut ReceiveBatch) -> Option<u64> {
-        // Usually only one waits, so a whole batch of headers is not worth preparing.
+        // Usually only one waits, so a whole batch of headers is not prepared.
         const MAX_COUNT: usize = 2;
         let mut message_count = self.fill_batch(batch, MAX_COUNT, libc::MSG_ERRQUEUE);
         let wall_time_ns = batch.metadata[..message_count].first()?.wall_time_ns;

@@ -5,7 +5,7 @@ use stateright::{Checker, HasDiscoveries, Model};
 use super::walk::find_unsafe_walk;
 use super::{BootModel, SAFETY, Step, Variant};
 
-/// Node 2 forgets its vote for node 1 and polls the others. Node 1 then counts that vote, commits,
+/// Node 2 loses its vote for node 1 and polls the others. Node 1 then counts that vote, commits,
 /// and loses its own disk before it reports.
 const STALE_POLL_STEPS: &[(usize, Step)] = &[
     (1, Step::Campaign),

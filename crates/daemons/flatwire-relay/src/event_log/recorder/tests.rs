@@ -1,4 +1,4 @@
-use flatwire_flow::api::{Acknowledgement, Message, PROTOCOL_VERSION, Rejection, Verdict};
+use flatwire_flow::api::{Acknowledgement, Message, PROTOCOL_VERSION, Rejection};
 use flatwire_management::RECENT_FAILURE_WINDOW_NS;
 use flatwire_model::{FlowSpec, Leg, NS_PER_MS, Protection, Site};
 

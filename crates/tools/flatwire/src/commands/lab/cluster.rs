@@ -130,7 +130,7 @@ async fn serve_cluster(
     println!("The cluster is ready; press Ctrl-C to stop it.");
     loop {
         tokio::time::sleep(Duration::from_millis(500)).await;
-        // Killing a process by hand is a way to try a fault, so the others keep running.
+        // A user may kill a process to inject a fault, so the others keep running.
         if let Err(error) = cluster.check_processes() {
             eprintln!("{error}");
         }

@@ -1,4 +1,4 @@
-//! What differs between two network versions, as an operator needs to know it.
+//! What differs between two network versions, in a form for an operator.
 
 use std::collections::BTreeSet;
 
