@@ -260,7 +260,8 @@ mod tests {
 
     #[test]
     fn a_relay_with_a_host_of_its_own_has_the_default_configuration() {
-        assert!(CorePlan::divide_cores(vec![0, 1], 1, 2).create_pacer_config(0).is_automatic());
+        let plan = CorePlan::divide_cores(vec![0, 1], 1, 2);
+        assert_eq!(plan.create_pacer_config(0), PacerConfig::default());
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 use std::process::ExitCode;
 
 use flatwire_console::{ConsoleOptions, DEFAULT_MAX_RATE_KBPS, run_console};
+use flatwire_sys::cpu_claim::avoid_claimed_cpus;
 
 use crate::connection::{RelayArguments, run_async};
 
@@ -37,6 +38,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let options =
         ConsoleOptions { listen_address: listen, allowed_hosts: allowed_host, max_rate_kbps };
     let _log_guard = flatwire_relay::start_logging();
+    avoid_claimed_cpus()?;
     let print_address = |address| println!("Serving the console at http://{address}/");
     run_async(async { run_console(relay.to_management_client()?, options, print_address).await })?;
     Ok(ExitCode::SUCCESS)

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use flatwire_gateway::{GatewayConfig, run_gateway};
+use flatwire_sys::cpu_claim::avoid_claimed_cpus;
 
 /// The subcommand of the gateway.
 #[derive(clap::Subcommand)]
@@ -30,6 +31,7 @@ pub fn run_command(Command::Gateway { config, check, csv }: Command) -> anyhow::
     } else if check {
         print!("{config}");
     } else {
+        avoid_claimed_cpus()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(run_gateway(config))?;
     }

@@ -7,6 +7,7 @@ use anyhow::Context;
 use flatwire_config::PlannerConfig;
 use flatwire_config::file::create_secret_file;
 use flatwire_planner::{Backup, Storage, select_ledger_network};
+use flatwire_sys::cpu_claim::avoid_claimed_cpus;
 
 /// The subcommand of the planner.
 #[derive(clap::Subcommand)]
@@ -74,6 +75,7 @@ fn run_action(
     match action {
         None => {
             let _log_guard = flatwire_relay::start_logging();
+            avoid_claimed_cpus()?;
             flatwire_planner::run_planner(config, lost_planners)?;
         }
         Some(Action::Init) => {

@@ -77,7 +77,7 @@ pub fn start_pacer(
     let (status_sender, status_receiver) = mpsc::channel();
     let thread = thread::Builder::new().name("pacer".to_owned()).spawn(move || {
         match configure_thread(options) {
-            Ok((status, _cpu_lock)) => {
+            Ok((status, _cpu_claim)) => {
                 let _ = status_sender.send(Ok(status));
                 let mut worker = Worker::new(
                     forwarder,

@@ -9,6 +9,9 @@ use crate::RelayClock;
 use crate::clock::read_wall_time_ns;
 use crate::port_reader::{PortReader, ReadContext};
 
+/// How long after a slot is due its transmit timestamp may hold up the other links.
+const TRANSMIT_TIMEOUT_NS: u64 = SEND_JITTER_NS * 7 / 10;
+
 #[derive(Debug)]
 pub(crate) struct Port {
     pub index: PortIndex,
@@ -17,13 +20,18 @@ pub(crate) struct Port {
     cells: Vec<u8>,
     socket: CellSocket,
     reader: PortReader,
+    /// Whether the previous send call had a transmit timestamp in time. Some drivers give none.
+    has_timestamps: bool,
+    /// The end of the wait for the latest send call's timestamp.
+    transmit_deadline_ns: u64,
 }
 
 impl Port {
     pub(crate) fn new(index: PortIndex, socket: CellSocket) -> Self {
         // Without timestamps, a gap starts with its call.
         let _ = socket.enable_transmit_timestamps();
-        Self { index, filled_slot: None, cells: Vec::new(), socket, reader: PortReader::default() }
+        let (filled_slot, cells, reader, has_timestamps, transmit_deadline_ns) = Default::default();
+        Self { index, filled_slot, cells, socket, reader, has_timestamps, transmit_deadline_ns }
     }
 
     /// Takes over everything but the socket from `previous`.
@@ -46,18 +54,27 @@ impl Port {
         let slot = self.filled_slot.take()?;
         let result = self.socket.send_cells(&self.cells, slot.schedule.cell_bytes.into());
         forwarder.record_send(&slot, now_ns, result.is_err());
+        self.transmit_deadline_ns = slot.prepare_ns + TRANSMIT_TIMEOUT_NS;
         Some(slot)
     }
 
     /// Returns when the first cell of the latest send call reached the device, if the driver says.
+    ///
+    /// While another CPU serves the device's queue, the call returns before that. The next link's
+    /// cell would then follow without a gap, so this waits for the timestamp.
     pub(crate) fn read_transmit_time_ns(
-        &self,
+        &mut self,
         clock: &RelayClock,
         batch: &mut ReceiveBatch,
     ) -> Option<u64> {
-        let wall_time_ns = self.socket.read_transmit_time_ns(batch)?;
+        let deadline_ns = if self.has_timestamps { self.transmit_deadline_ns } else { 0 };
+        let mut wall_time_ns = self.socket.read_transmit_time_ns(batch);
+        while wall_time_ns.is_none() && clock.now_ns() < deadline_ns {
+            wall_time_ns = self.socket.read_transmit_time_ns(batch);
+        }
+        self.has_timestamps = wall_time_ns.is_some();
         // The wall clock is read first, so that a stall between the reads shortens no gap.
-        let age_ns = read_wall_time_ns().checked_sub(wall_time_ns)?;
+        let age_ns = read_wall_time_ns().checked_sub(wall_time_ns?)?;
         clock.now_ns().checked_sub(age_ns)
     }
 

@@ -1,8 +1,8 @@
 //! Priority and CPU affinity of the pacer thread.
 
-use std::fs::File;
 use std::{io, thread};
 
+use flatwire_sys::cpu_claim::CpuClaim;
 use flatwire_sys::interrupts::sort_quietest_last;
 use flatwire_sys::memory::retain_freed_memory;
 use flatwire_sys::thread::{
@@ -31,15 +31,19 @@ pub struct PacerStatus {
     pub has_priority: bool,
 }
 
-/// Applies `options` to the calling thread. Missing privileges are not an error. The returned file
-/// holds the claim on an automatically chosen CPU.
-pub(crate) fn configure_thread(options: PacerOptions) -> io::Result<(PacerStatus, Option<File>)> {
+/// Applies `options` to the calling thread. Missing privileges are not an error.
+pub(crate) fn configure_thread(
+    options: PacerOptions,
+) -> io::Result<(PacerStatus, Option<CpuClaim>)> {
     let has_priority = set_realtime_priority(REALTIME_PRIORITY).is_ok();
-    // At normal priority, a pinned thread could not escape a busy neighbor.
-    let needs_cpu = options.cpu.is_none() && has_priority;
-    let (claimed_cpu, lock_file) = if needs_cpu { claim_cpu()?.unzip() } else { (None, None) };
+    let (claimed_cpu, claim) = match options.cpu {
+        Some(cpu) => (Some(cpu), CpuClaim::acquire(cpu)?),
+        // At normal priority, a pinned thread could not escape a busy neighbor.
+        None if has_priority => claim_cpu()?.unzip(),
+        None => (None, None),
+    };
     let only_cpu = <[usize; 1]>::try_from(get_affinity()?).ok().map(|[cpu]| cpu);
-    let cpu = options.cpu.or(claimed_cpu).or(only_cpu);
+    let cpu = claimed_cpu.or(only_cpu);
     let has_own_cpu = cpu.is_some() && get_affinity()? != cpu.as_slice();
     if let Some(cpu) = cpu {
         set_affinity(&[cpu]).map_err(|error| {
@@ -48,17 +52,15 @@ pub(crate) fn configure_thread(options: PacerOptions) -> io::Result<(PacerStatus
     }
     retain_freed_memory();
     disable_timer_slack()?;
-    Ok((PacerStatus { cpu, has_own_cpu, has_priority }, lock_file))
+    Ok((PacerStatus { cpu, has_own_cpu, has_priority }, claim))
 }
 
-/// Returns the quietest CPU that no other pacer on this host has claimed, with its locked
-/// directory. Half of the CPUs stay unclaimed, for the other threads.
-fn claim_cpu() -> io::Result<Option<(usize, File)>> {
+/// Returns the quietest CPU that no other pacer on this host has claimed. Half of the CPUs stay
+/// unclaimed, for the other threads.
+fn claim_cpu() -> io::Result<Option<(usize, CpuClaim)>> {
     let spare_count = thread::available_parallelism()?.get() / 2;
     let mut cpus = get_affinity()?;
     sort_quietest_last(&mut cpus);
-    Ok(cpus.into_iter().rev().take(spare_count).find_map(|cpu| {
-        let file = File::open(format!("/sys/devices/system/cpu/cpu{cpu}")).ok()?;
-        file.try_lock().ok().map(|()| (cpu, file))
-    }))
+    let mut candidates = cpus.into_iter().rev().take(spare_count);
+    Ok(candidates.find_map(|cpu| Some((cpu, CpuClaim::acquire(cpu).ok()??))))
 }

@@ -59,13 +59,8 @@ fn run_version(
     network: SignedNetwork,
     clock: RelayClock,
 ) -> anyhow::Result<()> {
-    let host_cores = get_affinity()?;
-    // A thread for blocking work must not stay on a core that the event loop shares with the pacer.
-    let blocking_cores = config.pacer.is_automatic().then(|| host_cores.clone());
     let runtime = tokio::runtime::Builder::new_current_thread()
-        .on_thread_start(move || {
-            let _ = (set_normal_priority(), blocking_cores.as_deref().map(set_affinity));
-        })
+        .on_thread_start(|| drop(set_normal_priority()))
         .enable_all()
         .build()?;
     runtime.block_on(async {
@@ -73,8 +68,8 @@ fn run_version(
         let mut interrupt = signal(SignalKind::interrupt())?;
         let (driver, _event_writer) = start_driver(config, network.get_network().clone(), clock)?;
         let mut tasks = start_tasks(config, &driver).await?;
-        tasks.spawn(monitor_speed(driver.clone(), config.pacer.clone(), host_cores.clone()));
-        tasks.spawn(schedule_event_loop(driver.clone(), config.pacer.clone(), host_cores));
+        tasks.spawn(monitor_speed(driver.clone()));
+        tasks.spawn(schedule_event_loop(driver.clone()));
         start_updates(&driver, network, &mut tasks);
         tokio::select! {
             Some(result) = tasks.join_next() => return result?,

@@ -7,7 +7,6 @@ use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
-use flatwire_config::PacerConfig;
 use flatwire_crypto::{Cipher, SymmetricKey};
 
 use crate::driver::SharedDriver;
@@ -62,17 +61,13 @@ fn check_speed(measured_percent: f64, stated_percent: u16) -> Result<(), String>
 
 /// Keeps a fault while the host is slower than the network in effect states. The test runs at the
 /// start, and again only while no result has been sufficient.
-pub(crate) async fn monitor_speed(
-    driver: SharedDriver,
-    config: PacerConfig,
-    host_cores: Vec<usize>,
-) -> anyhow::Result<()> {
+pub(crate) async fn monitor_speed(driver: SharedDriver) -> anyhow::Result<()> {
     let mut core_percent: f64 = 0.0;
     loop {
         let (stated_percent, core_share) = {
             let driver = driver.lock();
             let relay = driver.core.get_network().get_relay(driver.core.get_relay_id());
-            (relay.speed_percent, compute_core_share(&driver.pacer.handle, &config, &host_cores))
+            (relay.speed_percent, compute_core_share(&driver.pacer.handle))
         };
         let mut result = check_speed(core_percent * core_share, stated_percent);
         if result.is_err() {

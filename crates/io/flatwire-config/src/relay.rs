@@ -77,13 +77,6 @@ pub struct PacerConfig {
     pub other_cores: Vec<usize>,
 }
 
-impl PacerConfig {
-    /// Returns whether the relay chooses all of its cores.
-    pub fn is_automatic(&self) -> bool {
-        self.core.is_none() && self.other_cores.is_empty()
-    }
-}
-
 /// Replaces the network file's addresses of one link, where a NAT or an emulator is on the path.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -4,6 +4,7 @@
 #![allow(unsafe_code)]
 
 pub mod clock;
+pub mod cpu_claim;
 pub mod ethernet;
 pub mod interrupts;
 pub mod local_stream;

@@ -16,9 +16,13 @@ pub fn get_affinity() -> io::Result<Vec<usize>> {
 
 /// Restricts the thread, and threads that it creates later, to `cpus`.
 pub fn set_affinity(cpus: &[usize]) -> io::Result<()> {
+    set_thread_affinity(CALLING_THREAD.as_raw(), cpus)
+}
+
+pub(crate) fn set_thread_affinity(thread_id: i32, cpus: &[usize]) -> io::Result<()> {
     let mut cpu_set = CpuSet::new();
     cpus.iter().try_for_each(|cpu| cpu_set.set(*cpu))?;
-    Ok(sched_setaffinity(CALLING_THREAD, &cpu_set)?)
+    Ok(sched_setaffinity(Pid::from_raw(thread_id), &cpu_set)?)
 }
 
 /// Removes `cpu` from the thread's affinity, unless it is the only one.

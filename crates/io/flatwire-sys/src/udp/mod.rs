@@ -16,6 +16,9 @@ use socket2::{Domain, SockAddr, Socket, Type};
 
 /// Requested size of each socket buffer. The kernel caps it at `net.core.{r,w}mem_max`.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// `TC_PRIO_INTERACTIVE`, the highest without privileges: on an interface that clients use too, cells
+/// overtake their packets. It changes no header.
+const QUEUE_PRIORITY: libc::c_int = 6;
 
 /// The socket of one link. It is unconnected, so ICMP errors from a dead neighbor cost no send.
 #[derive(Debug)]
@@ -48,6 +51,7 @@ impl CellSocket {
             )?;
         }
         socket.set_option(libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)?;
+        socket.set_option(libc::SOL_SOCKET, libc::SO_PRIORITY, QUEUE_PRIORITY)?;
         // Without GRO the kernel delivers the cells one at a time.
         let _ = socket.set_option(libc::SOL_UDP, libc::UDP_GRO, 1);
         socket.set_option(libc::IPPROTO_IP, libc::IP_FREEBIND, 1)?;

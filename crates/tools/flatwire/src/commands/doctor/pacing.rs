@@ -67,7 +67,6 @@ pub(crate) fn measure_pacing(
     }
     let (clock, network) = (RelayClock::new(), Arc::new(create_star_network(schedule)?));
     let forwarder = Forwarder::new(clock.now_ns(), &network, RelayId(0));
-    let host_cores = flatwire_sys::thread::get_affinity()?;
     let pacer = start_pacer(forwarder, clock, &addresses, PacerOptions::default())?;
     pacer.status().cpu.map(flatwire_sys::thread::avoid_cpu).transpose()?;
 
@@ -90,7 +89,7 @@ pub(crate) fn measure_pacing(
     };
     Ok((
         pacer.status(),
-        flatwire_relay::compute_core_share(&pacer, &Default::default(), &host_cores),
+        flatwire_relay::compute_core_share(&pacer),
         sinks.iter().map(|(_, capture)| audit_capture(capture, &schedule, &[])).collect(),
     ))
 }
