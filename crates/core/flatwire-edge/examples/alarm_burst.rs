@@ -1,4 +1,5 @@
-//! Measures the CPU time per message of each stage when 12,000 flows send one alarm at once.
+//! Measures the CPU time per message of each stage when 12,000 flows send one alarm at once, and
+//! the same for trips, each of which also has a spare copy.
 #![expect(clippy::disallowed_methods, reason = "the benchmark times the state machine")]
 
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use flatwire_control::messages::Instruction;
 use flatwire_control::{EdgeInput, KeyEvent};
 use flatwire_edge::{ConnectionId, Edge, EdgeOutput};
 use flatwire_flow::{Bytes, EndpointConfig, EndpointCore, EndpointEvent, EndpointOutput, Outcome};
-use flatwire_model::{FlowId, Grant, NS_PER_MS, NS_PER_S, OutboundRecord, RelayId};
+use flatwire_model::{FlowClass, FlowId, Grant, NS_PER_MS, NS_PER_S, OutboundRecord, RelayId};
 
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../tests/delivery/harness/topology.rs"]
@@ -26,9 +27,10 @@ struct Side {
 }
 
 impl Side {
-    fn new(relay: RelayId, config: EndpointConfig, key: KeyEvent) -> Self {
+    fn new(relay: RelayId, class: FlowClass, config: EndpointConfig, key: KeyEvent) -> Self {
         let mut edge = Edge::new(0, relay, Arc::new(topology::build_network()));
-        let template = topology::build_single_homed_grant();
+        let mut template = topology::build_single_homed_grant();
+        template.spec.class = class;
         for index in 0..FLOW_COUNT {
             let grant = Arc::new(Grant {
                 flow: FlowId(index),
@@ -51,9 +53,10 @@ impl Side {
     fn run_until_idle(&mut self, now_ns: u64, peer: &mut Self) {
         for output in peer.network_outputs.drain(..) {
             match output {
-                EdgeOutput::Record(OutboundRecord::Guaranteed { origin_ns, body, .. }) => {
-                    self.edge.handle_record(now_ns, origin_ns, &body)
-                }
+                EdgeOutput::Record(
+                    OutboundRecord::Guaranteed { origin_ns, body, .. }
+                    | OutboundRecord::Copy { origin_ns, body, .. },
+                ) => self.edge.handle_record(now_ns, origin_ns, &body),
                 EdgeOutput::PeerMessage { body, .. } => self
                     .edge
                     .handle_control(now_ns, EdgeInput::PeerMessage { peer: RELAYS[1], body }),
@@ -88,14 +91,20 @@ fn measure_ns(work: impl FnOnce()) -> u64 {
 }
 
 fn main() {
+    [FlowClass::Alarm, FlowClass::Trip].into_iter().for_each(measure_bursts);
+}
+
+fn measure_bursts(class: FlowClass) {
     let (key_id, key) = (0, [1; 32]);
     let mut source = Side::new(
         RELAYS[0],
+        class,
         EndpointConfig::new("source", 1, false),
         KeyEvent::SendKeySelected { peer: RELAYS[1], key_id, key },
     );
     let mut sink = Side::new(
         RELAYS[1],
+        class,
         EndpointConfig::new("sink", 1, true),
         KeyEvent::ReceiveKeyAdded { peer: RELAYS[0], key_id, key },
     );
@@ -131,6 +140,6 @@ fn main() {
     let [send_ns, deliver_ns, confirm_ns] = totals_ns.map(|total_ns| total_ns / message_count);
     let receipt_bytes = sink.edge.get_status().counters.sent_receipt_bytes / message_count;
     println!(
-        "per message: send {send_ns} ns, deliver {deliver_ns} ns, confirm {confirm_ns} ns, receipt {receipt_bytes} bytes"
+        "per {class}: send {send_ns} ns, deliver {deliver_ns} ns, confirm {confirm_ns} ns, receipt {receipt_bytes} bytes"
     );
 }

@@ -94,6 +94,7 @@ impl Header {
 
 #[cfg(test)]
 mod tests {
+    use flatwire_model::envelope::compute_fragment_key;
     use proptest::prelude::*;
 
     use super::*;
@@ -104,6 +105,20 @@ mod tests {
         fn every_header_has_one_encoding(bytes: [u8; HEADER_BYTES]) {
             prop_assert_eq!(Header::decode(&bytes).encode(), bytes);
             prop_assert_eq!(FlowHint::read(&bytes), Some(Header::decode(&bytes).flow_hint));
+        }
+
+        #[test]
+        fn the_fragment_key_covers_the_fields_that_all_routes_share(bytes: [u8; HEADER_BYTES]) {
+            let describe = |bytes: &[u8; HEADER_BYTES]| {
+                let Header { flow_hint, fragment, .. } = Header::decode(bytes);
+                (flow_hint, Fragment { predecessor_distance: 0, ..fragment })
+            };
+            for bit_index in 0..HEADER_BYTES * 8 {
+                let mut other = bytes;
+                other[bit_index / 8] ^= 1 << (bit_index % 8);
+                let is_same_key = compute_fragment_key(&bytes) == compute_fragment_key(&other);
+                prop_assert_eq!(is_same_key, describe(&bytes) == describe(&other));
+            }
         }
     }
 }

@@ -24,6 +24,14 @@ pub fn compute_policed_interval_ns(message_interval_ns: u64) -> u64 {
     message_interval_ns - message_interval_ns / (1_000_000 / RATE_TOLERANCE_PPM)
 }
 
+/// Hashes the fields of a record's `body` that all routes and spare copies of one fragment share: flow
+/// hint, leg, fragment index and sequence number. Returns `None` if `body` is shorter than an envelope's header.
+pub fn compute_fragment_key(body: &[u8]) -> Option<u64> {
+    let fields = u64::from_be_bytes(*body.first_chunk()?) >> 8 & 0xf_ffff_f07f;
+    let sequence = u64::from_be_bytes(*body.get(11..)?.first_chunk()?);
+    Some(sequence ^ fields.wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(32))
+}
+
 fn count_fragments(message_bytes: usize) -> usize {
     message_bytes.div_ceil(MAX_FRAGMENT_PAYLOAD_BYTES).max(1)
 }

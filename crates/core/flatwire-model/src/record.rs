@@ -62,15 +62,30 @@ pub struct HopEntry {
     pub budget: BudgetIndex,
 }
 
-/// Where a spare copy goes. It has no path: relays flood it toward `egress`.
+/// Where a spare copy goes. It has no path: each relay chooses a link toward `egress`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CopyHeader {
     /// The relay that can open the copy.
     pub egress: RelayId,
-    /// How many more links the copy may cross, at most [`MAX_COPY_HOP_COUNT`].
-    pub hop_limit: u8,
-    /// Copies of trips precede those of other classes.
-    pub is_trip: bool,
+    /// Its rank among the copies that wait for a link.
+    pub priority: CopyPriority,
+}
+
+/// The kinds of spare copies, most urgent first. A trip has two copies, of which one is enough unless
+/// its ingress or egress has failed, so a link that is short of padding sends all first copies first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CopyPriority {
+    /// The copy that accompanies a trip's first route.
+    FirstTrip,
+    /// The copy that accompanies its second route.
+    SecondTrip,
+    /// The copy of a message of another class, or one whose egress has probably failed.
+    Other,
+}
+
+impl CopyPriority {
+    /// Every priority, in order.
+    pub const ALL: [Self; 3] = [Self::FirstTrip, Self::SecondTrip, Self::Other];
 }
 
 /// A record that originates at this relay. A path is not empty and starts with a local port.

@@ -3,16 +3,15 @@
 use arrayvec::ArrayVec;
 use flatwire_model::timing::CLOCK_DRIFT_PPM;
 use flatwire_model::{
-    BudgetIndex, CopyHeader, HOP_ENTRY_BYTES, InboundRecord, MAX_CONTROL_HOP_COUNT,
-    MAX_COPY_HOP_COUNT, MAX_HOP_COUNT, NS_PER_S, Network, OutboundRecord, PortIndex, RecordBody,
-    RelayId, Schedule,
+    BudgetIndex, HOP_ENTRY_BYTES, InboundRecord, MAX_CONTROL_HOP_COUNT, MAX_HOP_COUNT, NS_PER_S,
+    Network, OutboundRecord, PortIndex, RecordBody, RelayId, Schedule,
 };
 
 use crate::clock_filter::scale_by_ppm;
+use crate::copies::{CopyRouter, SpareCopy};
 use crate::event_queue::EventQueue;
-use crate::flood::{DistanceTable, DuplicateTable, MAX_FAN_OUT, NextHop};
 use crate::link::{Link, LinkConfig, RoutedRecord};
-use crate::queue::{CopyClass, HopTimes, RecordClass};
+use crate::queue::{HopTimes, RecordClass};
 use crate::session::PlaintextBuffer;
 use crate::wire::record::{Record, Timing};
 use crate::{ForwarderCommand, ForwarderEvent, LinkStatistics, RouteSource, Slot};
@@ -27,15 +26,21 @@ const CONTROL_EXPIRY_NS: u64 = 2 * NS_PER_S;
 
 /// The links of a relay, indexed by port. Removed links leave `None`.
 #[derive(Debug, Default)]
-struct LinkTable(Vec<Option<Box<Link>>>);
+pub(crate) struct LinkTable(Vec<Option<Box<Link>>>);
 
 impl LinkTable {
-    fn get_link(&self, port: PortIndex) -> Option<&Link> {
+    pub(crate) fn get_link(&self, port: PortIndex) -> Option<&Link> {
         self.0.get(port.to_index())?.as_deref()
     }
 
-    fn get_link_mut(&mut self, port: PortIndex) -> Option<&mut Link> {
+    pub(crate) fn get_link_mut(&mut self, port: PortIndex) -> Option<&mut Link> {
         self.0.get_mut(port.to_index())?.as_deref_mut()
+    }
+
+    pub(crate) fn iter_links_mut(&mut self) -> impl Iterator<Item = (PortIndex, &mut Link)> {
+        let entries = self.0.iter_mut().enumerate();
+        entries
+            .filter_map(|(index, link)| Some((PortIndex::from_index(index), link.as_deref_mut()?)))
     }
 
     /// Queues `record` on the first port of its path. Returns `false` if there is no such link.
@@ -72,32 +77,6 @@ impl LinkTable {
         let link = self.get_link_mut(PortIndex(*port));
         link.map(|link| link.queue.push_record(&record, class)).is_some()
     }
-
-    /// Queues a spare copy on the best links that reach its egress within its hop limit.
-    fn flood_copy(
-        &mut self,
-        distances: &DistanceTable,
-        header: CopyHeader,
-        origin_ns: u64,
-        max_age_ns: u64,
-        body: &[u8],
-    ) {
-        let CopyHeader { egress, hop_limit, is_trip } = header;
-        let header = CopyHeader { hop_limit: hop_limit.saturating_sub(1), ..header };
-        let record = Record::Copy { timing: Timing::default(), header, body };
-        let expiry_ns = origin_ns + max_age_ns;
-        let mut link_count = 0;
-        for &NextHop { port, hop_count } in distances.get_next_hops(egress) {
-            if link_count < MAX_FAN_OUT
-                && let Some(unused_hop_count) = hop_limit.checked_sub(hop_count)
-                && let Some(link) = self.get_link_mut(port)
-            {
-                let class = CopyClass { origin_ns, expiry_ns, is_trip, unused_hop_count };
-                link.queue.push_record(&record, RecordClass::Copy(class));
-                link_count += 1;
-            }
-        }
-    }
 }
 
 /// Seals, opens, schedules and forwards the cells of one relay.
@@ -105,8 +84,7 @@ impl LinkTable {
 pub struct Forwarder {
     relay: RelayId,
     links: LinkTable,
-    distances: DistanceTable,
-    recent_copies: DuplicateTable,
+    copies: CopyRouter,
     events: EventQueue,
     plaintext: Box<PlaintextBuffer>,
     /// Records up to this origin may have waited while the local clock stood still, so their age is
@@ -124,8 +102,7 @@ impl Forwarder {
         let mut forwarder = Self {
             relay,
             links: LinkTable::default(),
-            distances: DistanceTable::default(),
-            recent_copies: DuplicateTable::default(),
+            copies: CopyRouter::new(relay),
             events: EventQueue::default(),
             plaintext: Box::new([0; _]),
             clock_pause_ns: 0,
@@ -148,6 +125,7 @@ impl Forwarder {
             link.queue.reserve_memory(record_counts[0]);
             inbound_count += record_counts[1];
         }
+        self.copies.reserve_memory();
         self.events.reserve_memory(inbound_count / RESIDENT_RECORDS_PER_EVENT);
     }
 
@@ -189,24 +167,17 @@ impl Forwarder {
         };
         let (mut dropped_count, mut unroutable_count) = (0, 0);
         let route_record = |record: RoutedRecord, events: &mut EventQueue| {
-            if let RoutedRecord::Copy { header, origin_ns, max_age_ns, body } = record {
-                let is_local = header.egress == self.relay;
+            if let RoutedRecord::Copy { copy, detour } = record {
                 // A copy that looks too old is not recorded, so that it suppresses no other.
-                if origin_ns == 0
-                    || origin_ns + max_age_ns <= arrival_ns
-                    || is_local && !events.has_space_for_copy()
-                    || !self.recent_copies.insert_copy(body)
-                {
+                if copy.origin_ns == 0 || copy.expiry_ns <= arrival_ns {
                     return;
-                } else if !is_local {
-                    return self.links.flood_copy(
-                        &self.distances,
-                        header,
-                        origin_ns,
-                        max_age_ns,
-                        body,
-                    );
+                } else if copy.header.egress != self.relay {
+                    return self.copies.forward_copy(&mut self.links, arrival_ns, &copy, detour);
+                } else if !events.has_space_for_copy() || !self.copies.accept_copy(&copy) {
+                    return;
                 }
+            } else if let RoutedRecord::Guaranteed { origin_ns, path: [], body, .. } = record {
+                self.copies.record_booked_fragment(body, arrival_ns.saturating_sub(origin_ns));
             }
             match convert_to_inbound(record, arrival_ns, port) {
                 Some(inbound) => {
@@ -251,6 +222,8 @@ impl Forwarder {
         port: PortIndex,
         buffer: &mut Vec<u8>,
     ) -> Option<Slot> {
+        let prepare_ns = self.get_next_slot(port)?.prepare_ns;
+        self.copies.reroute_copies(&mut self.links, prepare_ns);
         let link = self.links.get_link_mut(port)?;
         link.queue.clock_pause_ns = self.clock_pause_ns;
         link.queue.set_known_revision(self.known_revision);
@@ -305,10 +278,14 @@ impl Forwarder {
                     RoutedRecord::Guaranteed { nominal_start_ns, origin_ns, source, path, body };
                 self.links.forward_record(now_ns, record);
             }
-            OutboundRecord::Copy { mut header, origin_ns, max_age_ns, ref body } => {
-                header.hop_limit = header.hop_limit.min(MAX_COPY_HOP_COUNT);
-                self.recent_copies.insert_copy(body);
-                self.links.flood_copy(&self.distances, header, origin_ns, max_age_ns, body);
+            OutboundRecord::Copy { header, origin_ns, max_age_ns, ref body } => {
+                let copy = SpareCopy {
+                    header,
+                    origin_ns,
+                    expiry_ns: origin_ns + max_age_ns,
+                    body: &body[..],
+                };
+                self.copies.route_copy(&mut self.links, now_ns, &copy);
             }
             OutboundRecord::Control { ref path, priority, ref body } => {
                 let path: &ArrayVec<u8, MAX_CONTROL_HOP_COUNT> =
@@ -319,7 +296,7 @@ impl Forwarder {
     }
 
     fn set_network(&mut self, now_ns: u64, network: &Network) {
-        self.distances = DistanceTable::new(network, self.relay);
+        self.copies.set_network(network);
         let directions = &network.get_relay(self.relay).ports;
         self.links.0.resize_with(directions.len(), || None);
         for (index, entry) in self.links.0.iter_mut().enumerate() {
@@ -344,7 +321,7 @@ fn convert_to_inbound(record: RoutedRecord, now_ns: u64, port: PortIndex) -> Opt
     let copy_body = |body| RecordBody::try_from(body).expect("the decoder limits the body length");
     match record {
         RoutedRecord::Guaranteed { origin_ns, path: [], body, .. }
-        | RoutedRecord::Copy { origin_ns, body, .. } => {
+        | RoutedRecord::Copy { copy: SpareCopy { origin_ns, body, .. }, .. } => {
             // Each relay measured its part of the age on a clock that may be slower than this one.
             let drift_ns = scale_by_ppm(now_ns.saturating_sub(origin_ns), 2 * CLOCK_DRIFT_PPM);
             let origin_ns = origin_ns.saturating_sub(drift_ns as u64);

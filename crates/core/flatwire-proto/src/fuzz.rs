@@ -104,6 +104,7 @@ fn create_greeting(sessions: &SessionTable) -> [u8; CELL_BYTES] {
         known_revision: 0,
         is_receiving: true,
         is_delayed: false,
+        is_interrupted: false,
         offset_ns: NS_PER_MS as i64,
         acknowledged_cell_index: 1,
     };

@@ -7,8 +7,8 @@
 
 mod api;
 mod clock_filter;
+mod copies;
 mod event_queue;
-mod flood;
 mod forwarder;
 pub mod fuzz;
 mod health;

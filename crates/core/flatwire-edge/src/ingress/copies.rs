@@ -1,10 +1,10 @@
-//! Which spare copies an ingress sends beside a flow's booked routes. The forwarders replicate them.
+//! Which spare copies an ingress sends beside a flow's booked routes. The forwarders route them.
 
 use flatwire_flow::api::Message;
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use flatwire_model::{
-    CopyHeader, FlowClass, FlowState, Grant, Leg, MAX_COPY_HOP_COUNT, OutboundRecord, RelayId,
-    Route, assess_leg,
+    CopyHeader, CopyPriority, FlowClass, FlowState, Grant, Leg, OutboundRecord, RelayId, Route,
+    assess_leg,
 };
 use smallvec::SmallVec;
 
@@ -13,13 +13,6 @@ use super::summary::GrantSummary;
 use crate::EdgeOutput;
 use crate::context::Context;
 use crate::keys::RecordKind;
-
-/// How many hops a copy may take beyond the longest booked path of its leg.
-const DETOUR_HOP_COUNT: usize = 2;
-/// A longer path meets more stalls, so it gets one more hop for this many.
-const HOPS_PER_EXTRA_HOP: usize = 8;
-/// The way around a double failure is not much shorter for a flow between neighbors.
-const MIN_HOP_LIMIT: usize = 6;
 
 /// One spare copy of each message of a flow.
 pub(super) struct SpareCopy {
@@ -46,20 +39,21 @@ pub(super) fn select_copies(context: &Context, grant: &Grant, state: FlowState) 
         if !is_trip && is_protected() {
             continue;
         }
-        let local_routes = leg.routes.iter().filter(|route| route.ingress == context.relay);
-        let mut local_routes: SmallVec<[_; 2]> = local_routes.collect();
-        local_routes.sort_by_key(|route| !is_up(route));
-        let egresses = local_routes.iter().filter_map(|route| select_egress(context, leg, route));
-        let mut egresses: SmallVec<[_; 2]> = egresses.take(if is_trip { 2 } else { 1 }).collect();
-        egresses.dedup();
-        let paths = leg.routes.iter().flat_map(|route| &route.paths);
-        let hop_count = paths.map(|path| path.hops.len()).max().unwrap_or(0);
-        let hop_limit = hop_count + DETOUR_HOP_COUNT + hop_count / HOPS_PER_EXTRA_HOP;
-        let hop_limit = hop_limit.clamp(MIN_HOP_LIMIT, MAX_COPY_HOP_COUNT.into()) as u8;
-        copies.extend(egresses.into_iter().map(|egress| SpareCopy {
-            leg_index,
-            header: CopyHeader { egress, hop_limit, is_trip },
-        }));
+        let routes = leg.routes.iter().enumerate();
+        let mut local_routes: SmallVec<[_; 2]> =
+            routes.filter(|(_, route)| route.ingress == context.relay).collect();
+        local_routes.sort_by_key(|(_, route)| !is_up(route));
+        let headers = local_routes.iter().filter_map(|&(route_index, route)| {
+            let priority = match route_index {
+                _ if !is_trip => CopyPriority::Other,
+                0 => CopyPriority::FirstTrip,
+                _ => CopyPriority::SecondTrip,
+            };
+            Some(CopyHeader { egress: select_egress(context, leg, route)?, priority })
+        });
+        let mut headers: SmallVec<[_; 2]> = headers.take(if is_trip { 2 } else { 1 }).collect();
+        headers.dedup_by_key(|header| header.egress);
+        copies.extend(headers.into_iter().map(|header| SpareCopy { leg_index, header }));
     }
     copies
 }

@@ -1,5 +1,6 @@
 //! Both directions of one link, as one of its relays sees them.
 
+mod blockage;
 mod config;
 mod keys;
 mod peer;
@@ -29,6 +30,8 @@ pub(crate) struct Link {
     pub sessions: SessionTable,
     /// Records up to this origin may have waited through a pause of the local clock.
     pub clock_pause_ns: u64,
+    /// Whether spare copies avoid the link.
+    pub is_blocked: bool,
     port: PortIndex,
     config: LinkConfig,
     handshake: HandshakeState,
@@ -38,6 +41,8 @@ pub(crate) struct Link {
     /// `None` until the first cell from the neighbor's present run.
     peer: Option<Peer>,
     last_fill_ns: u64,
+    /// The end of this relay's latest stall.
+    resume_ns: u64,
 }
 
 impl Link {
@@ -48,6 +53,7 @@ impl Link {
             statistics: LinkStatistics::default(),
             sessions: SessionTable::new(),
             clock_pause_ns: 0,
+            is_blocked: false,
             port,
             config,
             handshake: HandshakeState::default(),
@@ -56,6 +62,7 @@ impl Link {
             peer_boot_id: None,
             peer: None,
             last_fill_ns: now_ns,
+            resume_ns: now_ns,
         }
     }
 

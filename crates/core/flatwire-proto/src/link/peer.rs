@@ -27,6 +27,11 @@ pub(crate) struct Peer {
     /// The schedule on which the neighbor really sends.
     pub schedule: Schedule,
     pub next_cell_index: u64,
+    pub last_arrival_ns: u64,
+    /// The neighbor's next cell is overdue.
+    pub is_inbound_interrupted: bool,
+    /// The neighbor's latest status says that this relay's next cell is overdue.
+    pub is_outbound_interrupted: bool,
     pub filter: ClockFilter,
     /// The neighbor's latest status says that it receives this relay's cells.
     pub is_receiving: bool,
@@ -54,6 +59,9 @@ impl Peer {
             timeline,
             schedule: Schedule { cell_bytes: 0, period_us: 0, cells_per_slot: 0 },
             next_cell_index,
+            last_arrival_ns: 0,
+            is_inbound_interrupted: false,
+            is_outbound_interrupted: false,
             filter,
             is_receiving: false,
             is_delayed: false,
@@ -106,6 +114,7 @@ impl Peer {
         self.stated_revision.add_statement(status.known_revision, peer_time_ns);
         self.is_receiving = status.is_receiving;
         self.is_delayed = status.is_delayed;
+        self.is_outbound_interrupted = status.is_interrupted;
         if status.is_receiving {
             self.acknowledged_cell_index = Some(status.acknowledged_cell_index);
         }
@@ -134,6 +143,7 @@ impl Peer {
         let status = Status {
             is_receiving,
             is_delayed: is_receiving && health.is_delayed(),
+            is_interrupted: self.is_inbound_interrupted,
             offset_ns: self.filter.compute_report_ns(now_ns),
             acknowledged_cell_index: self
                 .requests
@@ -147,6 +157,7 @@ impl Peer {
                 || status.acknowledged_cell_index
                     >= sent.acknowledged_cell_index + STATUS_INTERVAL_CELLS
                 || (sent.is_receiving, sent.is_delayed) != (status.is_receiving, status.is_delayed)
+                || sent.is_interrupted != status.is_interrupted
                 || sent.known_revision != status.known_revision
                 || sent.offset_ns.abs_diff(status.offset_ns) > FILTER_ERROR_NS
         });

@@ -1,19 +1,20 @@
 //! The receive path of a link.
 
 use flatwire_model::timing::PAUSE_BACKLOG_NS;
-use flatwire_model::{ControlPriority, CopyHeader, Schedule};
+use flatwire_model::{ControlPriority, Schedule};
 
 use super::Link;
 use super::peer::Peer;
 use crate::RouteSource;
 use crate::clock_filter::ClockFilter;
+use crate::copies::SpareCopy;
 use crate::event_queue::EventQueue;
 use crate::reassembly::Reassembler;
 use crate::session::{OpenedCell, PlaintextBuffer};
 use crate::wire::Malformed;
 use crate::wire::cell::{read_segment, read_send_delay_ns};
 use crate::wire::link_message::LinkMessage;
-use crate::wire::record::{OUTDATED_SLACK_NS, Record};
+use crate::wire::record::{Detour, OUTDATED_SLACK_NS, Record};
 use crate::wire::timeline::Timeline;
 
 /// A gap counts toward the loss rate with at most this many slots: an outage is not a lossy link.
@@ -30,10 +31,8 @@ pub(crate) enum RoutedRecord<'a> {
         body: &'a [u8],
     },
     Copy {
-        header: CopyHeader,
-        origin_ns: u64,
-        max_age_ns: u64,
-        body: &'a [u8],
+        copy: SpareCopy<&'a [u8]>,
+        detour: Option<Detour>,
     },
     Control {
         priority: ControlPriority,
@@ -128,6 +127,7 @@ impl Link {
             self.reassemblers.iter_mut().for_each(Reassembler::discard_partial);
         }
         peer.next_cell_index = cell_index + 1;
+        peer.last_arrival_ns = arrival_ns;
         self.statistics.received_cells += 1;
         self.statistics.lost_cells = self.statistics.lost_cells.saturating_add(lost_count);
         let counted_count = lost_count.min(MAX_LOSS_SLOTS_PER_GAP * u64::from(cells_per_slot));
@@ -169,14 +169,12 @@ impl Link {
                         events,
                     );
                 }
-                Record::Copy { timing, header, body } => {
+                Record::Copy { timing, header, detour, body } => {
                     self.statistics.received_copies += 1;
                     let origin_ns = peer.compute_origin_ns(timing, start_ns);
-                    let max_age_ns = timing.slack_ns.max(0) as u64;
-                    route_record(
-                        RoutedRecord::Copy { header, origin_ns, max_age_ns, body },
-                        events,
-                    );
+                    let expiry_ns = origin_ns + timing.slack_ns.max(0) as u64;
+                    let copy = SpareCopy { header, origin_ns, expiry_ns, body };
+                    route_record(RoutedRecord::Copy { copy, detour }, events);
                 }
                 Record::Control { priority, path, body } => {
                     route_record(RoutedRecord::Control { priority, path, body }, events);

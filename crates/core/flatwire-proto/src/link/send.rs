@@ -66,6 +66,9 @@ impl Link {
         let elapsed_ns = now_ns.saturating_sub(std::mem::replace(&mut self.last_fill_ns, now_ns));
         let limit_ns = self.config.schedule.period_ns() + SEND_JITTER_NS;
         self.health.advance_time(elapsed_ns.min(limit_ns));
+        if elapsed_ns > limit_ns {
+            self.resume_ns = now_ns;
+        }
         let served_until_ns = now_ns.saturating_sub(SEND_JITTER_NS);
         if served_until_ns > self.clock.next_slot().slot_time_ns && elapsed_ns > limit_ns {
             self.queue.demote_records(served_until_ns);

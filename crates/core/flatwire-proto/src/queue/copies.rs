@@ -1,9 +1,9 @@
 //! The spare copies that wait for one link, and the limits of the work that they cause.
 
-use flatwire_model::{MAX_COPY_HOP_COUNT, Schedule};
+use flatwire_model::{CopyPriority, Schedule};
 
 use super::deadline::DeadlineQueue;
-use super::pool::{CopyClass, RecordHandle, RecordPool};
+use super::pool::{CopyClass, RecordHandle, RecordPool, StoredRecord};
 
 /// Most queued copies. Those of other classes than trips get only the first half.
 const COPY_LIMIT: usize = 512;
@@ -12,12 +12,15 @@ const MAX_COPIES_PER_CELL: usize = 8;
 /// A key has the copy's rank above this many bits of its expiry time.
 const EXPIRY_BITS: u32 = 56;
 
-/// Trips go first, then the copies with the shortest detour, then those that expire first.
+/// Trips go first, then the copies with the fewest extra hops, then the first copies, then those that
+/// expire first.
 #[derive(Debug, Default)]
 pub(crate) struct CopyQueue {
     queue: DeadlineQueue<COPY_LIMIT>,
     /// How many more copies the current slot may remove.
     slot_quota: usize,
+    /// The size of the copies of trips.
+    pub trip_bytes: usize,
 }
 
 impl CopyQueue {
@@ -36,17 +39,34 @@ impl CopyQueue {
     }
 
     /// Returns `false` if the queue is full for the copy's class.
-    pub(crate) fn push_record(&mut self, handle: RecordHandle, class: CopyClass) -> bool {
-        let detour_rank = MAX_COPY_HOP_COUNT - class.unused_hop_count;
-        let rank = u64::from(!class.is_trip) << 7 | u64::from(detour_rank);
+    pub(crate) fn push_record(
+        &mut self,
+        handle: RecordHandle,
+        class: CopyClass,
+        pool: &RecordPool,
+    ) -> bool {
+        let is_trip = class.priority != CopyPriority::Other;
+        let rank = u64::from(!is_trip) << 7
+            | u64::from(class.extra_hop_count) << 2
+            | class.priority as u64;
         let key = rank << EXPIRY_BITS | class.expiry_ns >> (u64::BITS - EXPIRY_BITS);
-        (class.is_trip || self.record_count() < COPY_LIMIT / 2)
-            && self.queue.push_record(key, 0, handle)
+        let is_queued = (is_trip || self.record_count() < COPY_LIMIT / 2)
+            && self.queue.push_record(key, 0, handle);
+        if is_queued {
+            self.trip_bytes += count_trip_bytes(&pool[handle]);
+        }
+        is_queued
     }
 
     /// Removes the first copy, unless the slot's quota is used up.
     pub(crate) fn pop_record(&mut self, pool: &RecordPool) -> Option<RecordHandle> {
         self.slot_quota = self.slot_quota.checked_sub(1)?;
-        self.queue.pop_record(pool)
+        let handle = self.queue.pop_record(pool)?;
+        self.trip_bytes -= count_trip_bytes(&pool[handle]);
+        Some(handle)
     }
+}
+
+fn count_trip_bytes(record: &StoredRecord) -> usize {
+    if record.class.is_trip_copy() { record.bytes.len() } else { 0 }
 }

@@ -15,10 +15,14 @@ pub(crate) use pool::{CopyClass, HopTimes, RecordClass};
 use pool::{RecordHandle, RecordPool};
 use scheduler::Scheduler;
 
-use crate::wire::cell::{CellWriter, Stream};
+use crate::wire::cell::{CellWriter, SEGMENT_HEADER_BYTES, Stream};
 use crate::wire::link_message::LinkMessage;
 use crate::wire::record::{OUTDATED_SLACK_NS, Record, Timing};
 use crate::{LinkStatistics, RouteSource, Slot};
+
+/// How much of a cell's unreserved space the copies of trips get before control records. The repairs after
+/// a failure would otherwise take all of it, just when trips depend on their copies.
+const TRIP_COPY_PERCENT: usize = 75;
 
 /// A record that continues in the next segment of its stream.
 #[derive(Debug)]
@@ -76,6 +80,10 @@ impl SendQueue {
         self.scheduler.has_link_message()
     }
 
+    pub(crate) fn count_records(&self, stream: Stream) -> usize {
+        self.scheduler.count_records(stream)
+    }
+
     pub(crate) fn is_idle(&self, stream: Stream) -> bool {
         self.transmissions[stream as usize].is_none() && self.scheduler.count_records(stream) == 0
     }
@@ -130,8 +138,8 @@ impl SendQueue {
         self.control_quota_bytes = self.control_quota_bytes.saturating_sub(byte_count);
     }
 
-    /// Fills a cell with the control share, guaranteed records and then spare traffic. Copies come
-    /// last, so they replace only padding.
+    /// Fills a cell with the control share, guaranteed records and then spare traffic. Copies of
+    /// trips share the rest with further control records, and other copies replace only padding.
     pub(crate) fn fill_cell(
         &mut self,
         writer: &mut CellWriter,
@@ -144,11 +152,26 @@ impl SendQueue {
         if !is_control_only {
             self.write_segment(writer, Stream::Guaranteed, cell_index, usize::MAX);
             self.write_segment(writer, Stream::Spare, cell_index, usize::MAX);
+            let share_bytes = writer.get_segment_buffer(usize::MAX).len() * TRIP_COPY_PERCENT / 100;
+            let limit_bytes = self.count_trip_copy_bytes().min(share_bytes);
+            self.write_segment(writer, Stream::Copy, cell_index, limit_bytes);
         }
         self.write_segment(writer, Stream::Control, cell_index, usize::MAX);
         if !is_control_only {
             self.write_segment(writer, Stream::Copy, cell_index, usize::MAX);
         }
+    }
+
+    /// Returns the segment size that completes the copies of trips.
+    fn count_trip_copy_bytes(&self) -> usize {
+        let queued_bytes = self.scheduler.count_trip_copy_bytes();
+        let started_bytes =
+            self.transmissions[Stream::Copy as usize].as_ref().map_or(0, |started| {
+                let record = &self.pool[started.handle];
+                let is_needed = queued_bytes > 0 || record.class.is_trip_copy();
+                if is_needed { record.bytes.len() - started.sent_bytes } else { 0 }
+            });
+        SEGMENT_HEADER_BYTES + started_bytes + queued_bytes
     }
 
     /// Writes a segment of at most `limit_bytes`, header included, and returns its size.

@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use flatwire_model::ControlPriority;
+use flatwire_model::{ControlPriority, CopyPriority};
 
 use crate::RouteSource;
 use crate::wire::record::{Record, RecordBytes};
@@ -26,9 +26,10 @@ pub(crate) struct HopTimes {
 pub(crate) struct CopyClass {
     pub origin_ns: u64,
     pub expiry_ns: u64,
-    pub is_trip: bool,
-    /// The hop limit less the length of the shortest path through this link.
-    pub unused_hop_count: u8,
+    pub priority: CopyPriority,
+    /// By how much a detour over this link at least exceeds the blocked path, or 0 if the link ends
+    /// the detour or there is none.
+    pub extra_hop_count: u8,
 }
 
 /// How a record is scheduled.
@@ -42,6 +43,12 @@ pub(crate) enum RecordClass {
     },
     #[default]
     Link,
+}
+
+impl RecordClass {
+    pub(crate) fn is_trip_copy(&self) -> bool {
+        matches!(self, Self::Copy(copy) if copy.priority != CopyPriority::Other)
+    }
 }
 
 /// Aligned to a cache line, so that a short record touches as few lines as possible.

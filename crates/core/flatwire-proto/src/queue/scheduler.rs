@@ -51,6 +51,10 @@ impl Scheduler {
         }
     }
 
+    pub(crate) fn count_trip_copy_bytes(&self) -> usize {
+        self.copies.trip_bytes
+    }
+
     pub(crate) fn has_link_message(&self) -> bool {
         self.control.has_link_message()
     }
@@ -94,7 +98,7 @@ impl Scheduler {
             RecordClass::Control { priority, .. } => {
                 self.control.push_record(handle, Some(priority), is_retransmission)
             }
-            RecordClass::Copy(class) => self.copies.push_record(handle, class),
+            RecordClass::Copy(class) => self.copies.push_record(handle, class, pool),
             RecordClass::Link => self.control.push_record(handle, None, is_retransmission),
         };
         if !is_queued {

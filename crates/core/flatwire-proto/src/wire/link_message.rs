@@ -12,6 +12,7 @@ const TYPE_RETRANSMIT: u8 = 1;
 const TYPE_HANDSHAKE: u8 = 2;
 const FLAG_RECEIVING: u8 = 1;
 const FLAG_DELAYED: u8 = 2;
+const FLAG_INTERRUPTED: u8 = 4;
 
 /// What a relay knows about the cells that it receives from the neighbor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +21,8 @@ pub(crate) struct Status {
     pub is_receiving: bool,
     /// The cells exceed the latency limit.
     pub is_delayed: bool,
+    /// The next cell is overdue.
+    pub is_interrupted: bool,
     /// The filtered minimum of arrival time less send time, each on its own relay's clock.
     pub offset_ns: i64,
     /// No cell below this index will be requested again.
@@ -42,7 +45,8 @@ impl LinkMessage {
         match self {
             Self::Status(status) => {
                 let flags = (u8::from(status.is_receiving) * FLAG_RECEIVING)
-                    | (u8::from(status.is_delayed) * FLAG_DELAYED);
+                    | (u8::from(status.is_delayed) * FLAG_DELAYED)
+                    | (u8::from(status.is_interrupted) * FLAG_INTERRUPTED);
                 output.extend([TYPE_STATUS, flags]);
                 output.extend(status.offset_ns.to_be_bytes());
                 output.extend(status.acknowledged_cell_index.to_be_bytes());
@@ -69,7 +73,7 @@ impl LinkMessage {
             [TYPE_STATUS] => {
                 let [flags] = read_array(input)?;
                 let offset_ns = i64::from_be_bytes(read_array(input)?);
-                if flags > FLAG_RECEIVING | FLAG_DELAYED
+                if flags > FLAG_RECEIVING | FLAG_DELAYED | FLAG_INTERRUPTED
                     || offset_ns.unsigned_abs() > MAX_WIRE_VALUE
                 {
                     return Err(Malformed);
@@ -78,6 +82,7 @@ impl LinkMessage {
                 Self::Status(Status {
                     is_receiving: flags & FLAG_RECEIVING != 0,
                     is_delayed: flags & FLAG_DELAYED != 0,
+                    is_interrupted: flags & FLAG_INTERRUPTED != 0,
                     offset_ns,
                     acknowledged_cell_index,
                     known_revision: u32::from_be_bytes(read_array(input)?),

@@ -3,8 +3,8 @@
 use arrayvec::ArrayVec;
 use flatwire_model::timing::{MAX_BOUND_NS, SLACK_QUANTUM_NS};
 use flatwire_model::{
-    ControlPriority, CopyHeader, HOP_ENTRY_BYTES, MAX_HOP_COUNT, MAX_RECORD_BODY_BYTES,
-    MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RelayId,
+    ControlPriority, CopyHeader, CopyPriority, HOP_ENTRY_BYTES, MAX_HOP_COUNT,
+    MAX_RECORD_BODY_BYTES, MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RelayId,
 };
 
 use super::{Malformed, read_array};
@@ -15,9 +15,9 @@ const KIND_GUARANTEED: usize = 0;
 const KIND_CONTROL: usize = 1;
 const KIND_LINK: usize = 2;
 const KIND_COPY: usize = 3;
-/// The times, then the trip flag and the egress.
-const COPY_HEADER_BYTES: usize = TIMING_BYTES + 2;
-const TRIP_FLAG: u16 = 1 << 15;
+/// The times, the priority and the egress, and the distance at which a detour started.
+const COPY_HEADER_BYTES: usize = TIMING_BYTES + 3;
+const EGRESS_BITS: u32 = 14;
 /// In the hop count of a guaranteed record: its route comes from a stored circuit table.
 const STORED_FLAG: usize = 16;
 const TIME_FIELD_BITS: u32 = 20;
@@ -70,14 +70,23 @@ impl Timing {
     }
 }
 
+/// The state of a spare copy that is flooded around a blocked link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Detour {
+    /// The hops from the relay that started the detour to the egress. A nearer relay ends it.
+    pub start_distance: u8,
+    /// How many more links the copy may cross.
+    pub hop_limit: u8,
+}
+
 /// A view of a record. `path` holds the hops after the link that carries the record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Record<'a> {
     /// `path` is a sequence of (port, budget index) pairs. `is_stored` is set if the ingress has
     /// the route from its stored circuit table.
     Guaranteed { timing: Timing, is_stored: bool, path: &'a [u8], body: &'a [u8] },
-    /// `header.hop_limit` excludes the link that carries the record.
-    Copy { timing: Timing, header: CopyHeader, body: &'a [u8] },
+    /// The hop limit of `detour` excludes the link that carries the record.
+    Copy { timing: Timing, header: CopyHeader, detour: Option<Detour>, body: &'a [u8] },
     /// `path` is a sequence of ports.
     Control { priority: ControlPriority, path: &'a [u8], body: &'a [u8] },
     /// An encoded [`LinkMessage`](super::link_message::LinkMessage).
@@ -121,9 +130,15 @@ impl<'a> Record<'a> {
             KIND_COPY => {
                 let timing = Timing::decode(read_array(&mut header)?);
                 let target = u16::from_be_bytes(read_array(&mut header)?);
-                let (egress, is_trip) = (RelayId(target & !TRIP_FLAG), target & TRIP_FLAG != 0);
-                let header = CopyHeader { egress, hop_limit: hop_count as u8, is_trip };
-                Self::Copy { timing, header, body }
+                let egress = RelayId(target & ((1 << EGRESS_BITS) - 1));
+                let priority =
+                    *CopyPriority::ALL.get(usize::from(target >> EGRESS_BITS)).ok_or(Malformed)?;
+                let detour = match (header[0], hop_count as u8) {
+                    (0, 0) => None,
+                    (0, _) => return Err(Malformed),
+                    (start_distance, hop_limit) => Some(Detour { start_distance, hop_limit }),
+                };
+                Self::Copy { timing, header: CopyHeader { egress, priority }, detour, body }
             }
             _ => Self::Link { body },
         }))
@@ -141,10 +156,13 @@ impl<'a> Record<'a> {
             Self::Control { priority, path, body } => {
                 append_parts(output, (KIND_CONTROL, path.len()), [priority as u8], path, body);
             }
-            Self::Copy { timing, header, body } => {
-                let target = header.egress.0 | if header.is_trip { TRIP_FLAG } else { 0 };
-                let kind = (KIND_COPY, header.hop_limit.into());
-                append_parts(output, kind, timing.encode(), &target.to_be_bytes(), body);
+            Self::Copy { timing, header, detour, body } => {
+                let target = header.egress.0 | (header.priority as u16) << EGRESS_BITS;
+                let [high, low] = target.to_be_bytes();
+                let (start_distance, hop_limit) =
+                    detour.map_or((0, 0), |detour| (detour.start_distance, detour.hop_limit));
+                let kind = (KIND_COPY, hop_limit.into());
+                append_parts(output, kind, timing.encode(), &[high, low, start_distance], body);
             }
             Self::Link { body } => append_parts(output, (KIND_LINK, 0), [], &[], body),
         }

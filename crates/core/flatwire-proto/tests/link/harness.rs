@@ -32,6 +32,14 @@ pub(crate) fn create_line(relay_count: usize, schedule: Schedule, capacity_bps: 
     network
 }
 
+#[expect(clippy::disallowed_methods, reason = "no test depends on the result")]
+fn add_real_time<T>(total_ns: &mut u64, work: impl FnOnce() -> T) -> T {
+    let start = std::time::Instant::now();
+    let result = work();
+    *total_ns += start.elapsed().as_nanos() as u64;
+    result
+}
+
 /// The real behavior of one link direction.
 #[derive(Clone, Default)]
 pub(crate) struct Channel {
@@ -65,6 +73,8 @@ pub(crate) struct Node {
     pub deliveries: Vec<Delivery>,
     pub control_records: Vec<(ControlPriority, RecordBody)>,
     pub state_changes: Vec<(u64, LinkState)>,
+    /// The real time spent in `handle_cell` and in `fill_slot`, for `examples/copy_cost.rs`.
+    pub busy_ns: [u64; 2],
 }
 
 impl Node {
@@ -83,6 +93,8 @@ pub(crate) struct Harness {
     pub network: Arc<Network>,
     pub nodes: Vec<Node>,
     pub now_ns: u64,
+    /// Whether a delivered body must be that of `create_body`.
+    pub verifies_bodies: bool,
     channels: BTreeMap<(usize, usize), Channel>,
     /// Keyed by arrival time and sequence number.
     in_flight: BTreeMap<(u64, u64), (usize, PortIndex, Vec<u8>)>,
@@ -96,6 +108,7 @@ impl Harness {
             network: Arc::new(network),
             nodes: Vec::new(),
             now_ns: 0,
+            verifies_bodies: true,
             channels: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             sequence: 0,
@@ -190,6 +203,13 @@ impl Harness {
         header.chain(std::iter::repeat(tag as u8)).take(body_bytes).collect()
     }
 
+    /// Sends a spare copy from relay 0.
+    pub(crate) fn send_copy(&mut self, header: CopyHeader, max_age_ms: u64, body: RecordBody) {
+        let origin_ns = self.nodes[0].to_local_ns(self.now_ns);
+        let record = OutboundRecord::Copy { header, origin_ns, max_age_ns: max_age_ms * MS, body };
+        self.nodes[0].forwarder.handle_command(origin_ns, ForwarderCommand::Send(record));
+    }
+
     pub(crate) fn send_control(
         &mut self,
         relays: &[usize],
@@ -269,6 +289,7 @@ impl Harness {
             deliveries: Vec::new(),
             control_records: Vec::new(),
             state_changes: Vec::new(),
+            busy_ns: [0; 2],
         }
     }
 
@@ -289,7 +310,8 @@ impl Harness {
             self.in_flight.insert((node.paused_until_ns, sequence), (relay, port, cell));
             return;
         }
-        node.forwarder.handle_cell(node.to_local_ns(self.now_ns), port, &cell);
+        let now_ns = node.to_local_ns(self.now_ns);
+        add_real_time(&mut node.busy_ns[0], || node.forwarder.handle_cell(now_ns, port, &cell));
         // Like the pacer, the harness reads all waiting cells before it takes the events.
         let mut waiting = self.in_flight.range(..(self.now_ns + 1, 0));
         if !waiting.any(|(_, (receiver, ..))| *receiver == relay) {
@@ -305,9 +327,8 @@ impl Harness {
         let Some(slot) = node.forwarder.get_next_slot(port).filter(is_due) else { return };
         let masking_ns = self.rng.random_range(0..(slot.schedule.period_ns() / 4).min(MS / 4));
         let release_ns = now_ns.max(slot.slot_time_ns + node.lateness_ns) + masking_ns;
-        let Some(slot) = node.forwarder.fill_slot(release_ns, port, &mut cells) else {
-            return;
-        };
+        let fill_slot = || node.forwarder.fill_slot(release_ns, port, &mut cells);
+        let Some(slot) = add_real_time(&mut node.busy_ns[1], fill_slot) else { return };
         let send_ns = node.to_global_ns(slot.release_ns);
         let direction = self.network.relays[relay].ports[port.to_index()];
         let (link, receiver) =
@@ -348,7 +369,9 @@ impl Harness {
                         [0, 1].map(|index| u64::from_be_bytes(body.as_chunks().0[index]));
                     let (true_age_ns, reported_age_ns) =
                         (self.now_ns - sent_ns, local_ns - origin_ns);
-                    assert!(body[16..].iter().all(|byte| *byte == tag as u8));
+                    assert!(
+                        !self.verifies_bodies || body[16..].iter().all(|byte| *byte == tag as u8)
+                    );
                     assert!(
                         reported_age_ns >= true_age_ns,
                         "age {reported_age_ns} < {true_age_ns}"

@@ -1,6 +1,6 @@
 //! Simultaneous failures of one element of each route of a trip flow, on a generated grid.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flatwire_admission::{compute_delay_limit_ns, compute_hop_uncertainty_ns};
@@ -24,11 +24,9 @@ const TRIAL_NS: u64 = 2_500 * MS;
 const FAILURE_OFFSET_NS: u64 = 1_050 * MS;
 const TRIP_OFFSETS_NS: std::ops::Range<u64> = 1_000 * MS..1_400 * MS;
 const RECOVERY_OFFSET_NS: u64 = 1_800 * MS;
-/// The mean interval between the trips of one generated flow in a storm.
-const STORM_INTERVAL_MS: u64 = 100;
 const TRIALS_PER_RUN: u64 = 8;
 
-/// Generates a grid with its planned schedules, in which only trips are sent, at a storm's rate.
+/// Generates a grid with its planned schedules, in which only trips are sent, at their peak rate.
 fn create_scenario(relay_count: usize, seed: u64) -> Scenario {
     let options =
         GenerateOptions { relay_count, seed, setups_per_second: Some(0), ..Default::default() };
@@ -39,7 +37,7 @@ fn create_scenario(relay_count: usize, seed: u64) -> Scenario {
     scenario.faults.clear();
     scenario.messages.clear();
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let min_interval_ns = read_parameter("FLATWIRE_TRIP_INTERVAL_MS", STORM_INTERVAL_MS) * MS;
+    let min_interval_ns = read_parameter("FLATWIRE_TRIP_INTERVAL_MS", 0) * MS;
     for (flow_index, flow) in (0..).zip(&scenario.flows) {
         let (interval_ns, size_bytes) =
             (flow.spec.message_interval_ns.max(min_interval_ns), flow.spec.max_message_bytes);
@@ -141,7 +139,7 @@ fn count_failed_trials(scenario: &Arc<Scenario>, options: SimulationOptions) -> 
     print_summary(&result);
     assert_eq!(result.list_failures(), [], "seed {}", options.seed);
 
-    let (mut undelivered, mut failed_trials) = (BTreeMap::new(), BTreeSet::new());
+    let (mut undelivered, mut failed_trials) = (BTreeMap::new(), BTreeMap::new());
     for observation in &result.observations {
         match observation.kind {
             ObservationKind::Offered { message_index, sequence, .. } => {
@@ -159,18 +157,20 @@ fn count_failed_trials(scenario: &Arc<Scenario>, options: SimulationOptions) -> 
         let (trial, flow) =
             (message.time_ns / TRIAL_NS, &scenario.flows[message.flow_index as usize]);
         let (failures, grants) = &trials[trial as usize];
-        if grants.iter().any(|grant| grant.name == flow.name) && failed_trials.insert(trial) {
-            println!(
-                "seed {}: {failures:?} cost {} a trip at {} ns",
-                options.seed, flow.name, message.time_ns
-            );
+        if grants.iter().any(|grant| grant.name == flow.name) {
+            let offset_ns = (message.time_ns % TRIAL_NS) as i64 - FAILURE_OFFSET_NS as i64;
+            let trips: &mut Vec<_> = failed_trials.entry((trial, failures)).or_default();
+            trips.push(format!("{} at {} ms", flow.name, offset_ns / MS as i64));
         }
+    }
+    for ((trial, failures), trips) in failed_trials.iter().filter(|_| !options.no_spare_copies) {
+        println!("seed {}, trial {trial}: {failures:?} cost {}", options.seed, trips.join(", "));
     }
     failed_trials.len()
 }
 
-/// `FLATWIRE_RELAY_COUNT` and `FLATWIRE_RUN_COUNT` set the size. With `FLATWIRE_TRIP_INTERVAL_MS=0`, every
-/// flow sends at its peak rate, which exceeds the padding of some links.
+/// `FLATWIRE_RELAY_COUNT` and `FLATWIRE_RUN_COUNT` set the size. `FLATWIRE_TRIP_INTERVAL_MS=100` lowers
+/// the load from every flow's peak rate to that of a storm.
 #[test]
 #[ignore = "slow; .ci/suites/simulation.sh runs it"]
 fn double_failures_that_leave_an_admissible_path_cost_no_trip() {

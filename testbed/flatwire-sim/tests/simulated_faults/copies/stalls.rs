@@ -22,9 +22,9 @@ const STALL_COUNTS: [u32; 5] = [7_817, 2_900, 302, 52, 3];
 const MEASURED_HOST_SECONDS: f64 = 27.0 * 45.0;
 
 /// Creates 9 sites of 3 relays, and 12 trip flows between dual-homed endpoints of the end sites.
-fn create_ladder() -> Scenario {
+fn create_ladder(duration_s: f64) -> Scenario {
     let mut grid = Grid { scenario: Scenario::default(), options: SimulationOptions::default() };
-    grid.scenario.manifest.duration_s = DURATION_S;
+    grid.scenario.manifest.duration_s = duration_s;
     let network = &mut grid.scenario.network;
     network.policy = Policy::allow_all();
     let schedules = [Schedule { cell_bytes: 1_024, period_us: 1_000, cells_per_slot: 1 }; 2];
@@ -77,11 +77,15 @@ fn add_stalls(scenario: &mut Scenario, duration_factor: f64, seed: u64) {
     scenario.faults.sort_by_key(|fault| fault.time_ns);
 }
 
-/// Returns the results without and with copies.
 fn simulate_ladder(duration_factor: f64, loss_rate: f64) -> [SimulationResult; 2] {
-    let (mut scenario, seed) = (create_ladder(), read_parameter("FLATWIRE_SEED", 0));
+    let (mut scenario, seed) = (create_ladder(DURATION_S), read_parameter("FLATWIRE_SEED", 0));
     add_stalls(&mut scenario, duration_factor, seed);
     scenario.loss_rates = vec![loss_rate; scenario.network.links.len()];
+    compare_copies(scenario, seed)
+}
+
+/// Returns the results without and with copies.
+fn compare_copies(scenario: Scenario, seed: u64) -> [SimulationResult; 2] {
     let scenario = Arc::new(scenario);
     let simulate = |no_spare_copies| {
         let options = SimulationOptions { seed, no_spare_copies, ..SimulationOptions::default() };
@@ -105,4 +109,31 @@ fn copies_miss_a_tenth_of_the_trips_that_two_routes_miss() {
         simulate_ladder(duration_factor, 0.01).map(|result| result.history.get_class("trip"));
     assert!(booked.missed_count >= 100 && copied.missed_count * 10 <= booked.missed_count);
     assert!(copied.latency.p99_ns < booked.latency.p99_ns);
+}
+
+/// Stalls of 20 ms to 1.3 s, one at a time, of which half hit a home of the senders or receivers. Those over
+/// 100 ms take the relay's links out of service, and the next stall may precede their return and the repair.
+#[test]
+#[ignore = "slow; .ci/suites/simulation.sh runs it"]
+fn stall_of_one_relay_costs_no_trip() {
+    let seed = read_parameter("FLATWIRE_SEED", 0);
+    let mut scenario = create_ladder(read_parameter("FLATWIRE_DURATION_S", 10) as f64);
+    let (mut random, mut time_ns) = (ChaCha8Rng::seed_from_u64(seed), NS_PER_S);
+    while time_ns < scenario.manifest.duration_ns() {
+        let sites = [0, SITE_COUNT - 1, random.random_range(1..SITE_COUNT - 1)];
+        let site = sites[random.random_range(0..4).min(2)];
+        let relay = RelayId::from_index(site * PLANE_COUNT + random.random_range(0..PLANE_COUNT));
+        let duration_ms = 20.0 * random.random_range(0.0..6.0_f64).exp2();
+        scenario
+            .faults
+            .push(Fault { time_ns, action: FaultAction::PauseRelayMs(relay, duration_ms) });
+        // A trip that was in flight at the end of one stall has arrived before the next.
+        time_ns += (duration_ms as u64 + random.random_range(40..200)) * MS;
+    }
+    println!("{} stalls", scenario.faults.len());
+    for result in compare_copies(scenario, seed) {
+        let trips = result.history.get_class("trip");
+        assert!(trips.lost_protection_flow_count > 0);
+        assert_eq!(trips.missed_count, 0, "{:?}", result.history.missed_trips);
+    }
 }

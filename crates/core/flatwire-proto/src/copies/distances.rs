@@ -1,18 +1,12 @@
-//! The bounded flood of spare copies: on which ports a copy leaves, and which copies are duplicates.
-//!
-//! A copy goes to the neighbors that are nearest to its egress, if that is within its hop limit. The
-//! distances come from the network description alone, so a copy passes a failure before anything has
-//! detected it.
+//! The distances by which spare copies travel. They come from the network description alone.
 
 use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
 use flatwire_model::{AdminState, DirectedLinkId, MAX_COPY_HOP_COUNT, Network, PortIndex, RelayId};
 
-/// Most links on which a relay forwards one copy. `journal/spare-copies.md` compares other values.
-pub(crate) const MAX_FAN_OUT: usize = 4;
-/// Entries of the duplicate table, which takes 16 KiB.
-const TABLE_SIZE: usize = 2_048;
+/// Most links on which a relay forwards one copy.
+const MAX_FAN_OUT: usize = 5;
 
 /// A port, and the length of the shortest path through it.
 #[derive(Clone, Copy, Debug)]
@@ -21,10 +15,9 @@ pub(crate) struct NextHop {
     pub hop_count: u8,
 }
 
-/// For each relay, the best ports toward it. There is one more than the fan-out, since a copy never
-/// returns through its arrival port.
+/// For each relay, the best ports toward it.
 #[derive(Debug, Default)]
-pub(crate) struct DistanceTable(Vec<ArrayVec<NextHop, { MAX_FAN_OUT + 1 }>>);
+pub(crate) struct DistanceTable(Vec<ArrayVec<NextHop, MAX_FAN_OUT>>);
 
 impl DistanceTable {
     pub(crate) fn new(network: &Network, relay: RelayId) -> Self {
@@ -59,23 +52,4 @@ impl DistanceTable {
 fn is_removed(network: &Network, direction: DirectedLinkId) -> bool {
     let receiver = network.get_relay(network.get_receiver(direction));
     [network.get_link(direction).state, receiver.state].contains(&AdminState::Removed)
-}
-
-/// The last 8 bytes of the authentication tags of recent copies, in a direct-mapped table. A collision
-/// costs only a repeated transmission. Guaranteed records never pass through this table.
-#[derive(Debug)]
-pub(crate) struct DuplicateTable(Box<[u64; TABLE_SIZE]>);
-
-impl Default for DuplicateTable {
-    fn default() -> Self {
-        Self(Box::new([u64::MAX; _]))
-    }
-}
-
-impl DuplicateTable {
-    /// Records the copy with this `body`, and returns whether it is new.
-    pub(crate) fn insert_copy(&mut self, body: &[u8]) -> bool {
-        let Some(tag) = body.last_chunk().copied().map(u64::from_be_bytes) else { return false };
-        std::mem::replace(&mut self.0[tag as usize % TABLE_SIZE], tag) != tag
-    }
 }

@@ -1,0 +1,66 @@
+//! The memory of recent records by which a relay drops spare copies.
+
+use flatwire_model::envelope::compute_fragment_key;
+
+use crate::wire::record::Detour;
+
+const HASH_FACTOR: u64 = 0x9E37_79B9_7F4A_7C15;
+/// Entries of each table.
+const TABLE_SIZE: usize = 2_048;
+
+/// The last 8 bytes of the authentication tags of recent copies, in a direct-mapped table. A collision
+/// costs only a repeated transmission. Guaranteed records never pass through this table.
+#[derive(Debug)]
+pub(super) struct DuplicateTable(Box<[u64; TABLE_SIZE]>);
+
+impl Default for DuplicateTable {
+    fn default() -> Self {
+        Self(Box::new([u64::MAX; _]))
+    }
+}
+
+impl DuplicateTable {
+    /// Records the copy with this `body`, and returns whether it is new. Each detour counts separately,
+    /// since it may have to return through the relays that the copy has passed.
+    pub(super) fn insert_copy(&mut self, body: &[u8], detour: Option<Detour>) -> bool {
+        let read_word =
+            |offset: usize| Some(u64::from_be_bytes(*body.get(offset..)?.first_chunk()?));
+        let (Some(fields), Some(nonce), Some(tag)) =
+            (read_word(0), read_word(3), read_word(body.len().saturating_sub(8)))
+        else {
+            return false;
+        };
+        let start_distance = detour.map_or(0, |detour| u64::from(detour.start_distance));
+        // The index does not depend on the secret key, so a simulation repeats its collisions.
+        let hash =
+            (fields ^ nonce.rotate_left(32) ^ start_distance << 20).wrapping_mul(HASH_FACTOR);
+        let (index, key) = (hash >> (u64::BITS - TABLE_SIZE.ilog2()), tag ^ start_distance);
+        std::mem::replace(&mut self.0[index as usize], key) != key
+    }
+}
+
+/// The key and age of the booked fragments that have recently ended at this relay, in a direct-mapped
+/// table. A collision costs only the opening of a copy.
+#[derive(Debug)]
+pub(super) struct FragmentTable(Box<[(u64, u64); TABLE_SIZE]>);
+
+impl Default for FragmentTable {
+    fn default() -> Self {
+        Self(Box::new([(0, u64::MAX); _]))
+    }
+}
+
+impl FragmentTable {
+    pub(super) fn insert_fragment(&mut self, body: &[u8], age_ns: u64) {
+        if let Some(key) = compute_fragment_key(body) {
+            self.0[key as usize % TABLE_SIZE] = (key, age_ns);
+        }
+    }
+
+    /// Returns the age at which the fragment in `body` arrived on a booked route.
+    pub(super) fn get_age_ns(&self, body: &[u8]) -> Option<u64> {
+        let key = compute_fragment_key(body)?;
+        let (known_key, age_ns) = self.0[key as usize % TABLE_SIZE];
+        (known_key == key).then_some(age_ns)
+    }
+}

@@ -1,0 +1,46 @@
+//! Whether a link suits spare copies. A false alarm costs only padding, so this reacts to one overdue
+//! cell, where the link state waits.
+
+use flatwire_model::timing::SEND_JITTER_NS;
+
+use super::Link;
+use crate::wire::cell::Stream;
+
+/// The size that the estimate of a backlog assumes for each copy.
+const TYPICAL_COPY_BYTES: u64 = 200;
+
+impl Link {
+    /// Updates `is_blocked`, and returns whether the link has just become blocked. Every cell that
+    /// arrived by `now_ns` must have been handled.
+    pub(crate) fn detect_blockage(&mut self, now_ns: u64) -> bool {
+        let gap_limit_ns = self.compute_gap_limit_ns();
+        // Every neighbor reports a stall of this relay, which is no reason to avoid a link.
+        let has_stalled = now_ns <= self.resume_ns + self.config.compute_reply_time_ns()
+            || now_ns > self.last_fill_ns + self.config.schedule.period_ns() + SEND_JITTER_NS;
+        let is_blocked = self.peer.as_mut().is_none_or(|peer| {
+            peer.is_inbound_interrupted = now_ns > peer.last_arrival_ns + gap_limit_ns;
+            peer.is_inbound_interrupted
+                || peer.is_outbound_interrupted && !has_stalled
+                || !peer.is_receiving
+        });
+        !std::mem::replace(&mut self.is_blocked, is_blocked) && is_blocked
+    }
+
+    /// Returns the time from a failure that loses a copy, on the link or in the neighbor's queue, to the blockage.
+    pub(crate) fn compute_detection_time_ns(&self) -> u64 {
+        self.compute_gap_limit_ns() + self.config.compute_reply_time_ns()
+    }
+
+    /// Estimates how long a copy that is queued now takes to reach the neighbor.
+    pub(crate) fn estimate_copy_delay_ns(&self) -> u64 {
+        let schedule = self.config.schedule;
+        let queued_bytes = (self.queue.count_records(Stream::Copy) as u64 + 1) * TYPICAL_COPY_BYTES;
+        let backlog_ns = queued_bytes * schedule.period_ns() / schedule.slot_payload_bytes();
+        self.config.latency.floor_ns + schedule.period_ns() / 2 + backlog_ns
+    }
+
+    /// Returns the longest time between two cells of a neighbor and link that keep their limits.
+    fn compute_gap_limit_ns(&self) -> u64 {
+        self.config.inbound_schedule.period_ns() + SEND_JITTER_NS + self.config.latency.jitter_ns()
+    }
+}
