@@ -1,5 +1,5 @@
 //! Brings relays to the current revision of each flow, and proposes the step that follows:
-//! activation, abort, or confirmation with the release of retired routes.
+//! abort, or confirmation with the release of retired routes.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -27,12 +27,16 @@ impl Installer {
         if self.flows.get(&flow).is_some_and(|progress| progress.revision == record.revision) {
             return;
         }
-        let mut progress = Progress::start(context, record, outbox);
-        if let Some(previous) = self.flows.remove(&flow) {
-            (progress.waiters, progress.timer_ns) = (previous.waiters, previous.timer_ns);
-        }
-        self.flows.insert(flow, progress);
+        let previous = self.flows.remove(&flow).unwrap_or_default();
+        self.flows.insert(flow, Progress::start(context, record, previous, outbox));
         self.changed.push(flow);
+    }
+
+    /// See [`Progress::abort_flow`].
+    pub(crate) fn abort_flow(&mut self, flow: FlowId, relay: RelayId, proposals: &mut Proposals) {
+        if let Some(progress) = self.flows.get_mut(&flow) {
+            progress.abort_flow(flow, relay, proposals);
+        }
     }
 
     /// Answers `requester` with a grant once the open `flow` is usable.

@@ -45,7 +45,7 @@ use search::{SearchResult, SearchTask};
 use sequencer::Sequencer;
 use verification::VERIFICATION_TIMEOUT_NS;
 
-use crate::ledger::{AppliedBatch, Batch, Command, LedgerState, Rejection, Reservation};
+use crate::ledger::{AppliedBatch, Batch, Command, FlowPhase, LedgerState, Rejection, Reservation};
 
 /// What the leader may read while it handles an input.
 pub(crate) struct Context<'a> {
@@ -134,9 +134,19 @@ impl Leader {
         for record in
             context.state.iter_flows().filter(|record| !record.unconfirmed_relays.is_empty())
         {
+            if record.phase == FlowPhase::Booked {
+                leader.activate_flow(record.grant.flow);
+            }
             leader.installer.start_revision(context, record.grant.flow, &mut leader.outbox);
         }
         leader
+    }
+
+    /// Proposes the activation of a flow whose booking precedes it in the log. The ingresses are
+    /// enabled once the egresses have answered, with no further commit.
+    fn activate_flow(&mut self, flow: FlowId) {
+        self.outbox.new_flows.insert(flow);
+        self.proposals.push_command(Command::Activate(flow));
     }
 
     /// Appends a command that concerns no flow to the log.
@@ -240,6 +250,7 @@ impl Leader {
                     let flow = self.sequencer.allocate_flow(context);
                     let grant = placement.into_grant(flow, open.name, open.spec);
                     self.proposals.push_command(Command::Book(Arc::new(grant)));
+                    self.activate_flow(flow);
                 }
                 SearchResult::Refused(open, mut refusal) => {
                     if matches!(refusal, Refusal::NoRoute { .. }) {

@@ -1,5 +1,6 @@
 //! Opens, closes and lists. Operations on one flow name are handled one at a time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use flatwire_control::messages::{MAX_PAGE_FLOW_COUNT, Operation, OperationResult};
@@ -51,7 +52,7 @@ impl Leader {
             &Operation::List { source, after } if is_confirmed => {
                 return self.outbox.queue_result(
                     requester,
-                    list_flows(context.state, source, after),
+                    list_flows(context.state, &self.outbox.new_flows, source, after),
                     None,
                 );
             }
@@ -106,7 +107,7 @@ impl Leader {
             _ if is_new_client => self.assign_epoch(context, requester, &key),
             (Operation::Open { spec, .. }, Some(record))
                 if spec == record.grant.spec
-                    && (is_confirmed || record.phase == FlowPhase::Booked) =>
+                    && (is_confirmed || self.outbox.new_flows.contains(&record.grant.flow)) =>
             {
                 self.installer.add_waiter(record.grant.flow, requester, &mut self.outbox);
             }
@@ -181,6 +182,7 @@ impl Leader {
     ) {
         let key = create_flow_key(grant);
         if let Err(rejection) = result {
+            self.outbox.new_flows.remove(&grant.flow);
             let routes = grant.iter_routes().cloned().collect();
             self.sequencer.release_reservations([Reservation { grant: grant.clone(), routes }]);
             let refusal = match rejection {
@@ -189,14 +191,14 @@ impl Leader {
             };
             return self.finish_refusal(context, &key, &grant.spec, refusal);
         }
+        self.track_flow(context, grant.flow);
         if let Err(refusal) = context.state.get_links().check_supply(grant.iter_routes())
             && let Some(route) = grant.iter_routes().next()
         {
             // The applied ledger contradicts the speculative one. No ingress has the flow yet.
-            self.proposals.push_command(Command::Abort { flow: grant.flow, relay: route.egress });
+            self.installer.abort_flow(grant.flow, route.egress, &mut self.proposals);
             return self.start_refusal(grant.name.clone(), grant.spec.clone(), refusal);
         }
-        self.track_flow(context, grant.flow);
         if let Some(change) = self.pending_changes.remove(&key) {
             self.installer.add_waiter(grant.flow, change.requester, &mut self.outbox);
             self.dispatch_deferred(context, change.deferred);
@@ -296,6 +298,7 @@ fn check_home_relay(
 
 fn list_flows(
     state: &LedgerState,
+    new_flows: &BTreeSet<FlowId>,
     source: Option<EndpointId>,
     after: Option<FlowId>,
 ) -> OperationResult {
@@ -304,7 +307,9 @@ fn list_flows(
         None => &mut state.iter_flows_after(after),
     };
     let mut grants = records
-        .filter(|record| record.phase == FlowPhase::Active)
+        .filter(|record| {
+            record.phase == FlowPhase::Active && !new_flows.contains(&record.grant.flow)
+        })
         .map(|record| record.grant.clone());
     let page = grants.by_ref().take(MAX_PAGE_FLOW_COUNT).collect();
     OperationResult::Listed { grants: page, has_more: grants.next().is_some() }

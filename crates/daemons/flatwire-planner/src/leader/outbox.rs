@@ -44,7 +44,7 @@ pub(crate) struct Delivery {
 pub(super) struct SentRevision {
     pub flow: FlowId,
     pub revision: u32,
-    /// Whether the instruction left the ingress on its previous routes.
+    /// Whether the instruction left the ingress disabled, or on its previous routes.
     pub is_preparation: bool,
 }
 
@@ -75,6 +75,8 @@ struct Queue {
 #[derive(Default)]
 pub(super) struct Outbox {
     pub backlog: Backlog,
+    /// The flows that this leader may still abort, because it has enabled none of their ingresses.
+    pub new_flows: BTreeSet<FlowId>,
     queues: BTreeMap<QueueKey, Queue>,
     /// The queues to examine at the next flush.
     ready: BTreeSet<QueueKey>,
@@ -195,7 +197,11 @@ impl Outbox {
                 && queue.retry_ns <= context.now_ns
                 && !(queue.flows.is_empty() && queue.results.is_empty())
             {
-                let request = queue.take_request(context, key, &self.preparing_flows);
+                let request = queue.take_request(context, key, |record| {
+                    let flow = record.grant.flow;
+                    self.new_flows.contains(&flow)
+                        || self.preparing_flows.contains(&flow) && record.is_ingress(key.0)
+                });
                 queue.in_flight.push_back((context.now_ns, request.delivery.revisions.len()));
                 send(request);
             }
@@ -215,7 +221,7 @@ impl Queue {
         &mut self,
         context: &Context,
         (relay, priority): QueueKey,
-        preparing_flows: &BTreeSet<FlowId>,
+        is_preparation: impl Fn(&FlowRecord) -> bool,
     ) -> OutgoingRequest {
         let queued_flows =
             std::iter::from_fn(|| self.flows.pop_first()).take(MAX_REQUEST_ITEM_COUNT);
@@ -234,13 +240,9 @@ impl Queue {
         let derive_instruction = |flow| match context.state.get_flow(flow) {
             Some(record) => {
                 network_version = network_version.max(record.standing.network_version);
-                let is_preparation = preparing_flows.contains(&flow) && record.is_ingress(relay);
+                let is_preparation = is_preparation(record);
                 revisions.push(SentRevision { flow, revision: record.revision, is_preparation });
-                if is_preparation {
-                    Instruction::Install { grant: record.grant.clone(), is_ingress_enabled: false }
-                } else {
-                    record.derive_instruction(relay)
-                }
+                record.derive_instruction(relay, !is_preparation)
             }
             None => Instruction::Remove(flow),
         };

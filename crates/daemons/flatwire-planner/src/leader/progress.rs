@@ -6,15 +6,32 @@ use flatwire_model::{AdminState, FlowId, NS_PER_S, Protection, RelayId, Route};
 use super::outbox::Outbox;
 use super::proposals::Proposals;
 use super::{Context, Requester};
-use crate::ledger::{Command, FlowPhase, FlowRecord, has_same_links, iter_egresses};
+use crate::ledger::{
+    Command, FlowPhase, FlowRecord, collect_relays, has_same_links, iter_egresses,
+    iter_source_relays,
+};
 
-/// A booked flow is aborted once one of its egresses has answered nothing for this long.
+/// A new flow is aborted once one of its egresses has answered nothing for this long.
 const SILENCE_TIMEOUT_NS: u64 = 3 * NS_PER_S;
-/// Longest wait of a grant for the source's other home relay, and of a confirmation for the relays
-/// that have not answered.
+/// Longest wait of a rerouted flow's grant, and of a confirmation, for the relays that have not
+/// answered.
 const STRAGGLER_TIMEOUT_NS: u64 = NS_PER_S;
 /// Longest wait for the relays of one stage of a staged switch.
 const STAGE_TIMEOUT_NS: u64 = NS_PER_S;
+
+/// How far the installation of a new flow has come.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Admission {
+    /// The egresses are being installed, and the other relays wait.
+    Installing,
+    /// The abort is proposed, so no ingress may be enabled.
+    Aborting,
+    /// The egresses in service have installed the flow.
+    Installed,
+    /// The revision changes a flow that was installed earlier, or a circuit.
+    #[default]
+    Past,
+}
 
 /// In a staged switch, the egresses install the grant while the ingresses only prepare for it by
 /// obtaining keys. Then the ingresses switch, and last the relays that have no route any more.
@@ -22,7 +39,8 @@ const STAGE_TIMEOUT_NS: u64 = NS_PER_S;
 pub(super) struct Progress {
     pub revision: u32,
     stage_start_ns: u64,
-    /// Ingresses that have not answered the preparation.
+    admission: Admission,
+    /// Ingresses that have not answered the preparation, or egresses that lack a new flow.
     preparing: Vec<RelayId>,
     /// The relays of later stages.
     withheld: Vec<RelayId>,
@@ -32,17 +50,37 @@ pub(super) struct Progress {
     last_acknowledgement_ns: u64,
     /// The opens that are answered once the flow is usable.
     pub waiters: Vec<Requester>,
-    /// Whether the activation or abort of a booked flow is proposed.
-    is_decided: bool,
     pub timer_ns: Option<u64>,
 }
 
 impl Progress {
-    /// Instructs the relays of the first stage.
-    pub(crate) fn start(context: &Context, record: &FlowRecord, outbox: &mut Outbox) -> Self {
+    /// Instructs the relays of the first stage. `previous` belongs to an earlier revision.
+    pub(crate) fn start(
+        context: &Context,
+        record: &FlowRecord,
+        previous: Self,
+        outbox: &mut Outbox,
+    ) -> Self {
+        let mut progress = Self {
+            revision: record.revision,
+            stage_start_ns: context.now_ns,
+            waiters: previous.waiters,
+            timer_ns: previous.timer_ns,
+            ..Self::default()
+        };
+        if record.phase == FlowPhase::Stopping {
+            outbox.new_flows.remove(&record.grant.flow);
+        } else if previous.admission == Admission::Aborting {
+            progress.admission = Admission::Aborting;
+            return progress;
+        } else if outbox.new_flows.contains(&record.grant.flow) || record.is_first_revision() {
+            // The ledger does not record which egresses have answered an earlier leader.
+            progress.admission = Admission::Installing;
+            progress.preparing = collect_relays(iter_egresses(&record.grant));
+            progress.preparing.iter().for_each(|&relay| outbox.queue_instruction(relay, record));
+            return progress;
+        }
         let is_staged = needs_staged_switch(context, record) || moves_only_egress(record);
-        let mut progress =
-            Self { revision: record.revision, stage_start_ns: context.now_ns, ..Self::default() };
         for &relay in &record.unconfirmed_relays {
             if is_staged && record.is_ingress(relay) {
                 progress.preparing.push(relay);
@@ -61,7 +99,15 @@ impl Progress {
 
     /// Returns whether every relay in service has applied the revision.
     pub(crate) fn is_installed(&self, context: &Context) -> bool {
-        self.iter_stragglers(context).next().is_none() && self.withheld.is_empty()
+        self.iter_stragglers(context).next().is_none()
+            && self.withheld.is_empty()
+            && matches!(self.admission, Admission::Installed | Admission::Past)
+    }
+
+    /// Withdraws a flow that this leader has booked and whose ingresses are not enabled.
+    pub(crate) fn abort_flow(&mut self, flow: FlowId, relay: RelayId, proposals: &mut Proposals) {
+        self.admission = Admission::Aborting;
+        proposals.push_command(Command::Abort { flow, relay });
     }
 
     pub(crate) fn is_awaited(&self, relay: RelayId) -> bool {
@@ -109,13 +155,10 @@ impl Progress {
                 && context.state.get_network_update().target.is_none()
                 && context.outages.relays.contains(&relay)
         });
-        if record.phase == FlowPhase::Booked {
-            if !self.is_decided
-                && let Some(command) = self.decide_booking(context, record, outbox)
-            {
-                self.is_decided = true;
-                proposals.push_command(command);
-            }
+        if self.admission == Admission::Installing && record.phase == FlowPhase::Active {
+            self.await_egresses(context, record, outbox, proposals);
+        }
+        if matches!(self.admission, Admission::Installing | Admission::Aborting) {
             return false;
         }
         self.instruct_withheld(context, record, outbox);
@@ -126,25 +169,56 @@ impl Progress {
         self.withheld.is_empty() && self.instructed.is_empty() && self.acknowledged.is_empty()
     }
 
-    fn decide_booking(
+    /// Enables the ingresses of a new flow once its egresses have answered, or aborts it. A flow
+    /// that an earlier leader has booked is never aborted, because that leader may have granted it.
+    fn await_egresses(
         &mut self,
         context: &Context,
         record: &FlowRecord,
-        outbox: &Outbox,
-    ) -> Option<Command> {
+        outbox: &mut Outbox,
+        proposals: &mut Proposals,
+    ) {
         let flow = record.grant.flow;
-        if let Some(&relay) =
-            self.instructed.iter().find(|relay| context.outages.relays.contains(relay))
+        if outbox.new_flows.contains(&flow)
+            && let Some(relay) = self.find_failed_egress(context, outbox)
         {
-            return Some(Command::Abort { flow, relay });
+            return self.abort_flow(flow, relay, proposals);
         }
-        let contacts =
-            self.instructed.iter().map(|&relay| (outbox.get_last_acknowledgement_ns(relay), relay));
-        let Some((last_contact_ns, relay)) = contacts.min() else {
-            return Some(Command::Activate(flow));
-        };
+        if self.iter_stragglers(context).next().is_some() {
+            // A change of the outages advances only the flows that have a timer.
+            self.check_deadline(context, context.now_ns + SILENCE_TIMEOUT_NS);
+            return;
+        }
+        outbox.new_flows.remove(&flow);
+        (self.admission, self.stage_start_ns) = (Admission::Installed, context.now_ns);
+        self.instructed = std::mem::take(&mut self.preparing);
+        let network = context.state.get_network();
+        for &relay in &record.unconfirmed_relays {
+            if self.instructed.contains(&relay) {
+                continue;
+            }
+            if iter_egresses(&record.grant).any(|egress| egress == relay)
+                && iter_source_relays(network, &record.grant).all(|source| source != relay)
+            {
+                self.acknowledged.push(relay);
+                self.last_acknowledgement_ns = context.now_ns;
+            } else {
+                self.instructed.push(relay);
+                outbox.queue_instruction(relay, record);
+            }
+        }
+    }
+
+    /// Returns an egress that lacks the flow and is out of service or silent.
+    fn find_failed_egress(&mut self, context: &Context, outbox: &Outbox) -> Option<RelayId> {
+        let egresses = self.preparing.iter().copied();
+        if let Some(relay) = egresses.clone().find(|relay| context.outages.relays.contains(relay)) {
+            return Some(relay);
+        }
+        let contacts = egresses.map(|relay| (outbox.get_last_acknowledgement_ns(relay), relay));
+        let (last_contact_ns, relay) = contacts.min()?;
         let deadline_ns = last_contact_ns.max(self.stage_start_ns) + SILENCE_TIMEOUT_NS;
-        self.check_deadline(context, deadline_ns).then_some(Command::Abort { flow, relay })
+        self.check_deadline(context, deadline_ns).then_some(relay)
     }
 
     /// Iterates over the relays that have not answered although they are in service.
@@ -177,9 +251,12 @@ impl Progress {
     }
 
     /// A waiter's own relay receives its instruction with the result, so only others are awaited.
+    /// The other home relay of a new flow is not: the sender's session waits for it.
     fn answer_waiters(&mut self, context: &Context, flow: FlowId, outbox: &mut Outbox) {
         let has_waiter = |relay| self.waiters.iter().any(|waiter| waiter.relay == relay);
-        let is_usable = self.waiters.is_empty() || self.iter_stragglers(context).all(has_waiter);
+        let is_usable = self.waiters.is_empty()
+            || self.admission == Admission::Installed
+            || self.iter_stragglers(context).all(has_waiter);
         if is_usable || self.check_deadline(context, self.stage_start_ns + STRAGGLER_TIMEOUT_NS) {
             for waiter in self.waiters.drain(..) {
                 let instruction = (!self.acknowledged.contains(&waiter.relay)).then_some(flow);
@@ -189,7 +266,10 @@ impl Progress {
     }
 
     fn confirm_relays(&mut self, context: &Context, record: &FlowRecord) -> Option<Command> {
-        if self.acknowledged.is_empty() {
+        // An unconfirmed first revision makes the next leader instruct the egresses again.
+        let lacks_egress = record.is_first_revision()
+            && iter_egresses(&record.grant).any(|egress| self.instructed.contains(&egress));
+        if self.acknowledged.is_empty() || lacks_egress {
             return None;
         }
         let mut wait_ns = if self.is_installed(context) { 0 } else { STRAGGLER_TIMEOUT_NS };

@@ -1,5 +1,7 @@
 //! A relay's incarnation and its linearizable read of its own flows.
 
+use std::collections::BTreeSet;
+
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{FlowPage, InstructionBatch, MAX_PAGE_FLOW_COUNT, PlannerReply};
 use flatwire_model::{FlowId, RelayId};
@@ -32,17 +34,26 @@ impl Leader {
     }
 
     pub(super) fn send_page(&mut self, context: &Context, request: PageRequest) {
-        let reply = read_page(context, &request)
+        let reply = read_page(context, &request, &self.outbox.new_flows)
             .map_or(PlannerReply::Unavailable, PlannerReply::Registered);
         self.outputs.push(Output::Reply(request.handle, reply));
     }
 }
 
-fn read_page(context: &Context, request: &PageRequest) -> Option<FlowPage> {
+fn read_page(
+    context: &Context,
+    request: &PageRequest,
+    new_flows: &BTreeSet<FlowId>,
+) -> Option<FlowPage> {
     let incarnation = context.state.find_incarnation(request.relay, request.boot_id)?;
     let mut records = context.state.iter_relay_flows(request.relay, request.after);
     let page: Vec<_> = records.by_ref().take(MAX_PAGE_FLOW_COUNT).collect();
-    let instructions = page.iter().map(|record| record.derive_instruction(request.relay)).collect();
+    let instructions = page
+        .iter()
+        .map(|record| {
+            record.derive_instruction(request.relay, !new_flows.contains(&record.grant.flow))
+        })
+        .collect();
     let versions = page.iter().map(|record| record.standing.network_version);
     let network_version = versions.fold(context.state.get_required_network_version(), u64::max);
     let batch = InstructionBatch { version: context.version, network_version, instructions };

@@ -138,10 +138,10 @@ impl LedgerState {
         flow: FlowId,
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
-        match self.flows.get(flow.0).map(|record| record.phase) {
-            Some(FlowPhase::Booked) => self.stop_flow(flow, released),
-            _ => Err(Rejection::Obsolete),
-        }
+        let record =
+            self.flows.get_mut(flow.0).filter(|record| record.phase != FlowPhase::Stopping);
+        record.ok_or(Rejection::Obsolete)?.phase = FlowPhase::Booked;
+        self.stop_flow(flow, released)
     }
 
     pub(super) fn close_flow(

@@ -14,7 +14,7 @@ pub(crate) enum Command {
     Book(Arc<Grant>),
     /// Permits the ingresses of a booked flow to send.
     Activate(FlowId),
-    /// Withdraws a booked flow that `relay` did not install.
+    /// Withdraws a flow that `relay` did not install. The leader has enabled none of its ingresses.
     Abort { flow: FlowId, relay: RelayId },
     /// `close_id` identifies the client's request, if the leader that proposed it recorded one.
     Close { flow: FlowId, close_id: Option<u64> },

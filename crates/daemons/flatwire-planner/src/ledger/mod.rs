@@ -28,7 +28,8 @@ pub(crate) use image::LedgerImage;
 use network_update::NetworkUpdate;
 use paged_map::PagedMap;
 pub(crate) use record::{
-    FlowKey, Reservation, create_flow_key, has_same_links, iter_egresses, iter_source_relays,
+    FlowKey, Reservation, collect_relays, create_flow_key, has_same_links, iter_egresses,
+    iter_source_relays,
 };
 pub use record::{FlowPhase, FlowRecord};
 pub(crate) use standing::Standing;

@@ -19,9 +19,9 @@ pub(crate) fn create_flow_key(grant: &Grant) -> FlowKey {
 /// The stage of a flow's life cycle. A released flow has no record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FlowPhase {
-    /// Capacity is reserved and the egresses are being installed. No ingress sends yet.
+    /// Capacity is reserved, and no ingress may send yet.
     Booked,
-    /// The flow is granted.
+    /// The flow is granted, or will be once its egresses have installed it.
     Active,
     /// The flow is closed or aborted, and some relay has not confirmed its removal.
     Stopping,
@@ -67,10 +67,16 @@ impl FlowRecord {
         self.grant.iter_routes().any(|route| route.ingress == relay)
     }
 
-    /// Returns the state that the flow must have on `relay`.
-    pub(crate) fn derive_instruction(&self, relay: RelayId) -> Instruction {
+    /// Returns whether this is an online flow that has not changed since its activation.
+    pub(crate) fn is_first_revision(&self) -> bool {
+        self.phase == FlowPhase::Active && self.revision == 1 && !self.grant.flow.is_circuit()
+    }
+
+    /// Returns the state that the flow must have on `relay`. Without `may_send`, its ingress is
+    /// not enabled.
+    pub(crate) fn derive_instruction(&self, relay: RelayId, may_send: bool) -> Instruction {
         if self.relays.contains(&relay) {
-            let is_ingress_enabled = self.phase == FlowPhase::Active;
+            let is_ingress_enabled = may_send && self.phase == FlowPhase::Active;
             Instruction::Install { grant: self.grant.clone(), is_ingress_enabled }
         } else {
             Instruction::Remove(self.grant.flow)

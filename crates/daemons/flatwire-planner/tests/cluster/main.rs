@@ -11,6 +11,7 @@ mod faults;
 mod flows;
 mod full_links;
 mod harness;
+mod installation;
 mod network;
 mod outdated_rule;
 mod overload;

@@ -6,7 +6,6 @@ use flatwire_control::messages::OperationResult;
 use flatwire_model::{
     EndpointId, FlowClass, FlowSpec, Grant, NS_PER_MS, NodeId, Protection, Refusal, RelayId,
 };
-use flatwire_planner::FlowPhase;
 
 use crate::harness::Cluster;
 use crate::workload::*;
@@ -120,9 +119,8 @@ async fn open_is_searched_again_when_one_of_two_egresses_crashes() {
     let [protected_token, token] = [("a", spec), ("b", unprotected)]
         .map(|(name, spec)| cluster.submit_operation(INGRESS, create_open_with_spec(name, spec)));
     cluster.advance_time(100).await;
-    assert!(
-        cluster.read_leader_records().iter().map(|record| record.phase).eq([FlowPhase::Booked; 2])
-    );
+    assert_eq!(cluster.read_leader_records().len(), 2);
+    assert!(cluster.results.is_empty() && cluster.relays[&INGRESS].flows.is_empty());
     // Nobody reports the link between the two crashed relays.
     [RelayId(4), RelayId(6)].into_iter().for_each(|relay| cluster.crash_relay(relay));
     cluster.wait_until(250, |cluster| cluster.results.contains_key(&token)).await;

@@ -1,0 +1,73 @@
+//! The time between a flow's commit and its installation at the egress.
+
+use flatwire_control::messages::{Operation, OperationResult, OperationToken};
+use flatwire_model::{NodeId, Refusal, RelayId};
+
+use crate::harness::Cluster;
+use crate::workload::*;
+
+/// Submits an open whose egress is silent, and waits until every planner has applied its booking.
+async fn commit_without_egress(cluster: &mut Cluster, relay: RelayId) -> OperationToken {
+    cluster.partitioned.insert(NodeId::Relay(EGRESS));
+    let token = cluster.submit_operation(relay, create_open("a"));
+    cluster.advance_time(300).await;
+    assert!(cluster.list_planners().into_iter().all(|id| cluster.read_records(id).len() == 1));
+    token
+}
+
+fn report_egress_links(cluster: &mut Cluster, is_in_service: bool) {
+    let (network, now_ns) = (cluster.network.clone(), cluster.get_now_ns());
+    for port in &network.get_relay(EGRESS).ports {
+        let neighbor = &mut cluster.relays.get_mut(&network.get_receiver(*port)).unwrap().control;
+        neighbor.handle_link_state(now_ns, network.get_port(port.to_reverse()), is_in_service);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_leader_grants_a_committed_flow_only_once_the_egress_has_it() {
+    let mut cluster = start_cluster(1).await;
+    let token = commit_without_egress(&mut cluster, INGRESS).await;
+    let flow = cluster.read_leader_records()[0].grant.flow;
+    cluster.crash_planner(cluster.find_leader().unwrap());
+    cluster.advance_time(4_300).await;
+    assert!(cluster.results.is_empty() && cluster.relays[&INGRESS].flows.is_empty());
+    cluster.partitioned.clear();
+    cluster.wait_until(2_000, |cluster| cluster.relays[&INGRESS].flows.contains_key(&flow)).await;
+    assert!(cluster.relays[&EGRESS].flows.contains_key(&flow));
+    assert_eq!(expect_grant(cluster.wait_for_result(token).await), flow);
+    cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn egress_that_is_unreachable_during_two_elections_gets_the_flow() {
+    let mut cluster = Cluster::start(create_network(5, 64), 2).await;
+    let token = commit_without_egress(&mut cluster, INGRESS).await;
+    cluster.crash_planner(cluster.find_leader().unwrap());
+    report_egress_links(&mut cluster, false);
+    let flow = expect_grant(cluster.wait_for_result(token).await);
+    cluster.advance_time(2_000).await;
+    cluster.crash_planner(cluster.find_leader().unwrap());
+    cluster.advance_time(2_000).await;
+    cluster.partitioned.clear();
+    report_egress_links(&mut cluster, true);
+    cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn flow_that_can_be_aborted_is_neither_listed_nor_enabled_by_a_registration() {
+    let (mut network, second_home) = (create_network(3, 64), RelayId(3));
+    network.endpoints[INGRESS.to_index()].home_relays.push(second_home);
+    let mut cluster = Cluster::start(network, 3).await;
+    let token = commit_without_egress(&mut cluster, second_home).await;
+    cluster.crash_relay(INGRESS);
+    cluster.start_relay(INGRESS);
+    cluster.wait_until(2_000, |cluster| cluster.relays[&INGRESS].incarnation.is_some()).await;
+    assert!(cluster.relays[&INGRESS].flows.values().map(|(_, is_enabled)| *is_enabled).eq([false]));
+    let listed =
+        cluster.run_operation(INGRESS, Operation::List { source: None, after: None }).await;
+    assert_eq!(listed, OperationResult::Listed { grants: Vec::new(), has_more: false });
+    let refusal = Refusal::Installation { relay: "r5".into() };
+    assert_eq!(cluster.wait_for_result(token).await, OperationResult::Refused(refusal));
+    cluster.partitioned.clear();
+    cluster.assert_converged([]).await;
+}
