@@ -33,7 +33,7 @@ use crate::executor::Executor;
 use crate::leader::{Context, PageRequest, RecentResults, Requester, Submission};
 use crate::ledger::LedgerState;
 use crate::network_sync::load_planner_key;
-use crate::raft::{HintKind, Replica, SharedReplica};
+use crate::raft::{HintKind, LeaderId, Replica, SharedReplica};
 use crate::rpc::RpcClient;
 
 /// The longest time for which a step of the boot rule goes unnoticed, and the delay after a failed
@@ -76,6 +76,8 @@ pub(crate) struct Service {
     link_state: LinkState,
     status: PlannerStatus,
     tenure: Option<Tenure>,
+    /// That of the latest tenure.
+    last_leader_id: Option<LeaderId>,
     next_sequence: u64,
     next_tenure_ns: u64,
 }
@@ -88,6 +90,7 @@ impl Service {
             link_state: LinkState::default(),
             status: PlannerStatus::default(),
             tenure: None,
+            last_leader_id: None,
             next_sequence: 0,
             next_tenure_ns: 0,
         }
@@ -156,6 +159,9 @@ impl Service {
             let mut is_valid = applied_batches
                 .into_iter()
                 .all(|(leader_id, applied)| tenure.handle_applied(&context, leader_id, applied));
+            if let Some(log_id) = replica.last_applied.filter(|_| is_valid) {
+                tenure.handle_last_applied(&context, log_id.leader_id);
+            }
             while is_valid
                 && let Some(event) = first_event.take().or_else(|| tenure.events.try_recv().ok())
             {
@@ -212,7 +218,9 @@ impl Service {
                 metrics.current_leader.filter(|leader| *leader != self.resources.id);
         }
         if is_leader && self.tenure.is_none() && now_ns >= self.next_tenure_ns {
-            let tenure = Tenure::new(raft, leader_id, self.next_sequence, &self.resources);
+            let is_elected = self.last_leader_id.replace(leader_id) != Some(leader_id);
+            let tenure =
+                Tenure::new(raft, leader_id, is_elected, self.next_sequence, &self.resources);
             self.tenure.insert(tenure).announce_leadership(&self.network);
             self.status.leader = None;
         }

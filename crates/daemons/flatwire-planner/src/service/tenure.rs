@@ -40,8 +40,10 @@ pub(super) enum TenureEvent {
 /// Dropping a tenure discards its tasks and their results.
 pub(super) struct Tenure {
     pub leader_id: LeaderId,
-    /// `None` until the tenure's first batch, and so every earlier entry, is applied.
+    /// `None` until the tenure's first entry, and so every earlier one, is applied.
     pub leader: Option<Leader>,
+    /// Whether that entry is the one that Raft appends after an election, and not an empty batch.
+    is_elected: bool,
     /// The requests and the answers to the announcement that arrived before `leader` was set.
     pub early_requests: Vec<DecodedRequest>,
     early_positions: Vec<(RelayId, RelayPosition)>,
@@ -65,15 +67,19 @@ pub(super) struct Tenure {
 }
 
 impl Tenure {
+    /// `is_elected` is false if an earlier tenure may have proposed batches under `leader_id`.
     pub(crate) fn new(
         raft: Raft,
         leader_id: LeaderId,
+        is_elected: bool,
         sequence: u64,
         resources: &Resources,
     ) -> Self {
         let (event_sender, events) = mpsc::unbounded_channel();
         let (batches, batch_receiver) = mpsc::unbounded_channel();
-        let _ = batches.send(Batch { sequence, ..Batch::default() });
+        if !is_elected {
+            let _ = batches.send(Batch { sequence, ..Batch::default() });
+        }
         let mut tasks = JoinSet::new();
         let (proposer, failure_sender) = (raft.clone(), event_sender.clone());
         let recorder = resources.recorder.clone();
@@ -81,10 +87,11 @@ impl Tenure {
             propose_batches(proposer, leader_id, batch_receiver, recorder).await;
             let _ = failure_sender.send(TenureEvent::ProposalFailed);
         });
-        let (next_sequence, expected_sequence) = (sequence + 1, sequence);
+        let (next_sequence, expected_sequence) = (sequence + u64::from(!is_elected), sequence);
         Self {
             leader_id,
             leader: None,
+            is_elected,
             early_requests: Vec::new(),
             early_positions: Vec::new(),
             announced_count: 0,
@@ -128,17 +135,26 @@ impl Tenure {
                 }
                 leader.handle_applied(context, applied)
             }
-            None => {
-                let leader = Leader::new(context, self.next_sequence, self.recent_results.clone());
-                let leader = self.leader.insert(leader);
-                for (relay, position) in self.early_positions.drain(..) {
-                    leader.handle_position(context, relay, position);
-                }
-                // The entries of earlier leaders may have added relays.
-                self.announce_leadership(context.state.get_network());
-            }
+            None => self.start_leader(context),
         }
         true
+    }
+
+    /// Takes the leader of the last applied entry, after the batches up to it were processed.
+    pub(crate) fn handle_last_applied(&mut self, context: &Context, leader_id: LeaderId) {
+        if self.is_elected && self.leader.is_none() && leader_id == self.leader_id {
+            self.start_leader(context);
+        }
+    }
+
+    fn start_leader(&mut self, context: &Context) {
+        let leader = Leader::new(context, self.next_sequence, self.recent_results.clone());
+        let leader = self.leader.insert(leader);
+        for (relay, position) in self.early_positions.drain(..) {
+            leader.handle_position(context, relay, position);
+        }
+        // The entries of earlier leaders may have added relays.
+        self.announce_leadership(context.state.get_network());
     }
 
     /// Processes `event`. Returns `false` if the tenure cannot continue.
