@@ -2,7 +2,7 @@
 //! estimate and window, because links queue each priority separately.
 
 use super::RequestId;
-use super::congestion::{ACK_DELAY_NS, MIN_WINDOW_PACKETS};
+use super::congestion::{ACK_DELAY_NS, Congestion, MIN_WINDOW_PACKETS};
 use super::inbox::Inbox;
 use super::outbox::Outbox;
 use super::range_set::DuplicateFilter;
@@ -24,12 +24,19 @@ pub(crate) struct Channel {
     pub received_packets: DuplicateFilter<64>,
     /// The route variant of the latest packet with chunks.
     pub route_variant: u8,
+    initial_window_packets: usize,
     next_packet_number: u64,
     unacknowledged_chunk_count: usize,
     ack_deadline_ns: Option<u64>,
 }
 
 impl Channel {
+    pub(crate) fn new(initial_window_packets: usize) -> Self {
+        let mut channel = Self { initial_window_packets, ..Self::default() };
+        channel.recovery.congestion = Congestion::new(initial_window_packets);
+        channel
+    }
+
     /// Processes `frame`, and returns the message that it completes.
     pub(crate) fn handle_frame(
         &mut self,
@@ -111,7 +118,7 @@ impl Channel {
         *self = Self {
             outbox: std::mem::take(&mut self.outbox),
             next_packet_number: self.next_packet_number,
-            ..Self::default()
+            ..Self::new(self.initial_window_packets)
         };
     }
 }

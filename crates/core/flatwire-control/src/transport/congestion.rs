@@ -9,7 +9,9 @@ use flatwire_model::{NS_PER_MS, NS_PER_S};
 pub(crate) const ACK_DELAY_NS: u64 = 5 * NS_PER_MS;
 /// Smallest window, and the packet count at which a receiver acknowledges without delay.
 pub(crate) const MIN_WINDOW_PACKETS: usize = 4;
-const INITIAL_WINDOW_PACKETS: usize = 12;
+pub(crate) const INITIAL_WINDOW_PACKETS: usize = 12;
+/// A new leader's first entries hold the operations that relays queued during the election.
+pub(crate) const INITIAL_REPLICATION_WINDOW_PACKETS: usize = 192;
 const MAX_WINDOW_PACKETS: usize = 768;
 /// The window grows while the round trip exceeds its minimum by less than this.
 const TARGET_QUEUE_DELAY_NS: u64 = 25 * NS_PER_MS;
@@ -31,8 +33,14 @@ pub(crate) struct Congestion {
 
 impl Default for Congestion {
     fn default() -> Self {
+        Self::new(INITIAL_WINDOW_PACKETS)
+    }
+}
+
+impl Congestion {
+    pub(crate) fn new(window_packets: usize) -> Self {
         Self {
-            doubled_window: 2 * INITIAL_WINDOW_PACKETS,
+            doubled_window: 2 * window_packets,
             smoothed_rtt_ns: None,
             rtt_variation_ns: 0,
             latest_rtt_ns: 0,
@@ -40,9 +48,7 @@ impl Default for Congestion {
             min_rtt_expiry_ns: 0,
         }
     }
-}
 
-impl Congestion {
     pub(crate) fn get_window_packets(&self) -> usize {
         self.doubled_window / 2
     }

@@ -3,6 +3,7 @@
 use flatwire_model::{ControlDatagram, ControlPriority, MAX_DATAGRAM_BYTES, NS_PER_S, NodeId};
 
 use super::channel::Channel;
+use super::congestion::{INITIAL_REPLICATION_WINDOW_PACKETS, INITIAL_WINDOW_PACKETS};
 use super::outbox::OutgoingMessage;
 use super::route_selector::RouteSelector;
 use super::sessions::Sessions;
@@ -13,6 +14,7 @@ const CONFIRMATION_TIMEOUT_NS: u64 = 10 * NS_PER_S;
 
 pub(crate) struct Peer {
     id: NodeId,
+    is_between_planners: bool,
     pub sessions: Sessions,
     pub boot_id: Option<u64>,
     pub channels: [Option<Box<Channel>>; ControlPriority::ALL.len()],
@@ -25,6 +27,10 @@ impl Peer {
     pub(crate) fn new(id: NodeId, context: &mut Context) -> Self {
         Self {
             id,
+            is_between_planners: matches!(
+                (context.local, id),
+                (NodeId::Planner(_), NodeId::Planner(_))
+            ),
             sessions: Sessions::new(id, context),
             boot_id: None,
             channels: Default::default(),
@@ -34,13 +40,19 @@ impl Peer {
     }
 
     fn get_channel(&mut self, priority: ControlPriority) -> &mut Channel {
-        self.channels[priority as usize].get_or_insert_default()
+        let window_packets = match (self.is_between_planners, priority) {
+            (true, ControlPriority::Restoration) => INITIAL_REPLICATION_WINDOW_PACKETS,
+            _ => INITIAL_WINDOW_PACKETS,
+        };
+        self.channels[priority as usize]
+            .get_or_insert_with(|| Box::new(Channel::new(window_packets)))
     }
 
-    fn get_handshake_priority(&self, context: &Context) -> ControlPriority {
-        match (context.local, self.id) {
-            (NodeId::Planner(_), NodeId::Planner(_)) => ControlPriority::Consensus,
-            _ => ControlPriority::Restoration,
+    fn get_handshake_priority(&self) -> ControlPriority {
+        if self.is_between_planners {
+            ControlPriority::Consensus
+        } else {
+            ControlPriority::Restoration
         }
     }
 
@@ -74,7 +86,7 @@ impl Peer {
                     deadline_ns: now_ns + CONFIRMATION_TIMEOUT_NS,
                     request: None,
                 };
-                self.queue_message(self.get_handshake_priority(context), confirmation);
+                self.queue_message(self.get_handshake_priority(), confirmation);
                 Some(())
             }
             Header::Data { key_id, packet_number } => {
@@ -158,7 +170,7 @@ impl Peer {
         now_ns: u64,
         context: &mut Context,
     ) -> Option<ControlDatagram> {
-        let handshake_priority = self.get_handshake_priority(context);
+        let handshake_priority = self.get_handshake_priority();
         let (priority, route_variant, payload) =
             if let Some((route_variant, payload)) = self.sessions.poll_response() {
                 (handshake_priority, route_variant, payload)
