@@ -3,12 +3,13 @@
 
 mod affinity;
 mod clients;
+mod cpu;
 mod etcd;
 mod network;
 mod samples;
 mod storm;
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,11 +22,13 @@ use flatwire_scenario::{FaultAction, PlannerTarget};
 use serde::Serialize;
 
 use clients::Clients;
+pub use cpu::CpuReport;
+use cpu::measure_cpu;
 pub use etcd::EtcdReport;
 pub use samples::{LatencySummary, OpenSummary};
 use samples::{summarize_samples, to_ms};
 pub use storm::StormReport;
-use storm::run_storm;
+use storm::{SETUPS_PER_SECOND, run_storm};
 
 /// The parameters of the benchmark.
 #[derive(clap::Args)]
@@ -39,6 +42,9 @@ pub struct Arguments {
     /// Duration of each storm of 2,000 setups a second
     #[arg(long, value_name = "SECONDS", default_value_t = 10, value_parser = clap::value_parser!(u16).range(2..))]
     pub storm_seconds: u16,
+    /// Also measure the CPU time of storms with these setups a second
+    #[arg(long, value_name = "N,...", value_delimiter = ',')]
+    pub cpu_rates: Vec<NonZeroU32>,
     /// Opens that are submitted at once to overload the planner
     #[arg(long, value_name = "N", default_value = "30000")]
     pub overload_opens: NonZeroUsize,
@@ -66,6 +72,8 @@ pub struct Report {
     pub storm: StormReport,
     /// A setup storm in which the leader crashes.
     pub storm_with_leader_crash: StormReport,
+    /// For each of the requested rates, and then for `storm`.
+    pub cpu: Vec<CpuReport>,
     /// The largest peak resident size of a planner up to this point.
     pub planner_peak_memory_mib: u64,
     /// From starting all three crashed planners to the next grant.
@@ -108,11 +116,22 @@ async fn measure_cluster(
     let mut grants = clients.fill_ledger(flow_count, arguments.concurrency.get()).await?;
     let grants_per_second = (grants.len() as f64 / start.elapsed().as_secs_f64()).round();
 
-    eprintln!("running 2,000 setups a second, then again through a leader crash");
     let duration = Duration::from_secs(arguments.storm_seconds.into());
-    let storm = run_storm(&clients, "storm", duration).await?;
+    let mut cpu = Vec::new();
+    for (index, rate) in arguments.cpu_rates.iter().map(|rate| rate.get()).enumerate() {
+        eprintln!("running {rate} setups a second");
+        let prefix = format!("cpu{index}");
+        cpu.push(
+            measure_cpu(&cluster, rate, run_storm(&clients, &prefix, rate, duration)).await?.1,
+        );
+    }
+
+    eprintln!("running 2,000 setups a second, then again through a leader crash");
+    let storm = run_storm(&clients, "storm", SETUPS_PER_SECOND, duration);
+    let (storm, storm_cpu) = measure_cpu(&cluster, SETUPS_PER_SECOND, storm).await?;
+    cpu.push(storm_cpu);
     let (storm_with_leader_crash, ()) = tokio::try_join!(
-        run_storm(&clients, "crash", duration),
+        run_storm(&clients, "crash", SETUPS_PER_SECOND, duration),
         crash_leader(&cluster, duration / 3)
     )?;
     let peak_load =
@@ -144,6 +163,7 @@ async fn measure_cluster(
         p99_ms_at_2000: storm.setups.granted.p99_ms,
         storm,
         storm_with_leader_crash,
+        cpu,
         planner_peak_memory_mib,
         full_restart_ms,
         overload: summarize_samples(&samples),

@@ -13,7 +13,7 @@ use crate::admission::clients::Clients;
 use crate::admission::network::{CONTENDED_ENDPOINT, CONTENDED_SCHEDULE, format_substation};
 use crate::admission::samples::{OpenOutcome, OpenSummary, Sample, summarize_samples, to_ms};
 
-const SETUPS_PER_SECOND: u32 = 2_000;
+pub(crate) const SETUPS_PER_SECOND: u32 = 2_000;
 /// One trip is opened over the slow link for this many other setups.
 const SETUPS_PER_TRIP: usize = 100;
 const FLOW_LIFETIME: Duration = Duration::from_millis(500);
@@ -54,11 +54,12 @@ struct Setup {
 pub(crate) async fn run_storm(
     clients: &Clients,
     prefix: &str,
+    setups_per_second: u32,
     duration: Duration,
 ) -> anyhow::Result<StormReport> {
     let (start, counters) = (Instant::now(), Arc::new(Counters::default()));
     let (mut setups, mut trips) = (JoinSet::new(), JoinSet::new());
-    let offsets = (0..).map(|index| Duration::from_secs(index) / SETUPS_PER_SECOND);
+    let offsets = (0..).map(|index| Duration::from_secs(index) / setups_per_second);
     for (index, offset) in offsets.take_while(|offset| *offset < duration).enumerate() {
         let due = start + offset;
         sleep_until(due).await;

@@ -55,7 +55,17 @@ fn print_report(report: &Report) -> std::io::Result<()> {
         .into_iter()
         .chain(etcd)
         .map(|(name, value)| [name.to_owned(), format!("{value:.0}")]);
-    print_table(["\nFIGURE", "VALUE"], rows)
+    print_table(["\nFIGURE", "VALUE"], rows)?;
+    let rows = report.cpu.iter().map(|cpu| {
+        let [leader, follower, relay] =
+            [cpu.leader_cores, cpu.follower_cores, cpu.leader_relay_cores]
+                .map(|cores| format!("{cores:.3}"));
+        [cpu.setups_per_second.to_string(), leader, follower, relay]
+    });
+    print_table(
+        ["\nSETUPS A SECOND", "LEADER CORES", "FOLLOWER CORES", "LEADER'S RELAY CORES"],
+        rows,
+    )
 }
 
 fn format_row(name: &str, opens: &OpenSummary) -> [String; 8] {
