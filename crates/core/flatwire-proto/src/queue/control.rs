@@ -11,8 +11,8 @@ use crate::prefault::reserve_deque;
 const PRIORITY_LIMIT: usize = 4_096;
 /// Most queued link messages.
 const LINK_LIMIT: usize = 128;
-/// Link state, receipts and consensus are a group each. The other priorities share the last.
-const GROUP_COUNT: usize = 4;
+/// Setup and telemetry share the last group. Each other priority is a group of its own.
+const GROUP_COUNT: usize = 5;
 
 /// Link messages go first. The groups then share the bytes equally, and within the last group
 /// priorities are strict.
