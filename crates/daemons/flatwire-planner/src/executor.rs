@@ -63,13 +63,13 @@ impl Executor {
         receiver.await.expect("rayon aborts the process if a spawned closure panics")
     }
 
-    /// Applies `map` to every item, in parallel if there is a pool.
+    /// Applies `map` to every item, in parallel if there are several and a pool.
     pub(crate) fn map_items<T: Sync, U: Send>(
         &self,
         items: &[T],
         map: impl Fn(&T) -> U + Send + Sync,
     ) -> Vec<U> {
-        match &self.pool {
+        match self.pool.as_ref().filter(|_| items.len() > 1) {
             Some(pool) => pool.install(|| items.par_iter().map(map).collect()),
             None => items.iter().map(map).collect(),
         }

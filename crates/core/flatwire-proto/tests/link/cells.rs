@@ -106,8 +106,8 @@ fn control_keeps_its_share_of_a_saturated_link_and_divides_it_by_priority() {
     let records = &harness.nodes[1].control_records;
     let counts = ControlPriority::ALL
         .map(|priority| records.iter().filter(|record| record.0 == priority).count());
-    assert!(counts[..4].iter().all(|count| (135..=140).contains(count)), "{counts:?}");
-    assert_eq!(counts[4..], [0, 0]);
+    assert!(counts[..5].iter().all(|count| (108..=112).contains(count)), "{counts:?}");
+    assert_eq!(counts[5], 0);
 }
 
 #[test]

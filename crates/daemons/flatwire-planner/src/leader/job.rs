@@ -13,6 +13,8 @@ use crate::ledger::Reservation;
 const TASKS_PER_THREAD: usize = 4;
 /// In a smaller network a search costs less than waking a thread (journal/setup-storm.md).
 const MIN_PARALLEL_LINK_COUNT: usize = 64;
+/// Waking the pool's threads, which then spin, costs more CPU time than this many searches.
+const MAX_INLINE_TASK_COUNT: usize = 8;
 /// A job starts no further task of a list after this time, since a new repair waits for the job.
 const LIST_TIME_LIMIT: Duration = Duration::from_millis(4);
 
@@ -38,21 +40,27 @@ impl SearchJob {
     /// Runs the job on the threads of `executor`, or else takes its simulated search time.
     pub(crate) async fn run(self, executor: Executor) -> SearchOutput {
         let search_time = executor.simulated_search_time;
-        let output = executor.run_in_pool(|executor| self.run_searches(executor)).await;
+        let task_count: usize = self.task_lists.iter().map(Vec::len).sum();
+        let output = if task_count <= MAX_INLINE_TASK_COUNT && self.move_task.is_none() {
+            self.run_searches(&executor, false)
+        } else {
+            let is_parallel = self.ledger.network().links.len() >= MIN_PARALLEL_LINK_COUNT;
+            executor.run_in_pool(move |executor| self.run_searches(executor, is_parallel)).await
+        };
         if !search_time.is_zero() {
             tokio::time::sleep(search_time * output.results.len() as u32).await;
         }
         output
     }
 
-    fn run_searches(self, executor: &Executor) -> SearchOutput {
+    fn run_searches(self, executor: &Executor, is_parallel: bool) -> SearchOutput {
         let Self { mut ledger, released, outages, task_lists, move_task } = self;
         for Reservation { grant, routes } in &released {
             ledger.release_routes(&grant.spec, routes);
         }
         let mut output = SearchOutput { ledger, results: Vec::new(), skipped_tasks: Vec::new() };
         for mut tasks in task_lists {
-            let searched_count = output.search_list(executor, &outages, &tasks);
+            let searched_count = output.search_list(executor, is_parallel, &outages, &tasks);
             output.skipped_tasks.extend(tasks.drain(searched_count..));
         }
         if let Some(task) = move_task {
@@ -67,11 +75,11 @@ impl SearchOutput {
     fn search_list(
         &mut self,
         executor: &Executor,
+        is_parallel: bool,
         outages: &Outages,
         tasks: &[SearchTask],
     ) -> usize {
         let Self { ledger, results, .. } = self;
-        let is_parallel = ledger.network().links.len() >= MIN_PARALLEL_LINK_COUNT;
         let other_thread_count = if is_parallel { executor.count_threads() - 1 } else { 0 };
         let (start, mut searched_count) = (executor.has_threads().then(Instant::now), 0);
         for chunk in tasks.chunks(1 + other_thread_count * TASKS_PER_THREAD) {
@@ -126,7 +134,6 @@ pub(super) mod tests {
     #[test]
     fn parallel_searches_fill_the_links_without_overbooking() {
         let (network, spec) = create_mesh();
-        assert!(network.links.len() >= MIN_PARALLEL_LINK_COUNT);
         let open = QueuedOpen {
             name: String::new(),
             spec: spec.clone(),
@@ -142,7 +149,12 @@ pub(super) mod tests {
         let tasks: Vec<_> = (0..400).map(|_| SearchTask::Open(open.clone())).collect();
         let executor = Executor::with_threads(8);
         while output.results.len() < tasks.len() {
-            output.search_list(&executor, &Outages::default(), &tasks[output.results.len()..]);
+            output.search_list(
+                &executor,
+                true,
+                &Outages::default(),
+                &tasks[output.results.len()..],
+            );
         }
         let results = output.results;
         assert!(matches!(results[..], [SearchResult::Placed(..), .., SearchResult::Refused(..)]));

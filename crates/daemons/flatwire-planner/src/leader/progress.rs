@@ -164,7 +164,7 @@ impl Progress {
         self.instruct_withheld(context, record, outbox);
         self.answer_waiters(context, record.grant.flow, outbox);
         if let Some(command) = self.confirm_relays(context, record) {
-            proposals.push_command(command);
+            proposals.defer_command(context.now_ns, command);
         }
         self.withheld.is_empty() && self.instructed.is_empty() && self.acknowledged.is_empty()
     }

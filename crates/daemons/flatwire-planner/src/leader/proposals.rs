@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use flatwire_control::messages::RelayPosition;
-use flatwire_model::{EndpointId, FlowId, FlowSpec, NS_PER_MS, NS_PER_US, Refusal, RelayId};
+use flatwire_model::{
+    EndpointId, FlowClass, FlowId, FlowSpec, NS_PER_MS, NS_PER_US, Refusal, RelayId,
+};
 
 use super::{Context, PageRequest, Requester, Submission};
 use crate::ledger::{Batch, Command, FlowKey};
@@ -11,9 +13,14 @@ use crate::ledger::{Batch, Command, FlowKey};
 const MAX_BATCH_COMMAND_COUNT: usize = 1_024;
 /// Commands that arise while this many batches are not yet applied share the next one.
 const MAX_IN_FLIGHT_BATCH_COUNT: usize = 32;
+/// The least time between two batches that are neither full nor urgent. Each costs every planner a sync and
+/// several wake-ups, however few commands it has.
+const MIN_SPACING_NS: u64 = 4 * NS_PER_MS;
 /// Each batch in flight delays the next by this much. Without it, a burst of small batches fills the
 /// window, and the commands that follow wait for a whole commit.
 const SPACING_PER_BATCH_NS: u64 = 400 * NS_PER_US;
+/// Longest wait of a command that no client awaits for a batch to share.
+const MAX_DEFERRAL_NS: u64 = 25 * NS_PER_MS;
 
 /// Work that waits for a commit. The commit proves that no other leader had taken over when the
 /// work was queued, which makes the reads and refusals that follow linearizable.
@@ -28,6 +35,8 @@ pub(super) enum Continuation {
 
 pub(super) struct Proposals {
     commands: VecDeque<Command>,
+    /// The time from which `commands` or `continuations` need a batch.
+    due_ns: Option<u64>,
     continuations: Vec<Continuation>,
     /// The continuations of each batch that is proposed and not yet applied.
     in_flight: VecDeque<Vec<Continuation>>,
@@ -42,6 +51,7 @@ impl Proposals {
     pub(crate) fn new(context: &Context, first_sequence: u64) -> Self {
         Self {
             commands: VecDeque::new(),
+            due_ns: None,
             continuations: Vec::new(),
             in_flight: VecDeque::new(),
             next_sequence: first_sequence,
@@ -53,12 +63,30 @@ impl Proposals {
     }
 
     pub(crate) fn push_command(&mut self, command: Command) {
+        // Lost protection and new trips are worth an entry of their own.
+        let is_urgent = match &command {
+            Command::Book(grant) => grant.spec.class == FlowClass::Trip,
+            command => matches!(command, Command::Reroute { .. }),
+        };
         self.commands.push_back(command);
+        self.request_batch(if is_urgent { 0 } else { self.last_proposal_ns + MIN_SPACING_NS });
+    }
+
+    /// Like [`Self::push_command`], but waits up to `MAX_DEFERRAL_NS` for another command.
+    pub(crate) fn defer_command(&mut self, now_ns: u64, command: Command) {
+        self.commands.push_back(command);
+        self.request_batch(now_ns + MAX_DEFERRAL_NS);
+    }
+
+    fn request_batch(&mut self, due_ns: u64) {
+        let due_ns = if self.is_backlogged() { 0 } else { due_ns };
+        self.due_ns = Some(self.due_ns.map_or(due_ns, |earlier_ns| earlier_ns.min(due_ns)));
     }
 
     /// Runs `continuation` once a new entry and all commands pushed so far are applied.
     pub(crate) fn push_continuation(&mut self, continuation: Continuation) {
         self.continuations.push(continuation);
+        self.request_batch(self.last_proposal_ns + MIN_SPACING_NS);
     }
 
     /// Returns whether every command is applied.
@@ -72,10 +100,8 @@ impl Proposals {
 
     /// Returns the time from which the next batch may be proposed.
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
-        let is_idle = self.commands.is_empty() && self.continuations.is_empty();
-        let spacing_ns = SPACING_PER_BATCH_NS * self.in_flight.len() as u64;
-        (!is_idle && self.in_flight.len() < MAX_IN_FLIGHT_BATCH_COUNT)
-            .then_some(self.last_proposal_ns + spacing_ns)
+        let due_ns = self.due_ns.filter(|_| self.in_flight.len() < MAX_IN_FLIGHT_BATCH_COUNT)?;
+        Some(due_ns.max(self.last_proposal_ns + SPACING_PER_BATCH_NS * self.in_flight.len() as u64))
     }
 
     pub(crate) fn poll_batch(&mut self, context: &Context) -> Option<Batch> {
@@ -91,6 +117,7 @@ impl Proposals {
         };
         self.next_sequence += 1;
         let is_last = self.commands.is_empty();
+        self.due_ns.take_if(|_| is_last);
         self.in_flight.push_back(if is_last {
             std::mem::take(&mut self.continuations)
         } else {
