@@ -81,7 +81,10 @@ impl RepairQueue {
     }
 
     pub(crate) fn note_confirmation(&mut self, context: &Context, flow: FlowId) {
-        self.settling.remove_flow(flow);
+        // The settling time of a proposed reroute does not belong to the confirmed revision.
+        if !self.is_in_progress(flow) {
+            self.settling.remove_flow(flow);
+        }
         self.check_flow(context, flow);
     }
 
