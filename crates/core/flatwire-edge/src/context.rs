@@ -30,6 +30,7 @@ pub(crate) struct Context {
     pub network: Arc<Network>,
     pub boot_ns: u64,
     pub is_registered: bool,
+    pub clock_pauses: flatwire_model::ClockPauses,
     /// In increasing order.
     pub down_links: Arc<[flatwire_model::LinkId]>,
     /// The relays that have restarted and cannot deliver yet, in increasing order.

@@ -38,7 +38,10 @@ impl From<FlowClass> for Priority {
 #[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum ClientRequest {
     /// The first request of a connection.
-    Attach { protocol_version: u32, endpoint: String, client_ns: u64 },
+    /// With `confirms_pauses`, the client gets and answers [`RelayEvent::ClockPaused`].
+    Attach { protocol_version: u32, endpoint: String, client_ns: u64, confirms_pauses: bool },
+    /// Answers [`RelayEvent::ClockPaused`], behind every message whose origin does not allow for it.
+    ConfirmPause { length_ns: u64 },
     /// Answered with [`RelayEvent::Pong`].
     Ping { client_ns: u64 },
     /// Answered with one [`RelayEvent::Reply`].
@@ -67,6 +70,8 @@ pub enum RelayEvent {
     Detached { reason: String },
     /// Answers `Ping`.
     Pong { client_ns: u64, relay_ns: u64 },
+    /// The relay's clock stood still for `length_ns`. No earlier `Deliver` allows for that.
+    ClockPaused { length_ns: u64 },
     /// Answers `Operation`.
     Reply { request: RequestId, reply: OperationReply },
     /// Answers `Claim`. Earlier sessions' messages may be delivered until `drained_ns`, and the

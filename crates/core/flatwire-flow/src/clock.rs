@@ -12,6 +12,8 @@ pub(crate) struct ClockOffset {
     measured_ns: u64,
     /// The latest origin that may precede the end of the relay's last pause, and `upper_ns` before it.
     pause: Option<(u64, i64)>,
+    /// The client's clock has stood still since the last round trip, for an unknown time.
+    pub is_outdated: bool,
 }
 
 impl ClockOffset {
@@ -23,6 +25,7 @@ impl ClockOffset {
             upper_ns: (relay_ns.wrapping_sub(sent_ns) as i64).saturating_add(drift_ns),
             measured_ns: received_ns,
             pause: None,
+            is_outdated: false,
         }
     }
 
@@ -50,12 +53,32 @@ impl ClockOffset {
         Self { pause: pause.or(earlier.pause), ..self }
     }
 
+    /// Allows for a pause of the relay's clock, in which the client's may have run.
+    pub(crate) fn add_relay_pause(&mut self, length_ns: u64) {
+        self.lower_ns = self.lower_ns.saturating_sub_unsigned(length_ns);
+    }
+
+    /// Returns whether the client may read the relay's own clock, and so shares its pauses.
+    pub(crate) fn is_same_clock(&self) -> bool {
+        (self.lower_ns..=self.upper_ns).contains(&0)
+    }
+
+    /// Returns the longest pause of the client's clock, if the newer `sample` proves one.
+    pub(crate) fn find_client_pause_ns(&self, sample: Self) -> Option<u64> {
+        let (lower_ns, upper_ns) = self.get_limits(sample.measured_ns);
+        (sample.lower_ns > upper_ns).then(|| sample.upper_ns.abs_diff(lower_ns))
+    }
+
+    /// Returns whether `relay_ns` is yet to come, which proves that the client's clock stood still.
+    pub(crate) fn is_in_future(&self, now_ns: u64, relay_ns: u64) -> bool {
+        self.to_earliest_client_ns(now_ns, relay_ns) > (now_ns + EGRESS_ALLOWANCE_NS) as i64
+    }
+
     /// Returns whether a message from `relay_ns` may be older than `bound_ns` because one of the two
     /// clocks were stopped, as in a paused virtual machine.
     pub(crate) fn may_hide_age(&self, now_ns: u64, relay_ns: u64, bound_ns: u64) -> bool {
-        let is_in_future =
-            self.to_earliest_client_ns(now_ns, relay_ns) > (now_ns + EGRESS_ALLOWANCE_NS) as i64;
-        is_in_future
+        self.is_outdated
+            || self.is_in_future(now_ns, relay_ns)
             || self.pause.is_some_and(|(pause_ns, upper_ns)| {
                 relay_ns <= pause_ns
                     && relay_ns.saturating_add(bound_ns) <= now_ns.saturating_add_signed(upper_ns)

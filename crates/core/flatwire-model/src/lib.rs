@@ -3,6 +3,7 @@
 pub mod budget;
 pub mod circuit;
 pub mod circuit_table;
+pub mod clock_pauses;
 pub mod datagram;
 pub mod envelope;
 pub mod flow;
@@ -22,6 +23,7 @@ pub mod version_1;
 pub use budget::BudgetIndex;
 pub use circuit::*;
 pub use circuit_table::*;
+pub use clock_pauses::{ClockPause, ClockPauses};
 pub use datagram::*;
 pub use flow::*;
 pub use grant::*;

@@ -66,6 +66,7 @@ impl RelayCore {
             ForwarderEvent::Record(InboundRecord::Control { port, priority, body }) => {
                 self.control.handle_record(now_ns, port, priority, &body)
             }
+            ForwarderEvent::ClockPause(pause) => self.edge.handle_clock_pause(pause),
             ForwarderEvent::KeyExchange(event) => self.key_exchange.handle_event(event),
             ForwarderEvent::LinkState { port, state } => {
                 self.links.entry(port).or_default().0 = state;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use flatwire_model::{InboundRecord, Network, OutboundRecord, PortIndex, Schedule};
+use flatwire_model::{ClockPause, InboundRecord, Network, OutboundRecord, PortIndex, Schedule};
 use serde::{Deserialize, Serialize};
 
 use crate::{KeyExchangeCommand, KeyExchangeEvent, RouteSource};
@@ -35,6 +35,8 @@ pub enum ForwarderEvent {
     KeyExchange(KeyExchangeEvent),
     /// The state of a link changed. Every link starts as [`LinkState::Connecting`].
     LinkState { port: PortIndex, state: LinkState },
+    /// The relay's clock stood still. No origin of a [`Self::Record`] allows for that.
+    ClockPause(ClockPause),
     /// The reply to [`ForwarderCommand::ReportStatistics`].
     Statistics { port: PortIndex, statistics: LinkStatistics },
 }

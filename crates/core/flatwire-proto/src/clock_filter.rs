@@ -6,8 +6,11 @@
 //! direction can reduce.
 
 use flatwire_model::timing::{
-    CLOCK_DRIFT_PPM, FILTER_ERROR_NS, FILTER_SLEW_PPM, HOST_LATENCY_NS, LinkLatency, SEND_JITTER_NS,
+    CLOCK_DRIFT_PPM, FILTER_ERROR_NS, FILTER_SLEW_PPM, HOST_LATENCY_NS, LinkLatency,
+    PAUSE_BACKLOG_NS, SEND_JITTER_NS,
 };
+
+use crate::offset_fall::OffsetFall;
 
 /// Timely samples after which the minimum is taken to be the link's delay, and not a stall.
 const SETTLED_SAMPLE_COUNT: u8 = 16;
@@ -80,12 +83,18 @@ pub(crate) struct ClockFilter {
     /// The latest arrival time.
     updated_ns: u64,
     report: Option<Report>,
+    /// The report before the latest falls, and the neighbor's time of the last one. A record that
+    /// started earlier does not allow for the pause that they may show.
+    higher_report: Option<(Report, u64)>,
     /// The least round trip. It rises only by [`RELAXATION_PPM`], and only with timely cells.
     least_round_trip_ns: i64,
     /// The largest round trip of a timely cell, and when it was set. It is below the declared one
     /// on a fast link, where a rise by more than the declared jitter also proves a violation.
     round_trip_limit: Option<(i64, u64)>,
     declared: DeclaredDelay,
+    fall: OffsetFall,
+    /// No cell has arrived since `minimum_ns` was adjusted to another cell size.
+    is_minimum_estimated: bool,
     timely_sample_count: u8,
     timely_sample_ns: u64,
 }
@@ -100,9 +109,12 @@ impl ClockFilter {
             rate_limited_ns: offset_ns,
             updated_ns: arrival_ns,
             report: None,
+            higher_report: None,
             least_round_trip_ns: i64::MAX,
             round_trip_limit: None,
             declared: DeclaredDelay::default(),
+            fall: OffsetFall::default(),
+            is_minimum_estimated: false,
             timely_sample_count: 0,
             timely_sample_ns: 0,
         }
@@ -115,6 +127,7 @@ impl ClockFilter {
             self.minimum_ns += added_ns as i64;
             self.smoothed_ns += added_ns as i64;
             self.declared = declared;
+            self.is_minimum_estimated = true;
             self.clear_round_trips();
             self.update_least_round_trip();
         }
@@ -136,6 +149,9 @@ impl ClockFilter {
         }
         let sample_ns = arrival_ns as i64 - (slot_time_ns + send_delay_ns) as i64;
         let elapsed_ns = arrival_ns.saturating_sub(self.updated_ns);
+        if !std::mem::take(&mut self.is_minimum_estimated) && self.is_settled() {
+            self.fall.add_fall(arrival_ns, self.minimum_ns - sample_ns);
+        }
         self.update_offsets(elapsed_ns, sample_ns);
         let excess_ns = sample_ns - self.minimum_ns;
         let verdict = match self.round_trip_ns() {
@@ -169,7 +185,18 @@ impl ClockFilter {
             offset_ns > report.offset_ns + slew_ns + FILTER_ERROR_NS as i64
         });
         if has_step {
+            self.fall.clear_unreported();
             self.clear_round_trips();
+        }
+        if let Some(report) =
+            self.report.filter(|report| offset_ns + (FILTER_ERROR_NS as i64) < report.offset_ns)
+        {
+            let recent = self.higher_report.filter(|(earlier, _)| {
+                earlier.offset_ns > report.offset_ns
+                    && report.peer_time_ns < earlier.peer_time_ns + 2 * PAUSE_BACKLOG_NS
+            });
+            self.higher_report =
+                Some((recent.map_or(report, |(earlier, _)| earlier), peer_time_ns));
         }
         self.report = Some(Report { offset_ns, peer_time_ns });
         self.update_least_round_trip();
@@ -184,9 +211,23 @@ impl ClockFilter {
         self.report.is_some()
     }
 
-    /// Returns the inbound offset to report, allowing for drift since the last cell.
+    /// Returns by how much the offset has just fallen, apart from the pauses that explain it.
+    pub(crate) fn get_fall_ns(&self, now_ns: u64) -> u64 {
+        self.fall.get_unexplained_ns(now_ns)
+    }
+
+    /// Records that the local clock stood still for `length_ns`. The neighbor's report is too low by
+    /// that much until its filter has followed.
+    pub(crate) fn add_pause(&mut self, now_ns: u64, length_ns: u64) {
+        self.fall.add_pause(now_ns, length_ns, self.declared.max_round_trip_ns());
+    }
+
+    /// Returns the inbound offset to report, allowing for drift since the last cell. It omits a fall
+    /// that may be a pause, which would make the waiting records look younger to the neighbor.
     pub(crate) fn compute_report_ns(&self, now_ns: u64) -> i64 {
-        self.minimum_ns + scale_by_ppm(now_ns.saturating_sub(self.updated_ns), 2 * CLOCK_DRIFT_PPM)
+        self.minimum_ns
+            + self.get_fall_ns(now_ns) as i64
+            + scale_by_ppm(now_ns.saturating_sub(self.updated_ns), 2 * CLOCK_DRIFT_PPM)
     }
 
     /// Returns the filtered round trip, unless it is unknown or impossible.
@@ -209,11 +250,14 @@ impl ClockFilter {
     /// Returns a local time no later than the instant `peer_time_ns`, provided that the outbound
     /// direction is no faster than its least latency.
     pub(crate) fn map_to_lower_bound_ns(&self, peer_time_ns: u64) -> Option<i64> {
-        self.round_trip_ns()?;
-        let report = self.report?;
+        let missing_ns = (self.declared.max_round_trip_ns() - self.round_trip_ns()?).max(0);
+        let paused_ns = self.fall.get_unreported_ns(self.updated_ns).min(missing_ns);
+        let higher_report = self.higher_report.filter(|&(_, fall_ns)| peer_time_ns < fall_ns);
+        let report = higher_report.map(|(report, _)| report).or(self.report)?;
         let drift_ns =
             scale_by_ppm(peer_time_ns.abs_diff(report.peer_time_ns), 2 * CLOCK_DRIFT_PPM);
-        let clock_difference_ns = report.offset_ns - self.compute_least_outbound_ns() + drift_ns;
+        let clock_difference_ns =
+            report.offset_ns + paused_ns - self.compute_least_outbound_ns() + drift_ns;
         Some(peer_time_ns as i64 - clock_difference_ns - FILTER_ERROR_NS as i64)
     }
 

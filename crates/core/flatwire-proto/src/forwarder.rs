@@ -1,10 +1,10 @@
 //! All links of one relay, and the forwarding of records between them.
 
 use arrayvec::ArrayVec;
-use flatwire_model::timing::CLOCK_DRIFT_PPM;
+use flatwire_model::timing::{CLOCK_DRIFT_PPM, HOST_LATENCY_NS, PAUSE_BACKLOG_NS};
 use flatwire_model::{
-    BudgetIndex, HOP_ENTRY_BYTES, InboundRecord, MAX_CONTROL_HOP_COUNT, MAX_HOP_COUNT, NS_PER_S,
-    Network, OutboundRecord, PortIndex, RecordBody, RelayId, Schedule,
+    BudgetIndex, ClockPause, HOP_ENTRY_BYTES, InboundRecord, MAX_CONTROL_HOP_COUNT, MAX_HOP_COUNT,
+    NS_PER_S, Network, OutboundRecord, PortIndex, RecordBody, RelayId, Schedule,
 };
 
 use crate::clock_filter::scale_by_ppm;
@@ -23,6 +23,8 @@ const CELL_RATE_PER_RESIDENT_RECORD: usize = 8;
 const RESIDENT_RECORDS_PER_EVENT: usize = 8;
 /// Time after which a queued control record is dropped. Its sender has retried by then.
 const CONTROL_EXPIRY_NS: u64 = 2 * NS_PER_S;
+/// The offsets of all links also fall by this much when their hosts get faster.
+const MIN_PAUSE_NS: u64 = 2 * HOST_LATENCY_NS;
 
 /// The links of a relay, indexed by port. Removed links leave `None`.
 #[derive(Debug, Default)]
@@ -90,6 +92,10 @@ pub struct Forwarder {
     /// Records up to this origin may have waited while the local clock stood still, so their age is
     /// unknown.
     clock_pause_ns: u64,
+    /// Until this time, a further fall of the offsets belongs to the latest pause.
+    pause_window_end_ns: u64,
+    /// The next event, which precedes the queued ones.
+    unreported_pause: Option<ClockPause>,
     /// The source of the routes that start here.
     route_source: RouteSource,
     /// The highest revision of the circuit table that was announced here or at a connected relay.
@@ -106,6 +112,8 @@ impl Forwarder {
             events: EventQueue::default(),
             plaintext: Box::new([0; _]),
             clock_pause_ns: 0,
+            pause_window_end_ns: 0,
+            unreported_pause: None,
             route_source: RouteSource::Leader,
             known_revision: 0,
         };
@@ -193,7 +201,40 @@ impl Forwarder {
         self.known_revision = self.known_revision.max(link.get_stated_revision());
         link.statistics.dropped_records += dropped_count;
         link.statistics.unroutable_records += unroutable_count;
+        let fall_ns = link.get_offset_fall_ns(arrival_ns).unwrap_or(0);
+        let is_pause_proven = link.clock_pause_ns >= arrival_ns + PAUSE_BACKLOG_NS;
         self.links.0[port.to_index()] = Some(link);
+        if fall_ns > 0 {
+            self.detect_clock_pause(arrival_ns, is_pause_proven.then_some(fall_ns));
+        }
+    }
+
+    /// Takes `proven_ns`, or else the fall of the offset that all links share, for a pause of the
+    /// local clock. Nothing tells that from links that all get faster at once.
+    #[cold]
+    fn detect_clock_pause(&mut self, now_ns: u64, proven_ns: Option<u64>) {
+        let falls_ns =
+            self.links.0.iter().flatten().filter_map(|link| link.get_offset_fall_ns(now_ns));
+        let length_ns = proven_ns.or_else(|| falls_ns.min()).unwrap_or(0);
+        let is_first_sign = now_ns >= self.pause_window_end_ns;
+        if length_ns <= if is_first_sign { MIN_PAUSE_NS } else { 0 } {
+            return;
+        }
+        // The pause may have lasted until just before the next cell, which only that cell will show.
+        let periods_ns = self.iter_schedules().map(|[_, inbound]| inbound.period_ns());
+        let margin_ns = periods_ns.max().filter(|_| is_first_sign).unwrap_or(0);
+        if is_first_sign {
+            self.pause_window_end_ns = now_ns + PAUSE_BACKLOG_NS;
+        }
+        let pause =
+            ClockPause { until_ns: now_ns + PAUSE_BACKLOG_NS, length_ns: length_ns + margin_ns };
+        for link in self.links.0.iter_mut().flatten() {
+            link.queue.clock_pauses.add_pause(pause);
+            link.add_clock_pause(now_ns, length_ns);
+        }
+        let earlier_ns = self.unreported_pause.map_or(0, |earlier| earlier.length_ns);
+        self.unreported_pause =
+            Some(ClockPause { length_ns: earlier_ns + pause.length_ns, ..pause });
     }
 
     /// Returns the next unfilled slot of `port`, or `None` if the port has no link.
@@ -254,6 +295,9 @@ impl Forwarder {
     /// Returns the next event. First pass the waiting cells of all ports to [`Self::handle_cell`]:
     /// they show whether the local clock has stood still since a record arrived.
     pub fn poll_event(&mut self) -> Option<ForwarderEvent> {
+        if let Some(pause) = self.unreported_pause.take() {
+            return Some(ForwarderEvent::ClockPause(pause));
+        }
         let mut event = self.events.pop_event()?;
         if let ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, .. }) = &mut event
             && *origin_ns <= self.clock_pause_ns

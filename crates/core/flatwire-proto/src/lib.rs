@@ -14,6 +14,7 @@ pub mod fuzz;
 mod health;
 mod key_exchange;
 mod link;
+mod offset_fall;
 mod prefault;
 mod queue;
 mod reassembly;

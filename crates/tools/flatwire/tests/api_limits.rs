@@ -41,7 +41,12 @@ impl RawClient {
 }
 
 fn create_attach(protocol_version: u32, endpoint: &str) -> ClientRequest {
-    ClientRequest::Attach { protocol_version, endpoint: endpoint.into(), client_ns: 0 }
+    ClientRequest::Attach {
+        protocol_version,
+        endpoint: endpoint.into(),
+        client_ns: 0,
+        confirms_pauses: false,
+    }
 }
 
 async fn check_conforming_flow(ring: &Ring) {

@@ -73,7 +73,7 @@ impl Node {
                     self.statistics[port.to_index()] = statistics;
                     self.pending_statistics_count -= 1;
                 }
-                ForwarderEvent::LinkState { .. } => {}
+                ForwarderEvent::LinkState { .. } | ForwarderEvent::ClockPause(_) => {}
             }
         }
         while let Some(command) = self.poll_command() {

@@ -24,6 +24,7 @@ impl From<RelayEvent> for proto::Event {
                 })
             }
             RelayEvent::Detached { reason } => Kind::Detached(reason),
+            RelayEvent::ClockPaused { length_ns } => Kind::ClockPaused(length_ns),
             RelayEvent::Pong { client_ns, relay_ns } => Kind::Pong(Pong { client_ns, relay_ns }),
             RelayEvent::Reply { request, reply } => {
                 Kind::Reply(proto::Reply { request: request.0, kind: Some(reply.into()) })
@@ -73,6 +74,7 @@ impl TryFrom<proto::Event> for RelayEvent {
                 relay_ns,
             },
             Kind::Detached(reason) => Self::Detached { reason },
+            Kind::ClockPaused(length_ns) => Self::ClockPaused { length_ns },
             Kind::Pong(Pong { client_ns, relay_ns }) => Self::Pong { client_ns, relay_ns },
             Kind::Reply(reply) => Self::Reply {
                 request: RequestId(reply.request),

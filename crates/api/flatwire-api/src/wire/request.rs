@@ -13,8 +13,8 @@ impl From<ClientRequest> for proto::Request {
     fn from(request: ClientRequest) -> Self {
         use request::Kind;
         let kind = match request {
-            ClientRequest::Attach { protocol_version, endpoint, client_ns } => {
-                Kind::Attach(Attach { protocol_version, endpoint, client_ns })
+            ClientRequest::Attach { protocol_version, endpoint, client_ns, confirms_pauses } => {
+                Kind::Attach(Attach { protocol_version, endpoint, client_ns, confirms_pauses })
             }
             ClientRequest::Ping { client_ns } => Kind::Ping(client_ns),
             ClientRequest::Operation { request, operation } => Kind::Operation(proto::Operation {
@@ -24,6 +24,7 @@ impl From<ClientRequest> for proto::Request {
             ClientRequest::Claim { flow, session, started_ns } => {
                 Kind::Claim(Claim { flow: flow.0, session, started_ns })
             }
+            ClientRequest::ConfirmPause { length_ns } => Kind::ConfirmPause(length_ns),
             ClientRequest::Release { flow } => Kind::Release(flow.0),
             ClientRequest::ReportRejection { flow, origin_ns, payload, rejection } => {
                 let (flow, rejection) = (flow.0, rejection.to_wire());
@@ -47,8 +48,8 @@ impl TryFrom<proto::Request> for ClientRequest {
     fn try_from(request: proto::Request) -> Result<Self, DecodeError> {
         use request::Kind;
         Ok(match require_field(request.kind, "Request.kind")? {
-            Kind::Attach(Attach { protocol_version, endpoint, client_ns }) => {
-                Self::Attach { protocol_version, endpoint, client_ns }
+            Kind::Attach(Attach { protocol_version, endpoint, client_ns, confirms_pauses }) => {
+                Self::Attach { protocol_version, endpoint, client_ns, confirms_pauses }
             }
             Kind::Ping(client_ns) => Self::Ping { client_ns },
             Kind::Operation(operation) => Self::Operation {
@@ -58,6 +59,7 @@ impl TryFrom<proto::Request> for ClientRequest {
             Kind::Claim(Claim { flow, session, started_ns }) => {
                 Self::Claim { flow: FlowId(flow), session, started_ns }
             }
+            Kind::ConfirmPause(length_ns) => Self::ConfirmPause { length_ns },
             Kind::Release(flow) => Self::Release { flow: FlowId(flow) },
             Kind::ReportRejection(ReportRejection { flow, origin_ns, payload, rejection }) => {
                 let (flow, rejection) = (FlowId(flow), WireEnum::from_wire(rejection)?);

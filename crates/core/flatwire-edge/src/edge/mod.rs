@@ -1,5 +1,6 @@
 //! The composition of client connections, ingress and egress.
 
+mod clock_pause;
 mod lookahead;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -28,6 +29,8 @@ const STEP_INTERVAL_NS: u64 = NS_PER_US;
 pub struct Edge {
     context: Context,
     connections: BTreeMap<ConnectionId, EndpointId>,
+    /// For each connection that takes notices of clock pauses, the length of those not yet confirmed.
+    unconfirmed_pauses_ns: BTreeMap<ConnectionId, u64>,
     operations: Operations,
     ingress: Ingress,
     egress: Egress,
@@ -43,6 +46,7 @@ impl Edge {
             network,
             boot_ns: now_ns,
             is_registered: false,
+            clock_pauses: Default::default(),
             down_links: Arc::default(),
             starting_relays: Arc::default(),
             is_planner_reachable: None,
@@ -53,6 +57,7 @@ impl Edge {
         Self {
             context,
             connections: BTreeMap::new(),
+            unconfirmed_pauses_ns: BTreeMap::new(),
             operations: Operations::default(),
             ingress: Ingress::default(),
             egress: Egress::default(),
@@ -82,6 +87,7 @@ impl Edge {
     /// Reports that a connection has ended. Its flows stay open and its sessions may resume.
     pub fn handle_disconnect(&mut self, now_ns: u64, connection: ConnectionId) {
         if let Some(endpoint) = self.connections.remove(&connection) {
+            self.unconfirmed_pauses_ns.remove(&connection);
             self.ingress.handle_disconnect(Client { connection, endpoint });
             self.egress.handle_disconnect(now_ns, Client { connection, endpoint });
         }
@@ -206,7 +212,9 @@ impl Edge {
         connection: ConnectionId,
         request: ClientRequest,
     ) -> Result<(), String> {
-        let ClientRequest::Attach { protocol_version, endpoint: name, client_ns } = request else {
+        let ClientRequest::Attach { protocol_version, endpoint: name, client_ns, confirms_pauses } =
+            request
+        else {
             return Err("the first request of a connection must be Attach".to_owned());
         };
         if protocol_version != PROTOCOL_VERSION {
@@ -221,6 +229,7 @@ impl Edge {
         let relay = network.get_relay(self.context.relay).name.clone();
         let home_count = self.context.get_home_relays(endpoint).len() as u8;
         self.connections.insert(connection, endpoint);
+        self.unconfirmed_pauses_ns.extend(confirms_pauses.then_some((connection, 0)));
         self.context.send_event(
             connection,
             RelayEvent::Attached { relay, home_count, client_ns, relay_ns: now_ns },
@@ -248,7 +257,7 @@ impl Edge {
         client: Client,
         request: ClientRequest,
     ) -> Result<(), String> {
-        let Self { context, ingress, egress, .. } = self;
+        let Self { context, ingress, egress, unconfirmed_pauses_ns, .. } = self;
         match request {
             ClientRequest::Attach { .. } => {
                 return Err("the connection is already attached".to_owned());
@@ -264,7 +273,14 @@ impl Edge {
             // Only the relay's event log reads it.
             ClientRequest::ReportRejection { .. } => {}
             ClientRequest::Release { flow } => ingress.handle_release(client, flow),
-            ClientRequest::Send(message) => {
+            ClientRequest::ConfirmPause { length_ns } => {
+                if let Some(pause_ns) = unconfirmed_pauses_ns.get_mut(&client.connection) {
+                    *pause_ns = pause_ns.saturating_sub(length_ns);
+                }
+            }
+            ClientRequest::Send(mut message) => {
+                let pause_ns = unconfirmed_pauses_ns.get(&client.connection).unwrap_or(&0);
+                message.origin_ns = message.origin_ns.saturating_sub(*pause_ns);
                 ingress.handle_send(context, now_ns, client, message);
                 for LocalFragment { flow, origin_ns, fragment, payload } in
                     ingress.local_fragments.drain(..)

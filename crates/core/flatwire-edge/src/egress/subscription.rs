@@ -213,7 +213,8 @@ impl Egress {
         // Only this relay's clock measured the wait for the receiver. The margin covers a clock
         // that is up to 1.5% slow.
         let margin_ns = if was_stored { (now_ns - message.arrival_ns) / 64 } else { 0 };
-        let origin_ns = message.origin_ns.saturating_sub(margin_ns);
+        let origin_ns =
+            context.clock_pauses.correct_origin(message.origin_ns).saturating_sub(margin_ns);
         if origin_ns + flow.bound_ns <= now_ns {
             return None;
         }

@@ -1,7 +1,8 @@
 //! A relay whose clock stands still, as in a paused virtual machine, while its clients run.
 
 use flatwire_flow::api::Rejection;
-use flatwire_model::{Grant, NS_PER_MS};
+use flatwire_model::timing::PAUSE_BACKLOG_NS;
+use flatwire_model::{ClockPause, Grant, NS_PER_MS};
 
 use crate::harness::*;
 
@@ -72,4 +73,82 @@ fn record_that_the_pacer_passed_on_before_the_pause_is_not_delivered() {
         harness.run_ms(50);
         assert_eq!(harness.get_payloads(RECEIVER), ["fresh"], "pause_ms = {pause_ms}");
     }
+}
+
+/// Tells the edge of a pause that has just ended, as its pacer does.
+fn report_pause(harness: &mut Harness, relay: usize, pause_ms: u64) {
+    let until_ns = harness.now_ns + harness.relays[relay].offset_ns + PAUSE_BACKLOG_NS;
+    let pause = ClockPause { until_ns, length_ns: pause_ms * NS_PER_MS };
+    harness.relays[relay].edge.handle_clock_pause(pause);
+}
+
+#[test]
+fn second_stall_as_long_as_the_pause_of_the_ingress_is_not_hidden() {
+    for is_notice_read in [false, true] {
+        let mut harness = Harness::start(build_single_homed_grant());
+        harness.run_ms(1_000);
+        // The sender reads no answer to a ping before it sends.
+        harness.clients[SENDER].unread_home_index = Some(0);
+        pause_relay_and_clock(&mut harness, 0, 100);
+        harness.run_ms(100);
+        report_pause(&mut harness, 0, 100);
+        harness.run_ms(60);
+        if is_notice_read {
+            harness.clients[SENDER].unread_home_index = None;
+            harness.run_ms(1);
+        }
+        harness.send(SENDER, "stale").unwrap();
+        harness.delay_requests(0, 100);
+        harness.run_ms(110);
+        harness.clients[SENDER].unread_home_index = None;
+        harness.run_ms(10);
+        harness.send(SENDER, "fresh").unwrap();
+        harness.run_ms(50);
+        assert_eq!(harness.get_payloads(RECEIVER), ["fresh"], "is_notice_read = {is_notice_read}");
+    }
+}
+
+#[test]
+fn message_that_waited_on_the_paused_host_of_its_receiver_is_not_delivered() {
+    // The message waits in the client library, or at the egress for a reconnection.
+    for is_connected in [true, false] {
+        let grant = build_grant("source", vec![("local_sink", vec![build_route(&[&[0]])])]);
+        let mut harness = Harness::start(grant);
+        // This receiver reads the relay's clock. No clock advances during the pause.
+        harness.clients[RECEIVER].start_ns = harness.relays[0].offset_ns.wrapping_neg();
+        harness.disconnect(RECEIVER, 0);
+        harness.reconnect(RECEIVER, 0);
+        harness.run_ms(2_000);
+        harness.clients[RECEIVER].is_taking = false;
+        if !is_connected {
+            harness.disconnect(RECEIVER, 0);
+        }
+        harness.send(SENDER, "stale").unwrap();
+        harness.run_ms(2);
+        report_pause(&mut harness, 0, 1_000);
+        if !is_connected {
+            harness.reconnect(RECEIVER, 0);
+        }
+        harness.run_ms(1);
+        harness.clients[RECEIVER].is_taking = true;
+        harness.run_ms(100);
+        harness.send(SENDER, "fresh").unwrap();
+        harness.run_ms(50);
+        assert_eq!(harness.get_payloads(RECEIVER), ["fresh"], "is_connected = {is_connected}");
+    }
+}
+
+#[test]
+fn later_message_exposes_the_pause_of_a_remote_receiver_for_all_that_wait() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.run_ms(1_000);
+    harness.send(SENDER, "stale").unwrap();
+    harness.pause_client(RECEIVER, 200);
+    harness.clients[RECEIVER].start_ns += 200 * NS_PER_MS;
+    harness.run_ms(120);
+    harness.send(SENDER, "stale too").unwrap();
+    harness.run_ms(120);
+    harness.send(SENDER, "fresh").unwrap();
+    harness.run_ms(50);
+    assert_eq!(harness.get_payloads(RECEIVER), ["fresh"]);
 }

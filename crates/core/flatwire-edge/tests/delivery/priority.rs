@@ -155,6 +155,7 @@ fn new_receiver_gets_each_flow_described_once_before_any_message() {
         protocol_version: PROTOCOL_VERSION,
         endpoint: "dual_sink".into(),
         client_ns: 0,
+        confirms_pauses: false,
     };
     let subscribe = |session| ClientRequest::Subscribe { session, started_ns: u64::MAX };
     for request in [attach, subscribe(1), subscribe(2)] {

@@ -17,6 +17,7 @@ fn exchange_requests(
         protocol_version: PROTOCOL_VERSION,
         endpoint: endpoint.into(),
         client_ns: 0,
+        confirms_pauses: false,
     };
     for request in std::iter::once(attach).chain(requests) {
         harness.queue_input(0, 0, RelayInput::Request(ConnectionId(harness.now_ns), request));

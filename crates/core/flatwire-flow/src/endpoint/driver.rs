@@ -1,6 +1,7 @@
 //! The methods of [`EndpointCore`] for the connections and the timer.
 
-use flatwire_model::NS_PER_MS;
+use flatwire_model::timing::MAX_BOUND_NS;
+use flatwire_model::{ClockPause, NS_PER_MS};
 use rand::Rng;
 
 use super::home::Home;
@@ -31,6 +32,7 @@ impl EndpointCore {
             protocol_version: PROTOCOL_VERSION,
             endpoint,
             client_ns: now_ns,
+            confirms_pauses: true,
         };
         self.context.send_request(home_index, request);
     }
@@ -77,6 +79,13 @@ impl EndpointCore {
                 self.handle_disconnected(now_ns, home_index);
             }
             RelayEvent::Pong { client_ns, relay_ns } => {
+                let sample = ClockOffset::measure(client_ns, relay_ns, now_ns);
+                let offset = self.context.get_offset(home_index);
+                if let Some(length_ns) =
+                    offset.and_then(|offset| offset.find_client_pause_ns(sample))
+                {
+                    self.age_waiting_messages(now_ns, length_ns);
+                }
                 if let Some(receiver) = &mut self.receiver {
                     receiver.inbox.lease.handle_pong(home_index, client_ns);
                     receiver.inbox.handle_timeout(now_ns);
@@ -163,6 +172,18 @@ impl EndpointCore {
     ) {
         let (context, sender) = (&mut self.context, &mut self.sender);
         match event {
+            RelayEvent::ClockPaused { length_ns } => {
+                context.handle_relay_pause(now_ns, home_index, length_ns);
+                if offset.is_same_clock() {
+                    self.age_waiting_messages(now_ns, length_ns);
+                }
+            }
+            RelayEvent::Deliver(message)
+                if !offset.is_outdated && offset.is_in_future(now_ns, message.origin_ns) =>
+            {
+                context.handle_client_pause(now_ns);
+                self.age_waiting_messages(now_ns, MAX_BOUND_NS);
+            }
             RelayEvent::Reply { request, reply } => {
                 if let Some(info) =
                     self.operations.handle_reply(context, now_ns, home_index, request, reply)
@@ -192,6 +213,13 @@ impl EndpointCore {
                 .outcomes
                 .handle_receipt(context, home_index, (flow, sequence), leg_index, verdict),
             event => self.handle_receiver_event(now_ns, home_index, offset, event),
+        }
+    }
+
+    /// Adds a pause of the client's clock to the ages of the messages that have arrived.
+    fn age_waiting_messages(&mut self, now_ns: u64, length_ns: u64) {
+        if let Some(receiver) = &mut self.receiver {
+            receiver.inbox.clock_pauses.add_pause(ClockPause { until_ns: now_ns, length_ns });
         }
     }
 

@@ -105,6 +105,7 @@ impl Context {
         let priority = match request {
             ClientRequest::Operation { .. }
             | ClientRequest::Acknowledge(_)
+            | ClientRequest::ConfirmPause { .. }
             | ClientRequest::ReportRejection { .. } => Priority::Normal,
             _ => Priority::Urgent,
         };
@@ -176,6 +177,28 @@ impl Context {
         // An answer that was read late must not postpone the renewal of a receiver's lease.
         connection.next_ping_ns =
             connection.next_ping_ns.min(connection.last_ping_ns + self.max_ping_interval_ns);
+    }
+
+    /// Converts later origins so that they allow for a pause of a home's clock, and confirms that.
+    pub(crate) fn handle_relay_pause(&mut self, now_ns: u64, home_index: usize, length_ns: u64) {
+        if let Home::Connected(Connection { offset: Some(offset), next_ping_ns, .. }) =
+            &mut self.homes[home_index]
+        {
+            offset.add_relay_pause(length_ns);
+            if length_ns > TARGET_UNCERTAINTY_NS / 2 {
+                *next_ping_ns = now_ns;
+            }
+        }
+        self.send_request(home_index, ClientRequest::ConfirmPause { length_ns });
+    }
+
+    /// Distrusts every clock offset until a ping, which is sent now, has measured it again.
+    pub(crate) fn handle_client_pause(&mut self, now_ns: u64) {
+        for home in &mut self.homes {
+            if let Home::Connected(Connection { offset: Some(offset), next_ping_ns, .. }) = home {
+                (offset.is_outdated, *next_ping_ns) = (true, now_ns);
+            }
+        }
     }
 
     /// Advances the next ping to the earliest time that the ping interval allows.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use flatwire_model::{FlowClass, FlowId};
+use flatwire_model::{ClockPauses, FlowClass, FlowId};
 
 use super::Delivery;
 use super::acknowledger::Acknowledger;
@@ -31,6 +31,12 @@ pub(super) struct Inbox {
     /// Messages that failed without a valid lease, and that a successor may therefore have taken.
     withheld_failures: Vec<(FlowId, Gap)>,
     pub acknowledger: Acknowledger,
+    /// Shorten the lives of the messages that arrived before them.
+    pub clock_pauses: ClockPauses,
+}
+
+fn compute_expiry_ns(clock_pauses: &ClockPauses, arrival: &Arrival) -> u64 {
+    arrival.expiry_ns.saturating_sub(clock_pauses.get_lost_ns(*arrival.origin_ns.end()))
 }
 
 impl Inbox {
@@ -63,10 +69,10 @@ impl Inbox {
         }
         self.release_held_messages(now_ns);
         self.expire_messages(now_ns);
-        let (flow, Arrival { sequence, expiry_ns, payload, .. }) =
-            self.queues.iter_mut().find_map(VecDeque::pop_front)?;
-        let age_ns = flow.bound_ns.saturating_sub(expiry_ns - now_ns);
-        Some(Delivery { flow, sequence, age_ns, payload })
+        let (flow, arrival) = self.queues.iter_mut().find_map(VecDeque::pop_front)?;
+        let age_ns =
+            flow.bound_ns.saturating_sub(compute_expiry_ns(&self.clock_pauses, &arrival) - now_ns);
+        Some(Delivery { flow, sequence: arrival.sequence, age_ns, payload: arrival.payload })
     }
 
     /// Needs no lease: no other session can take a message that `take_message` has returned.
@@ -135,11 +141,10 @@ impl Inbox {
     }
 
     fn expire_messages(&mut self, now_ns: u64) {
-        while let Some((flow, arrival)) = self
-            .queues
-            .iter_mut()
-            .find_map(|queue| queue.pop_front_if(|(_, arrival)| arrival.expiry_ns <= now_ns))
-        {
+        let clock_pauses = self.clock_pauses;
+        while let Some((flow, arrival)) = self.queues.iter_mut().find_map(|queue| {
+            queue.pop_front_if(|(_, arrival)| compute_expiry_ns(&clock_pauses, arrival) <= now_ns)
+        }) {
             self.fail_messages(now_ns, flow.flow, arrival.to_gap());
         }
     }

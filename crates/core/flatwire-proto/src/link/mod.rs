@@ -94,6 +94,19 @@ impl Link {
         self.peer.as_ref().map_or(0, |peer| peer.stated_revision.revision)
     }
 
+    /// Returns by how much the inbound offset has just fallen, or `None` if the link shows no time.
+    pub(crate) fn get_offset_fall_ns(&self, now_ns: u64) -> Option<u64> {
+        let peer =
+            self.peer.as_ref().filter(|peer| peer.filter.is_settled() && !self.is_silent())?;
+        Some(peer.filter.get_fall_ns(now_ns))
+    }
+
+    pub(crate) fn add_clock_pause(&mut self, now_ns: u64, length_ns: u64) {
+        if let Some(peer) = &mut self.peer {
+            peer.filter.add_pause(now_ns, length_ns);
+        }
+    }
+
     pub(crate) fn count_inbound_cells_per_slot(&self) -> u64 {
         let schedule =
             self.peer.as_ref().map_or(self.config.inbound_schedule, |peer| peer.schedule);

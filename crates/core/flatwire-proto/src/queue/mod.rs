@@ -9,6 +9,7 @@ mod scheduler;
 
 use std::ops::Range;
 
+use flatwire_model::ClockPauses;
 use flatwire_model::timing::SEND_JITTER_NS;
 use history::SendHistory;
 pub(crate) use pool::{CopyClass, HopTimes, RecordClass};
@@ -36,6 +37,8 @@ struct Transmission {
 pub(crate) struct SendQueue {
     /// Records that originated up to this time have an unknown age.
     pub clock_pause_ns: u64,
+    /// Are added to the ages of the other records.
+    pub clock_pauses: ClockPauses,
     pool: RecordPool,
     scheduler: Scheduler,
     history: SendHistory,
@@ -216,7 +219,8 @@ impl SendQueue {
             _ => None,
         };
         if let Some((slack_ns, origin_ns)) = times {
-            let age_ns = (origin_ns > self.clock_pause_ns).then(|| slot_time_ns - origin_ns as i64);
+            let age_ns = (origin_ns > self.clock_pause_ns)
+                .then(|| slot_time_ns - self.clock_pauses.correct_origin(origin_ns) as i64);
             Timing { slack_ns, age_ns }.write_into(&mut record.bytes);
         }
         Some(Transmission { handle, first_cell_index: cell_index, sent_bytes: 0 })

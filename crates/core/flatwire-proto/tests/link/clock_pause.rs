@@ -27,6 +27,39 @@ fn records_that_waited_through_a_clock_pause_never_look_fresh() {
 }
 
 #[test]
+fn pause_below_the_round_trip_is_added_to_every_age_until_the_neighbors_have_followed() {
+    let mut network = create_line(3, Schedule::default(), 100_000_000);
+    network.links.iter_mut().for_each(|link| link.latency_ns = 10 * MS);
+    // The reverse direction has the least latency, so no overstatement of an age hides the pause.
+    for (relay, route) in [(0, &[0, 1][..]), (1, &[0, 1]), (1, &[0, 1, 2]), (2, &[0, 1, 2])] {
+        for pause_ns in [3 * MS / 2, 3 * MS, 7 * MS] {
+            let mut harness = Harness::new(network.clone());
+            for (sender, receiver) in [(1, 0), (2, 1)] {
+                harness.get_channel(sender, receiver).extra_latency_ns = -8 * MS as i64;
+            }
+            harness.run_for(300 * MS);
+            harness.send_stream(route, 0..200, MS / 8);
+            harness.pause_with_clock(relay, pause_ns);
+            // The later bursts are sent while the neighbors' filters follow the step.
+            for _ in 0..4 {
+                harness.run_for(800 * MS);
+                harness.assert_delivered(route.len() - 1, 200, u64::MAX);
+                harness.send_stream(route, 0..200, MS / 8);
+            }
+        }
+    }
+}
+
+#[test]
+fn one_link_that_gets_faster_is_no_pause() {
+    let mut harness = Harness::connect_line(3);
+    harness.get_channel(0, 1).extra_latency_ns = -(MS as i64);
+    let bound_ns = harness.send_stream(&[1, 2], 0..200, MS);
+    harness.assert_delivered(2, 200, bound_ns);
+    assert!(harness.nodes.iter().all(|node| node.clock_pauses.get_lost_ns(0) == 0));
+}
+
+#[test]
 fn a_pause_below_the_round_trip_keeps_the_link_in_service() {
     let mut harness = Harness::connect_line(2);
     harness.pause_with_clock(1, 3 * MS);

@@ -70,6 +70,7 @@ pub(crate) struct Node {
     pub lateness_ns: u64,
     pub clock_offset_ns: u64,
     pub drift_ppm: i64,
+    pub clock_pauses: ClockPauses,
     pub deliveries: Vec<Delivery>,
     pub control_records: Vec<(ControlPriority, RecordBody)>,
     pub state_changes: Vec<(u64, LinkState)>,
@@ -286,6 +287,7 @@ impl Harness {
             lateness_ns: 0,
             clock_offset_ns,
             drift_ppm: 0,
+            clock_pauses: ClockPauses::default(),
             deliveries: Vec::new(),
             control_records: Vec::new(),
             state_changes: Vec::new(),
@@ -367,8 +369,10 @@ impl Harness {
                 ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, body }) => {
                     let [tag, sent_ns] =
                         [0, 1].map(|index| u64::from_be_bytes(body.as_chunks().0[index]));
-                    let (true_age_ns, reported_age_ns) =
-                        (self.now_ns - sent_ns, local_ns - origin_ns);
+                    let (true_age_ns, reported_age_ns) = (
+                        self.now_ns - sent_ns,
+                        local_ns - node.clock_pauses.correct_origin(origin_ns),
+                    );
                     assert!(
                         !self.verifies_bodies || body[16..].iter().all(|byte| *byte == tag as u8)
                     );
@@ -378,6 +382,7 @@ impl Harness {
                     );
                     node.deliveries.push(Delivery { tag, true_age_ns, reported_age_ns });
                 }
+                ForwarderEvent::ClockPause(pause) => node.clock_pauses.add_pause(pause),
                 ForwarderEvent::Statistics { .. } => {}
             }
         }

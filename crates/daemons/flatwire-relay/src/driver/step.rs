@@ -155,6 +155,12 @@ impl Driver {
                 return self.control_records.push_back(record);
             }
             ForwarderEvent::LinkState { port, state } => self.log_link_state(port, state),
+            ForwarderEvent::ClockPause(pause) if pause.length_ns >= flatwire_model::NS_PER_MS => {
+                tracing::warn!(
+                    pause.length_ns,
+                    "the clock stood still, as in a paused virtual machine, or all links got faster"
+                );
+            }
             _ => {}
         }
         self.feed_event(self.clock.now_ns(), event);

@@ -179,14 +179,14 @@ impl Harness {
         payload: impl Into<Bytes>,
     ) -> Result<u64, Rejection> {
         let client = &mut self.clients[client];
-        client.core.send(self.now_ns - client.start_ns, FLOW, payload.into())
+        client.core.send(self.now_ns.wrapping_sub(client.start_ns), FLOW, payload.into())
     }
 
     /// Ends a connection. The relay still reads what the client wrote; the client reads nothing more.
     pub(crate) fn disconnect(&mut self, client: usize, home_index: usize) {
         let client = &mut self.clients[client];
         client.inbox.retain(|(index, ..)| *index != home_index);
-        client.core.handle_disconnected(self.now_ns - client.start_ns, home_index);
+        client.core.handle_disconnected(self.now_ns.wrapping_sub(client.start_ns), home_index);
         let (relay, connection) = (client.homes[home_index].0, client.homes[home_index].1.take());
         if let Some(connection) = connection {
             self.queue_input(relay, 0, RelayInput::Disconnect(connection));
@@ -200,7 +200,7 @@ impl Harness {
             && client.resume_ns != u64::MAX
         {
             client.homes[home_index].1 = Some(ConnectionId(self.rng.random()));
-            client.core.handle_connected(self.now_ns - client.start_ns, home_index);
+            client.core.handle_connected(self.now_ns.wrapping_sub(client.start_ns), home_index);
         }
     }
 

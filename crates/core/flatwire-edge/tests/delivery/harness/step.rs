@@ -24,7 +24,7 @@ impl Harness {
         if client.resume_ns > self.now_ns {
             return;
         }
-        let now_ns = self.now_ns - client.start_ns;
+        let now_ns = self.now_ns.wrapping_sub(client.start_ns);
         client.inbox.sort_by_key(|(.., priority)| *priority != Priority::Urgent);
         let events =
             client.inbox.extract_if(.., |(index, ..)| Some(*index) != client.unread_home_index);

@@ -33,7 +33,8 @@ fn create_recorder() -> Recorder {
     recorder
         .handle_instruction(Instruction::Install { grant: grant.into(), is_ingress_enabled: true });
     let (protocol_version, endpoint) = (PROTOCOL_VERSION, "breaker".into());
-    let attach = ClientRequest::Attach { protocol_version, endpoint, client_ns: 0 };
+    let attach =
+        ClientRequest::Attach { protocol_version, endpoint, client_ns: 0, confirms_pauses: false };
     recorder.handle_request(0, RECEIVER, &attach);
     recorder
 }
@@ -64,7 +65,8 @@ fn failed_trips_are_counted_until_the_window_ends() {
     const SENDER: ConnectionId = ConnectionId(1);
     let mut recorder = create_recorder();
     let (protocol_version, endpoint) = (PROTOCOL_VERSION, "scada".into());
-    let attach = ClientRequest::Attach { protocol_version, endpoint, client_ns: 0 };
+    let attach =
+        ClientRequest::Attach { protocol_version, endpoint, client_ns: 0, confirms_pauses: false };
     recorder.handle_request(0, SENDER, &attach);
     let (flow, payload, rejection) = (FLOW, Default::default(), Rejection::Expired);
     let report = ClientRequest::ReportRejection { flow, origin_ns: 0, payload, rejection };

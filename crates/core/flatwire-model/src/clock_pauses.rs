@@ -1,0 +1,58 @@
+//! The time that a clock has lost, as in a paused virtual machine.
+
+/// Older pauses are merged, which only overstates ages.
+const MAX_PAUSE_COUNT: usize = 8;
+
+/// A time in which a clock stood still.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClockPause {
+    /// The latest instant on that clock that may precede the pause.
+    pub until_ns: u64,
+    /// How long the clock stood still.
+    pub length_ns: u64,
+}
+
+/// The recent pauses of one clock, latest first.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClockPauses([ClockPause; MAX_PAUSE_COUNT]);
+
+impl ClockPauses {
+    /// Adds `pause`, which must not precede an earlier one.
+    pub fn add_pause(&mut self, pause: ClockPause) {
+        self.0.rotate_right(1);
+        let oldest = std::mem::replace(&mut self.0[0], pause);
+        let merged_ns = &mut self.0[MAX_PAUSE_COUNT - 1].length_ns;
+        // No message is alive that the oldest pause could age, once it is a whole bound ago.
+        if oldest.until_ns + crate::timing::MAX_BOUND_NS > pause.until_ns {
+            *merged_ns = merged_ns.saturating_add(oldest.length_ns);
+        }
+    }
+
+    /// Returns how long the clock may have stood still since it showed `time_ns`.
+    pub fn get_lost_ns(&self, time_ns: u64) -> u64 {
+        let later_pauses = self.0.iter().take_while(|pause| time_ns <= pause.until_ns);
+        later_pauses.fold(0, |sum_ns, pause| sum_ns.saturating_add(pause.length_ns))
+    }
+
+    /// Returns the origin that gives a message from `origin_ns` its real age.
+    pub fn correct_origin(&self, origin_ns: u64) -> u64 {
+        origin_ns.saturating_sub(self.get_lost_ns(origin_ns))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lost_time_is_exact_for_recent_instants_and_never_understated() {
+        let mut pauses = ClockPauses::default();
+        for index in 1..=20 {
+            pauses.add_pause(ClockPause { until_ns: 100 * index, length_ns: 1 });
+        }
+        for index in 1..=21 {
+            let (lost_ns, expected_ns) = (pauses.get_lost_ns(100 * index), 21 - index);
+            assert!(lost_ns >= expected_ns && (lost_ns == expected_ns || index < 14), "{index}");
+        }
+    }
+}
