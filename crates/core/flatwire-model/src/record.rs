@@ -39,9 +39,11 @@ impl Schedule {
         (u64::from(self.cell_bytes) - CELL_OVERHEAD_BYTES as u64) * u64::from(self.cells_per_slot)
     }
 
-    /// Returns the mean bytes per slot in which control records precede guaranteed records.
+    /// Returns the mean bytes per slot in which control records precede guaranteed records. A large
+    /// slot needs a smaller part, since its guaranteed records fill it only in brief bursts.
     pub fn slot_control_bytes(&self) -> u64 {
-        self.slot_payload_bytes().div_ceil(16)
+        let payload_bytes = self.slot_payload_bytes();
+        payload_bytes.div_ceil(16).min(68 + payload_bytes / 64)
     }
 
     /// Returns the mean bytes per slot that the ledger may reserve.
