@@ -43,7 +43,11 @@ pub struct Ledger {
 impl Ledger {
     /// Creates a ledger with no demand.
     pub fn new(network: Arc<Network>) -> Self {
-        let pricing = Pricing::new(&network);
+        let pricing = Pricing::new(&network, !network.circuits.get_entries().is_empty());
+        Self::with_pricing(network, pricing)
+    }
+
+    pub(crate) fn with_pricing(network: Arc<Network>, pricing: Pricing) -> Self {
         let create_link = |direction| {
             let fixed_delay_ns = HopTiming::new(&network, direction).total_ns();
             Arc::new(LinkLedger::new(network.get_schedule(direction), fixed_delay_ns, pricing))

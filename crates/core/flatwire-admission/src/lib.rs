@@ -29,9 +29,9 @@ pub use ledger::{Ledger, Purpose};
 pub use link::{MAX_RATE_PERCENT, RESERVED_PERCENT};
 pub use moves::{MoveCandidates, find_moves};
 pub use plan::{
-    FailureHeadroom, ForecastFlow, Plan, PlanError, PlanOptions, Progress, RestorationGap,
-    ScheduleOrigin, Upgrades, choose_schedules, compute_least_cover_bps, find_upgrades,
-    fit_schedule,
+    DEFAULT_MAX_RELAY_CELL_RATE, FailureHeadroom, ForecastFlow, Plan, PlanError, PlanOptions,
+    Progress, RestorationGap, ScheduleOrigin, Upgrades, choose_schedules, compute_least_cover_bps,
+    find_upgrades, fit_schedule,
 };
 pub use repair::{Repair, find_repair, find_unreserved_repair, has_idle_repair, needs_repair};
 pub use search::{Placement, find_best_protection, find_placement, refit_routes};

@@ -14,6 +14,11 @@ const SURCHARGED_WINDOW_NS: u64 = 4 * NS_PER_MS;
 /// The utilization that is added to a window of length 0.
 const MAX_SURCHARGE: f32 = 0.3;
 
+/// The window below which [`Pricing::Planned`] adds up to a whole supply to the utilization.
+const PLANNED_WINDOW_NS: u64 = 8 * NS_PER_MS;
+/// Its discount is that of a window of at least this part of [`DISCOUNTED_WINDOW_NS`].
+const MIN_PLANNED_RATIO: f32 = 0.3;
+
 /// How all links of a network price their windows. `journal/capacity.md` has the measurements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Pricing {
@@ -22,17 +27,22 @@ pub(crate) enum Pricing {
     Growable,
     /// Favors budgets that are spread over all windows, with which a fixed schedule holds the most.
     Scarce,
+    /// For schedules that were solved with circuits. It spreads budgets too, but leaves the
+    /// shortest windows to the replacement routes of trips (journal/standing-plan.md).
+    Planned,
 }
 
 impl Pricing {
-    pub(crate) fn new(network: &Network) -> Self {
+    pub(crate) fn new(network: &Network, has_circuits: bool) -> Self {
         let leased = network.iter_directions().filter(|&direction| is_leased(network, direction));
         let (mut cover_bps, mut capacity_bps) = (0, 0_u64);
         for direction in leased {
             cover_bps += network.get_schedule(direction).wire_bps();
             capacity_bps = capacity_bps.saturating_add(network.get_link(direction).capacity_bps);
         }
-        if cover_bps > capacity_bps / 100 * SCARCE_CAPACITY_PERCENT {
+        if has_circuits {
+            Self::Planned
+        } else if cover_bps > capacity_bps / 100 * SCARCE_CAPACITY_PERCENT {
             Self::Scarce
         } else {
             Self::Growable
@@ -55,6 +65,11 @@ impl Pricing {
             Self::Scarce => {
                 let ratio = compute_ratio(DISCOUNTED_WINDOW_NS);
                 compute_scarcity(utilization) * ratio * ratio
+            }
+            Self::Planned => {
+                let ratio = compute_ratio(DISCOUNTED_WINDOW_NS).max(MIN_PLANNED_RATIO);
+                let surcharge = 1.0 - compute_ratio(PLANNED_WINDOW_NS);
+                compute_scarcity(utilization + surcharge) * ratio * ratio
             }
         };
         INTERVAL_WEIGHTS[index] * price

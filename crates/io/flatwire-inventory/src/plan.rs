@@ -19,7 +19,7 @@ use crate::workload::Flow;
 /// The command-line options that affect schedules.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct PlanArguments {
-    /// Cap on the cells a second that one relay emits
+    /// Cap on the cells a second that one relay emits [default: 200000]
     #[arg(long, value_name = "N")]
     pub max_relay_cell_rate: Option<u64>,
     /// Lower limit on the period of every link, for hosts that cannot wake more often

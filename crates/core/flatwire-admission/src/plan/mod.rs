@@ -35,6 +35,9 @@ use crate::search::Placement;
 
 type Outcome = Result<Placement, Refusal>;
 
+/// The cells a second for which a relay's pacer is designed.
+pub const DEFAULT_MAX_RELAY_CELL_RATE: u64 = 200_000;
+
 /// A flow that schedules are sized for.
 #[derive(Clone, Debug)]
 pub struct ForecastFlow {
@@ -66,7 +69,7 @@ pub struct Progress {
 pub enum FailureHeadroom {
     /// No flow.
     None,
-    /// Flows of the trip class.
+    /// Trips, and the flows of each class between two sites that has setups after time 0.
     #[default]
     Trips,
     /// Every protected flow.
@@ -88,7 +91,8 @@ pub enum ScheduleOrigin {
 /// Constraints on a plan.
 #[derive(Clone, Default)]
 pub struct PlanOptions {
-    /// A cap on the cells a second that one relay emits on all its links.
+    /// A cap on the cells a second that one relay emits on all its links. `None` means
+    /// [`DEFAULT_MAX_RELAY_CELL_RATE`].
     pub max_relay_cells_per_second: Option<u64>,
     /// A lower limit on every period, for hosts that cannot wake more often.
     pub min_period_us: u32,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use flatwire_model::{FlowClass, NS_PER_MS, Network, Route};
+use flatwire_model::{FlowClass, FlowSpec, NS_PER_MS, Network, Route, SiteId};
 use rayon::prelude::*;
 
 use super::flows::find_end_sites;
@@ -20,6 +20,14 @@ const STOP_DELAY_NS: u64 = 200 * NS_PER_MS;
 /// Of `n` short-lived flows, the square root of `n` times this get room twice.
 const MARGIN_VARIANCE: usize = 3;
 
+/// The end sites and the class of flows that compete for the same capacity.
+pub(super) type Group = ([SiteId; 2], FlowClass);
+
+/// Returns the group of a valid `spec`.
+pub(super) fn find_group(network: &Network, spec: &FlowSpec) -> Group {
+    (find_end_sites(network, spec), spec.class)
+}
+
 /// Groups the flows at `indices` by their sites and class, and keeps those that are booked when
 /// their group has the largest bursts. The peaks of all groups need not coincide.
 pub(super) fn select_peak_flows(
@@ -29,8 +37,7 @@ pub(super) fn select_peak_flows(
 ) -> Vec<Vec<usize>> {
     let mut groups: BTreeMap<_, Vec<usize>> = BTreeMap::new();
     for index in indices {
-        let spec = &forecast[index].spec;
-        groups.entry((find_end_sites(network, spec), spec.class)).or_default().push(index);
+        groups.entry(find_group(network, &forecast[index].spec)).or_default().push(index);
     }
     let get_booked_ns = |index: usize| {
         let ForecastFlow { spec, open_ns, close_ns, .. } = &forecast[index];

@@ -43,6 +43,8 @@ pub(super) struct Sweep {
     /// Whether the periods are chosen again afterwards.
     pub chooses_periods: bool,
     pub fits_replacements: bool,
+    /// Whether replacement routes try the paths on which other failures have left capacity.
+    pub chooses_detours: bool,
 }
 
 /// The index of a flow and of one of its legs.
@@ -113,7 +115,7 @@ impl<'a> Optimizer<'a> {
             let legs = self.list_legs(is_movable);
             self.refit_legs(legs, sweep.norm, sweep.chooses_routes);
             if sweep.fits_replacements {
-                self.fit_replacements(sweep.norm);
+                self.fit_replacements(sweep);
             }
             self.update_reserves();
             if sweep.chooses_periods {
@@ -224,9 +226,12 @@ impl<'a> Optimizer<'a> {
         let own = leg.choices[index].iter().map(|path| &path.directions);
         let own_ns = own.map(|path| sum_uncertainty_ns(&self.links, path)).fold(0, u64::max);
         let reserved = leg.replacements.iter().filter(|_| index == leg.choice_index);
+        // Only a trip is likely to find capacity for a longer partner that was not planned.
+        let margin_ns =
+            if flow.is_trip() { (own_ns / 4).min(flow.traffic.bound_ns / 64) } else { 0 };
         (reserved.filter_map(|replacement| replacement.get_reserved_path()))
             .map(|path| sum_uncertainty_ns(&self.links, &path.directions))
-            .fold(own_ns + (own_ns / 4).min(flow.traffic.bound_ns / 64), u64::max)
+            .fold(own_ns + margin_ns, u64::max)
     }
 
     /// Replaces the routes of a leg.
@@ -265,16 +270,15 @@ impl<'a> Optimizer<'a> {
                 ));
             }
         }
-        let options = self.problem.options;
         let periods_us = PeriodChooser::new(
             &self.network,
             &self.links,
             &self.rules,
             &paths,
-            options.min_period_us,
+            self.problem.options.min_period_us,
             self.trip_wait_share,
         )?
-        .choose_periods_us(options, saves_slots)?;
+        .choose_periods_us(self.problem, saves_slots)?;
         self.links
             .iter_mut()
             .zip(periods_us)

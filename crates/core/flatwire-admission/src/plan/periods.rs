@@ -7,9 +7,10 @@
 use flatwire_model::budget::BUDGET_GRID_NS;
 use flatwire_model::{AdminState, DirectedLinkId, NS_PER_S, Network, Relay, Schedule};
 
+use super::PlanError;
 use super::link_model::LinkModel;
+use super::problem::Problem;
 use super::slots::{SlotRule, compute_slot_limit_bytes, create_schedule, size_schedule};
-use super::{PlanError, PlanOptions};
 
 /// Small hosts spend a large part of a core on waking more often than this.
 pub(super) const BASE_PERIOD_US: u32 = 1_000;
@@ -211,13 +212,13 @@ impl<'a> PeriodChooser<'a> {
     /// lengthens one.
     pub(crate) fn choose_periods_us(
         mut self,
-        options: &PlanOptions,
+        problem: &Problem,
         saves_slots: bool,
     ) -> Result<Vec<u32>, PlanError> {
         (0..self.paths.len()).for_each(|path_index| self.shorten_path(path_index));
         while saves_slots && self.lengthen_periods() {}
-        if let Some(max_cell_rate) = options.max_relay_cells_per_second {
-            for relay in &self.network.relays {
+        for relay in &self.network.relays {
+            if let Some(max_cell_rate) = problem.get_max_cell_rate(relay) {
                 self.limit_cell_rate(relay, max_cell_rate)?;
             }
         }

@@ -3,18 +3,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use flatwire_model::{Circuit, FlowSpec, Leg, Network, RelayId, Replacement, Schedule};
+use flatwire_model::{
+    Circuit, FlowClass, FlowSpec, Leg, Network, Relay, RelayId, Replacement, Schedule,
+};
 
 use super::candidates::{Choice, RouteFinder};
 use super::control::estimate_control_rates;
 use super::flows::{FlowState, LegState, Role};
-use super::online::{select_margin_flows, select_peak_flows};
+use super::online::{Group, find_group, select_margin_flows, select_peak_flows};
 use super::periods::{PERIOD_STEP_US, list_live_ports};
 use super::slots::SlotRule;
 use super::transition::PreviousCircuit;
-use super::{ForecastFlow, PlanOptions, Progress, ScheduleOrigin};
+use super::{
+    DEFAULT_MAX_RELAY_CELL_RATE, FailureHeadroom, ForecastFlow, PlanOptions, Progress,
+    ScheduleOrigin,
+};
 use crate::demand::Traffic;
-use crate::link::Share;
+use crate::link::{RESERVED_PERCENT, Share};
 use crate::topology::is_leased;
 
 /// The cost of cover inside a site, relative to leased cover. It takes only processing time.
@@ -43,6 +48,8 @@ pub(super) struct Problem<'a> {
     pub kept_indices: BTreeSet<usize>,
     /// See [`RouteFinder::list_choices`].
     pub choices: Arc<Vec<Vec<Vec<Choice>>>>,
+    /// The groups with online flows that are requested after time 0.
+    pub setup_groups: BTreeSet<Group>,
 }
 
 impl<'a> Problem<'a> {
@@ -82,10 +89,15 @@ impl<'a> Problem<'a> {
             previous_finder,
             weights,
             choices: Arc::default(),
+            setup_groups: BTreeSet::new(),
         };
         problem.report_progress("finding routes", 0, 1);
         let specs = Vec::from_iter(forecast.iter().map(|flow| &flow.spec));
         problem.choices = Arc::new(problem.finder.list_choices(&specs, &problem.weights));
+        let setups = problem.iter_routable(false).map(|index| &forecast[index]);
+        problem.setup_groups = (setups.filter(|flow| flow.open_ns > 0))
+            .map(|flow| find_group(network, &flow.spec))
+            .collect();
         problem
     }
 
@@ -105,6 +117,28 @@ impl<'a> Problem<'a> {
         (0..self.forecast.len()).filter(move |&index| {
             self.forecast[index].is_standing == is_standing && !self.choices[index].is_empty()
         })
+    }
+
+    /// Returns whether the schedules are sized for the replacement routes of `flow`. Those of the
+    /// placeholders are the capacity for setups during a failure. The other flows of their group need
+    /// replacement routes too, or their repairs would take that capacity.
+    pub(crate) fn needs_replacements(&self, flow: &FlowState) -> bool {
+        let has_setups = self.setup_groups.contains(&find_group(self.network, flow.spec));
+        match (self.options.failure_headroom, flow.role, flow.spec.class) {
+            (FailureHeadroom::None, ..) | (_, Role::Margin, FlowClass::Trip) => false,
+            (_, Role::Margin, _) => has_setups,
+            (FailureHeadroom::All, ..) | (.., FlowClass::Trip) => true,
+            _ => has_setups,
+        }
+    }
+
+    /// Returns the cap on the cells a second of `relay`. The default yields to a fixed schedule.
+    pub(crate) fn get_max_cell_rate(&self, relay: &Relay) -> Option<u64> {
+        let origins = &self.options.schedule_origins;
+        let is_fixed = |index: usize| origins.get(index) == Some(&ScheduleOrigin::Fixed);
+        let has_default = !relay.ports.iter().any(|port| is_fixed(port.to_index()));
+        let default_rate = has_default.then_some(DEFAULT_MAX_RELAY_CELL_RATE);
+        self.options.max_relay_cells_per_second.or(default_rate)
     }
 
     pub(crate) fn create_flow(&self, forecast_index: usize, role: Role) -> FlowState<'a> {
@@ -148,6 +182,24 @@ impl<'a> Problem<'a> {
             flows.extend(margin_indices.map(|index| self.create_flow(index, Role::Margin)));
         }
         flows
+            .extend(self.iter_reserve_indices().map(|index| self.create_flow(index, Role::Margin)));
+        flows
+    }
+
+    /// Iterates over the standing flows that get capacity twice. The replacement routes of a group may
+    /// fill the ledger's reserved share, which its setups must leave free. As for other online
+    /// flows, the margin is twice that.
+    fn iter_reserve_indices(&self) -> impl Iterator<Item = usize> {
+        let has_headroom = self.options.failure_headroom != FailureHeadroom::None;
+        let mut counts: BTreeMap<Group, u64> = BTreeMap::new();
+        self.iter_routable(true).filter(move |&index| {
+            let group @ (_, class) = find_group(self.network, &self.forecast[index].spec);
+            let count = counts.entry(group).and_modify(|count| *count += 1).or_insert(1);
+            has_headroom
+                && class != FlowClass::Trip
+                && self.setup_groups.contains(&group)
+                && count.is_multiple_of(100 / (2 * RESERVED_PERCENT))
+        })
     }
 
     /// Finds the previous circuit of a standing flow whose specification is unchanged.
@@ -189,7 +241,7 @@ impl<'a> Problem<'a> {
                 if origin == ScheduleOrigin::New { 0.0 } else { schedule.cells_per_second() }
             });
             let cell_rate: f64 = rates.sum();
-            options.max_relay_cells_per_second.is_some_and(|max_rate| cell_rate > max_rate as f64)
+            self.get_max_cell_rate(relay).is_some_and(|max_rate| cell_rate > max_rate as f64)
         }));
         let to_rule = |id| {
             let schedule = network.get_schedule(id);

@@ -220,14 +220,12 @@ impl Optimizer<'_> {
             let receipt_rate = needed_rates[id.to_reverse().to_index()] * REVERSE_RATE_FRACTION;
             IDLE_RATE.max(self.problem.control_rates[id.to_index()]).max(receipt_rate)
         };
-        if let Some(max_cell_rate) = self.problem.options.max_relay_cells_per_second {
-            let needs = Vec::from_iter(network.iter_directions().map(|id| {
-                (
-                    self.rules[id.to_index()],
-                    needed_rates[id.to_index()].max(compute_unbooked_rate(id) / 2.0),
-                )
-            }));
-            for relay in &network.relays {
+        let needs = Vec::from_iter(network.iter_directions().map(|id| {
+            let rate = needed_rates[id.to_index()].max(compute_unbooked_rate(id) / 2.0);
+            (self.rules[id.to_index()], rate)
+        }));
+        for relay in &network.relays {
+            if let Some(max_cell_rate) = self.problem.get_max_cell_rate(relay) {
                 divide_cell_rate(network, relay, max_cell_rate, &needs, &mut self.links);
             }
         }

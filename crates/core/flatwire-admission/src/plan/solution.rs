@@ -14,6 +14,7 @@ use super::problem::Problem;
 use super::{Outcome, Plan, RestorationGap, is_link_limit};
 use crate::demand::Traffic;
 use crate::ledger::Ledger;
+use crate::price::Pricing;
 use crate::search::Placement;
 use crate::topology::is_leased;
 
@@ -43,7 +44,9 @@ impl Solution {
     pub(crate) fn new(optimizer: &mut Optimizer, online_indices: &[usize]) -> Self {
         let Problem { forecast, .. } = *optimizer.problem;
         let (network, bookings, gaps) = optimizer.book_flows();
-        let mut ledger = Ledger::new(Arc::new(network.clone()));
+        let is_circuit = |booking: &Booking| booking.role == Role::Standing && booking.legs.is_ok();
+        let pricing = Pricing::new(&network, bookings.iter().any(is_circuit));
+        let mut ledger = Ledger::with_pricing(Arc::new(network.clone()), pricing);
         let mut outcomes = BTreeMap::new();
         for booking in bookings.iter().filter(|booking| booking.role == Role::Standing) {
             let spec = &forecast[booking.forecast_index].spec;

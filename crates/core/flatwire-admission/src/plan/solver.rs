@@ -42,6 +42,8 @@ fn create_sweeps(norms: &[u32], route_sweep_count: usize, fits_replacements: boo
         chooses_routes: index < route_sweep_count,
         chooses_periods: index + 2 > route_sweep_count && index < 2 * route_sweep_count,
         fits_replacements: fits_replacements && index + 1 >= route_sweep_count,
+        // The last two sweeps fit the working routes to the age uncertainty of the final paths.
+        chooses_detours: index >= route_sweep_count && index + 2 < norms.len(),
     };
     norms.iter().enumerate().map(to_sweep).collect()
 }
@@ -60,25 +62,31 @@ impl<'a> Problem<'a> {
     /// Returns the best plan. Unless `is_thorough`, it stops after the first booking, and what it
     /// admits is a lower limit of what the thorough search does.
     pub(crate) fn find_plan(&'a self, is_thorough: bool) -> Result<Plan, PlanError> {
-        let solution = self.find_solution(is_thorough)?;
         let is_short = |network: &Network, id| network.get_schedule(id).period_us < BASE_PERIOD_US;
         let rules = self.list_rules(SlotRule::Fixed);
-        let is_new = |id: DirectedLinkId| {
-            rules[id.to_index()] == SlotRule::Free || !is_short(self.network, id)
+        let is_kept_short = |id: DirectedLinkId| {
+            rules[id.to_index()] != SlotRule::Free && is_short(self.network, id)
         };
-        let short_ids = Vec::from_iter(
-            self.network.iter_directions().filter(|&id| is_short(&solution.network, id)),
-        );
-        if !short_ids.is_empty() && short_ids.into_iter().all(is_new) {
-            // A period below the base period can double a small host's load, so it must admit more.
-            let options = PlanOptions { min_period_us: BASE_PERIOD_US, ..self.options.clone() };
-            let slower =
-                Problem { options: &options, ..self.clone() }.find_solution(is_thorough)?;
-            if slower.admissions >= solution.admissions {
-                return Ok(slower.into_plan(self));
-            }
+        if self.options.min_period_us >= BASE_PERIOD_US
+            || self.network.iter_directions().any(is_kept_short)
+        {
+            return Ok(self.find_solution(is_thorough)?.into_plan(self));
         }
-        Ok(solution.into_plan(self))
+        // A period below the base period can double a small host's load, so it must admit more.
+        let options = PlanOptions { min_period_us: BASE_PERIOD_US, ..self.options.clone() };
+        let slower_problem = Problem { options: &options, ..self.clone() };
+        let mut slower = slower_problem.find_solution(false)?;
+        if slower.admits_all() {
+            return Ok(slower.into_plan(self));
+        }
+        let solution = self.find_solution(is_thorough)?;
+        if !self.network.iter_directions().any(|id| is_short(&solution.network, id)) {
+            return Ok(solution.into_plan(self));
+        }
+        if is_thorough {
+            slower = slower_problem.find_solution(true)?;
+        }
+        Ok(if slower.admissions >= solution.admissions { slower } else { solution }.into_plan(self))
     }
 
     fn find_solution(&'a self, is_thorough: bool) -> Result<Solution, PlanError> {

@@ -160,7 +160,7 @@ impl BudgetProblem<'_> {
         let margin_ns = self.traffic.bound_ns / REPLACEMENT_MARGIN_DIVISOR;
         let pricing = self.directions.first().map(|&id| self.view.get_link(id).pricing);
         let margin_ns = match (pricing, self.view.share) {
-            (Some(Pricing::Scarce), Share::Unreserved) => 0,
+            (Some(Pricing::Scarce | Pricing::Planned), Share::Unreserved) => 0,
             (Some(Pricing::Growable), Share::Whole) => {
                 (slack_ns / 8).clamp(margin_ns, 2 * margin_ns)
             }

@@ -12,5 +12,6 @@ mod planning;
 mod repair;
 mod routes;
 mod scarcity;
+mod setups;
 mod support;
 mod version_1;

@@ -247,6 +247,23 @@ fn relay_cell_rate_is_capped() {
 }
 
 #[test]
+fn relay_cell_rate_has_a_default_cap_that_an_option_can_raise() {
+    let mut network = create_parallel_paths(8);
+    network.links.iter_mut().for_each(|link| link.capacity_bps = 10_000_000_000);
+    let mut forecast = create_forecast(FlowClass::Telemetry, 60);
+    for flow in &mut forecast {
+        (flow.spec.max_message_bytes, flow.spec.message_interval_ns) = (256, 140 * NS_PER_US);
+    }
+    let [default_rate, raised_rate] = [None, Some(400_000)].map(|max_relay_cells_per_second| {
+        let options = PlanOptions { max_relay_cells_per_second, ..PlanOptions::default() };
+        let plan = choose_schedules(&network, &forecast, &options).unwrap();
+        let ports = network.relays[0].ports.iter();
+        ports.map(|&port| plan.network.get_schedule(port).cells_per_second()).sum::<f64>()
+    });
+    assert!(default_rate <= 200_000.0 && raised_rate > 200_000.0, "{default_rate} {raised_rate}");
+}
+
+#[test]
 fn consecutive_flows_reuse_capacity() {
     let (network, mut forecast) =
         (create_parallel_paths(3), create_forecast(FlowClass::Control, 400));

@@ -8,7 +8,7 @@ use flatwire_model::*;
 use crate::routes::create_parallel_paths;
 use crate::support::*;
 
-fn fail_relays(relays: &[u16]) -> Outages {
+pub(crate) fn fail_relays(relays: &[u16]) -> Outages {
     Outages { relays: relays.iter().copied().map(RelayId).collect(), ..Outages::default() }
 }
 
