@@ -41,9 +41,10 @@ pub enum FaultStep {
 #[derive(Debug, Default)]
 pub struct FaultExpander {
     cut_groups: Vec<String>,
-    crashed_leaders: Vec<PlannerId>,
-    partitioned_leaders: Vec<PlannerId>,
-    copied_leaders: Vec<PlannerId>,
+    /// `None` is an action that found no leader, as on a host whose planner does not lead.
+    crashed_leaders: Vec<Option<PlannerId>>,
+    partitioned_leaders: Vec<Option<PlannerId>>,
+    copied_leaders: Vec<Option<PlannerId>>,
 }
 
 impl FaultExpander {
@@ -121,9 +122,9 @@ impl FaultExpander {
         use FaultAction as Action;
         let mut selected = Vec::new();
         match action {
-            Action::CrashPlanner(_) => self.crashed_leaders.extend(leader),
-            Action::PartitionPlanner(_) => self.partitioned_leaders.extend(leader),
-            Action::CopyPlannerDisk(_) => self.copied_leaders.extend(leader),
+            Action::CrashPlanner(_) => self.crashed_leaders.push(leader),
+            Action::PartitionPlanner(_) => self.partitioned_leaders.push(leader),
+            Action::CopyPlannerDisk(_) => self.copied_leaders.push(leader),
             Action::RestartPlanner(_) => selected.append(&mut self.crashed_leaders),
             Action::HealPlanner(_) => selected.append(&mut self.partitioned_leaders),
             Action::WipePlanner(_) => selected.extend(self.crashed_leaders.pop()),
@@ -131,14 +132,14 @@ impl FaultExpander {
             _ => {}
         }
         if selected.is_empty() {
-            selected.extend(leader);
+            selected.push(leader);
         }
         if matches!(action, Action::WipePlanner(_) | Action::RevertPlannerDisk(_)) {
             self.crashed_leaders.extend(&selected);
         }
         selected.sort_unstable();
         selected.dedup();
-        selected
+        selected.into_iter().flatten().collect()
     }
 }
 
@@ -170,4 +171,19 @@ fn iter_site_nodes(network: &Network, site: SiteId) -> impl Iterator<Item = Node
 
 fn convert_to_ns(milliseconds: f64) -> u64 {
     (milliseconds * 1e6).round() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_that_crashed_no_leader_does_not_restart_the_next_one() {
+        let (mut expander, network) = (FaultExpander::default(), Network::default());
+        let mut expand = |action, leader| expander.expand_action(&network, &action, leader);
+        let (restart, leader) = (FaultAction::RestartPlanner(PlannerTarget::Leader), PlannerId(1));
+        assert_eq!(expand(FaultAction::CrashPlanner(PlannerTarget::Leader), None), []);
+        assert_eq!(expand(restart.clone(), Some(leader)), []);
+        assert_eq!(expand(restart, Some(leader)), [FaultStep::Restart(NodeId::Planner(leader))]);
+    }
 }
