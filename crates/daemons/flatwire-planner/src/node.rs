@@ -175,7 +175,8 @@ pub fn start_planner(
         }
         NodeId::Planner(_) => drop(peer_sender.try_send((handle, body))),
     }));
-    let failover = Failover { id, gate: gate.clone(), rpc: rpc.clone() };
+    let failover =
+        Failover { id, gate: gate.clone(), rpc: rpc.clone(), last_silence: Arc::default() };
     let (failure_hints, hint_receiver) = mpsc::channel(MAX_QUEUED_HINT_COUNT);
     tasks.spawn(Runtime::scope(rng.random(), async {
         tokio::join!(serve_peers(failover.clone(), peer_requests), failover.run(hint_receiver));

@@ -4,6 +4,7 @@
 //! from the leader, and Raft's rules decide that election like any other.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_model::{ControlPriority, NodeId, PlannerId};
@@ -11,7 +12,7 @@ use futures_util::future::ready;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::TransferLeaderRequest;
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 use tokio::time::{Instant, timeout};
 
 use super::{LogId, PeerClient, PeerRequest, Raft, Vote};
@@ -39,6 +40,8 @@ pub(crate) struct Failover {
     pub id: PlannerId,
     pub gate: BootGate,
     pub rpc: RpcClient,
+    /// The leader and the end time of the latest unanswered probe. Locked during a probe.
+    pub last_silence: Arc<Mutex<Option<(Vote, Instant)>>>,
 }
 
 fn read_vote(raft: &Raft) -> Vote {
@@ -98,15 +101,22 @@ impl Failover {
     }
 
     /// Returns the end of the local log if this planner follows the leader of `vote`, and that leader
-    /// does not answer within the measured round trip.
+    /// does not answer within the measured round trip. Every follower gets the same hint, so a probe
+    /// that ended less than that time ago serves the others' requests too.
     pub(crate) async fn probe_leader(&self, vote: Vote) -> Option<LogId> {
         let leader = Some(vote.leader_id.node_id).filter(|leader| *leader != self.id)?;
         let round_trip = self.rpc.read_round_trip_limit(NodeId::Planner(leader)).await?;
-        let client = self.create_client(leader);
-        let reply = timeout(round_trip, client.call_peer::<MemberReport>(PeerRequest::Report));
-        if matches!(reply.await, Ok(Ok(_))) {
-            return None;
+        let mut last_silence = self.last_silence.lock().await;
+        if !last_silence.is_some_and(|(probed, time)| probed == vote && time.elapsed() < round_trip)
+        {
+            let client = self.create_client(leader);
+            let reply = timeout(round_trip, client.call_peer::<MemberReport>(PeerRequest::Report));
+            if matches!(reply.await, Ok(Ok(_))) {
+                return None;
+            }
+            *last_silence = Some((vote, Instant::now()));
         }
+        drop(last_silence);
         let report = self.gate.read_report().await?.report;
         report.last_log_id.filter(|_| report.vote == Some(vote.leader_id))
     }
