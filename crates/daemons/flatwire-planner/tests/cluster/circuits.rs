@@ -16,7 +16,7 @@ use crate::network::{call_leader, create_next_version, create_stage, update_rela
 use crate::workload::*;
 
 /// Returns a circuit whose routes avoid the relay `avoided`.
-fn create_circuit(name: &str, spec: FlowSpec, avoided: u16) -> Circuit {
+pub(crate) fn create_circuit(name: &str, spec: FlowSpec, avoided: u16) -> Circuit {
     let network = Arc::new(create_network(3, 16));
     let mut outages = Outages::default();
     let ports = &network.get_relay(RelayId(avoided)).ports;
