@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use flatwire_control::messages::RelayPosition;
 use flatwire_model::{
-    EndpointId, FlowClass, FlowId, FlowSpec, NS_PER_MS, NS_PER_US, Refusal, RelayId,
+    EndpointId, FlowClass, FlowId, FlowSpec, NS_PER_MS, NS_PER_US, Refusal, RelayId, TokenBucket,
 };
 
 use super::{Context, PageRequest, Requester, Submission};
@@ -13,9 +13,10 @@ use crate::ledger::{Batch, Command, FlowKey};
 const MAX_BATCH_COMMAND_COUNT: usize = 1_024;
 /// Commands that arise while this many batches are not yet applied share the next one.
 const MAX_IN_FLIGHT_BATCH_COUNT: usize = 32;
-/// The least time between two batches that are neither full nor urgent. Each costs every planner a sync and
-/// several wake-ups, however few commands it has.
-const MIN_SPACING_NS: u64 = 4 * NS_PER_MS;
+/// The mean time between batches that are neither full nor urgent. Each costs every planner a sync
+/// and several wake-ups, however few commands it has.
+const BATCH_INTERVAL_NS: u64 = 8 * NS_PER_MS;
+const BATCH_BURST_COUNT: u32 = 8;
 /// Each batch in flight delays the next by this much. Without it, a burst of small batches fills the
 /// window, and the commands that follow wait for a whole commit.
 const SPACING_PER_BATCH_NS: u64 = 400 * NS_PER_US;
@@ -42,6 +43,7 @@ pub(super) struct Proposals {
     in_flight: VecDeque<Vec<Continuation>>,
     next_sequence: u64,
     last_proposal_ns: u64,
+    rate_limit: TokenBucket,
     start_ns: u64,
     start_clock_ms: u64,
     network_version: u64,
@@ -56,6 +58,7 @@ impl Proposals {
             in_flight: VecDeque::new(),
             next_sequence: first_sequence,
             last_proposal_ns: 0,
+            rate_limit: TokenBucket::new(BATCH_BURST_COUNT, BATCH_INTERVAL_NS, 0),
             start_ns: context.now_ns,
             start_clock_ms: context.state.get_clock_ms(),
             network_version: context.state.get_network().version,
@@ -69,7 +72,7 @@ impl Proposals {
             command => matches!(command, Command::Reroute { .. }),
         };
         self.commands.push_back(command);
-        self.request_batch(if is_urgent { 0 } else { self.last_proposal_ns + MIN_SPACING_NS });
+        self.request_batch(if is_urgent { 0 } else { self.rate_limit.get_conforming_ns() });
     }
 
     /// Like [`Self::push_command`], but waits up to `MAX_DEFERRAL_NS` for another command.
@@ -86,7 +89,7 @@ impl Proposals {
     /// Runs `continuation` once a new entry and all commands pushed so far are applied.
     pub(crate) fn push_continuation(&mut self, continuation: Continuation) {
         self.continuations.push(continuation);
-        self.request_batch(self.last_proposal_ns + MIN_SPACING_NS);
+        self.request_batch(self.rate_limit.get_conforming_ns());
     }
 
     /// Returns whether every command is applied.
@@ -107,6 +110,7 @@ impl Proposals {
     pub(crate) fn poll_batch(&mut self, context: &Context) -> Option<Batch> {
         self.poll_timeout().filter(|due_ns| *due_ns <= context.now_ns)?;
         self.last_proposal_ns = context.now_ns;
+        self.rate_limit.try_take_token(context.now_ns);
         let command_count = self.commands.len().min(MAX_BATCH_COMMAND_COUNT);
         let batch = Batch {
             sequence: self.next_sequence,
