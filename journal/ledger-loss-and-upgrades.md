@@ -44,3 +44,18 @@ replica detected a different decision from later commands, and exited. Releases 
 check is gone. One case remains: a migrated log is replayed by the new release, whose test could accept a version
 that was refused, or the reverse. The migration therefore replaces each `StageNetwork` by the outcome that later
 batches show.
+
+## Routes after a restore
+
+A restore used to instruct the backup's routes. A flow that had been repaired since then went back to failed or removed links, and lost
+messages until its next repair. Sweep seed 477 showed it, and release 0.4.0 excused it in the simulator. The relays hold the later state, so the ledger now takes it from them.
+
+| Option | Assessment |
+|---|---|
+| Repair first, then serve the relays | The routes work, but ingress and egress switch in any order, from routes that the leader does not know |
+| `planner restore` queries the relays | Needs a running local relay, and does nothing for `--lost-planner` |
+| Adopt with each relay's registration | Races with repairs, and with the leader's speculative ledger |
+| **A step before the first leader of an epoch starts** | Chosen, and the only one built. It uses ordinary `Reroute` commands, so the stored format is unchanged |
+
+The ledger has no field for "recovered". A relay now registers again in each epoch, and the first such entry is the mark. The routes pass the admission
+test again, since flows that were closed after the backup are open again and may hold their capacity.

@@ -136,25 +136,29 @@ pub struct InstructionBatch {
     pub instructions: Vec<Instruction>,
 }
 
+/// Returns whether `network` defines every endpoint, relay and link that `grant` refers to.
+pub fn is_grant_defined_in(grant: &Grant, network: &Network) -> bool {
+    let is_route_defined = |route: &Route| {
+        let mut hops = route.paths.iter().flat_map(|path| &path.hops);
+        route.ingress.max(route.egress).to_index() < network.relays.len()
+            && hops.all(|hop| hop.direction.to_link().to_index() < network.links.len())
+    };
+    let mut endpoints = grant.spec.destinations.iter().chain([&grant.spec.source]);
+    endpoints.all(|endpoint| endpoint.to_index() < network.endpoints.len())
+        && grant.iter_routes().all(is_route_defined)
+}
+
 impl InstructionBatch {
     /// Returns whether `network` is recent enough for the batch's grants, and defines every
     /// endpoint, relay and link that they refer to.
     pub(crate) fn is_defined_in(&self, network: &Network) -> bool {
-        let is_route_defined = |route: &Route| {
-            let mut hops = route.paths.iter().flat_map(|path| &path.hops);
-            route.ingress.max(route.egress).to_index() < network.relays.len()
-                && hops.all(|hop| hop.direction.to_link().to_index() < network.links.len())
-        };
         self.instructions.iter().all(|instruction| {
             let Instruction::Install { grant, .. } = instruction else {
                 // The answer shows that this relay would refute the circuit to a restarted ingress.
                 return !instruction.get_flow().is_circuit()
                     || network.version >= self.network_version;
             };
-            let mut endpoints = grant.spec.destinations.iter().chain([&grant.spec.source]);
-            network.version >= self.network_version
-                && endpoints.all(|endpoint| endpoint.to_index() < network.endpoints.len())
-                && grant.iter_routes().all(is_route_defined)
+            network.version >= self.network_version && is_grant_defined_in(grant, network)
         })
     }
 }
@@ -267,6 +271,11 @@ pub enum RelayRequest {
     Management(Vec<u8>),
     /// Answered with [`RelayReply::CircuitRevision`].
     CircuitRevision,
+    /// Asks an ingress for the rerouted grants that it got before the epoch of `term`, and sends on.
+    ReroutedGrants {
+        /// The term of the leader that asks.
+        term: u64,
+    },
 }
 
 /// A relay's answer to a [`RelayRequest`].
@@ -284,6 +293,8 @@ pub enum RelayReply {
     Position(RelayPosition),
     /// That of the network version in effect.
     CircuitRevision(CircuitRevision),
+    /// Answers [`RelayRequest::ReroutedGrants`].
+    ReroutedGrants(Vec<Arc<Grant>>),
 }
 
 /// What a relay has learned from any ledger, by which a leader detects that it was another one.

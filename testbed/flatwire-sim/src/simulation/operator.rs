@@ -145,10 +145,6 @@ impl Simulation {
                     false => self.operator.get_network(),
                 };
                 self.restore_planners(backup, &sign_network(network));
-                // Flows return to the backup's routes, which may cross links that are removed since.
-                let (first, current) =
-                    (self.operator.first_network.clone(), self.operator.get_network().clone());
-                self.record_removals(&first, &current, None);
             }
             OperatorAction::WipeRelay(relay) if self.get_relay(relay).is_running() => {
                 self.inject_fault(&FaultAction::CrashRelay(relay));

@@ -4,9 +4,10 @@ use flatwire_model::{PlannerId, Schedule};
 use flatwire_scenario::FaultAction::{self, *};
 use flatwire_scenario::PlannerTarget::{All, Leader, One};
 use flatwire_scenario::output::AdmissionOutcome;
+use flatwire_sim::operator::{OperatorAction, OperatorPlan};
 
-use crate::grid::{FAST, Grid, MEDIUM, MS};
-use crate::results::{assert_no_missed_trip, measure_admission_gap_ms};
+use crate::grid::{FAST, Grid, MEDIUM, MS, finish_checked};
+use crate::results::{assert_no_missed_trip, list_unconfirmed_times_ms, measure_admission_gap_ms};
 
 /// A schedule and the setups a second that run on it.
 type Load = (Schedule, u64);
@@ -91,4 +92,30 @@ fn planners_admit_flows_over_a_round_trip_above_75_ms() {
     let flow = grid.add_idle_flow("a0", "b0");
     (flow.spec.deadline_ns, flow.open_time_ns) = (1_000 * MS, 1_500 * MS);
     assert_eq!(grid.run_checked().admissions[0].outcome, AdmissionOutcome::Admitted);
+}
+
+#[test]
+fn restore_keeps_flows_on_the_routes_that_they_got_after_the_backup() {
+    let mut grid = Grid::create_ring(MEDIUM, 6.0);
+    grid.add_flow("d", "f", 2);
+    grid.add_flow("d0", "f0", 2).spec.protection = flatwire_model::Protection::None;
+    // Every route of the backup fails, one after the other.
+    grid.add_fault(500, CrashRelay(grid.get_relay("e0")));
+    grid.add_fault(1_500, CrashRelay(grid.get_relay("e1")));
+    let mut simulation = grid.start_simulation();
+    let restore = OperatorAction::Restore { has_first_version: false };
+    let actions = vec![(100 * MS, OperatorAction::Backup), (3_000 * MS, restore)];
+    simulation.set_operator_plan(OperatorPlan { actions, ..OperatorPlan::default() });
+    let mut list_legs = |time_ms| {
+        simulation.replay_until(time_ms * MS);
+        Vec::from_iter(simulation.list_grants().into_iter().map(|grant| grant.legs))
+    };
+    let [backup_legs, repaired_legs, restored_legs] = [200, 2_900, 5_900].map(&mut list_legs);
+    assert!(backup_legs.iter().zip(&repaired_legs).all(|(old, new)| old != new));
+    assert_eq!(restored_legs, repaired_legs);
+    let result = finish_checked(simulation);
+    for flow_index in 0..2 {
+        let missed_times_ms = list_unconfirmed_times_ms(&result, flow_index);
+        assert!(missed_times_ms.iter().all(|time_ms| *time_ms < 2_000), "{missed_times_ms:?}");
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use flatwire_model::{FlowId, Grant};
 
-use crate::messages::{FlowPage, Instruction, InstructionBatch, LedgerVersion};
+use crate::messages::{EPOCH_SHIFT, FlowPage, Instruction, InstructionBatch, LedgerVersion};
 
 /// Most removed flows whose version is retained. Evicting one raises the minimum version instead.
 const MAX_TOMBSTONE_COUNT: usize = 8_192;
@@ -48,6 +48,14 @@ impl Fence {
             return None;
         };
         Some(Instruction::Install { grant: self.grants.get(&flow)?.clone(), is_ingress_enabled })
+    }
+
+    /// Iterates over the enabled grants from before the epoch of `term`.
+    pub(crate) fn iter_earlier_grants(&self, term: u64) -> impl Iterator<Item = &Arc<Grant>> {
+        self.grants.values().filter(move |grant| {
+            matches!(self.flows.get(&grant.flow), Some((version, Stage::Installed { is_ingress_enabled: true, .. }))
+                if version.term >> EPOCH_SHIFT < term >> EPOCH_SHIFT)
+        })
     }
 
     /// Rejects all terms below `term` from now on.

@@ -110,6 +110,14 @@ impl Agent {
         self.emit_instructions(now_ns, instructions);
     }
 
+    /// Answers [`RelayRequest::ReroutedGrants`](crate::messages::RelayRequest::ReroutedGrants).
+    pub(crate) fn list_rerouted_grants(&self, term: u64) -> RelayReply {
+        let grants = self.fence.iter_earlier_grants(term).filter(|grant| {
+            grant.version > 1 && grant.iter_routes().any(|route| route.ingress == self.relay)
+        });
+        RelayReply::ReroutedGrants(grants.cloned().collect())
+    }
+
     pub(crate) fn is_registered(&self) -> bool {
         self.registration.incarnation.is_some()
     }

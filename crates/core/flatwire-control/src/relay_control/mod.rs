@@ -265,6 +265,10 @@ impl RelayControl {
                 let reply = RelayReply::CircuitRevision(self.network.circuits.get_revision());
                 self.agent.transport.send_reply(now_ns, handle, encode(&reply));
             }
+            (Some(RelayRequest::ReroutedGrants { term }), NodeId::Planner(_)) => {
+                let reply = self.agent.list_rerouted_grants(term);
+                self.agent.transport.send_reply(now_ns, handle, encode(&reply));
+            }
             (Some(RelayRequest::Management(body)), _) => {
                 self.agent.outputs.push_back(ControlOutput::ManagementRequest { handle, body });
             }

@@ -8,6 +8,7 @@ use flatwire_model::{FlowId, RelayId};
 
 use super::proposals::Continuation;
 use super::{Context, Leader, Output};
+use crate::epoch;
 use crate::ledger::Command;
 
 /// A request for the flows of `relay` past `after`.
@@ -27,7 +28,8 @@ impl Leader {
             // The earlier pages came from another ledger.
             return self.outputs.push(Output::Reply(request.handle, PlannerReply::Unavailable));
         }
-        if context.state.find_incarnation(relay, boot_id).is_none() {
+        let first_incarnation = epoch::to_first_value(epoch::from_term(context.version.term));
+        if context.state.find_incarnation(relay, boot_id) <= Some(first_incarnation) {
             self.proposals.push_command(Command::Register { relay, boot_id });
         }
         self.proposals.push_continuation(Continuation::Page(request));

@@ -192,6 +192,12 @@ impl LedgerState {
         self.registrations.contains_key(&relay)
     }
 
+    /// Returns whether a leader of `epoch` has served any relay.
+    pub(crate) fn has_registration_in_epoch(&self, epoch: u32) -> bool {
+        let first_incarnation = crate::epoch::to_first_value(epoch);
+        self.registrations.values().any(|registration| registration.incarnation > first_incarnation)
+    }
+
     /// Returns whether the ledger has never booked a flow.
     pub(crate) fn is_unused(&self) -> bool {
         self.next_flow == FIRST_FLOW

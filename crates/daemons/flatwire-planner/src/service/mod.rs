@@ -7,6 +7,7 @@ mod network_update;
 mod operator;
 mod outages;
 mod proposer;
+mod recovery;
 mod tenure;
 
 use std::sync::Arc;

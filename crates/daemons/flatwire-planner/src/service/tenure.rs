@@ -1,10 +1,11 @@
 //! One uninterrupted period in which this planner leads, and the I/O of its [`Leader`].
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_control::activity::Activity;
 use flatwire_control::messages::{RelayPosition, RelayReply, decode, encode};
-use flatwire_model::{AdminState, Network, NodeId, RelayId};
+use flatwire_model::{AdminState, Grant, Network, NodeId, RelayId};
 use openraft::type_config::TypeConfigExt;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -13,6 +14,7 @@ use tokio::time::Instant;
 use super::announcement::{announce_term, campaign_after_term};
 use super::network_update::PendingUpdate;
 use super::proposer::propose_batches;
+use super::recovery::{fetch_grants, needs_recovery, plan_reroutes};
 use super::{DecodedRequest, Resources};
 use crate::activity::ActivityRecorder;
 use crate::executor::Executor;
@@ -24,6 +26,7 @@ use crate::raft::{LeaderId, Raft, Types};
 use crate::rpc::RpcClient;
 
 const INSTRUCTION_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_RECOVERY_BATCH_COMMAND_COUNT: usize = 256;
 
 /// The completion of an operation that a tenure started.
 pub(super) enum TenureEvent {
@@ -33,6 +36,8 @@ pub(super) enum TenureEvent {
         is_applied: bool,
     },
     Announced(RelayId, RelayPosition),
+    /// The rerouted grants of an earlier epoch.
+    Recovered(Vec<Arc<Grant>>),
     /// A batch was rejected or may be lost, so the speculative state is void.
     ProposalFailed,
 }
@@ -44,6 +49,8 @@ pub(super) struct Tenure {
     pub leader: Option<Leader>,
     /// Whether that entry is the one that Raft appends after an election, and not an empty batch.
     is_elected: bool,
+    /// Whether the relays were asked for the routes of an earlier epoch. `leader` waits for their commit.
+    has_started_recovery: bool,
     /// The requests and the answers to the announcement that arrived before `leader` was set.
     pub early_requests: Vec<DecodedRequest>,
     early_positions: Vec<(RelayId, RelayPosition)>,
@@ -92,6 +99,7 @@ impl Tenure {
             leader_id,
             leader: None,
             is_elected,
+            has_started_recovery: false,
             early_requests: Vec::new(),
             early_positions: Vec::new(),
             announced_count: 0,
@@ -135,7 +143,8 @@ impl Tenure {
                 }
                 leader.handle_applied(context, applied)
             }
-            None => self.start_leader(context),
+            None if self.expected_sequence == self.next_sequence => self.start_leader(context),
+            None => {}
         }
         true
     }
@@ -148,6 +157,13 @@ impl Tenure {
     }
 
     fn start_leader(&mut self, context: &Context) {
+        if !self.has_started_recovery && needs_recovery(context) {
+            (self.has_started_recovery, self.is_elected) = (true, false);
+            let (grants, events) =
+                (fetch_grants(self.rpc.clone(), context), self.event_sender.clone());
+            self.tasks.spawn(async move { _ = events.send(TenureEvent::Recovered(grants.await)) });
+            return;
+        }
         let leader = Leader::new(context, self.next_sequence, self.recent_results.clone());
         let leader = self.leader.insert(leader);
         for (relay, position) in self.early_positions.drain(..) {
@@ -172,9 +188,27 @@ impl Tenure {
             (TenureEvent::Announced(relay, position), None) => {
                 self.early_positions.push((relay, position))
             }
+            (TenureEvent::Recovered(grants), None) => self.propose_recovery(context, grants),
             _ => return false,
         }
         true
+    }
+
+    fn propose_recovery(&mut self, context: &Context, grants: Vec<Arc<Grant>>) {
+        let commands = plan_reroutes(context.state, grants);
+        if commands.is_empty() {
+            return self.start_leader(context);
+        }
+        for commands in commands.chunks(MAX_RECOVERY_BATCH_COMMAND_COUNT) {
+            let _ = self.batches.send(Batch {
+                sequence: self.next_sequence,
+                clock_ms: context.state.get_clock_ms(),
+                unix_time_ms: context.unix_time_ms,
+                network_version: context.state.get_network().version,
+                commands: commands.to_vec(),
+            });
+            self.next_sequence += 1;
+        }
     }
 
     pub(crate) fn flush_outputs(&mut self, context: &Context) {
