@@ -96,6 +96,16 @@ routes out of service after 400 ms of silence. It now moves its requests at the 
 epoch makes that safe. That alone gave a grant after 674 ms in the cluster test. Starting the reply timeout at
 submission brought it under the 500 ms that the test requires.
 
+## A close across the upgrade from 0.3.0
+
+The upgrade plans of the independent check found closes that 0.3.0 had committed, and whose repetition was answered "was not open". Neither that
+release's ledger nor its client has an identifier for a close. My first fix used the generation as one. It passed its tests and failed the
+check with 15 violations, because those clients close by name.
+
+By name, two histories are equal at the planner: the close is repeated, or it was answered and the application closes the name a second time. No rule is right in both.
+"Was not open" would report the loss of a granted flow, and "was open" for a second close harms nothing. So a migrated tombstone answers "was open" for its
+remaining 60 s, unless the request's epoch is 0, which proves a first attempt. The generation still identifies an older client's close at another relay.
+
 ## What remains
 
 - Of two processes that run at the same time, one cancels the other's request only by a close that finds nothing.

@@ -25,12 +25,6 @@ pub const MAX_PAGE_FLOW_COUNT: usize = 1_024;
 /// committed entries.
 pub const EPOCH_SHIFT: u32 = 32;
 
-/// Returns the `close_id` of a request that closes the generation `flow`, if its client gave none.
-/// Every relay, and the migration of a ledger that stored none, derives the same one.
-pub fn derive_close_id(flow: FlowId) -> u64 {
-    flow.0
-}
-
 /// Serializes a message body.
 pub fn encode<T: Serialize>(message: &T) -> Vec<u8> {
     postcard::to_vec(message).expect("control messages contain only serializable types")

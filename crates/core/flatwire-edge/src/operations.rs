@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
-use flatwire_control::messages::{Operation, OperationResult, OperationToken, derive_close_id};
+use flatwire_control::messages::{Operation, OperationResult, OperationToken};
 use flatwire_flow::api::{FlowInfo, FlowOperation, OperationReply, RelayEvent, RequestId};
 use flatwire_model::{EndpointId, FlowSpec, Grant, MAX_DESTINATION_COUNT, Refusal, validate_name};
 use rustc_hash::FxBuildHasher;
@@ -61,8 +61,9 @@ impl Operations {
                     _ => Ok((Operation::Open { name, spec, closed_flow, epoch }, refusal)),
                 }),
             FlowOperation::Close { name, flow, epoch, close_id } => {
-                // With neither an identifier nor a generation, only this relay's resubmissions are recognized.
-                let close_id = close_id.or(flow.map(derive_close_id)).unwrap_or_else(|| {
+                // The generation identifies the close of an older client. With neither,
+                // only this relay's resubmissions are recognized.
+                let close_id = close_id.or(flow.map(|flow| flow.0)).unwrap_or_else(|| {
                     FxBuildHasher.hash_one((context.relay, context.boot_ns, self.token_count))
                 });
                 check_name(&name)

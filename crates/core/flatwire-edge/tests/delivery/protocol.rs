@@ -1,6 +1,6 @@
 //! Input that the client library and a correct transit relay never produce.
 
-use flatwire_control::messages::{Operation, derive_close_id};
+use flatwire_control::messages::Operation;
 use flatwire_edge::ConnectionId;
 use flatwire_flow::api::*;
 use flatwire_model::NS_PER_MS;
@@ -118,7 +118,7 @@ fn close_without_an_identifier_is_recognizable_after_a_restart_of_the_relay() {
         exchange_requests(&mut harness, "source", [request]);
         let (_, submitted) = harness.operations.pop().unwrap();
         assert!(
-            matches!(submitted, Operation::Close { close_id, .. } if close_id == derive_close_id(FLOW)),
+            matches!(submitted, Operation::Close { close_id, .. } if close_id == FLOW.0),
             "{submitted:?}"
         );
         harness.restart_relay(0);

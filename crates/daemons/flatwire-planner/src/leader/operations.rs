@@ -69,8 +69,11 @@ impl Leader {
         }
         let Some(submission) = self.dispatch_to_circuit(context, submission, &key) else { return };
         let Some(submission) = self.check_epoch(context, submission, &key, epoch) else { return };
-        if let Operation::Close { close_id, .. } = submission.operation
-            && let flow @ Some(_) = context.state.find_close_request(&key, close_id)
+        if let Operation::Close { close_id, flow, .. } = submission.operation
+            && let flow @ Some(_) = context.state.find_close_request(&key, close_id).or_else(|| {
+                // A client with epoch 0 has never repeated a request.
+                context.state.find_unknown_close(&key, flow).filter(|_| epoch > 0)
+            })
         {
             let result = OperationResult::Closed { was_open: true };
             return self.send_result(context, requester, result, flow);

@@ -176,6 +176,14 @@ impl LedgerState {
         self.tombstones.find_request(key, close_id)
     }
 
+    /// Returns the generation of `key` that a close of `flow`, or of any, may have closed in an earlier
+    /// attempt whose identifier the ledger lacks.
+    pub(crate) fn find_unknown_close(&self, key: &FlowKey, flow: Option<FlowId>) -> Option<FlowId> {
+        self.tombstones.find_unknown_request(key).filter(|&closed| {
+            flow.map_or_else(|| self.find_open_flow(key).is_none(), |flow| flow == closed)
+        })
+    }
+
     /// Returns the highest request epoch that a client of `source` has used.
     pub(crate) fn get_request_epoch(&self, source: EndpointId) -> u64 {
         self.request_epochs.get(&source).copied().unwrap_or(0)

@@ -10,6 +10,8 @@ use super::{FlowKey, PagedMap};
 
 const RETENTION_MS: u64 = 60_000;
 const MAX_TOMBSTONE_COUNT: u64 = 200_000;
+/// The `close_id` of a close from format version 1, which stored none.
+pub(super) const UNKNOWN_CLOSE_ID: u64 = u64::MAX;
 
 /// A closed generation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,21 +29,28 @@ pub(super) struct Tombstones {
     pub queue: PagedMap<Tombstone>,
     /// The keys of `queue`.
     indices: Range<u64>,
-    latest: HashMap<FlowKey, FlowId>,
+    /// The key in `queue` of each name's latest tombstone.
+    latest: HashMap<FlowKey, u64>,
     /// The key in `queue` of each request's tombstone.
     requests: HashMap<u64, u64>,
 }
 
 impl Tombstones {
     pub(crate) fn insert(&mut self, tombstone: Tombstone) {
-        self.latest.insert(tombstone.key.clone(), tombstone.flow);
+        self.latest.insert(tombstone.key.clone(), self.indices.end);
         self.requests.extend(tombstone.close_id.map(|close_id| (close_id, self.indices.end)));
         self.queue.insert(self.indices.end, tombstone);
         self.indices.end += 1;
     }
 
     pub(crate) fn get(&self, key: &FlowKey) -> Option<FlowId> {
-        self.latest.get(key).copied()
+        Some(self.queue.get(*self.latest.get(key)?)?.flow)
+    }
+
+    /// Returns the latest generation of `key` if the request that closed it is unknown.
+    pub(crate) fn find_unknown_request(&self, key: &FlowKey) -> Option<FlowId> {
+        let tombstone = self.queue.get(*self.latest.get(key)?)?;
+        (tombstone.close_id == Some(UNKNOWN_CLOSE_ID)).then_some(tombstone.flow)
     }
 
     /// Returns the generation of `key` that the request `close_id` closed.
@@ -60,7 +69,7 @@ impl Tombstones {
             if let Some(close_id) = tombstone.close_id {
                 self.requests.remove(&close_id);
             }
-            if self.latest.get(&tombstone.key) == Some(&tombstone.flow) {
+            if self.latest.get(&tombstone.key) == Some(&(self.indices.start - 1)) {
                 self.latest.remove(&tombstone.key);
             }
         }

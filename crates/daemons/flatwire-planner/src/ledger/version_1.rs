@@ -5,12 +5,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use flatwire_control::messages::derive_close_id;
 use flatwire_model::NetworkError;
 use flatwire_model::version_1::{
     EndpointId, FlowId, Grant, Leg, Network, RelayId, Route, convert_all,
 };
 use serde::Deserialize;
+
+use super::tombstones::UNKNOWN_CLOSE_ID;
 
 #[derive(Deserialize)]
 enum Command {
@@ -33,7 +34,7 @@ impl From<Command> for super::Command {
             Command::Book(grant) => Self::Book(Arc::new(grant.into())),
             Command::Activate(flow) => Self::Activate(flow),
             Command::Abort { flow, relay } => Self::Abort { flow, relay },
-            Command::Close(flow) => Self::Close { flow, close_id: Some(derive_close_id(flow)) },
+            Command::Close(flow) => Self::Close { flow, close_id: Some(UNKNOWN_CLOSE_ID) },
             Command::Reroute { flow, version, legs } => {
                 Self::Reroute { flow, version, legs: convert_all(legs) }
             }
@@ -122,7 +123,7 @@ struct Tombstone {
 
 impl From<Tombstone> for super::tombstones::Tombstone {
     fn from(Tombstone { key, flow, clock_ms }: Tombstone) -> Self {
-        Self { key, flow, clock_ms, close_id: Some(derive_close_id(flow)) }
+        Self { key, flow, clock_ms, close_id: Some(UNKNOWN_CLOSE_ID) }
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::path::PathBuf;
 
-use flatwire_control::messages::{Operation, OperationResult, derive_close_id};
+use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_control::operator::decompress_network as decompress;
 use flatwire_model::{EndpointId, FlowId, RelayId};
 use flatwire_planner::{Backup, PlannerError, Storage};
@@ -68,27 +68,20 @@ async fn planners_start_from_a_version_1_database() {
 
 #[tokio::test(start_paused = true)]
 async fn close_that_a_version_1_database_has_committed_is_recognized_when_repeated() {
-    let mut cluster = start_cluster(2).await;
-    restart_from_fixture(&mut cluster, DATABASE_FIXTURE);
-    let repeated = Operation::Close {
-        source: EndpointId(INGRESS.0.into()),
-        name: "b".into(),
-        flow: Some(FlowId(2)),
-        epoch: 0,
-        close_id: derive_close_id(FlowId(2)),
-    };
-    let other = Operation::Close {
-        source: EndpointId(INGRESS.0.into()),
-        name: "b".into(),
-        flow: None,
-        epoch: 0,
-        close_id: u64::MAX,
-    };
-    for (close, was_open) in [(repeated, true), (other, false)] {
-        assert_eq!(
-            cluster.run_operation(INGRESS, close).await,
-            OperationResult::Closed { was_open }
-        );
+    let cases = [
+        ("b", None, 1, true),
+        ("b", Some(FlowId(2)), 1, true),
+        ("b", None, 0, false),
+        ("b", Some(FlowId(9)), 1, false),
+        ("never opened", None, 1, false),
+    ];
+    for (name, flow, epoch, was_open) in cases {
+        let mut cluster = start_cluster(2).await;
+        restart_from_fixture(&mut cluster, DATABASE_FIXTURE);
+        let source = EndpointId(INGRESS.0.into());
+        let close = Operation::Close { source, name: name.into(), flow, epoch, close_id: 7 };
+        let result = cluster.run_operation(INGRESS, close).await;
+        assert_eq!(result, OperationResult::Closed { was_open }, "{name}, {flow:?}, {epoch}");
     }
 }
 
