@@ -11,11 +11,13 @@ use flatwire_model::PortIndex;
 use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
 use flatwire_sys::memory::prefault_slice;
 use flatwire_sys::notifier::Notifier;
+use flatwire_sys::thread::get_affinity;
 use flatwire_sys::udp::CellSocket;
 use rtrb::{Consumer, Producer, PushError, RingBuffer};
 
 use crate::port::Port;
 use crate::scheduling::configure_thread;
+use crate::whole_core::start_whole_core;
 use crate::worker::{Channels, Worker};
 use crate::{PacerLoad, PacerOptions, PacerStatus, RelayClock};
 
@@ -72,18 +74,24 @@ pub fn start_pacer(
         events: event_producer,
         port_updates: port_update_consumer,
         notifier: Arc::clone(&notifier),
+        whole_core: None,
     };
+    let host_cpus = get_affinity()?;
     let stop_flag = Arc::clone(&is_stopped);
     let (status_sender, status_receiver) = mpsc::channel();
     let thread = thread::Builder::new().name("pacer".to_owned()).spawn(move || {
-        match configure_thread(options) {
-            Ok((status, _cpu_claim)) => {
+        let start = configure_thread(options).and_then(|(status, claim)| {
+            let whole_core = start_whole_core(status, options, host_cpus, &channels.notifier)?;
+            Ok((status, claim, whole_core))
+        });
+        match start {
+            Ok((status, _cpu_claim, whole_core)) => {
                 let _ = status_sender.send(Ok(status));
                 let mut worker = Worker::new(
                     forwarder,
                     clock,
                     ports,
-                    channels,
+                    Channels { whole_core, ..channels },
                     status.has_priority,
                     generate_seed(),
                 );

@@ -13,6 +13,7 @@ mod scheduling;
 mod sleep_debt;
 #[cfg(test)]
 mod virtual_time;
+mod whole_core;
 mod window;
 mod worker;
 

@@ -15,9 +15,11 @@ const TRANSMIT_TIMEOUT_NS: u64 = SEND_JITTER_NS * 7 / 10;
 #[derive(Debug)]
 pub(crate) struct Port {
     pub index: PortIndex,
-    /// The slot whose sealed cells wait in `cells`.
-    filled_slot: Option<Slot>,
+    /// The slots whose sealed cells wait in `cells`.
+    filled_slots: Vec<Slot>,
     cells: Vec<u8>,
+    /// Holds each slot but the first until it is appended to `cells`.
+    extra_cells: Vec<u8>,
     socket: CellSocket,
     reader: PortReader,
     /// Whether the previous send call had a transmit timestamp in time. Some drivers give none.
@@ -30,8 +32,16 @@ impl Port {
     pub(crate) fn new(index: PortIndex, socket: CellSocket) -> Self {
         // Without timestamps, a gap starts with its call.
         let _ = socket.enable_transmit_timestamps();
-        let (filled_slot, cells, reader, has_timestamps, transmit_deadline_ns) = Default::default();
-        Self { index, filled_slot, cells, socket, reader, has_timestamps, transmit_deadline_ns }
+        Self {
+            index,
+            filled_slots: Vec::new(),
+            cells: Vec::new(),
+            extra_cells: Vec::new(),
+            socket,
+            reader: PortReader::default(),
+            has_timestamps: false,
+            transmit_deadline_ns: 0,
+        }
     }
 
     /// Takes over everything but the socket from `previous`.
@@ -40,22 +50,47 @@ impl Port {
         std::mem::swap(&mut self.socket, &mut previous.socket);
     }
 
-    /// Fills the next slot, whose cells must not leave before `release_ns`.
-    pub(crate) fn fill_slot(&mut self, release_ns: u64, forwarder: &mut Forwarder) {
-        self.filled_slot = forwarder.fill_slot(release_ns, self.index, &mut self.cells);
-        let is_behind = self.filled_slot.is_some_and(|slot| {
-            release_ns > slot.prepare_ns + slot.schedule.period_ns() + SEND_JITTER_NS
-        });
-        self.reader.start_slot(forwarder.count_inbound_cells_per_slot(self.index), is_behind);
+    /// Makes the buffers for a send call of `slot_count` slots resident.
+    pub(crate) fn reserve_buffers(&mut self, slot_count: u64, forwarder: &Forwarder) {
+        let slot_bytes =
+            forwarder.get_next_slot(self.index).map_or(0, |slot| slot.schedule.slot_bytes());
+        self.filled_slots.reserve(slot_count as usize);
+        self.cells.resize((slot_count * slot_bytes) as usize, 1);
+        self.extra_cells.resize(slot_bytes as usize, 1);
     }
 
-    /// Sends the filled slot, if there is one, and returns it.
-    pub(crate) fn send_slot(&mut self, now_ns: u64, forwarder: &mut Forwarder) -> Option<Slot> {
-        let slot = self.filled_slot.take()?;
-        let result = self.socket.send_cells(&self.cells, slot.schedule.cell_bytes.into());
-        forwarder.record_send(&slot, now_ns, result.is_err());
-        self.transmit_deadline_ns = slot.prepare_ns + TRANSMIT_TIMEOUT_NS;
-        Some(slot)
+    /// Fills up to `slot_count` slots that are due at `cutoff_ns`. Their cells must not leave before
+    /// `release_ns`.
+    pub(crate) fn fill_slots(
+        &mut self,
+        [cutoff_ns, release_ns]: [u64; 2],
+        slot_count: u64,
+        forwarder: &mut Forwarder,
+    ) {
+        self.filled_slots.extend(forwarder.fill_slot(release_ns, self.index, &mut self.cells));
+        while (1..slot_count).contains(&(self.filled_slots.len() as u64))
+            && forwarder.get_next_slot(self.index).is_some_and(|slot| slot.prepare_ns <= cutoff_ns)
+            && let Some(slot) = forwarder.fill_slot(release_ns, self.index, &mut self.extra_cells)
+        {
+            self.filled_slots.push(slot);
+            self.cells.extend_from_slice(&self.extra_cells);
+        }
+        let is_behind = self.filled_slots.last().is_some_and(|slot| {
+            release_ns > slot.prepare_ns + slot.schedule.period_ns() + SEND_JITTER_NS
+        });
+        let inbound_count = slot_count * forwarder.count_inbound_cells_per_slot(self.index);
+        self.reader.start_slot(inbound_count, is_behind);
+    }
+
+    /// Sends the filled slots in one call, and returns the first.
+    pub(crate) fn send_slots(&mut self, now_ns: u64, forwarder: &mut Forwarder) -> Option<Slot> {
+        let first_slot = *self.filled_slots.first()?;
+        let result = self.socket.send_cells(&self.cells, first_slot.schedule.cell_bytes.into());
+        for slot in self.filled_slots.drain(..) {
+            forwarder.record_send(&slot, now_ns, result.is_err());
+        }
+        self.transmit_deadline_ns = first_slot.prepare_ns + TRANSMIT_TIMEOUT_NS;
+        Some(first_slot)
     }
 
     /// Returns when the first cell of the latest send call reached the device, if the driver says.

@@ -5,6 +5,7 @@
 //!    | lead: read   | guard: fill  | gap | call | gap | call | sleep
 //! ```
 
+use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_model::{NS_PER_US, Schedule};
 
 use crate::masking::MAX_DELAY_FACTOR;
@@ -21,6 +22,11 @@ const FILL_KIB_COST_NS: u64 = 1_000;
 /// Estimates for a send call, and for each cell in it.
 const SEND_CALL_COST_NS: u64 = 10 * NS_PER_US;
 const SEND_CELL_COST_NS: u64 = NS_PER_US;
+/// Replaces the costs for each link and call above in a link's further slots of one window.
+const EXTRA_SLOT_COST_NS: u64 = 2 * NS_PER_US;
+/// The further slots of a late window delay its first ones by at most this much.
+const MAX_EXTRA_WORK_NS: u64 = 300 * NS_PER_US;
+const MAX_EXTRA_SLOT_COUNT: u64 = 15;
 /// Exceeds the time for which a send call is longer if it wakes another CPU, which depends on the load.
 const CALL_PADDING_NS: u64 = 30 * NS_PER_US;
 /// The ranges of the masking delay: the part that all links share, and that of each send call.
@@ -63,7 +69,16 @@ pub struct Window {
     /// What each send call is given beyond its estimate.
     call_padding_ns: u64,
     /// Whether the period is too short for the whole window.
-    is_shortened: bool,
+    pub is_shortened: bool,
+    /// How many slots of a link the window serves beyond the first.
+    pub extra_slot_count: u64,
+    /// The limit of `extra_slot_count` in a late window.
+    pub max_extra_slot_count: u64,
+    /// What each extra slot of all links adds to `read_ns`, and to `guard_ns`.
+    extra_read_ns: u64,
+    extra_guard_ns: u64,
+    /// The shortest period of all links.
+    period_ns: u64,
     /// The expected fraction of the time for which the pacer runs.
     pub busy_fraction: f64,
 }
@@ -91,7 +106,8 @@ impl Window {
             estimate_read_ns(inbound) * period_ns.div_ceil(inbound.period_ns()).min(4)
         });
         // The guard also holds the read of the cells that arrive during the lead.
-        let guard_ns = sum_links(&|[outbound, _]| estimate_fill_ns(outbound)) + read_ns / 4;
+        let fill_ns = sum_links(&|[outbound, _]| estimate_fill_ns(outbound));
+        let guard_ns = fill_ns + read_ns / 4;
 
         let free_ns = (MAX_BUSY_FRACTION * period_ns as f64 - mean_send_ns as f64).max(0.0);
         let guard_ns = guard_ns.min((MAX_GUARD_SHARE * free_ns) as u64);
@@ -108,7 +124,19 @@ impl Window {
         // The read is work, so a lead that is too short for it would only delay the release.
         let least_lead_ns =
             (read_ns * 3 / 5).min((period_ns * 9 / 10).saturating_sub(mean_send_ns + guard_ns));
+        let to_extra_ns = |time_ns: u64, link_cost_ns: u64| {
+            time_ns - schedules.len() as u64 * (link_cost_ns - EXTRA_SLOT_COST_NS)
+        };
+        let extra_read_ns = to_extra_ns(read_ns, LINK_COST_NS).min(scale_work(read_ns));
+        let extra_guard_ns = to_extra_ns(fill_ns, LINK_COST_NS).min(guard_ns);
+        let extra_work_ns =
+            extra_read_ns + extra_guard_ns + to_extra_ns(send_ns, SEND_CALL_COST_NS);
         Self {
+            extra_slot_count: 0,
+            max_extra_slot_count: (MAX_EXTRA_WORK_NS / extra_work_ns).min(MAX_EXTRA_SLOT_COUNT),
+            extra_read_ns,
+            extra_guard_ns,
+            period_ns,
             lead_ns: scale_work(WAKE_LATENCY_NS + read_ns).max(least_lead_ns),
             is_shortened: work_scale < 1.0,
             lead_range_ns: scale_work(LEAD_RANGE_NS),
@@ -122,22 +150,34 @@ impl Window {
         }
     }
 
-    /// Returns the timing of a window whose slots are late already.
-    pub fn to_late_window(self, has_priority: bool) -> Self {
+    /// Returns the timing of a window that starts `lateness_ns` after its first slot was due. If that
+    /// slot is late anyway, the window also serves the following ones, which share its gaps and padding.
+    pub fn to_late_window(self, lateness_ns: u64, has_priority: bool) -> Self {
+        let due_count =
+            lateness_ns.checked_div(self.period_ns).filter(|_| lateness_ns > SEND_JITTER_NS);
+        let extra_slot_count = due_count.unwrap_or(0).min(self.max_extra_slot_count);
+        let window = Self {
+            extra_slot_count,
+            read_ns: self.read_ns + extra_slot_count * self.extra_read_ns,
+            guard_ns: self.guard_ns + extra_slot_count * self.extra_guard_ns,
+            ..self
+        };
         if !has_priority {
             // Waiting would take CPU time from the threads that made it late, and the links of an
             // overloaded host would never catch up.
-            Self::default()
+            Self { extra_slot_count, ..Self::default() }
         } else if self.is_shortened {
-            Self { gap_range_ns: 0, call_padding_ns: 0, ..self }
+            Self { gap_range_ns: 0, call_padding_ns: 0, ..window }
         } else {
-            self
+            window
         }
     }
 
-    /// Returns the time from the start of a send call for `schedule` to the start of the next gap.
-    pub fn compute_call_ns(&self, schedule: Schedule) -> u64 {
-        estimate_send_ns(schedule) + self.call_padding_ns
+    /// Returns the time from the start of a send call for `slot_count` slots of `schedule` to the
+    /// start of the next gap.
+    pub fn compute_call_ns(&self, schedule: Schedule, slot_count: u64) -> u64 {
+        let extra_slot_ns = estimate_send_ns(schedule) - SEND_CALL_COST_NS + EXTRA_SLOT_COST_NS;
+        estimate_send_ns(schedule) + (slot_count - 1) * extra_slot_ns + self.call_padding_ns
     }
 }
 

@@ -20,6 +20,7 @@ use crate::masking::MaskingDelay;
 use crate::port::Port;
 use crate::port_reader::ReadContext;
 use crate::sleep_debt::SleepDebt;
+use crate::whole_core::WholeCore;
 use crate::window::Window;
 use crate::{Activity, PacerLoad, RelayClock};
 
@@ -30,13 +31,16 @@ pub(crate) struct Channels {
     pub port_updates: Consumer<Vec<Port>>,
     pub notifier: Arc<Notifier>,
     pub load: Arc<PacerLoad>,
+    pub whole_core: Option<WholeCore>,
 }
 
-/// A filled slot that waits for its send call.
+/// The filled slots of a link that wait for their send call.
 #[derive(Clone, Copy, Debug)]
 struct PendingSend {
     /// An index into `Worker::ports`.
     port_index: usize,
+    /// How many of the link's slots are due. The call sends all that the link's capacity allows.
+    slot_count: u64,
     /// The secret delay from the planned end of the previous call, or of the guard.
     gap_ns: u64,
     /// The planned length of the call.
@@ -129,7 +133,8 @@ impl Worker {
         }
         self.window = self.planned_window;
         if wake_ns > planned_ns + SEND_JITTER_NS / 2 {
-            self.window = self.window.to_late_window(self.has_priority);
+            let lateness_ns = wake_ns - (planned_ns - self.shift_ns);
+            self.window = self.window.to_late_window(lateness_ns, self.has_priority);
         }
         let cutoff_ns = planned_ns.max(wake_ns + self.window.read_ns);
         let read_ns = self.clock.spin_until(cutoff_ns);
@@ -149,16 +154,23 @@ impl Worker {
         for (port_index, port) in self.ports.iter().enumerate() {
             let slot = self.forwarder.get_next_slot(port.index);
             if let Some(slot) = slot.filter(|slot| slot.prepare_ns <= cutoff_ns) {
-                let call_ns = self.window.compute_call_ns(slot.schedule);
+                let due_count = 1 + (cutoff_ns - slot.prepare_ns) / slot.schedule.period_ns();
+                let slot_count = due_count.min(1 + self.window.extra_slot_count);
+                let call_ns = self.window.compute_call_ns(slot.schedule, slot_count);
                 let gap_ns = self.gap.sample_delay_ns(cutoff_ns, self.window.gap_range_ns);
                 let position = self.gap.sample_index(self.pending_sends.len() + 1);
-                self.pending_sends.insert(position, PendingSend { port_index, gap_ns, call_ns });
+                self.pending_sends
+                    .insert(position, PendingSend { port_index, slot_count, gap_ns, call_ns });
             }
         }
         let mut release_ns = cutoff_ns + self.window.guard_ns;
         for send in &self.pending_sends {
             release_ns += send.gap_ns;
-            self.ports[send.port_index].fill_slot(release_ns, &mut self.forwarder);
+            self.ports[send.port_index].fill_slots(
+                [cutoff_ns, release_ns],
+                send.slot_count,
+                &mut self.forwarder,
+            );
             release_ns += send.call_ns;
         }
         self.record_activity(Activity::Fill, start_ns);
@@ -171,7 +183,7 @@ impl Worker {
         let release_ns =
             send.gap_ns + if now_ns < ready_ns + send.gap_ns { ready_ns } else { now_ns };
         let sent_ns = self.clock.spin_until(release_ns);
-        if let Some(slot) = self.ports[send.port_index].send_slot(sent_ns, &mut self.forwarder) {
+        if let Some(slot) = self.ports[send.port_index].send_slots(sent_ns, &mut self.forwarder) {
             self.channels.load.record_lateness(sent_ns.saturating_sub(slot.slot_time_ns));
         }
         // An interrupt before the cell reached the device would otherwise shorten the next gap.
@@ -197,6 +209,11 @@ impl Worker {
             self.channels.events.push(event).expect("the ring has a free entry");
             self.has_new_events = true;
         }
+        if self.has_new_events
+            && let Some(whole_core) = &self.channels.whole_core
+        {
+            self.has_new_events = !whole_core.request_notification();
+        }
         self.record_activity(Activity::Receive, now_ns);
     }
 
@@ -212,6 +229,7 @@ impl Worker {
                 }
             }
             self.ports = ports;
+            self.reserve_send_buffers();
         }
         for _ in 0..self.channels.commands.slots() {
             let Ok(command) = self.channels.commands.pop() else { break };
@@ -223,13 +241,22 @@ impl Worker {
         }
     }
 
+    fn reserve_send_buffers(&mut self) {
+        let slot_count = 1 + self.planned_window.max_extra_slot_count;
+        self.ports.iter_mut().for_each(|port| port.reserve_buffers(slot_count, &self.forwarder));
+    }
+
     fn handle_link_change(&mut self) {
         self.forwarder.reserve_memory();
         let schedules = Vec::from_iter(self.forwarder.iter_schedules());
         let slot_sizes = schedules.iter().map(|[_, inbound]| inbound.slot_bytes());
         self.batch.prefault_buffers(slot_sizes.max().unwrap_or(0) as usize);
         self.planned_window = Window::new(&schedules);
+        self.reserve_send_buffers();
         self.lead_ns = self.planned_window.lead_ns;
         self.channels.load.set_busy_fraction(self.planned_window.busy_fraction);
+        if let Some(whole_core) = &self.channels.whole_core {
+            self.has_new_events |= whole_core.set_active(self.planned_window.is_shortened);
+        }
     }
 }

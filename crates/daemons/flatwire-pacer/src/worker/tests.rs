@@ -48,6 +48,7 @@ fn create_worker(schedule: Schedule, sink: &UdpSocket) -> Worker {
         port_updates: RingBuffer::new(1).1,
         notifier: Arc::new(Notifier::new().unwrap()),
         load: Arc::default(),
+        whole_core: None,
     };
     let clock = RelayClock::new();
     let forwarder = Forwarder::new(clock.now_ns(), &network, hub);
@@ -60,12 +61,17 @@ fn simulate_step(worker: &mut Worker, fill_cell_ns: u64, calls: &mut Vec<SendCal
     let slot = worker.forwarder.get_next_slot(PortIndex(0)).unwrap();
     let cell_count = u64::from(slot.schedule.cells_per_slot);
     worker.fill_slots(cutoff_ns);
-    advance_time(fill_cell_ns * cell_count * worker.pending_sends.len() as u64);
+    let slot_count = worker.pending_sends.iter().map(|send| send.slot_count).sum::<u64>();
+    advance_time(fill_cell_ns * cell_count * slot_count);
+    let next_time_ns = worker.forwarder.get_next_slot(PortIndex(0)).unwrap().slot_time_ns;
     let mut ready_ns = cutoff_ns + worker.window.guard_ns;
     for send in worker.pending_sends.clone() {
         ready_ns = worker.send_slot(ready_ns, send);
-        calls.push(SendCall { start_ns: ready_ns - send.call_ns, slot_time_ns: slot.slot_time_ns });
-        advance_time(SEND_CALL_NS + SEND_CELL_NS * cell_count);
+        let slot_times_ns =
+            (slot.slot_time_ns..next_time_ns).step_by(slot.schedule.period_ns() as usize);
+        let start_ns = ready_ns - send.call_ns;
+        calls.extend(slot_times_ns.map(|slot_time_ns| SendCall { start_ns, slot_time_ns }));
+        advance_time(SEND_CALL_NS + SEND_CELL_NS * cell_count * send.slot_count);
     }
 }
 
@@ -94,9 +100,11 @@ fn count_late_calls(calls: &[SendCall]) -> u64 {
 
 #[test]
 fn send_times_after_stalls_are_the_same_for_empty_and_full_cells() {
-    for (schedule, full_cell_ns) in
-        [(LONG_SLOTS, FULL_CELL_NS), (SHORT_SLOTS, SHORT_SLOT_PADDED_CELL_NS)]
-    {
+    for (schedule, full_cell_ns) in [
+        (Schedule::default(), FULL_CELL_NS),
+        (LONG_SLOTS, FULL_CELL_NS),
+        (SHORT_SLOTS, SHORT_SLOT_PADDED_CELL_NS),
+    ] {
         let [empty, full] = [EMPTY_CELL_NS, full_cell_ns]
             .map(|cell_ns| simulate_relay(schedule, cell_ns, &[200, 700, 1_500, 5_000]));
         assert_eq!(count_late_calls(&empty), count_late_calls(&full), "{schedule:?}");
@@ -121,6 +129,15 @@ fn cells_are_late_for_less_than_four_times_the_length_of_a_stall() {
         let calls = simulate_relay(schedule, FULL_CELL_NS, &[5_000]);
         let late_ns = count_late_calls(&calls) / LINK_COUNT as u64 * schedule.period_ns();
         assert!((3..20).contains(&(late_ns / NS_PER_MS)), "late_ns = {late_ns} for {schedule:?}");
+    }
+}
+
+#[test]
+fn a_relay_with_small_slots_catches_up_in_few_windows() {
+    for stall_ms in [5, 10, 30] {
+        let calls = simulate_relay(Schedule::default(), FULL_CELL_NS, &[stall_ms * 1_000]);
+        let late_slot_count = count_late_calls(&calls) / LINK_COUNT as u64;
+        assert!(late_slot_count <= stall_ms * 5 / 4, "{late_slot_count} slots after {stall_ms} ms");
     }
 }
 

@@ -1,0 +1,140 @@
+//! Two helper threads that keep a hypervisor from stalling a busy pacer (`journal/busy-relay.md`).
+//!
+//! A virtual CPU that halts must be scheduled again by the host, and one that wakes another may lose
+//! its physical core to it. So one helper spins while the pacer sleeps, which the pacer cannot do
+//! itself: the kernel throttles real-time threads. The other wakes the event loop from another CPU.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+
+use flatwire_model::NS_PER_US;
+use flatwire_sys::clock::sleep_for;
+use flatwire_sys::notifier::Notifier;
+use flatwire_sys::thread::{set_affinity, set_idle_priority};
+
+use crate::{PacerOptions, PacerStatus};
+
+/// A hypervisor stalls a smaller virtual machine more often if one of its CPUs never halts.
+const MIN_CPU_COUNT: usize = 3;
+/// The longest time for which an event waits for the waker.
+const POLL_INTERVAL_NS: u64 = 250 * NS_PER_US;
+
+#[derive(Debug, Default)]
+struct Flags {
+    is_active: AtomicBool,
+    is_stopped: AtomicBool,
+    has_events: AtomicBool,
+}
+
+/// The helper threads of one pacer. They are parked unless it is active, and end when it is dropped.
+#[derive(Debug)]
+pub(crate) struct WholeCore {
+    flags: Arc<Flags>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// Starts the helpers if the calling pacer thread, in a process on `cpus`, may take a whole core.
+pub(crate) fn start_whole_core(
+    status: PacerStatus,
+    options: PacerOptions,
+    mut cpus: Vec<usize>,
+    notifier: &Arc<Notifier>,
+) -> io::Result<Option<WholeCore>> {
+    let has_spare_cpu = options.cpu.is_some() || cpus.len() >= MIN_CPU_COUNT;
+    cpus.retain(|&cpu| Some(cpu) != status.cpu);
+    let is_allowed = has_spare_cpu && status.has_own_cpu && status.has_priority;
+    is_allowed.then(|| WholeCore::start(cpus, Arc::clone(notifier))).transpose()
+}
+
+impl WholeCore {
+    /// The spinner inherits the calling thread's CPU, and the waker its priority.
+    fn start(other_cpus: Vec<usize>, notifier: Arc<Notifier>) -> io::Result<Self> {
+        let mut helpers = Self { flags: Arc::default(), threads: Vec::new() };
+        // No `spin_loop` hint: a hypervisor answers a run of PAUSE instructions by descheduling.
+        helpers.spawn_helper("pacer-spinner", set_idle_priority, |_| {})?;
+        let poll_events = move |flags: &Flags| {
+            sleep_for(POLL_INTERVAL_NS);
+            if flags.has_events.swap(false, Ordering::Acquire) {
+                notifier.notify();
+            }
+        };
+        helpers.spawn_helper("pacer-waker", move || set_affinity(&other_cpus), poll_events)?;
+        Ok(helpers)
+    }
+
+    /// Starts a thread that repeats `run_step` while active, and returns the result of `configure`.
+    fn spawn_helper(
+        &mut self,
+        name: &str,
+        configure: impl FnOnce() -> io::Result<()> + Send + 'static,
+        run_step: impl Fn(&Flags) + Send + 'static,
+    ) -> io::Result<()> {
+        let flags = Arc::clone(&self.flags);
+        let (result_sender, result_receiver) = std::sync::mpsc::channel();
+        self.threads.push(thread::Builder::new().name(name.to_owned()).spawn(move || {
+            let _ = result_sender.send(configure());
+            drop(result_sender);
+            while !flags.is_stopped.load(Ordering::Relaxed) {
+                if flags.is_active.load(Ordering::Relaxed) {
+                    run_step(&flags);
+                } else {
+                    thread::park();
+                }
+            }
+        })?);
+        result_receiver.recv().map_err(io::Error::other)?
+    }
+
+    /// Starts or parks the helpers. Returns whether events were left that no one was notified of.
+    pub(crate) fn set_active(&self, is_active: bool) -> bool {
+        self.flags.is_active.store(is_active, Ordering::Relaxed);
+        self.threads.iter().for_each(|helper| helper.thread().unpark());
+        self.flags.has_events.swap(false, Ordering::Relaxed)
+    }
+
+    /// Makes the waker notify the event loop. Returns `false` if it is parked.
+    pub(crate) fn request_notification(&self) -> bool {
+        let is_active = self.flags.is_active.load(Ordering::Relaxed);
+        if is_active {
+            self.flags.has_events.store(true, Ordering::Release);
+        }
+        is_active
+    }
+}
+
+impl Drop for WholeCore {
+    fn drop(&mut self) {
+        // The threads are not joined: on a loaded CPU, the spinner may not run for seconds.
+        self.flags.is_stopped.store(true, Ordering::Relaxed);
+        self.set_active(false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsFd;
+    use std::time::{Duration, Instant};
+
+    use flatwire_sys::thread::get_affinity;
+
+    use super::*;
+
+    #[test]
+    fn only_an_active_waker_accepts_requests_and_it_notifies() {
+        let notifier = Arc::new(Notifier::new().unwrap());
+        let mut file = std::fs::File::from(notifier.as_fd().try_clone_to_owned().unwrap());
+        let helpers = WholeCore::start(get_affinity().unwrap(), notifier).unwrap();
+        assert!(!helpers.request_notification());
+        assert!(!helpers.set_active(true));
+        assert!(helpers.request_notification());
+        let start = Instant::now();
+        while io::Read::read(&mut file, &mut [0; 8]).is_err() {
+            assert!(start.elapsed() < Duration::from_secs(30), "no notification");
+            thread::sleep(Duration::from_millis(1));
+        }
+        assert!(!helpers.set_active(false));
+        assert!(!helpers.request_notification());
+    }
+}
