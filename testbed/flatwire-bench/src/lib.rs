@@ -7,4 +7,5 @@ extern crate anstream;
 pub mod admission;
 pub mod api;
 pub mod capacity;
+pub mod feeders;
 pub mod relay;

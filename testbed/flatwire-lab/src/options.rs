@@ -57,6 +57,8 @@ pub struct ClusterOptions {
     /// take a link out of service and cause a refusal, so a test whose flows all fit turns this on.
     /// It is off here because a measurement must report refusals (journal/independent-check.md).
     pub retries_initial_flows: bool,
+    /// Relays that get links and files but no process, because the caller plays their part.
+    pub external_relays: Vec<RelayId>,
     /// Runs after the lab's own settings, so it can pin a relay.
     pub edit_relay: ConfigEditor<RelayId, RelayConfig>,
     /// Changes each planner's configuration before it is written.
@@ -80,6 +82,7 @@ impl ClusterOptions {
             keeps_emulator_awake: true,
             max_probe_count: usize::MAX,
             retries_initial_flows: false,
+            external_relays: Vec::new(),
             edit_relay: Arc::new(|_, _| {}),
             edit_planner: Arc::new(|_, _| {}),
         }

@@ -3,7 +3,7 @@
 mod block;
 mod boringtun;
 mod host;
-mod node;
+pub(crate) mod node;
 mod report;
 mod trial;
 mod wiring;

@@ -1,20 +1,27 @@
 //! A production pacer with the least that it needs around it: key exchange and a record source.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{
-    BudgetIndex, HopEntry, NS_PER_MS, Network, OutboundRecord, PortIndex, RelayId,
+    BudgetIndex, DirectedLinkId, HopEntry, NS_PER_MS, Network, OutboundRecord, PortIndex, RelayId,
+    Schedule, compute_record_bytes,
 };
 use flatwire_pacer::{PacerHandle, PacerOptions, PortAddress, RelayClock, start_pacer};
 use flatwire_proto::{
     Forwarder, ForwarderCommand, ForwarderEvent, LinkKeyExchange, LinkStatistics,
 };
 
-use crate::relay::wiring::get_address;
-
 /// A sealed 128-byte trip is about this long.
-pub(crate) const BODY_BYTES: usize = 160;
+const BODY_BYTES: usize = 160;
+
+/// Returns the records a second that fill the guaranteed share of `schedule`.
+pub(crate) fn compute_full_record_rate(schedule: Schedule) -> f64 {
+    let record_count =
+        schedule.slot_guaranteed_bytes() as f64 / compute_record_bytes(BODY_BYTES, 2) as f64;
+    record_count * 1e6 / f64::from(schedule.period_us)
+}
 
 pub(crate) struct Node {
     pub pacer: PacerHandle,
@@ -31,16 +38,17 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    /// Starts the pacer of `relay` in the calling thread's network namespace.
+    /// Starts the pacer of `relay` in the calling thread's network namespace. `get_addresses`
+    /// returns the local and the peer address of an outbound direction.
     pub(crate) fn start(
         network: &Arc<Network>,
         relay: RelayId,
         private_key: PrivateKey,
+        get_addresses: impl Fn(DirectedLinkId) -> [SocketAddr; 2],
         options: PacerOptions,
     ) -> anyhow::Result<Self> {
-        let get_port_address = |direction: &flatwire_model::DirectedLinkId| {
-            let [local, peer] = [*direction, direction.to_reverse()]
-                .map(|end| get_address(end.to_link().to_index(), end.to_side()));
+        let get_port_address = |direction: &DirectedLinkId| {
+            let [local, peer] = get_addresses(*direction);
             PortAddress { port: network.get_port(*direction), local, peer }
         };
         let addresses: Vec<_> =

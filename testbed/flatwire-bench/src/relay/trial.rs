@@ -6,17 +6,15 @@ use std::time::{Duration, Instant};
 
 use flatwire_crypto::PrivateKey;
 use flatwire_lab::Namespace;
-use flatwire_model::{
-    Link, NS_PER_MS, Network, PortIndex, RelayId, Schedule, SiteId, compute_record_bytes,
-};
+use flatwire_model::{Link, NS_PER_MS, Network, PortIndex, RelayId, Schedule, SiteId};
 use flatwire_pacer::{Activity, PacerOptions, RelayClock};
 use serde::Serialize;
 
 use crate::relay::block::{Block, Snapshot};
 use crate::relay::host::{CpuPlan, read_cpu_ticks, run_probe};
-use crate::relay::node::{BODY_BYTES, Node};
+use crate::relay::node::{Node, compute_full_record_rate};
 use crate::relay::report::Trial;
-use crate::relay::wiring::create_namespaces;
+use crate::relay::wiring::{create_namespaces, get_address};
 use crate::relay::{BLOCK_DURATION, CELL_BYTES, LINK_COUNT, Options};
 
 /// Length of each of the two phases before the measurement: connecting, and filling the queues.
@@ -114,6 +112,10 @@ impl<'a> Testbed<'a> {
                     &network,
                     RelayId::from_index(index),
                     private_key,
+                    |direction| {
+                        [direction, direction.to_reverse()]
+                            .map(|end| get_address(end.to_link().to_index(), end.to_side()))
+                    },
                     self.get_pacer_options(index),
                 )
             };
@@ -153,9 +155,7 @@ struct Star {
 impl Star {
     /// Returns the records per second that each neighbor offers with `load`.
     fn compute_record_rate(&self, load: Load) -> f64 {
-        let byte_count = if load == Load::Full { self.schedule.slot_guaranteed_bytes() } else { 0 };
-        let record_count = byte_count as f64 / compute_record_bytes(BODY_BYTES, 2) as f64;
-        record_count * 1e6 / f64::from(self.schedule.period_us)
+        if load == Load::Full { compute_full_record_rate(self.schedule) } else { 0.0 }
     }
 
     fn set_load(&mut self, load: Load) {

@@ -73,6 +73,7 @@ impl Cluster {
             fault_expander: Mutex::default(),
             launch_ns: 0,
             cold_start_ns: OnceLock::new(),
+            replay_start_ns: Arc::default(),
             wiring,
             work_directory,
             scenario,

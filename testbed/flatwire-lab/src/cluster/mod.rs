@@ -53,6 +53,7 @@ pub struct Cluster {
     fault_expander: Mutex<flatwire_replay::FaultExpander>,
     launch_ns: u64,
     cold_start_ns: OnceLock<u64>,
+    replay_start_ns: Arc<OnceLock<u64>>,
 }
 
 impl Drop for Cluster {
@@ -113,6 +114,23 @@ impl Cluster {
     /// Returns the time from the first process's start until the cluster was first ready.
     pub fn get_cold_start_ns(&self) -> Option<u64> {
         self.cold_start_ns.get().copied()
+    }
+
+    /// Returns a cell that receives the time 0 of the cluster's first replay, shortly before it.
+    pub fn watch_replay_start(&self) -> Arc<OnceLock<u64>> {
+        Arc::clone(&self.replay_start_ns)
+    }
+
+    /// Runs `body` in the network namespace of `relay`, if it has one.
+    pub fn run_in_relay_namespace<T: Send>(
+        &self,
+        relay: RelayId,
+        body: impl FnOnce() -> anyhow::Result<T> + Send,
+    ) -> anyhow::Result<T> {
+        match &self.wiring.namespaces {
+            Some(namespaces) => namespaces.relays[relay.to_index()].run_inside(body),
+            None => body(),
+        }
     }
 
     /// Returns the emulator's counters since the previous call.

@@ -61,7 +61,8 @@ impl Cluster {
 
     /// Returns whether every relay runs on this host.
     pub(crate) fn is_whole_grid(&self) -> bool {
-        self.wiring.local_relays.len() == self.get_network().relays.len()
+        self.wiring.local_relays.len() + self.options.external_relays.len()
+            == self.get_network().relays.len()
     }
 
     pub(super) fn get_status_file(&self, planner: PlannerId) -> std::path::PathBuf {
@@ -122,7 +123,11 @@ impl Cluster {
             let node = NodeId::Relay(network.get_receiver(direction));
             let is_crashed = self.processes.contains_key(&node) && self.get_pid(node).is_none();
             let loss_rate = self.scenario.loss_rates.get(direction.to_link().to_index());
-            !is_crashed && loss_rate.is_none_or(|&loss_rate| loss_rate <= MAX_USABLE_LOSS_RATE)
+            let is_external =
+                self.options.external_relays.contains(&network.get_receiver(direction));
+            !is_crashed
+                && !is_external
+                && loss_rate.is_none_or(|&loss_rate| loss_rate <= MAX_USABLE_LOSS_RATE)
         })
     }
 }

@@ -84,6 +84,7 @@ impl<'a> Session<'a> {
         let cluster = self.cluster;
         let end_ns = start_ns + cluster.get_scenario().manifest.duration_ns();
         self.load.start_replay(start_ns);
+        cluster.watch_replay_start().get_or_init(|| start_ns);
         self.wait_until(start_ns, start_ns - PROBE_LEAD_NS).await;
         let mut relay_timings = read_relay_cores(cluster);
         let probe = TimerProbe::start(&choose_probe_cores(cluster, &relay_timings))?;

@@ -68,7 +68,9 @@ impl Wiring {
     pub(crate) fn create(scenario: &Scenario, options: &ClusterOptions) -> anyhow::Result<Self> {
         let network = &scenario.network;
         let is_emulated = select_emulated_links(scenario, options, |_| 0);
-        let local_relays = (0..network.relays.len()).map(RelayId::from_index).collect();
+        let relays = (0..network.relays.len()).map(RelayId::from_index);
+        let local_relays =
+            relays.filter(|relay| !options.external_relays.contains(relay)).collect();
         Ok(match options.network_mode {
             NetworkMode::Loopback => {
                 let (reservation, links) = loopback::allocate_addresses(&is_emulated)?;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use experiment::{Experiment, create_experiment};
 use flatwire_audit::capture::CaptureReport;
 use flatwire_audit::history::{ClassReport, HistoryReport};
+use flatwire_bench::feeders::{FeederCounts, start_feeders};
 use flatwire_lab::{Cluster, ClusterArguments, replay_scenario, run_until_interrupted};
 use flatwire_report::RunInfo;
 use flatwire_report::captures::{
@@ -20,6 +21,7 @@ use flatwire_scenario::output::{WindowRow, write_windows};
 
 /// Longest run. Its load is generated in memory, at about 1 MiB a second.
 const MAX_DURATION_S: u64 = 4 * 3_600;
+const MIN_FILL_FRACTION: f64 = 0.9;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -44,10 +46,10 @@ pub(crate) struct Arguments {
     /// Flow requests a second in a storm block
     #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(10..=5_000))]
     setups_per_second: u32,
-    /// Cells of 512 bytes that each watched relay sends and receives a second [default: as planned]
+    /// Give each watched relay further links with N cells of 512 bytes a second each way, which a storm fills
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
     cells_per_second: Option<u64>,
-    /// Period of the links that --cells-per-second sets
+    /// Period of a watched relay's links with --cells-per-second
     #[arg(long, default_value_t = 1_000, requires = "cells_per_second", value_parser = clap::value_parser!(u32).range(125..=2_000))]
     period_us: u32,
     /// Confine all threads of each relay to the core of its pacer
@@ -70,13 +72,17 @@ pub(crate) struct Arguments {
 async fn record_experiment(
     experiment: Experiment,
     output_directory: &Path,
-) -> anyhow::Result<(RunInfo, HistoryReport)> {
-    let Experiment { scenario, blocks, options } = experiment;
+) -> anyhow::Result<(RunInfo, HistoryReport, Vec<FeederCounts>)> {
+    let Experiment { scenario, blocks, options, feeders } = experiment;
     let scenario = Arc::new(scenario);
     let cluster = Cluster::start(scenario.clone(), options).await?;
+    let storms = blocks.iter().filter(|block| block.is_storm);
+    let storms_ns = Vec::from_iter(storms.map(|block| block.start_ns..block.end_ns));
+    let mut feeders = start_feeders(&cluster, &feeders, &storms_ns)?;
     let mut recording =
         replay_scenario(&cluster, output_directory, &indicatif::ProgressBar::new(1)).await?;
     cluster.check_processes()?;
+    let feeder_counts = feeders.stop_threads();
     drop(cluster);
     recording.write_tables(&scenario, output_directory)?;
     let convert_to_capture_s = |time_ns: u64| (recording.start_ns + time_ns) as f64 / 1e9;
@@ -86,7 +92,7 @@ async fn record_experiment(
         is_storm: block.is_storm,
     });
     write_windows(output_directory, &Vec::from_iter(windows))?;
-    Ok((recording.run_info, audit_history_files(&scenario, output_directory, 0)?))
+    Ok((recording.run_info, audit_history_files(&scenario, output_directory, 0)?, feeder_counts))
 }
 
 pub(crate) fn run_command(Command::Leak(arguments): Command) -> anyhow::Result<ExitCode> {
@@ -102,19 +108,21 @@ pub(crate) fn run_command(Command::Leak(arguments): Command) -> anyhow::Result<E
     let seed = arguments.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let mut experiment = create_experiment(&arguments, seed)?;
     experiment.options.log_directory = Some(output_directory.join("logs"));
-    let Some((run_info, history)) =
+    let Some((run_info, history, feeder_counts)) =
         run_until_interrupted(record_experiment(experiment, output_directory))?
     else {
         anyhow::bail!("interrupted");
     };
     ensure_storm_was_carried(&history)?;
+    let fill_fractions = compute_fill_fractions(&feeder_counts)?;
     let audit = audit_capture_files(
         &list_captures(&output_directory.join("captures"))?,
         &read_schedules(&output_directory.join("schedule.csv"))?,
         &read_windows(&output_directory.join("windows.csv"))?,
         LeakTestOptions { measures_sensitivity: true, line_rate_bps: None },
     )?;
-    let conditions = describe_conditions(seed, run_info, &history, &audit);
+    let mut conditions = describe_conditions(seed, run_info, &history, &audit);
+    conditions["fill_fractions"] = fill_fractions.into();
     if arguments.json {
         let mut object = serde_json::to_value(&audit.leak_test)?;
         object["conditions"] = conditions;
@@ -136,6 +144,19 @@ fn ensure_storm_was_carried(history: &HistoryReport) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+/// Returns the part of its feeders' records that each watched relay forwarded. Fails if one is too small.
+fn compute_fill_fractions(feeder_counts: &[FeederCounts]) -> anyhow::Result<Vec<f64>> {
+    let fractions = feeder_counts.iter().map(|&FeederCounts { expected_count, delivered_count }| {
+        let fraction = delivered_count as f64 / expected_count as f64;
+        anyhow::ensure!(
+            fraction >= MIN_FILL_FRACTION,
+            "this host did not fill the cells: {delivered_count} of {expected_count} transit records delivered"
+        );
+        Ok(fraction)
+    });
+    fractions.collect()
 }
 
 /// Returns the figures that show how much storm the relays carried and how the host kept time.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use clap::ValueEnum;
 use flatwire_audit::capture::Window;
+use flatwire_bench::feeders::FeederGroup;
 use flatwire_lab::ClusterOptions;
 use flatwire_model::{DirectedLinkId, EndpointId, Link, NS_PER_MS, NS_PER_S, Network, RelayId};
 use flatwire_scenario::generate::{GenerateOptions, generate_block_load, generate_scenario};
@@ -12,7 +13,7 @@ use flatwire_scenario::{Fault, FaultAction, Scenario};
 use flatwire_sys::thread::{get_affinity, set_affinity};
 
 use super::Arguments;
-use super::schedules::{add_setup_headroom, set_cell_rate};
+use super::schedules::{DIRECT_LATENCY_NS, FEEDER_COUNT, add_feeders, add_setup_headroom};
 
 /// Five sites in a row, with relays `2 * site` and `2 * site + 1`. The even sites are control centers.
 const RELAY_COUNT: usize = 10;
@@ -43,8 +44,10 @@ pub(crate) struct Experiment {
     pub scenario: Scenario,
     /// In replay time.
     pub blocks: Vec<Window>,
-    /// Captures two leased links of each watched relay.
+    /// Captures two links of each watched relay: leased ones, or one of those and one to a feeder.
     pub options: ClusterOptions,
+    /// One group for each watched relay, or none.
+    pub feeders: Vec<FeederGroup>,
 }
 
 pub(crate) fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Result<Experiment> {
@@ -70,7 +73,7 @@ pub(crate) fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Res
     // Latency does not affect send times. Links of 0.1 ms need no emulator, and it polls the
     // others once per latency.
     for link in &mut scenario.network.links {
-        let latency_ns = if has_outages(link) { NS_PER_MS } else { NS_PER_MS / 10 };
+        let latency_ns = if has_outages(link) { NS_PER_MS } else { DIRECT_LATENCY_NS };
         (link.min_latency_ns, link.latency_ns) = (0, latency_ns);
     }
 
@@ -81,7 +84,9 @@ pub(crate) fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Res
     add_setup_headroom(&mut scenario.network, &watched_relays);
     if let Some(cells_per_second) = arguments.cells_per_second {
         for &relay in &watched_relays {
-            set_cell_rate(&mut scenario.network, relay, cells_per_second, arguments.period_us);
+            let feeders =
+                add_feeders(&mut scenario.network, relay, cells_per_second, arguments.period_us)?;
+            options.external_relays.extend(feeders);
         }
     }
     scenario.loss_rates.resize(scenario.network.links.len(), 0.0);
@@ -94,36 +99,47 @@ pub(crate) fn create_experiment(arguments: &Arguments, seed: u64) -> anyhow::Res
     scenario.faults = create_outages(&scenario.network, &blocks);
     let network = &scenario.network;
     let watched_directions = arguments.watch.iter().flat_map(|role| {
-        let ports = network.get_relay(role.to_relay()).ports.iter();
-        ports.filter(|&&port| !network.get_link(port).shared_risk_groups.is_empty()).take(2)
+        let ports = &network.get_relay(role.to_relay()).ports;
+        let leased_ports =
+            ports.iter().filter(|&&port| !network.get_link(port).shared_risk_groups.is_empty());
+        let feeder_port = ports.last().filter(|_| arguments.cells_per_second.is_some());
+        feeder_port.into_iter().chain(leased_ports).take(2)
     });
     options.captured_directions.extend(watched_directions);
     options.captured_directions.sort_unstable();
     options.captured_directions.dedup();
     options.capture_snapshot_bytes = arguments.snapshot_bytes;
     options.max_probe_count = 1;
-    isolate_watched_relays(&mut options, arguments)?;
+    let feeder_cores = isolate_watched_relays(&mut options, arguments)?;
+    let groups =
+        options.external_relays.chunks(FEEDER_COUNT).zip(feeder_cores.chunks(FEEDER_COUNT));
+    let feeders = groups
+        .map(|(relays, cores)| FeederGroup { relays: relays.into(), cores: cores.into() })
+        .collect();
     move_unwatched_ledgers(&mut options, network, &arguments.watch)?;
-    Ok(Experiment { scenario, blocks, options })
+    Ok(Experiment { scenario, blocks, options, feeders })
 }
 
 /// Keeps the watched relays and the rest of the lab on different cores, as separate hosts would.
-/// The lab inherits its cores from the calling thread.
+/// The lab inherits its cores from the calling thread. Returns a core for each feeder.
 fn isolate_watched_relays(
     options: &mut ClusterOptions,
     arguments: &Arguments,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<usize>> {
     let roles = arguments.watch.clone();
     let cores_per_relay = if arguments.one_core { 1 } else { 2 };
     let mut lab_cores = get_affinity()?;
     let (core_count, isolated_count) = (lab_cores.len(), cores_per_relay * roles.len());
+    let feeder_count = options.external_relays.len();
     anyhow::ensure!(
-        core_count >= isolated_count + MIN_LAB_CORE_COUNT,
-        "the benchmark needs {MIN_LAB_CORE_COUNT} cores plus {cores_per_relay} for each --watch role, and has {core_count}"
+        core_count >= isolated_count + feeder_count + MIN_LAB_CORE_COUNT,
+        "the benchmark needs {MIN_LAB_CORE_COUNT} cores plus {} for each --watch role, and has {core_count}",
+        cores_per_relay + feeder_count / roles.len()
     );
     // A relay on a host of its own chooses the core of its pacer by the same rule.
     flatwire_sys::interrupts::sort_quietest_last(&mut lab_cores);
     let isolated_cores = lab_cores.split_off(core_count - isolated_count);
+    let feeder_cores = lab_cores.split_off(lab_cores.len() - feeder_count);
     // A hypervisor throttles a virtual machine whose cores are all busy.
     lab_cores.truncate((lab_cores.len() - 1).clamp(MIN_LAB_CORE_COUNT, MAX_LAB_CORE_COUNT));
     set_affinity(&lab_cores)?;
@@ -135,7 +151,7 @@ fn isolate_watched_relays(
             config.pacer.other_cores = vec![cores[0]];
         }
     });
-    Ok(())
+    Ok(feeder_cores)
 }
 
 /// Moves the ledgers of other hosts' planners to a memory file system, because one disk does not

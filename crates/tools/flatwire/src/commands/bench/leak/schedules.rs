@@ -1,7 +1,13 @@
 //! Changes that the leak benchmark makes to the planned schedules.
 
-use flatwire_model::{DirectedLinkId, MAX_CELL_BYTES, NS_PER_S, Network, RelayId, Schedule};
+use flatwire_model::{
+    DirectedLinkId, Link, MAX_CELL_BYTES, NS_PER_MS, NS_PER_S, Network, Relay, RelayId, Schedule,
+};
 
+/// The feeders of each watched relay.
+pub(crate) const FEEDER_COUNT: usize = 4;
+/// A link with this latency needs no emulator.
+pub(crate) const DIRECT_LATENCY_NS: u64 = NS_PER_MS / 10;
 /// The cost of an unwatched relay and of the emulator follows the slot rate. With a longer period
 /// than this, trips would be refused.
 const UNWATCHED_PERIOD_US: u32 = 4_000;
@@ -34,20 +40,38 @@ pub(crate) fn add_setup_headroom(network: &mut Network, watched_relays: &[RelayI
     }
 }
 
-/// Makes `relay` send and receive at least `cells_per_second`, divided equally among its links.
-pub(crate) fn set_cell_rate(
+/// Gives `relay` feeders with which it exchanges at least `cells_per_second` each way, and returns
+/// them. Its other links get the same period, and keep their rate.
+pub(crate) fn add_feeders(
     network: &mut Network,
     relay: RelayId,
     cells_per_second: u64,
     period_us: u32,
-) {
-    let ports = network.get_relay(relay).ports.clone();
+) -> anyhow::Result<Vec<RelayId>> {
+    let Relay { name, site, ports, .. } = network.get_relay(relay).clone();
+    for direction in ports {
+        let previous = network.get_schedule(direction);
+        let cells_per_slot =
+            (previous.cells_per_second() * f64::from(period_us) / 1e6).ceil() as u16;
+        set_schedule_and_capacity(
+            network,
+            direction,
+            Schedule { period_us, cells_per_slot, ..previous },
+        );
+    }
     let mut schedule = Schedule { period_us, ..Schedule::default() };
     schedule.cells_per_slot =
-        (cells_per_second * schedule.period_ns()).div_ceil(NS_PER_S * ports.len() as u64) as u16;
-    for direction in ports.into_iter().flat_map(|port| [port, port.to_reverse()]) {
-        set_schedule_and_capacity(network, direction, schedule);
-    }
+        (cells_per_second * schedule.period_ns()).div_ceil(NS_PER_S * FEEDER_COUNT as u64) as u16;
+    let add_feeder = |index| {
+        let feeder = network.add_relay(&format!("{name}-feeder{index}"), site)?;
+        network.relays[feeder.to_index()].transit = false;
+        let link = Link::new([relay, feeder], DIRECT_LATENCY_NS, MIN_CAPACITY_BPS);
+        for direction in network.add_link(link)?.to_directions() {
+            set_schedule_and_capacity(network, direction, schedule);
+        }
+        Ok(feeder)
+    };
+    (0..FEEDER_COUNT).map(add_feeder).collect()
 }
 
 fn set_schedule_and_capacity(network: &mut Network, direction: DirectedLinkId, schedule: Schedule) {
@@ -58,7 +82,7 @@ fn set_schedule_and_capacity(network: &mut Network, direction: DirectedLinkId, s
 
 #[cfg(test)]
 mod tests {
-    use flatwire_model::{Link, NS_PER_MS, SiteId};
+    use flatwire_model::SiteId;
 
     use super::*;
 
@@ -91,9 +115,11 @@ mod tests {
     }
 
     #[test]
-    fn the_cell_rate_is_rounded_up_and_applies_to_both_directions() {
-        let expected = Schedule { cell_bytes: 512, period_us: 1_000, cells_per_slot: 334 };
-        let schedules = edit_star(|network, hub| set_cell_rate(network, hub, 1_000_000, 1_000));
-        assert_eq!(schedules, [[expected; 2]; 3]);
+    fn feeders_share_the_cell_rate_rounded_up_in_both_directions() {
+        let feeder = Schedule { cell_bytes: 512, period_us: 1_000, cells_per_slot: 251 };
+        let schedules =
+            edit_star(|network, hub| drop(add_feeders(network, hub, 1_000_001, 1_000).unwrap()));
+        assert_eq!(schedules[..3], [[Schedule { period_us: 1_000, ..PLANNED }, PLANNED]; 3]);
+        assert_eq!(schedules[3..], [[feeder; 2]; FEEDER_COUNT]);
     }
 }
