@@ -13,6 +13,9 @@ pub struct ProbeResult {
     pub tick_count: u64,
     /// Ticks that were served more than 1 ms late.
     pub late_tick_count: u64,
+    /// Ticks that would be that late after a relay's usual delay from a slot time to its send call.
+    #[serde(default)]
+    pub late_release_count: u64,
     /// The largest lateness of a tick.
     pub max_lateness_ns: u64,
     /// From the due time to the wake-up of each late tick, in capture time.
@@ -25,6 +28,7 @@ impl std::iter::Sum for ProbeResult {
         for part in parts {
             total.tick_count += part.tick_count;
             total.late_tick_count += part.late_tick_count;
+            total.late_release_count += part.late_release_count;
             total.max_lateness_ns = total.max_lateness_ns.max(part.max_lateness_ns);
             total.stalls.extend(part.stalls);
         }

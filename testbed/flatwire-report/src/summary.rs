@@ -6,7 +6,7 @@ use flatwire_audit::Quantiles;
 use flatwire_audit::capture::{CaptureReport, PeriodReport};
 
 use crate::report::Report;
-use crate::run::RelayTiming;
+use crate::run::{ProbeResult, RelayTiming};
 
 /// The terminal summary lists this many of the relays with the most late slots.
 const MAX_LISTED_RELAY_COUNT: usize = 5;
@@ -163,18 +163,17 @@ impl Report {
         let mut relays = Vec::from_iter(&self.run.relay_timings);
         relays.sort_by_key(|relay| std::cmp::Reverse(relay.late_slot_count));
         let format_relay = |relay: &RelayTiming| {
-            let (late_count, count) = self.run.iter_probes(relay).fold((0, 0), |sums, probe| {
-                (sums.0 + probe.late_tick_count, sums.1 + probe.tick_count)
-            });
+            let probe: ProbeResult = self.run.iter_probes(relay).cloned().sum();
             let cores = match relay.cores[..] {
                 [core] => format!("core {core}"),
                 _ => format!("{} cores", relay.cores.len()),
             };
             format!(
-                "late slots {}; probe on {cores}{}: {}",
+                "late slots {}; probe on {cores}{}: {}, with the release delay {}",
                 format_share(relay.late_slot_count, relay.slot_count, "unknown"),
                 if relay.shares_cores { " (shared)" } else { "" },
-                format_share(late_count, count, "none"),
+                format_share(probe.late_tick_count, probe.tick_count, "none"),
+                format_share(probe.late_release_count, probe.tick_count, "none"),
             )
         };
         relays.into_iter().map(|relay| (relay.name.as_str(), format_relay(relay))).collect()

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{
-    BudgetIndex, DirectedLinkId, HopEntry, NS_PER_MS, Network, OutboundRecord, PortIndex, RelayId,
-    Schedule, compute_record_bytes,
+    BudgetIndex, DirectedLinkId, HopEntry, InboundRecord, NS_PER_MS, Network, OutboundRecord,
+    PortIndex, RelayId, Schedule, compute_record_bytes,
 };
 use flatwire_pacer::{PacerHandle, PacerOptions, PortAddress, RelayClock, start_pacer};
 use flatwire_proto::{
@@ -75,13 +75,17 @@ impl Node {
     pub(crate) fn process_events(&mut self) {
         while let Some(event) = self.pacer.poll_event() {
             match event {
-                ForwarderEvent::Record(_) => self.delivered_record_count += 1,
+                ForwarderEvent::Record(InboundRecord::Guaranteed { .. }) => {
+                    self.delivered_record_count += 1
+                }
                 ForwarderEvent::KeyExchange(event) => self.exchange.handle_event(event),
                 ForwarderEvent::Statistics { port, statistics } => {
                     self.statistics[port.to_index()] = statistics;
                     self.pending_statistics_count -= 1;
                 }
-                ForwarderEvent::LinkState { .. } | ForwarderEvent::ClockPause(_) => {}
+                ForwarderEvent::Record(_)
+                | ForwarderEvent::LinkState { .. }
+                | ForwarderEvent::ClockPause(_) => {}
             }
         }
         while let Some(command) = self.poll_command() {

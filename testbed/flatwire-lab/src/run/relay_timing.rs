@@ -1,7 +1,7 @@
 //! The cores on which the relays' pacers run, and the slots that they sent late.
 
 use flatwire_management::RelayStatus;
-use flatwire_model::{NodeId, RelayId};
+use flatwire_model::{Network, NodeId, RelayId};
 use flatwire_report::RelayTiming;
 use nix::sched::{CpuSet, sched_getaffinity};
 use nix::unistd::Pid;
@@ -61,8 +61,20 @@ pub(super) fn open_wait_logs(cluster: &Cluster, timings: &[RelayTiming]) -> Vec<
     logs.collect()
 }
 
-/// Returns the cores to probe. If not all can be, those of the captured relays come first.
-pub(super) fn choose_probe_cores(cluster: &Cluster, timings: &[RelayTiming]) -> Vec<usize> {
+/// Returns the shortest slot period of the relays whose pacers are pinned to `core`.
+fn find_period_ns(network: &Network, timings: &[RelayTiming], core: usize) -> Option<u64> {
+    let pinned = timings.iter().filter(|timing| timing.cores == [core]);
+    let relays = pinned.filter_map(|timing| network.find_relay(&timing.name));
+    let directions = relays.flat_map(|relay| &network.get_relay(relay).ports);
+    directions.map(|&direction| network.get_schedule(direction).period_ns()).min()
+}
+
+/// Returns the cores to probe, with their slot periods. If not all can be probed, those of the
+/// captured relays come first.
+pub(super) fn choose_probe_cores(
+    cluster: &Cluster,
+    timings: &[RelayTiming],
+) -> Vec<(usize, Option<u64>)> {
     let options = cluster.get_options();
     let is_captured = |timing: &&RelayTiming| find_captured_relay(cluster, timing).is_some();
     let captured = Vec::from_iter(timings.iter().filter(is_captured));
@@ -71,6 +83,9 @@ pub(super) fn choose_probe_cores(cluster: &Cluster, timings: &[RelayTiming]) -> 
     // Concurrent clusters would each put a real-time probe thread on every core.
     cores.truncate(if options.allows_realtime { options.max_probe_count } else { 1 });
     cores
+        .into_iter()
+        .map(|core| (core, find_period_ns(cluster.get_network(), timings, core)))
+        .collect()
 }
 
 /// Returns the slots of all links since the relay's start, and how many were late or skipped.
