@@ -54,7 +54,7 @@ pub fn start_feeders(
             let key = config.node.load_key(network.get_relay(relay).public_key)?.to_private_key();
             let addresses = config.get_link_addresses(&network, get_uplink(index));
             let addresses = addresses.context("a feeder's link has no addresses")?;
-            let options = PacerOptions { cpu: Some(cores[index]) };
+            let options = PacerOptions { cpu: Some(cores[index]), ..PacerOptions::default() };
             let start = || Node::start(&network, relay, key, |_| addresses, options);
             let node = cluster.run_in_relay_namespace(relay, start)?;
             anyhow::Ok((node, network.get_port(get_uplink(index + 1).to_reverse())))

@@ -81,7 +81,8 @@ pub fn start_pacer(
     let (status_sender, status_receiver) = mpsc::channel();
     let thread = thread::Builder::new().name("pacer".to_owned()).spawn(move || {
         let start = configure_thread(options).and_then(|(status, claim)| {
-            let whole_core = start_whole_core(status, options, host_cpus, &channels.notifier)?;
+            let whole_core =
+                start_whole_core(status, options.whole_core, host_cpus, &channels.notifier)?;
             Ok((status, claim, whole_core))
         });
         match start {

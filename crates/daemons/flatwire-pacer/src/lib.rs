@@ -22,4 +22,5 @@ pub use flatwire_sys::notifier::Notifier;
 pub use handle::{PacerHandle, PortAddress, start_pacer};
 pub use load::{Activity, PacerLoad};
 pub use scheduling::{PacerOptions, PacerStatus};
+pub use whole_core::WholeCorePolicy;
 pub use window::Window;

@@ -86,6 +86,11 @@ impl MaskingDelay {
         ((MEAN_SHARE * mean + (1.0 - MEAN_SHARE) * dither + tail) * range_ns as f64) as u64
     }
 
+    /// Returns a delay of at most `range_ns` whose triangular distribution does not wander.
+    pub(crate) fn sample_dither_ns(&mut self, range_ns: u64) -> u64 {
+        u64::midpoint(self.rng.random_range(0..=range_ns), self.rng.random_range(0..=range_ns))
+    }
+
     /// Returns a secret index below `count`.
     pub(crate) fn sample_index(&mut self, count: usize) -> usize {
         self.rng.random_range(0..count)

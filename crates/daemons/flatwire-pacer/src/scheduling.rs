@@ -9,6 +9,8 @@ use flatwire_sys::thread::{
     disable_timer_slack, get_affinity, set_affinity, set_realtime_priority,
 };
 
+use crate::WholeCorePolicy;
+
 const REALTIME_PRIORITY: i32 = 50;
 
 /// Settings for [`start_pacer`](crate::start_pacer).
@@ -17,6 +19,8 @@ pub struct PacerOptions {
     /// The CPU to which the thread is pinned. Without it, a real-time pacer on a host with two or
     /// more CPUs takes the one with the fewest interrupts that no other pacer uses.
     pub cpu: Option<usize>,
+    /// When the thread's CPU, if it is its own, is kept from halting.
+    pub whole_core: WholeCorePolicy,
 }
 
 /// The settings that the pacer thread obtained.

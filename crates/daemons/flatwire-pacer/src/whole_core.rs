@@ -1,4 +1,4 @@
-//! Two helper threads that keep a hypervisor from stalling a busy pacer (`journal/busy-relay.md`).
+//! Two helper threads that keep a hypervisor from stalling a pacer (`journal/busy-relay.md`).
 //!
 //! A virtual CPU that halts must be scheduled again by the host, and one that wakes another may lose
 //! its physical core to it. So one helper spins while the pacer sleeps, which the pacer cannot do
@@ -14,12 +14,35 @@ use flatwire_sys::clock::sleep_for;
 use flatwire_sys::notifier::Notifier;
 use flatwire_sys::thread::{set_affinity, set_idle_priority};
 
-use crate::{PacerOptions, PacerStatus};
+use crate::PacerStatus;
 
 /// A hypervisor stalls a smaller virtual machine more often if one of its CPUs never halts.
-const MIN_CPU_COUNT: usize = 3;
+const MIN_CPU_COUNT: usize = 4;
 /// The longest time for which an event waits for the waker.
 const POLL_INTERVAL_NS: u64 = 250 * NS_PER_US;
+
+/// When a pacer takes a whole core.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum WholeCorePolicy {
+    /// For a small host.
+    #[default]
+    Never,
+    /// While its schedules are too dense for whole windows.
+    WhenBusy,
+    /// For a control center, where a storm loads the rest of the host.
+    Always,
+}
+
+impl WholeCorePolicy {
+    /// Returns the policy of a relay on a host with `cpu_count` CPUs.
+    pub fn new(cpu_count: usize, is_control_center: bool) -> Self {
+        match (cpu_count >= MIN_CPU_COUNT, is_control_center) {
+            (false, _) => Self::Never,
+            (true, false) => Self::WhenBusy,
+            (true, true) => Self::Always,
+        }
+    }
+}
 
 #[derive(Debug, Default)]
 struct Flags {
@@ -31,6 +54,7 @@ struct Flags {
 /// The helper threads of one pacer. They are parked unless it is active, and end when it is dropped.
 #[derive(Debug)]
 pub(crate) struct WholeCore {
+    policy: WholeCorePolicy,
     flags: Arc<Flags>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -38,20 +62,23 @@ pub(crate) struct WholeCore {
 /// Starts the helpers if the calling pacer thread, in a process on `cpus`, may take a whole core.
 pub(crate) fn start_whole_core(
     status: PacerStatus,
-    options: PacerOptions,
+    policy: WholeCorePolicy,
     mut cpus: Vec<usize>,
     notifier: &Arc<Notifier>,
 ) -> io::Result<Option<WholeCore>> {
-    let has_spare_cpu = options.cpu.is_some() || cpus.len() >= MIN_CPU_COUNT;
     cpus.retain(|&cpu| Some(cpu) != status.cpu);
-    let is_allowed = has_spare_cpu && status.has_own_cpu && status.has_priority;
-    is_allowed.then(|| WholeCore::start(cpus, Arc::clone(notifier))).transpose()
+    let is_allowed = policy != WholeCorePolicy::Never && status.has_own_cpu && status.has_priority;
+    is_allowed.then(|| WholeCore::start(policy, cpus, Arc::clone(notifier))).transpose()
 }
 
 impl WholeCore {
     /// The spinner inherits the calling thread's CPU, and the waker its priority.
-    fn start(other_cpus: Vec<usize>, notifier: Arc<Notifier>) -> io::Result<Self> {
-        let mut helpers = Self { flags: Arc::default(), threads: Vec::new() };
+    fn start(
+        policy: WholeCorePolicy,
+        other_cpus: Vec<usize>,
+        notifier: Arc<Notifier>,
+    ) -> io::Result<Self> {
+        let mut helpers = Self { policy, flags: Arc::default(), threads: Vec::new() };
         // No `spin_loop` hint: a hypervisor answers a run of PAUSE instructions by descheduling.
         helpers.spawn_helper("pacer-spinner", set_idle_priority, |_| {})?;
         let poll_events = move |flags: &Flags| {
@@ -87,8 +114,10 @@ impl WholeCore {
         result_receiver.recv().map_err(io::Error::other)?
     }
 
-    /// Starts or parks the helpers. Returns whether events were left that no one was notified of.
-    pub(crate) fn set_active(&self, is_active: bool) -> bool {
+    /// Starts or parks the helpers by the policy. Returns whether a requested notification is left
+    /// to the caller.
+    pub(crate) fn set_busy(&self, is_busy: bool) -> bool {
+        let is_active = is_busy || self.policy == WholeCorePolicy::Always;
         self.flags.is_active.store(is_active, Ordering::Relaxed);
         self.threads.iter().for_each(|helper| helper.thread().unpark());
         self.flags.has_events.swap(false, Ordering::Relaxed)
@@ -108,7 +137,7 @@ impl Drop for WholeCore {
     fn drop(&mut self) {
         // The threads are not joined: on a loaded CPU, the spinner may not run for seconds.
         self.flags.is_stopped.store(true, Ordering::Relaxed);
-        self.set_active(false);
+        self.set_busy(false);
     }
 }
 
@@ -122,19 +151,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_small_host_never_gives_a_whole_core() {
+        use WholeCorePolicy::{Always, Never, WhenBusy};
+        let hosts = [(2, true), (3, false), (4, false), (4, true)];
+        let policies = hosts.map(|(count, is_center)| WholeCorePolicy::new(count, is_center));
+        assert_eq!(policies, [Never, Never, WhenBusy, Always]);
+    }
+
+    #[test]
     fn only_an_active_waker_accepts_requests_and_it_notifies() {
         let notifier = Arc::new(Notifier::new().unwrap());
         let mut file = std::fs::File::from(notifier.as_fd().try_clone_to_owned().unwrap());
-        let helpers = WholeCore::start(get_affinity().unwrap(), notifier).unwrap();
+        let helpers =
+            WholeCore::start(WholeCorePolicy::WhenBusy, get_affinity().unwrap(), notifier).unwrap();
         assert!(!helpers.request_notification());
-        assert!(!helpers.set_active(true));
+        assert!(!helpers.set_busy(true));
         assert!(helpers.request_notification());
         let start = Instant::now();
         while io::Read::read(&mut file, &mut [0; 8]).is_err() {
             assert!(start.elapsed() < Duration::from_secs(30), "no notification");
             thread::sleep(Duration::from_millis(1));
         }
-        assert!(!helpers.set_active(false));
+        assert!(!helpers.set_busy(false));
         assert!(!helpers.request_notification());
     }
 }

@@ -32,6 +32,8 @@ const CALL_PADDING_NS: u64 = 30 * NS_PER_US;
 /// The ranges of the masking delay: the part that all links share, and that of each send call.
 const SHIFT_RANGE_NS: u64 = 120 * NS_PER_US;
 const GAP_RANGE_NS: u64 = 40 * NS_PER_US;
+/// The range of the white noise in the shared part. It hides a change in the spread of the wake-ups.
+const DITHER_RANGE_NS: u64 = 96 * NS_PER_US;
 /// The last send call is planned to start this long after the slot time at the latest.
 const MAX_RELEASE_DELAY_NS: u64 = 900 * NS_PER_US;
 /// Windows take at most this fraction of the time. The rest is for catching up after a stall.
@@ -64,6 +66,8 @@ pub struct Window {
     pub guard_ns: u64,
     /// The range of the secret delay from the slot time to the cut-off.
     pub shift_range_ns: u64,
+    /// The range of the white noise that is added to that delay.
+    pub dither_range_ns: u64,
     /// The range of the secret delay before each send call.
     pub gap_range_ns: u64,
     /// What each send call is given beyond its estimate.
@@ -115,8 +119,10 @@ impl Window {
         let work_scale = ((free_ns - guard_ns as f64) / padding_ns as f64).min(1.0);
         let scale_work = |time_ns: u64| (time_ns as f64 * work_scale) as u64;
         let shift_range_ns = SHIFT_RANGE_NS.min(period_ns / 4);
+        let dither_range_ns = DITHER_RANGE_NS.min(period_ns / 10);
         // The gaps of one window are rarely all in the tail, so one tail is allowed for.
         let max_delay_ns = MAX_DELAY_FACTOR * shift_range_ns
+            + dither_range_ns
             + scale_work(gaps_ns + call_paddings_ns + (MAX_DELAY_FACTOR - 1) * GAP_RANGE_NS);
         let slack_ns = MAX_RELEASE_DELAY_NS.saturating_sub(guard_ns + send_ns * 3 / 2);
         let delay_scale = (slack_ns as f64 / max_delay_ns as f64).min(1.0);
@@ -143,6 +149,7 @@ impl Window {
             read_ns: scale_work(read_ns),
             guard_ns,
             shift_range_ns: scale_delay(shift_range_ns),
+            dither_range_ns: scale_delay(dither_range_ns),
             gap_range_ns: scale_delay(scale_work(GAP_RANGE_NS)),
             call_padding_ns: scale_delay(scale_work(CALL_PADDING_NS)),
             busy_fraction: (scale_work(padding_ns) + guard_ns + mean_send_ns) as f64
@@ -190,6 +197,7 @@ mod tests {
         let window = Window::new(&[[Schedule::default(); 2]; 4]);
         assert!((0.2..0.5).contains(&window.busy_fraction), "{window:?}");
         assert_eq!((window.shift_range_ns, window.gap_range_ns), (SHIFT_RANGE_NS, GAP_RANGE_NS));
+        assert_eq!(window.dither_range_ns, DITHER_RANGE_NS);
     }
 
     #[test]

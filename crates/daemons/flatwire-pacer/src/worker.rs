@@ -141,7 +141,8 @@ impl Worker {
         if wake_ns < planned_ns {
             self.read_input(read_ns);
         }
-        self.shift_ns = self.shift.sample_delay_ns(cutoff_ns, self.planned_window.shift_range_ns);
+        self.shift_ns = self.shift.sample_delay_ns(cutoff_ns, self.planned_window.shift_range_ns)
+            + self.shift.sample_dither_ns(self.planned_window.dither_range_ns);
         self.lead_ns = self.planned_window.lead_ns
             + self.lead.sample_delay_ns(cutoff_ns, self.planned_window.lead_range_ns);
         Some(cutoff_ns)
@@ -256,7 +257,7 @@ impl Worker {
         self.lead_ns = self.planned_window.lead_ns;
         self.channels.load.set_busy_fraction(self.planned_window.busy_fraction);
         if let Some(whole_core) = &self.channels.whole_core {
-            self.has_new_events |= whole_core.set_active(self.planned_window.is_shortened);
+            self.has_new_events |= whole_core.set_busy(self.planned_window.is_shortened);
         }
     }
 }

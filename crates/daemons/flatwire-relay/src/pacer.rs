@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use anyhow::Context;
 use flatwire_config::RelayConfig;
 use flatwire_model::{Network, RelayId};
-use flatwire_pacer::{PacerHandle, PacerOptions, RelayClock, start_pacer};
+use flatwire_pacer::{PacerHandle, PacerOptions, RelayClock, WholeCorePolicy, start_pacer};
 use flatwire_proto::{Forwarder, ForwarderCommand};
 
 use crate::interfaces::InterfaceMonitor;
@@ -31,7 +31,12 @@ impl Pacer {
         relay: RelayId,
         clock: &RelayClock,
     ) -> anyhow::Result<Self> {
-        let options = PacerOptions { cpu: config.pacer.core };
+        let is_control_center = network.sites[network.get_relay(relay).site.to_index()]
+            .is_control_center
+            || network.planners.iter().any(|planner| planner.relay == relay);
+        let cpu_count = std::thread::available_parallelism()?.get();
+        let whole_core = WholeCorePolicy::new(cpu_count, is_control_center);
+        let options = PacerOptions { cpu: config.pacer.core, whole_core };
         let links = list_local_links(config, network, relay)?;
         let monitor = InterfaceMonitor::new(config, links.clone());
         let (sockets, addresses) = LinkSockets::new(links);

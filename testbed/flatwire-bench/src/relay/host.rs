@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use flatwire_model::timing::SEND_JITTER_NS;
+use flatwire_pacer::WholeCorePolicy;
 use flatwire_sys::clock::read_unslewed_time_ns;
 use flatwire_sys::interrupts::sort_quietest_last;
 use flatwire_sys::thread::{get_affinity, set_affinity};
@@ -18,6 +19,8 @@ pub(crate) struct CpuPlan {
     /// One per neighbor, or none if the host has too few.
     pub neighbors: Vec<usize>,
     pub probe: Option<usize>,
+    /// That of a relay on this host.
+    pub whole_core: WholeCorePolicy,
 }
 
 impl CpuPlan {
@@ -25,6 +28,7 @@ impl CpuPlan {
     pub(crate) fn new() -> anyhow::Result<Self> {
         let mut cpus = get_affinity()?;
         ensure!(cpus.len() >= 2, "the benchmark needs 2 CPUs, but may use only {}", cpus.len());
+        let whole_core = WholeCorePolicy::new(std::thread::available_parallelism()?.get(), false);
         // A relay chooses its pacer's CPU in the same way.
         sort_quietest_last(&mut cpus);
         let measured = cpus.remove(cpus.len() - 1);
@@ -32,7 +36,7 @@ impl CpuPlan {
         let neighbor_count = if cpus.len() >= LINK_COUNT + 2 { LINK_COUNT } else { 0 };
         let neighbors = cpus.split_off(cpus.len() - neighbor_count);
         set_affinity(&cpus)?;
-        Ok(Self { measured, neighbors, probe })
+        Ok(Self { measured, neighbors, probe, whole_core })
     }
 }
 

@@ -138,7 +138,7 @@ impl<'a> Testbed<'a> {
             None => Some(self.cpus.measured),
             Some(index) => self.cpus.neighbors.get(index).copied(),
         };
-        PacerOptions { cpu }
+        PacerOptions { cpu, whole_core: self.cpus.whole_core }
     }
 }
 
