@@ -27,6 +27,8 @@ use crate::threads::ThreadGroup;
 
 /// Preparation ends this long before the start time, which covers the difference between clocks.
 const PREPARATION_MARGIN_NS: u64 = NS_PER_S;
+/// The relays outlive the recording by this long, so that no other host records their stop as a fault.
+const STOP_DELAY: Duration = Duration::from_secs(2);
 const SYNC_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The options of `lab host`.
@@ -96,7 +98,9 @@ pub async fn run_host(arguments: &HostArguments, progress: &ProgressBar) -> anyh
     run.journal
         .append_record(&Record::Finished { run_info: serde_json::to_string(&run_info)?, probe })?;
     progress.finish_and_clear();
-    run.journal.sync_to_disk()
+    run.journal.sync_to_disk()?;
+    tokio::time::sleep(STOP_DELAY).await;
+    Ok(())
 }
 
 fn start_journal_sync(journal: Arc<Journal>) -> std::io::Result<ThreadGroup<anyhow::Result<()>>> {
