@@ -5,6 +5,11 @@ set -euo pipefail
 # Holds what prepare_suite leaves for run_suite.
 suite_directory=$PWD/target/ci/$(basename "$0" .sh)
 
+# Succeeds if the host has the cores for several jobs at once.
+allows_parallel_jobs() {
+    (($(nproc) >= 16))
+}
+
 # Installs the Debian packages that are missing. Suites may call it at the same time.
 install_packages() {
     local package missing_packages=()

@@ -88,6 +88,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [run-queue-waits.md](run-queue-waits.md) | Late cells of pacers without real-time priority |
 | [lab-core-layout.md](lab-core-layout.md) | How the lab divides a host's cores |
 | [test-scheduling.md](test-scheduling.md) | Why test clusters did not start on a busy host |
+| [ci-stages.md](ci-stages.md) | Which parts of CI can run side by side |
 | [owed-deliveries.md](owed-deliveries.md) | Which missed messages break a promise |
 | [stricter-checks.md](stricter-checks.md) | Checks that passed what they should not |
 | [independent-check.md](independent-check.md) | A check of the promises that shares no code with the product |

@@ -8,7 +8,8 @@ prepare_suite() {
 }
 
 run_suite() {
-    tests/promises/run.sh --run --plans short setup-storm --jobs 1 --safety-only
+    tests/promises/run.sh --run --plans short setup-storm --safety-only \
+        --jobs "$(allows_parallel_jobs && echo 2 || echo 1)"
 }
 
 dispatch_suite "$@"
