@@ -56,7 +56,7 @@ pub enum Operation {
     Open {
         name: String,
         spec: FlowSpec,
-        /// The latest closed generation of this name that the client knows of.
+        /// The latest closed generation of this name that the client has seen.
         closed_flow: Option<FlowId>,
         /// The client's request epoch, which it increments when it abandons an attempt.
         epoch: u64,
@@ -179,7 +179,7 @@ pub enum PlannerRequest {
     Register { boot_id: u64, network_version: u64, after: Option<FlowId> },
     /// Answered at once with [`PlannerReply::Accepted`]; the outcomes follow in
     /// [`PlannerNotification::Results`], so that a slow operation delays no other. Only the leader
-    /// of `term`, the latest that the relay knows of, accepts it.
+    /// of `term`, the latest that the relay has seen, accepts it.
     Submit {
         boot_id: u64,
         network_version: u64,
@@ -204,7 +204,7 @@ pub enum PlannerRequest {
 pub enum PlannerReply {
     /// The planner has taken the request.
     Accepted,
-    /// The request needs the leader, which is `leader` as far as this planner knows.
+    /// The request needs the leader, which is `leader` in this planner's view.
     NotLeader { leader: Option<PlannerId> },
     /// The leader cannot serve the request yet; the relay retries.
     Unavailable,
@@ -221,7 +221,7 @@ pub enum PlannerReply {
 /// One planner's view of the Raft group and the ledger.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlannerStatus {
-    /// `None` while this planner knows of no leader.
+    /// `None` while this planner has no leader.
     pub leader: Option<PlannerId>,
     /// The ledger state that it has applied.
     pub version: LedgerVersion,
@@ -231,7 +231,7 @@ pub struct PlannerStatus {
     pub voters: Vec<PlannerId>,
     /// The flows in its ledger.
     pub flow_count: u64,
-    /// Those that are degraded.
+    /// The flows in its ledger that are degraded.
     pub degraded_flow_count: u64,
     /// The network version in its ledger.
     pub network_version: u64,
@@ -259,15 +259,15 @@ pub enum PlannerNotification {
 pub enum RelayRequest {
     /// Accepted from planners only.
     Instruct(InstructionBatch),
-    /// A [`PlannerNotification`] whose sender needs to know that its batch was applied.
+    /// A [`PlannerNotification`] whose sender needs an acknowledgement that its batch was applied.
     Notify(PlannerNotification),
     /// A management request, which the control layer does not interpret.
     Management(Vec<u8>),
     /// Answered with [`RelayReply::CircuitRevision`].
     CircuitRevision,
-    /// Asks an ingress for the rerouted grants that it got before the epoch of `term`, and sends on.
+    /// Queries an ingress for the rerouted grants that it got before the epoch of `term`, and sends on.
     ReroutedGrants {
-        /// The term of the leader that asks.
+        /// The term of the requesting leader.
         term: u64,
     },
 }

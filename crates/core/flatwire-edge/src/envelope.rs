@@ -14,7 +14,7 @@ const _: () = assert!(
 /// receiver then waits for a message that was never sent.
 pub(crate) const MAX_PREDECESSOR_DISTANCE: u8 = 31;
 
-/// The low 20 bits of a [`FlowId`]. The whole identifier is authenticated, which tells apart the
+/// The low 20 bits of a [`FlowId`]. The whole identifier is authenticated, which distinguishes the
 /// flows that share a hint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct FlowHint(u32);

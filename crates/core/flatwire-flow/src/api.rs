@@ -70,7 +70,7 @@ pub enum RelayEvent {
     Detached { reason: String },
     /// Answers `Ping`.
     Pong { client_ns: u64, relay_ns: u64 },
-    /// The relay's clock stood still for `length_ns`. No earlier `Deliver` allows for that.
+    /// The relay's clock was stopped for `length_ns`. No earlier `Deliver` allows for that.
     ClockPaused { length_ns: u64 },
     /// Answers `Operation`.
     Reply { request: RequestId, reply: OperationReply },

@@ -12,7 +12,7 @@ pub(crate) struct ClockOffset {
     measured_ns: u64,
     /// The latest origin that may precede the end of the relay's last pause, and `upper_ns` before it.
     pause: Option<(u64, i64)>,
-    /// The client's clock has stood still since the last round trip, for an unknown time.
+    /// The client's clock was stopped since the last round trip, for an unknown time.
     pub is_outdated: bool,
 }
 
@@ -69,7 +69,7 @@ impl ClockOffset {
         (sample.lower_ns > upper_ns).then(|| sample.upper_ns.abs_diff(lower_ns))
     }
 
-    /// Returns whether `relay_ns` is yet to come, which proves that the client's clock stood still.
+    /// Returns whether `relay_ns` is yet to come, which proves that the client's clock was stopped.
     pub(crate) fn is_in_future(&self, now_ns: u64, relay_ns: u64) -> bool {
         self.to_earliest_client_ns(now_ns, relay_ns) > (now_ns + EGRESS_ALLOWANCE_NS) as i64
     }

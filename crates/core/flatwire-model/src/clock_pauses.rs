@@ -3,12 +3,12 @@
 /// Older pauses are merged, which only overstates ages.
 const MAX_PAUSE_COUNT: usize = 8;
 
-/// A time in which a clock stood still.
+/// A time in which a clock was stopped.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClockPause {
     /// The latest instant on that clock that may precede the pause.
     pub until_ns: u64,
-    /// How long the clock stood still.
+    /// How long the clock was stopped.
     pub length_ns: u64,
 }
 

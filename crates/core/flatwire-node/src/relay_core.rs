@@ -29,7 +29,7 @@ pub struct RelayCore {
     key_exchange: LinkKeyExchange,
     links: BTreeMap<PortIndex, (LinkState, LinkStatistics)>,
     next_query_token: OperationToken,
-    /// What the forwarder was last told, or `None` before the first command.
+    /// The latest value sent to the forwarder, or `None` before the first command.
     route_source: Option<RouteSource>,
     unannounced_revision: Option<u32>,
 }

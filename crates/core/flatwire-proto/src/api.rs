@@ -35,7 +35,7 @@ pub enum ForwarderEvent {
     KeyExchange(KeyExchangeEvent),
     /// The state of a link changed. Every link starts as [`LinkState::Connecting`].
     LinkState { port: PortIndex, state: LinkState },
-    /// The relay's clock stood still. No origin of a [`Self::Record`] allows for that.
+    /// The relay's clock was stopped. No origin of a [`Self::Record`] allows for that.
     ClockPause(ClockPause),
     /// The reply to [`ForwarderCommand::ReportStatistics`].
     Statistics { port: PortIndex, statistics: LinkStatistics },

@@ -216,7 +216,7 @@ impl ClockFilter {
         self.fall.get_unexplained_ns(now_ns)
     }
 
-    /// Records that the local clock stood still for `length_ns`. The neighbor's report is too low by
+    /// Records that the local clock was stopped for `length_ns`. The neighbor's report is too low by
     /// that much until its filter has followed.
     pub(crate) fn add_pause(&mut self, now_ns: u64, length_ns: u64) {
         self.fall.add_pause(now_ns, length_ns, self.declared.max_round_trip_ns());

@@ -41,8 +41,8 @@ pub fn fuzz_cells(mut input: &[u8]) {
     let [mut relay, mut observer] = [(); 2].map(|()| create_forwarder(now_ns));
     let mut sessions = SessionTable::new();
     sessions.replace_session(KeyRole::Current, Some(create_session()));
-    let greeting = create_greeting(&sessions);
-    PORTS.into_iter().for_each(|port| relay.handle_cell(now_ns, port, &greeting));
+    let first_cell = create_first_cell(&sessions);
+    PORTS.into_iter().for_each(|port| relay.handle_cell(now_ns, port, &first_cell));
 
     let (mut cell_index, mut cells) = (0_u64, Vec::new());
     while let Some(&[selector, length]) = input.split_off(..2) {
@@ -95,7 +95,7 @@ fn create_forwarder(now_ns: u64) -> Forwarder {
 }
 
 /// Returns a cell that completes the link set-up, so that the input reaches the forwarding path.
-fn create_greeting(sessions: &SessionTable) -> [u8; CELL_BYTES] {
+fn create_first_cell(sessions: &SessionTable) -> [u8; CELL_BYTES] {
     let mut cell = [0; CELL_BYTES];
     let mut writer = CellWriter::new(SessionTable::get_plaintext(&mut cell), 0);
     writer.write_timeline(&Timeline::new(Schedule::default(), 0, 1_000 * NS_PER_S));

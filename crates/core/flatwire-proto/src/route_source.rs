@@ -1,6 +1,6 @@
 //! Keeps the routes of an outdated circuit table out of the guaranteed stream.
 //!
-//! Each relay knows the highest committed table revision that it or any connected relay has, and
+//! Each relay tracks the highest committed table revision that it or any connected relay has, and
 //! states it in its link status. `docs/circuits.md` has the rule.
 
 /// What entitles a guaranteed record to its capacity.

@@ -28,7 +28,7 @@ const PORT_UPDATE_CAPACITY: usize = 16;
 /// The UDP addresses of one link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PortAddress {
-    /// The link, as the forwarder knows it.
+    /// The link's index in the forwarder.
     pub port: PortIndex,
     /// The address to which its socket is bound.
     pub local: SocketAddr,

@@ -1,4 +1,4 @@
-//! Where the pacer thread spends its time. CPU usage cannot tell, since the thread also spins.
+//! Where the pacer thread spends its time. CPU usage does not show it, since the thread also spins.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 

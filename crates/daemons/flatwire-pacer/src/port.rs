@@ -93,7 +93,7 @@ impl Port {
         Some(first_slot)
     }
 
-    /// Returns when the first cell of the latest send call reached the device, if the driver says.
+    /// Returns when the first cell of the latest send call reached the device, if the driver reports it.
     ///
     /// While another CPU serves the device's queue, the call returns before that. The next link's
     /// cell would then follow without a gap, so this waits for the timestamp.

@@ -84,7 +84,7 @@ pub async fn follow_relay_versions(
     }
 }
 
-/// Returns the latest committed network of the relay at `relay_socket`, if it knows of one.
+/// Returns the latest committed network of the relay at `relay_socket`, if it has one.
 pub async fn fetch_relay_version(relay_socket: &Path) -> io::Result<Option<SignedNetwork>> {
     let stream = open_stream(relay_socket, VERSION_CHANNEL).await?;
     let frame = create_version_codec().new_read(stream).next().await;

@@ -29,7 +29,7 @@ use crate::validation::{validate_route, validate_spec};
 const HOP_COST_NS: f64 = 6e6;
 /// The factors on [`HOP_COST_NS`] of the searches whose costs are perturbed at random.
 const PERTURBED_COST_FACTORS: [f64; 4] = [1.0, 1.0, 1.0, 0.15];
-/// A choice whose estimated cover exceeds the least by this factor is not worth pricing.
+/// A choice whose estimated cover exceeds the least by this factor is not priced.
 const MAX_COVER_RATIO: f64 = 1.7;
 
 /// The disjoint paths of one leg.
@@ -145,7 +145,7 @@ impl RouteFinder {
         })
     }
 
-    /// Finds a path that takes the place of a route of `leg` while `failed_relay` is down.
+    /// Finds a path that replaces a route of `leg` while `failed_relay` is down.
     pub(crate) fn find_replacement(
         &self,
         spec: &FlowSpec,

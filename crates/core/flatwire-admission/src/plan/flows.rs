@@ -15,9 +15,9 @@ use crate::link::Share;
 pub(super) enum Role {
     /// Its routes become a circuit.
     Standing,
-    /// It holds room for a flow that is admitted online.
+    /// It holds capacity for a flow that is admitted online.
     Online,
-    /// It holds further room, since online admission packs a link less tightly.
+    /// It holds further capacity, since online admission packs a link less tightly.
     Margin,
 }
 
@@ -90,7 +90,7 @@ pub(super) struct FlowState<'a> {
     pub is_transient: bool,
     /// Whether the previous plan admitted it, which ranks it before all others.
     pub is_kept: bool,
-    /// Whether the optimizer makes room for it. A flow that was refused is inactive.
+    /// Whether the optimizer reserves capacity for it. A flow that was refused is inactive.
     pub is_active: bool,
     pub legs: Vec<LegState>,
 }
@@ -101,7 +101,7 @@ impl FlowState<'_> {
     }
 
     /// Returns the part of a link that the flow may fill. Only a circuit may use the reserved
-    /// share. Every flow leaves room for one blocking record, without which no later flow could
+    /// share. Every flow leaves capacity for one blocking record, without which no later flow could
     /// join its links, except a trip of one record, whose demand that would double.
     pub(crate) fn get_share(&self) -> Share {
         match (self.role, self.is_trip()) {
@@ -111,7 +111,7 @@ impl FlowState<'_> {
         }
     }
 
-    /// Returns whether its room is planned for less than its bound.
+    /// Returns whether its capacity is planned for less than its bound.
     pub(crate) fn has_margin(&self) -> bool {
         self.traffic.bound_ns < Traffic::new(self.spec, 1).bound_ns
     }

@@ -148,7 +148,7 @@ impl<'a> HopCost<'a> {
             growth += growths[find_interval(budget_ns + span_ns)];
         }
         let rate = self.rate * (1.0 + self.norm.compute_root_growth(growth));
-        // Among budgets that cost nothing, the longest leaves the most room for other flows.
+        // Among budgets that cost nothing, the longest leaves the most capacity for other flows.
         self.link.compute_cost(rate) - self.cost - 1e-12 * budget_ns as f64
     }
 }

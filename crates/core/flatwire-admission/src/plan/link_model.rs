@@ -1,4 +1,4 @@
-//! What the optimizer knows about one link direction: its load, the rate that this needs, and the
+//! The optimizer's model of one link direction: its load, the rate that this needs, and the
 //! cost of that rate. It only guides the choices; the ledger decides what fits.
 
 use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
@@ -12,7 +12,7 @@ use crate::link::MAX_RATE_PERCENT;
 const PENALTY_FACTOR: f64 = 4.0;
 /// The penalty is this power of the utilization, so it is negligible below about 70%.
 const PENALTY_EXPONENT: u32 = 16;
-/// Below this utilization the penalty is not worth computing.
+/// Below this utilization the penalty is negligible.
 const MAX_FREE_UTILIZATION: f64 = 0.35;
 /// Beyond this utilization the penalty rises linearly.
 const MAX_CURVED_UTILIZATION: f64 = 1.5;

@@ -1,4 +1,4 @@
-//! Room for the flows that are admitted online, and a replay that shows whether it suffices.
+//! Capacity for the flows that are admitted online, and a replay that shows whether it suffices.
 
 use std::collections::BTreeMap;
 
@@ -17,7 +17,7 @@ use crate::topology::Outages;
 const BATCH_SIZE: usize = 128;
 /// Allowance for the time from a close request until the ingress confirms that it has stopped.
 const STOP_DELAY_NS: u64 = 200 * NS_PER_MS;
-/// Of `n` short-lived flows, the square root of `n` times this get room twice.
+/// Of `n` short-lived flows, the square root of `n` times this get capacity twice.
 const MARGIN_VARIANCE: usize = 3;
 
 /// The end sites and the class of flows that compete for the same capacity.
@@ -63,7 +63,7 @@ pub(super) fn select_peak_flows(
     groups.into_values().map(select_in_group).collect()
 }
 
-/// Selects the flows of a `group` that get room twice. The online search sees one request at a
+/// Selects the flows of a `group` that get capacity twice. The online search sees one request at a
 /// time, in an unknown order, and so needs up to twice the cover of the optimizer. The peak of
 /// short-lived flows includes part of that, and varies by about its square root.
 pub(super) fn select_margin_flows(

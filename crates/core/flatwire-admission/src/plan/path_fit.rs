@@ -21,7 +21,7 @@ pub(super) struct Precision {
 }
 
 impl Precision {
-    /// Small forecasts can afford more, and so can the flows whose bound is short.
+    /// Small forecasts get more, and so do the flows whose bound is short.
     pub(crate) fn new(flow_count: usize, bound_ns: u64) -> Self {
         match (flow_count, bound_ns / NS_PER_MS) {
             (0..100, _) => Self { level_count: 24, spacing_count: 12, unit_count: 64 },

@@ -21,7 +21,7 @@ const MAX_PERIOD_US: u32 = 50_000;
 const PREFERRED_PERIOD_US: u32 = 2_000;
 /// The same for a link that is nearly full, where cell headers displace flows.
 const FULL_LINK_PERIOD_US: u32 = 8_000;
-/// The leased bytes that one slot less is worth.
+/// The leased bytes that cost as much as one slot.
 const SLOT_PRICE_BYTES: f64 = 500.0;
 /// A period also coarsens the budgets, so it costs more than its mean wait explains.
 const WORTH_FACTOR: f64 = 3.0;

@@ -25,7 +25,7 @@ use crate::topology::is_leased;
 /// The cost of cover inside a site, relative to leased cover. It takes only processing time.
 const SITE_WEIGHT: f64 = 0.35;
 
-/// The room for an online trip with a burst is planned without this fraction of its slack, since
+/// The capacity for an online trip with a burst is planned without this fraction of its slack, since
 /// the online search divides the slack less well and may find other flows there first.
 const ONLINE_TRIP_MARGIN_DIVISOR: u64 = 10;
 
@@ -39,7 +39,7 @@ pub(super) struct Problem<'a> {
     pub control_rates: Vec<f64>,
     pub finder: RouteFinder,
     pub weighted_finder: RouteFinder,
-    /// Judges the routes of the previous plan.
+    /// Evaluates the routes of the previous plan.
     pub previous_finder: RouteFinder,
     pub previous: Arc<[PreviousCircuit]>,
     /// Maps forecast indices to indices of `previous`.
@@ -165,7 +165,7 @@ impl<'a> Problem<'a> {
         flow
     }
 
-    /// Lists the standing flows, pinned to their previous circuits, and the room for online flows.
+    /// Lists the standing flows, pinned to their previous circuits, and the capacity for online flows.
     pub(crate) fn list_flows(&self) -> Vec<FlowState<'a>> {
         let mut flows = Vec::from_iter(self.iter_routable(true).map(|index| {
             let mut flow = self.create_flow(index, Role::Standing);
@@ -228,7 +228,7 @@ impl<'a> Problem<'a> {
     }
 
     /// Returns the rule of each direction, where `get_previous_rule` gives that of a previous
-    /// schedule. One that the capacity or the options no longer allow is chosen anew.
+    /// schedule. One that the capacity or the options no longer allow is chosen again.
     pub(crate) fn list_rules(
         &self,
         get_previous_rule: impl Fn(Schedule) -> SlotRule,

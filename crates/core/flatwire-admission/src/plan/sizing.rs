@@ -39,7 +39,7 @@ struct Crossings {
     path_count: usize,
     max_record_bytes: usize,
     has_only_trips: bool,
-    needs_blocking_room: bool,
+    needs_blocking_capacity: bool,
     /// Whether one stands for a flow that may not use the ledger's reserved share.
     needs_reserved_share: bool,
 }
@@ -93,7 +93,7 @@ impl Optimizer<'_> {
                 entry.path_count += 1;
                 entry.max_record_bytes = entry.max_record_bytes.max(record_bytes);
                 entry.has_only_trips &= flow.is_trip();
-                entry.needs_blocking_room |= flow.get_share() != Share::Whole;
+                entry.needs_blocking_capacity |= flow.get_share() != Share::Whole;
                 entry.needs_reserved_share |= flow.get_share() == Share::Unreserved;
             }
         }
@@ -105,7 +105,7 @@ impl Optimizer<'_> {
                 _ => reserved_ratio.min(SPARE_RATE / compute_guaranteed_rate(link.schedule)),
             };
             let is_mixed =
-                crossings.needs_blocking_room || link.replacement_curve[RATE_COLUMN] > 0.0;
+                crossings.needs_blocking_capacity || link.replacement_curve[RATE_COLUMN] > 0.0;
             link.blocking_bytes = match crossings.path_count {
                 _ if is_mixed => MAX_BLOCKING_BYTES as f64,
                 0 | 1 => 0.0,

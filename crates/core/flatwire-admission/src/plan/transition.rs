@@ -1,4 +1,4 @@
-//! Room for the switch from the previous plan. A circuit changes make-before-break, so the old
+//! Capacity for the switch from the previous plan. A circuit changes make-before-break, so the old
 //! routes of a changed or removed circuit stay booked beside all new ones.
 
 use flatwire_model::{Circuit, Route};

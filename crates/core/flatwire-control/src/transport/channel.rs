@@ -112,7 +112,7 @@ impl Channel {
     }
 
     /// Discards the state shared with the peer's earlier boot. Packet numbers and message
-    /// identifiers continue, so a mistaken reset cannot make them look like duplicates.
+    /// identifiers continue, so a spurious reset cannot make them look like duplicates.
     pub(crate) fn handle_peer_restart(&mut self, failed: &mut Vec<RequestId>) {
         self.outbox.handle_peer_restart(failed);
         *self = Self {

@@ -1,4 +1,4 @@
-//! What the edge does when the relay's clock has stood still.
+//! What the edge does when the relay's clock was stopped.
 
 use flatwire_flow::api::RelayEvent;
 use flatwire_model::ClockPause;

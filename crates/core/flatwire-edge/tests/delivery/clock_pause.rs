@@ -75,7 +75,7 @@ fn record_that_the_pacer_passed_on_before_the_pause_is_not_delivered() {
     }
 }
 
-/// Tells the edge of a pause that has just ended, as its pacer does.
+/// Notifies the edge of a pause that has just ended, as its pacer does.
 fn report_pause(harness: &mut Harness, relay: usize, pause_ms: u64) {
     let until_ns = harness.now_ns + harness.relays[relay].offset_ns + PAUSE_BACKLOG_NS;
     let pause = ClockPause { until_ns, length_ns: pause_ms * NS_PER_MS };

@@ -1,4 +1,4 @@
-//! What a link knows about one run of its neighbor, and the feedback that it owes the neighbor.
+//! A link's state for one run of its neighbor, and the feedback that it owes the neighbor.
 
 use std::ops::Range;
 
@@ -30,16 +30,16 @@ pub(crate) struct Peer {
     pub last_arrival_ns: u64,
     /// The neighbor's next cell is overdue.
     pub is_inbound_interrupted: bool,
-    /// The neighbor's latest status says that this relay's next cell is overdue.
+    /// The neighbor's latest status reports that this relay's next cell is overdue.
     pub is_outbound_interrupted: bool,
     pub filter: ClockFilter,
-    /// The neighbor's latest status says that it receives this relay's cells.
+    /// The neighbor's latest status reports that it receives this relay's cells.
     pub is_receiving: bool,
-    /// The neighbor's latest status says that this relay's cells exceed the latency limit.
+    /// The neighbor's latest status reports that this relay's cells exceed the latency limit.
     pub is_delayed: bool,
     /// The serialization time of one of the neighbor's cells.
     pub cell_ns: u64,
-    /// `Status::acknowledged_cell_index` of the latest status that said so. Once it is set, the neighbor
+    /// `Status::acknowledged_cell_index` of the latest status that reported it. Once it is set, the neighbor
     /// can compute the ages of guaranteed records.
     pub acknowledged_cell_index: Option<u64>,
     /// The neighbor announces its timeline and waits for a status.

@@ -101,7 +101,7 @@ impl SendQueue {
         ] = self.sent_bytes;
     }
 
-    /// Forgets the records that end before `cell_index`.
+    /// Discards the records that end before `cell_index`.
     pub(crate) fn acknowledge_cells(&mut self, cell_index: u64) {
         self.history.acknowledge_cells(cell_index, &mut self.pool);
     }
@@ -123,7 +123,7 @@ impl SendQueue {
         self.scheduler.demote_records(time_ns, &mut self.pool);
     }
 
-    /// Starts to fill `slot`, and forgets the records sent more than `retention_ns` ago.
+    /// Starts to fill `slot`, and discards the records sent more than `retention_ns` ago.
     pub(crate) fn start_slot(&mut self, slot: &Slot, retention_ns: u64) {
         self.slot_time_ns = slot.slot_time_ns;
         self.release_ns = slot.release_ns;

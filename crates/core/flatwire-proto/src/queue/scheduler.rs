@@ -17,7 +17,7 @@ const OVERDUE_KEY_OFFSET: u64 = 1 << 63;
 
 #[derive(Debug, Default)]
 pub(crate) struct Scheduler {
-    /// The highest revision of the circuit table that this relay knows of.
+    /// The highest revision of the circuit table that this relay has seen.
     pub known_revision: u32,
     guaranteed: DeadlineQueue<GUARANTEED_LIMIT>,
     spare: DeadlineQueue<SPARE_LIMIT>,

@@ -14,7 +14,7 @@ const FLAG_RECEIVING: u8 = 1;
 const FLAG_DELAYED: u8 = 2;
 const FLAG_INTERRUPTED: u8 = 4;
 
-/// What a relay knows about the cells that it receives from the neighbor.
+/// A relay's feedback on the cells that it receives from the neighbor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Status {
     /// Cells arrive, and a status has arrived, so that ages can be computed.
@@ -27,7 +27,7 @@ pub(crate) struct Status {
     pub offset_ns: i64,
     /// No cell below this index will be requested again.
     pub acknowledged_cell_index: u64,
-    /// The highest revision of the circuit table that the relay knows of.
+    /// The highest revision of the circuit table that the relay has seen.
     pub known_revision: u32,
 }
 

@@ -353,7 +353,7 @@ impl Harness {
         }
     }
 
-    /// Also checks, in every test, that no record is corrupted or reported younger than it is.
+    /// Also checks, in every test, that no record is corrupted or reported with too low an age.
     fn process_events(&mut self, relay: usize) {
         let node = &mut self.nodes[relay];
         let local_ns = node.to_local_ns(self.now_ns);

@@ -162,7 +162,7 @@ impl Leader {
     pub(crate) fn handle_applied(&mut self, context: &Context, applied: AppliedBatch) {
         let continuations = self.proposals.complete_batch();
         if !applied.released.is_empty() {
-            self.repairs.note_release();
+            self.repairs.record_release();
         }
         self.sequencer.release_reservations(applied.released);
         for (command, result) in applied.batch.commands.iter().zip(applied.results) {
@@ -223,7 +223,7 @@ impl Leader {
                     // The confirmation has retired revoked routes.
                     self.installer.start_revision(context, *flow, &mut self.outbox);
                 }
-                return self.repairs.note_confirmation(context, *flow);
+                return self.repairs.record_confirmation(context, *flow);
             }
             _ => return,
         };
@@ -296,7 +296,7 @@ impl Leader {
         for sent in delivery.revisions {
             if is_applied {
                 if self.installer.record_acknowledgement(context, sent, delivery.relay) {
-                    self.repairs.note_installation(context, sent.flow);
+                    self.repairs.record_installation(context, sent.flow);
                 }
             } else {
                 self.installer.resend_instruction(

@@ -15,7 +15,7 @@ use crate::ledger::{
 const SILENCE_TIMEOUT_NS: u64 = 3 * NS_PER_S;
 /// Longest wait of a rerouted flow's grant, and of a confirmation, for the relays that have not
 /// answered.
-const STRAGGLER_TIMEOUT_NS: u64 = NS_PER_S;
+const SLOW_RELAY_TIMEOUT_NS: u64 = NS_PER_S;
 /// Longest wait for the relays of one stage of a staged switch.
 const STAGE_TIMEOUT_NS: u64 = NS_PER_S;
 
@@ -257,7 +257,7 @@ impl Progress {
         let is_usable = self.waiters.is_empty()
             || self.admission == Admission::Installed
             || self.iter_stragglers(context).all(has_waiter);
-        if is_usable || self.check_deadline(context, self.stage_start_ns + STRAGGLER_TIMEOUT_NS) {
+        if is_usable || self.check_deadline(context, self.stage_start_ns + SLOW_RELAY_TIMEOUT_NS) {
             for waiter in self.waiters.drain(..) {
                 let instruction = (!self.acknowledged.contains(&waiter.relay)).then_some(flow);
                 outbox.queue_result(waiter, OperationResult::Granted(flow), instruction);
@@ -272,7 +272,7 @@ impl Progress {
         if self.acknowledged.is_empty() || lacks_egress {
             return None;
         }
-        let mut wait_ns = if self.is_installed(context) { 0 } else { STRAGGLER_TIMEOUT_NS };
+        let mut wait_ns = if self.is_installed(context) { 0 } else { SLOW_RELAY_TIMEOUT_NS };
         let vacated_routes = record.list_vacated_routes();
         if !vacated_routes.is_empty() {
             // Evaluated again when the timer expires, since later admissions lengthen the hold.

@@ -66,7 +66,7 @@ impl Proposals {
     }
 
     pub(crate) fn push_command(&mut self, command: Command) {
-        // Lost protection and new trips are worth an entry of their own.
+        // Lost protection and new trips get an entry of their own.
         let is_urgent = match &command {
             Command::Book(grant) => grant.spec.class == FlowClass::Trip,
             command => matches!(command, Command::Reroute { .. }),

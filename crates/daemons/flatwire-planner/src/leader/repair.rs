@@ -68,19 +68,19 @@ impl RepairQueue {
         self.states.get_state(flow) == Some(RepairState::InProgress)
     }
 
-    pub(crate) fn note_release(&mut self) {
-        self.states.note_release();
+    pub(crate) fn record_release(&mut self) {
+        self.states.record_release();
     }
 
     /// Records that every relay in service has applied the current revision of `flow`.
-    pub(crate) fn note_installation(&mut self, context: &Context, flow: FlowId) {
+    pub(crate) fn record_installation(&mut self, context: &Context, flow: FlowId) {
         let record = context.state.get_flow(flow);
         if let Some(record) = record.filter(|record| !record.list_vacated_routes().is_empty()) {
             self.settling.start_timer(context, record);
         }
     }
 
-    pub(crate) fn note_confirmation(&mut self, context: &Context, flow: FlowId) {
+    pub(crate) fn record_confirmation(&mut self, context: &Context, flow: FlowId) {
         // The settling time of a proposed reroute does not belong to the confirmed revision.
         if !self.is_in_progress(flow) {
             self.settling.remove_flow(flow);

@@ -134,7 +134,7 @@ impl RepairStates {
             Some(Failures { first_ns, backoff_ns, last_conditions: conditions });
     }
 
-    pub(crate) fn note_release(&mut self) {
+    pub(crate) fn record_release(&mut self) {
         self.release_count += 1;
         self.make_due(RepairState::Blocked, RepairState::Blocked);
     }
@@ -227,7 +227,7 @@ mod tests {
             states.handle_timeout(now_ns);
         }
         assert!((RECENT_NS..=RECENT_NS + MAX_BACKOFF_NS).contains(&now_ns));
-        states.note_release();
+        states.record_release();
         assert_eq!(states.get_state(ALARM.1), Some(Due));
     }
 }

@@ -34,7 +34,7 @@ pub(crate) enum Command {
     /// Raises the request epoch below which the opens and closes of `source` are ignored.
     AdvanceRequestEpoch { source: EndpointId, epoch: u64 },
     /// Like `StageNetwork` for a version that relays already run. It closes the flows that do not fit,
-    /// unless `keeps_bookings` says that an earlier release has checked them.
+    /// unless `keeps_bookings` records that an earlier release has checked them.
     AdoptNetwork { version: u64, keeps_bookings: bool },
     /// Ends the transition to `version` for all but `waiting_relays` and their links.
     OpenLinks { version: u64, waiting_relays: Vec<RelayId> },

@@ -1,4 +1,4 @@
-//! The task that serves relays, and runs the [`Leader`](crate::leader::Leader) while Raft says that
+//! The task that serves relays, and runs the [`Leader`](crate::leader::Leader) while Raft reports that
 //! this planner leads.
 
 mod announcement;

@@ -1,6 +1,6 @@
 //! Keeps flows on the routes that they got in entries which the ledger has lost, as after a restore.
 //!
-//! The first leader of an epoch asks the ingresses for those routes, and commits them before it
+//! The first leader of an epoch queries the ingresses for those routes, and commits them before it
 //! serves any relay.
 
 use std::collections::BTreeMap;

@@ -38,7 +38,7 @@ pub(super) enum TenureEvent {
     Announced(RelayId, RelayPosition),
     /// The rerouted grants of an earlier epoch.
     Recovered(Vec<Arc<Grant>>),
-    /// A batch was rejected or may be lost, so the speculative state is void.
+    /// A batch was rejected or may be lost, so the speculative state is invalid.
     ProposalFailed,
 }
 

@@ -20,7 +20,7 @@ const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// overtake their packets. It changes no header.
 const QUEUE_PRIORITY: libc::c_int = 6;
 
-/// The socket of one link. It is unconnected, so ICMP errors from a dead neighbor cost no send.
+/// The socket of one link. It is unconnected, so ICMP errors from a failed neighbor cost no send.
 #[derive(Debug)]
 pub struct CellSocket {
     socket: Socket,
