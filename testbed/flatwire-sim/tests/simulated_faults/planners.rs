@@ -99,9 +99,10 @@ fn restore_keeps_flows_on_the_routes_that_they_got_after_the_backup() {
     let mut grid = Grid::create_ring(MEDIUM, 6.0);
     grid.add_flow("d", "f", 2);
     grid.add_flow("d0", "f0", 2).spec.protection = flatwire_model::Protection::None;
-    // Every route of the backup fails, one after the other.
+    grid.options.no_spare_copies = true;
+    // Only a restore would move the flows back to the relay.
     grid.add_fault(500, CrashRelay(grid.get_relay("e0")));
-    grid.add_fault(1_500, CrashRelay(grid.get_relay("e1")));
+    grid.add_fault(1_500, RestartRelay(grid.get_relay("e0")));
     let mut simulation = grid.start_simulation();
     let restore = OperatorAction::Restore { has_first_version: false };
     let actions = vec![(100 * MS, OperatorAction::Backup), (3_000 * MS, restore)];

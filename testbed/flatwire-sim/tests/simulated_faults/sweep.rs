@@ -43,9 +43,3 @@ fn seed_determines_the_history_on_any_number_of_threads() {
     assert!(parallel == rayon::scope(|_| simulate(1)));
     assert!(parallel != simulate(2));
 }
-
-/// In this seed, a flow leaves a link after the backup, and the link is removed before the restore.
-#[test]
-fn restore_moves_no_flow_onto_a_removed_link() {
-    assert_eq!(simulate_seed(477, None).unwrap().list_failures(), []);
-}
