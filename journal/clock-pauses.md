@@ -42,3 +42,7 @@ because P3 forbids a stale delivery under every fault. Conversely, a pause is in
 - The cells that waited through a pause show it only up to the last one, so the first measurement is short by up to a period. The first sign now adds one period.
 - One record in 200 stayed too young by the whole pause. It had started in a cell before the pause and ended after the status with the new offset.
   The neighbor now converts a record with the report from before its first byte.
+- Sweep seed 31144 lost two trips to the new code. While the round trip is negative the minimum follows every cell, and I summed its falls without its
+  rises. A clock that was 0.5% fast thus raised a report by 36 ms.
+- The same seed showed an older fault. After a clock fault the filtered round trip is too short, and the latency limit follows it up only with timely cells. A cut in that
+  time left the link `high_latency` for 50 s a millisecond. The limit now also follows the slew during an outage.

@@ -20,6 +20,8 @@ const MIN_SAMPLE_SPACING_NS: u64 = SEND_JITTER_NS;
 const ROUND_TRIP_MARGIN_NS: i64 = 2 * HOST_LATENCY_NS as i64;
 /// How fast an earlier, shorter round trip loses its weight.
 const RELAXATION_PPM: u64 = 20;
+/// The filter slews by more than its error in a longer gap between two cells or reports.
+const MIN_OUTAGE_NS: u64 = FILTER_ERROR_NS * 1_000_000 / FILTER_SLEW_PPM;
 /// A minimum that falls faster than this shows a stopped clock, and not a wrong rate.
 const MAX_RATE_ERROR_PPM: u64 = 250_000;
 
@@ -150,7 +152,11 @@ impl ClockFilter {
         let sample_ns = arrival_ns as i64 - (slot_time_ns + send_delay_ns) as i64;
         let elapsed_ns = arrival_ns.saturating_sub(self.updated_ns);
         if !std::mem::take(&mut self.is_minimum_estimated) && self.is_settled() {
-            self.fall.add_fall(arrival_ns, self.minimum_ns - sample_ns);
+            let fall_ns = self.minimum_ns - sample_ns;
+            // Every age allows for a small fall. The minimum can also rise to a sample, which undoes one.
+            if fall_ns > FILTER_ERROR_NS as i64 || self.has_negative_round_trip() {
+                self.fall.add_fall(arrival_ns, fall_ns);
+            }
         }
         self.update_offsets(elapsed_ns, sample_ns);
         let excess_ns = sample_ns - self.minimum_ns;
@@ -184,6 +190,12 @@ impl ClockFilter {
             let slew_ns = scale_by_ppm(peer_time_ns.abs_diff(report.peer_time_ns), FILTER_SLEW_PPM);
             offset_ns > report.offset_ns + slew_ns + FILTER_ERROR_NS as i64
         });
+        if let Some(report) = self.report {
+            self.relax_limit(
+                peer_time_ns.saturating_sub(report.peer_time_ns),
+                offset_ns - report.offset_ns,
+            );
+        }
         if has_step {
             self.fall.clear_unreported();
             self.clear_round_trips();
@@ -275,14 +287,29 @@ impl ClockFilter {
         measured_ns.clamp(latency_ns, least_ns + outbound_cell_ns as i64)
     }
 
+    /// A negative round trip proves that a clock stopped, as in a suspended virtual machine.
+    fn has_negative_round_trip(&self) -> bool {
+        self.report.is_some() && self.round_trip_ns().is_none()
+    }
+
+    /// Lets the limit follow an offset that slewed by `rise_ns` during an outage of `gap_ns`. After
+    /// a clock fault the filtered round trip is too short, and no timely cell has moved the limit.
+    fn relax_limit(&mut self, gap_ns: u64, rise_ns: i64) {
+        if let Some((limit_ns, _)) =
+            self.round_trip_limit.as_mut().filter(|_| gap_ns > MIN_OUTAGE_NS)
+        {
+            *limit_ns += rise_ns.max(0);
+        }
+    }
+
     fn update_offsets(&mut self, elapsed_ns: u64, sample_ns: i64) {
         let slew_ns = scale_by_ppm(elapsed_ns, FILTER_SLEW_PPM);
         self.updated_ns += elapsed_ns;
-        // A negative round trip proves that a clock was stopped, as in a suspended virtual machine.
-        if self.report.is_some() && self.round_trip_ns().is_none() {
+        if self.has_negative_round_trip() {
             self.minimum_ns = sample_ns;
             self.clear_round_trips();
         }
+        self.relax_limit(elapsed_ns, slew_ns.min(sample_ns - self.minimum_ns));
         self.minimum_ns = sample_ns.min(self.minimum_ns + slew_ns);
         let max_fall_ns = scale_by_ppm(elapsed_ns, MAX_RATE_ERROR_PPM);
         self.rate_limited_ns = self.minimum_ns.max(self.rate_limited_ns - max_fall_ns);

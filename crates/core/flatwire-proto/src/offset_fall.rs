@@ -1,7 +1,7 @@
 //! Sudden falls of a link's inbound offset. A pause of the local clock shows as the same fall on
 //! every link, and a link that gets faster as a fall on that link alone.
 
-use flatwire_model::timing::{CLOCK_DRIFT_PPM, FILTER_ERROR_NS, FILTER_SLEW_PPM, PAUSE_BACKLOG_NS};
+use flatwire_model::timing::{CLOCK_DRIFT_PPM, FILTER_SLEW_PPM, PAUSE_BACKLOG_NS};
 
 use crate::clock_filter::scale_by_ppm;
 
@@ -20,20 +20,13 @@ pub(crate) struct OffsetFall {
 }
 
 impl OffsetFall {
-    /// Records that a cell lowered the minimum by `fall_ns`. Every age allows for a smaller one.
-    pub(crate) fn add_fall(&mut self, now_ns: u64, fall_ns: i64) {
-        if fall_ns > FILTER_ERROR_NS as i64 {
-            self.add_unexplained(now_ns, fall_ns);
-        }
-    }
-
     pub(crate) fn get_unexplained_ns(&self, now_ns: u64) -> u64 {
         if now_ns < self.expiry_ns { self.unexplained_ns.max(0) as u64 } else { 0 }
     }
 
     /// Records a pause of `length_ns`, of which the report can lack at most `max_unreported_ns`.
     pub(crate) fn add_pause(&mut self, now_ns: u64, length_ns: u64, max_unreported_ns: i64) {
-        self.add_unexplained(now_ns, -(length_ns as i64));
+        self.add_fall(now_ns, -(length_ns as i64));
         self.unreported_ns =
             max_unreported_ns.min(self.get_unreported_ns(now_ns) + length_ns as i64);
         self.paused_ns = now_ns;
@@ -52,10 +45,11 @@ impl OffsetFall {
         self.unreported_ns = 0;
     }
 
-    fn add_unexplained(&mut self, now_ns: u64, change_ns: i64) {
+    /// Records that a cell lowered the minimum by `fall_ns`, or raised it if that is negative.
+    pub(crate) fn add_fall(&mut self, now_ns: u64, fall_ns: i64) {
         if now_ns >= self.expiry_ns {
             (self.unexplained_ns, self.expiry_ns) = (0, now_ns + PAUSE_BACKLOG_NS);
         }
-        self.unexplained_ns += change_ns;
+        self.unexplained_ns += fall_ns;
     }
 }

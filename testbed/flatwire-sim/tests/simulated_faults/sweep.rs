@@ -43,3 +43,9 @@ fn seed_determines_the_history_on_any_number_of_threads() {
     assert!(parallel == rayon::scope(|_| simulate(1)));
     assert!(parallel != simulate(2));
 }
+
+/// In this seed, a relay's clock is 0.5% fast for a second, and one of its links is then cut.
+#[test]
+fn fast_clock_costs_no_trip_and_keeps_no_link_out_of_service() {
+    assert_eq!(simulate_seed(31_144, None).unwrap().list_failures(), []);
+}

@@ -75,3 +75,15 @@ fn a_neighbor_with_a_fast_clock_ages_no_record_of_another_link() {
     let bound_ns = harness.send_stream(&[1, 2], 0..1_000, MS);
     harness.assert_delivered(2, 1_000, bound_ns);
 }
+
+#[test]
+fn link_that_is_cut_after_a_short_pause_returns_to_service() {
+    let mut harness = Harness::connect_line(2);
+    harness.pause_with_clock(1, 3 * MS);
+    for (loss_rate, duration_ms) in [(0.0, 200), (1.0, 3_000), (0.0, 2_000)] {
+        harness.get_channel(0, 1).loss_rate = loss_rate;
+        harness.get_channel(1, 0).loss_rate = loss_rate;
+        harness.run_for(duration_ms * MS);
+    }
+    harness.assert_in_service(0, 1);
+}
