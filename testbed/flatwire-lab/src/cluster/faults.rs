@@ -24,6 +24,14 @@ impl Cluster {
         let network = self.get_network();
         let leader = self.find_leader();
         let steps = lock_mutex(&self.fault_expander).expand_action(network, action, leader);
+        // Each kill waits for an exit, during which the other nodes of one crash must not run.
+        for &step in steps.iter().skip(1) {
+            if let FaultStep::Crash(node) = step
+                && let Some(process) = self.processes.get(&node)
+            {
+                lock_mutex(process).send_signal(Signal::SIGSTOP);
+            }
+        }
         for &step in &steps {
             self.apply_step(step)
                 .with_context(|| format!("cannot inject {}", action.format_detail(network)))?;
