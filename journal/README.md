@@ -57,6 +57,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [control-transport.md](control-transport.md) | One transport for receipts, Raft and snapshots |
 | [setup-storm.md](setup-storm.md) | Admission throughput and latency |
 | [setup-pauses.md](setup-pauses.md) | Why grants paused without a crash |
+| [setup-latency.md](setup-latency.md) | The stages and the floor of a setup on 400 relays; the planners' CPU time |
 | [setup-overload.md](setup-overload.md) | Setups beyond the planner's or a link's limit |
 | [leader-failover.md](leader-failover.md) | Replacing a failed leader before the election timeout |
 | [restoring-protection.md](restoring-protection.md) | Restoring protection after a relay crash |

@@ -43,7 +43,7 @@ Neither change was kept then; the wider spacing [was adopted later](setup-pauses
 
 - **`Activate` is committed before the answer.** Answering after the egress install would save a round
   trip. But a new leader could then not tell a granted flow from one that is stuck, so it could never
-  abort either, and an abort could not free capacity at once.
+  abort either, and an abort could not free capacity at once. Release 0.5.0 [commits it with `Book`](setup-latency.md#steps).
 - **Refusals wait for a commit.** A partitioned leader sees every link down. Its refusal could reach a
   client whose retry the real leader had already booked, which would leak the flow.
 - **An accepted open has no time limit.** One would refuse everything queued during a host stall.
