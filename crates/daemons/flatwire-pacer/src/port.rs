@@ -82,6 +82,11 @@ impl Port {
         self.reader.start_slot(inbound_count, is_behind);
     }
 
+    /// Lets the reads before the next fill take only the cells of one slot.
+    pub(crate) fn limit_read(&mut self, forwarder: &Forwarder) {
+        self.reader.start_slot(forwarder.count_inbound_cells_per_slot(self.index), true);
+    }
+
     /// Sends the filled slots in one call, and returns the first.
     pub(crate) fn send_slots(&mut self, now_ns: u64, forwarder: &mut Forwarder) -> Option<Slot> {
         let first_slot = *self.filled_slots.first()?;

@@ -38,6 +38,12 @@ const DITHER_RANGE_NS: u64 = 96 * NS_PER_US;
 const MAX_RELEASE_DELAY_NS: u64 = 900 * NS_PER_US;
 /// Windows take at most this fraction of the time. The rest is for catching up after a stall.
 const MAX_BUSY_FRACTION: f64 = 0.7;
+/// A window that is on time may take this fraction for [`MIN_GAP_RANGE_NS`] and its read.
+const MAX_WORK_FRACTION: f64 = 0.9;
+/// The gaps shrink to this range before the common delay has shrunk. Less did not hide full cells.
+const MIN_GAP_RANGE_NS: u64 = 24 * NS_PER_US;
+/// The part of the delay before the last call that those gaps may take.
+const MAX_GAP_SHARE: f64 = 0.7;
 /// The part of the time between the send calls that the guard may take.
 const MAX_GUARD_SHARE: f64 = 0.6;
 
@@ -58,6 +64,8 @@ fn estimate_send_ns(schedule: Schedule) -> u64 {
 pub struct Window {
     /// The least time from the wake-up to the cut-off.
     pub lead_ns: u64,
+    /// What a shortened lead lacks. A pacer with a whole core reads this long before it, too.
+    pub early_read_ns: u64,
     /// The range of the secret time that is added to `lead_ns`.
     pub lead_range_ns: u64,
     /// The part of the lead that a late wake-up does not shorten.
@@ -101,7 +109,6 @@ impl Window {
         let mean_send_ns = sum_links(&|[outbound, _]| {
             estimate_send_ns(outbound) * period_ns / outbound.period_ns()
         });
-        let gaps_ns = schedules.len() as u64 * GAP_RANGE_NS;
         let call_paddings_ns = (schedules.len() as u64 - 1) * CALL_PADDING_NS;
         let mean_wait_ns = GAP_RANGE_NS * 3 / 5 + CALL_PADDING_NS;
         let mean_waits_ns =
@@ -120,16 +127,25 @@ impl Window {
         let scale_work = |time_ns: u64| (time_ns as f64 * work_scale) as u64;
         let shift_range_ns = SHIFT_RANGE_NS.min(period_ns / 4);
         let dither_range_ns = DITHER_RANGE_NS.min(period_ns / 10);
+        // The read is work, so a lead that is too short for it would only delay the release.
+        let spare_ns =
+            ((MAX_WORK_FRACTION * period_ns as f64) as u64).saturating_sub(mean_send_ns + guard_ns);
+        let least_lead_ns = (read_ns * 3 / 5).min(spare_ns);
+        let lead_ns = scale_work(WAKE_LATENCY_NS + read_ns).max(least_lead_ns);
         // The gaps of one window are rarely all in the tail, so one tail is allowed for.
+        let gap_count = schedules.len() as u64 + MAX_DELAY_FACTOR - 1;
+        let slack_ns = MAX_RELEASE_DELAY_NS.saturating_sub(guard_ns + send_ns * 5 / 4);
+        let least_gap_range_ns = MIN_GAP_RANGE_NS
+            .min(spare_ns.saturating_sub(lead_ns) / gap_count)
+            .min((MAX_GAP_SHARE * slack_ns as f64) as u64 / gap_count);
+        let gap_excess_ns = scale_work(GAP_RANGE_NS).saturating_sub(least_gap_range_ns);
         let max_delay_ns = MAX_DELAY_FACTOR * shift_range_ns
             + dither_range_ns
-            + scale_work(gaps_ns + call_paddings_ns + (MAX_DELAY_FACTOR - 1) * GAP_RANGE_NS);
-        let slack_ns = MAX_RELEASE_DELAY_NS.saturating_sub(guard_ns + send_ns * 3 / 2);
+            + gap_count * gap_excess_ns
+            + scale_work(call_paddings_ns);
+        let slack_ns = slack_ns - gap_count * least_gap_range_ns;
         let delay_scale = (slack_ns as f64 / max_delay_ns as f64).min(1.0);
         let scale_delay = |time_ns: u64| (time_ns as f64 * delay_scale) as u64;
-        // The read is work, so a lead that is too short for it would only delay the release.
-        let least_lead_ns =
-            (read_ns * 3 / 5).min((period_ns * 9 / 10).saturating_sub(mean_send_ns + guard_ns));
         let to_extra_ns = |time_ns: u64, link_cost_ns: u64| {
             time_ns - schedules.len() as u64 * (link_cost_ns - EXTRA_SLOT_COST_NS)
         };
@@ -137,24 +153,35 @@ impl Window {
         let extra_guard_ns = to_extra_ns(fill_ns, LINK_COST_NS).min(guard_ns);
         let extra_work_ns =
             extra_read_ns + extra_guard_ns + to_extra_ns(send_ns, SEND_CALL_COST_NS);
+        // Large slots cost about as much in a window of their own, where they delay no earlier slot.
+        let is_worth_sharing = 3 * extra_work_ns <= 2 * (scale_work(read_ns) + guard_ns + send_ns);
+        let max_extra_slot_count =
+            if is_worth_sharing { MAX_EXTRA_WORK_NS / extra_work_ns } else { 0 };
         Self {
             extra_slot_count: 0,
-            max_extra_slot_count: (MAX_EXTRA_WORK_NS / extra_work_ns).min(MAX_EXTRA_SLOT_COUNT),
+            max_extra_slot_count: max_extra_slot_count.min(MAX_EXTRA_SLOT_COUNT),
             extra_read_ns,
             extra_guard_ns,
             period_ns,
-            lead_ns: scale_work(WAKE_LATENCY_NS + read_ns).max(least_lead_ns),
+            lead_ns,
+            early_read_ns: (WAKE_LATENCY_NS + read_ns).saturating_sub(lead_ns),
             is_shortened: work_scale < 1.0,
             lead_range_ns: scale_work(LEAD_RANGE_NS),
             read_ns: scale_work(read_ns),
             guard_ns,
             shift_range_ns: scale_delay(shift_range_ns),
             dither_range_ns: scale_delay(dither_range_ns),
-            gap_range_ns: scale_delay(scale_work(GAP_RANGE_NS)),
+            gap_range_ns: least_gap_range_ns + scale_delay(gap_excess_ns),
             call_padding_ns: scale_delay(scale_work(CALL_PADDING_NS)),
             busy_fraction: (scale_work(padding_ns) + guard_ns + mean_send_ns) as f64
                 / period_ns as f64,
         }
+    }
+
+    /// Returns how long before the lead a pacer that would idle for `idle_ns` makes its early read.
+    pub fn limit_early_read_ns(&self, idle_ns: u64) -> u64 {
+        let min_sleep_ns = ((1.0 - MAX_WORK_FRACTION) * self.period_ns as f64) as u64;
+        self.early_read_ns.min(idle_ns.saturating_sub(min_sleep_ns))
     }
 
     /// Returns the timing of a window that starts `lateness_ns` after its first slot was due. If that
@@ -198,6 +225,17 @@ mod tests {
         assert!((0.2..0.5).contains(&window.busy_fraction), "{window:?}");
         assert_eq!((window.shift_range_ns, window.gap_range_ns), (SHIFT_RANGE_NS, GAP_RANGE_NS));
         assert_eq!(window.dither_range_ns, DITHER_RANGE_NS);
+    }
+
+    #[test]
+    fn a_busy_relay_keeps_its_gaps_and_sleeps_despite_its_early_read() {
+        let schedule = Schedule { cell_bytes: 512, period_us: 1_000, cells_per_slot: 25 };
+        let window = Window::new(&[[schedule; 2]; 8]);
+        assert_eq!(window.max_extra_slot_count, 0);
+        assert!(window.gap_range_ns >= MIN_GAP_RANGE_NS * 3 / 4, "{window:?}");
+        let early_reads_us = [50, 150, 900]
+            .map(|idle_us| window.limit_early_read_ns(idle_us * NS_PER_US).div_ceil(NS_PER_US));
+        assert!(matches!(early_reads_us, [0, 50..=51, 100..=200]), "{early_reads_us:?}");
     }
 
     #[test]

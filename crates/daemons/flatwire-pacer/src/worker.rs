@@ -125,8 +125,11 @@ impl Worker {
         let planned_ns = due_ns.unwrap_or(now_ns + 2 * MAX_READ_INTERVAL_NS) + self.shift_ns;
         let idle_ns = planned_ns.saturating_sub(now_ns + self.lead_ns);
         let sleep_count = idle_ns.div_ceil(MAX_READ_INTERVAL_NS).max(1);
-        self.clock.sleep_until(self.sleep_debt.plan_sleep(now_ns, now_ns + idle_ns / sleep_count));
-        let wake_ns = self.clock.now_ns();
+        let wake_ns = self.sleep_until_lead(now_ns, idle_ns / sleep_count);
+        if wake_ns > planned_ns + SEND_JITTER_NS && self.planned_window.max_extra_slot_count == 0 {
+            // The backlog of large slots would overrun the read, by a time that depends on the load.
+            self.ports.iter_mut().for_each(|port| port.limit_read(&self.forwarder));
+        }
         self.read_input(wake_ns);
         if sleep_count > 1 {
             return None;
@@ -146,6 +149,20 @@ impl Worker {
         self.lead_ns = self.planned_window.lead_ns
             + self.lead.sample_delay_ns(cutoff_ns, self.planned_window.lead_range_ns);
         Some(cutoff_ns)
+    }
+
+    /// Idles from `now_ns` for `idle_ns`, and returns the time then. A busy pacer with a whole core
+    /// wakes earlier and reads, so that full cells do not overrun its shortened lead.
+    fn sleep_until_lead(&mut self, now_ns: u64, idle_ns: u64) -> u64 {
+        let has_whole_core = self.channels.whole_core.is_some();
+        let early_ns =
+            if has_whole_core { self.planned_window.limit_early_read_ns(idle_ns) } else { 0 };
+        self.clock.sleep_until(self.sleep_debt.plan_sleep(now_ns, now_ns + idle_ns - early_ns));
+        if early_ns == 0 {
+            return self.clock.now_ns();
+        }
+        self.read_input(self.clock.now_ns());
+        self.clock.spin_until(now_ns + idle_ns)
     }
 
     /// Fills the slots that are due at `cutoff_ns`, and gives them a secret order and gaps.
