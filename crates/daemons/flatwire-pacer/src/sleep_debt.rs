@@ -2,9 +2,11 @@
 //!
 //! The kernel stops a real-time thread that uses over 95% of a second for the rest of that second.
 
-use flatwire_model::NS_PER_MS;
+use flatwire_model::{NS_PER_MS, NS_PER_US};
 
 const MIN_SLEEP_PERCENT: u64 = 7;
+/// The part of each sleep that the kernel counts as the thread's running time.
+const SLEEP_OVERHEAD_NS: u64 = 20 * NS_PER_US;
 /// How long a thread that has slept enough may run without a sleep, so that none slows a catch-up.
 /// Any second then still has `MIN_SLEEP_PERCENT` of the rest.
 const MAX_CREDIT_NS: u64 = 100 * NS_PER_MS;
@@ -25,7 +27,8 @@ impl SleepDebt {
         let is_overdue = start_ns + FORCED_CREDIT_NS <= now_ns;
         let forced_ns = if is_overdue { FORCED_CREDIT_NS * MIN_SLEEP_PERCENT / 100 } else { 0 };
         let end_ns = wake_ns.max(now_ns + forced_ns);
-        let credit_ns = (end_ns - now_ns) * 100 / MIN_SLEEP_PERCENT;
+        let credit_ns =
+            (end_ns - now_ns).saturating_sub(SLEEP_OVERHEAD_NS) * 100 / MIN_SLEEP_PERCENT;
         self.credit_end_ns = (start_ns + credit_ns).min(end_ns + MAX_CREDIT_NS);
         end_ns
     }
@@ -33,8 +36,6 @@ impl SleepDebt {
 
 #[cfg(test)]
 mod tests {
-    use flatwire_model::NS_PER_US;
-
     use super::*;
 
     #[test]

@@ -40,6 +40,8 @@ const MAX_RELEASE_DELAY_NS: u64 = 900 * NS_PER_US;
 const MAX_BUSY_FRACTION: f64 = 0.7;
 /// A window that is on time may take this fraction for [`MIN_GAP_RANGE_NS`] and its read.
 const MAX_WORK_FRACTION: f64 = 0.9;
+/// An early read leaves this much for sleep, so that other real-time threads cause no throttling.
+const MIN_SLEEP_FRACTION: f64 = 0.2;
 /// The gaps shrink to this range before the common delay has shrunk. Less did not hide full cells.
 const MIN_GAP_RANGE_NS: u64 = 24 * NS_PER_US;
 /// The part of the delay before the last call that those gaps may take.
@@ -180,7 +182,7 @@ impl Window {
 
     /// Returns how long before the lead a pacer that would idle for `idle_ns` makes its early read.
     pub fn limit_early_read_ns(&self, idle_ns: u64) -> u64 {
-        let min_sleep_ns = ((1.0 - MAX_WORK_FRACTION) * self.period_ns as f64) as u64;
+        let min_sleep_ns = (MIN_SLEEP_FRACTION * self.period_ns as f64) as u64;
         self.early_read_ns.min(idle_ns.saturating_sub(min_sleep_ns))
     }
 
@@ -233,9 +235,9 @@ mod tests {
         let window = Window::new(&[[schedule; 2]; 8]);
         assert_eq!(window.max_extra_slot_count, 0);
         assert!(window.gap_range_ns >= MIN_GAP_RANGE_NS * 3 / 4, "{window:?}");
-        let early_reads_us = [50, 150, 900]
+        let early_reads_us = [150, 250, 900]
             .map(|idle_us| window.limit_early_read_ns(idle_us * NS_PER_US).div_ceil(NS_PER_US));
-        assert!(matches!(early_reads_us, [0, 50..=51, 100..=200]), "{early_reads_us:?}");
+        assert!(matches!(early_reads_us, [0, 50, 100..=200]), "{early_reads_us:?}");
     }
 
     #[test]
