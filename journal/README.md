@@ -32,6 +32,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [leak-test.md](leak-test.md) | Detecting a leak without false alarms |
 | [cell-rate.md](cell-rate.md) | The cell rate of one core; [io-paths/](io-paths) compares the kernel's I/O paths |
 | [late-cells.md](late-cells.md) | Late cells at 200,000 a second, with the experiment's [patch](late-cells.patch) |
+| [busy-relay.md](busy-relay.md) | Why a busy relay was later than its probe, a whole core, catching up, and a storm that fills the cells |
 | [trip-latency.md](trip-latency.md) | Trip latency on fast links, with the experiment's [patch](trip-latency.patch) |
 | [hang-at-start.md](hang-at-start.md) | A relay that hung at its start |
 
