@@ -24,6 +24,9 @@ The probe woke every 487 µs, twice as often as a relay. One tick per slot perio
 period of 5 ms it misses most stalls of 2 ms, and the relay would be blamed. At 997 µs the first tick falls within 1 ms of a
 stall's start, so a cell that is late by `r` meets a recorded stall of at least `r` less 1 ms, which is the rule.
 
+One skipped slot before a timely cell was excused by any stall since the previous cell. The stall must now fall between that slot's time and the next cell.
+Its length cannot be required: on a line with no idle time a pacer skips a slot that is just over 1 ms late, of which the probe may see almost nothing.
+
 ## The wall-clock step
 
 | Option | Outcome |

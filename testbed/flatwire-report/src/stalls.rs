@@ -106,6 +106,7 @@ impl<'a> SenderStalls<'a> {
         let first_cell = segment.cells[0];
         let mut on_schedule_ns = first_cell.time_ns.saturating_sub(segment.residuals_ns[0] as u64);
         let mut last_slot = first_cell.cell_index / schedule.cells_per_slot;
+        let mut was_late = false;
         for (cell, &residual_ns) in segment.cells.iter().zip(&segment.residuals_ns) {
             let slot = cell.cell_index / schedule.cells_per_slot;
             let skipped_count = slot.saturating_sub(last_slot).saturating_sub(1);
@@ -120,9 +121,13 @@ impl<'a> SenderStalls<'a> {
                 // If this cell is on time, the stall lasted only until the last skipped slot.
                 let last_excess_ns = if is_late { residual_ns - limit_ns } else { -period_ns };
                 let excess_ns = skipped_count as f64 * period_ns + last_excess_ns;
-                let stalled_ns = self.compute_overlap_ns(&(on_schedule_ns..cell.time_ns));
+                // Between two cells that are on time, only a stall from the first skipped slot on counts.
+                let unaffected_ns = if is_late || was_late { 0 } else { schedule.period_ns };
+                let start_ns = (on_schedule_ns + unaffected_ns).min(cell.time_ns);
+                let stalled_ns = self.compute_overlap_ns(&(start_ns..cell.time_ns));
                 audit.unexplained_cell_count += u64::from(excess_ns >= stalled_ns as f64);
             }
+            was_late = is_late;
             if !is_late {
                 on_schedule_ns = cell.time_ns;
                 audit.unexplained_cell_count += u64::from(residual_ns < -limit_ns);

@@ -114,6 +114,15 @@ fn skipped_slots_need_a_stall_and_never_excuse_the_rate() {
 }
 
 #[test]
+fn stall_that_ends_before_a_skipped_slot_does_not_excuse_it() {
+    let get_time_ms = |index| (index != 100).then_some(index);
+    for (start_ms, expected) in [(99, Verdict::Violated), (100, Verdict::HostLimited)] {
+        let stalls = [(0, 0, start_ms, start_ms + 1)];
+        assert_eq!(audit_link(get_time_ms, &stalls, &[]).get_verdict(), expected, "{start_ms}");
+    }
+}
+
+#[test]
 fn only_an_outage_of_the_sender_excuses_its_silence() {
     for (relay, expected) in [("a", Verdict::Held), ("b", Verdict::Violated)] {
         let outage = RelayOutage { relay: relay.to_owned(), time_ns: 99 * MS..590 * MS };
