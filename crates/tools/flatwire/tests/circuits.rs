@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use flatwire_admission::{Ledger, Outages, find_placement};
 use flatwire_client::{FlowOptions, OperationError};
-use flatwire_model::{Circuit, FlowSpec, Network, Refusal};
+use flatwire_config::{KeyKind, SecretKey};
+use flatwire_model::{Circuit, FlowSpec, Network, Protection, Refusal};
 use ring::traffic::Traffic;
 use ring::updates::*;
 use ring::*;
@@ -108,6 +109,51 @@ async fn circuits_are_added_changed_and_removed_under_traffic() {
     retry_until_ok(async || match ring.create_management_client(0).list_flows().await {
         Ok(flows) if flows.iter().map(|info| info.flow).eq([successor]) => Ok(()),
         result => Err(format!("{result:?}")),
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn released_circuit_takes_only_spare_capacity_if_all_its_relays_lose_the_version() {
+    let options = FlowOptions { protection: Protection::None, ..create_flow_options(&["breaker"]) };
+    let released = create_circuit("released", "dual-source", options);
+    let (mut network, route) = (create_network(), &released.legs[0].routes[0]);
+    assert_eq!([route.ingress.0, route.egress.0], [1, 2]);
+    network.circuits.set_circuits([released]);
+    let mut ring = Ring::start_with(network, |_, _| {}).await;
+    // A relay with an empty disk cannot verify a version of the next authority, and stays outdated.
+    let key_file = ring.directory.path().join("next-authority.key");
+    let key = SecretKey::create(&key_file, KeyKind::Authority).unwrap().to_public_key();
+    publish_change(&ring, |network| network.authority_keys.push(key)).await;
+    ring.deployment.authority_key_file = key_file;
+    publish_change(&ring, |network| {
+        network.authority_keys = vec![key];
+        network.circuits.set_circuits([]);
+    })
+    .await;
+    ring.planners[0] = None;
+    for index in [1, 2] {
+        ring.relays[index] = None;
+        std::fs::remove_dir_all(&ring.deployment.relays[index].config.node.state_directory)
+            .unwrap();
+    }
+    [1, 2].into_iter().for_each(|index| ring.restart_relay(index));
+
+    let receiver = ring.connect_receiver("breaker").await;
+    collect_deliveries(&receiver);
+    let sender = ring.connect_sender("dual-source").await;
+    let flow = retry_until_ok(async || sender.attach_flow("released").await).await;
+    let management = ring.create_management_client(1);
+    let mut previous_bytes = None;
+    retry_until_ok(async || {
+        send_until_confirmed(&flow).await;
+        let status = management.get_status().await.unwrap();
+        let statistics = status.links.iter().find(|link| link.neighbor == "r2").unwrap().statistics;
+        let (guaranteed_bytes, spare_bytes) = (statistics.guaranteed_bytes, statistics.spare_bytes);
+        // Ten messages in a row have left as spare traffic.
+        previous_bytes.take_if(|(bytes, _)| *bytes != guaranteed_bytes);
+        let (_, first_spare_bytes) = *previous_bytes.get_or_insert((guaranteed_bytes, spare_bytes));
+        (spare_bytes > first_spare_bytes + 470).then_some(()).ok_or(statistics)
     })
     .await;
 }
