@@ -247,7 +247,7 @@ impl Ring {
     }
 }
 
-fn start_relay(config_file: &Path) -> Option<Process> {
+pub(crate) fn start_relay(config_file: &Path) -> Option<Process> {
     let mut command = create_command();
     // The real-time pacers of concurrent tests would starve the planners and the API.
     flatwire_sys::supervision::deny_realtime_priority(&mut command);
