@@ -57,13 +57,16 @@ A model gave each setup its shortest paths, and no time for detection, queues or
 | This protocol, with half a slot period and 0.5 ms of lateness a hop | 41 / 56 | 53 / **100** |
 | The same, with the installation during the commit, and bookings in the new leader's first entry | 29 / 44 | 39 / 68 |
 
-So this protocol cannot meet the target on this grid even with instant detection, but fiber does not exclude it. The measured 229 ms add:
+On seeds 2721 to 2723 the bold figure is 102, 94 and 97. So this protocol leaves at most 6 ms to detect the crash, where one probe's round trip takes 13,
+but fiber does not exclude the target. The measured 229 ms add:
 
 | Term | ms | Why it stays |
 |---|---|---|
 | Probes | 37 | Without them one wrong hint deposes a live leader. |
 | A [request epoch](retried-requests.md#the-next-process) for each client that has none | 35 to 60 | A process pays once, at an election or at its first close. In this storm no flow closes before the crash. With the crash after 2 s, p99 is **158 ms**. |
 | Planner ticks, entry spacing, and routes that are not the fastest | The rest | |
+
+On a fresh grid (seed 2713, both crashes, each release with its own plan), release 0.4.0 gave 87 / 315 ms and these changes 58 / 218.
 
 ## Options that were not built
 
