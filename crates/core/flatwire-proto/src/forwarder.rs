@@ -210,7 +210,7 @@ impl Forwarder {
     }
 
     /// Takes `proven_ns`, or else the fall of the offset that all links share, for a pause of the
-    /// local clock. Nothing tells that from links that all get faster at once.
+    /// local clock. That is indistinguishable from links that all get faster at once.
     #[cold]
     fn detect_clock_pause(&mut self, now_ns: u64, proven_ns: Option<u64>) {
         let falls_ns =

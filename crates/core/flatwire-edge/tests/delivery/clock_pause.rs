@@ -1,5 +1,6 @@
 //! A relay whose clock stands still, as in a paused virtual machine, while its clients run.
 
+use flatwire_flow::Bytes;
 use flatwire_flow::api::Rejection;
 use flatwire_model::timing::PAUSE_BACKLOG_NS;
 use flatwire_model::{ClockPause, Grant, NS_PER_MS};
@@ -9,6 +10,13 @@ use crate::harness::*;
 fn pause_relay_and_clock(harness: &mut Harness, relay: usize, pause_ms: u64) {
     harness.pause_relay(relay, pause_ms);
     harness.relays[relay].offset_ns -= pause_ms * NS_PER_MS;
+}
+
+/// Returns the payloads that the receiver has taken, once one more message has had time to arrive.
+fn send_fresh_message(harness: &mut Harness) -> Vec<Bytes> {
+    harness.send(SENDER, "fresh").unwrap();
+    harness.run_ms(50);
+    harness.get_payloads(RECEIVER)
 }
 
 #[test]
@@ -41,9 +49,7 @@ fn message_sent_during_the_pause_is_not_delivered_to_a_local_receiver() {
         // The relay answers the receiver's pings first, and reads the message 30 ms after it resumes.
         harness.delay_requests(0, 1_030 - send_ms);
         harness.run_ms(1_200);
-        harness.send(SENDER, "fresh").unwrap();
-        harness.run_ms(50);
-        assert_eq!(harness.get_payloads(RECEIVER), ["fresh"], "send_ms = {send_ms}");
+        assert_eq!(send_fresh_message(&mut harness), ["fresh"], "send_ms = {send_ms}");
     }
 }
 
@@ -69,9 +75,7 @@ fn record_that_the_pacer_passed_on_before_the_pause_is_not_delivered() {
         harness.run_ms(1_000);
 
         harness.conditions.as_flattened_mut().iter_mut().for_each(|link| link.loss_percent = 0);
-        harness.send(SENDER, "fresh").unwrap();
-        harness.run_ms(50);
-        assert_eq!(harness.get_payloads(RECEIVER), ["fresh"], "pause_ms = {pause_ms}");
+        assert_eq!(send_fresh_message(&mut harness), ["fresh"], "pause_ms = {pause_ms}");
     }
 }
 
@@ -102,9 +106,11 @@ fn second_stall_as_long_as_the_pause_of_the_ingress_is_not_hidden() {
         harness.run_ms(110);
         harness.clients[SENDER].unread_home_index = None;
         harness.run_ms(10);
-        harness.send(SENDER, "fresh").unwrap();
-        harness.run_ms(50);
-        assert_eq!(harness.get_payloads(RECEIVER), ["fresh"], "is_notice_read = {is_notice_read}");
+        assert_eq!(
+            send_fresh_message(&mut harness),
+            ["fresh"],
+            "is_notice_read = {is_notice_read}"
+        );
     }
 }
 
@@ -132,9 +138,7 @@ fn message_that_waited_on_the_paused_host_of_its_receiver_is_not_delivered() {
         harness.run_ms(1);
         harness.clients[RECEIVER].is_taking = true;
         harness.run_ms(100);
-        harness.send(SENDER, "fresh").unwrap();
-        harness.run_ms(50);
-        assert_eq!(harness.get_payloads(RECEIVER), ["fresh"], "is_connected = {is_connected}");
+        assert_eq!(send_fresh_message(&mut harness), ["fresh"], "is_connected = {is_connected}");
     }
 }
 
@@ -148,7 +152,5 @@ fn later_message_exposes_the_pause_of_a_remote_receiver_for_all_that_wait() {
     harness.run_ms(120);
     harness.send(SENDER, "stale too").unwrap();
     harness.run_ms(120);
-    harness.send(SENDER, "fresh").unwrap();
-    harness.run_ms(50);
-    assert_eq!(harness.get_payloads(RECEIVER), ["fresh"]);
+    assert_eq!(send_fresh_message(&mut harness), ["fresh"]);
 }
