@@ -53,10 +53,10 @@ int epoll_wait(int descriptor, struct epoll_event *events, int capacity, int tim
     return event_count;
 }
 
-ssize_t writev(int descriptor, const struct iovec *slices, int slice_count) {
-    for (int index = 0; index < slice_count; index++)
-        record_write(slices[index].iov_base, slices[index].iov_len);
-    return CALL_NEXT(writev, descriptor, slices, slice_count);
+ssize_t sendmsg(int descriptor, const struct msghdr *message, int flags) {
+    for (size_t index = 0; index < message->msg_iovlen; index++)
+        record_write(message->msg_iov[index].iov_base, message->msg_iov[index].iov_len);
+    return CALL_NEXT(sendmsg, descriptor, message, flags);
 }
 
 ssize_t send(int descriptor, const void *buffer, size_t length, int flags) {
