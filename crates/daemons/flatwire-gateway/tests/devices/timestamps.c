@@ -39,11 +39,13 @@ static uint64_t read_clock_ns(void) {
 
 /* Of the writes of one message by the processes that share the file, the first is recorded. */
 static void record_write(const void *buffer, size_t length) {
-    const uint8_t *match = length > 2 ? memmem(buffer, length - 2, MARKER, sizeof MARKER) : NULL;
-    if (!match) return;
-    int index = match[sizeof MARKER] << 8 | match[sizeof MARKER + 1];
-    if (__sync_bool_compare_and_swap(&records[index].write_ns, 0, read_clock_ns()))
-        records[index].wake_ns = wake_ns;
+    const uint8_t *match = buffer, *end = match + length;
+    while (end - match > 2 && (match = memmem(match, end - match - 2, MARKER, sizeof MARKER))) {
+        match += sizeof MARKER;
+        int index = match[0] << 8 | match[1];
+        if (__sync_bool_compare_and_swap(&records[index].write_ns, 0, read_clock_ns()))
+            records[index].wake_ns = wake_ns;
+    }
 }
 
 /* A call with a zero timeout does not sleep, so its return is no wake-up. */
