@@ -38,3 +38,10 @@ The demo ran as `nobody` on a 32-core virtual machine that also ran builds.
 
 The two runs that still failed had stalls of about 100 ms. A pacer skips slots that are over 50 ms old, and no stall excuses a
 wrong cell rate, because an observer sees it.
+
+## A second cause
+
+At a load average of 90, two of 15 further runs had 3 and 31 unexplained cells. I guessed that the sampler had missed waits, but
+a trace of the second showed no unexplained *late* cell: they were counted as early. Over half of the cells had waited for 1 ms or more, the fit
+to the medians had followed them, and the punctual ones lay over 1 ms before it. A segment with early cells is now refitted to the
+earliest cell of each block, which no stall moves. Under that fit every cell more than 1 ms behind needs its own stall, and a single early cell stays early.

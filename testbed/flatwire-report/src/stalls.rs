@@ -59,7 +59,7 @@ impl<'a> SenderStalls<'a> {
                 self.run_queue_waits.partition_point(|wait| wait.interval_ns.end <= time_ns)
             });
         let waits = &self.run_queue_waits[first_index..end_index.max(first_index)];
-        let compute_core_overlap_ns = |stalls: &&[Range<u64>]| {
+        let compute_core_overlap_ns = |stalls: &[Range<u64>]| {
             let waits_ns = waits.iter().filter_map(|wait| {
                 let start_ns = wait.interval_ns.start.max(interval_ns.start);
                 let end_ns = wait.interval_ns.end.min(interval_ns.end);
@@ -68,7 +68,8 @@ impl<'a> SenderStalls<'a> {
             });
             sum_overlap_ns(stalls, interval_ns) + waits_ns.sum::<u64>()
         };
-        self.core_stalls.iter().map(compute_core_overlap_ns).max().unwrap_or(0)
+        let overlaps_ns = self.core_stalls.iter().copied().map(compute_core_overlap_ns);
+        overlaps_ns.max().unwrap_or_else(|| compute_core_overlap_ns(&[]))
     }
 
     /// Compares the late cells, skipped slots and silences of a capture with the stalls.
@@ -88,7 +89,17 @@ impl<'a> SenderStalls<'a> {
             ..StallAudit::default()
         };
         for segment in segments {
-            self.audit_segment(segment, schedule, liveness, &mut audit);
+            // If stalls delay most cells, the fit follows those, and the punctual ones seem early.
+            let limit_ns = MAX_SCHEDULE_ERROR_NS as f64;
+            let has_early_cell =
+                segment.residuals_ns.iter().any(|&residual_ns| residual_ns < -limit_ns);
+            let refitted = has_early_cell.then(|| segment.refit_to_earliest_cells(schedule));
+            self.audit_segment(
+                refitted.as_ref().unwrap_or(segment),
+                schedule,
+                liveness,
+                &mut audit,
+            );
         }
         audit
     }

@@ -97,6 +97,27 @@ fn run_queue_wait_excuses_only_its_own_duration_outside_the_stall_of_a_core() {
 }
 
 #[test]
+fn punctual_cells_are_not_early_if_waits_explain_the_late_majority() {
+    let get_time_ms = |index: u64| Some(index.next_multiple_of(5));
+    let create_wait = |index: u64| RunQueueWait {
+        interval_ns: (5 * index + 1) * MS..(5 * index + 5) * MS,
+        duration_ns: 4 * MS,
+    };
+    for (wait_count, is_explained) in [(2_000, true), (1_999, false), (0, false)] {
+        let waits = (0..wait_count).map(create_wait).collect();
+        let link = audit_link_with_waits(get_time_ms, &[], &[], waits);
+        assert_eq!(link.stalls.unexplained_cell_count == 0, is_explained, "{wait_count} waits");
+    }
+}
+
+#[test]
+fn early_cells_are_never_excused() {
+    let get_time_ms = |index| Some(if (100..103).contains(&index) { 100 } else { index });
+    let link = audit_link(get_time_ms, &[(0, 0, 0, 10_000)], &[]);
+    assert_eq!((link.get_verdict(), link.stalls.unexplained_cell_count), (Verdict::Violated, 1));
+}
+
+#[test]
 fn skipped_slots_need_a_stall_and_never_excuse_the_rate() {
     for (skipped_ms, has_stall, expected) in [
         (100..100, false, Verdict::Held),

@@ -39,27 +39,60 @@ pub fn fit_segments<'a>(cells: &'a [Cell], schedule: &Schedule) -> Vec<Segment<'
     cells.chunk_by(is_same_process).map(|cells| fit_segment(cells, schedule)).collect()
 }
 
-/// Uses the Theil-Sen estimator on block medians, so that stalls do not bias the fit.
-fn fit_segment<'a>(cells: &'a [Cell], schedule: &Schedule) -> Segment<'a> {
-    let points = Vec::from_iter(cells.iter().map(|cell| {
+/// Returns the scheduled time of each cell since the first, and its delay relative to the first.
+fn compute_points(cells: &[Cell], schedule: &Schedule) -> Vec<[f64; 2]> {
+    Vec::from_iter(cells.iter().map(|cell| {
         let slot_ns = compute_slot_distance_ns(schedule, &cells[0], cell);
         [slot_ns, (cell.time_ns - cells[0].time_ns) as f64 - slot_ns]
-    }));
+    }))
+}
+
+fn split_blocks(points: &[[f64; 2]]) -> impl Iterator<Item = &[[f64; 2]]> {
+    points.chunks(points.len().div_ceil(BLOCK_COUNT))
+}
+
+/// Uses block medians, so that stalls do not bias the fit while they delay under half of the cells.
+fn fit_segment<'a>(cells: &'a [Cell], schedule: &Schedule) -> Segment<'a> {
+    let points = compute_points(cells, schedule);
     let medians = Vec::from_iter(
-        points
-            .chunks(points.len().div_ceil(BLOCK_COUNT))
+        split_blocks(&points)
             .map(|block| [0, 1].map(|axis| compute_median(block.iter().map(|point| point[axis])))),
     );
-    let slopes = medians.iter().flat_map(|first| {
-        let later = medians.iter().filter(|second| second[0] > first[0]);
+    fit_line(cells, &points, &medians, &points)
+}
+
+impl Segment<'_> {
+    /// Fits the slot times to the earliest cell of each block. Stalls do not bias that even if they
+    /// delay most cells, but it leaves the sender's own delay only the late half of the tolerance.
+    pub fn refit_to_earliest_cells(&self, schedule: &Schedule) -> Self {
+        let points = compute_points(self.cells, schedule);
+        let minima = Vec::from_iter(split_blocks(&points).filter_map(|block| {
+            block.iter().copied().min_by(|first, second| first[1].total_cmp(&second[1]))
+        }));
+        fit_line(self.cells, &points, &minima, &minima)
+    }
+}
+
+/// Takes the Theil-Sen slope of `slope_points`, and the median offset of `offset_points`.
+fn fit_line<'a>(
+    cells: &'a [Cell],
+    points: &[[f64; 2]],
+    slope_points: &[[f64; 2]],
+    offset_points: &[[f64; 2]],
+) -> Segment<'a> {
+    let slopes = slope_points.iter().flat_map(|first| {
+        let later = slope_points.iter().filter(|second| second[0] > first[0]);
         later.map(|second| (second[1] - first[1]) / (second[0] - first[0]))
     });
     let rate_error = compute_median(slopes).clamp(-MAX_RATE_ERROR, MAX_RATE_ERROR);
-    let offsets_ns = points.iter().map(|[slot_ns, delay_ns]| delay_ns - rate_error * slot_ns);
-    let median_offset_ns = compute_median(offsets_ns.clone());
+    let compute_offset_ns = |[slot_ns, delay_ns]: &[f64; 2]| delay_ns - rate_error * slot_ns;
+    let median_offset_ns = compute_median(offset_points.iter().map(compute_offset_ns));
     Segment {
         cells,
         rate_error_ppm: rate_error * 1e6,
-        residuals_ns: offsets_ns.map(|offset_ns| offset_ns - median_offset_ns).collect(),
+        residuals_ns: points
+            .iter()
+            .map(|point| compute_offset_ns(point) - median_offset_ns)
+            .collect(),
     }
 }
