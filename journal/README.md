@@ -23,6 +23,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [link-protocol.md](link-protocol.md) | Cells, records, ages and rekeying |
 | [clock-pauses.md](clock-pauses.md) | Measuring the pause of a virtual machine, and what no protocol can detect |
 | [small-hosts.md](small-hosts.md) | Every run of trips on two-core hosts, and where the misses are |
+| [pacer-core.md](pacer-core.md) | Keeping other work off the pacer's core, and the leak that is the host's |
 | [fixed-window.md](fixed-window.md) | One pacer mode that sleeps, and which masking steps it needs; it replaces those of the next five files |
 | [pacer.md](pacer.md) | Ways to wait for a slot |
 | [pacer-leaks.md](pacer-leaks.md) | The first timing leaks and their causes |

@@ -4,7 +4,7 @@
 a planner. On a two-core host the event loop shared the pacer's core, on evidence that had not repeated.
 
 **Method.** One verdict of 400 blocks cannot see an effect that fails a run of 1,500. So I pooled: for each feature of a block, the rank correlation with its label on each
-host, summed over the hosts of one role (*pooled z*; about 3 is significant). A patch (commit EXPERIMENT_COMMIT) also recorded, for every second, histograms of the pacer's oversleep,
+host, summed over the hosts of one role (*pooled z*; about 3 is significant). A patch (commit c33b67f) also recorded, for every second, histograms of the pacer's oversleep,
 reads, fills and send calls, and switched variants every 20 s within one run. The hosts, and the *light* and *heavy* storms, are those of that file.
 
 ## Round 1: three channels
