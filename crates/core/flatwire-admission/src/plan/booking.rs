@@ -1,15 +1,16 @@
 //! Books the optimizer's proposal in a real ledger, in the order of priority. Only what passes the
 //! ledger's own test becomes part of a plan.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use flatwire_model::{Circuit, Leg, Network, Protection, Refusal, Replacement, Route};
+use flatwire_model::{Circuit, Leg, Network, Protection, Refusal, Replacement, Route, Schedule};
 
 use super::flows::{FlowState, LegState, Role};
 use super::hop_cost::Norm;
 use super::optimizer::{FINAL_NORM_P, Optimizer, keeps_bound};
 use super::replacements::list_replacements;
-use super::slots::compute_guaranteed_rate;
+use super::slots::{compute_guaranteed_rate, size_schedule};
 use super::{RestorationGap, is_link_limit};
 use crate::demand::iter_route_demands;
 use crate::ledger::{Ledger, Purpose};
@@ -19,6 +20,9 @@ use crate::topology::Outages;
 
 /// After this many failures, flows whose choices are full are not searched for any more.
 const MAX_FAILED_SEARCH_COUNT: usize = 50;
+
+/// The bytes a second for online flows whose own capacity could not be booked.
+const ONLINE_SPARE_RATE: f64 = 1_200_000.0;
 
 /// The result for one of the optimizer's flows.
 pub(super) struct Booking {
@@ -108,18 +112,21 @@ impl Optimizer<'_> {
         (network, bookings, gaps)
     }
 
-    /// Raises `slot_bytes` to the present slots on the chosen paths of the online flows.
+    /// Raises `slot_bytes` toward the present slots on the chosen paths of the online flows. A
+    /// direction that is far from full gets twice its need and [`ONLINE_SPARE_RATE`].
     fn list_online_slot_bytes(&self, mut slot_bytes: Vec<u64>) -> Vec<u64> {
         let legs = self
             .flows
             .iter()
             .filter(|flow| flow.role != Role::Standing)
             .flat_map(|flow| &flow.legs);
-        for direction in
-            legs.flat_map(|leg| leg.get_choice().iter()).flat_map(|path| &path.directions)
-        {
-            slot_bytes[direction.to_index()] =
-                self.network.get_schedule(*direction).slot_payload_bytes();
+        let paths = legs.flat_map(|leg| leg.get_choice().iter());
+        for direction in BTreeSet::from_iter(paths.flat_map(|path| &path.directions)) {
+            let link = &self.links[direction.to_index()];
+            let rate = 2.0 * link.compute_needed_rate() + ONLINE_SPARE_RATE;
+            let Schedule { period_us, .. } = link.schedule;
+            let sized = size_schedule(period_us, rate, link.schedule.slot_payload_bytes());
+            slot_bytes[direction.to_index()] = sized.slot_payload_bytes();
         }
         slot_bytes
     }
