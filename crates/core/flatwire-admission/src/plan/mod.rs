@@ -69,7 +69,7 @@ pub struct Progress {
 pub enum FailureHeadroom {
     /// No flow.
     None,
-    /// Trips, and the flows of each class between two sites that has setups after time 0.
+    /// Trips. Unless lines are scarce, also each class between two sites that has setups after time 0.
     #[default]
     Trips,
     /// Every protected flow.

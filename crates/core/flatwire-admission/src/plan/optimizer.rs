@@ -9,7 +9,6 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use super::PlanError;
 use super::flows::{FlowState, LegState};
 use super::hop_cost::{Background, Norm};
 use super::link_model::LinkModel;
@@ -18,6 +17,7 @@ use super::path_fit::{PathFitter, Precision, sum_uncertainty_ns};
 use super::periods::{PeriodChooser, PeriodPath};
 use super::problem::Problem;
 use super::slots::SlotRule;
+use super::{FailureHeadroom, PlanError};
 use crate::bound::compute_max_delay_ns;
 use crate::ledger::Ledger;
 use crate::link::Share;
@@ -42,7 +42,8 @@ pub(super) struct Sweep {
     pub chooses_routes: bool,
     /// Whether the periods are chosen again afterwards.
     pub chooses_periods: bool,
-    pub fits_replacements: bool,
+    /// The flows whose replacement routes are fitted afterwards, of those that have any.
+    pub replaced_flows: FailureHeadroom,
     /// Whether replacement routes try the paths on which other failures have left capacity.
     pub chooses_detours: bool,
 }
@@ -114,7 +115,7 @@ impl<'a> Optimizer<'a> {
             };
             let legs = self.list_legs(is_movable);
             self.refit_legs(legs, sweep.norm, sweep.chooses_routes);
-            if sweep.fits_replacements {
+            if sweep.replaced_flows != FailureHeadroom::None {
                 self.fit_replacements(sweep);
             }
             self.update_reserves();

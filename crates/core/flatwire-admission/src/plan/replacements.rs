@@ -352,6 +352,9 @@ impl Optimizer<'_> {
         });
         let loads: Vec<_> = (collect_cases(self.problem, &mut self.flows).into_par_iter())
             .map(|(_, mut cases)| {
+                if sweep.replaced_flows == FailureHeadroom::Trips {
+                    cases.retain(|case| case.spec.class == FlowClass::Trip);
+                }
                 context.refit_failure(&mut cases, sweep.norm, idle_weights.as_deref())
             })
             .collect();

@@ -26,6 +26,7 @@ pub(super) struct Admissions {
     pub trip_count: usize,
     /// The sites that have at least one alarm flow.
     pub alarm_site_count: usize,
+    pub alarm_count: usize,
     pub flow_count: usize,
 }
 
@@ -140,6 +141,7 @@ impl Problem<'_> {
             kept_count: admitted.clone().filter(|index| self.kept_indices.contains(index)).count(),
             trip_count: iter_specs(FlowClass::Trip).count(),
             alarm_site_count: BTreeSet::from_iter(alarm_sites).len(),
+            alarm_count: iter_specs(FlowClass::Alarm).count(),
             flow_count: admitted.count(),
         }
     }

@@ -11,7 +11,7 @@ use super::periods::{BASE_PERIOD_US, MAX_WAIT_SHARE};
 use super::problem::Problem;
 use super::slots::SlotRule;
 use super::solution::Solution;
-use super::{Plan, PlanError, PlanOptions, ScheduleOrigin};
+use super::{FailureHeadroom, Plan, PlanError, PlanOptions, ScheduleOrigin};
 
 /// The norm of each sweep of the first round. A low one lets loads move far, a high one is exact.
 const FIRST_NORMS: [u32; 7] = [8, 8, 16, 16, 32, 64, 128];
@@ -36,12 +36,20 @@ struct Attempt {
     has_only_trips: bool,
 }
 
-fn create_sweeps(norms: &[u32], route_sweep_count: usize, fits_replacements: bool) -> Vec<Sweep> {
+fn create_sweeps(
+    norms: &[u32],
+    route_sweep_count: usize,
+    replaced_flows: FailureHeadroom,
+) -> Vec<Sweep> {
     let to_sweep = |(index, &norm)| Sweep {
         norm: Norm::new(norm),
         chooses_routes: index < route_sweep_count,
         chooses_periods: index + 2 > route_sweep_count && index < 2 * route_sweep_count,
-        fits_replacements: fits_replacements && index + 1 >= route_sweep_count,
+        replaced_flows: if index + 1 >= route_sweep_count {
+            replaced_flows
+        } else {
+            FailureHeadroom::None
+        },
         // The last two sweeps fit the working routes to the age uncertainty of the final paths.
         chooses_detours: index >= route_sweep_count && index + 2 < norms.len(),
     };
@@ -246,7 +254,7 @@ impl<'a> Problem<'a> {
         let has_placeholders = flows.iter().any(|flow| flow.role == Role::Online);
         let flows = sort_by_priority(self.network, flows);
         let mut optimizer = Optimizer::new(self, flows, rules, attempt.trip_wait_share)?;
-        let mut sweeps = create_sweeps(&FIRST_NORMS, 2, true);
+        let mut sweeps = create_sweeps(&FIRST_NORMS, 2, FailureHeadroom::All);
         let mut best: Option<Solution> = None;
         for round in 0..=round_count {
             optimizer.run_sweeps(&sweeps)?;
@@ -265,7 +273,9 @@ impl<'a> Problem<'a> {
                 optimizer.add_detours();
                 activate_refused_flows(&mut optimizer.flows, round);
                 // Room for replacement routes must not cost an admission.
-                sweeps = create_sweeps(&LATER_NORMS, 1, round % 2 == 1);
+                let replaced_flows =
+                    [FailureHeadroom::None, self.options.failure_headroom][round % 2];
+                sweeps = create_sweeps(&LATER_NORMS, 1, replaced_flows);
             } else {
                 optimizer.flows.extend(
                     refused
@@ -273,7 +283,7 @@ impl<'a> Problem<'a> {
                         .flatten()
                         .map(|index| self.create_flow(index, Role::Margin)),
                 );
-                sweeps = create_sweeps(&LATER_NORMS[2..], 0, true);
+                sweeps = create_sweeps(&LATER_NORMS[2..], 0, FailureHeadroom::All);
             }
         }
         Ok(best.expect("there is at least one round"))
