@@ -4,8 +4,8 @@ Release 0.3.0 admitted the forecast online, grew links wherever a flow or a repa
 ([choosing schedules](choosing-schedules.md)). That took 18 to 31 Gbit/s between sites on 400 relays. A model showed that the unknown
 order cost a factor of 1.8, and room to restore every flow another 1.7 to 2.1. Circuits remove the first, so `plan` became an optimizer.
 
-Figures are Gbit/s between / within sites, on grids that 0.3.0 generated with `--relays 400`. Seeds 2 and 13 were used for tuning.
-Their files have no `speed_percent`, so every relay was given 1,000; at the default of 50, relay time refuses a seventh of the alarms of a 100-relay grid.
+Figures are Gbit/s between / within sites, on grids of 400 relays. Seeds 2, 13 and 911 were used for tuning. Files of 0.3.0 have no
+`speed_percent`, so there every relay was given 1,000; at the default of 50, relay time refuses a seventh of the alarms of a 100-relay grid.
 
 ## The method
 
@@ -19,18 +19,30 @@ lines, scarce lines, fixed schedules and replanning, and a change of the admissi
 
 ## Results
 
-Each grid has 18,000 standing flows and 2,000 setups a second, and every flow is admitted. The targets were 45% and 25%.
+These three seeds were chosen in advance, and planned only after the tuning. The files are as `lab generate --relays 400 --seed N`
+writes them, with a `speed_percent` of 50 to 100. Each has 18,000 standing flows and 16,000 setups, and both releases admit all. The targets are 45% and 25%.
 
-| `lab generate --relays 400 --seed` (0.3.0), then `plan` | 0.3.0 | Now | Share |
+| Seed | 0.3.0 | 0.5.0 | Share | Setups refused after the crash: for capacity; with a home relay down |
+|---|---|---|---|---|
+| 4101 | 19.85 / 45.50 | 8.12 / 10.19 | 40.9% / 22.4% | 21; 580 |
+| 4102 | 28.50 / 64.10 | 9.82 / 11.35 | 34.5% / 17.7% | 0; 593 |
+| 4103 | 18.34 / 41.27 | 8.16 / 9.75 | 44.5% / 23.6% | 1; 425 |
+| 13, for tuning, 10 s | 19.60 / 43.66 | 8.65 / 10.24 | 44.1% / 23.5% | |
+
+The share mostly follows what 0.3.0 happened to pay for repairs. The margin on seed 4103 is half a point, so some seeds will exceed 45%.
+The goals of 25% and 15% are missed. In the simulator, with every full burst at once and spread over 5, 15 and 30 ms, the three plans missed none
+of 88,438, 88,490 and 88,924 messages.
+
+Release 0.4.0 was measured on files of 0.3.0, with a `speed_percent` of 1,000 and no capacity for setups during a failure:
+
+| Seed | 0.3.0 | 0.4.0 | Share |
 |---|---|---|---|
-| 1, held out | 31.3 / 56.7 | 9.53 / 10.58 | 30% / 19% |
-| 11, held out | 19.6 / 41.6 | 8.21 / 9.31 | 42% / 22% |
-| 12, held out | 20.3 / 43.2 | 8.70 / 9.40 | 43% / 22% |
-| 13, used for tuning; an earlier build | 18.3 / 38.2 | 8.35 / 9.57 | **46% / 25.0%** |
+| 1 | 31.3 / 56.7 | 9.53 / 10.58 | 30% / 19% |
+| 11 | 19.6 / 41.6 | 8.21 / 9.31 | 42% / 22% |
+| 12 | 20.3 / 43.2 | 8.70 / 9.40 | 43% / 22% |
+| 13, for tuning | 18.3 / 38.2 | 8.35 / 9.57 | 46% / 25.0% |
 
-The goals of 25% and 15% are missed. Seed 1 took 129 s of CPU on a loaded machine, three times as much as seed 12.
-
-On an idle 32-core AMD EPYC machine, for `lab generate --relays 400 --seed 31 --setups-per-second 0`:
+Release 0.4.0 on an idle 32-core AMD EPYC machine, for `lab generate --relays 400 --seed 31 --setups-per-second 0`:
 
 | Command | Result |
 |---|---|
@@ -51,11 +63,65 @@ finish in 130 s on 8 threads.
 The plan reaches 76, 93 and 88% of the bound, and **no more flows than online admission**. It fills a line to 95% where the others take
 all of it, and it admits far sites in turn where the bound takes the cheapest flows. These causes were not measured apart.
 
-**After a relay crash, forecast setups are refused.** On 100 relays (seed 911, 10 s), the simulator admits all 2,000 without faults.
-With the crash of the busiest relay, 208 are refused for link capacity, all after it. With `--full-failure-headroom`, 37 are. The room for online
-flows is planned without failures, and the repairs of other classes can take it.
+## Setups after a relay crash
+
+Release 0.4.0 refused 896 of 8,000 forecast setups on 400 relays (seed 911), where 0.3.0 refused 22. The busiest relay is a gateway of a
+control center. After its crash two planes carry the setups of three, and about 840 standing control flows are repaired into the same capacity first.
+A replay through the planner's search, with the repairs in class order, reproduces that in seconds. These are its refusals for capacity on seed 13 (10 s):
+
+| Step, each on top of the last | Cover | Refused of 4,000 after the crash |
+|---|---|---|
+| 0.4.0 | 8.39 / 9.61 | 929 |
+| Shared replacement routes for the placeholders of online flows | 8.66 / 9.89 | 432 |
+| Also for their margins | 8.80 / 10.05 | 323 |
+| (The same, with no repairs of other classes at all) | | 5 |
+| Also for the standing flows of the same sites and class | 9.12 / 10.53 | 25 |
+| Load-aware detours, the smaller control share, and no uncertainty margin except for trips | 8.53 / 10.10 | 46 |
+| A pricing for planned schedules | the same | 0 |
+| One standing flow in five counts twice | 8.65 / 10.24 | 3 |
+
+The simulator then refused none for capacity on seed 911, and 266 because a home relay was the crashed one. Release 0.3.0 granted those with less protection.
+
+I expected the repairs of 5,000 alarms to be the cause. They run in the other direction, and about 30 setups were refused with or without them. Forbidding unplanned
+repairs would save 3.6% of the cover, but leave every control flow degraded. A planner cannot tell spare capacity from that of setups, since the forecast is not in the network file.
+
+**The reserve.** Replacement routes may fill a link, but a setup must leave a tenth. Adding that tenth to every link with a placeholder cost 6.6%,
+and 5.9% in proportion to their number. Margins for the group's own standing flows cost 1.4%. Seed 13 does not need them, but the 1,000-relay grid, whose
+setups are few beside its circuits, refused 354 without, 55 with one in nine and 1 with one in five.
+
+**Pricing.** The online search favored equal budgets, which suited schedules that could still grow. The pricing for full lines cut 46 refusals to 3, but took the
+shortest windows: the precomputed route of 51 trips no longer fitted, against 31. With a surcharge below 8 ms, that is 18, and no setup is refused. All but 3 of those trips then
+find another route. Without the searches of trips that have no precomputed route, far fewer are displaced (9 against 31), so a planner could gain by booking precomputed routes first.
+
+The 21 refusals of seed 4101 were on two links, from 1.2 s after the crash on. They were not traced.
 
 ## Each lever
+
+Each row changes one thing in release 0.5.0, for `lab generate --relays 400 --seed 13 --duration-s 10` of 0.4.0. With all of them the cover is 8.65 / 10.24.
+
+| Without | Cover | Change |
+|---|---|---|
+| Replacement routes limited to trips and groups with setups (`--full-failure-headroom`) | 14.50 / 18.91 | +68% |
+| Load-aware detours for replacement routes | 8.97 / 10.44 | +3.7% |
+| The smaller control share of large slots | 8.89 / 10.42 | +2.7% |
+| Dropping the uncertainty margin of classes other than trips | 8.69 / 10.31 | +0.4% |
+| Capacity for setups during a failure | 7.93 / 9.14 | −8.4% |
+| Any replacement routes (`--no-failure-headroom`) | 7.58 / 8.74 | −12% |
+| Setups | 7.07 / 8.31 | −18% |
+| Setups and circuits: all 18,000 flows are admitted online | 17.19 / 17.93 | 2.4 times the row above |
+
+| Tried and left out | Cover |
+|---|---|
+| A base period of 0.5 ms, which doubles the wake-ups of gateways (without setups, on 0.4.0) | −2.7% |
+| Twice the spacings and budget units | −1.0% |
+| A margin of `√n` for `√(3n)` | −1.4% |
+| No replacement for a placeholder whose home relay fails | −1.0%, and 13 setups refused |
+| Weight of cover inside sites 0.3 | −1.5%, and +4.5% within sites |
+| Nine sweeps, four of which choose routes; p from 4 | none |
+
+Tuning has ended. Only virtual lines, which need a new queue in the relays and a new stored format, would gain a tenth.
+
+The steps of release 0.4.0, on files of 0.3.0:
 
 | Change | Grid | Before | After |
 |---|---|---|---|
