@@ -6,7 +6,7 @@ use flatwire_model::{EndpointId, FlowClass, FlowSpec, Leg, Network, Replacement,
 
 use super::candidates::{Choice, convert_routes, has_same_paths};
 use super::load::{HopLoad, list_hop_loads};
-use super::replacements::ReplacementState;
+use super::replacement_paths::ReplacementState;
 use crate::demand::Traffic;
 use crate::link::Share;
 

@@ -14,6 +14,7 @@ mod optimizer;
 mod path_fit;
 mod periods;
 mod problem;
+mod replacement_paths;
 mod replacements;
 mod sizing;
 mod slots;

@@ -3,20 +3,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_model::{
-    DirectedLinkId, Failure, FlowClass, FlowSpec, Leg, NS_PER_MS, Network, RelayId, Replacement,
-    Route,
-};
+use flatwire_model::{DirectedLinkId, Failure, FlowClass, Network, RelayId, Replacement, Route};
 use rayon::prelude::*;
 
-use super::candidates::{RouteFinder, convert_routes, has_same_paths};
-use super::flows::{FlowState, LegState};
+use super::flows::FlowState;
 use super::hop_cost::{Background, Norm};
 use super::link_model::{LinkModel, find_maximum, select_larger};
 use super::load::{COLUMN_COUNT, Curve, Load, combine_curves, list_hop_loads};
-use super::optimizer::{FINAL_NORM_P, Optimizer, Sweep, keeps_bound};
+use super::optimizer::{FINAL_NORM_P, Optimizer, Sweep};
 use super::path_fit::{PathFitter, Precision};
 use super::problem::Problem;
+use super::replacement_paths::{Case, ReplacementState, collect_cases};
 use super::{FailureHeadroom, RestorationGap};
 use crate::bound::compute_route_uncertainty_ns;
 use crate::demand::Traffic;
@@ -24,63 +21,11 @@ use crate::ledger::{Ledger, Purpose};
 use crate::link::Share;
 use crate::search::paths::Candidate;
 
-/// Cover is bought for a replacement route only if it has this much slack a hop. The few with less
-/// would need more than all the others together.
-const RESERVED_HOP_SLACK_NS: u64 = 2 * NS_PER_MS;
-/// The same under [`FailureHeadroom::All`].
-const LEAST_HOP_SLACK_NS: u64 = NS_PER_MS;
-
 /// The cost of capacity that another failure needs anyway, relative to that of more cover.
 const SHARED_CAPACITY_WEIGHT: f64 = 0.05;
 
 /// The demand of the replacement routes of one failure.
 type Loads = BTreeMap<DirectedLinkId, Load>;
-
-/// What takes the place of one route of a leg while one relay is down.
-#[derive(Clone)]
-pub(super) struct ReplacementState {
-    failed_relay: RelayId,
-    route_index: usize,
-    /// The preferred path, then those that it has displaced. Empty if the topology has none.
-    paths: Vec<Candidate>,
-    /// Whether the schedules are sized for it. Otherwise it is planned only if it fits anyway.
-    is_reserved: bool,
-    is_pinned: bool,
-    route: Option<Route>,
-}
-
-impl ReplacementState {
-    pub(crate) fn get_reserved_path(&self) -> Option<&Candidate> {
-        self.paths.first().filter(|_| self.is_reserved)
-    }
-}
-
-/// A replacement with the flow and the working routes that it belongs to.
-struct Case<'a> {
-    forecast_index: usize,
-    spec: &'a FlowSpec,
-    leg: Leg,
-    state: &'a mut ReplacementState,
-}
-
-impl Case<'_> {
-    /// Returns whether `route` and the working routes keep the bound beside each other.
-    fn keeps_bound(&self, network: &Network, route: &Route) -> bool {
-        let routes = self.leg.routes.iter().chain([route]).cloned().collect();
-        keeps_bound(network, self.spec, &Leg { routes, ..self.leg })
-    }
-
-    /// Returns the path that `finder` prefers, if it is another one and has the slack to be reserved.
-    fn find_detour(&self, problem: &Problem, finder: &RouteFinder) -> Option<Candidate> {
-        let ReplacementState { failed_relay, route_index, ref paths, .. } = *self.state;
-        let detour = finder.find_replacement(self.spec, &self.leg, route_index, failed_relay)?;
-        let partners = convert_routes(&self.leg.routes);
-        (detour.directions != paths[0].directions
-            && compute_hop_slack_ns(problem, self.spec, &partners, &detour)
-                >= get_least_hop_slack_ns(problem))
-        .then_some(detour)
-    }
-}
 
 /// The links as the replacement routes of any failure see them.
 struct Context<'a> {
@@ -231,111 +176,6 @@ impl<'a> Context<'a> {
         };
         loads.into_keys().map(size_slot).collect()
     }
-}
-
-/// Lists the relays whose failure takes a route of `leg` that another could replace, each with the
-/// index of that route.
-fn list_failures(network: &Network, spec: &FlowSpec, leg: &Leg) -> Vec<(RelayId, usize)> {
-    let is_only_home = |relay: RelayId| {
-        [spec.source, leg.destination]
-            .iter()
-            .any(|&id| network.get_endpoint(id).home_relays == [relay])
-    };
-    let list_for_route = |(route_index, route): (usize, &Route)| {
-        let receivers = route.iter_hops().map(|hop| network.get_receiver(hop.direction));
-        let relays = BTreeSet::from_iter(receivers.chain([route.ingress]));
-        relays
-            .into_iter()
-            .filter(|&relay| !is_only_home(relay))
-            .map(move |relay| (relay, route_index))
-    };
-    leg.routes.iter().enumerate().flat_map(list_for_route).collect()
-}
-
-/// Returns the slack for each hop of `path`, in a leg of `spec` whose working paths are `partners`.
-fn compute_hop_slack_ns(
-    problem: &Problem,
-    spec: &FlowSpec,
-    partners: &[Candidate],
-    path: &Candidate,
-) -> u64 {
-    let bound_ns = Traffic::new(spec, 1).bound_ns;
-    let slack_ns = problem.finder.compute_leg_slack_ns(&path.directions, partners, bound_ns);
-    slack_ns / path.directions.len().max(1) as u64
-}
-
-fn get_least_hop_slack_ns(problem: &Problem) -> u64 {
-    match problem.options.failure_headroom {
-        FailureHeadroom::All => LEAST_HOP_SLACK_NS,
-        _ => RESERVED_HOP_SLACK_NS,
-    }
-}
-
-/// Finds a replacement path for each failure of `state`, unless the previous plan has one.
-fn find_replacements(
-    problem: &Problem,
-    spec: &FlowSpec,
-    state: &LegState,
-) -> Vec<ReplacementState> {
-    let (leg, least_ns) = (state.to_leg(), get_least_hop_slack_ns(problem));
-    let compute_hop_slack_ns =
-        |path: &Candidate| compute_hop_slack_ns(problem, spec, state.get_choice(), path);
-    let find_replacement = |(failed_relay, route_index): (RelayId, usize)| {
-        let previous = state.previous_replacements.iter().find(|previous| {
-            previous.failures.contains(&Failure::Relay(failed_relay))
-                && usize::from(previous.route_index) == route_index
-                && problem.can_replace_route(spec, &leg, previous, failed_relay)
-        });
-        let route = previous.map(|previous| previous.route.clone());
-        let path = convert_routes(route.as_slice()).first().cloned().or_else(|| {
-            let cheapest =
-                problem.weighted_finder.find_replacement(spec, &leg, route_index, failed_relay)?;
-            if compute_hop_slack_ns(&cheapest) >= least_ns {
-                return Some(cheapest);
-            }
-            let fastest = problem.finder.find_replacement(spec, &leg, route_index, failed_relay);
-            fastest.into_iter().chain([cheapest]).max_by_key(compute_hop_slack_ns)
-        });
-        let is_reserved = path.as_ref().is_some_and(|path| compute_hop_slack_ns(path) >= least_ns);
-        let is_pinned = route.is_some();
-        // A kept circuit does not change for a route that merely happens to fit.
-        let paths = Vec::from_iter(path.filter(|_| is_reserved || is_pinned || !state.is_pinned));
-        ReplacementState { failed_relay, route_index, paths, is_reserved, is_pinned, route }
-    };
-    list_failures(problem.network, spec, &leg).into_iter().map(find_replacement).collect()
-}
-
-/// Searches the replacement paths of the legs whose paths have changed, and groups all by failure.
-fn collect_cases<'a>(
-    problem: &Problem,
-    flows: &'a mut [FlowState],
-) -> BTreeMap<RelayId, Vec<Case<'a>>> {
-    let mut flows =
-        Vec::from_iter(flows.iter_mut().filter(|flow| problem.needs_replacements(flow)));
-    flows.par_iter_mut().for_each(|flow| {
-        for leg in &mut flow.legs {
-            let choice = convert_routes(&leg.routes);
-            let is_current = leg.replaced_choice.as_ref().is_some_and(|known| {
-                has_same_paths(known, &choice)
-                    && has_same_paths(&known[..known.len().min(1)], &choice[..choice.len().min(1)])
-            });
-            if !is_current {
-                leg.replacements = find_replacements(problem, flow.spec, leg);
-                leg.replaced_choice = Some(choice);
-            }
-        }
-    });
-    let mut cases: BTreeMap<RelayId, Vec<Case>> = BTreeMap::new();
-    for FlowState { forecast_index, spec, legs, .. } in flows {
-        for state in legs {
-            let leg = state.to_leg();
-            for state in &mut state.replacements {
-                let case = Case { forecast_index: *forecast_index, spec, leg: leg.clone(), state };
-                cases.entry(case.state.failed_relay).or_default().push(case);
-            }
-        }
-    }
-    cases
 }
 
 impl Optimizer<'_> {
