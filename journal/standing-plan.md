@@ -152,6 +152,20 @@ another structure. Virtual lines, a fifth in the model, were not built.
 The flows of each group's busiest moment are placed like standing flows and then discarded. With an eighth more, the replay refused
 some and ran up to four rounds (67 s of CPU against 28). Light links refused, where a Poisson count varies most, so the margin is `√(3n)`.
 
+## The cap on a relay's cell rate
+
+Nothing priced a relay's cells, so on 1,000 relays a gateway of a control center was planned at 297,000 a second. The cap of `--max-relay-cell-rate` now defaults
+to 200,000. Its penalty starts below the cap, so that relay gets 171,000, and all 106,750 flows are still admitted.
+
+## The storm on small hosts
+
+With a host for each relay, every hop costs 4.5 ms, and 106 to 138 of 1,000 trips have eight hops or more. A tenth may have 50 ms, so the others keep under 1 ms of slack.
+On the generated lines, 972 and 991 trips fitted (seeds 13 and 911) with a third of the alarms: a slot that holds the alarms takes too long to serialize. On
+gigabit lines all trips fit, and 83 to 93% of the alarms at 20,000 cells a second. Giving 50 ms to the generator's own long tenth failed on seed 13, where seven other trips have nine or ten hops.
+
+Rounds were compared by their number of flows, so 26,000 control flows outvoted the alarms: 10,217 were admitted on seed 61. Alarms now rank first, and rounds that
+lack capacity size no replacement routes except for trips. That admits 10,890.
+
 ## The ring
 
 Five lines of equal rate carry four GOOSE trips and six control flows, swept from 2 to 100 Mbit/s in steps of 3%. The first version
