@@ -45,3 +45,8 @@ At a load average of 90, two of 15 further runs had 3 and 31 unexplained cells. 
 a trace of the second showed no unexplained *late* cell: they were counted as early. Over half of the cells had waited for 1 ms or more, the fit
 to the medians had followed them, and the punctual ones lay over 1 ms before it. A segment with early cells is now refitted to the
 earliest cell of each block, which no stall moves. Under that fit every cell more than 1 ms behind needs its own stall, and a single early cell stays early.
+
+Six pairs of two-core runs then ran side by side at a load average of about 100, with a nice value of -15. Release 0.4.0 had 10 to 716 unexplained
+cells and exited 1 six times. With both changes there were none, and four runs exited 0. The other two skipped slots, and ended with a flow `down`.
+Eight more at the default nice value had no unexplained cell either, but four missed trips. One run on all 32 cores, whose probe was late a third of the
+time, still had 3. They were not traced.
