@@ -198,3 +198,6 @@ flows, four lines were advised 45 in all, where 0.3.0 advised 180. The search is
 One added flow first changed 108 of 836 links, because the room for online flows was placed anew and never fitted exactly as before.
 Replanning now leaves that room out, lets the replay judge it, and grows a slot only when half of its reserve is gone. On 100 relays,
 no change gives the same plan; 1 added flow changes 1 link and 8 circuits, and 100 change 75 links and 185 circuits.
+
+On scarce rings (`--shape rings --relays 40 --seed 6 --duration-s 5`), replanning with one faster line dropped a trip. Solutions were ranked by all kept flows
+together, and the one without the trip kept three more short-lived flows in its replay. Permanent flows now rank first. All 1,444 stay, and 2 of 369 short-lived ones are refused.

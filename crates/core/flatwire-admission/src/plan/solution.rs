@@ -21,8 +21,9 @@ use crate::topology::is_leased;
 /// How much a solution admits. Larger is better, and earlier fields matter more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Admissions {
-    /// The flows that the previous plan admitted too.
-    pub kept_count: usize,
+    /// The flows that the previous plan admitted too: those that stay open, and all. A short-lived
+    /// flow's outcome is that of one replay, so no number of them outweighs a permanent flow.
+    pub kept_counts: [usize; 2],
     pub trip_count: usize,
     /// The sites that have at least one alarm flow.
     pub alarm_site_count: usize,
@@ -137,8 +138,10 @@ impl Problem<'_> {
         };
         let alarm_sites =
             iter_specs(FlowClass::Alarm).map(|spec| find_served_site(self.network, spec));
+        let kept = admitted.clone().filter(|index| self.kept_indices.contains(index));
+        let permanent = kept.clone().filter(|&index| self.forecast[index].close_ns.is_none());
         Admissions {
-            kept_count: admitted.clone().filter(|index| self.kept_indices.contains(index)).count(),
+            kept_counts: [permanent.count(), kept.count()],
             trip_count: iter_specs(FlowClass::Trip).count(),
             alarm_site_count: BTreeSet::from_iter(alarm_sites).len(),
             alarm_count: iter_specs(FlowClass::Alarm).count(),

@@ -215,8 +215,8 @@ impl<'a> Problem<'a> {
         for growth in GROWTHS {
             let rules = map_rules(&|from| SlotRule::Grow { from, growth });
             let next = self.solve(flows.clone(), rules, attempt)?;
-            let keeps_all = (next.admissions.kept_count, next.admissions.trip_count)
-                >= (best.admissions.kept_count, best.admissions.trip_count);
+            let keeps_all = (next.admissions.kept_counts, next.admissions.trip_count)
+                >= (best.admissions.kept_counts, best.admissions.trip_count);
             best = best.select_better(next);
             if keeps_all {
                 break;
