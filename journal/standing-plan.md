@@ -119,6 +119,10 @@ Each row changes one thing in release 0.5.0, for `lab generate --relays 400 --se
 | Weight of cover inside sites 0.3 | −1.5%, and +4.5% within sites |
 | Nine sweeps, four of which choose routes; p from 4 | none |
 
+The smaller control share loosens the admission test, which a planner repeats when it replays its log. A restore under 0.4.0 that closed flows would have kept them on replay, and
+lost those that were reopened. An adoption therefore uses the old supply unless the version's circuits exceed it. One case stays open: a published version that passed the
+leader's check, but failed by under 5% when it was applied, is accepted on replay.
+
 Tuning has ended. Only virtual lines, which need a new queue in the relays and a new stored format, would gain a tenth.
 
 The steps of release 0.4.0, on files of 0.3.0:

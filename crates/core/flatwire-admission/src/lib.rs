@@ -19,6 +19,7 @@ mod search;
 mod topology;
 mod validation;
 pub mod version_1;
+pub mod version_2;
 
 pub use bound::{PathDelay, check_bound, compute_delay_limit_ns, compute_hop_uncertainty_ns};
 pub use circuits::{find_planned_repair, find_standing_legs};

@@ -69,7 +69,16 @@ pub(crate) struct LinkLedger {
 
 impl LinkLedger {
     pub(crate) fn new(schedule: Schedule, fixed_delay_ns: u64, pricing: Pricing) -> Self {
-        let slot_bytes = schedule.slot_guaranteed_bytes();
+        Self::with_slot_bytes(schedule, schedule.slot_guaranteed_bytes(), fixed_delay_ns, pricing)
+    }
+
+    /// Creates a link that supplies `slot_bytes` in each slot of `schedule`.
+    pub(crate) fn with_slot_bytes(
+        schedule: Schedule,
+        slot_bytes: u64,
+        fixed_delay_ns: u64,
+        pricing: Pricing,
+    ) -> Self {
         let supply_bytes = std::array::from_fn(|index| {
             // One slot less puts the tail on a line that stays below the staircase.
             let slot_count = (BUDGET_GRID_NS[index] / schedule.period_ns())

@@ -15,3 +15,4 @@ mod scarcity;
 mod setups;
 mod support;
 mod version_1;
+mod version_2;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use flatwire_admission::{Ledger, Purpose, check_bound, version_1};
+use flatwire_admission::{Ledger, Purpose, check_bound, version_1, version_2};
 use flatwire_config::SignedNetwork;
 use flatwire_control::operator::{
     build_partial_network, build_transitional_network, decompress_network,
@@ -121,8 +121,8 @@ impl LedgerState {
         let continuity = signed.check_continuity(self.get_network());
         continuity.map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
         let network = signed.get_network().clone();
-        let mut links =
-            Ledger::new(Arc::new(build_transitional_network(self.get_network(), &network)));
+        let transitional = Arc::new(build_transitional_network(self.get_network(), &network));
+        let mut links = version_2::create_adoption_ledger(transitional.clone(), &network);
         let circuits = self.list_circuit_changes(&self.get_network().circuits, &network);
         overbook_circuits(&mut links, &circuits)?;
         let is_listed =
@@ -150,6 +150,7 @@ impl LedgerState {
             record.phase != FlowPhase::Stopping && !is_exempt
         });
         let denied_flows = records.iter().map(|record| record.grant.flow).collect();
+        let links = links.with_network(transitional)?;
         self.switch_network(
             archive,
             StagedNetwork { network, links, denied_flows, circuits },
