@@ -58,4 +58,5 @@ messages until its next repair. Sweep seed 477 showed it, and release 0.4.0 excu
 | **A step before the first leader of an epoch starts** | Chosen, and the only one built. It uses ordinary `Reroute` commands, so the stored format is unchanged |
 
 The ledger has no field for "recovered". A relay now registers again in each epoch, and the first such entry is the mark. The routes pass the admission
-test again, since flows that were closed after the backup are open again and may hold their capacity.
+test again, since flows that were closed after the backup are open again and may hold their capacity. My first version tested one move at a time, beside the
+backup's retired routes. On real processes with full links, that sent 1 of 12 flows back through a paused relay. All moves are now tested at once.

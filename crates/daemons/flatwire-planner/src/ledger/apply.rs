@@ -68,7 +68,7 @@ impl LedgerState {
             Command::Abort { flow, .. } => self.abort_flow(*flow, &mut released),
             Command::Close { flow, close_id } => self.close_flow(*flow, *close_id, &mut released),
             Command::Reroute { flow, version, legs } => {
-                self.reroute_flow(*flow, *version, legs, &mut released)
+                self.reroute_flow(*flow, *version, legs, epoch, &mut released)
             }
             Command::Confirm { flow, revision, relays } => {
                 self.confirm_revision(*flow, *revision, relays, &mut released)
@@ -188,6 +188,7 @@ impl LedgerState {
         flow: FlowId,
         version: u32,
         legs: &[Leg],
+        epoch: u32,
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
         let is_current = |record: &&FlowRecord| {
@@ -199,7 +200,12 @@ impl LedgerState {
         let [old_routes, new_routes] =
             [&old.legs[..], legs].map(|legs| standing.list_extra_routes(legs));
         let added = subtract_multiset(new_routes.clone(), old_routes.clone());
-        self.book_committed_routes(&grant, added.clone())?;
+        if epoch > 0 && !self.has_registration_in_epoch(epoch) {
+            // The recovery has tested these routes without the retired ones, which carry nothing.
+            self.links.overbook_routes(&grant.spec, added.clone())?;
+        } else {
+            self.book_committed_routes(&grant, added.clone())?;
+        }
         if standing.has_routes() {
             // The leader has also booked the added routes that equal a revoked one.
             let proposed = standing.list_added_routes(&old, legs);

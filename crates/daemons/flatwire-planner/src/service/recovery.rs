@@ -60,30 +60,28 @@ pub(super) fn plan_reroutes(state: &LedgerState, mut grants: Vec<Arc<Grant>>) ->
     let latest: BTreeMap<FlowId, _> = grants.iter().map(|grant| (grant.flow, grant)).collect();
     let mut moves = Vec::from_iter(latest.into_values().filter_map(|grant| {
         let record = state.get_flow(grant.flow)?;
-        is_later_grant(state, record, grant).then_some((record, grant))
+        is_later_grant(state, record, grant).then_some((record, &**grant))
     }));
     moves.sort_by_key(|(_, grant)| grant.spec.class);
-    let (mut links, mut commands) = (state.get_links().clone(), Vec::new());
-    // One move can free the capacity for another.
-    loop {
-        let command_count = commands.len();
-        let fitting =
-            moves.extract_if(.., |(record, grant)| move_routes(&mut links, record, grant));
-        commands.extend(fitting.map(|(record, grant)| Command::Reroute {
-            flow: grant.flow,
-            version: record.grant.version,
-            legs: grant.legs.clone(),
-        }));
-        if commands.len() == command_count {
-            break;
-        }
+    let mut links = state.get_links().clone();
+    // The lost entries released these before they gave their capacity to any of `grants`.
+    for record in state.iter_flows() {
+        links.release_routes(&record.grant.spec, &record.retired_routes);
     }
+    let move_count = moves.len();
+    // A flow that returns to its old routes can displace another one.
+    while remove_misfits(links.clone(), &mut moves) {}
     tracing::info!(
-        kept_flow_count = commands.len(),
-        returned_flow_count = moves.len(),
+        kept_flow_count = moves.len(),
+        returned_flow_count = move_count - moves.len(),
         "flows keep the routes that the ledger has lost, or return to its routes for lack of capacity"
     );
-    commands
+    let commands = moves.into_iter().map(|(record, grant)| Command::Reroute {
+        flow: grant.flow,
+        version: record.grant.version,
+        legs: grant.legs.clone(),
+    });
+    commands.collect()
 }
 
 fn is_later_grant(state: &LedgerState, record: &FlowRecord, grant: &Grant) -> bool {
@@ -96,14 +94,70 @@ fn is_later_grant(state: &LedgerState, record: &FlowRecord, grant: &Grant) -> bo
         && check_bound(network, grant).is_ok()
 }
 
-/// Books the routes of `grant` in place of those of `record`. Returns whether they fit.
-fn move_routes(links: &mut Ledger, record: &FlowRecord, grant: &Grant) -> bool {
-    let old_routes = record.list_extra_routes();
-    links.release_routes(&grant.spec, old_routes.iter().copied());
-    let new_routes = record.standing.list_extra_routes(&grant.legs);
-    let is_booked = links.book_routes(&grant.spec, new_routes, Purpose::Restoration).is_ok();
-    if !is_booked {
-        links.overbook_routes(&grant.spec, old_routes).expect("the ledger has booked these routes");
+/// Makes all `moves` at once on `links`, since flows may have exchanged links. Removes those that
+/// do not fit, and returns whether there were any.
+fn remove_misfits(mut links: Ledger, moves: &mut Vec<(&FlowRecord, &Grant)>) -> bool {
+    for (record, grant) in moves.iter() {
+        links.release_routes(&grant.spec, record.list_extra_routes());
     }
-    is_booked
+    let move_count = moves.len();
+    moves.retain(|(record, grant)| {
+        let routes = record.standing.list_extra_routes(&grant.legs);
+        links.book_routes(&grant.spec, routes, Purpose::Restoration).is_ok()
+    });
+    moves.len() < move_count
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_admission::{Outages, find_placement};
+    use flatwire_model::{
+        FlowClass, FlowSpec, Link, NS_PER_MS, Network, Policy, Protection, Schedule, SiteId,
+    };
+
+    use super::*;
+    use crate::ledger::Batch;
+
+    /// Two relays with one link and one detour, each of which carries one flow of the specification.
+    fn create_triangle() -> (Network, FlowSpec) {
+        let mut network = Network::default();
+        network.policy = Policy::allow_all();
+        let [a, b, c] = ["a", "b", "c"].map(|name| network.add_relay(name, SiteId(0)).unwrap());
+        for relays in [[a, b], [a, c], [c, b]] {
+            let schedules = [Schedule { cell_bytes: 512, period_us: 2_000, cells_per_slot: 1 }; 2];
+            network
+                .add_link(Link { schedules, ..Link::new(relays, NS_PER_MS, 10_000_000) })
+                .unwrap();
+        }
+        let spec = FlowSpec {
+            source: network.add_endpoint("a", &[a]).unwrap(),
+            destinations: vec![network.add_endpoint("b", &[b]).unwrap()],
+            class: FlowClass::Trip,
+            deadline_ns: 400 * NS_PER_MS,
+            max_message_bytes: 256,
+            burst_messages: 1,
+            message_interval_ns: 2 * NS_PER_MS,
+            protection: Protection::None,
+        };
+        (network, spec)
+    }
+
+    #[test]
+    fn flows_that_exchanged_full_links_keep_their_routes_unless_one_must_return() {
+        let (network, spec) = create_triangle();
+        let mut state = LedgerState::new(Arc::new(network));
+        let [first, second] = [1, 2].map(|flow| {
+            let placement = find_placement(state.get_links(), &Outages::default(), &spec).unwrap();
+            let grant =
+                Arc::new(placement.into_grant(FlowId(flow), flow.to_string(), spec.clone()));
+            let commands = vec![Command::Book(grant.clone()), Command::Activate(grant.flow)];
+            state.apply_batch(Arc::new(Batch { commands, ..Batch::default() }), 0);
+            grant
+        });
+        let grants = [(&first, &second), (&second, &first)].map(|(grant, other)| {
+            Arc::new(Grant { version: 2, legs: other.legs.clone(), ..Grant::clone(grant) })
+        });
+        assert_eq!(plan_reroutes(&state, grants.to_vec()).len(), 2);
+        assert!(plan_reroutes(&state, grants[..1].to_vec()).is_empty());
+    }
 }
