@@ -221,8 +221,11 @@ impl Forwarder {
             return;
         }
         // The pause may have lasted until just before the next cell, which only that cell will show.
-        let periods_ns = self.iter_schedules().map(|[_, inbound]| inbound.period_ns());
-        let margin_ns = periods_ns.max().filter(|_| is_first_sign).unwrap_or(0);
+        let limits_ns = self.links.0.iter().flatten().filter_map(|link| {
+            Some(link.get_offset_fall_ns(now_ns)? + link.get_schedules()[1].period_ns())
+        });
+        let limit_ns = limits_ns.min().filter(|_| is_first_sign);
+        let margin_ns = limit_ns.unwrap_or(0).saturating_sub(length_ns);
         if is_first_sign {
             self.pause_window_end_ns = now_ns + PAUSE_BACKLOG_NS;
         }

@@ -49,8 +49,11 @@ pub(crate) async fn install_network(
             driver.apply_network(committed.get_network().clone());
         });
     }
-    if adoption != Adoption::Ignore {
+    // Until a restart, the core runs a version that was never committed.
+    if matches!(adoption, Adoption::Confirm | Adoption::Apply) {
         driver.update(|driver| driver.core.confirm_network());
+    }
+    if adoption != Adoption::Ignore {
         state.set_committed(committed);
     }
     Ok(adoption)
