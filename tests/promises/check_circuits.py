@@ -30,12 +30,22 @@ def check_listed_circuits(events: list[Event]) -> Iterator[str]:
 
 
 def check_revoked_circuits(events: list[Event]) -> Iterator[str]:
-    """No relay disk, however old, makes a revoked circuit deliver again."""
+    """A revoked circuit delivers again only while no relay of its routes has the later version.
+
+    An `outdated` event spans that time.
+    """
+    outages = select_events(events, "outdated")
     versions, offers = (
         select_events(events, "circuits"),
         index_messages(events, "offer"),
     )
     for delivery in select_events(events, "delivery"):
         offer = offers.get(delivery["message"])
-        if offer and is_revoked(versions, offer, "time"):
+        if (
+            offer
+            and is_revoked(versions, offer, "time")
+            and not any(
+                outage["start"] < offer["time"] < outage["time"] for outage in outages
+            )
+        ):
             yield f"{offer} was delivered after the revocation of its circuit"

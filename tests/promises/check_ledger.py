@@ -6,8 +6,9 @@ from collections.abc import Iterator
 from itertools import combinations, pairwise, product
 
 from check_circuits import is_revoked
+from check_messages import TOLERANCE_S
 from grid import HOMES, SHARED_RISK_LINKS
-from record import Event, get_schedule_factor, select_events
+from record import Event, get_schedule_factor, list_route_relays, select_events
 
 # The default operation timeout of the clients.
 ANSWER_TIMEOUT_S = 15
@@ -211,6 +212,33 @@ def check_admission_delay(events: list[Event]) -> Iterator[str]:
             )
             if name.split("/")[0] in fault["unaffected"] and delay_s > ANSWER_TIMEOUT_S:
                 yield f"{fault['name']}: {name} had no answer for {delay_s:.1f} s"
+
+
+def check_failover_delay(events: list[Event]) -> Iterator[str]:
+    """During a fault with `max_answer_gap_s`, the planners commit a request at least that often."""
+    times = [event["time"] for event in events if event["kind"] in ["grant", "close"]]
+    for fault in select_events(events, "fault"):
+        if limit_s := fault["max_answer_gap_s"]:
+            start, end = fault["applied"], fault["time"]
+            instants = [
+                start,
+                *sorted(time for time in times if start < time < end),
+                end,
+            ]
+            gap_s = max(later - earlier for earlier, later in pairwise(instants))
+            if gap_s > limit_s + TOLERANCE_S:
+                yield f"{fault['name']}: no grant or close for {gap_s:.2f} s"
+
+
+def check_restored_routes(events: list[Event]) -> Iterator[str]:
+    """A restore returns no flow to a failed relay, from which a repair had moved it."""
+    for restore, ledger in product(
+        select_events(events, "restore"), select_events(events, "ledger")
+    ):
+        if restore["start"] < ledger["start"] and ledger["time"] < restore["time"]:
+            for flow in ledger["flows"]:
+                if restore["failed_relay"] in list_route_relays(flow):
+                    yield f"the list at {ledger['time']:.3f} has {format_flow_name(flow)} on {restore['failed_relay']}"
 
 
 def check_reservation_leak(events: list[Event]) -> Iterator[str]:

@@ -128,6 +128,12 @@ def check_result_delay(events: list[Event]) -> Iterator[str]:
             yield f"{offer} had no result for {delay_s:.3f} s"
 
 
+def is_owed_flow(name: str) -> bool:
+    """Return whether flow `name` is protected, and stays open until its messages have results."""
+    protection = LONG_LIVED_FLOWS.get(name, {}).get("protection")
+    return protection in ["full", "relay"] or name.startswith("one-shot-")
+
+
 def check_owed_delivery(events: list[Event]) -> Iterator[str]:
     """From a fault to its recovery, protected flows with a surviving route lose no message.
 
@@ -146,8 +152,7 @@ def check_owed_delivery(events: list[Event]) -> Iterator[str]:
                 fault["start"] <= offer["time"] <= end
                 and {source, destination} <= set(fault["unaffected"])
                 and name.startswith(fault["owed_prefix"])
-                and LONG_LIVED_FLOWS.get(name, {}).get("protection")
-                in ["full", "relay"]
+                and is_owed_flow(name)
                 and offer["bound_s"] > TOLERANCE_S
                 and "peak_messages_per_second" not in outcome
             ):

@@ -116,8 +116,8 @@ def plan_circuit_changes(cluster: Cluster) -> Plan:
     yield from remove_circuits(cluster)
 
 
-def plan_relay_disk_faults(cluster: Cluster) -> Plan:
-    """Start cold on disks that lack a circuit and list a revoked one, and on empty disks."""
+def save_outdated_disks(cluster: Cluster) -> Plan:
+    """Save relay disks that lack the first of KEPT_CIRCUITS, and list the circuit that is then revoked."""
     publish_circuits(cluster, list(CIRCUITS)[1:])
     apply_fault(cluster, "save", cluster.relays)()
     yield None
@@ -127,6 +127,42 @@ def plan_relay_disk_faults(cluster: Cluster) -> Plan:
     publish_version(cluster, Version(circuits=KEPT_CIRCUITS))
     yield Fault("revoke a circuit")
     yield None
+
+
+def plan_outdated_routes(cluster: Cluster) -> Plan:
+    """Revive a revoked circuit on every relay of its routes, until the control centers resume."""
+    yield from save_outdated_disks(cluster)
+    relays = EDGE_RELAYS + TRANSIT_RELAYS
+    centers = [relay for relay in cluster.relays if relay not in relays]
+    for wiped_relays, has_planners in [
+        ([], False),
+        (TRANSIT_RELAYS, False),
+        ([], True),
+    ]:
+        start = time.monotonic()
+        resume_centers = apply_fault(cluster, "pause", centers)
+        start_planners = apply_fault(
+            cluster, "kill", [] if has_planners else cluster.planners
+        )
+        start_nodes = apply_fault(cluster, "kill", [*relays, CIRCUIT_SENDER])
+        for relay in relays:
+            (cluster.wipe_disk if relay in wiped_relays else cluster.revert_disk)(relay)
+        start_nodes()
+        yield Fault(f"old disks, and empty ones on {wiped_relays}", [], False, 5)
+        resume_centers()
+        # Only the later version has the first circuit, so its routes show that the homes run it.
+        wait_for_circuits(cluster, KEPT_CIRCUITS, ["protected"])
+        cluster.record.append_event("outdated", start=start)
+        yield Fault("start-up", duration_s=0.5)
+        yield Fault("current version", DUAL_HOMED, owed_prefix=KEPT_CIRCUITS[0])
+        start_planners()
+        yield None
+    yield from remove_circuits(cluster)
+
+
+def plan_relay_disk_faults(cluster: Cluster) -> Plan:
+    """Start cold on disks that lack a circuit and list a revoked one, and on empty disks."""
+    yield from save_outdated_disks(cluster)
     disk_faults: list[tuple[Callable[[str], None], list[str]]] = [
         (cluster.revert_disk, ["a1", "a2"]),
         (cluster.revert_disk, ["a1", "a2", *TRANSIT_RELAYS]),

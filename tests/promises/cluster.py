@@ -96,6 +96,8 @@ class Cluster:
         self.nodes = self.summary["relays"] | planners
         # The executable of each node's next start.
         self.binaries = dict.fromkeys(self.nodes, initial_binary)
+        # Additional environment variables of each node's next start.
+        self.environments: dict[str, dict[str, str]] = {}
         self.pids = {name: node["pid"] for name, node in self.nodes.items()}
         self.pidfds = {name: os.pidfd_open(pid) for name, pid in self.pids.items()}
         self.namespaces = {
@@ -142,7 +144,12 @@ class Cluster:
             ]
         self.record_action("start", node)
         with (self.directory / "logs" / f"started-{node}.log").open("a") as log:
-            process = subprocess.Popen([*SUPERVISOR, *command], stdout=log, stderr=log)
+            process = subprocess.Popen(
+                [*SUPERVISOR, *command],
+                stdout=log,
+                stderr=log,
+                env=os.environ | self.environments.get(node, {}),
+            )
         self.pids[node] = process.pid
         self.pidfds[node] = os.pidfd_open(process.pid)
 

@@ -18,11 +18,14 @@ from grid import (
     BURST_INTERVAL_S,
     CIRCUITS,
     EXTRA_SENDERS,
+    PERMANENT_FLOWS,
+    STEADY_SENDERS,
     create_spec,
 )
 
 SETUP_THREAD_COUNT = 32
 OPEN_FLOWS_PER_THREAD = 3
+ONE_SHOT_THREAD_COUNT = 4
 
 
 def send_bursts(endpoint: Endpoint, name: str, spec: dict[str, Any]) -> None:
@@ -56,6 +59,21 @@ def run_setups(endpoint: Endpoint, thread_index: int) -> None:
             names.append(name)
         if names and (len(names) > OPEN_FLOWS_PER_THREAD or names[-1] != name):
             endpoint.close_flow(names.popleft())
+
+
+def run_one_shot_flows(endpoint: Endpoint, thread_index: int) -> None:
+    """Open protected flows, send one message as soon as each is granted, and close it."""
+    rng = random.Random(f"{endpoint.seed}/{endpoint.session}/{thread_index}")
+    flow_class = ["control", "trip"][thread_index % 2]
+    spec = create_spec(["dual-receiver"], flow_class, 900, 16, "full", 1)
+    for index in itertools.count():
+        if endpoint.stop.wait(0.01):
+            return
+        name = f"one-shot-{thread_index}-{index}"
+        if flow := endpoint.open_flow(name, spec | {"burst_messages": 1}):
+            with ThreadPoolExecutor(1) as result_executor:
+                endpoint.send_message(flow, spec, rng, result_executor)
+            endpoint.close_flow(name)
 
 
 def fill_links(endpoint: Endpoint) -> None:
@@ -109,6 +127,14 @@ if __name__ == "__main__":
             partial(run_circuit, sender, *item) for item in CIRCUITS.items()
         ],
         "filling-sender": [partial(fill_links, sender)],
+        "one-shot-sender": [
+            partial(run_one_shot_flows, sender, index)
+            for index in range(ONE_SHOT_THREAD_COUNT)
+        ],
     }
+    for name in STEADY_SENDERS:
+        tasks[name] = [
+            partial(sender.run_permanent_flow, flow, True) for flow in PERMANENT_FLOWS
+        ]
     with sender.client:
         run_threads([threading.Thread(target=task) for task in tasks[sys.argv[2]]])

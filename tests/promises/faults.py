@@ -29,6 +29,8 @@ class Fault:
     expected_tolerances: dict[str, list[str]] = field(default_factory=dict)
     # Only flows whose name starts with this are owed their deliveries.
     owed_prefix: str = ""
+    # The longest time in which no request may get an answer, if that is limited.
+    max_answer_gap_s: float | None = None
 
 
 Plan = Iterator[Fault | None]

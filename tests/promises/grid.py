@@ -8,6 +8,8 @@ TRANSIT_RELAYS = ["t1", "t2", "t3"]
 EDGE_RELAYS = ["a1", "a2", "b1", "b2"]
 SENDERS = {"dual-sender": "a1;a2", "single-sender": "a1"}
 RECEIVERS = {"dual-receiver": "b1;b2", "single-receiver": "b1", "local-receiver": "a1"}
+# These send on the permanent flows, and neither open nor close a flow.
+STEADY_SENDERS = {f"steady-{name}": name for name in SENDERS}
 # The processes of extra_load.py, each with the endpoint as which it attaches.
 EXTRA_SENDERS = {
     "burst-sender": "single-sender",
@@ -15,6 +17,8 @@ EXTRA_SENDERS = {
     "setup-sender": "dual-sender",
     "filling-sender": "dual-sender",
     "circuit-sender": "dual-sender",
+    "one-shot-sender": "dual-sender",
+    **STEADY_SENDERS,
 }
 SHARED_RISK_LINKS = [{"a1", "t1"}, {"a2", "t2"}]
 HOMES = {name: homes.split(";") for name, homes in (SENDERS | RECEIVERS).items()}

@@ -4,12 +4,14 @@ from collections.abc import Callable
 from functools import partial
 
 import circuit_faults
+import clock_faults
 import faults
 import ledger_faults
 import network_updates
 import planner_faults
 import receiver_faults
 import relay_faults
+import route_faults
 import state_faults
 import upgrades
 from cluster import Cluster
@@ -65,5 +67,10 @@ PLANS: PlanTable = {
     "circuits": (circuit_faults.plan_cold_starts, 3),
     "circuit-changes": (circuit_faults.plan_circuit_changes, 3),
     "circuit-disks": (circuit_faults.plan_relay_disk_faults, 3),
+    "outdated-routes": (circuit_faults.plan_outdated_routes, 3),
+    "first-messages": (route_faults.plan_first_messages, 3),
+    "double-failures": (route_faults.plan_double_failures, 3),
+    "repaired-restore": (route_faults.plan_restores_after_repairs, 3),
+    "clock-pauses": (clock_faults.plan_clock_pauses, 3),
     **UPGRADE_PLANS,
 }

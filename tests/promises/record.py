@@ -67,6 +67,13 @@ def list_confirmed_flows(events: list[Event], start: float) -> set[str]:
     }
 
 
+def list_route_relays(flow: Event) -> set[str]:
+    """Return the relays on the routes of `flow`, which is an element of a flow list."""
+    return {
+        relay for route in flow["routes"] for path in route["paths"] for relay in path
+    }
+
+
 def get_schedule_factor(enlargements: list[Event], start: float, end: float) -> int:
     """Return the most cells per slot that a version allowed between `start` and `end`."""
     return max(

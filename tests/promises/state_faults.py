@@ -11,18 +11,22 @@ from record import Event, select_events
 from versions import Version, publish_version
 
 
-def list_permanent_flows(cluster: Cluster) -> dict[str, Event]:
+def list_named_flows(cluster: Cluster, names: list[str]) -> dict[str, Event]:
     flows: dict[str, Event] = {}
 
     def list_missing_answers() -> list[str]:
         answer = cluster.query_relay("a2", "flow", "list")
         for flow in answer if isinstance(answer, list) else []:
-            if flow["name"] in PERMANENT_FLOWS:
+            if flow["name"] in names:
                 flows[f"{flow['spec']['source']}/{flow['name']}"] = flow
         return [] if flows else ["a flow list"]
 
     wait_until_empty(list_missing_answers)
     return flows
+
+
+def list_permanent_flows(cluster: Cluster) -> dict[str, Event]:
+    return list_named_flows(cluster, list(PERMANENT_FLOWS))
 
 
 def plan_frozen_routes(cluster: Cluster) -> Plan:

@@ -7,6 +7,7 @@ from itertools import product
 from cluster import BINARY, Cluster, run_command, wait_until_empty
 from faults import (
     ALL_ENDPOINTS,
+    DUAL_HOMED,
     Fault,
     Plan,
     apply_fault,
@@ -122,6 +123,10 @@ def plan_upgrade_after_storm(cluster: Cluster) -> Plan:
     """Upgrade ledgers that have a snapshot and a cut log, and copy one to an empty disk."""
     yield from start_setup_storm(cluster)
     yield from upgrade_grid(cluster, {})
+    # The old client repeats its closes at the other home, without an identifier if it is of 0.3.0.
+    for relay in ["a1", "a2"] * 2:
+        fault = Fault("home of an old client", DUAL_HOMED, duration_s=0.7)
+        yield from inject_fault(cluster, "pause", [relay], fault)
     cluster.kill_node("setup-sender", signal.SIGTERM)
     fault = Fault("follower", ALL_ENDPOINTS)
     yield from inject_fault(cluster, "wipe", sort_planners(cluster)[-1:], fault)
