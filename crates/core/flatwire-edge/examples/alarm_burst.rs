@@ -44,6 +44,8 @@ impl Side {
         }
         edge.handle_control(0, EdgeInput::Registered { incarnation: 1 });
         edge.handle_control(0, EdgeInput::Key(key));
+        // The flows requested the key when they were installed.
+        while edge.poll_output().is_some() {}
         let mut core = EndpointCore::new(NS_PER_S, config, [0; 32]);
         core.handle_connected(NS_PER_S, 0);
         Self { core, edge, network_outputs: Vec::new() }

@@ -11,8 +11,6 @@ use crate::schedule::Schedule;
 pub const MAX_HOP_COUNT: usize = 16;
 /// Most hops of a control path.
 pub const MAX_CONTROL_HOP_COUNT: usize = 32;
-/// Most hops of a spare copy.
-pub const MAX_COPY_HOP_COUNT: u8 = 31;
 /// Largest record body.
 pub const MAX_RECORD_BODY_BYTES: usize = 304;
 /// Size of a guaranteed record's header, without its path.
@@ -64,7 +62,7 @@ pub struct HopEntry {
     pub budget: BudgetIndex,
 }
 
-/// Where a spare copy goes. It has no path: each relay chooses a link toward `egress`.
+/// Where a spare copy goes. The forwarders choose its path to `egress`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CopyHeader {
     /// The relay that can open the copy.
@@ -81,7 +79,7 @@ pub enum CopyPriority {
     FirstTrip,
     /// The copy that accompanies its second route.
     SecondTrip,
-    /// The copy of a message of another class, or one whose egress has probably failed.
+    /// The copy of a message of another class.
     Other,
 }
 

@@ -13,7 +13,7 @@ use crate::event_queue::EventQueue;
 use crate::link::{Link, LinkConfig, RoutedRecord};
 use crate::queue::{HopTimes, RecordClass};
 use crate::session::PlaintextBuffer;
-use crate::wire::record::{Record, Timing};
+use crate::wire::record::{CopyRoute, Record, Timing};
 use crate::{ForwarderCommand, ForwarderEvent, LinkStatistics, RouteSource, Slot};
 
 const MIN_RESIDENT_RECORDS: usize = 256;
@@ -175,12 +175,12 @@ impl Forwarder {
         };
         let (mut dropped_count, mut unroutable_count) = (0, 0);
         let route_record = |record: RoutedRecord, events: &mut EventQueue| {
-            if let RoutedRecord::Copy { copy, detour } = record {
+            if let RoutedRecord::Copy(copy) = record {
                 // A copy that looks too old is not recorded, so that it suppresses no other.
                 if copy.origin_ns == 0 || copy.expiry_ns <= arrival_ns {
                     return;
                 } else if copy.header.egress != self.relay {
-                    return self.copies.forward_copy(&mut self.links, arrival_ns, &copy, detour);
+                    return self.copies.forward_copy(&mut self.links, arrival_ns, &copy);
                 } else if !events.has_space_for_copy() || !self.copies.accept_copy(&copy) {
                     return;
                 }
@@ -330,9 +330,10 @@ impl Forwarder {
                     header,
                     origin_ns,
                     expiry_ns: origin_ns + max_age_ns,
-                    body: &body[..],
+                    route: CopyRoute::default(),
+                    body,
                 };
-                self.copies.route_copy(&mut self.links, now_ns, &copy);
+                self.copies.send_copy(&mut self.links, now_ns, &copy);
             }
             OutboundRecord::Control { ref path, priority, ref body } => {
                 let path: &ArrayVec<u8, MAX_CONTROL_HOP_COUNT> =
@@ -368,7 +369,7 @@ fn convert_to_inbound(record: RoutedRecord, now_ns: u64, port: PortIndex) -> Opt
     let copy_body = |body| RecordBody::try_from(body).expect("the decoder limits the body length");
     match record {
         RoutedRecord::Guaranteed { origin_ns, path: [], body, .. }
-        | RoutedRecord::Copy { copy: SpareCopy { origin_ns, body, .. }, .. } => {
+        | RoutedRecord::Copy(SpareCopy { origin_ns, body, .. }) => {
             // Each relay measured its part of the age on a clock that may be slower than this one.
             let drift_ns = scale_by_ppm(now_ns.saturating_sub(origin_ns), 2 * CLOCK_DRIFT_PPM);
             let origin_ns = origin_ns.saturating_sub(drift_ns as u64);

@@ -2,8 +2,6 @@
 
 use flatwire_model::envelope::compute_fragment_key;
 
-use crate::wire::record::Detour;
-
 const HASH_FACTOR: u64 = 0x9E37_79B9_7F4A_7C15;
 /// Entries of each table.
 const TABLE_SIZE: usize = 2_048;
@@ -20,9 +18,8 @@ impl Default for DuplicateTable {
 }
 
 impl DuplicateTable {
-    /// Records the copy with this `body`, and returns whether it is new. Each detour counts separately,
-    /// since it may have to return through the relays that the copy has passed.
-    pub(super) fn insert_copy(&mut self, body: &[u8], detour: Option<Detour>) -> bool {
+    /// Records the copy with this `body` and remaining `path`, and returns whether it is new.
+    pub(super) fn insert_copy(&mut self, body: &[u8], path: &[u8]) -> bool {
         let read_word =
             |offset: usize| Some(u64::from_be_bytes(*body.get(offset..)?.first_chunk()?));
         let (Some(fields), Some(nonce), Some(tag)) =
@@ -30,12 +27,13 @@ impl DuplicateTable {
         else {
             return false;
         };
-        let start_distance = detour.map_or(0, |detour| u64::from(detour.start_distance));
+        let path_hash = path.iter().fold(0, |hash: u64, &port| {
+            (hash + u64::from(port) + 1).wrapping_mul(HASH_FACTOR) >> 1
+        });
         // The index does not depend on the secret key, so a simulation repeats its collisions.
-        let hash =
-            (fields ^ nonce.rotate_left(32) ^ start_distance << 20).wrapping_mul(HASH_FACTOR);
-        let (index, key) = (hash >> (u64::BITS - TABLE_SIZE.ilog2()), tag ^ start_distance);
-        std::mem::replace(&mut self.0[index as usize], key) != key
+        let hash = (fields ^ nonce.rotate_left(32) ^ path_hash).wrapping_mul(HASH_FACTOR);
+        let index = hash >> (u64::BITS - TABLE_SIZE.ilog2());
+        std::mem::replace(&mut self.0[index as usize], tag ^ path_hash) != tag ^ path_hash
     }
 }
 

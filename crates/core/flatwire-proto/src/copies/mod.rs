@@ -1,78 +1,86 @@
 //! The routing of spare copies.
 //!
-//! A copy takes one shortest path to its egress. Where that meets a blocked link, it starts a detour: a
-//! flood within a hop limit, which ends at each relay that is nearer to the egress. A relay remembers what
-//! it has just forwarded, and routes that again when the link turns out to be blocked.
+//! A copy carries its path, and the blocked links that it has met. A relay whose next link is blocked adds
+//! that link, and gives the copy a path that avoids them all. It also remembers what it has just forwarded,
+//! and does the same when the link turns out to be blocked.
 
-mod distances;
 mod duplicates;
+mod paths;
 
 use std::collections::VecDeque;
 
-use distances::{DistanceTable, NextHop};
+use arrayvec::ArrayVec;
 use duplicates::{DuplicateTable, FragmentTable};
-use flatwire_model::{
-    CopyHeader, CopyPriority, MAX_COPY_HOP_COUNT, Network, PortIndex, RecordBody, RelayId,
-};
+use flatwire_model::{CopyHeader, CopyPriority, Network, PortIndex, RecordBody, RelayId};
+use paths::{AvoidedLinks, PathFinder};
 
 use crate::forwarder::LinkTable;
 use crate::link::Link;
 use crate::prefault::reserve_deque;
 use crate::queue::{CopyClass, RecordClass};
-use crate::wire::record::{Detour, Record, Timing};
+use crate::wire::record::{AvoidedLink, CopyRoute, MAX_AVOIDED_COUNT, Record, Timing};
 
-/// By how many hops a detour may exceed a blocked shortest path. `journal/spare-copies.md` compares other values.
-const MAX_EXTRA_HOP_COUNT: u8 = 4;
-/// Most copies that are remembered after forwarding, and most that wait for a new route.
+/// Most copies that are remembered after forwarding, and most that wait for a new path.
 const STORED_COPY_LIMIT: usize = 512;
-/// Most copies that get a new route at one slot time.
+/// Most copies that get a new path at one slot time.
 const MAX_REROUTED_COUNT: usize = 64;
+/// Most path searches at one slot time.
+const MAX_SEARCH_COUNT: usize = 2;
 
 /// A spare copy, with its times on the local clock.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct SpareCopy<Body> {
+pub(crate) struct SpareCopy<'a> {
     pub header: CopyHeader,
     pub origin_ns: u64,
     pub expiry_ns: u64,
-    pub body: Body,
+    /// Its path starts with the next hop.
+    pub route: CopyRoute<'a>,
+    pub body: &'a [u8],
 }
 
-type StoredCopy = SpareCopy<RecordBody>;
-
-impl<Body: AsRef<[u8]>> SpareCopy<Body> {
-    fn to_stored(&self) -> StoredCopy {
-        let Self { header, origin_ns, expiry_ns, ref body } = *self;
-        let body = RecordBody::try_from(body.as_ref()).expect("the body is within its limit");
-        SpareCopy { header, origin_ns, expiry_ns, body }
-    }
-
-    fn push_to_link(&self, link: &mut Link, detour: Option<Detour>, extra_hop_count: u8) {
-        let Self { header, origin_ns, expiry_ns, ref body } = *self;
-        let record =
-            Record::Copy { timing: Timing::default(), header, detour, body: body.as_ref() };
-        let class = CopyClass { origin_ns, expiry_ns, priority: header.priority, extra_hop_count };
+impl SpareCopy<'_> {
+    /// Queues the copy on `link`, the first of its path.
+    fn push_to_link(&self, link: &mut Link) {
+        let Self { header, origin_ns, expiry_ns, route, body } = *self;
+        let route = CopyRoute { path: &route.path[1..], ..route };
+        let record = Record::Copy { timing: Timing::default(), header, route, body };
+        let class = CopyClass { origin_ns, expiry_ns, priority: header.priority };
         link.queue.push_record(&record, RecordClass::Copy(class));
     }
 }
 
-#[derive(Debug)]
-struct ForwardedCopy {
+/// A copy that may need another path than the one through `port`.
+#[derive(Clone, Debug)]
+struct StoredCopy {
+    header: CopyHeader,
+    origin_ns: u64,
+    expiry_ns: u64,
+    avoided: AvoidedLinks,
+    body: RecordBody,
     port: PortIndex,
     /// From this time on, an unblocked link implies that the neighbor has passed the copy on.
     release_ns: u64,
-    copy: StoredCopy,
+}
+
+impl StoredCopy {
+    fn new(copy: &SpareCopy, port: PortIndex, release_ns: u64) -> Self {
+        let SpareCopy { header, origin_ns, expiry_ns, route, body } = *copy;
+        let avoided = route.avoided.iter().copied().map(AvoidedLink::decode).collect();
+        let body = RecordBody::try_from(body).expect("the body is within its limit");
+        Self { header, origin_ns, expiry_ns, avoided, body, port, release_ns }
+    }
 }
 
 #[derive(Debug)]
 pub(crate) struct CopyRouter {
     relay: RelayId,
-    distances: DistanceTable,
+    paths: PathFinder,
     duplicates: DuplicateTable,
     booked_fragments: FragmentTable,
     /// When the links were last checked for a blockage.
     checked_ns: u64,
-    /// The copies that left on a shortest path, oldest first.
-    forwarded: VecDeque<ForwardedCopy>,
+    /// The copies that were queued on an unblocked link, oldest first.
+    forwarded: VecDeque<StoredCopy>,
     /// The copies that met a blocked link.
     blocked: VecDeque<StoredCopy>,
 }
@@ -81,7 +89,7 @@ impl CopyRouter {
     pub(crate) fn new(relay: RelayId) -> Self {
         Self {
             relay,
-            distances: DistanceTable::default(),
+            paths: PathFinder::default(),
             duplicates: DuplicateTable::default(),
             booked_fragments: FragmentTable::default(),
             checked_ns: 0,
@@ -91,17 +99,23 @@ impl CopyRouter {
     }
 
     pub(crate) fn set_network(&mut self, network: &Network) {
-        self.distances = DistanceTable::new(network, self.relay);
+        self.paths = PathFinder::new(network, self.relay);
     }
 
     pub(crate) fn reserve_memory(&mut self) {
         let header = CopyHeader { egress: self.relay, priority: CopyPriority::Other };
-        let create_copy =
-            || SpareCopy { header, origin_ns: 0, expiry_ns: 0, body: RecordBody::new() };
-        let create_entry =
-            || ForwardedCopy { port: PortIndex(0), release_ns: 0, copy: create_copy() };
-        reserve_deque(&mut self.forwarded, STORED_COPY_LIMIT, STORED_COPY_LIMIT, create_entry);
-        reserve_deque(&mut self.blocked, STORED_COPY_LIMIT, STORED_COPY_LIMIT, create_copy);
+        let copy = SpareCopy {
+            header,
+            origin_ns: 0,
+            expiry_ns: 0,
+            route: CopyRoute::default(),
+            body: &[],
+        };
+        for queue in [&mut self.forwarded, &mut self.blocked] {
+            reserve_deque(queue, STORED_COPY_LIMIT, STORED_COPY_LIMIT, || {
+                StoredCopy::new(&copy, PortIndex(0), 0)
+            });
+        }
     }
 
     /// Notes that a guaranteed record with this `body` has ended at this relay, at the age of `age_ns`.
@@ -110,45 +124,44 @@ impl CopyRouter {
     }
 
     /// Returns whether a copy whose egress is this relay is new, and no booked record has made it useless.
-    pub(crate) fn accept_copy(&mut self, copy: &SpareCopy<&[u8]>) -> bool {
+    pub(crate) fn accept_copy(&mut self, copy: &SpareCopy) -> bool {
         let booked_age_ns = self.booked_fragments.get_age_ns(copy.body);
         booked_age_ns.is_none_or(|age_ns| age_ns >= copy.expiry_ns - copy.origin_ns)
-            && self.duplicates.insert_copy(copy.body, None)
+            && self.duplicates.insert_copy(copy.body, &[])
     }
 
-    /// Forwards a copy whose egress is another relay, unless it is a duplicate.
-    pub(crate) fn forward_copy(
-        &mut self,
-        links: &mut LinkTable,
-        now_ns: u64,
-        copy: &SpareCopy<&[u8]>,
-        detour: Option<Detour>,
-    ) {
-        let Some(&nearest) = self.distances.get_next_hops(copy.header.egress).first() else {
-            return;
+    /// Gives a path to a copy that originates here, and forwards it.
+    pub(crate) fn send_copy(&mut self, links: &mut LinkTable, now_ns: u64, copy: &SpareCopy) {
+        if let Some(path) = self.paths.find_path(copy.header.egress, &AvoidedLinks::new()) {
+            let route = CopyRoute { avoided: &[], path: &path };
+            self.queue_copy(links, now_ns, &SpareCopy { route, ..*copy });
+        }
+    }
+
+    /// Forwards a copy, unless a duplicate has already left on the same path.
+    pub(crate) fn forward_copy(&mut self, links: &mut LinkTable, now_ns: u64, copy: &SpareCopy) {
+        if self.duplicates.insert_copy(copy.body, copy.route.path) {
+            self.queue_copy(links, now_ns, copy);
+        }
+    }
+
+    /// Queues a copy on the first link of its path, and keeps it for a new path. A blocked link gets it
+    /// too, since most stalls end before a detour does.
+    fn queue_copy(&mut self, links: &mut LinkTable, now_ns: u64, copy: &SpareCopy) {
+        let Some(port) = copy.route.path.first().copied().map(PortIndex) else { return };
+        let link = links.get_link_mut(port).map(|link| {
+            copy.push_to_link(link);
+            link
+        });
+        let Some(link) = link.filter(|link| !link.is_blocked) else {
+            // The new path may start on the arrival link, which is not in `links` now.
+            return push_blocked(&mut self.blocked, StoredCopy::new(copy, port, 0));
         };
-        let detour = detour.filter(|detour| nearest.hop_count >= detour.start_distance);
-        if !self.duplicates.insert_copy(copy.body, detour) {
-            return;
+        if self.forwarded.len() == STORED_COPY_LIMIT {
+            self.forwarded.pop_front();
         }
-        if let Some(detour) = detour {
-            self.continue_detour(links, *copy, nearest, detour);
-        } else {
-            self.route_copy(links, now_ns, copy);
-        }
-    }
-
-    /// Sends a copy that is on no detour toward its egress.
-    pub(crate) fn route_copy(
-        &mut self,
-        links: &mut LinkTable,
-        now_ns: u64,
-        copy: &SpareCopy<&[u8]>,
-    ) {
-        if !self.take_shortest_path(links, now_ns, copy) {
-            // A detour may start on the arrival link, which is not in `links` now.
-            push_blocked(&mut self.blocked, copy.to_stored());
-        }
+        let release_ns = now_ns + link.compute_copy_retention_ns();
+        self.forwarded.push_back(StoredCopy::new(copy, port, release_ns));
     }
 
     /// Finds the links that are blocked at `now_ns`, and routes some of the copies that met one.
@@ -160,107 +173,58 @@ impl CopyRouter {
         self.checked_ns = now_ns;
         for (port, link) in links.iter_links_mut() {
             if link.detect_blockage(now_ns) {
-                let lost = self.forwarded.iter_mut().filter(|entry| entry.port == port);
-                for entry in lost {
-                    if std::mem::take(&mut entry.release_ns) > now_ns {
-                        push_blocked(&mut self.blocked, entry.copy.clone());
+                for copy in self.forwarded.iter_mut().filter(|copy| copy.port == port) {
+                    if std::mem::take(&mut copy.release_ns) > now_ns {
+                        push_blocked(&mut self.blocked, copy.clone());
                     }
                 }
             }
         }
-        while self.forwarded.pop_front_if(|entry| entry.release_ns <= now_ns).is_some() {}
+        while self.forwarded.pop_front_if(|copy| copy.release_ns <= now_ns).is_some() {}
+        let mut search_count = 0;
         for _ in 0..MAX_REROUTED_COUNT {
             let Some(copy) = self.blocked.pop_front() else { return };
-            if copy.expiry_ns > now_ns
-                && !self.take_shortest_path(links, now_ns, &copy)
-                && let Some(nearest) = self.distances.get_next_hops(copy.header.egress).first()
-            {
-                let start_distance = nearest.hop_count;
-                let detour =
-                    Detour { start_distance, hop_limit: compute_hop_limit(start_distance) };
-                self.duplicates.insert_copy(&copy.body, Some(detour));
-                self.flood_copy(links, &copy, detour);
+            let avoided = self.extend_avoided_links(&copy).filter(|_| copy.expiry_ns > now_ns);
+            let Some(avoided) = avoided else { continue };
+            search_count += usize::from(!self.paths.is_cached(&avoided));
+            if search_count > MAX_SEARCH_COUNT {
+                return self.blocked.push_front(copy);
             }
+            let StoredCopy { header, origin_ns, expiry_ns, ref body, .. } = copy;
+            let Some(path) = self.paths.find_path(header.egress, &avoided) else { continue };
+            let avoided: ArrayVec<_, MAX_AVOIDED_COUNT> =
+                avoided.iter().map(|link| link.encode()).collect();
+            let route = CopyRoute { avoided: &avoided, path: &path };
+            self.forward_copy(
+                links,
+                now_ns,
+                &SpareCopy { header, origin_ns, expiry_ns, route, body },
+            );
         }
     }
 
-    /// Queues `copy` on the fastest unblocked link of a shortest path. Returns `false` if there is none.
-    fn take_shortest_path(
-        &mut self,
-        links: &mut LinkTable,
-        now_ns: u64,
-        copy: &SpareCopy<impl AsRef<[u8]>>,
-    ) -> bool {
-        let next_hops = self.distances.get_next_hops(copy.header.egress);
-        let shortest = next_hops.iter().take_while(|next| next.hop_count == next_hops[0].hop_count);
-        let delays_ns = shortest.filter_map(|next| {
-            let link = links.get_link(next.port).filter(|link| !link.is_blocked)?;
-            Some((link.estimate_copy_delay_ns(), next.port))
-        });
-        let Some((delay_ns, port)) = delays_ns.min() else { return false };
-        let link = links.get_link_mut(port).expect("the port has a link");
-        copy.push_to_link(link, None, 0);
-        if self.forwarded.len() == STORED_COPY_LIMIT {
-            self.forwarded.pop_front();
+    /// Returns the links that the next path of `copy` avoids, or `None` if it gets no further path.
+    fn extend_avoided_links(&self, copy: &StoredCopy) -> Option<AvoidedLinks> {
+        let link = AvoidedLink { sender: self.relay, port: copy.port };
+        let leads_to_egress =
+            |link: &AvoidedLink| self.paths.get_receiver(*link) == Some(copy.header.egress);
+        // An egress behind two blocked links has failed or stalls, and a third would be no better.
+        if copy.avoided.contains(&link)
+            || leads_to_egress(&link) && copy.avoided.iter().any(leads_to_egress)
+        {
+            return None;
         }
-        let release_ns = now_ns + delay_ns + link.compute_detection_time_ns();
-        self.forwarded.push_back(ForwardedCopy { port, release_ns, copy: copy.to_stored() });
-        true
+        let mut avoided = copy.avoided.clone();
+        avoided.try_push(link).ok()?;
+        avoided.sort_unstable();
+        Some(avoided)
     }
-
-    /// Floods a copy that arrived on `detour`, which may meet a second blockage on the `nearest` link.
-    fn continue_detour(
-        &self,
-        links: &mut LinkTable,
-        mut copy: SpareCopy<&[u8]>,
-        nearest: NextHop,
-        mut detour: Detour,
-    ) {
-        if links.get_link(nearest.port).is_some_and(|link| link.is_blocked) {
-            if nearest.hop_count == 1 {
-                // Two links to the egress are blocked, so it has probably failed.
-                copy.header.priority = CopyPriority::Other;
-            } else {
-                detour.hop_limit = detour.hop_limit.max(compute_hop_limit(nearest.hop_count));
-            }
-        }
-        self.flood_copy(links, &copy, detour);
-    }
-
-    /// Queues `copy` on the best links that reach its egress within the hop limit of `detour`.
-    fn flood_copy(
-        &self,
-        links: &mut LinkTable,
-        copy: &SpareCopy<impl AsRef<[u8]>>,
-        detour: Detour,
-    ) {
-        for &NextHop { port, hop_count } in self.distances.get_next_hops(copy.header.egress) {
-            if let Some(unused_hop_count) = detour.hop_limit.checked_sub(hop_count)
-                && let Some(link) = links.get_link_mut(port)
-            {
-                let ends_detour = hop_count <= detour.start_distance;
-                let extra_hop_count = MAX_EXTRA_HOP_COUNT.saturating_sub(unused_hop_count).max(1);
-                let detour = Detour { hop_limit: detour.hop_limit - 1, ..detour };
-                copy.push_to_link(
-                    link,
-                    Some(detour),
-                    if ends_detour { 0 } else { extra_hop_count },
-                );
-            }
-        }
-    }
-}
-
-/// Returns the hop limit of a detour from a relay that is `distance` hops from the egress.
-fn compute_hop_limit(distance: u8) -> u8 {
-    MAX_COPY_HOP_COUNT.min(distance + MAX_EXTRA_HOP_COUNT)
 }
 
 fn push_blocked(blocked: &mut VecDeque<StoredCopy>, copy: StoredCopy) {
-    // As in a link's queue, half of the room is for trips.
-    if blocked.len()
-        < STORED_COPY_LIMIT / if copy.header.priority == CopyPriority::Other { 2 } else { 1 }
-    {
+    // As in a link's queue, half of the capacity is for trips.
+    let divisor = if copy.header.priority == CopyPriority::Other { 2 } else { 1 };
+    if blocked.len() < STORED_COPY_LIMIT / divisor {
         blocked.push_back(copy);
     }
 }
@@ -275,7 +239,13 @@ mod tests {
             let (mut router, body) = (CopyRouter::new(RelayId(0)), &[1; 40][..]);
             router.record_booked_fragment(body, booked_age_ns);
             let header = CopyHeader { egress: RelayId(0), priority: CopyPriority::FirstTrip };
-            let copy = SpareCopy { header, origin_ns: 100, expiry_ns: 138, body };
+            let copy = SpareCopy {
+                header,
+                origin_ns: 100,
+                expiry_ns: 138,
+                route: CopyRoute::default(),
+                body,
+            };
             assert_eq!(router.accept_copy(&copy), is_accepted);
         }
     }

@@ -26,17 +26,14 @@ impl Link {
         !std::mem::replace(&mut self.is_blocked, is_blocked) && is_blocked
     }
 
-    /// Returns the time from a failure that loses a copy, on the link or in the neighbor's queue, to the blockage.
-    pub(crate) fn compute_detection_time_ns(&self) -> u64 {
-        self.compute_gap_limit_ns() + self.config.compute_reply_time_ns()
-    }
-
-    /// Estimates how long a copy that is queued now takes to reach the neighbor.
-    pub(crate) fn estimate_copy_delay_ns(&self) -> u64 {
+    /// Returns how long after queueing a copy the link may become blocked by a failure that has lost the
+    /// copy, on the link or in the neighbor's queue.
+    pub(crate) fn compute_copy_retention_ns(&self) -> u64 {
         let schedule = self.config.schedule;
         let queued_bytes = (self.queue.count_records(Stream::Copy) as u64 + 1) * TYPICAL_COPY_BYTES;
-        let backlog_ns = queued_bytes * schedule.period_ns() / schedule.slot_payload_bytes();
-        self.config.latency.floor_ns + schedule.period_ns() / 2 + backlog_ns
+        let wait_ns = schedule.period_ns()
+            + queued_bytes * schedule.period_ns() / schedule.slot_payload_bytes();
+        wait_ns + self.compute_gap_limit_ns() + self.config.compute_reply_time_ns()
     }
 
     /// Returns the longest time between two cells of a neighbor and link that keep their limits.

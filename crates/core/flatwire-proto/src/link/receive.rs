@@ -14,7 +14,7 @@ use crate::session::{OpenedCell, PlaintextBuffer};
 use crate::wire::Malformed;
 use crate::wire::cell::{read_segment, read_send_delay_ns};
 use crate::wire::link_message::LinkMessage;
-use crate::wire::record::{Detour, OUTDATED_SLACK_NS, Record};
+use crate::wire::record::{OUTDATED_SLACK_NS, Record};
 use crate::wire::timeline::Timeline;
 
 /// A gap counts toward the loss rate with at most this many slots: an outage is not a lossy link.
@@ -30,10 +30,7 @@ pub(crate) enum RoutedRecord<'a> {
         path: &'a [u8],
         body: &'a [u8],
     },
-    Copy {
-        copy: SpareCopy<&'a [u8]>,
-        detour: Option<Detour>,
-    },
+    Copy(SpareCopy<'a>),
     Control {
         priority: ControlPriority,
         path: &'a [u8],
@@ -169,12 +166,12 @@ impl Link {
                         events,
                     );
                 }
-                Record::Copy { timing, header, detour, body } => {
+                Record::Copy { timing, header, route, body } => {
                     self.statistics.received_copies += 1;
                     let origin_ns = peer.compute_origin_ns(timing, start_ns);
                     let expiry_ns = origin_ns + timing.slack_ns.max(0) as u64;
-                    let copy = SpareCopy { header, origin_ns, expiry_ns, body };
-                    route_record(RoutedRecord::Copy { copy, detour }, events);
+                    let copy = SpareCopy { header, origin_ns, expiry_ns, route, body };
+                    route_record(RoutedRecord::Copy(copy), events);
                 }
                 Record::Control { priority, path, body } => {
                     route_record(RoutedRecord::Control { priority, path, body }, events);

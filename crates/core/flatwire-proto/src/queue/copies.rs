@@ -9,11 +9,10 @@ use super::pool::{CopyClass, RecordHandle, RecordPool, StoredRecord};
 const COPY_LIMIT: usize = 512;
 /// A slot starts at most this many copies for each of its cells.
 const MAX_COPIES_PER_CELL: usize = 8;
-/// A key has the copy's rank above this many bits of its expiry time.
+/// A key has the copy's priority above this many bits of its expiry time.
 const EXPIRY_BITS: u32 = 56;
 
-/// Trips go first, then the copies with the fewest extra hops, then the first copies, then those that
-/// expire first.
+/// Orders copies by priority, and then by expiry.
 #[derive(Debug, Default)]
 pub(crate) struct CopyQueue {
     queue: DeadlineQueue<COPY_LIMIT>,
@@ -46,10 +45,8 @@ impl CopyQueue {
         pool: &RecordPool,
     ) -> bool {
         let is_trip = class.priority != CopyPriority::Other;
-        let rank = u64::from(!is_trip) << 7
-            | u64::from(class.extra_hop_count) << 2
-            | class.priority as u64;
-        let key = rank << EXPIRY_BITS | class.expiry_ns >> (u64::BITS - EXPIRY_BITS);
+        let key =
+            (class.priority as u64) << EXPIRY_BITS | class.expiry_ns >> (u64::BITS - EXPIRY_BITS);
         let is_queued = (is_trip || self.record_count() < COPY_LIMIT / 2)
             && self.queue.push_record(key, 0, handle);
         if is_queued {

@@ -30,6 +30,10 @@ impl SendHistory {
         reserve_deque(&mut self.records, Self::LIMIT, Self::LIMIT, SentRecord::default);
     }
 
+    pub(crate) fn is_half_full(&self) -> bool {
+        self.records.len() >= Self::LIMIT / 2
+    }
+
     /// Appends a record, and frees the oldest one if the history is full.
     pub(crate) fn push_record(
         &mut self,

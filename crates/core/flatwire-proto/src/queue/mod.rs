@@ -106,12 +106,11 @@ impl SendQueue {
         self.history.acknowledge_cells(cell_index, &mut self.pool);
     }
 
-    /// Queues again each record that the neighbor discarded because it lost `cells`, except copies.
+    /// Queues again each record that the neighbor discarded because it lost `cells`.
     pub(crate) fn retransmit_cells(&mut self, cells: Range<u64>) {
-        let incomplete =
-            self.transmissions[..Stream::Copy as usize].iter_mut().filter_map(|transmission| {
-                transmission.take_if(|transmission| transmission.first_cell_index < cells.end)
-            });
+        let incomplete = self.transmissions.iter_mut().filter_map(|transmission| {
+            transmission.take_if(|transmission| transmission.first_cell_index < cells.end)
+        });
         let complete = self.history.take_records(cells.clone());
         for handle in incomplete.map(|transmission| transmission.handle).chain(complete) {
             self.scheduler.push_record(handle, true, &mut self.pool);
@@ -241,9 +240,11 @@ impl SendQueue {
         if length < remaining.len() {
             transmission.sent_bytes += length;
             self.transmissions[stream as usize] = Some(transmission);
-        } else if matches!(record.class, RecordClass::Link | RecordClass::Copy(_)) {
+        } else if matches!(record.class, RecordClass::Link)
+            || stream == Stream::Copy && self.history.is_half_full()
+        {
             // Link messages are repeated by their senders, and a stale status would be wrong.
-            // A lost copy has others on other links.
+            // Copies must not displace other records from the history.
             self.pool.free_record(transmission.handle);
         } else {
             let cells = transmission.first_cell_index..cell_index + 1;

@@ -27,9 +27,6 @@ pub(crate) struct CopyClass {
     pub origin_ns: u64,
     pub expiry_ns: u64,
     pub priority: CopyPriority,
-    /// By how much a detour over this link at least exceeds the blocked path, or 0 if the link ends
-    /// the detour or there is none.
-    pub extra_hop_count: u8,
 }
 
 /// How a record is scheduled.

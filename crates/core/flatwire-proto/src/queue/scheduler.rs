@@ -76,7 +76,8 @@ impl Scheduler {
         is_retransmission: bool,
         pool: &mut RecordPool,
     ) {
-        self.retransmitted_count += u64::from(is_retransmission);
+        self.retransmitted_count +=
+            u64::from(is_retransmission && !matches!(pool[handle].class, RecordClass::Copy(_)));
         let is_queued = match pool[handle].class {
             RecordClass::Guaranteed(times) if is_retransmission => {
                 self.spare.push_record(times.deadline_ns, times.eligible_ns, handle)

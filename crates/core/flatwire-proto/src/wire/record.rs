@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 use flatwire_model::timing::{MAX_BOUND_NS, SLACK_QUANTUM_NS};
 use flatwire_model::{
     ControlPriority, CopyHeader, CopyPriority, HOP_ENTRY_BYTES, MAX_HOP_COUNT,
-    MAX_RECORD_BODY_BYTES, MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RelayId,
+    MAX_RECORD_BODY_BYTES, MAX_RECORD_BYTES, PortIndex, RECORD_HEADER_BYTES, RelayId,
 };
 
 use super::{Malformed, read_array};
@@ -15,8 +15,11 @@ const KIND_GUARANTEED: usize = 0;
 const KIND_CONTROL: usize = 1;
 const KIND_LINK: usize = 2;
 const KIND_COPY: usize = 3;
-/// The times, the priority and the egress, and the distance at which a detour started.
+/// The times, the priority and the egress, and the number of avoided links.
 const COPY_HEADER_BYTES: usize = TIMING_BYTES + 3;
+/// Two failed relays take four entries.
+pub(crate) const MAX_AVOIDED_COUNT: usize = 4;
+const AVOIDED_LINK_BYTES: usize = 3;
 const EGRESS_BITS: u32 = 14;
 /// In the hop count of a guaranteed record: its route comes from a stored circuit table.
 const STORED_FLAG: usize = 16;
@@ -27,6 +30,14 @@ const QUANTUM_NS: i64 = SLACK_QUANTUM_NS as i64;
 pub(crate) const OUTDATED_SLACK_NS: i64 = MAX_TIME_QUANTA * QUANTUM_NS;
 
 const _: () = assert!(MAX_HOP_COUNT <= STORED_FLAG);
+const _: () = assert!(
+    PREFIX_BYTES
+        + COPY_HEADER_BYTES
+        + MAX_AVOIDED_COUNT * AVOIDED_LINK_BYTES
+        + (MAX_HOP_COUNT - 1)
+        + MAX_RECORD_BODY_BYTES
+        <= MAX_RECORD_BYTES
+);
 const _: () = assert!(MAX_TIME_QUANTA * QUANTUM_NS > MAX_BOUND_NS as i64);
 
 /// An encoded record.
@@ -70,13 +81,29 @@ impl Timing {
     }
 }
 
-/// The state of a spare copy that is flooded around a blocked link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Detour {
-    /// The hops from the relay that started the detour to the egress. A nearer relay ends it.
-    pub start_distance: u8,
-    /// How many more links the copy may cross.
-    pub hop_limit: u8,
+/// A link direction that a spare copy has found blocked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct AvoidedLink {
+    pub sender: RelayId,
+    pub port: PortIndex,
+}
+
+impl AvoidedLink {
+    pub(crate) fn encode(self) -> [u8; AVOIDED_LINK_BYTES] {
+        let [high, low] = self.sender.0.to_be_bytes();
+        [high, low, self.port.0]
+    }
+
+    pub(crate) fn decode([high, low, port]: [u8; AVOIDED_LINK_BYTES]) -> Self {
+        Self { sender: RelayId(u16::from_be_bytes([high, low])), port: PortIndex(port) }
+    }
+}
+
+/// The encoded links that a spare copy avoids, and the ports of its path.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct CopyRoute<'a> {
+    pub avoided: &'a [[u8; AVOIDED_LINK_BYTES]],
+    pub path: &'a [u8],
 }
 
 /// A view of a record. `path` holds the hops after the link that carries the record.
@@ -85,8 +112,8 @@ pub(crate) enum Record<'a> {
     /// `path` is a sequence of (port, budget index) pairs. `is_stored` is set if the ingress has
     /// the route from its stored circuit table.
     Guaranteed { timing: Timing, is_stored: bool, path: &'a [u8], body: &'a [u8] },
-    /// The hop limit of `detour` excludes the link that carries the record.
-    Copy { timing: Timing, header: CopyHeader, detour: Option<Detour>, body: &'a [u8] },
+    /// A spare copy.
+    Copy { timing: Timing, header: CopyHeader, route: CopyRoute<'a>, body: &'a [u8] },
     /// `path` is a sequence of ports.
     Control { priority: ControlPriority, path: &'a [u8], body: &'a [u8] },
     /// An encoded [`LinkMessage`](super::link_message::LinkMessage).
@@ -108,7 +135,15 @@ impl<'a> Record<'a> {
                 (TIMING_BYTES, (hop_count & !STORED_FLAG) * HOP_ENTRY_BYTES)
             }
             KIND_CONTROL => (1, hop_count),
-            KIND_COPY => (COPY_HEADER_BYTES, 0),
+            KIND_COPY if hop_count < MAX_HOP_COUNT => {
+                let Some(&avoided_count) = remaining.get(COPY_HEADER_BYTES - 1) else {
+                    return Ok(None);
+                };
+                if usize::from(avoided_count) > MAX_AVOIDED_COUNT {
+                    return Err(Malformed);
+                }
+                (COPY_HEADER_BYTES + usize::from(avoided_count) * AVOIDED_LINK_BYTES, hop_count)
+            }
             KIND_LINK if hop_count == 0 => (0, 0),
             _ => return Err(Malformed),
         };
@@ -133,12 +168,8 @@ impl<'a> Record<'a> {
                 let egress = RelayId(target & ((1 << EGRESS_BITS) - 1));
                 let priority =
                     *CopyPriority::ALL.get(usize::from(target >> EGRESS_BITS)).ok_or(Malformed)?;
-                let detour = match (header[0], hop_count as u8) {
-                    (0, 0) => None,
-                    (0, _) => return Err(Malformed),
-                    (start_distance, hop_limit) => Some(Detour { start_distance, hop_limit }),
-                };
-                Self::Copy { timing, header: CopyHeader { egress, priority }, detour, body }
+                let route = CopyRoute { avoided: header[1..].as_chunks().0, path };
+                Self::Copy { timing, header: CopyHeader { egress, priority }, route, body }
             }
             _ => Self::Link { body },
         }))
@@ -156,13 +187,14 @@ impl<'a> Record<'a> {
             Self::Control { priority, path, body } => {
                 append_parts(output, (KIND_CONTROL, path.len()), [priority as u8], path, body);
             }
-            Self::Copy { timing, header, detour, body } => {
+            Self::Copy { timing, header, route, body } => {
                 let target = header.egress.0 | (header.priority as u16) << EGRESS_BITS;
                 let [high, low] = target.to_be_bytes();
-                let (start_distance, hop_limit) =
-                    detour.map_or((0, 0), |detour| (detour.start_distance, detour.hop_limit));
-                let kind = (KIND_COPY, hop_limit.into());
-                append_parts(output, kind, timing.encode(), &[high, low, start_distance], body);
+                let mut fields =
+                    ArrayVec::<u8, { MAX_RECORD_BYTES - MAX_RECORD_BODY_BYTES }>::new();
+                fields.extend([high, low, route.avoided.len() as u8]);
+                fields.extend(route.avoided.as_flattened().iter().chain(route.path).copied());
+                append_parts(output, (KIND_COPY, route.path.len()), timing.encode(), &fields, body);
             }
             Self::Link { body } => append_parts(output, (KIND_LINK, 0), [], &[], body),
         }

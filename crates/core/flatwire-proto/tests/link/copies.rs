@@ -80,23 +80,35 @@ fn copies_in_flight_survive_each_failure_of_their_path_and_arrive_once() {
 }
 
 #[test]
-fn relay_floods_a_copy_on_at_most_five_links() {
-    let mut network = create_line(3, Schedule::default(), 100_000_000);
-    network.add_link(Link::new([RelayId(0), RelayId(2)], LATENCY_NS, 100_000_000)).unwrap();
-    for index in 3..9 {
-        let relay = network.add_relay(&format!("r{index}"), SiteId(0)).unwrap();
-        network.relays[index].public_key = create_private_key(index).to_public_key();
-        for end in [0, 2].map(RelayId) {
-            network.add_link(Link::new([end, relay], LATENCY_NS, 100_000_000)).unwrap();
-        }
+fn lost_copies_are_retransmitted() {
+    let mut harness = Harness::connect_line(3);
+    harness.get_channel(0, 1).loss_rate = 0.02;
+    for tag in 0..300 {
+        send_short_copy(&mut harness, HEADER, tag);
+        harness.run_for(MS);
     }
+    assert_eq!(take_tags(&mut harness).len(), 300);
+    assert!(harness.get_statistics(1, 0).lost_cells > 2);
+}
+
+#[test]
+fn copy_takes_one_way_around_a_relay_that_has_failed() {
+    let mut network = create_ring();
+    // Relay 1 has a second link from relay 0, through relay 5, which is faster than the detour.
+    let relay = network.add_relay("r5", SiteId(0)).unwrap();
+    network.relays[5].public_key = create_private_key(5).to_public_key();
+    for end in [0, 1].map(RelayId) {
+        network.add_link(Link::new([end, relay], LATENCY_NS, 100_000_000)).unwrap();
+    }
+    network.links[3].latency_ns = 15 * MS;
     let mut harness = start_network(network);
-    harness.get_channel(2, 0).loss_rate = 1.0;
+    harness.nodes[1].paused_until_ns = u64::MAX / 2;
     harness.run_for(20 * MS);
     send_short_copy(&mut harness, HEADER, 1);
     assert_eq!(take_tags(&mut harness), [1]);
-    let counts = (1..9).map(|relay| harness.get_statistics(relay, 0).received_copies);
-    assert_eq!(counts.sum::<u64>(), 5);
+    let counts =
+        [(5, 0), (0, 5), (3, 0)].map(|(a, b)| harness.get_statistics(a, b).received_copies);
+    assert_eq!(counts, [1, 1, 1]);
 }
 
 #[test]
