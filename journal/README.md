@@ -42,7 +42,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | File | Subject |
 |---|---|
 | [end-to-end-delivery.md](end-to-end-delivery.md) | Once, in order and never late, with two homes at each end |
-| [spare-copies.md](spare-copies.md) | Sending trips through the padding: a third route, cross-copies or a flood |
+| [spare-copies.md](spare-copies.md) | Sending trips through the padding: a third route, cross-copies, a flood or detours; stalls of a home; the alarms that a storm misses |
 | [relay-api.md](relay-api.md) | The relay daemon and its client API |
 | [receiver-replacement.md](receiver-replacement.md) | Fencing a stalled receiver |
 | [retried-requests.md](retried-requests.md) | One outcome for a request that is repeated through another relay |
