@@ -149,10 +149,10 @@ impl CopyRouter {
     /// too, since most stalls end before a detour does.
     fn queue_copy(&mut self, links: &mut LinkTable, now_ns: u64, copy: &SpareCopy) {
         let Some(port) = copy.route.path.first().copied().map(PortIndex) else { return };
-        let link = links.get_link_mut(port).map(|link| {
+        let mut link = links.get_link_mut(port);
+        if let Some(link) = &mut link {
             copy.push_to_link(link);
-            link
-        });
+        }
         let Some(link) = link.filter(|link| !link.is_blocked) else {
             // The new path may start on the arrival link, which is not in `links` now.
             return push_blocked(&mut self.blocked, StoredCopy::new(copy, port, 0));
