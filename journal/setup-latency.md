@@ -90,6 +90,8 @@ Traced on an overloaded host, it made 27,000 system calls a second, two thirds o
 | At most 125 entries a second, after a burst of 8 | Every entry costs each planner a sync with 7 writes |
 | One runtime thread instead of four | 13 to 28% less on the leader (overloaded host). Not kept: a network version or a cold start's registrations would block the heartbeats. |
 
+The [present figures](../docs/performance.md#admission) are one run on an idle machine. Release 0.4.0 was not timed beside it, so the total gain is unknown.
+
 Deferring the confirmations exposed an older fault. One that committed while a reroute of its flow was in the log deleted that reroute's settling time, so
 the repair's second step waited for the whole hold time.
 
