@@ -52,8 +52,15 @@ than doubles its send time. If the host then slows down, the relay barely catche
 
 A late window now serves all missed slots of a link in one call, so that they share its gap and padding. Separate unpadded calls would be as quick, but a call's
 duration depends on the load. The extra work is limited to 300 µs, because it delays the first slot further. With 33 to 50 cells a slot it would save a quarter at most, so those
-keep a window each, and read only one slot's cells in it. Forced sleeps had begun 4 ms into a catch-up, and now begin after 100 ms. These changes are tested in virtual time,
-and were not measured by themselves on a host.
+keep a window each, and read only one slot's cells in it. Forced sleeps had begun 4 ms into a catch-up, and now begin after 100 ms.
+These changes were not measured by themselves on a host. In virtual time, with four links of one cell a millisecond and 40 stalls of each length, a stall made this many slots of a link late:
+
+| Stall, ms | 1.5 | 3 | 5 | 10 | 30 |
+|---|---|---|---|---|---|
+| A window for each slot | 0.6 | 2.7 | 5.6 | 12.6 | 40.3 |
+| Shared windows | 0.6 | 2.1 | 4.2 | 9.6 | 33.5 |
+
+That is a quarter less at best. The slots that fall within a stall are late whatever follows.
 
 ## The probe
 
