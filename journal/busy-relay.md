@@ -81,3 +81,18 @@ records through the unchanged relay, beside the ordinary storm. The first run le
 
 My first early read left a tenth of the period for sleep. The pacer then ran 91% to 93.5% of the time, and beside other real-time threads one run had eleven silences of about 50 ms.
 It now leaves a fifth, and the first 20 µs of a sleep do not count as sleep.
+
+**These changes did not close the leak.** Over 780 blocks all six links leak, with z of 12 to 20, which is no better than the first run scaled to that length. The gap is no longer the
+strongest feature; the longest delays are. Full cells take half as much work again, so a slow phase of the host overruns the window more often in a storm, and the storm's other processes
+share that host. I did not separate the two. `--watch idle` would, and so would a load generator on another host. The wider gaps also cost margin: the one `bench relay` run on a slow core was late by at most 0.2 ms.
+
+## Result
+
+| | Release 0.4.0, seeds 811 to 816 | Now, seeds 921 to 926 |
+|---|---|---|
+| Worst relay where the probe was under 0.03%, late slots per million | 1,559; 2,573; 605; 431 | 1,385; 817; 2,936 |
+| Where it was 2% to 4%, all relays over their probes, with the release delay | No such run | 4.4; 5.5; 4.3 |
+| `bench relay`, late full cells per million | 647; 216; 0 | 1,267; 0; 0 |
+| Highest rate, thousand cells a second | 267; 356; 304 | 341; 326; 244 |
+
+The whole core removes most episodes on a contended host, but the worst relay of a quiet run is no better, and the target is missed. What remains needs cheaper cells, above all on a captured link.
