@@ -125,6 +125,21 @@ Carried failures at first missed 19 to 55 trips under the stalls. I guessed cell
 
 Most stalls end before a detour does. Sending on the blocked link without dropping duplicates multiplied the copies (110 a trip, 41 misses).
 
+With these changes, and with the patch of the next section, 2 of 104 trials failed at 40 relays (grid 4010) and 2 of 192 at 100 (grids 4100 to 4120). Each pair was the
+same two relays drawn twice. Runs of grid 4000 and of 400 relays did not finish in the time allowed.
+
+A simulated storm on a new grid of 400 relays (seed 3911) missed 0 of 43,008 trips, at a p50 of 6.5 ms and a p99.99 of 20.8. Its 9 missed alarms were from devices whose only home had crashed.
+Protection returned after 265 ms at p50, against 193 on seed 911; whether the grid or the precedence of copies over repairs causes that was not tested.
+
+One simulation of each release on a grid of 24 relays that 0.3.0 generated (seed 3005) missed none of 2,580 trips:
+
+| | 0.3.0 | 0.4.0 | With detours |
+|---|---|---|---|
+| Trip latency p50 / over 8 hops, ms | 5.8 / 15.7 | 5.3 / 13.1 | 5.4 / 13.1 |
+| Cover in cell bytes, Mbit/s | 688 | 312 | 332 |
+
+Copies do not change the cover; the difference from 0.4.0 is in the plan.
+
 ### CPU time
 
 `cargo run --release -p flatwire-proto --example copy_cost`, three runs on an idle EPYC core, for a 96-byte trip, before the changes under "Stalls": a transit relay takes 160 to 177 ns to
