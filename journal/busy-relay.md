@@ -95,4 +95,14 @@ share that host. I did not separate the two. `--watch idle` would, and so would 
 | `bench relay`, late full cells per million | 647; 216; 0 | 1,267; 0; 0 |
 | Highest rate, thousand cells a second | 267; 356; 304 | 341; 326; 244 |
 
+Three more pairs alternated the pacer before and after these changes on a quiet machine, with seeds 940 to 942. No trip was missed, and P2 to P4 held. They cannot show whether the
+old pacer would have kept P3 on the stalling machine.
+
+| | Before | After |
+|---|---|---|
+| Worst relay, late slots per million | 4,148; 106; 363 | 136; 590; 2,202 |
+| Relays without a late slot, of 11 | 7; 6; 6 | 10; 9; 8 |
+| P1 | violated; violated; `host_limited` | held; violated; violated |
+| CPU time of the whole run, s | 255; 254; 257 | 313; 309; 307 |
+
 The whole core removes most episodes on a contended host, but the worst relay of a quiet run is no better, and the target is missed. What remains needs cheaper cells, above all on a captured link.
