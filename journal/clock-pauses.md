@@ -36,6 +36,33 @@ because P3 forbids a stale delivery under every fault. Conversely, a pause is in
 | Reconnect every client after a pause | A false pause would cost trips |
 | Age a remote receiver's messages on the relay's notice | Wrong: its clock ran. A paused home would cost the messages of the other home |
 
+## A pause that is only partly measured
+
+The plan `clock-pauses` of the independent check found 16 deliveries with too low an age on real processes, up to 1.37 s old with a bound of 0.4 s. The
+virtual-time harness read a whole backlog at once. The pacer reads about 34 cells for each slot, and so measured a pause in steps of 66 ms.
+
+| Case | Cause |
+|---|---|
+| Pause of 1 s, 12 ms of running, stall of 1 s | A negative round trip made the first cells' ages unknown. After the stall it was positive again, so the remaining cells looked merely late. The neighbor's report from before the pause put their origins up to 1 s after the pause on the local clock, beyond the 50 ms that a measured pause covers |
+| Pause of 0.5 s at an egress | A message takes the latest origin of its fragments. The last fragment had an unknown age, but completed a message whose first fragment preceded the pause. The egress added the 0.198 s that it knew of by then |
+
+The pacer now tells the forwarder which sockets it left unread. [Wire format](../docs/wire-format.md#pauses) has the rule.
+
+| Option | Outcome |
+|---|---|
+| Read the whole backlog at once | Delays the slots by a time that depends on the load. Not built |
+| Hold all events during any backlog | Also covers a stall before the first sign, but delays timely messages after every ordinary stall, and without limit under overload. Not built |
+| Unknown ages from any first sign | A false pause that meets a backlog would fail trips. Not built |
+| A state "measuring" in the edge and the clients | Needs a new event at each layer. Not built |
+| **Hold up to 5 ms of pause; beyond that, unknown ages and a notice of the largest bound** | Chosen. The ingress, the egress and the clients already act on a notice, and a confirmation of 4 s follows every message that the rest of the pause could age |
+
+The long notice made two older weaknesses matter. A notice widened a client's offset so that its next ping no longer showed the pause, which protects
+the deliveries that the ping overtakes. And the list of pauses always merged its oldest entry, so a series of false pauses carried a long one forward to fresh
+messages. It now merges the closest two.
+
+A relay that reads only as fast as cells arrive sees no fall at all: a test with a budget of one cell understated ages by its pause of 1 ms. That is the case of
+cells that are slower by as much, and it remains.
+
 ## Mistakes
 
 - My first test of a short pause passed without the fix. Its links were slower than their declared least latency, so each age was overstated by more than the pause.

@@ -12,6 +12,8 @@ pub(crate) struct ClockOffset {
     measured_ns: u64,
     /// The latest origin that may precede the end of the relay's last pause, and `upper_ns` before it.
     pause: Option<(u64, i64)>,
+    /// By how much the relay's notices have lowered `lower_ns` since the last round trip.
+    notified_pause_ns: u64,
     /// The client's clock was stopped since the last round trip, for an unknown time.
     pub is_outdated: bool,
 }
@@ -25,6 +27,7 @@ impl ClockOffset {
             upper_ns: (relay_ns.wrapping_sub(sent_ns) as i64).saturating_add(drift_ns),
             measured_ns: received_ns,
             pause: None,
+            notified_pause_ns: 0,
             is_outdated: false,
         }
     }
@@ -35,7 +38,7 @@ impl ClockOffset {
         let mut sample = sample.inherit_pause(*self);
         let (lower_ns, upper_ns) = self.get_limits(sample.measured_ns);
         // A ping overtakes the messages that were sent during the pause, whose origins may follow it.
-        if sample.upper_ns < lower_ns
+        if sample.shows_relay_pause(*self)
             && let Some((pause_ns, _)) = &mut sample.pause
         {
             let backlog_ns = upper_ns.abs_diff(sample.lower_ns).min(PAUSE_BACKLOG_NS);
@@ -47,15 +50,22 @@ impl ClockOffset {
 
     /// Returns this sample with the last pause that it or `earlier` shows of the same relay's clock.
     pub(crate) fn inherit_pause(self, earlier: Self) -> Self {
-        let (lower_ns, upper_ns) = earlier.get_limits(self.measured_ns);
+        let (_, upper_ns) = earlier.get_limits(self.measured_ns);
         let relay_ns = self.measured_ns.saturating_add_signed(self.lower_ns);
-        let pause = (self.upper_ns < lower_ns).then_some((relay_ns, upper_ns));
+        let pause = self.shows_relay_pause(earlier).then_some((relay_ns, upper_ns));
         Self { pause: pause.or(earlier.pause), ..self }
+    }
+
+    /// Returns whether this sample is below the interval that `earlier` measured.
+    fn shows_relay_pause(self, earlier: Self) -> bool {
+        let (lower_ns, _) = earlier.get_limits(self.measured_ns);
+        self.upper_ns < lower_ns.saturating_add_unsigned(earlier.notified_pause_ns)
     }
 
     /// Allows for a pause of the relay's clock, in which the client's may have run.
     pub(crate) fn add_relay_pause(&mut self, length_ns: u64) {
         self.lower_ns = self.lower_ns.saturating_sub_unsigned(length_ns);
+        self.notified_pause_ns = self.notified_pause_ns.saturating_add(length_ns);
     }
 
     /// Returns whether the client may read the relay's own clock, and so shares its pauses.
@@ -129,6 +139,14 @@ mod tests {
         let offset = ClockOffset::measure(0, 7_000_000_000, 100);
         assert!(!offset.may_hide_age(1_000, 7_000_001_000, 40_000_000));
         assert!(offset.may_hide_age(1_000, 7_005_000_000, 40_000_000));
+    }
+
+    #[test]
+    fn notice_of_a_relay_pause_does_not_hide_it_from_the_next_round_trip() {
+        let mut offset = ClockOffset::measure(0, 7_000_000_000, 100);
+        offset.add_relay_pause(4_000_000_000);
+        offset.merge(ClockOffset::measure(1_000_000_000, 7_000_001_000, 1_000_000_100));
+        assert!(offset.may_hide_age(1_000_000_200, 7_000_000_500, 40_000_000));
     }
 
     proptest! {

@@ -1,6 +1,6 @@
 //! The time that a clock has lost, as in a paused virtual machine.
 
-/// Older pauses are merged, which only overstates ages.
+/// Beyond this count, the two closest pauses are merged, which only overstates ages.
 const MAX_PAUSE_COUNT: usize = 8;
 
 /// A time in which a clock was stopped.
@@ -19,13 +19,19 @@ pub struct ClockPauses([ClockPause; MAX_PAUSE_COUNT]);
 impl ClockPauses {
     /// Adds `pause`, which must not precede an earlier one.
     pub fn add_pause(&mut self, pause: ClockPause) {
-        self.0.rotate_right(1);
-        let oldest = std::mem::replace(&mut self.0[0], pause);
-        let merged_ns = &mut self.0[MAX_PAUSE_COUNT - 1].length_ns;
+        let mut pauses = [pause; MAX_PAUSE_COUNT + 1];
+        pauses[1..].copy_from_slice(&self.0);
+        let oldest = pauses[MAX_PAUSE_COUNT];
         // No message is alive that the oldest pause could age, once it is a whole bound ago.
-        if oldest.until_ns + crate::timing::MAX_BOUND_NS > pause.until_ns {
-            *merged_ns = merged_ns.saturating_add(oldest.length_ns);
+        if oldest.length_ns > 0 && oldest.until_ns + crate::timing::MAX_BOUND_NS > pause.until_ns {
+            let get_gap_ns =
+                |&index: &usize| pauses[index].until_ns.abs_diff(pauses[index + 1].until_ns);
+            let index = (0..MAX_PAUSE_COUNT).rev().min_by_key(get_gap_ns).unwrap_or(0);
+            pauses[index].length_ns =
+                pauses[index].length_ns.saturating_add(pauses[index + 1].length_ns);
+            pauses.copy_within(index + 2.., index + 1);
         }
+        self.0.copy_from_slice(&pauses[..MAX_PAUSE_COUNT]);
     }
 
     /// Returns how long the clock may have stood still since it showed `time_ns`.
@@ -43,6 +49,16 @@ impl ClockPauses {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn burst_of_short_pauses_does_not_add_an_earlier_long_one_to_later_origins() {
+        let mut pauses = ClockPauses::default();
+        pauses.add_pause(ClockPause { until_ns: 100, length_ns: 1_000_000 });
+        for index in 0..20 {
+            pauses.add_pause(ClockPause { until_ns: 10_000 + index, length_ns: 1 });
+        }
+        assert_eq!([100, 101].map(|time_ns| pauses.get_lost_ns(time_ns)), [1_000_020, 20]);
+    }
 
     #[test]
     fn lost_time_is_exact_for_recent_instants_and_never_understated() {

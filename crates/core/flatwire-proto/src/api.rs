@@ -36,6 +36,7 @@ pub enum ForwarderEvent {
     /// The state of a link changed. Every link starts as [`LinkState::Connecting`].
     LinkState { port: PortIndex, state: LinkState },
     /// The relay's clock was stopped. No origin of a [`Self::Record`] allows for that.
+    /// A pause of unknown length is reported as at least the largest bound of a flow.
     ClockPause(ClockPause),
     /// The reply to [`ForwarderCommand::ReportStatistics`].
     Statistics { port: PortIndex, statistics: LinkStatistics },

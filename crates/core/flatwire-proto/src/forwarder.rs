@@ -1,7 +1,7 @@
 //! All links of one relay, and the forwarding of records between them.
 
 use arrayvec::ArrayVec;
-use flatwire_model::timing::{CLOCK_DRIFT_PPM, HOST_LATENCY_NS, PAUSE_BACKLOG_NS};
+use flatwire_model::timing::{CLOCK_DRIFT_PPM, HOST_LATENCY_NS, MAX_BOUND_NS, PAUSE_BACKLOG_NS};
 use flatwire_model::{
     BudgetIndex, ClockPause, HOP_ENTRY_BYTES, InboundRecord, MAX_CONTROL_HOP_COUNT, MAX_HOP_COUNT,
     NS_PER_S, Network, OutboundRecord, PortIndex, RecordBody, RelayId, Schedule,
@@ -11,6 +11,7 @@ use crate::clock_filter::scale_by_ppm;
 use crate::copies::{CopyRouter, SpareCopy};
 use crate::event_queue::EventQueue;
 use crate::link::{Link, LinkConfig, RoutedRecord};
+use crate::pause_backlog::PauseBacklog;
 use crate::queue::{HopTimes, RecordClass};
 use crate::session::PlaintextBuffer;
 use crate::wire::record::{CopyRoute, Record, Timing};
@@ -94,6 +95,9 @@ pub struct Forwarder {
     clock_pause_ns: u64,
     /// Until this time, a further fall of the offsets belongs to the latest pause.
     pause_window_end_ns: u64,
+    /// The `until_ns` of the latest pause.
+    reported_until_ns: u64,
+    pause_backlog: PauseBacklog,
     /// The next event, which precedes the queued ones.
     unreported_pause: Option<ClockPause>,
     /// The source of the routes that start here.
@@ -113,6 +117,8 @@ impl Forwarder {
             plaintext: Box::new([0; _]),
             clock_pause_ns: 0,
             pause_window_end_ns: 0,
+            reported_until_ns: 0,
+            pause_backlog: PauseBacklog::default(),
             unreported_pause: None,
             route_source: RouteSource::Leader,
             known_revision: 0,
@@ -196,7 +202,14 @@ impl Forwarder {
                 }
             }
         };
+        let received_count = link.statistics.received_cells;
         link.handle_cell(arrival_ns, cell, &mut self.plaintext, &mut self.events, route_record);
+        let increment = if link.statistics.received_cells > received_count { 1 } else { -1 };
+        link.valid_cell_surplus = link.valid_cell_surplus.saturating_add(increment);
+        if self.pause_backlog.is_length_unknown() {
+            // After a further stall, the cells that were sent during the pause look merely late.
+            self.clock_pause_ns = self.clock_pause_ns.max(arrival_ns + PAUSE_BACKLOG_NS);
+        }
         self.clock_pause_ns = self.clock_pause_ns.max(link.clock_pause_ns);
         self.known_revision = self.known_revision.max(link.get_stated_revision());
         link.statistics.dropped_records += dropped_count;
@@ -235,9 +248,29 @@ impl Forwarder {
             link.queue.clock_pauses.add_pause(pause);
             link.add_clock_pause(now_ns, length_ns);
         }
+        self.pause_backlog.add_pause(length_ns);
+        self.report_pause(pause);
+    }
+
+    fn report_pause(&mut self, pause: ClockPause) {
         let earlier_ns = self.unreported_pause.map_or(0, |earlier| earlier.length_ns);
         self.unreported_pause =
             Some(ClockPause { length_ns: earlier_ns + pause.length_ns, ..pause });
+        self.reported_until_ns = pause.until_ns;
+    }
+
+    /// Ends a read of all ports. A driver that limits its reads must call it before
+    /// [`Self::poll_event`]. Cells may still wait on `backlog_ports`.
+    pub fn finish_read(&mut self, backlog_ports: impl IntoIterator<Item = PortIndex>) {
+        // A flood of invalid datagrams need not end, and must not affect the other links.
+        let mut links = backlog_ports.into_iter().filter_map(|port| self.links.get_link(port));
+        let has_backlog = links.any(|link| link.valid_cell_surplus > 0);
+        if self.pause_backlog.finish_read(has_backlog) {
+            // This length expires every message that the edge and its clients hold.
+            let until_ns = self.reported_until_ns;
+            self.clock_pause_ns = self.clock_pause_ns.max(until_ns);
+            self.report_pause(ClockPause { until_ns, length_ns: MAX_BOUND_NS });
+        }
     }
 
     /// Returns the next unfilled slot of `port`, or `None` if the port has no link.
@@ -300,6 +333,9 @@ impl Forwarder {
     pub fn poll_event(&mut self) -> Option<ForwarderEvent> {
         if let Some(pause) = self.unreported_pause.take() {
             return Some(ForwarderEvent::ClockPause(pause));
+        }
+        if self.pause_backlog.is_holding_events() {
+            return None;
         }
         let mut event = self.events.pop_event()?;
         if let ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, .. }) = &mut event

@@ -15,6 +15,7 @@ mod health;
 mod key_exchange;
 mod link;
 mod offset_fall;
+mod pause_backlog;
 mod prefault;
 mod queue;
 mod reassembly;

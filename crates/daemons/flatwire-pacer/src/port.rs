@@ -118,6 +118,11 @@ impl Port {
         clock.now_ns().checked_sub(age_ns)
     }
 
+    /// Returns whether the latest read may have left cells in the socket.
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.reader.has_backlog
+    }
+
     /// Passes waiting cells to the forwarder.
     pub(crate) fn receive_cells(&mut self, context: &mut ReadContext) {
         self.reader.read_cells(self.index, &self.socket, context);

@@ -32,6 +32,8 @@ pub(crate) struct PortReader {
     wall_offset_ns: Option<i64>,
     /// No waiting cell arrived much before this time.
     drained_ns: u64,
+    /// Whether the latest read ended at `cell_budget`, and not at an empty socket.
+    pub has_backlog: bool,
 }
 
 impl PortReader {
@@ -70,6 +72,7 @@ impl PortReader {
                 }
                 self.cell_budget = self.cell_budget.saturating_sub(self.cells_per_datagram);
             }
+            self.has_backlog = !is_drained;
             if is_drained {
                 (self.wall_offset_ns, self.drained_ns) = (Some(context.wall_offset_ns), now_ns);
                 break;

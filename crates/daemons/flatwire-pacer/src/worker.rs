@@ -221,6 +221,8 @@ impl Worker {
             forwarder: &mut self.forwarder,
         };
         self.ports.iter_mut().for_each(|port| port.receive_cells(&mut context));
+        let backlog_ports = self.ports.iter().filter(|port| port.has_backlog());
+        self.forwarder.finish_read(backlog_ports.map(|port| port.index));
         while !self.channels.events.is_full()
             && let Some(event) = self.forwarder.poll_event()
         {

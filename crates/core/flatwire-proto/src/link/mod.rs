@@ -30,6 +30,8 @@ pub(crate) struct Link {
     pub sessions: SessionTable,
     /// Records up to this origin may have waited through a pause of the local clock.
     pub clock_pause_ns: u64,
+    /// A saturating count of valid cells less other datagrams. It is negative during a flood.
+    pub valid_cell_surplus: i8,
     /// Whether spare copies avoid the link.
     pub is_blocked: bool,
     port: PortIndex,
@@ -53,6 +55,7 @@ impl Link {
             statistics: LinkStatistics::default(),
             sessions: SessionTable::new(),
             clock_pause_ns: 0,
+            valid_cell_surplus: 0,
             is_blocked: false,
             port,
             config,

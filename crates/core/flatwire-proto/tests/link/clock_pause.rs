@@ -1,6 +1,6 @@
 //! Relays whose clock stops or runs wrong. The harness checks every reported age.
 
-use flatwire_model::Schedule;
+use flatwire_model::{PortIndex, Schedule};
 
 use crate::harness::{Harness, MS, create_line};
 
@@ -86,4 +86,65 @@ fn link_that_is_cut_after_a_short_pause_returns_to_service() {
         harness.run_for(duration_ms * MS);
     }
     harness.assert_in_service(0, 1);
+}
+
+/// Starts a line whose relay 1 reads `cell_budget` cells of a backlog for each slot.
+fn connect_with_cell_budget(relay_count: usize, cell_budget: usize) -> Harness {
+    let mut harness = Harness::connect_line(relay_count);
+    harness.nodes[1].cell_budget = Some(cell_budget);
+    harness
+}
+
+#[test]
+fn stall_during_the_backlog_of_a_pause_hides_no_age() {
+    for route in [&[0, 1][..], &[0, 1, 2]] {
+        let mut harness = connect_with_cell_budget(route.len(), 34);
+        harness.pause_with_clock(1, 1_000 * MS);
+        harness.send_stream(route, 0..201, 5 * MS);
+        harness.nodes[1].paused_until_ns = harness.now_ns + 1_000 * MS;
+        harness.run_for(2_000 * MS);
+        harness.assert_delivered(route.len() - 1, 201, u64::MAX);
+        let bound_ns = harness.send_stream(route, 0..100, MS);
+        harness.assert_delivered(route.len() - 1, 100, bound_ns);
+    }
+}
+
+#[test]
+fn no_record_follows_a_report_of_only_part_of_a_pause() {
+    for cell_budget in [2, 34] {
+        let mut harness = connect_with_cell_budget(2, cell_budget);
+        harness.send_stream(&[0, 1], 0..20, MS / 8);
+        harness.nodes[1].deliveries.clear();
+        let start_ns = harness.nodes[1].to_local_ns(harness.now_ns);
+        harness.pause_with_clock(1, 500 * MS);
+        while harness.nodes[1].deliveries.is_empty() {
+            harness.run_for(MS / 10);
+        }
+        // The record may complete a message whose other fragments preceded the pause.
+        let lost_ns = harness.nodes[1].clock_pauses.get_lost_ns(start_ns);
+        assert!(lost_ns >= 500 * MS, "lost_ns = {lost_ns}, cell_budget = {cell_budget}");
+    }
+}
+
+#[test]
+fn backlog_of_a_stall_or_a_short_pause_leaves_every_age_known() {
+    for (pause_ns, stall_ns, cell_budget) in [(0, 300 * MS, 34), (2 * MS, 0, 2), (3 * MS, 0, 2)] {
+        let mut harness = connect_with_cell_budget(2, cell_budget);
+        harness.pause_with_clock(1, pause_ns);
+        harness.nodes[1].paused_until_ns += stall_ns;
+        let bound_ns = harness.send_stream(&[0, 1], 0..200, 2 * MS);
+        harness.assert_delivered(1, 200, bound_ns + stall_ns + 4 * pause_ns);
+    }
+}
+
+#[test]
+fn flood_of_invalid_datagrams_does_not_prolong_a_pause() {
+    let mut harness = Harness::connect_line(3);
+    harness.pause_with_clock(1, 20 * MS);
+    harness.run_for(21 * MS);
+    (0..300).for_each(|_| harness.inject_cell(0, 1, &[0; 100]));
+    harness.nodes[1].forwarder.finish_read([PortIndex(0)]);
+    harness.run_for(1_000 * MS);
+    let bound_ns = harness.send_stream(&[2, 1], 0..100, MS);
+    harness.assert_delivered(1, 100, bound_ns);
 }

@@ -68,6 +68,9 @@ pub(crate) struct Node {
     pub paused_until_ns: u64,
     /// No slot is released sooner than this after its time.
     pub lateness_ns: u64,
+    /// If set, the cells that waited through a stall are read at this count for each slot.
+    pub cell_budget: Option<usize>,
+    backlog: Vec<(PortIndex, Vec<u8>)>,
     pub clock_offset_ns: u64,
     pub drift_ppm: i64,
     pub clock_pauses: ClockPauses,
@@ -82,6 +85,15 @@ impl Node {
     pub(crate) fn to_local_ns(&self, time_ns: u64) -> u64 {
         (self.clock_offset_ns + time_ns)
             .strict_add_signed(time_ns as i64 * self.drift_ppm / 1_000_000)
+    }
+
+    fn read_backlog(&mut self, time_ns: u64, port: PortIndex) {
+        let Some(cell_budget) = self.cell_budget else { return };
+        let now_ns = self.to_local_ns(time_ns);
+        for (_, cell) in self.backlog.extract_if(.., |cell| cell.0 == port).take(cell_budget) {
+            self.forwarder.handle_cell(now_ns, port, &cell);
+        }
+        self.forwarder.finish_read(self.backlog.iter().map(|cell| cell.0));
     }
 
     fn to_global_ns(&self, local_ns: u64) -> u64 {
@@ -285,6 +297,8 @@ impl Harness {
             exchange: LinkKeyExchange::new(self.network.clone(), id, create_private_key(relay)),
             paused_until_ns: 0,
             lateness_ns: 0,
+            cell_budget: None,
+            backlog: Vec::new(),
             clock_offset_ns,
             drift_ppm: 0,
             clock_pauses: ClockPauses::default(),
@@ -308,7 +322,12 @@ impl Harness {
     fn deliver_cell(&mut self) {
         let ((_, sequence), (relay, port, cell)) = self.in_flight.pop_first().unwrap();
         let node = &mut self.nodes[relay];
-        if node.paused_until_ns > self.now_ns {
+        if node.cell_budget.is_some()
+            && (node.paused_until_ns > self.now_ns
+                || node.backlog.iter().any(|cell| cell.0 == port))
+        {
+            return node.backlog.push((port, cell));
+        } else if node.paused_until_ns > self.now_ns {
             self.in_flight.insert((node.paused_until_ns, sequence), (relay, port, cell));
             return;
         }
@@ -322,6 +341,7 @@ impl Harness {
     }
 
     fn send_slot(&mut self, relay: usize, port: PortIndex) {
+        self.nodes[relay].read_backlog(self.now_ns, port);
         self.process_events(relay);
         let (node, mut cells) = (&mut self.nodes[relay], Vec::new());
         let now_ns = node.to_local_ns(self.now_ns);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use flatwire_edge::WaitLimit;
 use flatwire_flow::api::ClientRequest;
 use flatwire_flow::prefetch_value;
+use flatwire_model::timing::MAX_BOUND_NS;
 use flatwire_model::{InboundRecord, NS_PER_MS, NS_PER_US, PortIndex};
 use flatwire_node::ConnectionId;
 use flatwire_proto::{ForwarderEvent, LinkState};
@@ -155,6 +156,9 @@ impl Driver {
                 return self.control_records.push_back(record);
             }
             ForwarderEvent::LinkState { port, state } => self.log_link_state(port, state),
+            ForwarderEvent::ClockPause(pause) if pause.length_ns >= MAX_BOUND_NS => {
+                tracing::warn!("the clock stood still for an unknown time; waiting messages fail");
+            }
             ForwarderEvent::ClockPause(pause) if pause.length_ns >= flatwire_model::NS_PER_MS => {
                 tracing::warn!(
                     pause.length_ns,
