@@ -102,8 +102,9 @@ fn stall_during_the_backlog_of_a_pause_hides_no_age() {
         harness.pause_with_clock(1, 1_000 * MS);
         harness.send_stream(route, 0..201, 5 * MS);
         harness.nodes[1].paused_until_ns = harness.now_ns + 1_000 * MS;
-        harness.run_for(2_000 * MS);
-        harness.assert_delivered(route.len() - 1, 201, u64::MAX);
+        // The stream continues during the stall, and for 1 s after it.
+        harness.send_stream(route, 201..601, 5 * MS);
+        harness.assert_delivered(route.len() - 1, 601, u64::MAX);
         let bound_ns = harness.send_stream(route, 0..100, MS);
         harness.assert_delivered(route.len() - 1, 100, bound_ns);
     }
