@@ -30,13 +30,15 @@ on the `short` and `setup-storm` plans. *Timing* checks need a host that runs ev
 | P3, P4 | A flow with a surviving route loses nothing; forwarding and restarted senders need no planner | `owed_delivery` | timing |
 | P3 | Senders see the state and the survived failures that the routes give | `flow_states` | timing |
 | P3 | No flow list reports more than the routes give | `listed_health` | safety |
-| P4 | The ledger holds exactly the published circuits; a revoked one never delivers again | `listed_circuits`, `revoked_circuits` | safety |
+| P4 | The ledger holds exactly the published circuits; a revoked one delivers again only while every relay of its route is outdated | `listed_circuits`, `revoked_circuits` | safety |
 | P4 | A close that the library repeats reports the flow as open | `close_results` | safety |
 | P4 | No granted flow is dropped; no closed or refused one exists | `ledger_contents`, `spurious_close` | safety |
 | P2, P4 | A repeated open makes one flow with one bound; identifiers are not reused | `flow_identity` | safety |
 | P4 | An earlier attempt of an answered open or close has no effect | `ledger_contents`, `spurious_close` | safety |
 | P4 | A minority grants nothing, nor does a majority that needs an old or empty disk | `minority` | safety |
 | P4 | Admission continues with a majority | `admission_delay` | timing |
+| P4 | It resumes 150 ms after the leader's exit, and 1 s after its pause | `failover_delay` | timing |
+| P4 | A restore returns no repaired flow to a failed relay, if its ingress answers | `restored_routes` | timing |
 | P4 | Closed flows free their reservations | `reservation_leak` | safety |
 | P4 | The emptied grid admits as many flows as at first | `capacity_leak` | timing |
 | | Traffic, protection, admission and every planner recover; no process exits | `recovery` | safety |
@@ -86,8 +88,13 @@ every relay in turn.
 | `circuits` | With no planner: cold starts after a repair, with one transit relay missing, and a restart of each relay, in which circuits lose nothing |
 | `circuit-changes` | Six versions drain a link under the circuits; a close and an open with another specification are refused |
 | `circuit-disks` | Cold starts with no planner, on disks that lack one circuit and list a revoked one, and on empty disks of up to all relays |
+| `outdated-routes` | Every relay of a revoked circuit starts on an old or empty disk while the control centers are paused. The circuit must stop once the homes have the later version |
+| `first-messages` | Flows send one message as soon as they are granted, which is owed, while one relay or the leader is killed or paused |
+| `double-failures` | With no planner, one relay or link of each route of a trip flow fails. It must be `down`, and its spare copies must deliver every trip |
+| `repaired-restore` | A backup is restored after a transit relay has failed and the flows are repaired. They must lose nothing |
+| `clock-pauses` | An ingress, also with its sender, a transit relay or an egress is paused with its clock for 2 ms to 1 s. A stall follows every second pause. Needs `cc` |
 | `upgrade` | All nodes at once, with a forgotten relay and planner that `status` must name. Configurations must pass `check`, and event logs must keep every old row |
-| `upgrade-storm` | The same in a setup storm, with a snapshot and a cut log |
+| `upgrade-storm` | The same in a setup storm, with a snapshot and a cut log. Paused homes then make the old client repeat its closes |
 | `upgrade-restore` | New planners restore an old backup |
 
 ## Findings before 0.1.0
@@ -484,6 +491,53 @@ The test of a refused schedule first failed with `EXDEV`: `nsenter --wd` leaves 
 and the gateway reset the connection, as it must after a lost message. The other cluster lost a tenth of its cells in the same minute, so a starved host is the inferred cause.
 One run of the suite alone passed all 40 tests. The test is unchanged.
 
+## Check of 0.5.0
+
+A fourth model, which wrote none of the product, added the five plans from `outdated-routes` on, and two checks.
+`paused_clock.c` stops only `CLOCK_MONOTONIC_RAW`, so packet timestamps and sleeps continue through an emulated pause.
+
+### Findings
+
+| | Finding | Reproduction | State |
+|---|---|---|---|
+| 12 | A restore returned a repaired flow to a paused relay, although no flow was opened or closed after the backup. Every planner also logged that a link was overbooked | `repaired-restore`, 1 of 3 restores | `b6cda36` tests all moves at once; neither symptom recurred in six restores. In one of them the loaded host had put every link of both ingresses out of service, so the leader queried neither, and all twelve flows returned. The manual states that exception, so the check is of the timing kind |
+| 13 | After a pause of a relay's clock, 15 alarms were delivered up to 1.37 s old, with a bound of 0.4 s. One more message reported 0.20 s at an age of 0.51 s | `clock-pauses`: a pause of 1 s at an ingress, 12 ms of running and a stall of 1 s; a pause of 0.5 s at an egress. The relay's log shows the pause growing in steps of 66 ms while it delivers | [Narrowed](clock-pauses.md#a-pause-that-is-only-partly-measured) by `08a9405`. A second run before it had 28 stale deliveries, and 83 ages that were up to 0.6 ms too low. One run after it had none. The manual still permits a stale message if a stall follows before the relay has read a cell, which the plan does not excuse |
+| 14 | A client of 0.3.0 that repeats a close at its other home got "was not open" 19 times | `upgrade-storm`, with paused homes after the upgrade | That client identifies a close only while it holds the `Flow`. The plan now pauses the homes under such a sender, and passes |
+
+### Runs
+
+Seed 1, one cluster at a time, on 32 cores at load averages of 50 to 80. The hypervisor took 48% of the CPU time when sampled, and `cell_rate` failed in most runs. The table omits it.
+
+| Plan | Other failures |
+|---|---|
+| `first-messages` | None |
+| `double-failures` | `recovery` in one of two runs, while links carried 80% of their cells. Copies delivered every trip in all nine double failures |
+| `outdated-routes` | `capacity_leak` in both runs, with links out of service or an unconfirmed installation. In the first the revoked circuit ran for about 4.5 s after each start, and then stopped |
+| `repaired-restore` | Finding 12, and `capacity_leak` in one of three runs |
+| `clock-pauses` | Finding 13, and `capacity_leak` in one of three runs. In two, three owed deliveries, 12 to 22 s after a pause and while recovery was slow; not traced |
+| The upgrades from 0.4.0 | Three owed deliveries of `upgrade-storm`, 0.3 s before the recorder logged a stall of 0.8 s |
+| The upgrades from 0.3.0 | `upgrade` failed `recovery` and `close_results` while the grid still ran 0.3.0, so it upgraded nothing |
+
+Two errors of the new plans were corrected: one stopped a sender after its only home, and one expected deliveries on the revoked circuit.
+
+### Review of changed tests
+
+Every hunk from `1d1f84c` to `362aacd` that removes a line of a test or a checker was read, and every change of `.ci` since 0.4.0. No fault test changed its seed or a time limit.
+
+| Change | As strict? |
+|---|---|
+| A pacer of normal priority is excused by its waits in the run queue | **No.** The waits include those behind the relay's own threads, which grow with the payload load. So such a run is no evidence for P1. Real-time pacers are judged as before |
+| Copies of trips may delay control records in `flood_of_copies_changes_no_other_arrival` | **No**, by design. Guaranteed records are still compared, and a new test asserts the quarter that control keeps |
+| The timer probe ticks at the relay's period, and has a second count with the release delay | No verdict uses the second count. It adds a constant 250 µs, so it is no reference for a target. The first does not compare with earlier releases |
+| A capture with early cells is refitted to its earliest cells | Yes: every cell that is then late needs its own stall |
+| A skipped slot needs a stall at its time; the simulator no longer excuses a restore; double failures run at the peak rate | Stricter |
+| The tests of the flood's hop limit and fan-out | They went with the flood. New tests assert the paths and the counts of copies |
+| Five control priorities share a saturated link, not four | Yes: the total and the tolerance are the same |
+| `open_is_searched_again_when_one_of_two_egresses_crashes` no longer expects the phase `Booked` | Yes: it asserts that no answer and no route exist yet |
+| The lab stops all nodes of one crash before it kills the first, and restarts only the leader that it crashed | Yes: the faults now match the record |
+| `lab bundle --long-trip-deadline-ms` | An easier workload, only on request. A figure that uses it must say so |
+| `.ci/run` runs its jobs in stages | Yes: every linter, test command and suite remains, and a failed command fails its job and the run |
+
 ## Not covered
 
 - Delivery of 40 ms trips is not asserted, because Python on a shared host stalls for longer. They
@@ -492,7 +546,8 @@ One run of the suite alone passed all 40 tests. The test is unchanged.
 - The admission test itself: `booked_rate` is only a necessary condition.
 - Recovery times are printed, not asserted. Routes are short, mostly two hops.
 - Torn or reordered writes within a disk's own cache, clock drift, added latency, `--lost-planner`, and network updates that change keys or members.
-- The gateway, a circuit's burst after a restart or changed specification, and the gain of spare copies. Copies take part in every safety check.
+- The gateway, a circuit's burst after a restart or changed specification, and spare copies on long routes or full links.
+- A pause of a receiver's clock, and that a revived circuit delays no other flow.
 - Storms of more than about 300 grants a second, ledgers of more than a few hundred open flows, and an upgrade of a rotated event log.
 - Two running receivers that reach different homes only, which the promise excludes.
 - A repair on full links still releases a route that is out of service while the other is in service. No plan fails

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks the promises on real clusters under faults. Run it as root from the repository root, after
-# `cargo build --release`. Needs e2fsprogs, iproute2, nftables and util-linux. Arguments go to main.py.
+# `cargo build --release`. Needs cc, e2fsprogs, iproute2, nftables and util-linux. Arguments go to main.py.
 # The upgrade plans need the previous release's client: set CLIENT_SOURCE to its wheel or its crates/api/flatwire-python.
 source "$(dirname "$0")/../../.ci/suite.sh"
 suite_directory=$PWD/target/ci/promises
