@@ -125,7 +125,7 @@ Carried failures at first missed 19 to 55 trips under the stalls. I guessed cell
 
 Most stalls end before a detour does. Sending on the blocked link without dropping duplicates multiplied the copies (110 a trip, 41 misses).
 
-With these changes, and with the patch of the next section, 2 of 104 trials failed at 40 relays (grid 4010) and 2 of 192 at 100 (grids 4100 to 4120). Each pair was the
+With these changes, and with the 3 s wait of [Stalls of a home relay](#stalls-of-a-home-relay), 2 of 104 trials failed at 40 relays (grid 4010) and 2 of 192 at 100 (grids 4100 to 4120). Each pair was the
 same two relays drawn twice. Runs of grid 4000 and of 400 relays did not finish in the time allowed.
 
 A simulated storm on a new grid of 400 relays (seed 3911) missed 0 of 43,008 trips, at a p50 of 6.5 ms and a p99.99 of 20.8. Its 9 missed alarms were from devices whose only home had crashed.
@@ -153,12 +153,21 @@ after a copy, since it cannot authenticate either.
 ## Stalls of a home relay
 
 `stall_of_one_relay_costs_no_trip` stalls one relay at a time for 20 ms to 1.3 s. A stall costs nothing while the flow is protected, also when its links leave service.
-But with `FLATWIRE_DURATION_S=60`, each of eight seeds from 2001 missed 50 to 607 of 70,799 trips, with and without copies. A stall of over 100 ms makes the planner move both routes to the other home. If that one
-stalls before a route has moved back, the first home is running but has no route, and rejects the trips.
+But before standby routes, with `FLATWIRE_DURATION_S=60`, each of eight seeds from 2001 missed 50 to 607 of 70,799 trips, with and without copies. A stall of over 100 ms made the planner move both routes to the other home. If that one
+stalled before a route had moved back, the first home was running but had no route, and rejected the trips.
 
-[home-stalls.patch](home-stalls.patch) lets a trip flow wait 3 s for its home. Its first version cut the misses of two seeds from 607 and 403 to 45 and 4; the 4 were delivered, and only
-their receipts were late. It is not applied, because it delays the repair after a real crash of a home from 250 ms to 3 s, which three planner tests require. The better fix is for a home without a
-route to send copies, which needs a rule for accepting a message on copies alone.
+| Option | Result |
+|---|---|
+| Let a trip flow wait 3 s for its home | Cut the misses of two seeds from 607 and 403 to 45 and 4, but delays the repair after a crash from 250 ms to 3 s |
+| Move the route back sooner | Not built. The links' hold-down lasts 50 ms to 1.6 s, and the other home can stall within it |
+| Let a home without a route send and accept copies | Not built. It needs a rule for accepting a message on copies alone, and promises nothing |
+| **Keep the failed route as a standby route** (kept) | No miss on the eight seeds, with and without copies. The repair is as fast as before |
+
+The edge already sent on every route of a leg, also on one that is out of service, so only the repair changed. I expected that the longer replacement
+would often make the bound fail for three routes; on the ladder that cost no trip. The test's default run is now 16 s, in which the old repair missed 36 of 17,999 trips.
+
+The cost is capacity: after the crash of a destination's home, the standby route stays booked until that home returns, is drained or is removed. It yields to its own
+flow's repair, not to other flows. The effect on a full grid was not measured. Circuits have no standby route, since their planned replacements refer to route indices.
 
 ## The alarms that a storm misses
 

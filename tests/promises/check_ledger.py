@@ -121,15 +121,34 @@ def collect_risks(route: Event, protection: str) -> set[object]:
     return risks
 
 
+def has_own_home(route: Event, others: list[Event]) -> bool:
+    """Return whether `route` starts or ends at a relay at which none of `others` does."""
+    return any(
+        all(route["paths"][0][end] != other["paths"][0][end] for other in others)
+        for end in (0, -1)
+    )
+
+
 def check_disjoint_routes(events: list[Event]) -> Iterator[str]:
+    """Only a trip has standby routes after its two disjoint ones, each for one more home relay."""
     for ledger in select_events(events, "ledger"):
         for flow in ledger["flows"]:
             protection = flow["spec"]["protection"]
-            for first, second in combinations(flow["routes"], 2):
-                if first["destination"] == second["destination"] and collect_risks(
-                    first, protection
-                ) & collect_risks(second, protection):
-                    yield f"the routes of {flow} are not disjoint"
+            legs: dict[str, list[Event]] = defaultdict(list)
+            for route in flow["routes"]:
+                legs[route["destination"]].append(route)
+            for routes in legs.values():
+                for first, second in combinations(routes[:2], 2):
+                    if collect_risks(first, protection) & collect_risks(
+                        second, protection
+                    ):
+                        yield f"the routes of {flow} are not disjoint"
+                for index, route in enumerate(routes[2:], 2):
+                    if not (
+                        has_own_home(route, routes[:index])
+                        and flow["spec"]["class"] == "trip"
+                    ):
+                        yield f"{route} of {flow} is no standby route"
 
 
 def check_booked_rate(events: list[Event]) -> Iterator[str]:

@@ -13,17 +13,18 @@ CHECKS: dict[str, Callable[[list[Event]], Iterator[str]]] = {
 FLOW, RECEIVER = "dual-sender/control", "dual-receiver"
 
 
-def create_listed_flow(second_path: str = "a2 t3 b2", **fields: object) -> Event:
+def create_listed_flow(other_paths: str = "a2 t3 b2", **fields: object) -> Event:
     spec = {
         "source": "dual-sender",
         "destinations": [RECEIVER],
+        "class": "trip",
         "protection": "full",
         "max_message_bytes": 200,
         "message_interval_ns": 1e7,
     }
     routes = [
         {"destination": RECEIVER, "paths": [path.split()]}
-        for path in ["a1 t1 b1", second_path]
+        for path in ["a1 t1 b1", *other_paths.split(",")]
     ]
     return {
         "flow": 1,
@@ -158,6 +159,11 @@ PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
     ("spurious_close", "state", {"state": "closed"}),
     ("disjoint_routes", "ledger:5", {"flows": [create_listed_flow("a2 t1 b2")]}),
     ("disjoint_routes", "ledger:5", {"flows": [create_listed_flow("a2 t2 b2")]}),
+    (
+        "disjoint_routes",
+        "ledger:5",
+        {"flows": [create_listed_flow("a2 t3 b2,a2 t1 b1")]},
+    ),
     ("booked_rate", "schedule:a1", {"cells_per_second": 39}),
     ("minority", "fault", {"applied": 0}),
     ("admission_delay", "fault", {"has_quorum": True, "time": 27}),

@@ -16,6 +16,7 @@ mod plan;
 mod price;
 mod repair;
 mod search;
+mod standby;
 mod topology;
 mod validation;
 pub mod version_1;

@@ -1,22 +1,22 @@
 //! Replaces the routes of an admitted flow that failed or must be vacated, within its bound.
 
-use flatwire_model::{
-    AdminState, FlowSpec, Grant, Leg, Network, Protection, Route, compute_pair_protection,
-};
+use flatwire_model::{AdminState, Grant, Leg, Network, Protection, Route, compute_pair_protection};
 use serde::{Deserialize, Serialize};
 
-use crate::bound::compute_route_uncertainty_ns;
+use crate::bound::{check_bound, compute_route_uncertainty_ns};
 use crate::ledger::Ledger;
 use crate::link::Share;
 use crate::search::routes::RouteRequest;
 use crate::search::view::View;
+use crate::standby::select_standby_routes;
 use crate::topology::Outages;
 
 /// New legs for an admitted flow. Book `added`, install `legs`, and release `removed` after its
 /// hold time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Repair {
-    /// All legs of the flow. A route that is kept has the same index as before.
+    /// All legs of the flow. A kept route has the same index as before, unless its leg has or
+    /// had a standby route.
     pub legs: Vec<Leg>,
     /// The routes that `legs` has and the grant had not.
     pub added: Vec<Route>,
@@ -34,42 +34,48 @@ struct LegHealth<'a> {
     /// The routes that still deliver, kept or not.
     live: Vec<&'a Route>,
     required_count: usize,
+    /// Whether the leg has over two routes, of which one is neither kept nor a standby route.
+    has_surplus_route: bool,
 }
 
 impl<'a> LegHealth<'a> {
-    fn new(network: &Network, outages: &Outages, spec: &FlowSpec, leg: &'a Leg) -> Self {
+    fn new(network: &Network, outages: &Outages, grant: &Grant, leg: &'a Leg) -> Self {
+        let spec = &grant.spec;
         let sources = outages.select_home_relays(network, spec.source);
         let targets = outages.select_home_relays(network, leg.destination);
         let endpoints = [spec.source, leg.destination];
         let live: Vec<_> =
             leg.routes.iter().filter(|route| outages.is_route_live(network, route)).collect();
-        let mut kept: Vec<&Route> = Vec::new();
-        for &route in &live {
-            // Routes share a home relay only while the endpoint's other one is out of service.
-            let shares_risk = |other: &&Route| {
-                (sources.len() > 1 && other.ingress == route.ingress)
-                    || (targets.len() > 1 && other.egress == route.egress)
-                    || compute_pair_protection(network, endpoints, [other, route]) < spec.protection
-            };
-            if sources.contains(&route.ingress)
+        let usable = live.iter().copied().filter(|route| {
+            sources.contains(&route.ingress)
                 && targets.contains(&route.egress)
                 && !is_route_draining(network, route)
-                && !kept.iter().any(shares_risk)
-            {
-                kept.push(route);
-            }
-        }
+        });
+        // Routes share a home relay only while the endpoint's other one is out of service.
+        let shares_risk = |first: &Route, second: &Route| {
+            (sources.len() > 1 && first.ingress == second.ingress)
+                || (targets.len() > 1 && first.egress == second.egress)
+                || compute_pair_protection(network, endpoints, [first, second]) < spec.protection
+        };
+        let pair = usable.clone().enumerate().find_map(|(index, first)| {
+            let mut partners = usable.clone().skip(index + 1);
+            Some(vec![first, partners.find(|second| !shares_risk(first, second))?])
+        });
+        let kept = pair.unwrap_or_else(|| usable.take(1).collect());
+        let has_surplus_route = leg.routes.len() > 2
+            && leg.routes.len()
+                > kept.len() + select_standby_routes(network, outages, grant, leg, &kept).len();
         let is_local = sources.len() == 1 && sources == targets;
         let required_count = if is_local || spec.protection == Protection::None { 1 } else { 2 };
-        Self { kept, live, required_count }
+        Self { kept, live, required_count, has_surplus_route }
     }
 
     fn is_complete(&self) -> bool {
-        self.kept.len() >= self.required_count
+        self.kept.len() >= self.required_count && !self.has_surplus_route
     }
 }
 
-fn is_route_draining(network: &Network, route: &Route) -> bool {
+pub(crate) fn is_route_draining(network: &Network, route: &Route) -> bool {
     route.iter_hops().any(|hop| {
         let id = network.get_receiver(hop.direction);
         let relay = network.get_relay(id);
@@ -80,8 +86,9 @@ fn is_route_draining(network: &Network, route: &Route) -> bool {
 
 /// Returns whether a route of `grant` has failed, uses something that is draining, shares a
 /// home relay although the endpoint's other one is back in service, or lacks the requested protection.
+/// A standby route needs no repair until its home relay is back in service.
 pub fn needs_repair(network: &Network, outages: &Outages, grant: &Grant) -> bool {
-    grant.legs.iter().any(|leg| !LegHealth::new(network, outages, &grant.spec, leg).is_complete())
+    grant.legs.iter().any(|leg| !LegHealth::new(network, outages, grant, leg).is_complete())
 }
 
 /// Finds replacement routes for as many legs of `grant` as the ledger has capacity for. Returns `None`
@@ -106,7 +113,7 @@ fn search_repair(mut view: View, grant: &Grant) -> Option<Repair> {
     let mut repair = Repair { legs: grant.legs.clone(), ..Repair::default() };
     let mut viewed_count = 0;
     for (old_leg, leg) in grant.legs.iter().zip(&mut repair.legs) {
-        let health = LegHealth::new(&view.topology.network, view.outages, spec, old_leg);
+        let health = LegHealth::new(&view.topology.network, view.outages, grant, old_leg);
         if health.is_complete() {
             continue;
         }
@@ -117,26 +124,59 @@ fn search_repair(mut view: View, grant: &Grant) -> Option<Repair> {
             compares_prices: false,
             ..RouteRequest::new(&view, spec, leg.destination)
         };
-        let Some((kept, added)) =
+        let found = if health.kept.len() >= health.required_count {
+            Some((health.kept.clone(), Vec::new()))
+        } else {
             find_replacements(&view, request, old_leg, &health, &mut repair.settle_ns)
-        else {
-            continue;
         };
-        // A failed route without a replacement is dropped too. It may overlap the new route, and
-        // would pass for protection once it is back in service.
+        // A resumed standby route that has no partner may hold the capacity that one needs.
+        let drop_standby_routes = || {
+            let pair = Vec::from_iter(old_leg.routes.iter().take(2));
+            (health.live.len() > 2 && health.live.starts_with(&pair)).then_some((pair, Vec::new()))
+        };
+        let Some((mut kept, added)) = found.or_else(drop_standby_routes) else { continue };
         let mut replacements = added.iter().cloned();
-        let replace_route = |route: &Route| {
-            if kept.contains(&route) {
-                return Some(route.clone());
+        let replace_route = |route: &Route| match kept.iter().position(|kept| *kept == route) {
+            Some(index) => Some(kept.remove(index).clone()),
+            None => {
+                repair.removed.push(route.clone());
+                replacements.next()
             }
-            repair.removed.push(route.clone());
-            replacements.next()
         };
         leg.routes = old_leg.routes.iter().filter_map(replace_route).collect();
         leg.routes.extend(replacements);
         repair.added.extend(added);
+        append_standby_routes(&view, grant, old_leg, leg, &mut repair.removed);
     }
-    (!repair.added.is_empty()).then_some(repair)
+    (!repair.added.is_empty() || !repair.removed.is_empty()).then_some(repair)
+}
+
+/// Moves the standby routes of `old_leg` from `removed` to the end of `leg`, if the bound holds for
+/// all routes together. Any other failed route stays dropped, also without a replacement.
+fn append_standby_routes(
+    view: &View,
+    grant: &Grant,
+    old_leg: &Leg,
+    leg: &mut Leg,
+    removed: &mut Vec<Route>,
+) {
+    let (network, working) = (&view.topology.network, Vec::from_iter(&leg.routes));
+    for route in select_standby_routes(network, view.outages, grant, old_leg, &working) {
+        // The first two routes of a leg always protect each other.
+        if let [only] = &leg.routes[..]
+            && compute_pair_protection(network, [grant.spec.source, leg.destination], [only, route])
+                < grant.spec.protection
+        {
+            continue;
+        }
+        let mut extended = leg.clone();
+        extended.routes.push(route.clone());
+        if let Some(index) = removed.iter().rposition(|removed| removed == route)
+            && check_bound(network, &Grant { legs: vec![extended], ..grant.clone() }).is_ok()
+        {
+            leg.routes.push(removed.remove(index));
+        }
+    }
 }
 
 /// Returns the routes of `leg` that stay, and those to add.

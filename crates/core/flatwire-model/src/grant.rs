@@ -46,7 +46,8 @@ impl Grant {
 pub struct Leg {
     /// The receiving endpoint.
     pub destination: EndpointId,
-    /// One route, or two for a protected flow.
+    /// One route, or two for a protected flow. After a repair around a home relay, an online trip
+    /// flow also has a standby route for that relay, so at most four routes.
     pub routes: Vec<Route>,
 }
 

@@ -102,6 +102,17 @@ fn ingress_or_egress_crash_interrupts_only_single_homed_flows() {
 }
 
 #[test]
+fn stalls_of_both_homes_in_turn_cost_no_trip() {
+    for homes in [["d0", "d1"], ["f1", "f0"]] {
+        let mut grid = Grid::create_ring(MEDIUM, 1.5);
+        grid.add_flow("d", "f", 5);
+        grid.add_fault(200, PauseRelayMs(grid.get_relay(homes[0]), 400.0));
+        grid.add_fault(640, PauseRelayMs(grid.get_relay(homes[1]), 400.0));
+        assert_no_missed_trip(&grid.run_checked());
+    }
+}
+
+#[test]
 fn site_loss_reroutes_flows_that_crossed_it_twice() {
     let mut grid = Grid::create_ring(MEDIUM, 2.5);
     grid.add_flow("d", "f", 5);

@@ -90,10 +90,38 @@ fn routes_share_a_home_relay_only_while_the_other_is_down() {
     let mut ledger = create_ledger(&network);
     let mut grant = admit_flow(&mut ledger, &create_spec(source.0, 1, Protection::Full)).unwrap();
     apply_repair(&mut ledger, &[4], &mut grant).unwrap();
-    assert_eq!(list_paths(&network, grant.iter_routes()), [[0, 2, 1], [0, 3, 1]]);
+    let (working, standby) = grant.legs[0].routes.split_at(2);
+    assert_eq!(list_paths(&network, working), [[0, 2, 1], [0, 3, 1]]);
+    assert_eq!(Vec::from_iter(standby.iter().map(|route| route.ingress)), [RelayId(4)]);
     apply_repair(&mut ledger, &[], &mut grant).unwrap();
     assert_ne!(grant.legs[0].routes[0].ingress, grant.legs[0].routes[1].ingress);
     assert!(!needs_repair(&network, &Outages::default(), &grant));
+}
+
+#[test]
+fn trip_keeps_a_standby_route_until_its_home_relay_returns_or_drains() {
+    for is_drained in [false, true] {
+        let mut network =
+            create_network(&[(0, 2, 0), (0, 3, 0), (4, 2, 0), (4, 3, 0), (2, 1, 0), (3, 1, 0)]);
+        let source = network.add_endpoint("dual", &[RelayId(0), RelayId(4)]).unwrap();
+        let mut ledger = create_ledger(&network);
+        let spec = create_spec(source.0, 1, Protection::Full);
+        let mut grant = admit_flow(&mut ledger, &spec).unwrap();
+        let standby = grant.iter_routes().find(|route| route.ingress == RelayId(4)).cloned();
+        assert_eq!(apply_repair(&mut ledger, &[4], &mut grant).unwrap().removed, []);
+        assert_eq!(grant.legs[0].routes[2..], [standby.clone().unwrap()]);
+        assert!(!needs_repair(&network, &fail_relays(&[4]), &grant));
+
+        if is_drained {
+            network.relays[4].state = AdminState::Draining;
+            ledger = ledger.with_network(network.into()).unwrap();
+        }
+        let failed_relays: &[u16] = if is_drained { &[4] } else { &[] };
+        assert_eq!(apply_repair(&mut ledger, failed_relays, &mut grant).unwrap().added, []);
+        assert_eq!(grant.legs[0].routes.len(), 2);
+        assert_eq!(grant.legs[0].routes.contains(&standby.unwrap()), !is_drained);
+        assert!(!needs_repair(ledger.network(), &fail_relays(failed_relays), &grant));
+    }
 }
 
 #[test]

@@ -33,7 +33,15 @@ pub(super) fn find_release(
     };
     let mut release = Repair { legs: grant.legs.clone(), ..Repair::default() };
     for leg in &mut release.legs {
-        let has_live_route = leg.routes.iter().any(|route| outages.is_route_live(network, route));
+        let live_index = leg.routes.iter().position(|route| outages.is_route_live(network, route));
+        let has_live_route = live_index.is_some();
+        // Standby routes yield their capacity, except the first in service if no other route is.
+        if let Some(index @ 2..) = live_index {
+            leg.routes.swap(0, index);
+            release.removed.extend(leg.routes.drain(1..));
+        } else if leg.routes.len() > 2 {
+            release.removed.extend(leg.routes.drain(2..));
+        }
         release.removed.extend(leg.routes.extract_if(.., |route| {
             // An ingress that is out of service cannot confirm that it has stopped.
             !outages.is_route_live(network, route)
@@ -72,6 +80,25 @@ mod tests {
         outages.relays.extend(is_relay_unreachable.then(|| network.get_receiver(direction)));
         let grant = placement.into_grant(FlowId(1), String::new(), spec);
         (0..60).find(|wait_s| find_release(&ledger, &outages, &grant, wait_s * NS_PER_S).is_some())
+    }
+
+    #[test]
+    fn standby_route_is_dropped_unless_no_other_route_is_in_service() {
+        let (network, spec) = create_mesh();
+        let (mut ledger, idle) = (Ledger::new(network), Outages::default());
+        let placement = find_placement(&ledger, &idle, &spec).unwrap();
+        let mut grant = placement.into_grant(FlowId(1), String::new(), spec);
+        let pair = grant.legs[0].routes.clone();
+        ledger.book_routes(&grant.spec, pair.iter().chain(&pair), Purpose::Setup).unwrap();
+        let list_remaining_routes = |grant: &Grant, failed: &Route| {
+            let directions = failed.iter_hops().map(|hop| hop.direction).collect();
+            let outages = Outages { directions, ..Outages::default() };
+            find_release(&ledger, &outages, grant, 0).unwrap().legs.remove(0).routes
+        };
+        grant.legs[0].routes.push(pair[1].clone());
+        assert_eq!(list_remaining_routes(&grant, &pair[1]), pair);
+        grant.legs[0].routes[1] = pair[0].clone();
+        assert_eq!(list_remaining_routes(&grant, &pair[0]), pair[1..]);
     }
 
     #[test]

@@ -167,7 +167,8 @@ async fn flows_are_repaired_and_admitted_after_the_largest_site_crashes() {
     (4..8).map(RelayId).for_each(|relay| cluster.crash_relay(relay));
     let is_repaired = |cluster: &Cluster| {
         let routes = cluster.relays[&INGRESS].flows[&flow].0.iter_routes();
-        routes.map(|route| route.egress).eq([live_home; 2])
+        // The last is the standby route.
+        routes.map(|route| route.egress).eq([live_home, live_home, EGRESS])
     };
     cluster.wait_until(250, is_repaired).await;
     let refusal = Refusal::HomeUnavailable { relay: "r5".into(), protection: Protection::Full };

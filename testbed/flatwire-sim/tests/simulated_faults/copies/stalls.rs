@@ -117,7 +117,7 @@ fn copies_miss_a_tenth_of_the_trips_that_two_routes_miss() {
 #[ignore = "slow; .ci/suites/simulation.sh runs it"]
 fn stall_of_one_relay_costs_no_trip() {
     let seed = read_parameter("FLATWIRE_SEED", 0);
-    let mut scenario = create_ladder(read_parameter("FLATWIRE_DURATION_S", 10) as f64);
+    let mut scenario = create_ladder(read_parameter("FLATWIRE_DURATION_S", 16) as f64);
     let (mut random, mut time_ns) = (ChaCha8Rng::seed_from_u64(seed), NS_PER_S);
     while time_ns < scenario.manifest.duration_ns() {
         let sites = [0, SITE_COUNT - 1, random.random_range(1..SITE_COUNT - 1)];
