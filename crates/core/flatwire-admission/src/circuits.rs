@@ -15,14 +15,27 @@ impl Ledger {
         routes: &[Route],
         purpose: Purpose,
     ) -> Result<(), Refusal> {
-        let (network, spec) = (self.network().clone(), &circuit.spec);
-        let bound_ns = circuit.bound_ns.min(spec.deadline_ns);
-        let grant = Grant { bound_ns, ..circuit.clone().into_grant(FlowId(0)) };
-        validate_spec(&network, spec)?;
-        grant.iter_routes().try_for_each(|route| validate_route(&network, spec, route))?;
-        check_bound(&network, &grant)?;
+        let spec = &circuit.spec;
+        self.check_circuit_routes(circuit)?;
         self.check_edge_loads(spec, &Vec::from_iter(routes), purpose)?;
         self.book_routes(spec, routes, Purpose::Restoration)
+    }
+
+    /// Returns whether the routes of `grant`, which a relay has supplied, pass the checks of a circuit's.
+    pub fn has_valid_routes(&self, grant: &Grant) -> bool {
+        let Grant { name, spec, bound_ns, legs, .. } = grant.clone();
+        let circuit = Circuit { name, spec, bound_ns, legs, replacements: Vec::new() };
+        circuit.is_well_formed(self.network()) && self.check_circuit_routes(&circuit).is_ok()
+    }
+
+    /// Checks the limits of the specification and the routes of `circuit`, and its bound.
+    fn check_circuit_routes(&self, circuit: &Circuit) -> Result<(), Refusal> {
+        let (network, spec) = (self.network(), &circuit.spec);
+        let bound_ns = circuit.bound_ns.min(spec.deadline_ns);
+        let grant = Grant { bound_ns, ..circuit.clone().into_grant(FlowId(0)) };
+        validate_spec(network, spec)?;
+        grant.iter_routes().try_for_each(|route| validate_route(network, spec, route))?;
+        check_bound(network, &grant)
     }
 }
 

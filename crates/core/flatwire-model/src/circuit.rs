@@ -43,7 +43,7 @@ impl Circuit {
     }
 
     /// Returns whether every identifier exists in `network`, and every path joins its route's ends.
-    fn is_well_formed(&self, network: &Network) -> bool {
+    pub fn is_well_formed(&self, network: &Network) -> bool {
         let is_connected = |route: &Route, path: &Path| {
             let end = path.hops.iter().try_fold(route.ingress, |relay, hop| {
                 let ports = &network.relays.get(relay.to_index())?.ports;

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flatwire_admission::{Ledger, Purpose, check_bound};
-use flatwire_control::messages::{RelayReply, RelayRequest, decode, encode, is_grant_defined_in};
+use flatwire_admission::{Ledger, Purpose};
+use flatwire_control::messages::{RelayReply, RelayRequest, decode, encode};
 use flatwire_model::{AdminState, ControlPriority, FlowId, Grant, NodeId, RelayId};
 use futures_util::future::join_all;
 
@@ -85,13 +85,12 @@ pub(super) fn plan_reroutes(state: &LedgerState, mut grants: Vec<Arc<Grant>>) ->
 }
 
 fn is_later_grant(state: &LedgerState, record: &FlowRecord, grant: &Grant) -> bool {
-    let (network, known) = (state.get_network(), &record.grant);
+    let known = &record.grant;
     record.phase == FlowPhase::Active
         && (&grant.name, &grant.spec, grant.bound_ns) == (&known.name, &known.spec, known.bound_ns)
         && grant.version > known.version
         && grant.legs != known.legs
-        && is_grant_defined_in(grant, network)
-        && check_bound(network, grant).is_ok()
+        && state.get_links().has_valid_routes(grant)
 }
 
 /// Makes all `moves` at once on `links`, since flows may have exchanged links. Removes those that
@@ -112,7 +111,8 @@ fn remove_misfits(mut links: Ledger, moves: &mut Vec<(&FlowRecord, &Grant)>) -> 
 mod tests {
     use flatwire_admission::{Outages, find_placement};
     use flatwire_model::{
-        FlowClass, FlowSpec, Link, NS_PER_MS, Network, Policy, Protection, Schedule, SiteId,
+        BudgetIndex, EndpointId, FlowClass, FlowSpec, Leg, Link, NS_PER_MS, Network, Policy,
+        Protection, Schedule, SiteId,
     };
 
     use super::*;
@@ -142,8 +142,8 @@ mod tests {
         (network, spec)
     }
 
-    #[test]
-    fn flows_that_exchanged_full_links_keep_their_routes_unless_one_must_return() {
+    /// Returns a ledger with two flows, and later grants in which they have exchanged their routes.
+    fn create_exchanged_grants() -> (LedgerState, [Arc<Grant>; 2]) {
         let (network, spec) = create_triangle();
         let mut state = LedgerState::new(Arc::new(network));
         let [first, second] = [1, 2].map(|flow| {
@@ -157,6 +157,31 @@ mod tests {
         let grants = [(&first, &second), (&second, &first)].map(|(grant, other)| {
             Arc::new(Grant { version: 2, legs: other.legs.clone(), ..Grant::clone(grant) })
         });
+        (state, grants)
+    }
+
+    #[test]
+    fn malformed_legs_are_not_committed() {
+        let (state, [first, second]) = create_exchanged_grants();
+        let edits: [fn(&mut Vec<Leg>); 6] = [
+            |legs| legs.clear(),
+            |legs| legs[0].destination = EndpointId(99),
+            |legs| legs[0].routes.clear(),
+            |legs| legs[0].routes[0].paths.clear(),
+            |legs| legs[0].routes[0].paths[0].hops.clear(),
+            |legs| legs[0].routes[0].paths[0].hops[0].budget = BudgetIndex(u8::MAX),
+        ];
+        for (index, edit_legs) in edits.into_iter().enumerate() {
+            let mut grant = Grant::clone(&first);
+            edit_legs(&mut grant.legs);
+            let commands = plan_reroutes(&state, vec![Arc::new(grant), second.clone()]);
+            assert!(commands.is_empty(), "edit {index}");
+        }
+    }
+
+    #[test]
+    fn flows_that_exchanged_full_links_keep_their_routes_unless_one_must_return() {
+        let (state, grants) = create_exchanged_grants();
         assert_eq!(plan_reroutes(&state, grants.to_vec()).len(), 2);
         assert!(plan_reroutes(&state, grants[..1].to_vec()).is_empty());
     }
