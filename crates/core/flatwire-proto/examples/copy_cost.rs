@@ -1,12 +1,18 @@
-//! Measures the CPU time that one spare copy adds to a pacer's receive and fill steps.
+//! Measures the CPU time that one spare copy adds to a pacer's receive and fill steps, and that
+//! of a search for a detour.
 
-use flatwire_model::{CopyHeader, CopyPriority, RelayId, Schedule};
+use flatwire_model::{
+    CopyHeader, CopyPriority, Link, Network, OutboundRecord, PortIndex, RecordBody, RelayId,
+    Schedule, SiteId,
+};
+use flatwire_proto::{Forwarder, ForwarderCommand};
+use rand::{RngExt, SeedableRng};
 
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../tests/link/harness.rs"]
 mod harness;
 
-use harness::{Harness, MS, create_line};
+use harness::{Harness, MS, add_real_time, create_line};
 
 const SLOT_COUNT: u64 = 5_000;
 const COPIES_PER_SLOT: u64 = 8;
@@ -35,7 +41,46 @@ fn measure_line(copies_per_slot: u64) -> [u64; 3] {
     [harness.nodes[1].busy_ns[0], harness.nodes[1].busy_ns[1], harness.nodes[2].busy_ns[0]]
 }
 
+/// Creates a random network with four links for each relay on average. Relay 0 has one.
+fn create_mesh(relay_count: usize) -> Network {
+    let (mut network, mut rng) = (Network::default(), rand_chacha::ChaCha8Rng::seed_from_u64(1));
+    for index in 0..relay_count {
+        let relay = network.add_relay(&format!("r{index}"), SiteId(0)).unwrap();
+        let shortcut = (index > 2).then(|| rng.random_range(1..index - 1));
+        for neighbor in index.checked_sub(1).into_iter().chain(shortcut) {
+            let relays = [RelayId::from_index(neighbor), relay];
+            network.add_link(Link::new(relays, rng.random_range(MS..4 * MS), 100_000_000)).unwrap();
+        }
+    }
+    network
+}
+
+/// Returns the total time and the longest step of the rerouting of one copy at relay 0, whose link is down.
+fn measure_search(network: &Network) -> [u64; 2] {
+    let (mut forwarder, now_ns) = (Forwarder::new(MS, network, RelayId(0)), 2 * MS);
+    forwarder.reserve_memory();
+    forwarder.fill_slot(now_ns, PortIndex(0), &mut Vec::new());
+    let header = CopyHeader { egress: RelayId(2), priority: CopyPriority::FirstTrip };
+    let body = RecordBody::from_iter([1; BODY_BYTES]);
+    let copy = OutboundRecord::Copy { header, origin_ns: now_ns, max_age_ns: 38 * MS, body };
+    forwarder.handle_command(now_ns, ForwarderCommand::Send(copy));
+    let (mut total_ns, mut longest_ns, mut is_pending) = (0, 0, true);
+    while is_pending {
+        let mut step_ns = 0;
+        is_pending = add_real_time(&mut step_ns, || forwarder.advance_rerouting(now_ns));
+        (total_ns, longest_ns) = (total_ns + step_ns, longest_ns.max(step_ns));
+    }
+    [total_ns, longest_ns]
+}
+
 fn main() {
+    for relay_count in [400, 1_000] {
+        let network = create_mesh(relay_count);
+        let mut runs = [(); RUN_COUNT].map(|()| measure_search(&network));
+        runs.sort_unstable();
+        let [total_ns, longest_ns] = runs[RUN_COUNT / 2];
+        println!("search at {relay_count} relays: {total_ns} ns, longest step {longest_ns} ns");
+    }
     let [idle_runs, loaded_runs] =
         [0, COPIES_PER_SLOT].map(|copy_count| [(); RUN_COUNT].map(|()| measure_line(copy_count)));
     for (index, step) in ["transit receive", "transit fill", "egress receive"].iter().enumerate() {

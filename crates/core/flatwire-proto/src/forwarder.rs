@@ -40,10 +40,8 @@ impl LinkTable {
         self.0.get_mut(port.to_index())?.as_deref_mut()
     }
 
-    pub(crate) fn iter_links_mut(&mut self) -> impl Iterator<Item = (PortIndex, &mut Link)> {
-        let entries = self.0.iter_mut().enumerate();
-        entries
-            .filter_map(|(index, link)| Some((PortIndex::from_index(index), link.as_deref_mut()?)))
+    pub(crate) fn iter_links_mut(&mut self) -> impl Iterator<Item = &mut Link> {
+        self.0.iter_mut().filter_map(Option::as_deref_mut)
     }
 
     /// Queues `record` on the first port of its path. Returns `false` if there is no such link.
@@ -300,11 +298,18 @@ impl Forwarder {
         buffer: &mut Vec<u8>,
     ) -> Option<Slot> {
         let prepare_ns = self.get_next_slot(port)?.prepare_ns;
-        self.copies.reroute_copies(&mut self.links, prepare_ns);
+        self.copies.detect_blockages(&mut self.links, prepare_ns);
         let link = self.links.get_link_mut(port)?;
         link.queue.clock_pause_ns = self.clock_pause_ns;
         link.queue.set_known_revision(self.known_revision);
         link.fill_slot(release_ns, buffer, &mut self.events)
+    }
+
+    /// Does one step, of a few microseconds, of the routing of spare copies around blocked links, and
+    /// returns whether more may be pending. The step count depends on the load, so call this only
+    /// while no send call is near.
+    pub fn advance_rerouting(&mut self, now_ns: u64) -> bool {
+        self.copies.advance_rerouting(&mut self.links, now_ns)
     }
 
     /// Updates the statistics with the real send time of a filled slot and the socket's result.

@@ -63,6 +63,7 @@ pub fn fuzz_cells(mut input: &[u8]) {
                 observer.handle_cell(now_ns, slot.port, &cells);
             }
         }
+        while relay.advance_rerouting(now_ns) {}
     }
     for statistics in PORTS.into_iter().filter_map(|port| observer.get_statistics(port)) {
         assert_eq!((statistics.malformed_cells, statistics.rejected_cells), (0, 0));

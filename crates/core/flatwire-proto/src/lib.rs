@@ -2,8 +2,9 @@
 //!
 //! A [`Forwarder`] holds all links of one relay. Its driver passes received cells to
 //! [`Forwarder::handle_cell`], calls [`Forwarder::fill_slot`] at each slot's prepare time and sends
-//! the cells at the slot's release time. [`LinkKeyExchange`] does the public-key work on another
-//! thread. `docs/wire-format.md` specifies the bytes.
+//! the cells at the slot's release time. While idle, it calls [`Forwarder::advance_rerouting`].
+//! [`LinkKeyExchange`] does the public-key work on another thread.
+//! `docs/wire-format.md` specifies the bytes.
 
 mod api;
 mod clock_filter;

@@ -1,7 +1,7 @@
 //! The pacer's loop: sleep, read, fill at the cut-off, release each slot after a secret delay.
 //!
 //! Work whose duration depends on the payload lies in the lead and the guard, which last equally
-//! long at any load.
+//! long at any load, or at the start of the sleep.
 
 #[cfg(test)]
 mod tests;
@@ -23,6 +23,12 @@ use crate::sleep_debt::SleepDebt;
 use crate::whole_core::WholeCore;
 use crate::window::Window;
 use crate::{Activity, PacerLoad, RelayClock};
+
+/// An upper estimate for one call of [`Forwarder::advance_rerouting`].
+const REROUTING_STEP_NS: u64 = 15_000;
+/// Rerouting takes at most a quarter of a sleep. [`SleepDebt`] counts the whole sleep, and the rest of its
+/// 7% still exceeds the 5% below which the kernel throttles the thread.
+const REROUTING_SLEEP_DIVISOR: u64 = 4;
 
 /// The thread's ends of the channels to its [`PacerHandle`](crate::PacerHandle).
 pub(crate) struct Channels {
@@ -157,12 +163,25 @@ impl Worker {
         let has_whole_core = self.channels.whole_core.is_some();
         let early_ns =
             if has_whole_core { self.planned_window.limit_early_read_ns(idle_ns) } else { 0 };
+        self.reroute_copies(now_ns, idle_ns - early_ns);
         self.clock.sleep_until(self.sleep_debt.plan_sleep(now_ns, now_ns + idle_ns - early_ns));
         if early_ns == 0 {
             return self.clock.now_ns();
         }
         self.read_input(self.clock.now_ns());
         self.clock.spin_until(now_ns + idle_ns)
+    }
+
+    /// Routes spare copies around blocked links in the first part of a sleep of `sleep_ns` from
+    /// `start_ns`. The rest of the work waits for the next sleep, so the wake-up keeps its time.
+    fn reroute_copies(&mut self, start_ns: u64, sleep_ns: u64) {
+        let end_ns =
+            start_ns + sleep_ns.saturating_sub(REROUTING_STEP_NS) / REROUTING_SLEEP_DIVISOR;
+        let mut now_ns = start_ns;
+        while now_ns < end_ns && self.forwarder.advance_rerouting(now_ns) {
+            now_ns = self.clock.now_ns();
+        }
+        self.channels.load.add_time(Activity::Receive, now_ns - start_ns);
     }
 
     /// Fills the slots that are due at `cutoff_ns`, and gives them a secret order and gaps.

@@ -18,6 +18,8 @@ const MAX_MASKING_NS: u64 = 250 * NS_PER_US;
 const SOCKET_BUFFER_BYTES: usize = 1 << 20;
 const CACHE_LINE_BYTES: usize = 64;
 const MAX_FREE_BUFFER_COUNT: usize = 1_024;
+/// The steps of rerouting that fit into one sleep of a pacer.
+const REROUTING_STEP_COUNT: usize = 64;
 
 impl RelayHost {
     /// Queues cells that a neighbor has sent.
@@ -41,8 +43,10 @@ impl RelayHost {
         environment: &mut Environment,
     ) -> u64 {
         let local_ns = self.clock.to_local_ns(now_ns);
+        let mut has_woken = false;
         while let Some(slot) = process.forwarder.poll_slot() {
             if slot.prepare_ns.min(self.next_read_ns) <= local_ns {
+                has_woken = true;
                 self.next_read_ns = local_ns + MAX_READ_INTERVAL_NS;
                 self.prefetch_cells(now_ns);
                 for port_index in 0..self.next_arrivals_ns.len() {
@@ -52,6 +56,10 @@ impl RelayHost {
                 }
             }
             if slot.prepare_ns > local_ns {
+                let mut step_count = if has_woken { REROUTING_STEP_COUNT } else { 0 };
+                while step_count > 0 && process.forwarder.advance_rerouting(local_ns) {
+                    step_count -= 1;
+                }
                 return slot.prepare_ns.min(self.next_read_ns);
             }
             self.send_slot(process, now_ns, &slot, environment);

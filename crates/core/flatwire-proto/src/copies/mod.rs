@@ -2,12 +2,14 @@
 //!
 //! A copy carries its path, and the blocked links that it has met. A relay whose next link is blocked adds
 //! that link, and gives the copy a path that avoids them all. It also remembers what it has just forwarded,
-//! and does the same when the link turns out to be blocked.
+//! and does the same when the link turns out to be blocked. That work depends on the load and on the size of
+//! the network, so it runs in short steps, which the driver calls outside its send windows.
 
 mod duplicates;
 mod paths;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use arrayvec::ArrayVec;
 use duplicates::{DuplicateTable, FragmentTable};
@@ -22,10 +24,8 @@ use crate::wire::record::{AvoidedLink, CopyRoute, MAX_AVOIDED_COUNT, Record, Tim
 
 /// Most copies that are remembered after forwarding, and most that wait for a new path.
 const STORED_COPY_LIMIT: usize = 512;
-/// Most copies that get a new path at one slot time.
-const MAX_REROUTED_COUNT: usize = 64;
-/// Most path searches at one slot time.
-const MAX_SEARCH_COUNT: usize = 2;
+/// Most stored copies that one step examines.
+const STEP_COPY_COUNT: usize = 8;
 
 /// A spare copy, with its times on the local clock.
 #[derive(Clone, Copy, Debug)]
@@ -79,6 +79,10 @@ pub(crate) struct CopyRouter {
     booked_fragments: FragmentTable,
     /// When the links were last checked for a blockage.
     checked_ns: u64,
+    /// When a link last became blocked.
+    blockage_ns: u64,
+    /// The indices in `forwarded` of the copies that have not been examined since `blockage_ns`.
+    unscanned: Range<usize>,
     /// The copies that were queued on an unblocked link, oldest first.
     forwarded: VecDeque<StoredCopy>,
     /// The copies that met a blocked link.
@@ -93,6 +97,8 @@ impl CopyRouter {
             duplicates: DuplicateTable::default(),
             booked_fragments: FragmentTable::default(),
             checked_ns: 0,
+            blockage_ns: 0,
+            unscanned: 0..0,
             forwarded: VecDeque::new(),
             blocked: VecDeque::new(),
         }
@@ -159,35 +165,60 @@ impl CopyRouter {
         };
         if self.forwarded.len() == STORED_COPY_LIMIT {
             self.forwarded.pop_front();
+            let Range { start, end } = self.unscanned;
+            self.unscanned = start.saturating_sub(1)..end.saturating_sub(1);
         }
         let release_ns = now_ns + link.compute_copy_retention_ns();
         self.forwarded.push_back(StoredCopy::new(copy, port, release_ns));
     }
 
-    /// Finds the links that are blocked at `now_ns`, and routes some of the copies that met one.
-    pub(crate) fn reroute_copies(&mut self, links: &mut LinkTable, now_ns: u64) {
+    /// Finds the links that are blocked at `now_ns`. Its cost depends only on the link count.
+    pub(crate) fn detect_blockages(&mut self, links: &mut LinkTable, now_ns: u64) {
         // The links of a relay share their slot times, so this runs once for all of them.
         if now_ns <= self.checked_ns {
             return;
         }
         self.checked_ns = now_ns;
-        for (port, link) in links.iter_links_mut() {
+        for link in links.iter_links_mut() {
             if link.detect_blockage(now_ns) {
-                for copy in self.forwarded.iter_mut().filter(|copy| copy.port == port) {
-                    if std::mem::take(&mut copy.release_ns) > now_ns {
-                        push_blocked(&mut self.blocked, copy.clone());
-                    }
-                }
+                (self.blockage_ns, self.unscanned) = (now_ns, 0..self.forwarded.len());
             }
         }
-        while self.forwarded.pop_front_if(|copy| copy.release_ns <= now_ns).is_some() {}
-        let mut search_count = 0;
-        for _ in 0..MAX_REROUTED_COUNT {
+    }
+
+    /// Implements [`Forwarder::advance_rerouting`](crate::Forwarder::advance_rerouting).
+    pub(crate) fn advance_rerouting(&mut self, links: &mut LinkTable, now_ns: u64) -> bool {
+        if !self.unscanned.is_empty() {
+            self.scan_forwarded(links);
+        } else if !self.blocked.is_empty() {
+            self.reroute_blocked(links, now_ns);
+        } else {
+            let is_released = |copy: &mut StoredCopy| copy.release_ns <= self.checked_ns;
+            return (0..STEP_COPY_COUNT)
+                .all(|_| self.forwarded.pop_front_if(is_released).is_some());
+        }
+        true
+    }
+
+    /// Examines the next forwarded copies, and adds those that a blockage may have lost to `blocked`.
+    fn scan_forwarded(&mut self, links: &LinkTable) {
+        for index in self.unscanned.by_ref().take(STEP_COPY_COUNT) {
+            let copy = &mut self.forwarded[index];
+            if links.get_link(copy.port).is_some_and(|link| link.is_blocked)
+                && std::mem::take(&mut copy.release_ns) > self.blockage_ns
+            {
+                push_blocked(&mut self.blocked, copy.clone());
+            }
+        }
+    }
+
+    /// Forwards the next blocked copies on new paths, up to the first that needs a step of a search.
+    fn reroute_blocked(&mut self, links: &mut LinkTable, now_ns: u64) {
+        for _ in 0..STEP_COPY_COUNT {
             let Some(copy) = self.blocked.pop_front() else { return };
             let avoided = self.extend_avoided_links(&copy).filter(|_| copy.expiry_ns > now_ns);
             let Some(avoided) = avoided else { continue };
-            search_count += usize::from(!self.paths.is_cached(&avoided));
-            if search_count > MAX_SEARCH_COUNT {
+            if !self.paths.prepare_tree(&avoided) {
                 return self.blocked.push_front(copy);
             }
             let StoredCopy { header, origin_ns, expiry_ns, ref body, .. } = copy;

@@ -19,6 +19,8 @@ const AVOIDED_COST_US: u32 = 1_000_000;
 const SUSPECT_COST_US: u32 = 6_000;
 /// The trees that are kept, beside the one without avoided links.
 const CACHED_TREE_COUNT: usize = 15;
+/// One step of a search removes at most this many entries from the heap.
+const STEP_ENTRY_COUNT: usize = 32;
 const NO_EDGE: u32 = u32::MAX;
 
 pub(super) type AvoidedLinks = ArrayVec<AvoidedLink, MAX_AVOIDED_COUNT>;
@@ -49,7 +51,8 @@ pub(super) struct PathFinder {
     first_edges: Vec<usize>,
     is_transit: Vec<bool>,
     trees: Vec<Tree>,
-    replaced_index: usize,
+    /// The tree of the latest search. It is incomplete until `heap` is empty.
+    searched_index: usize,
     costs_us: Vec<u32>,
     entry_costs_us: Vec<u32>,
     heap: BinaryHeap<Reverse<(u32, RelayId)>>,
@@ -80,7 +83,8 @@ impl PathFinder {
                 Tree { avoided: AvoidedLinks::new(), last_edges: vec![NO_EDGE; relay_count] };
                 1 + CACHED_TREE_COUNT
             ];
-        finder.search_tree(0);
+        finder.start_search();
+        while finder.advance_search() {}
         finder
     }
 
@@ -90,27 +94,27 @@ impl PathFinder {
         Some(self.edges[first..end].get(link.port.to_index())?.receiver)
     }
 
-    /// Returns whether `find_path` needs no search for `avoided`.
-    pub(super) fn is_cached(&self, avoided: &AvoidedLinks) -> bool {
-        self.trees.iter().any(|tree| tree.avoided == *avoided)
+    /// Returns whether [`Self::find_path`] has the tree for `avoided`. Otherwise does one step of a search.
+    pub(super) fn prepare_tree(&mut self, avoided: &AvoidedLinks) -> bool {
+        if self.advance_search() {
+            return false;
+        }
+        let is_cached = self.trees.iter().any(|tree| tree.avoided == *avoided);
+        if !is_cached {
+            self.searched_index = self.searched_index % CACHED_TREE_COUNT + 1;
+            self.trees[self.searched_index].avoided.clone_from(avoided);
+            self.start_search();
+        }
+        is_cached
     }
 
-    /// Returns the cheapest path to `egress`, unless it is empty, too long or does not exist.
-    pub(super) fn find_path(
-        &mut self,
-        egress: RelayId,
-        avoided: &AvoidedLinks,
-    ) -> Option<CopyPath> {
-        let index =
-            self.trees.iter().position(|tree| tree.avoided == *avoided).unwrap_or_else(|| {
-                self.replaced_index = self.replaced_index % CACHED_TREE_COUNT + 1;
-                self.trees[self.replaced_index].avoided.clone_from(avoided);
-                self.search_tree(self.replaced_index);
-                self.replaced_index
-            });
+    /// Returns the cheapest path to `egress`, unless it is empty, too long or does not exist. A
+    /// non-empty `avoided` needs [`Self::prepare_tree`] first.
+    pub(super) fn find_path(&self, egress: RelayId, avoided: &AvoidedLinks) -> Option<CopyPath> {
+        let tree = self.trees.iter().find(|tree| tree.avoided == *avoided)?;
         let (mut path, mut relay) = (CopyPath::new(), egress.to_index());
         while path.is_empty() || relay != self.root {
-            let edge = self.edges.get(*self.trees[index].last_edges.get(relay)? as usize)?;
+            let edge = self.edges.get(*tree.last_edges.get(relay)? as usize)?;
             path.try_push(edge.link.port.0).ok()?;
             relay = edge.link.sender.to_index();
         }
@@ -118,21 +122,26 @@ impl PathFinder {
         Some(path)
     }
 
-    /// Runs Dijkstra's algorithm. The `pathfinding` crate would allocate on the pacer's thread.
-    fn search_tree(&mut self, index: usize) {
+    /// Starts Dijkstra's algorithm. The `pathfinding` crate would allocate on the pacer's thread.
+    fn start_search(&mut self) {
         self.entry_costs_us.fill(0);
-        for link in self.trees[index].avoided.clone() {
+        for link in self.trees[self.searched_index].avoided.clone() {
             if let Some(receiver) = self.get_receiver(link) {
                 let cost_us = &mut self.entry_costs_us[receiver.to_index()];
                 *cost_us = if *cost_us == 0 { SUSPECT_COST_US } else { AVOIDED_COST_US };
             }
         }
-        let Tree { avoided, last_edges } = &mut self.trees[index];
-        last_edges.fill(NO_EDGE);
+        self.trees[self.searched_index].last_edges.fill(NO_EDGE);
         self.costs_us.fill(u32::MAX);
         self.costs_us[self.root] = 0;
         self.heap.push(Reverse((0, RelayId::from_index(self.root))));
-        while let Some(Reverse((cost_us, relay))) = self.heap.pop() {
+    }
+
+    /// Does one step of the latest search. Returns `false` if that was already complete.
+    fn advance_search(&mut self) -> bool {
+        let Tree { avoided, last_edges } = &mut self.trees[self.searched_index];
+        for entry_index in 0..STEP_ENTRY_COUNT {
+            let Some(Reverse((cost_us, relay))) = self.heap.pop() else { return entry_index > 0 };
             let relay = relay.to_index();
             if cost_us > self.costs_us[relay] {
                 continue;
@@ -153,6 +162,7 @@ impl PathFinder {
                 }
             }
         }
+        true
     }
 }
 
@@ -165,4 +175,35 @@ fn compute_cost_us(network: &Network, direction: DirectedLinkId) -> u32 {
     let backlog_ns = BACKLOG_BYTES * schedule.period_ns() / schedule.slot_payload_bytes();
     let delay_ns = link.latency_ns + schedule.period_ns() / 2 + backlog_ns;
     u32::try_from(delay_ns / NS_PER_US).unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::{Link, NS_PER_MS, SiteId};
+
+    use super::*;
+
+    #[test]
+    fn search_takes_bounded_steps_and_leaves_the_first_paths_usable() {
+        const RELAY_COUNT: usize = 10 * STEP_ENTRY_COUNT;
+        // A line, and a link from relay 0 to relay 2.
+        let mut network = Network::default();
+        for index in 0..RELAY_COUNT {
+            network.add_relay(&format!("r{index}"), SiteId(0)).unwrap();
+        }
+        for ends in (1..RELAY_COUNT).map(|index| [index - 1, index]).chain([[0, 2]]) {
+            let link = Link::new(ends.map(RelayId::from_index), NS_PER_MS, 100_000_000);
+            network.add_link(link).unwrap();
+        }
+        let mut finder = PathFinder::new(&network, RelayId(0));
+        let avoided =
+            AvoidedLinks::from_iter([AvoidedLink { sender: RelayId(0), port: PortIndex(1) }]);
+        let mut step_count = 0;
+        while !finder.prepare_tree(&avoided) {
+            step_count += 1;
+            assert_eq!(*finder.find_path(RelayId(3), &AvoidedLinks::new()).unwrap(), [1, 1]);
+        }
+        assert_eq!(step_count, 1 + RELAY_COUNT / STEP_ENTRY_COUNT);
+        assert_eq!(*finder.find_path(RelayId(3), &avoided).unwrap(), [0, 1, 1]);
+    }
 }

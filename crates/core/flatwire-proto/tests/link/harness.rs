@@ -33,7 +33,7 @@ pub(crate) fn create_line(relay_count: usize, schedule: Schedule, capacity_bps: 
 }
 
 #[expect(clippy::disallowed_methods, reason = "no test depends on the result")]
-fn add_real_time<T>(total_ns: &mut u64, work: impl FnOnce() -> T) -> T {
+pub(crate) fn add_real_time<T>(total_ns: &mut u64, work: impl FnOnce() -> T) -> T {
     let start = std::time::Instant::now();
     let result = work();
     *total_ns += start.elapsed().as_nanos() as u64;
@@ -351,6 +351,10 @@ impl Harness {
         let release_ns = now_ns.max(slot.slot_time_ns + node.lateness_ns) + masking_ns;
         let fill_slot = || node.forwarder.fill_slot(release_ns, port, &mut cells);
         let Some(slot) = add_real_time(&mut node.busy_ns[1], fill_slot) else { return };
+        // Like the pacer, the harness reroutes copies only after the last slot of a window.
+        if !node.forwarder.iter_slots().any(|slot| is_due(&slot)) {
+            while node.forwarder.advance_rerouting(now_ns) {}
+        }
         let send_ns = node.to_global_ns(slot.release_ns);
         let direction = self.network.relays[relay].ports[port.to_index()];
         let (link, receiver) =
