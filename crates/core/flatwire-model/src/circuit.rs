@@ -42,8 +42,9 @@ impl Circuit {
         Grant { flow, version: 1, name, spec, bound_ns, legs }
     }
 
-    /// Returns whether every identifier exists in `network`, and every path joins its route's ends.
-    pub fn is_well_formed(&self, network: &Network) -> bool {
+    /// Returns whether every identifier exists in `network`, every leg has 1 to `max_route_count`
+    /// routes, and every path joins its route's ends.
+    pub fn is_well_formed(&self, network: &Network, max_route_count: usize) -> bool {
         let is_connected = |route: &Route, path: &Path| {
             let end = path.hops.iter().try_fold(route.ingress, |relay, hop| {
                 let ports = &network.relays.get(relay.to_index())?.ports;
@@ -59,7 +60,7 @@ impl Circuit {
         let mut endpoints = self.spec.destinations.iter().chain([&self.spec.source]);
         endpoints.all(|endpoint| endpoint.to_index() < network.endpoints.len())
             && self.legs.iter().map(|leg| &leg.destination).eq(&self.spec.destinations)
-            && self.legs.iter().all(|leg| (1..=2).contains(&leg.routes.len()))
+            && self.legs.iter().all(|leg| (1..=max_route_count).contains(&leg.routes.len()))
             && self.replacements.iter().all(has_target)
             && self.iter_routes().chain(replacements).all(|route| {
                 !route.paths.is_empty() && route.paths.iter().all(|path| is_connected(route, path))
@@ -75,7 +76,7 @@ impl Network {
         for circuit in self.circuits.iter_circuits() {
             let name = &circuit.name;
             validate_name("circuit", name).map_err(|error| error.to_string())?;
-            if !circuit.is_well_formed(self) {
+            if !circuit.is_well_formed(self, 2) {
                 return Err(format!("the routes of circuit {name:?} do not match the network"));
             }
             if !keys.insert((circuit.spec.source, name.clone())) {
