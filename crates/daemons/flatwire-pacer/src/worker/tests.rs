@@ -3,7 +3,10 @@
 use std::net::UdpSocket;
 
 use flatwire_model::timing::SEND_JITTER_NS;
-use flatwire_model::{Link, NS_PER_MS, NS_PER_S, NS_PER_US, Network, PortIndex, Schedule, SiteId};
+use flatwire_model::{
+    CopyHeader, CopyPriority, Link, NS_PER_MS, NS_PER_S, NS_PER_US, Network, OutboundRecord,
+    PortIndex, RecordBody, RelayId, Schedule, SiteId,
+};
 use flatwire_sys::udp::CellSocket;
 use rtrb::RingBuffer;
 
@@ -110,6 +113,31 @@ fn send_times_after_stalls_are_the_same_for_empty_and_full_cells() {
         assert_eq!(count_late_calls(&empty), count_late_calls(&full), "{schedule:?}");
         assert!(empty == full, "the send times differ for {schedule:?}");
     }
+}
+
+#[test]
+fn copies_are_rerouted_only_in_the_first_part_of_a_sleep() {
+    advance_time(NS_PER_S);
+    let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut worker = create_worker(Schedule::default(), &sink);
+    // No neighbor answers, so this window finds all links blocked.
+    let cutoff_ns = worker.wait_for_cutoff().unwrap();
+    worker.fill_slots(cutoff_ns);
+    let header = CopyHeader { egress: RelayId(1), priority: CopyPriority::FirstTrip };
+    for tag in 0..500_u64 {
+        let body = RecordBody::from_iter(tag.to_le_bytes());
+        let copy =
+            OutboundRecord::Copy { header, origin_ns: cutoff_ns, max_age_ns: NS_PER_S, body };
+        worker.forwarder.handle_command(cutoff_ns, ForwarderCommand::Send(copy));
+    }
+    advance_time(NS_PER_MS);
+    worker.fill_slots(worker.clock.now_ns());
+    let start_ns = worker.clock.now_ns();
+    worker.reroute_copies(start_ns, REROUTING_STEP_NS + 2 * NS_PER_US);
+    assert!(worker.clock.now_ns() < start_ns + NS_PER_US);
+    assert!(worker.forwarder.advance_rerouting(start_ns));
+    worker.sleep_until_lead(start_ns, NS_PER_MS / 2);
+    assert!(!worker.forwarder.advance_rerouting(start_ns));
 }
 
 #[test]
