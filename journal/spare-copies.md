@@ -144,7 +144,12 @@ Copies do not change the cover; the difference from 0.4.0 is in the plan.
 
 `cargo run --release -p flatwire-proto --example copy_cost`, three runs on an idle EPYC core, for a 96-byte trip, before the changes under "Stalls": a transit relay takes 160 to 177 ns to
 receive a copy and 56 to 61 ns to send it, and the egress's pacer 162 to 173 ns. An empty slot costs 2 µs. In `--example alarm_burst` of `flatwire-edge`, a copy adds 50 to 160 ns to the 2.7 µs
-of a send, and nothing measurable to a delivery. A path search was not timed.
+of a send, and nothing measurable to a delivery.
+
+A path search takes 38 µs at 400 relays and 125 µs at 1,000 (the same example, a random mesh, the median of 9 on an overloaded host). Two of them first ran in `fill_slot`,
+inside a guard of about 28 µs, so cells left late exactly when copies met a blocked link. A guard that covers them would cost every window 250 µs. A whole search after the
+send calls does not fit a busy pacer's sleep. The search is therefore resumable, in steps of at most 4 to 6 µs, and runs in the first quarter of each sleep.
+A detour now leaves one slot later. The stall test then missed 15 of 22,799 trips, against 8 and 13 before, and 0 of 16 double failures at 40 relays cost a trip. The larger grids were not run again.
 
 So even 124 copies took about 29 µs over all relays, which cannot explain a p50 that was 1.5 ms higher on real hosts; those runs had different hosts. What can cost
 tens of microseconds is a wake-up of the egress's event loop. The pacer therefore drops a copy whose booked record it has passed on. It never drops the booked record

@@ -203,7 +203,8 @@ mod tests {
             step_count += 1;
             assert_eq!(*finder.find_path(RelayId(3), &AvoidedLinks::new()).unwrap(), [1, 1]);
         }
-        assert_eq!(step_count, 1 + RELAY_COUNT / STEP_ENTRY_COUNT);
+        // One step starts the search, and relay 2 enters the heap twice.
+        assert_eq!(step_count, 1 + (RELAY_COUNT + 1).div_ceil(STEP_ENTRY_COUNT));
         assert_eq!(*finder.find_path(RelayId(3), &avoided).unwrap(), [0, 1, 1]);
     }
 }
