@@ -43,11 +43,23 @@ The short gaps left the four-core planners' strongest features. The code that mo
 | The planner's ledger and the event log in memory | Planners on two cores still leaked (1 of 3 light, 2 of 3 heavy). So syncs at a constant rate, which would write about 200 GB a day, were not built. |
 | Never halt, on four cores | A fifth of the late cells, but one planner still leaked through the spread of its slot gaps (z 6.9). With 96 µs of white dither too, that feature was gone. Both were adopted for such hosts. |
 
+## Removing one step at a time
+
+Commit 542647a removed one masking step for 20 s at a time, in two heavy runs of 1,540 blocks on 20 hosts: 220 blocks for each step and host.
+
+| Removed | Nothing | Guard | Gaps | Call padding | Common delay and dither | Wander of the lead | Secret order |
+|---|---|---|---|---|---|---|---|
+| Hosts that leaked, of 20 | 2 | 2 | 2 | 2 | 2 | 3 | 2 |
+| Mean of the strongest z | 2.4 | 2.6 | 2.3 | 2.4 | 2.5 | 2.5 | 2.9 |
+
+It was always the same two ingress hosts, mostly through stalls; without the order, their strongest feature became the mean gap between links. **So no single step is shown to be needed**: at this sensitivity the
+others cover for it. The first experiments, which removed several at once, leaked on every host. I kept all steps, because 220 blocks cannot clear one for a test of 1,500. Removing them in pairs is the next experiment.
+
 ## The remaining channel is the host's
 
-As a control, a 100-line program sent one cell a millisecond on each link from one core of 27 such hosts, with a lead of 300 µs. On the other core an unrelated process computed for 200 µs of each
+As a control, the floor program sent one cell a millisecond on each link from one core of 27 such hosts, with a lead of 300 µs. On the other core an unrelated process computed for 200 µs of each
 millisecond in a random half of 150 seconds. Slots over 400 µs late followed that load with a pooled z of **+4.5**, and single hosts reached 3.4. That sender has no payload at all.
 
 So on these hosts any work anywhere in the machine shows in its stalls. A delay of under 1 ms cannot hide a stall of 4 ms. Only a load that is constant over the whole machine could, and that would have to include
-the emulation of the clients' packets and the disk, outside the guest. Padding to the heavy storm's level also keeps the machine at its quota always, which is what [costs trips](small-hosts.md). I conclude that a storm which adds
-more than about a tenth of a core cannot be hidden on a two-core virtual machine under such a hypervisor. A physical host has no such channel, but none was available to test.
+the emulation of the clients' packets and the disk, outside the guest. Padding to the heavy storm's level also keeps the machine at its quota always, which is what [costs trips](small-hosts.md). I infer that a storm which adds
+a fifth of a core or more cannot be hidden on a two-core virtual machine under such a hypervisor. A physical host has no such channel, but none was available to test.

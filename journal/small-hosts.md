@@ -36,3 +36,28 @@ that were much noisier. That rehearsal failed, so 100 and 400 hosts were not tri
 
 The first leak run at that rate found no leak (p = 0.087), but 26% of its cells were late. After the window was shortened, 7% were, beside 0.5% of the probe's ticks. Two captured links cost the relay a
 separate packet for each cell.
+
+## Release 0.5.0
+
+Clients moved to hosts of their own, and the pacer got [its own core](pacer-core.md). [Performance](../docs/performance.md) has the final runs; these are the others.
+
+| Run | Build | Missed | Note |
+|---|---|---|---|
+| Ladder, clients on their own host | 0.4.0 | 0 of 35,700 | p50 16.9 ms |
+| Ladder, clients on their homes | 0.4.0, traced | 1 of 35,700 | Stalls over 8 ms came while I copied files to the hosts |
+| 100 hosts | Flooded copies | 302 of 129,004 | |
+| 100 hosts, windows up to 70% of a core (as shipped) | Routed copies | 5 of 86,001 | |
+| The same, 40% | | 47; 38 without the timer probe; 14 with a cap of 5,000 cells a second | |
+| The same, 25% | | 0 | |
+| 100 hosts | As the final run | 10,373 of 107,504 | Void: I started it 19 s after its agreed time |
+
+**Stalls of over 8 ms are the hypervisor's quota.** They end at one phase of a 100 ms cycle. On 400 hosts with a cap of 9,000 cells a second, all 20 hosts with 20 or more such stalls had that phase.
+They were backbone relays with 7 to 11 links. The earlier hosts' failure on 24 relays may have had the same cause, with the clients' load on top.
+
+**A shorter window did not help.** I expected the pacer's spinning to be what fills the quota. Limiting it to 40% or 25% cut the relays' CPU time from 37.7 to 33.7 and 28.2 cores, but the worst host stalled for 6.5 and 5.9 s
+of the run instead of 2.7. A halted virtual core polls for its next wake-up, and at 10,000 packets a second that comes in time, so the guest's idle time is not returned. The misses above vary more between runs than between limits,
+so the limit stayed. Fewer packets did help: a cap of 9,000 cells instead of 20,000 took the 400-host run from 15,588 misses to 261. With a cap of 6,000 or 8,000, the plan refuses 36 or 4 trip flows, so those were not run.
+
+Not traced: the 5 of 22 ladder misses that match no stall, which may be false pauses of a clock; and why setups take 0.5 to 5 s on 400 hosts, where the simulator gives 60 ms. The floor program ran only on the ladder.
+
+**Next.** The plan has one cap for all relays. A cap for each relay, from its host, would move the backbone's cells to the large hosts of the control centers. And about 4 ms of each 40 are lost to overstated ages.
