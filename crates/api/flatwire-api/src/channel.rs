@@ -33,6 +33,7 @@ pub const REQUEST_QUEUE_CAPACITY: usize = 65_536;
 const EVENT_WINDOW_BYTES: u32 = 256 << 10;
 const MAX_REPLY_BYTES: usize = 256 << 20;
 const TCP_TIMEOUT: Duration = Duration::from_secs(2);
+const DEFAULT_TLS_PORT: u16 = 443;
 
 /// Where a relay's API listens. In a configuration file it is a socket path or a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,18 +97,13 @@ impl RelayChannel {
             RelayAddress::Unix(path) => endpoint
                 .connect_with_connector_lazy(service_fn(move |_| connect_socket(path.clone()))),
             RelayAddress::Tls(tls) => {
-                if !tls.address.parse::<Authority>().is_ok_and(|parsed| parsed.port().is_some()) {
-                    return Err(ConnectError::InvalidOptions(format!(
-                        "address {:?} is not host:port",
-                        tls.address
-                    )));
-                }
+                let address = complete_address(&tls.address)?;
                 let config = create_client_config(&tls)?;
                 endpoint
                     .http2_keep_alive_interval(TCP_TIMEOUT)
                     .keep_alive_timeout(TCP_TIMEOUT)
                     .connect_with_connector_lazy(service_fn(move |_| {
-                        connect_tls(tls.address.clone(), config.clone())
+                        connect_tls(address.clone(), config.clone())
                     }))
             }
         };
@@ -143,6 +139,15 @@ impl RelayChannel {
 
 async fn connect_socket(path: PathBuf) -> io::Result<TokioIo<LocalStream>> {
     LocalStream::new(UnixStream::connect(path).await?).map(TokioIo::new)
+}
+
+/// Returns `address` as `host:port`, with [`DEFAULT_TLS_PORT`] if it has no port.
+fn complete_address(address: &str) -> Result<String, ConnectError> {
+    match address.parse::<Authority>() {
+        Ok(parsed) if parsed.port().is_some() => Ok(address.to_owned()),
+        Ok(parsed) if parsed.host() == address => Ok(format!("{address}:{DEFAULT_TLS_PORT}")),
+        _ => Err(ConnectError::InvalidOptions(format!("address {address:?} is not host:port"))),
+    }
 }
 
 async fn connect_tls(
@@ -188,5 +193,23 @@ fn convert_status(address: &str, status: Status) -> ConnectError {
         | Code::FailedPrecondition => ConnectError::Refused { address, cause },
         _ if is_certificate_refused => ConnectError::Refused { address, cause },
         _ => ConnectError::Unreachable { address, cause },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::complete_address;
+
+    #[test]
+    fn an_address_without_a_port_gets_the_default_port() {
+        for (address, expected) in [
+            ("relay:7000", Some("relay:7000")),
+            ("relay", Some("relay:443")),
+            ("[::1]", Some("[::1]:443")),
+            ("relay:port", None),
+            ("a b", None),
+        ] {
+            assert_eq!(complete_address(address).ok().as_deref(), expected, "{address}");
+        }
     }
 }
