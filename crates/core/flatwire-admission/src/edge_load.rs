@@ -179,7 +179,7 @@ impl EdgeLoads {
     }
 
     /// Returns whether `end_count` more routes of `spec` can start or end at `relay`.
-    pub(crate) fn has_room(
+    pub(crate) fn has_capacity(
         &self,
         network: &Network,
         spec: &FlowSpec,
@@ -203,7 +203,7 @@ impl EdgeLoads {
             Vec::from_iter(routes.iter().flat_map(|route| [route.ingress, route.egress]));
         ends.sort_unstable();
         let full_ends = (ends.chunk_by(RelayId::eq))
-            .find(|ends| !self.has_room(network, spec, ends[0], ends.len()));
+            .find(|ends| !self.has_capacity(network, spec, ends[0], ends.len()));
         full_ends.map_or(Ok(()), |ends| Err(create_refusal(network, ends[0])))
     }
 

@@ -225,9 +225,9 @@ impl<'a> HistoryAuditor<'a> {
     }
 
     fn count_rejection(&mut self, reason: &str) {
-        let has_room = self.rejection_counts.len() < MAX_REASON_COUNT
+        let has_capacity = self.rejection_counts.len() < MAX_REASON_COUNT
             || self.rejection_counts.contains_key(reason);
-        let reason = if has_room { reason } else { "other reasons" };
+        let reason = if has_capacity { reason } else { "other reasons" };
         *self.rejection_counts.entry(reason.to_owned()).or_default() += 1;
     }
 

@@ -178,7 +178,7 @@ impl Optimizer<'_> {
         let outcome = flow.legs.iter().try_for_each(|leg| {
             let fitted =
                 self.fit_leg(flow, leg, Norm::new(FINAL_NORM_P), false, Some((ledger, share)));
-            let (_, routes) = fitted.ok_or_else(|| self.blame_link(ledger, flow, leg))?;
+            let (_, routes) = fitted.ok_or_else(|| self.find_congested_link(ledger, flow, leg))?;
             ledger.overbook_routes(flow.spec, &routes)?;
             legs.push(Leg { destination: leg.destination, routes });
             Ok(())
@@ -189,7 +189,7 @@ impl Optimizer<'_> {
 
     /// Names the link of a leg's choice that is nearest to its largest schedule, unless a relay has
     /// no time for the flow anyway.
-    fn blame_link(&self, ledger: &Ledger, flow: &FlowState, leg: &LegState) -> Refusal {
+    fn find_congested_link(&self, ledger: &Ledger, flow: &FlowState, leg: &LegState) -> Refusal {
         let ends = Vec::from_iter(leg.get_choice().iter().map(|path| Route {
             ingress: path.ingress,
             egress: path.egress,

@@ -109,9 +109,9 @@ impl<'a> Problem<'a> {
         let fixed_rules = self.list_rules(SlotRule::Fixed);
         let growing_rules = self.list_rules(|from| SlotRule::Grow { from, growth: 1.0 });
         // Previous schedules include room for the online flows. A replay shows whether it suffices.
-        let has_room = !fixed_rules.contains(&SlotRule::Free);
+        let has_capacity = !fixed_rules.contains(&SlotRule::Free);
         let placed = Vec::from_iter(
-            flows.iter().filter(|flow| !has_room || flow.role == Role::Standing).cloned(),
+            flows.iter().filter(|flow| !has_capacity || flow.role == Role::Standing).cloned(),
         );
         let brief = Attempt { is_thorough: false, ..attempt };
         let mut best = self.solve(placed.clone(), fixed_rules, brief)?;
@@ -230,8 +230,8 @@ impl<'a> Problem<'a> {
         wait_shares.dedup();
         for trip_wait_share in wait_shares {
             let attempt = Attempt { trip_wait_share, ..attempt };
-            let anew = self.solve(flows.clone(), map_rules(&|_| SlotRule::Free), attempt)?;
-            best = if anew.admissions > best.admissions { anew } else { best };
+            let fresh_plan = self.solve(flows.clone(), map_rules(&|_| SlotRule::Free), attempt)?;
+            best = if fresh_plan.admissions > best.admissions { fresh_plan } else { best };
         }
         Ok(best)
     }

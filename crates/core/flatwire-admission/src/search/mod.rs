@@ -106,10 +106,10 @@ fn check_edge_loads(
 /// A leg of one route can avoid a home relay that has no processing time left.
 fn avoid_full_homes(ledger: &Ledger, spec: &FlowSpec, terminals: &mut Terminals) {
     for homes in [&mut terminals.sources, &mut terminals.targets] {
-        let has_room =
-            |&home: &RelayId| ledger.edge_loads.has_room(ledger.network(), spec, home, 1);
-        if homes.iter().any(has_room) {
-            homes.retain(has_room);
+        let has_capacity =
+            |&home: &RelayId| ledger.edge_loads.has_capacity(ledger.network(), spec, home, 1);
+        if homes.iter().any(has_capacity) {
+            homes.retain(has_capacity);
         }
     }
 }

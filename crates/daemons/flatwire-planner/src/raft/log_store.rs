@@ -63,11 +63,11 @@ impl RaftLogReader<Types> for LogStore {
         let mut entries = self.try_get_log_entries(start..end).await?;
         let mut command_count = 0;
         entries.retain(|entry| {
-            let has_room = command_count < MAX_REQUEST_COMMAND_COUNT;
+            let has_capacity = command_count < MAX_REQUEST_COMMAND_COUNT;
             if let EntryPayload::Normal(batch) = &entry.payload {
                 command_count += batch.commands.len();
             }
-            has_room
+            has_capacity
         });
         Ok(entries)
     }
