@@ -11,6 +11,7 @@ use std::thread::{self, JoinHandle};
 
 use flatwire_model::NS_PER_US;
 use flatwire_sys::clock::sleep_for;
+use flatwire_sys::cpu_claim::CpuClaim;
 use flatwire_sys::notifier::Notifier;
 use flatwire_sys::thread::{set_affinity, set_idle_priority};
 
@@ -57,9 +58,11 @@ pub(crate) struct WholeCore {
     policy: WholeCorePolicy,
     flags: Arc<Flags>,
     threads: Vec<JoinHandle<()>>,
+    _claim: Option<CpuClaim>,
 }
 
 /// Starts the helpers if the calling pacer thread, in a process on `cpus`, may take a whole core.
+/// Only one pacer of a host may: with several cores that never halt, a hypervisor stalls all of them.
 pub(crate) fn start_whole_core(
     status: PacerStatus,
     policy: WholeCorePolicy,
@@ -68,7 +71,8 @@ pub(crate) fn start_whole_core(
 ) -> io::Result<Option<WholeCore>> {
     cpus.retain(|&cpu| Some(cpu) != status.cpu);
     let is_allowed = policy != WholeCorePolicy::Never && status.has_own_cpu && status.has_priority;
-    is_allowed.then(|| WholeCore::start(policy, cpus, Arc::clone(notifier))).transpose()
+    let claim = if is_allowed { CpuClaim::acquire_whole_core()? } else { None };
+    claim.map(|claim| WholeCore::start(policy, cpus, Arc::clone(notifier), Some(claim))).transpose()
 }
 
 impl WholeCore {
@@ -77,8 +81,10 @@ impl WholeCore {
         policy: WholeCorePolicy,
         other_cpus: Vec<usize>,
         notifier: Arc<Notifier>,
+        claim: Option<CpuClaim>,
     ) -> io::Result<Self> {
-        let mut helpers = Self { policy, flags: Arc::default(), threads: Vec::new() };
+        let mut helpers =
+            Self { policy, flags: Arc::default(), threads: Vec::new(), _claim: claim };
         // No `spin_loop` hint: a hypervisor answers a run of PAUSE instructions by descheduling.
         helpers.spawn_helper("pacer-spinner", set_idle_priority, |_| {})?;
         let poll_events = move |flags: &Flags| {
@@ -163,7 +169,8 @@ mod tests {
         let notifier = Arc::new(Notifier::new().unwrap());
         let mut file = std::fs::File::from(notifier.as_fd().try_clone_to_owned().unwrap());
         let helpers =
-            WholeCore::start(WholeCorePolicy::WhenBusy, get_affinity().unwrap(), notifier).unwrap();
+            WholeCore::start(WholeCorePolicy::WhenBusy, get_affinity().unwrap(), notifier, None)
+                .unwrap();
         assert!(!helpers.request_notification());
         assert!(!helpers.set_busy(true));
         assert!(helpers.request_notification());
