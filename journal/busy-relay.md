@@ -106,3 +106,27 @@ old pacer would have kept P3 on the stalling machine.
 | CPU time of the whole run, s | 255; 254; 257 | 313; 309; 307 |
 
 The whole core removes most episodes on a contended host, but the worst relay of a quiet run is no better, and the target is missed. What remains needs cheaper cells, above all on a captured link.
+
+## Only one whole core on a host
+
+The six full-rate storms with a whole core for every relay:
+
+| Seed | Timer probe, % | Missed trips, of about 30,970 | Trip p50 / p99.99, ms | Accepted alarms that failed or were unconfirmed | Late slots of the worst relay / its probe, per million | Relays without a late slot, of 11 | Violated |
+|---|---|---|---|---|---|---|---|
+| 921 | 1.9 | 0 | 4.7 / **28.8** | 206 | 48,752 / 6,572 | 0 | P1, **P3, P4** |
+| 922 | 4.1 | 0 | 5.5 / **29.3** | 44 | 73,640 / 7,525 | 0 | P1, **P3** |
+| 923 | 0.021 | 0 | 3.8 / 10.0 | 42 | 1,385 / 44 | 8 | P1 |
+| 924 | 0.005 | 0 | 3.9 / 10.1 | 25 | 817 / 0 | 5 | P1 |
+| 925 | 0.001 | 0 | 3.7 / 9.7 | 28 | 2,936 / 0 | 8 | P1 |
+| 926 | 2.7 | **11** | 5.0 / **37.1** | 400 | 39,923 / 3,955 | 0 | P1, **P3** |
+
+I first blamed the host for the three bad runs. Then the ordinary 24-relay storm, whose six control-center relays also took whole cores, missed 24, 130 and 99 trips.
+Alternating with release 0.4.0 on seeds 721 to 723 showed the cause:
+
+| Build | Missed trips, of about 5,165 | Timer probe, % | The same for 0.4.0, in alternation |
+|---|---|---|---|
+| Six whole cores | 7; 31; 336 | 3.2; 5.2; 10.4 | 0; 0; 7 and 0.26; 0.22; 1.6 |
+| At most one (**chosen**) | 0; 0; 0 | 0.04; 0.01; 0.36 | 0; 0; 0 and 0.03; 0.03; 1.05 |
+
+Cores that never halt made the hypervisor stall the whole machine, as on two cores. The first pacer that may take a whole core now claims that right for its host. A host with one relay is unchanged.
+The cost shows on a quiet host: the worst relay of a full-rate storm has 950 to 9,500 late slots per million, against 800 to 2,900. A fairer rule would pass the claim to a relay that is busy.

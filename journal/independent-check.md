@@ -557,3 +557,9 @@ Every hunk from `1d1f84c` to `362aacd` that removes a line of a test or a checke
 - `grants` compares the protection level and not the route count, so it accepts a grant that arrives `degraded`.
 - The [remaining limits of retries](retried-requests.md#what-remains). The first 33 runs also missed the five wrong
   results described there.
+
+## The repeat for release 0.5.0
+
+All 42 regular plans and the three upgrade plans from each of 0.3.0 and 0.4.0 ran once on commit 79109f9, one cluster at a time on sixteen 8-core virtual machines. Only renames and the limit of one whole core for a host followed.
+**46 of 48 passed.** `slower-network` failed `cell_rate` by 1.6%. `upgrade-restore` from 0.4.0 failed `cell_rate` by 24%, and `recovery`; its machine had 147 s of steal time. Neither broke a safety check.
+To tell the host from the product, each ran once more on a quiet 32-core machine, and passed.
