@@ -75,12 +75,12 @@ impl MaskingDelay {
         let width = MIN_WIDTH_FRACTION + (1.0 - MIN_WIDTH_FRACTION) * width;
         // The mean of two uniform samples has no sharp edge from which to read a small shift.
         let dither = 0.5 + (f64::midpoint(rng.random(), rng.random()) - 0.5) * width;
-        let mut tail = 0.0;
+        let mut tail = if crate::experiment::is_enabled('W') { (rng.random::<f64>() + rng.random::<f64>()) * 0.4 } else { 0.0 };
         for (band, (wander, limit)) in self.tails.iter_mut().zip(MAX_TAIL_PROBABILITIES).enumerate()
         {
             let probability = limit * wander.sample_value(elapsed_ns, rng);
             if rng.random_bool(probability) {
-                tail = band as f64 + rng.random::<f64>();
+                tail += band as f64 + rng.random::<f64>();
             }
         }
         ((MEAN_SHARE * mean + (1.0 - MEAN_SHARE) * dither + tail) * range_ns as f64) as u64

@@ -64,6 +64,7 @@ pub(crate) struct Worker {
     /// In sending order.
     pending_sends: Vec<PendingSend>,
     has_new_events: bool,
+    trace: crate::experiment::Trace,
 }
 
 impl Worker {
@@ -93,6 +94,7 @@ impl Worker {
             shift_ns: 0,
             pending_sends: Vec::with_capacity(MAX_PORT_COUNT),
             has_new_events: false,
+            trace: crate::experiment::Trace::new(),
         };
         worker.handle_link_change();
         worker
@@ -103,9 +105,16 @@ impl Worker {
         if let Some(cutoff_ns) = self.wait_for_cutoff() {
             let mut ready_ns = cutoff_ns + self.window.guard_ns;
             self.fill_slots(cutoff_ns);
+            self.trace.record(9, self.clock.now_ns() - cutoff_ns);
+            self.trace.record(4, self.clock.now_ns().saturating_sub(ready_ns));
             for index in 0..self.pending_sends.len() {
-                ready_ns = self.send_slot(ready_ns, self.pending_sends[index]);
+                let send = self.pending_sends[index];
+                let expected_ns = ready_ns + send.gap_ns + send.call_ns;
+                ready_ns = self.send_slot(ready_ns, send);
+                self.trace.record(5 + index.min(1), ready_ns - expected_ns);
+                self.trace.record(7 + index.min(1), self.clock.now_ns().saturating_sub(ready_ns - send.call_ns));
             }
+            self.trace.flush(self.channels.load.take_max_lateness_ns() > SEND_JITTER_NS);
         }
         // Waking another virtual CPU can stall this one, so it follows the send calls.
         if std::mem::take(&mut self.has_new_events) {
@@ -121,9 +130,16 @@ impl Worker {
         let planned_ns = due_ns.unwrap_or(now_ns + 2 * MAX_READ_INTERVAL_NS) + self.shift_ns;
         let idle_ns = planned_ns.saturating_sub(now_ns + self.lead_ns);
         let sleep_count = idle_ns.div_ceil(MAX_READ_INTERVAL_NS).max(1);
-        self.clock.sleep_until(self.sleep_debt.plan_sleep(now_ns, now_ns + idle_ns / sleep_count));
+        let sleep_ns = idle_ns / sleep_count;
+        let limit_ns = if crate::experiment::is_enabled('s') { 80_000 } else { u64::MAX };
+        let end_ns = self.sleep_debt.plan_sleep(now_ns, now_ns + sleep_ns.min(limit_ns));
+        self.clock.sleep_until(end_ns);
+        let end_ns = end_ns.max(now_ns + sleep_ns);
+        self.clock.spin_until(end_ns);
         let wake_ns = self.clock.now_ns();
+        self.trace.record(0, wake_ns.saturating_sub(end_ns));
         self.read_input(wake_ns);
+        self.trace.record(1, self.clock.now_ns() - wake_ns);
         if sleep_count > 1 {
             return None;
         }
@@ -133,6 +149,8 @@ impl Worker {
         }
         let cutoff_ns = planned_ns.max(wake_ns + self.window.read_ns);
         let read_ns = self.clock.spin_until(cutoff_ns);
+        self.trace.record(2, read_ns - cutoff_ns);
+        self.trace.record(3, cutoff_ns - planned_ns);
         if wake_ns < planned_ns {
             self.read_input(read_ns);
         }
