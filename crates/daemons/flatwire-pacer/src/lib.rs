@@ -4,6 +4,7 @@
 //! exchanges commands and events with the rest of the relay through two lock-free rings.
 
 mod clock;
+mod experiment;
 mod handle;
 mod load;
 mod masking;

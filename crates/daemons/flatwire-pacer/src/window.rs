@@ -71,7 +71,7 @@ pub struct Window {
     /// The range of the secret delay before each send call.
     pub gap_range_ns: u64,
     /// What each send call is given beyond its estimate.
-    call_padding_ns: u64,
+    pub(crate) call_padding_ns: u64,
     /// Whether the period is too short for the whole window.
     pub is_shortened: bool,
     /// How many slots of a link the window serves beyond the first.

@@ -132,6 +132,14 @@ impl Worker {
             return None;
         }
         self.window = self.planned_window;
+        match crate::experiment::get_removed_step() {
+            "guard" => self.window.guard_ns = 0,
+            "gap" => self.window.gap_range_ns = 0,
+            "padding" => self.window.call_padding_ns = 0,
+            "shift" => (self.window.shift_range_ns, self.window.dither_range_ns) = (0, 0),
+            "lead" => self.window.lead_range_ns = 0,
+            _ => {}
+        }
         if wake_ns > planned_ns + SEND_JITTER_NS / 2 {
             let lateness_ns = wake_ns - (planned_ns - self.shift_ns);
             self.window = self.window.to_late_window(lateness_ns, self.has_priority);
@@ -141,10 +149,10 @@ impl Worker {
         if wake_ns < planned_ns {
             self.read_input(read_ns);
         }
-        self.shift_ns = self.shift.sample_delay_ns(cutoff_ns, self.planned_window.shift_range_ns)
-            + self.shift.sample_dither_ns(self.planned_window.dither_range_ns);
+        self.shift_ns = self.shift.sample_delay_ns(cutoff_ns, self.window.shift_range_ns)
+            + self.shift.sample_dither_ns(self.window.dither_range_ns);
         self.lead_ns = self.planned_window.lead_ns
-            + self.lead.sample_delay_ns(cutoff_ns, self.planned_window.lead_range_ns);
+            + self.lead.sample_delay_ns(cutoff_ns, self.window.lead_range_ns);
         Some(cutoff_ns)
     }
 
@@ -160,6 +168,7 @@ impl Worker {
                 let call_ns = self.window.compute_call_ns(slot.schedule, slot_count);
                 let gap_ns = self.gap.sample_delay_ns(cutoff_ns, self.window.gap_range_ns);
                 let position = self.gap.sample_index(self.pending_sends.len() + 1);
+                let position = if crate::experiment::get_removed_step() == "order" { 0 } else { position };
                 self.pending_sends
                     .insert(position, PendingSend { port_index, slot_count, gap_ns, call_ns });
             }
