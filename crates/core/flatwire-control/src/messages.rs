@@ -131,7 +131,7 @@ pub struct InstructionBatch {
 }
 
 /// Returns whether `network` defines every endpoint, relay and link that `grant` refers to.
-pub fn is_grant_defined_in(grant: &Grant, network: &Network) -> bool {
+fn is_grant_defined_in(grant: &Grant, network: &Network) -> bool {
     let is_route_defined = |route: &Route| {
         let mut hops = route.paths.iter().flat_map(|path| &path.hops);
         route.ingress.max(route.egress).to_index() < network.relays.len()

@@ -129,7 +129,7 @@ impl Forwarder {
     /// 40 ms of full cells need. Afterwards only [`ForwarderCommand::SetNetwork`] allocates.
     pub fn reserve_memory(&mut self) {
         let mut inbound_count = 0;
-        for link in self.links.0.iter_mut().flatten() {
+        for link in self.links.iter_links_mut() {
             let record_counts = link.get_schedules().map(|schedule| {
                 let cell_rate = schedule.cells_per_second() as usize;
                 MIN_RESIDENT_RECORDS.max(cell_rate / CELL_RATE_PER_RESIDENT_RECORD)
@@ -242,7 +242,7 @@ impl Forwarder {
         }
         let pause =
             ClockPause { until_ns: now_ns + PAUSE_BACKLOG_NS, length_ns: length_ns + margin_ns };
-        for link in self.links.0.iter_mut().flatten() {
+        for link in self.links.iter_links_mut() {
             link.queue.clock_pauses.add_pause(pause);
             link.add_clock_pause(now_ns, length_ns);
         }

@@ -28,8 +28,8 @@ impl Leader {
             // The earlier pages came from another ledger.
             return self.outputs.push(Output::Reply(request.handle, PlannerReply::Unavailable));
         }
-        let first_incarnation = epoch::to_first_value(epoch::from_term(context.version.term));
-        if context.state.find_incarnation(relay, boot_id) <= Some(first_incarnation) {
+        if !context.state.is_boot_registered(relay, boot_id, epoch::from_term(context.version.term))
+        {
             self.proposals.push_command(Command::Register { relay, boot_id });
         }
         self.proposals.push_continuation(Continuation::Page(request));

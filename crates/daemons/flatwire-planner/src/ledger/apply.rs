@@ -260,12 +260,11 @@ impl LedgerState {
 
     fn register_boot(&mut self, relay: RelayId, boot_id: u64, epoch: u32) -> Result<(), Rejection> {
         let previous = self.registrations.get(&relay);
-        let first_incarnation = crate::epoch::to_first_value(epoch);
-        if self.find_incarnation(relay, boot_id) > Some(first_incarnation) {
+        if self.is_boot_registered(relay, boot_id, epoch) {
             return Err(Rejection::Obsolete);
         }
         let previous_incarnation = previous.map_or(0, |registration| registration.incarnation);
-        let incarnation = previous_incarnation.max(first_incarnation) + 1;
+        let incarnation = previous_incarnation.max(crate::epoch::to_first_value(epoch)) + 1;
         self.registrations.insert(relay, Registration { boot_id, incarnation });
         Ok(())
     }

@@ -195,6 +195,11 @@ impl LedgerState {
         (registration.boot_id == boot_id).then_some(registration.incarnation)
     }
 
+    /// Returns whether `boot_id` is the latest boot of `relay`, and has registered in `epoch`.
+    pub(crate) fn is_boot_registered(&self, relay: RelayId, boot_id: u64, epoch: u32) -> bool {
+        self.find_incarnation(relay, boot_id) > Some(crate::epoch::to_first_value(epoch))
+    }
+
     /// Returns whether any boot of `relay` has registered with this ledger.
     pub(crate) fn has_registration(&self, relay: RelayId) -> bool {
         self.registrations.contains_key(&relay)
