@@ -368,7 +368,7 @@ async fn status_names_a_planner_or_neighbor_of_another_release() {
     (ring.planners[0], ring.relays[1]) = (None, None);
     let socket_file = &ring.deployment.planners[0].config.relay_socket;
     let mut planner = std::os::unix::net::UnixStream::connect(socket_file).unwrap();
-    std::io::Write::write_all(&mut planner, &[2, 0]).unwrap();
+    std::io::Write::write_all(&mut planner, &[3, 0]).unwrap();
     // The keys of another release make its cells look random.
     let [local, peer] = ring.deployment.network.get_network().links[0].addresses.unwrap();
     let neighbor = std::net::UdpSocket::bind(peer).unwrap();
@@ -379,7 +379,7 @@ async fn status_names_a_planner_or_neighbor_of_another_release() {
         }
     });
     let expected = [
-        "planner socket: release mismatch: the planner runs release 0.4.0 or earlier",
+        "planner socket: release mismatch: the planner runs release 0.5.0 or earlier",
         "handshake with r1: no cell authenticates: release mismatch",
     ];
     wait_for_status(&ring, 0, &expected).await;
