@@ -58,7 +58,7 @@ impl Side {
                 EdgeOutput::Record(
                     OutboundRecord::Guaranteed { origin_ns, body, .. }
                     | OutboundRecord::Copy { origin_ns, body, .. },
-                ) => self.edge.handle_record(now_ns, origin_ns, &body),
+                ) => self.edge.handle_record(now_ns, origin_ns, false, &body),
                 EdgeOutput::PeerMessage { body, .. } => self
                     .edge
                     .handle_control(now_ns, EdgeInput::PeerMessage { peer: RELAYS[1], body }),

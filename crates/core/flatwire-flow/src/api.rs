@@ -110,6 +110,9 @@ pub struct Message {
     pub predecessor_distance: u8,
     /// No later than the instant at which the sending application submitted the message.
     pub origin_ns: u64,
+    /// Set only in `Deliver`: `origin_ns` may be far too early, and a better copy may follow. The
+    /// receiver may take this copy, but fails no message because of its age.
+    pub is_provisional: bool,
     /// The application's bytes.
     pub payload: Bytes,
 }

@@ -1,11 +1,15 @@
 //! Duplicate elimination and ordering of one flow's messages at the receiver.
 
+mod provisional;
+
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use smallvec::SmallVec;
+
+use self::provisional::ProvisionalCopies;
 
 /// Sender sessions start at random 62-bit sequence numbers, so numbers this close share a session.
 const SESSION_RADIUS: u64 = 1 << 24;
@@ -25,6 +29,8 @@ pub(crate) struct Arrival {
     pub expiry_ns: u64,
     /// Whether the message is too recent to have reached an earlier receiver session.
     pub is_exclusive: bool,
+    /// Whether `expiry_ns` may be far too early.
+    pub is_provisional: bool,
     pub payload: Bytes,
 }
 
@@ -67,6 +73,7 @@ struct Session {
     /// No copy of a message seen so far is within its bound after this time.
     retention_ns: u64,
     waiting: BTreeMap<u64, Arrival>,
+    provisional: ProvisionalCopies,
 }
 
 impl Session {
@@ -86,6 +93,7 @@ impl Session {
         }
         self.earliest_origin_ns = self.earliest_origin_ns.max(*arrival.origin_ns.start());
         self.next_sequence = Some(arrival.sequence.saturating_add(1));
+        self.provisional.remove_decided(arrival.sequence);
         if arrival.sequence >= self.exclusive_sequence {
             emit(Release::Message(arrival));
         }
@@ -115,14 +123,18 @@ struct SessionOrder {
 }
 
 impl SessionOrder {
-    /// Turns a message into a gap if it may be older than a released message of another session.
+    /// Returns whether `arrival` may be older than a released message of another session.
+    fn may_be_older(&self, arrival: &Arrival) -> bool {
+        arrival.sequence.abs_diff(self.last_sequence) >= SESSION_RADIUS
+            && *arrival.origin_ns.start() < self.latest_origin_ns
+    }
+
+    /// Turns a message into a gap if it [may be older](Self::may_be_older).
     fn check_release(&mut self, release: Release) -> Release {
         let Release::Message(arrival @ Arrival { sequence, origin_ns, .. }) = &release else {
             return release;
         };
-        if sequence.abs_diff(self.last_sequence) >= SESSION_RADIUS
-            && *origin_ns.start() < self.latest_origin_ns
-        {
+        if self.may_be_older(arrival) {
             return Release::Gap(arrival.to_gap());
         }
         self.last_sequence = *sequence;
@@ -156,9 +168,14 @@ impl Resequencer {
             return None;
         }
         session.latest_sequence = sequence;
-        session.retention_ns = retention_ns;
+        if std::mem::replace(&mut session.retention_ns, retention_ns) < now_ns {
+            session.provisional = ProvisionalCopies::default();
+        }
         if arrival.is_exclusive {
             session.exclusive_sequence = session.exclusive_sequence.min(sequence);
+        }
+        if arrival.is_provisional {
+            return Some(session.provisional.insert_copy(now_ns, arrival));
         }
         if session.is_in_order(&arrival) && session.waiting.is_empty() {
             session.release(arrival, &mut emit);
@@ -185,6 +202,9 @@ impl Resequencer {
     ) {
         let Some(index) = self.find_session(sequence) else { return };
         let session = &mut self.sessions[index];
+        if let Some(arrival) = session.provisional.expire_copy(now_ns, sequence) {
+            session.waiting.entry(sequence).or_insert(arrival);
+        }
         if session.waiting.get(&sequence).is_some_and(|arrival| arrival.get_release_ns() <= now_ns)
         {
             let mut emit = |release| emit(self.order.check_release(release));

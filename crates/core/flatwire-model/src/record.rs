@@ -126,6 +126,8 @@ pub enum InboundRecord {
         /// A local time no later than the one at which the message's age was zero, or 0 if the age
         /// is unknown or above every bound.
         origin_ns: u64,
+        /// A fault on the path may have overstated the age by more than the delay bound allows for.
+        is_age_imprecise: bool,
         body: RecordBody,
     },
     /// Part of the control traffic.

@@ -60,9 +60,11 @@ impl RelayCore {
     /// Processes an event of the relay's forwarder.
     pub fn handle_forwarder_event(&mut self, now_ns: u64, event: ForwarderEvent) {
         match event {
-            ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, body }) => {
-                self.edge.handle_record(now_ns, origin_ns, &body)
-            }
+            ForwarderEvent::Record(InboundRecord::Guaranteed {
+                origin_ns,
+                is_age_imprecise,
+                body,
+            }) => self.edge.handle_record(now_ns, origin_ns, is_age_imprecise, &body),
             ForwarderEvent::Record(InboundRecord::Control { port, priority, body }) => {
                 self.control.handle_record(now_ns, port, priority, &body)
             }
@@ -79,8 +81,14 @@ impl RelayCore {
     }
 
     /// Takes the fields of an `InboundRecord::Guaranteed`, for a driver that queues them itself.
-    pub fn handle_message_record(&mut self, now_ns: u64, origin_ns: u64, body: &[u8]) {
-        self.edge.handle_record(now_ns, origin_ns, body);
+    pub fn handle_message_record(
+        &mut self,
+        now_ns: u64,
+        origin_ns: u64,
+        is_age_imprecise: bool,
+        body: &[u8],
+    ) {
+        self.edge.handle_record(now_ns, origin_ns, is_age_imprecise, body);
     }
 
     /// Processes a client's request. A connection starts with `Attach`, which the driver authorizes first.

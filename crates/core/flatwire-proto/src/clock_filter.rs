@@ -37,6 +37,8 @@ pub(crate) struct DeclaredDelay {
     pub inbound_cell_ns: u64,
     pub inbound_slot_ns: u64,
     pub outbound_cell_ns: u64,
+    /// The longest time between two reports of the neighbor.
+    pub report_interval_ns: u64,
 }
 
 impl DeclaredDelay {
@@ -257,6 +259,18 @@ impl ClockFilter {
     /// Returns the local time at which a cell sent at `peer_time_ns` arrives if nothing delays it.
     pub(crate) fn map_to_arrival_ns(&self, peer_time_ns: u64) -> i64 {
         peer_time_ns as i64 + self.smoothed_ns
+    }
+
+    /// Returns whether `lower_bound_ns`, the mapping of `peer_time_ns`, charges the fastest cell
+    /// more than a link can whose two directions keep their floor and whose reports are current.
+    pub(crate) fn is_imprecise(&self, peer_time_ns: u64, lower_bound_ns: i64) -> bool {
+        let DeclaredDelay { latency, report_interval_ns, .. } = self.declared;
+        let charged_ns = peer_time_ns as i64 + self.minimum_ns - lower_bound_ns;
+        let limit_ns = self.declared.compute_round_trip_ns(latency.floor_ns)
+            - latency.least_ns as i64
+            + scale_by_ppm(2 * report_interval_ns, 2 * CLOCK_DRIFT_PPM)
+            + 2 * FILTER_ERROR_NS as i64;
+        !self.is_settled() || charged_ns > limit_ns
     }
 
     /// Returns a local time no later than the instant `peer_time_ns`, provided that the outbound

@@ -50,15 +50,16 @@ impl LinkTable {
             RoutedRecord::Guaranteed {
                 nominal_start_ns: eligible_ns,
                 origin_ns,
+                is_age_imprecise,
                 source,
                 path: [port, budget, path @ ..],
                 body,
             } => {
-                let deadline_ns = eligible_ns + BudgetIndex(*budget).to_ns();
                 let class = RecordClass::Guaranteed(HopTimes {
                     eligible_ns,
-                    deadline_ns,
+                    budget: BudgetIndex(*budget),
                     origin_ns,
+                    is_age_imprecise,
                     source,
                 });
                 let is_stored = source != RouteSource::Leader;
@@ -188,7 +189,14 @@ impl Forwarder {
                 } else if !events.has_space_for_copy() || !self.copies.accept_copy(&copy) {
                     return;
                 }
-            } else if let RoutedRecord::Guaranteed { origin_ns, path: [], body, .. } = record {
+            } else if let RoutedRecord::Guaranteed {
+                origin_ns,
+                is_age_imprecise: false,
+                path: [],
+                body,
+                ..
+            } = record
+            {
                 self.copies.record_booked_fragment(body, arrival_ns.saturating_sub(origin_ns));
             }
             match convert_to_inbound(record, arrival_ns, port) {
@@ -362,8 +370,14 @@ impl Forwarder {
                 let path: &ArrayVec<u8, { MAX_HOP_COUNT * HOP_ENTRY_BYTES }> =
                     &path.iter().flat_map(|hop| [hop.port.0, hop.budget.0]).collect();
                 let source = self.route_source;
-                let record =
-                    RoutedRecord::Guaranteed { nominal_start_ns, origin_ns, source, path, body };
+                let record = RoutedRecord::Guaranteed {
+                    nominal_start_ns,
+                    origin_ns,
+                    is_age_imprecise: false,
+                    source,
+                    path,
+                    body,
+                };
                 self.links.forward_record(now_ns, record);
             }
             OutboundRecord::Copy { header, origin_ns, max_age_ns, ref body } => {
@@ -414,7 +428,9 @@ fn convert_to_inbound(record: RoutedRecord, now_ns: u64, port: PortIndex) -> Opt
             // Each relay measured its part of the age on a clock that may be slower than this one.
             let drift_ns = scale_by_ppm(now_ns.saturating_sub(origin_ns), 2 * CLOCK_DRIFT_PPM);
             let origin_ns = origin_ns.saturating_sub(drift_ns as u64);
-            Some(InboundRecord::Guaranteed { origin_ns, body: copy_body(body) })
+            let is_age_imprecise =
+                !matches!(record, RoutedRecord::Guaranteed { is_age_imprecise: false, .. });
+            Some(InboundRecord::Guaranteed { origin_ns, is_age_imprecise, body: copy_body(body) })
         }
         RoutedRecord::Control { priority, path: [], body } => {
             Some(InboundRecord::Control { port, priority, body: copy_body(body) })

@@ -64,7 +64,7 @@ impl Node {
             match event {
                 ForwarderEvent::KeyExchange(event) => self.exchange.handle_event(event),
                 ForwarderEvent::Statistics { statistics, .. } => self.statistics = statistics,
-                ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, body }) => {
+                ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, body, .. }) => {
                     assert!(origin_ns <= u64::from_be_bytes(body[..].try_into().unwrap()));
                     self.record_count += 1;
                 }

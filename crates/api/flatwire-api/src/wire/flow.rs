@@ -13,6 +13,7 @@ impl From<Message> for proto::Message {
             sequence: message.sequence,
             predecessor_distance: message.predecessor_distance.into(),
             origin_ns: message.origin_ns,
+            is_provisional: message.is_provisional,
             payload: message.payload,
         }
     }
@@ -30,6 +31,7 @@ impl TryFrom<proto::Message> for Message {
                 "predecessor_distance",
             )?,
             origin_ns: message.origin_ns,
+            is_provisional: message.is_provisional,
             // A slice would keep the stream's whole receive buffer allocated.
             payload: flatwire_flow::Bytes::copy_from_slice(&message.payload),
         })

@@ -94,8 +94,14 @@ impl Edge {
     }
 
     /// Takes the fields of an `InboundRecord::Guaranteed`.
-    pub fn handle_record(&mut self, now_ns: u64, origin_ns: u64, body: &[u8]) {
-        self.egress.handle_record(&mut self.context, now_ns, origin_ns, body);
+    pub fn handle_record(
+        &mut self,
+        now_ns: u64,
+        origin_ns: u64,
+        is_age_imprecise: bool,
+        body: &[u8],
+    ) {
+        self.egress.handle_record(&mut self.context, now_ns, origin_ns, is_age_imprecise, body);
     }
 
     /// Applies an output of the control layer.
@@ -285,7 +291,13 @@ impl Edge {
                 for LocalFragment { flow, origin_ns, fragment, payload } in
                     ingress.local_fragments.drain(..)
                 {
-                    let arrival = Arrival { flow, kind: RecordKind::Booked, origin_ns, fragment };
+                    let arrival = Arrival {
+                        flow,
+                        kind: RecordKind::Booked,
+                        origin_ns,
+                        is_age_imprecise: false,
+                        fragment,
+                    };
                     egress.handle_fragment(context, now_ns, arrival, &payload);
                 }
             }

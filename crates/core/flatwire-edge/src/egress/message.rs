@@ -3,6 +3,7 @@
 use bytes::{Bytes, BytesMut};
 use flatwire_flow::prefetch_value;
 use flatwire_model::envelope::compute_fragment_payload_bytes;
+use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 
 use crate::envelope::Fragment;
 
@@ -43,10 +44,21 @@ pub(super) struct EgressMessage {
     pub receiver_session: Option<u64>,
     /// Whether no copy has been passed to a receiver, in this boot or an earlier one.
     pub is_undelivered: bool,
-    /// Whether a booked route has supplied a fragment within the bound.
+    /// Whether a booked route has supplied a fragment within the bound, with a precise age.
     pub is_booked: bool,
     pub was_forwarded: bool,
+    /// The value of `origin_ns` at the latest forwarding, if that was provisional.
+    pub provisional_origin_ns: Option<u64>,
     pub content: Content,
+}
+
+impl EgressMessage {
+    /// Returns whether the receiver lacks the message, or has only a worse, provisional copy.
+    pub(crate) fn needs_forwarding(&self) -> bool {
+        let is_improved =
+            |origin_ns| self.is_booked || self.origin_ns > origin_ns + EGRESS_ALLOWANCE_NS;
+        !self.was_forwarded || self.provisional_origin_ns.is_some_and(is_improved)
+    }
 }
 
 impl Content {

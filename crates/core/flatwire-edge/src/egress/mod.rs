@@ -31,6 +31,7 @@ pub(crate) struct Arrival {
     pub flow: FlowId,
     pub kind: RecordKind,
     pub origin_ns: u64,
+    pub is_age_imprecise: bool,
     pub fragment: Fragment,
 }
 
@@ -102,6 +103,7 @@ impl Egress {
         context: &mut Context,
         now_ns: u64,
         origin_ns: u64,
+        is_age_imprecise: bool,
         body: &[u8],
     ) {
         let Some((id, header, payload)) = self.open_record(context, body) else {
@@ -118,7 +120,8 @@ impl Egress {
             return;
         }
         if context.keys.record_nonce(&header) {
-            let arrival = Arrival { flow: id, kind, origin_ns, fragment: header.fragment };
+            let arrival =
+                Arrival { flow: id, kind, origin_ns, is_age_imprecise, fragment: header.fragment };
             self.handle_fragment(context, now_ns, arrival, &payload);
         } else if kind == RecordKind::Copy {
             context.counters.duplicate_fragment_count += 1;
@@ -134,7 +137,7 @@ impl Egress {
         arrival: Arrival,
         payload: &[u8],
     ) {
-        let Arrival { flow: id, kind, origin_ns, fragment } = arrival;
+        let Arrival { flow: id, kind, origin_ns, is_age_imprecise, fragment } = arrival;
         let Some(flow) = self.flows.get_flow_mut(id) else { return };
         let source = flow.sources.iter().find(|source| source.leg_index == fragment.leg_index);
         let Some(&Source { destination, .. }) = source else {
@@ -167,21 +170,19 @@ impl Egress {
                     && origin_ns + bound_ns + RETENTION_NS > now_ns,
                 is_booked: false,
                 was_forwarded: false,
+                provisional_origin_ns: None,
                 content: Content::EMPTY,
             }
         });
         message.origin_ns = message.origin_ns.max(origin_ns);
-        message.is_booked |= kind == RecordKind::Booked && origin_ns + bound_ns > now_ns;
+        message.is_booked |=
+            kind == RecordKind::Booked && !is_age_imprecise && origin_ns + bound_ns > now_ns;
         let arena = self.arenas.entry(destination).or_default();
         let is_duplicate =
             !message.content.add_fragment(flow.max_message_bytes, fragment, payload, arena);
         context.counters.duplicate_fragment_count += u64::from(is_duplicate);
-        let has_copies = flow.copy_state.has_copies;
-        if !message.was_forwarded
-            && self.forward_message(context, now_ns, key, false).is_some()
-            && has_copies
-        {
-            self.forward_successors(context, now_ns, key);
+        if message.needs_forwarding() {
+            self.forward_message(context, now_ns, key, false);
         }
         if is_new {
             self.timers.set_timer(now_ns + bound_ns, Timer::ExpireMessage(key));
@@ -244,7 +245,6 @@ impl Egress {
 
     fn expire_message(&mut self, context: &mut Context, now_ns: u64, key: MessageKey) {
         let Some(message) = self.finish_message(key) else { return };
-        self.forward_successors(context, now_ns, key);
         if message.is_undelivered {
             context.counters.discarded_message_count += 1;
             // An ingress fails a message only once every egress of its copies has discarded it.

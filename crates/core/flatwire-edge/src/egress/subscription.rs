@@ -3,6 +3,7 @@
 use flatwire_flow::api::{Acknowledgement, IncomingFlow, Message, RelayEvent, Verdict};
 use flatwire_model::{EndpointId, FlowId};
 
+use super::copies::has_route_in_service;
 use super::message::Content;
 use super::table::{EgressFlow, Source};
 use super::{Egress, MessageKey, Timer};
@@ -139,7 +140,7 @@ impl Egress {
         }
         let verdict = if is_delivered { Verdict::Delivered } else { Verdict::NotDelivered };
         self.send_receipt(context, now_ns, first_key, count, verdict, |source| source.is_booked);
-        self.record_acknowledgement(context, now_ns, first_key, count, verdict);
+        self.record_acknowledgement(now_ns, first_key, count, verdict);
     }
 
     pub(super) fn send_receipt(
@@ -203,12 +204,6 @@ impl Egress {
         let subscription = self.subscriptions.get(&destination)?;
         let connection = subscription.connection?;
         let message = flow.messages.get_mut(&(destination, sequence))?;
-        if !message.is_booked
-            && !flow.can_forward_copy(context, now_ns, subscription.started_ns, key)
-        {
-            return None;
-        }
-        let message = flow.messages.get_mut(&(destination, sequence))?;
         let Content::Complete(payload) = &message.content else { return None };
         // Only this relay's clock measured the wait for the receiver. The margin covers a clock
         // that is up to 1.5% slow.
@@ -218,12 +213,17 @@ impl Egress {
         if origin_ns + flow.bound_ns <= now_ns {
             return None;
         }
+        let is_precise =
+            message.is_booked && context.clock_pauses.get_lost_ns(message.origin_ns) == 0;
+        let is_provisional = !is_precise && has_route_in_service(context, &flow.grant, destination);
+        message.provisional_origin_ns = is_provisional.then_some(message.origin_ns);
         let predecessor_distance = message.predecessor_distance;
         let mut delivery = Message {
             flow: id,
             sequence,
             predecessor_distance,
             origin_ns,
+            is_provisional,
             payload: payload.clone(),
         };
         context.counters.delivered_message_count += u64::from(!message.was_forwarded);

@@ -71,7 +71,11 @@ fn record_that_the_pacer_passed_on_before_the_pause_is_not_delivered() {
         }
         // On the clock of the egress, the record is from just before the pause.
         let origin_ns = harness.now_ns - 2 * NS_PER_MS;
-        harness.queue_input(egress, 10, RelayInput::Record { origin_ns, body: record.body });
+        harness.queue_input(
+            egress,
+            10,
+            RelayInput::Record { origin_ns, is_age_imprecise: false, body: record.body },
+        );
         harness.run_ms(1_000);
 
         harness.conditions.as_flattened_mut().iter_mut().for_each(|link| link.loss_percent = 0);

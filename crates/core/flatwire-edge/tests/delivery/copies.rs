@@ -12,11 +12,9 @@ fn create_condition(delay_ms: u64, age_error_ms: u64) -> Condition {
     Condition { delay_ms, age_error_ms, ..Condition::default() }
 }
 
-/// Starts `grant`, and waits until its receiver's session is old enough for copies.
 fn start_with_copies(grant: Grant) -> Harness {
     let mut harness = Harness::start(grant);
     harness.copy_condition = create_condition(2, 0);
-    harness.run_ms(1_000);
     harness
 }
 
@@ -74,7 +72,7 @@ fn copy_that_looks_too_old_changes_no_state() {
 
     // The same bytes, and so the same nonce, arrive over a path with less uncertainty.
     let body = harness.copies[0].body.clone();
-    harness.queue_input(2, 0, RelayInput::Record { origin_ns, body });
+    harness.queue_input(2, 0, RelayInput::Record { origin_ns, is_age_imprecise: true, body });
     harness.run_until_outcomes();
     assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
 }

@@ -4,6 +4,7 @@
 mod clients;
 mod clock_pause;
 mod copies;
+mod damaged_route;
 mod harness;
 mod priority;
 mod protocol;

@@ -32,6 +32,7 @@ fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item =
         flow: FLOW,
         sequence,
         predecessor_distance: 1,
+        is_provisional: false,
         origin_ns,
         payload: "raw".into(),
     });
@@ -56,7 +57,11 @@ fn transit_relay_can_neither_read_nor_modify_nor_replay() {
     }
     let expected_count = bodies.len() as u64;
     for body in bodies {
-        harness.queue_input(2, 0, RelayInput::Record { origin_ns: harness.now_ns, body });
+        harness.queue_input(
+            2,
+            0,
+            RelayInput::Record { origin_ns: harness.now_ns, is_age_imprecise: false, body },
+        );
     }
     harness.run_ms(100);
     assert!(harness.get_payloads(receiver).is_empty());

@@ -39,6 +39,11 @@ fn compute_expiry_ns(clock_pauses: &ClockPauses, arrival: &Arrival) -> u64 {
     arrival.expiry_ns.saturating_sub(clock_pauses.get_lost_ns(*arrival.origin_ns.end()))
 }
 
+/// The application takes the messages of queue 0 before those of queue 1.
+pub(super) fn get_queue_index(flow: &IncomingFlow) -> usize {
+    usize::from(flow.class != FlowClass::Trip)
+}
+
 impl Inbox {
     pub(crate) fn push(&mut self, now_ns: u64, flow: &Arc<IncomingFlow>, release: Release) {
         self.release_held_messages(now_ns);
@@ -113,19 +118,38 @@ impl Inbox {
         expiries.chain(release_ns).chain(self.acknowledger.poll_timeout()).min()
     }
 
-    /// Drops a message from before the fence without a statement, and queues or holds any other.
-    fn insert_message(&mut self, now_ns: u64, (flow, arrival): Entry) {
+    /// Returns whether a message waits whose [`get_queue_index`] is `queue_index`.
+    pub(crate) fn has_message_in(&self, queue_index: usize) -> bool {
+        !self.queues[queue_index].is_empty()
+    }
+
+    /// Returns the first time from `now_ns` on at which the application could take `arrival`.
+    pub(crate) fn compute_take_ns(
+        &self,
+        now_ns: u64,
+        flow: &IncomingFlow,
+        arrival: &Arrival,
+    ) -> Option<u64> {
+        let take_ns = self.compute_release_ns(flow, arrival)?.max(now_ns);
+        (take_ns < compute_expiry_ns(&self.clock_pauses, arrival)).then_some(take_ns)
+    }
+
+    /// Returns the time until which `arrival` is held, or `None` if it precedes the fence.
+    fn compute_release_ns(&self, flow: &IncomingFlow, arrival: &Arrival) -> Option<u64> {
         let origin_ns = *arrival.origin_ns.start() as i64;
-        let Some(fence_ns) = self.fence_ns.filter(|&fence_ns| fence_ns <= origin_ns) else {
-            return;
-        };
+        let fence_ns = self.fence_ns.filter(|&fence_ns| fence_ns <= origin_ns)?;
         // By then the other sessions' messages have expired, or their leases have.
         let hold_ns = flow.bound_ns.min(LEASE_NS);
-        let release_ns = hold_ns.saturating_add_signed(fence_ns + compute_drift_ns(hold_ns));
+        Some(hold_ns.saturating_add_signed(fence_ns + compute_drift_ns(hold_ns)))
+    }
+
+    /// Drops a message from before the fence without a statement, and queues or holds any other.
+    fn insert_message(&mut self, now_ns: u64, (flow, arrival): Entry) {
+        let Some(release_ns) = self.compute_release_ns(&flow, &arrival) else { return };
         if now_ns < release_ns {
             self.held_messages.entry(release_ns).or_default().push((flow, arrival));
         } else {
-            self.queues[usize::from(flow.class != FlowClass::Trip)].push_back((flow, arrival));
+            self.queues[get_queue_index(&flow)].push_back((flow, arrival));
         }
     }
 

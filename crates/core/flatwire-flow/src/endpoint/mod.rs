@@ -143,7 +143,7 @@ impl EndpointCore {
 
     /// Returns whether `take_delivery` may return a message.
     pub fn has_delivery(&self) -> bool {
-        self.receiver.as_ref().is_some_and(|receiver| receiver.inbox.has_message())
+        self.receiver.as_ref().is_some_and(Receiver::has_message)
     }
 
     /// Checks the next message's age and acknowledges it. Call it only when the application takes
@@ -156,7 +156,7 @@ impl EndpointCore {
 
     /// Like `take_delivery`, but the sender gets no receipt before `acknowledge_delivery`.
     pub fn take_unacknowledged_delivery(&mut self, now_ns: u64) -> Option<Delivery> {
-        self.receiver.as_mut()?.inbox.take_message(now_ns)
+        self.receiver.as_mut()?.take_message(now_ns)
     }
 
     /// Reports `confirmed` or `not_delivered` for a result of `take_unacknowledged_delivery`.

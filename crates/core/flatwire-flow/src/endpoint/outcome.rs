@@ -110,7 +110,14 @@ impl Outcomes {
             .filter(|(_, predecessor)| predecessor.expiry_ns >= now_ns)
             .map_or(0, |((_, earlier), _)| u8::try_from(sequence - earlier).unwrap_or(u8::MAX));
         let mut outstanding = Outstanding {
-            message: Message { flow, sequence, predecessor_distance, origin_ns: now_ns, payload },
+            message: Message {
+                flow,
+                sequence,
+                predecessor_distance,
+                origin_ns: now_ns,
+                is_provisional: false,
+                payload,
+            },
             class: info.spec.class,
             expiry_ns: now_ns + info.bound_ns,
             unresolved_leg_mask: (1 << info.spec.destinations.len()) - 1,

@@ -1,7 +1,9 @@
 //! The receiver session: subscription, merging of both homes' copies, and the age check.
 
+mod provisional;
+
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
@@ -27,6 +29,8 @@ struct Flow {
     /// The homes that have announced the flow on their current connection.
     home_mask: u8,
     retention_ns: u64,
+    /// Whether the flow is in `Receiver::provisional_flows`.
+    is_listed: bool,
 }
 
 impl Flow {
@@ -56,6 +60,8 @@ pub(super) struct Receiver {
     is_fenced: bool,
     flows: FxHashMap<FlowId, Box<Flow>>,
     timers: BinaryHeap<Reverse<(u64, Timer)>>,
+    /// For each queue of the inbox, the flows whose next message may have a provisional copy.
+    provisional_flows: [VecDeque<FlowId>; 2],
     pub inbox: Inbox,
 }
 
@@ -69,6 +75,7 @@ impl Receiver {
             is_fenced: false,
             flows: FxHashMap::default(),
             timers: BinaryHeap::new(),
+            provisional_flows: Default::default(),
             inbox: Inbox::default(),
         }
     }
@@ -133,6 +140,7 @@ impl Receiver {
                     resequencer: Resequencer::default(),
                     home_mask: 0,
                     retention_ns: 0,
+                    is_listed: false,
                 })
             });
             flow.home_mask |= 1 << home_index;
@@ -161,7 +169,14 @@ impl Receiver {
         offset: ClockOffset,
         message: Message,
     ) {
-        let Message { flow: id, sequence, predecessor_distance, origin_ns, payload } = message;
+        let Message {
+            flow: id,
+            sequence,
+            predecessor_distance,
+            origin_ns,
+            is_provisional,
+            payload,
+        } = message;
         let (Some(flow), Some(exclusive_ns)) = (self.flows.get_mut(&id), self.exclusive_ns) else {
             return;
         };
@@ -178,6 +193,7 @@ impl Receiver {
             origin_ns: origin_ns.max(0) as u64..=latest_origin_ns,
             expiry_ns,
             is_exclusive: origin_ns >= exclusive_ns,
+            is_provisional,
             payload,
         };
         // A copy that looks expired only because of an imprecise clock offset must not preempt the
@@ -198,6 +214,7 @@ impl Receiver {
         {
             self.timers.push(Reverse((release_ns, Timer::Release { flow: id, sequence })));
         }
+        flow.list_provisional(&mut self.provisional_flows);
     }
 
     pub(crate) fn handle_timeout(&mut self, now_ns: u64) {
@@ -209,6 +226,7 @@ impl Receiver {
                     let Some(flow) = self.flows.get_mut(&flow) else { continue };
                     let emit = |release| self.inbox.push(now_ns, &flow.info, release);
                     flow.resequencer.handle_timeout(now_ns, sequence, emit);
+                    flow.list_provisional(&mut self.provisional_flows);
                 }
                 Timer::Remove { flow: id } => {
                     if self

@@ -93,6 +93,7 @@ impl Peer {
             inbound_cell_ns,
             inbound_slot_ns,
             outbound_cell_ns,
+            report_interval_ns: compute_status_interval_ns(schedule),
         });
     }
 
@@ -102,10 +103,17 @@ impl Peer {
             as u64
     }
 
-    /// Returns a lower bound of the local time at which the record's age was zero, or 0.
-    pub(crate) fn compute_origin_ns(&self, timing: Timing, slot_time_ns: u64) -> u64 {
+    /// Returns a lower bound of the local time at which the record's age was zero, or 0, and
+    /// whether that bound is imprecise.
+    pub(crate) fn compute_origin_ns(&self, timing: Timing, slot_time_ns: u64) -> (u64, bool) {
         let times = self.filter.map_to_lower_bound_ns(slot_time_ns).zip(timing.age_ns);
-        times.map_or(0, |(local_ns, age_ns)| (local_ns - age_ns).max(0) as u64)
+        let Some((local_ns, age_ns)) = times else { return (0, true) };
+        // An age is charged from the outbound direction, so each fault of that direction counts.
+        let is_imprecise = timing.is_age_imprecise
+            || !self.is_receiving
+            || self.is_delayed
+            || self.filter.is_imprecise(slot_time_ns, local_ns);
+        ((local_ns - age_ns).max(0) as u64, is_imprecise)
     }
 
     /// Handles a status that the neighbor sent at `peer_time_ns`.

@@ -26,6 +26,7 @@ pub(crate) enum RoutedRecord<'a> {
     Guaranteed {
         nominal_start_ns: u64,
         origin_ns: u64,
+        is_age_imprecise: bool,
         source: RouteSource,
         path: &'a [u8],
         body: &'a [u8],
@@ -154,11 +155,12 @@ impl Link {
                         peer.stated_revision.get_source(start_ns)
                     };
                     let nominal_start_ns = peer.compute_nominal_start_ns(timing, start_ns);
-                    let origin_ns = peer.compute_origin_ns(timing, start_ns);
+                    let (origin_ns, is_age_imprecise) = peer.compute_origin_ns(timing, start_ns);
                     route_record(
                         RoutedRecord::Guaranteed {
                             nominal_start_ns,
                             origin_ns,
+                            is_age_imprecise,
                             source,
                             path,
                             body,
@@ -168,7 +170,7 @@ impl Link {
                 }
                 Record::Copy { timing, header, route, body } => {
                     self.statistics.received_copies += 1;
-                    let origin_ns = peer.compute_origin_ns(timing, start_ns);
+                    let (origin_ns, _) = peer.compute_origin_ns(timing, start_ns);
                     let expiry_ns = origin_ns + timing.slack_ns.max(0) as u64;
                     let copy = SpareCopy { header, origin_ns, expiry_ns, route, body };
                     route_record(RoutedRecord::Copy(copy), events);

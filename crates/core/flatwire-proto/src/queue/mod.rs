@@ -210,7 +210,7 @@ impl SendQueue {
                 Some((OUTDATED_SLACK_NS, times.origin_ns))
             }
             RecordClass::Guaranteed(times) => {
-                Some((times.deadline_ns as i64 - slot_time_ns, times.origin_ns))
+                Some((times.get_deadline_ns() as i64 - slot_time_ns, times.origin_ns))
             }
             RecordClass::Copy(copy) => {
                 Some(((copy.expiry_ns - copy.origin_ns) as i64, copy.origin_ns))
@@ -220,7 +220,9 @@ impl SendQueue {
         if let Some((slack_ns, origin_ns)) = times {
             let age_ns = (origin_ns > self.clock_pause_ns)
                 .then(|| slot_time_ns - self.clock_pauses.correct_origin(origin_ns) as i64);
-            Timing { slack_ns, age_ns }.write_into(&mut record.bytes);
+            let is_age_imprecise = self.clock_pauses.get_lost_ns(origin_ns) > 0
+                || matches!(record.class, RecordClass::Guaranteed(times) if times.is_age_imprecise);
+            Timing { slack_ns, age_ns, is_age_imprecise }.write_into(&mut record.bytes);
         }
         Some(Transmission { handle, first_cell_index: cell_index, sent_bytes: 0 })
     }

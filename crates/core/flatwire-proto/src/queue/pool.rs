@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use flatwire_model::{ControlPriority, CopyPriority};
+use flatwire_model::{BudgetIndex, ControlPriority, CopyPriority};
 
 use crate::RouteSource;
 use crate::wire::record::{Record, RecordBytes};
@@ -15,10 +15,17 @@ pub(crate) const PREFETCH_DISTANCE: usize = 4;
 pub(crate) struct HopTimes {
     /// The nominal start. The record has a claim on every slot from this time on.
     pub eligible_ns: u64,
-    pub deadline_ns: u64,
+    pub budget: BudgetIndex,
     /// Zero if the age is unknown.
     pub origin_ns: u64,
+    pub is_age_imprecise: bool,
     pub source: RouteSource,
+}
+
+impl HopTimes {
+    pub(crate) fn get_deadline_ns(&self) -> u64 {
+        self.eligible_ns + self.budget.to_ns()
+    }
 }
 
 /// The local times and the priority of a spare copy.

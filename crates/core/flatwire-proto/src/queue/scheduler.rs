@@ -80,7 +80,7 @@ impl Scheduler {
             u64::from(is_retransmission && !matches!(pool[handle].class, RecordClass::Copy(_)));
         let is_queued = match pool[handle].class {
             RecordClass::Guaranteed(times) if is_retransmission => {
-                self.spare.push_record(times.deadline_ns, times.eligible_ns, handle)
+                self.spare.push_record(times.get_deadline_ns(), times.eligible_ns, handle)
             }
             RecordClass::Guaranteed(times)
                 if times.eligible_ns <= self.served_until_ns
@@ -88,13 +88,13 @@ impl Scheduler {
             {
                 self.overdue_count += 1;
                 self.spare.push_record(
-                    OVERDUE_KEY_OFFSET + times.deadline_ns,
+                    OVERDUE_KEY_OFFSET + times.get_deadline_ns(),
                     times.eligible_ns,
                     handle,
                 )
             }
             RecordClass::Guaranteed(times) => {
-                self.guaranteed.push_record(times.deadline_ns, times.eligible_ns, handle)
+                self.guaranteed.push_record(times.get_deadline_ns(), times.eligible_ns, handle)
             }
             RecordClass::Control { priority, .. } => {
                 self.control.push_record(handle, Some(priority), is_retransmission)
@@ -136,7 +136,7 @@ impl Scheduler {
                 }
             }
             let expiry_ns = match pool[handle].class {
-                RecordClass::Guaranteed(times) => times.deadline_ns + MAX_BOUND_NS,
+                RecordClass::Guaranteed(times) => times.get_deadline_ns() + MAX_BOUND_NS,
                 RecordClass::Control { expiry_ns, .. } => expiry_ns,
                 RecordClass::Copy(class) => class.expiry_ns,
                 RecordClass::Link => u64::MAX,

@@ -25,6 +25,9 @@ const EGRESS_BITS: u32 = 14;
 const STORED_FLAG: usize = 16;
 const TIME_FIELD_BITS: u32 = 20;
 const MAX_TIME_QUANTA: i64 = (1 << (TIME_FIELD_BITS - 1)) - 1;
+const MIN_TIME_QUANTA: i64 = -MAX_TIME_QUANTA - 1;
+/// The values of the age field below this one count an imprecise age from [`MIN_TIME_QUANTA`].
+const MIN_AGE_QUANTA: i64 = -(1 << 14);
 const QUANTUM_NS: i64 = SLACK_QUANTUM_NS as i64;
 /// Marks a record of a stored route as outdated. No hop deadline is that far ahead.
 pub(crate) const OUTDATED_SLACK_NS: i64 = MAX_TIME_QUANTA * QUANTUM_NS;
@@ -38,7 +41,7 @@ const _: () = assert!(
         + MAX_RECORD_BODY_BYTES
         <= MAX_RECORD_BYTES
 );
-const _: () = assert!(MAX_TIME_QUANTA * QUANTUM_NS > MAX_BOUND_NS as i64);
+const _: () = assert!((MIN_AGE_QUANTA - MIN_TIME_QUANTA) * QUANTUM_NS > MAX_BOUND_NS as i64);
 
 /// An encoded record.
 pub(crate) type RecordBytes = ArrayVec<u8, MAX_RECORD_BYTES>;
@@ -50,6 +53,8 @@ pub(crate) struct Timing {
     pub slack_ns: i64,
     /// An upper bound of the message's age, or `None` if it is unknown or above every bound.
     pub age_ns: Option<i64>,
+    /// `age_ns` may exceed the true age by more than the delay bound allows for.
+    pub is_age_imprecise: bool,
 }
 
 impl Timing {
@@ -60,13 +65,17 @@ impl Timing {
 
     #[inline]
     fn encode(self) -> [u8; TIMING_BYTES] {
-        let quantize = |time_ns: i64| {
-            let quanta = (time_ns + QUANTUM_NS - 1).div_euclid(QUANTUM_NS);
-            quanta.clamp(-MAX_TIME_QUANTA - 1, MAX_TIME_QUANTA) & ((1 << TIME_FIELD_BITS) - 1)
+        let quantize = |time_ns: i64| (time_ns + QUANTUM_NS - 1).div_euclid(QUANTUM_NS);
+        let to_field = |quanta: i64| {
+            quanta.clamp(MIN_TIME_QUANTA, MAX_TIME_QUANTA) & ((1 << TIME_FIELD_BITS) - 1)
         };
-        let age = self.age_ns.map_or(MAX_TIME_QUANTA, quantize);
+        let age = match self.age_ns.map(quantize) {
+            Some(age) if !self.is_age_imprecise => age.max(MIN_AGE_QUANTA),
+            Some(age) if MIN_TIME_QUANTA + age < MIN_AGE_QUANTA => MIN_TIME_QUANTA + age.max(0),
+            _ => MAX_TIME_QUANTA,
+        };
         let [_, _, _, bytes @ ..] =
-            (quantize(self.slack_ns) << TIME_FIELD_BITS | age).to_be_bytes();
+            (to_field(quantize(self.slack_ns)) << TIME_FIELD_BITS | to_field(age)).to_be_bytes();
         bytes
     }
 
@@ -74,7 +83,10 @@ impl Timing {
         let fields = i64::from_be_bytes([a, b, c, d, e, 0, 0, 0]);
         let slack = fields >> (64 - TIME_FIELD_BITS);
         let age = fields << TIME_FIELD_BITS >> (64 - TIME_FIELD_BITS);
+        let is_age_imprecise = age < MIN_AGE_QUANTA;
+        let age = if is_age_imprecise { age - MIN_TIME_QUANTA } else { age };
         Self {
+            is_age_imprecise,
             slack_ns: slack * QUANTUM_NS,
             age_ns: (age < MAX_TIME_QUANTA).then_some(age * QUANTUM_NS),
         }

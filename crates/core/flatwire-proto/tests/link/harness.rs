@@ -60,6 +60,7 @@ pub(crate) struct Delivery {
     pub tag: u64,
     pub true_age_ns: u64,
     pub reported_age_ns: u64,
+    pub is_age_imprecise: bool,
 }
 
 pub(crate) struct Node {
@@ -390,7 +391,11 @@ impl Harness {
                 ForwarderEvent::Record(InboundRecord::Control { priority, body, .. }) => {
                     node.control_records.push((priority, body));
                 }
-                ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, body }) => {
+                ForwarderEvent::Record(InboundRecord::Guaranteed {
+                    origin_ns,
+                    is_age_imprecise,
+                    body,
+                }) => {
                     let [tag, sent_ns] =
                         [0, 1].map(|index| u64::from_be_bytes(body.as_chunks().0[index]));
                     let (true_age_ns, reported_age_ns) = (
@@ -404,7 +409,12 @@ impl Harness {
                         reported_age_ns >= true_age_ns,
                         "age {reported_age_ns} < {true_age_ns}"
                     );
-                    node.deliveries.push(Delivery { tag, true_age_ns, reported_age_ns });
+                    node.deliveries.push(Delivery {
+                        tag,
+                        true_age_ns,
+                        reported_age_ns,
+                        is_age_imprecise,
+                    });
                 }
                 ForwarderEvent::ClockPause(pause) => node.clock_pauses.add_pause(pause),
                 ForwarderEvent::Statistics { .. } => {}

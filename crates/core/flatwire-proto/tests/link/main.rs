@@ -6,6 +6,7 @@ mod copies;
 mod delay_bound;
 mod faults;
 mod harness;
+mod imprecise_ages;
 mod latency;
 mod latency_limits;
 mod outdated_routes;

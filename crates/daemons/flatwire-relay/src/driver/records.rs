@@ -11,8 +11,8 @@ const TYPICAL_BODY_BYTES: usize = 192;
 /// Up to [`PREFETCH_BATCH_SIZE`] records, without the padding that they have in the pacer's ring.
 pub(crate) struct RecordBatch {
     bodies: Vec<u8>,
-    /// The origin time and body length of each record.
-    headers: Vec<(u64, usize)>,
+    /// `origin_ns`, `is_age_imprecise` and the body length of each record.
+    headers: Vec<(u64, bool, usize)>,
 }
 
 impl RecordBatch {
@@ -23,12 +23,12 @@ impl RecordBatch {
         }
     }
 
-    /// Iterates over the origin time and body of each record.
-    pub(crate) fn iter_records(&self) -> impl Iterator<Item = (u64, &[u8])> {
+    /// Iterates over `origin_ns`, `is_age_imprecise` and the body of each record.
+    pub(crate) fn iter_records(&self) -> impl Iterator<Item = (u64, bool, &[u8])> {
         let mut bodies = &self.bodies[..];
-        self.headers
-            .iter()
-            .map_while(move |&(origin_ns, length)| Some((origin_ns, bodies.split_off(..length)?)))
+        self.headers.iter().map_while(move |&(origin_ns, is_age_imprecise, length)| {
+            Some((origin_ns, is_age_imprecise, bodies.split_off(..length)?))
+        })
     }
 }
 
@@ -45,7 +45,13 @@ impl RecordQueue {
         self.batches.count_items() * PREFETCH_BATCH_SIZE
     }
 
-    pub(crate) fn push_record(&mut self, origin_ns: u64, limit: WaitLimit, body: &[u8]) {
+    pub(crate) fn push_record(
+        &mut self,
+        origin_ns: u64,
+        is_age_imprecise: bool,
+        limit: WaitLimit,
+        body: &[u8],
+    ) {
         let batch = match self.batches.get_last_mut(limit.to_ns()) {
             Some(batch) if batch.headers.len() < PREFETCH_BATCH_SIZE => batch,
             _ => self.batches.push_item(
@@ -55,7 +61,7 @@ impl RecordQueue {
             ),
         };
         batch.bodies.extend_from_slice(body);
-        batch.headers.push((origin_ns, body.len()));
+        batch.headers.push((origin_ns, is_age_imprecise, body.len()));
     }
 
     pub(crate) fn pop_batch(&mut self) -> Option<RecordBatch> {
@@ -76,18 +82,19 @@ mod tests {
 
     #[test]
     fn records_keep_their_order_and_content_across_recycled_batches() {
-        let expected =
-            Vec::from_iter((0..150_u8).map(|index| (u64::from(index), vec![index; index.into()])));
+        let expected = Vec::from_iter(
+            (0..150_u8).map(|index| (u64::from(index), index % 3 == 0, vec![index; index.into()])),
+        );
         let mut queue = RecordQueue::default();
         for _ in 0..2 {
-            expected
-                .iter()
-                .for_each(|(origin_ns, body)| queue.push_record(*origin_ns, WaitLimit::MAX, body));
+            expected.iter().for_each(|(origin_ns, is_imprecise, body)| {
+                queue.push_record(*origin_ns, *is_imprecise, WaitLimit::MAX, body)
+            });
             let mut records = Vec::new();
             while let Some(batch) = queue.pop_batch() {
-                records.extend(
-                    batch.iter_records().map(|(origin_ns, body)| (origin_ns, body.to_vec())),
-                );
+                records.extend(batch.iter_records().map(|(origin_ns, is_imprecise, body)| {
+                    (origin_ns, is_imprecise, body.to_vec())
+                }));
                 queue.recycle_batch(batch);
             }
             assert_eq!(records, expected);

@@ -19,6 +19,8 @@ pub(crate) use topology::*;
 pub(crate) const SENDER: usize = 0;
 /// The index of the client that [`Harness::start`] creates for the first destination.
 pub(crate) const RECEIVER: usize = 1;
+/// The overstatement of an age that the bound allows for.
+pub(crate) const ADMITTED_AGE_ERROR_MS: u64 = 5;
 
 pub(crate) enum RelayInput {
     Request(ConnectionId, ClientRequest),
@@ -28,6 +30,7 @@ pub(crate) enum RelayInput {
     /// `origin_ns` is on the harness's clock.
     Record {
         origin_ns: u64,
+        is_age_imprecise: bool,
         body: Vec<u8>,
     },
     Control(EdgeInput),
@@ -60,6 +63,7 @@ pub(crate) struct Client {
 pub(crate) struct Condition {
     pub delay_ms: u64,
     pub jitter_ms: u64,
+    /// Above [`ADMITTED_AGE_ERROR_MS`], the links mark the age as imprecise.
     pub age_error_ms: u64,
     pub loss_percent: u32,
 }

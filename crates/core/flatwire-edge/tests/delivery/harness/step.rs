@@ -8,7 +8,7 @@ use flatwire_flow::api::{ClientRequest, Priority};
 use flatwire_model::{NS_PER_MS, NS_PER_US, OutboundRecord, RelayId};
 use rand::RngExt;
 
-use super::{Condition, FLOW, Harness, RelayInput, SentRecord};
+use super::{ADMITTED_AGE_ERROR_MS, Condition, FLOW, Harness, RelayInput, SentRecord};
 
 pub(crate) const TICK_NS: u64 = 100 * NS_PER_US;
 
@@ -84,8 +84,8 @@ impl Harness {
                     edge.handle_request(now_ns, connection, request)
                 }
                 RelayInput::Disconnect(connection) => edge.handle_disconnect(now_ns, connection),
-                RelayInput::Record { origin_ns, body } => {
-                    edge.handle_record(now_ns, origin_ns + relay.offset_ns, &body)
+                RelayInput::Record { origin_ns, is_age_imprecise, body } => {
+                    edge.handle_record(now_ns, origin_ns + relay.offset_ns, is_age_imprecise, &body)
                 }
                 RelayInput::Control(input) => edge.handle_control(now_ns, input),
             }
@@ -158,7 +158,9 @@ impl Harness {
             let offset_ns = self.relays[record.relays[0]].offset_ns;
             let origin_ns = origin_ns - offset_ns - condition.age_error_ms * NS_PER_MS;
             let delay_ms = condition.delay_ms + self.rng.random_range(0..=condition.jitter_ms);
-            let input = RelayInput::Record { origin_ns, body: record.body.clone() };
+            let is_age_imprecise = condition.age_error_ms > ADMITTED_AGE_ERROR_MS;
+            let input =
+                RelayInput::Record { origin_ns, is_age_imprecise, body: record.body.clone() };
             self.queue_input(*record.relays.last().unwrap(), delay_ms, input);
         }
     }

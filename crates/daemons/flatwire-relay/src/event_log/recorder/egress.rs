@@ -14,7 +14,9 @@ impl Recorder {
         if let Some(range) = self.early_acknowledgements.find_range(key) {
             return self.record_acknowledgement(range.arrival_ns, key, trip, range.is_delivered);
         }
-        self.trip_counters.count_arrival(&trip.grant, trip.arrival_age_ns);
+        if !self.received_trips.contains_key(&key) {
+            self.trip_counters.count_arrival(&trip.grant, trip.arrival_age_ns);
+        }
         self.received_trip_flows.insert(key.0);
         let timeout_cause = FailureCause::NoAcknowledgement;
         self.received_trips.insert(key, PendingTrip { trip, timeout_cause });

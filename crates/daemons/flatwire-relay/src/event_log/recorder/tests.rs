@@ -49,8 +49,14 @@ fn acknowledgement_before_the_slower_copy_is_its_outcome() {
     recorder.expire_trips(2 * NS_PER_MS, &Arc::default());
     for sequence in 9..=13 {
         let payload = Default::default();
-        let message =
-            Message { flow: FLOW, sequence, predecessor_distance: 0, origin_ns: 0, payload };
+        let message = Message {
+            flow: FLOW,
+            sequence,
+            predecessor_distance: 0,
+            origin_ns: 0,
+            is_provisional: false,
+            payload,
+        };
         recorder.handle_event(BOUND_NS - 1, RECEIVER, &RelayEvent::Deliver(message));
     }
     recorder.expire_trips(2 * OUTCOME_TIMEOUT_NS, &Arc::default());

@@ -1,0 +1,65 @@
+//! A damaged route never makes an outcome worse than its absence would.
+
+use flatwire_flow::Outcome::{self, Confirmed};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::harness::*;
+
+const MESSAGE_COUNT: u8 = 12;
+
+/// Sends messages beside a route and spare copies with random delays and age errors, of which
+/// `loss_percent` are lost. The healthy route and the application's stalls depend only on `seed`.
+fn run_history(seed: u64, loss_percent: u32) -> Vec<Outcome> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let grant = if rng.random() { build_dual_homed_grant() } else { build_single_homed_grant() };
+    let mut harness = Harness::start_with_seed(grant, seed);
+    let healthy = Condition { delay_ms: rng.random_range(1..BOUND_MS - 3), ..Condition::default() };
+    harness.conditions = [[healthy; RELAY_COUNT]; RELAY_COUNT];
+    for index in 0..MESSAGE_COUNT {
+        [harness.conditions[0][2], harness.copy_condition] = [(); 2].map(|()| Condition {
+            delay_ms: rng.random_range(0..10),
+            jitter_ms: rng.random_range(0..3),
+            age_error_ms: rng.random_range(ADMITTED_AGE_ERROR_MS + 1..BOUND_MS + 5),
+            loss_percent: if rng.random_bool(0.3) { 100 } else { loss_percent },
+        });
+        harness.send(SENDER, vec![index; rng.random_range(1..600)]).unwrap();
+        for _ in 0..2 {
+            harness.clients[RECEIVER].is_taking = rng.random_bool(0.6);
+            harness.run_ms(rng.random_range(5..8));
+        }
+    }
+    harness.clients[RECEIVER].is_taking = true;
+    harness.run_until_outcomes();
+    let indices = harness.get_payloads(RECEIVER).into_iter().map(|payload| payload[0]);
+    assert!(indices.is_sorted_by(|a, b| a < b), "seed = {seed}");
+    harness.get_outcomes(SENDER)
+}
+
+#[test]
+fn message_that_is_confirmed_without_a_damaged_route_is_confirmed_with_it() {
+    let mut confirmed_count = 0;
+    for seed in 0..150 {
+        let [absent, damaged] = [100, 10].map(|loss_percent| run_history(seed, loss_percent));
+        for index in (0..MESSAGE_COUNT.into()).filter(|&index| absent[index] == Confirmed) {
+            assert_eq!(damaged[index], Confirmed, "seed = {seed}, index = {index}");
+            confirmed_count += 1;
+        }
+    }
+    assert!(confirmed_count > 1_500, "confirmed_count = {confirmed_count}");
+}
+
+#[test]
+fn stream_with_only_imprecise_ages_continues_after_a_lost_message() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    for index in 0..MESSAGE_COUNT {
+        let loss_percent = if index == 1 { 100 } else { 0 };
+        let condition = Condition { delay_ms: 1, jitter_ms: 0, age_error_ms: 7, loss_percent };
+        harness.conditions = [[condition; RELAY_COUNT]; RELAY_COUNT];
+        harness.send(SENDER, vec![index]).unwrap();
+        harness.run_ms(11);
+    }
+    harness.run_until_outcomes();
+    // Message 2 looks expired while a healthy route could still bring message 1.
+    assert_eq!(harness.get_payloads(RECEIVER).concat(), [0, 3, 4, 5, 6, 7, 8, 9, 10, 11]);
+}
