@@ -21,7 +21,8 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::UnixListener;
 
 use crate::clock::Clock;
-use crate::ledger::{Batch, Command, LedgerImage, Rejection, version_1};
+use crate::ledger::{Batch, Command, LedgerImage, Rejection, version_1, version_2};
+use crate::raft::SharedReplica;
 use crate::storage::FORMAT_VERSION;
 use crate::{LedgerState, PlannerError, PlannerHandle, Storage, epoch};
 
@@ -40,6 +41,15 @@ impl Backup {
     pub fn create_empty(network: Arc<Network>) -> Result<Self, PlannerError> {
         let state = LedgerState::with_circuits(network).map_err(PlannerError::InvalidCircuit)?;
         Ok(Self { term: 0, image: state.to_image() })
+    }
+
+    /// Copies `replica`, unless it has no ledger.
+    pub(crate) fn from_replica(replica: &SharedReplica) -> Option<Self> {
+        let replica = replica.lock();
+        let (term, build_image) =
+            (replica.last_applied?.leader_id.term, replica.state.capture_image());
+        drop(replica);
+        Some(Self { term, image: build_image() })
     }
 
     /// Obtains a backup from the running planner that owns `state_directory`.
@@ -62,6 +72,7 @@ impl Backup {
         let version = u32::from_be_bytes(*version);
         let decode_body = match version {
             1 => decode_version_1,
+            2 => version_2::decode_with_image,
             FORMAT_VERSION => decode,
             _ => return Err(PlannerError::UnsupportedFormat(version)),
         };
@@ -174,8 +185,9 @@ impl BackupServer {
 
 /// Writes a backup of `planner` to `stream` in the background, or closes `stream` if there is none.
 pub(crate) fn send_backup(planner: &PlannerHandle, mut stream: tokio::net::UnixStream) {
-    let Some(backup) = planner.create_backup() else { return };
+    let backup = planner.create_current_backup();
     tokio::spawn(tokio::time::timeout(TRANSFER_TIMEOUT, async move {
+        let Some(backup) = backup.await else { return Ok(()) };
         stream.write_all(&tokio::task::spawn_blocking(move || backup.to_bytes()).await?).await
     }));
 }

@@ -41,7 +41,7 @@ pub fn run_planner(
     lost_planner_names: &[String],
 ) -> Result<(), PlannerError> {
     let mut network = config.node.load_network()?;
-    let storage = Storage::open_or_replace(&config.node.state_directory)?;
+    let mut storage = Storage::open_or_replace(&config.node.state_directory)?;
     let status_file = config.node.state_directory.join(STATUS_FILE_NAME);
     loop {
         write_status(&status_file, &RoleStatus::default())?;
@@ -50,7 +50,7 @@ pub fn run_planner(
         let result = runtime.block_on(async {
             let mut terminate = signal(SignalKind::terminate())?;
             let mut interrupt = signal(SignalKind::interrupt())?;
-            let sync = NetworkSync::start(config, network);
+            let sync = NetworkSync::start(config, network.clone());
             tokio::select! {
                 result = serve_version(config, lost_planner_names, storage.clone(), sync, &status_file) => result.map(Some),
                 _ = terminate.recv() => Ok(None),
@@ -58,6 +58,12 @@ pub fn run_planner(
             }
         });
         runtime.shutdown_background();
+        if let Err(error @ PlannerError::DivergedLedger(_)) = &result {
+            storage.wait_until_unshared();
+            drop(storage);
+            storage = Storage::replace_file(&config.node.state_directory, error)?;
+            continue;
+        }
         let Ok(Some(next)) = result else {
             return result
                 .and(write_status(&status_file, &RoleStatus::default()).map_err(Into::into));

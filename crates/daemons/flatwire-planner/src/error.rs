@@ -26,6 +26,9 @@ pub enum PlannerError {
     /// The ledger's file fails a check.
     #[error("ledger.redb is damaged: {0}")]
     DamagedLedger(String),
+    /// The replica has derived another ledger from the log than the leader has.
+    #[error("this planner's ledger differs from the leader's: {0}")]
+    DivergedLedger(String),
     /// The named stored value cannot be decoded.
     #[error("the stored {0} is malformed")]
     Malformed(&'static str),
@@ -51,7 +54,7 @@ pub enum PlannerError {
     NotRunning(#[source] io::Error),
     /// The running planner declined to send a backup.
     #[error(
-        "the planner sent no backup: it has not caught up with a leader, or the caller is neither root nor the owner of the state directory"
+        "the planner sent no backup: no majority of the planners confirmed that its ledger is current, or the caller is neither root nor the owner of the state directory"
     )]
     BackupRefused,
     /// The database failed.

@@ -25,7 +25,7 @@ use crate::executor::Executor;
 use crate::raft::membership::reconcile_membership;
 use crate::raft::{
     Failover, LogStore, PeerServer, Raft, Runtime, SharedReplica, StateMachine, list_members,
-    wait_for_slower_network,
+    wait_for_read_barrier, wait_for_slower_network,
 };
 use crate::rpc::{RpcClient, RpcDriver};
 use crate::service::{IncomingRequest, KnownVersion, Resources, Service, SharedKnownVersion};
@@ -36,6 +36,7 @@ use crate::{Backup, LedgerState, PlannerError, Storage};
 const MAX_QUEUED_REQUEST_COUNT: usize = 16_384;
 const MAX_CONCURRENT_PEER_REQUEST_COUNT: usize = 1_024;
 const MAX_QUEUED_HINT_COUNT: usize = 16;
+const BACKUP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The identity and settings of a planner.
 pub struct PlannerOptions {
@@ -82,6 +83,7 @@ impl PlannerOptions {
 /// A running planner. Dropping the handle stops it.
 pub struct PlannerHandle {
     id: PlannerId,
+    gate: BootGate,
     replica: SharedReplica,
     status: Arc<Mutex<PlannerStatus>>,
     known_version: SharedKnownVersion,
@@ -118,16 +120,23 @@ impl PlannerHandle {
         self.rpc.set_network(network.clone(), private_key);
     }
 
-    /// Copies the ledger. Returns `None` until the planner has caught up with a leader.
+    /// Copies the local replica, which may lag behind the leader's. Returns `None` until the planner
+    /// has applied an entry of its current term.
     pub fn create_backup(&self) -> Option<Backup> {
         let status = self.get_status();
-        let replica = self.replica.lock();
-        let term = replica.last_applied?.leader_id.term;
-        let is_current =
-            status.is_trusted && status.leader.is_some() && term == status.version.term;
-        let build_image = replica.state.capture_image();
-        drop(replica);
-        is_current.then(|| Backup { term, image: build_image() })
+        let is_following = status.is_trusted && status.leader.is_some();
+        Backup::from_replica(&self.replica)
+            .filter(|backup| is_following && backup.term == status.version.term)
+    }
+
+    /// Copies the ledger once the replica has applied an entry that a majority has committed after
+    /// this call, so the copy holds every earlier grant. Returns `None` after `BACKUP_TIMEOUT`.
+    pub fn create_current_backup(&self) -> impl Future<Output = Option<Backup>> + use<> {
+        let (gate, rpc, replica) = (self.gate.clone(), self.rpc.clone(), self.replica.clone());
+        async move {
+            tokio::time::timeout(BACKUP_TIMEOUT, wait_for_read_barrier(&gate, &rpc)).await.ok()?;
+            Backup::from_replica(&replica)
+        }
     }
 
     /// Waits until the planner stops by itself, and returns the cause.
@@ -199,13 +208,24 @@ pub fn start_planner(
     tasks.spawn(Runtime::scope(rng.random(), Service::new(resources).run(relay_requests)));
 
     let poller = Poller { id, clock, network, rpc: rpc.clone(), lost_planners };
-    let consensus = run_consensus(poller, gate, storage, replica.clone(), executor, recorder);
+    let consensus =
+        run_consensus(poller, gate.clone(), storage, replica.clone(), executor, recorder);
     let mut consensus_task = JoinSet::new();
-    consensus_task.spawn(Runtime::scope(rng.random(), async {
+    let failed_replica = replica.clone();
+    consensus_task.spawn(Runtime::scope(rng.random(), async move {
         let Err(error) = consensus.await;
-        error
+        failed_replica.lock().divergence.clone().map_or(error, PlannerError::DivergedLedger)
     }));
-    PlannerHandle { id, replica, status, known_version, rpc, consensus_task, _other_tasks: tasks }
+    PlannerHandle {
+        id,
+        gate,
+        replica,
+        status,
+        known_version,
+        rpc,
+        consensus_task,
+        _other_tasks: tasks,
+    }
 }
 
 /// Creates the transport and connects it to every node, so that they learn of this boot.

@@ -118,6 +118,8 @@ impl Proposals {
             unix_time_ms: context.unix_time_ms,
             network_version: self.network_version,
             commands: self.commands.drain(..command_count).collect(),
+            is_migrated: false,
+            leader_state: Some((context.version.log_index, context.state.to_summary())),
         };
         self.next_sequence += 1;
         let is_last = self.commands.is_empty();

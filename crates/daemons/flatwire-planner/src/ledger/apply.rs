@@ -52,6 +52,7 @@ impl LedgerState {
             Command::StageNetwork { is_forced, .. } => {
                 self.stage_network(*is_forced, &mut released)
             }
+            Command::StageAcceptedNetwork { .. } => self.stage_accepted_network(&mut released),
             Command::AdoptNetwork { keeps_bookings, .. } => {
                 self.adopt_network(*keeps_bookings, &mut released)
             }

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use flatwire_model::{EndpointId, FlowId, Grant, Leg, RelayId};
 use serde::{Deserialize, Serialize};
 
+use super::divergence::LedgerSummary;
+
 /// One change to the ledger. Every replica checks its preconditions when it applies it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -38,6 +40,8 @@ pub(crate) enum Command {
     AdoptNetwork { version: u64, keeps_bookings: bool },
     /// Ends the transition to `version` for all but `waiting_relays` and their links.
     OpenLinks { version: u64, waiting_relays: Vec<RelayId> },
+    /// A migrated `StageNetwork` that an earlier release has accepted. It passes no test.
+    StageAcceptedNetwork { version: u64 },
 }
 
 /// The commands of one log entry. An empty batch serves as a read barrier.
@@ -52,6 +56,10 @@ pub(crate) struct Batch {
     /// The network version on which the routes in `commands` were searched.
     pub network_version: u64,
     pub commands: Vec<Command>,
+    /// Whether an earlier format stored the batch. Its commands keep the results of that format.
+    pub is_migrated: bool,
+    /// The log index that the leader had applied when it proposed the batch, and its ledger there.
+    pub leader_state: Option<(u64, LedgerSummary)>,
 }
 
 impl fmt::Display for Batch {

@@ -20,7 +20,12 @@ pub(crate) struct LedgerImage {
     pub(super) tombstones: Vec<Tombstone>,
     pub(super) flows: Vec<FlowRecord>,
     pub(super) network_update: NetworkUpdate,
+    pub(super) extension: ImageExtension,
 }
+
+/// The fields that format version 3 adds. A migrated image has their default values.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct ImageExtension {}
 
 impl LedgerImage {
     pub(crate) fn count_open_flows(&self) -> usize {
@@ -50,6 +55,7 @@ impl LedgerState {
             tombstones: request_epochs.collect(),
             flows: Vec::new(),
             network_update: self.network_update.clone(),
+            extension: ImageExtension {},
         };
         let (tombstones, flows) = (self.tombstones.queue.clone(), self.flows.clone());
         move || {

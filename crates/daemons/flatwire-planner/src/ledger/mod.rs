@@ -3,6 +3,7 @@
 mod apply;
 mod circuits;
 mod command;
+pub(crate) mod divergence;
 mod image;
 pub(crate) mod network_update;
 mod paged_map;
@@ -12,6 +13,7 @@ mod standing;
 mod tests;
 mod tombstones;
 pub(crate) mod version_1;
+pub(crate) mod version_2;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Bound;

@@ -84,6 +84,36 @@ impl LedgerState {
         self.switch_network(archive, staged, released)
     }
 
+    /// Stages the uploaded version without the admission test, and closes the flows that it forbids.
+    pub(super) fn stage_accepted_network(
+        &mut self,
+        released: &mut Vec<Reservation>,
+    ) -> Result<(), Rejection> {
+        let (archive, network) = self.take_uploaded_network()?;
+        let transitional = build_transitional_network(self.get_network(), &network);
+        let mut links = Ledger::new(Arc::new(transitional));
+        let circuits = self.list_circuit_changes(&self.get_network().circuits, &network);
+        overbook_circuits(&mut links, &circuits)?;
+        for record in self.iter_flows() {
+            links.overbook_routes(&record.grant.spec, record.iter_booked_routes())?;
+        }
+        let open = self.iter_flows().filter(|record| record.phase != FlowPhase::Stopping);
+        let denied = open.filter(|record| !is_permitted(&network, &record.grant));
+        let denied_flows = denied.map(|record| record.grant.flow).collect();
+        let staged = StagedNetwork { network, links, denied_flows, circuits };
+        self.switch_network(archive, staged, released)
+    }
+
+    /// Returns the uploaded archive and its network, if that continues the ledger's identifiers.
+    fn take_uploaded_network(&mut self) -> Result<(Vec<u8>, Arc<Network>), Refusal> {
+        let archive = std::mem::take(&mut self.network_update.upload);
+        let signed =
+            extract_network(&archive, self.get_network()).map_err(Refusal::InvalidRequest)?;
+        let continuity = signed.check_continuity(self.get_network());
+        continuity.map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
+        Ok((archive, signed.get_network().clone()))
+    }
+
     /// Decides whether the version in `archive` may follow the committed one.
     pub(crate) fn check_archive(
         &self,
@@ -115,12 +145,7 @@ impl LedgerState {
         keeps_bookings: bool,
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
-        let archive = std::mem::take(&mut self.network_update.upload);
-        let signed =
-            extract_network(&archive, self.get_network()).map_err(Refusal::InvalidRequest)?;
-        let continuity = signed.check_continuity(self.get_network());
-        continuity.map_err(|error| Refusal::InvalidRequest(error.to_string()))?;
-        let network = signed.get_network().clone();
+        let (archive, network) = self.take_uploaded_network()?;
         let transitional = Arc::new(build_transitional_network(self.get_network(), &network));
         let mut links = version_2::create_adoption_ledger(transitional.clone(), &network);
         let circuits = self.list_circuit_changes(&self.get_network().circuits, &network);

@@ -63,7 +63,9 @@ pub(crate) struct Batch {
 
 impl From<Batch> for super::Batch {
     fn from(Batch { sequence, clock_ms, unix_time_ms, network_version, commands }: Batch) -> Self {
-        Self { sequence, clock_ms, unix_time_ms, network_version, commands: convert_all(commands) }
+        let commands = convert_all(commands);
+        super::version_2::Batch { sequence, clock_ms, unix_time_ms, network_version, commands }
+            .into()
     }
 }
 
@@ -174,6 +176,7 @@ impl TryFrom<LedgerImage> for super::LedgerImage {
             tombstones: convert_all(old.tombstones),
             flows: convert_all(old.flows),
             network_update: old.network_update.try_into()?,
+            extension: Default::default(),
         })
     }
 }

@@ -17,6 +17,7 @@ use super::{
 };
 use crate::activity::ActivityRecorder;
 use crate::executor::Executor;
+use crate::ledger::divergence::SummaryHistory;
 use crate::ledger::{AppliedBatch, LedgerState};
 use crate::storage::{Storage, Writer};
 use crate::{PlannerError, epoch};
@@ -34,11 +35,22 @@ pub(crate) struct Replica {
     /// The effects that the service has not consumed. They are under the same lock as `state`, so
     /// the service never sees a change before its effects.
     pub applied_batches: Vec<(LeaderId, AppliedBatch)>,
+    /// How `state` differs from the leader's. Raft stops once this is set.
+    pub divergence: Option<String>,
+    summaries: SummaryHistory,
     log_weight: usize,
 }
 
 impl Replica {
-    fn apply_entry(&mut self, entry: Entry) {
+    fn apply_entry(&mut self, entry: Entry) -> io::Result<()> {
+        if let Some(log_id) = self.last_applied {
+            self.summaries.record_state(log_id.index, &self.state);
+        }
+        if let EntryPayload::Normal(batch) = &entry.payload
+            && let Err(difference) = self.summaries.check_batch(batch)
+        {
+            return Err(io::Error::other(self.divergence.insert(difference).clone()));
+        }
         let leader = entry.log_id.leader_id;
         self.last_applied = Some(entry.log_id);
         self.log_weight += ENTRY_WEIGHT;
@@ -53,6 +65,7 @@ impl Replica {
                 self.membership = StoredMembership::new(Some(entry.log_id), membership);
             }
         }
+        Ok(())
     }
 
     fn replace_state(&mut self, meta: &SnapshotMeta, state: LedgerState) {
@@ -88,6 +101,8 @@ impl SharedReplica {
             last_applied: None,
             membership: StoredMembership::default(),
             applied_batches: Vec::new(),
+            divergence: None,
+            summaries: SummaryHistory::default(),
             log_weight: 0,
         };
         Self { replica: Arc::new(Mutex::new(replica)), changed: Arc::default(), recorder }
@@ -169,7 +184,7 @@ impl RaftStateMachine<Types> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            self.replica.run_locked(|replica| replica.apply_entry(entry));
+            self.replica.run_locked(|replica| replica.apply_entry(entry))?;
             self.replica.changed.notify_one();
             if let Some(responder) = responder {
                 responder.send(());

@@ -206,6 +206,7 @@ impl Tenure {
                 unix_time_ms: context.unix_time_ms,
                 network_version: context.state.get_network().version,
                 commands: commands.to_vec(),
+                ..Batch::default()
             });
             self.next_sequence += 1;
         }

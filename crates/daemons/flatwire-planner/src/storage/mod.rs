@@ -1,8 +1,8 @@
 //! The redb database that holds one replica's vote, log and snapshot.
 
 mod checksum;
+mod migration;
 pub(crate) mod tables;
-mod version_1;
 mod writer;
 
 use std::collections::BTreeSet;
@@ -27,8 +27,8 @@ use crate::raft::{LeaderId, LogId, Snapshot, SnapshotMeta, StoredMembership, Vot
 use tables::{LOG, METADATA, SNAPSHOT_CHUNKS, SnapshotHeader};
 pub(crate) use writer::Writer;
 
-/// The version of the tables and of every encoding in them.
-pub(crate) const FORMAT_VERSION: u32 = 2;
+/// The version of the tables, of every encoding in them, and of the results of log entries.
+pub(crate) const FORMAT_VERSION: u32 = 3;
 const DATABASE_FILE_NAME: &str = "ledger.redb";
 const DAMAGED_FILE_NAME: &str = "ledger.redb.damaged";
 const CACHE_BYTES: usize = 16 << 20;
@@ -69,10 +69,19 @@ impl Storage {
     /// Like [`Self::open_directory`], but renames a damaged database and starts empty. The boot rule
     /// then makes the planner copy the ledger from the others.
     pub(crate) fn open_or_replace(state_directory: &Path) -> Result<Self, PlannerError> {
-        let error = match Self::open_directory(state_directory) {
-            Err(error @ PlannerError::DamagedLedger(_)) => error,
-            result => return result,
-        };
+        match Self::open_directory(state_directory) {
+            Err(error @ PlannerError::DamagedLedger(_)) => {
+                Self::replace_file(state_directory, &error)
+            }
+            result => result,
+        }
+    }
+
+    /// Renames the database that has failed with `error`, and opens an empty one.
+    pub(crate) fn replace_file(
+        state_directory: &Path,
+        error: &PlannerError,
+    ) -> Result<Self, PlannerError> {
         tracing::error!(%error, "keeping the file as {DAMAGED_FILE_NAME}, and copying the ledger from the other planners");
         std::fs::rename(
             state_directory.join(DATABASE_FILE_NAME),
@@ -99,13 +108,18 @@ impl Storage {
         })?;
         let unchecked = Self { database: Arc::new(database), checksum_bytes: 0 };
         unchecked.write_transaction(tables::create_tables_if_empty)?;
-        match unchecked.read_value(tables::FORMAT_VERSION_KEY)? {
-            Some(FORMAT_VERSION) => {}
-            Some(1) => unchecked.migrate_from_version_1()?,
-            version => return Err(PlannerError::UnsupportedFormat(version.unwrap_or(0))),
+        let format_version = unchecked.read_value(tables::FORMAT_VERSION_KEY)?.unwrap_or(0);
+        match format_version {
+            1 => unchecked.migrate_from_version_1()?,
+            2..=FORMAT_VERSION => {}
+            _ => return Err(PlannerError::UnsupportedFormat(format_version)),
         }
         checksum::verify_rows(&unchecked.database.begin_read().map_err(redb::Error::from)?)?;
-        Ok(Self { checksum_bytes: checksum::CHECKSUM_BYTES, ..unchecked })
+        let storage = Self { checksum_bytes: checksum::CHECKSUM_BYTES, ..unchecked };
+        if format_version == 2 {
+            storage.migrate_from_version_2()?;
+        }
+        Ok(storage)
     }
 
     fn strip_checksum<'a>(&self, row: &'a [u8]) -> &'a [u8] {
@@ -159,7 +173,9 @@ impl Storage {
         &self,
         write: impl FnOnce(&WriteTransaction) -> Result<(), redb::Error>,
     ) -> Result<(), redb::Error> {
-        let transaction = self.database.begin_write()?;
+        let mut transaction = self.database.begin_write()?;
+        // With one sync, redb takes damage to the last transaction for an interrupted write, and undoes it.
+        transaction.set_two_phase_commit(true);
         write(&transaction)?;
         Ok(transaction.commit()?)
     }

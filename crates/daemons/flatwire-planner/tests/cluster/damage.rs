@@ -44,9 +44,7 @@ async fn flipped_bit_is_detected_or_changes_no_row() {
     let closed = crashed.copy_contents();
     drop(Storage::open_backend(closed.clone()).unwrap());
     let expected = read_rows(closed.copy_contents());
-    // After a crash, damage to the last transaction looks like an interrupted write, which redb
-    // undoes. The boot rule treats that as any other old disk.
-    for (disk, max_other_state_count) in [(crashed, 1), (closed, 0)] {
+    for disk in [crashed, closed] {
         let bytes = disk.to_bytes();
         let is_used = |index: &usize| {
             ![[0; 16], [255; 16]].iter().any(|fill| bytes[index / 16 * 16..][..16] == *fill)
@@ -64,7 +62,7 @@ async fn flipped_bit_is_detected_or_changes_no_row() {
                 Err(error) => panic!("index {index}: {error:?}"),
             }
         }
-        assert!(detection_count > 1_000 && other_states.len() <= max_other_state_count);
+        assert!(detection_count > 1_000 && other_states.is_empty());
     }
 }
 

@@ -16,6 +16,7 @@ mod installation;
 mod network;
 mod outdated_rule;
 mod overload;
+mod replicas;
 mod reroutes;
 mod retries;
 mod stored_format;

@@ -17,13 +17,13 @@ const DATABASE_FIXTURE: &str = "version-1.redb.deflate";
 const BACKUP_FIXTURE: &str = "version-1.backup";
 const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
 
-fn read_metadata(disk: &Disk, key: &str) -> Vec<u8> {
+pub(crate) fn read_metadata(disk: &Disk, key: &str) -> Vec<u8> {
     let database = redb::Builder::new().create_with_backend(disk.copy_contents()).unwrap();
     let table = database.begin_read().unwrap().open_table(METADATA).unwrap();
     table.get(key).unwrap().unwrap().value().to_vec()
 }
 
-fn write_metadata(disk: &Disk, key: &str, value: &[u8]) {
+pub(crate) fn write_metadata(disk: &Disk, key: &str, value: &[u8]) {
     let database = redb::Builder::new().create_with_backend(disk.clone()).unwrap();
     let transaction = database.begin_write().unwrap();
     transaction.open_table(METADATA).unwrap().insert(key, value).unwrap();
@@ -60,7 +60,7 @@ async fn planners_start_from_a_version_1_database() {
 
     for id in cluster.list_planners() {
         cluster.crash_planner(id);
-        assert_eq!(read_metadata(&cluster.disks[&id], "format_version"), [2]);
+        assert_eq!(read_metadata(&cluster.disks[&id], "format_version"), [3]);
         cluster.start_planner(id);
     }
     cluster.assert_converged([FlowId(1), FlowId(3)]).await;
@@ -113,8 +113,8 @@ fn backup_is_read_only_if_intact_and_of_a_known_version() {
             Backup::from_bytes(&damaged).is_err() && Backup::from_bytes(&bytes[..index]).is_err()
         );
     }
-    let later_version = b"flatwire ledger backup\n\0\0\0\x03";
-    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(3))));
+    let later_version = b"flatwire ledger backup\n\0\0\0\x04";
+    assert!(matches!(Backup::from_bytes(later_version), Err(PlannerError::UnsupportedFormat(4))));
 }
 
 #[test]
@@ -128,8 +128,8 @@ fn database_of_an_unknown_version_is_refused() {
     ));
     drop(storage);
 
-    write_metadata(&disk, "format_version", &[3]);
-    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(3))));
+    write_metadata(&disk, "format_version", &[4]);
+    assert!(matches!(Storage::open_backend(disk), Err(PlannerError::UnsupportedFormat(4))));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The migration of a database from format version 1.
+//! The migration of a database from format version 1 or 2.
 
 use std::sync::Arc;
 
@@ -7,28 +7,29 @@ use flatwire_model::PlannerId;
 use openraft::impls::Membership;
 use openraft::{EmptyNode, EntryPayload};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use super::tables::{self, SnapshotHeader};
 use super::{FORMAT_VERSION, LedgerId, Storage};
 use crate::PlannerError;
-use crate::ledger::{Command, LedgerImage, version_1};
+use crate::ledger::{Batch, Command, LedgerImage, version_1, version_2};
 use crate::raft::{self, LogId, Vote};
 
 #[derive(Deserialize)]
-enum Payload {
+enum Payload<B> {
     Blank,
-    Normal(version_1::Batch),
+    Normal(B),
     Membership(Membership<PlannerId, EmptyNode>),
 }
 
 #[derive(Deserialize)]
-struct Entry {
+struct Entry<B> {
     log_id: LogId,
-    payload: Payload,
+    payload: Payload<B>,
 }
 
-impl From<Entry> for raft::Entry {
-    fn from(Entry { log_id, payload }: Entry) -> Self {
+impl<B: Into<Batch>> From<Entry<B>> for raft::Entry {
+    fn from(Entry { log_id, payload }: Entry<B>) -> Self {
         let payload = match payload {
             Payload::Blank => EntryPayload::Blank,
             Payload::Normal(batch) => EntryPayload::Normal(Arc::new(batch.into())),
@@ -39,18 +40,31 @@ impl From<Entry> for raft::Entry {
 }
 
 impl Storage {
-    /// Rewrites every row in the current format. It is one transaction, so a crash
-    /// leaves either version.
     pub(super) fn migrate_from_version_1(&self) -> Result<(), PlannerError> {
+        self.migrate_rows::<version_1::Batch>(1, |bytes| {
+            decode::<version_1::LedgerImage>(bytes)?.try_into().ok()
+        })
+    }
+
+    pub(super) fn migrate_from_version_2(&self) -> Result<(), PlannerError> {
+        self.migrate_rows::<version_2::Batch>(2, version_2::decode_with_image)
+    }
+
+    /// Rewrites every row of `format_version`, whose batches have type `B`, in the current format.
+    /// It is one transaction, so a crash leaves either version.
+    fn migrate_rows<B: DeserializeOwned + Into<Batch>>(
+        &self,
+        format_version: u32,
+        decode_image: fn(&[u8]) -> Option<LedgerImage>,
+    ) -> Result<(), PlannerError> {
         let mut entries: Vec<_> =
-            self.read_entries::<Entry>()?.into_iter().map(Into::into).collect();
-        fix_network_outcomes(&mut entries);
+            self.read_entries::<Entry<B>>()?.into_iter().map(Into::into).collect();
+        fix_network_outcomes(&mut entries, format_version);
         let ledger_id: Option<LedgerId> = self.read_value(tables::LEDGER_ID_KEY)?;
         let vote: Option<Vote> = self.read_value(tables::VOTE_KEY)?;
         let purged_log_id: Option<LogId> = self.read_value(tables::PURGED_KEY)?;
         let snapshot = self.read_snapshot()?.map(|(generation, snapshot)| {
-            let image = decode::<version_1::LedgerImage>(&snapshot.snapshot);
-            let image = image.and_then(|image| LedgerImage::try_from(image).ok());
+            let image = decode_image(&snapshot.snapshot);
             let header = SnapshotHeader { generation: generation + 1, meta: snapshot.meta };
             image.map(|image| (header, encode(&image))).ok_or(PlannerError::Malformed("snapshot"))
         });
@@ -72,27 +86,34 @@ impl Storage {
             }
             tables::write_format_version(transaction)
         })?;
-        tracing::info!("migrated the ledger from format version 1 to {FORMAT_VERSION}");
+        tracing::info!(
+            "migrated the ledger from format version {format_version} to {FORMAT_VERSION}"
+        );
         Ok(())
     }
 }
 
 /// Replaces each `StageNetwork` by its outcome, which this release's admission test could change. The
-/// outcome shows in the network version of later batches; without one, the command stays.
-fn fix_network_outcomes(entries: &mut [raft::Entry]) {
+/// outcome shows in the network version of later batches. Without one, the command has no effect:
+/// if a node has received the version, it has a commit proof, and the leader adopts it. Format
+/// version 1 had no such proofs, so there the command stays.
+fn fix_network_outcomes(entries: &mut [raft::Entry], format_version: u32) {
     // The version in effect at the next `StageNetwork`, or else at the end of the log.
     let mut later_version = None;
     for entry in entries.iter_mut().rev() {
         let EntryPayload::Normal(batch) = &mut entry.payload else { continue };
         let batch = Arc::get_mut(batch).expect("a decoded batch is not shared");
         for command in &mut batch.commands {
+            if let Command::AdoptNetwork { .. } = command {
+                later_version = None;
+            }
             let Command::StageNetwork { version, .. } = *command else { continue };
             match later_version.take() {
                 Some(later) if later >= version => {
-                    *command = Command::AdoptNetwork { version, keeps_bookings: true }
+                    *command = Command::StageAcceptedNetwork { version }
                 }
-                Some(_) => *command = Command::UploadNetwork { offset: 0, bytes: Vec::new() },
-                None => {}
+                None if format_version == 1 => {}
+                _ => *command = Command::UploadNetwork { offset: 0, bytes: Vec::new() },
             }
         }
         // The first batch of a tenure has no version.
@@ -104,7 +125,6 @@ fn fix_network_outcomes(entries: &mut [raft::Entry]) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::Batch;
 
     #[test]
     fn staged_versions_keep_the_outcome_that_later_batches_show() {
@@ -125,16 +145,16 @@ mod tests {
                 ..Batch::default()
             })),
         });
-        fix_network_outcomes(&mut entries);
-        let commands = entries.iter().flat_map(|entry| match &entry.payload {
-            EntryPayload::Normal(batch) => batch.commands.clone(),
-            _ => Vec::new(),
-        });
-        let expected = [
-            Command::UploadNetwork { offset: 0, bytes: Vec::new() },
-            Command::AdoptNetwork { version: 2, keeps_bookings: true },
-            create_stage(3),
-        ];
-        assert_eq!(Vec::from_iter(commands), expected);
+        let no_effect = Command::UploadNetwork { offset: 0, bytes: Vec::new() };
+        for (format_version, last_command) in [(1, create_stage(3)), (2, no_effect.clone())] {
+            fix_network_outcomes(&mut entries, format_version);
+            let commands = entries.iter().flat_map(|entry| match &entry.payload {
+                EntryPayload::Normal(batch) => batch.commands.clone(),
+                _ => Vec::new(),
+            });
+            let expected =
+                [no_effect.clone(), Command::StageAcceptedNetwork { version: 2 }, last_command];
+            assert_eq!(Vec::from_iter(commands), expected);
+        }
     }
 }

@@ -1,0 +1,57 @@
+//! Detects a replica that has derived another ledger from the log than the leader has.
+
+use std::collections::VecDeque;
+
+use flatwire_model::FlowId;
+use serde::{Deserialize, Serialize};
+
+use super::{Batch, LedgerState};
+
+/// Exceeds the entries that a leader has proposed and not yet applied.
+const MAX_SUMMARY_COUNT: usize = 1_024;
+
+/// Values that differ between two ledgers after one has accepted a command that the other has rejected.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LedgerSummary {
+    network_version: u64,
+    is_transitional: bool,
+    next_flow: FlowId,
+    open_flow_count: usize,
+    installation_count: usize,
+}
+
+impl LedgerState {
+    pub(crate) fn to_summary(&self) -> LedgerSummary {
+        LedgerSummary {
+            network_version: self.get_network().version,
+            is_transitional: self.is_transitional(),
+            next_flow: self.next_flow,
+            open_flow_count: self.source_flows.len(),
+            installation_count: self.relay_flows.len(),
+        }
+    }
+}
+
+/// A replica's summaries after its latest entries, in increasing order of log index.
+#[derive(Default)]
+pub(crate) struct SummaryHistory(VecDeque<(u64, LedgerSummary)>);
+
+impl SummaryHistory {
+    pub(crate) fn record_state(&mut self, log_index: u64, state: &LedgerState) {
+        if self.0.len() == MAX_SUMMARY_COUNT {
+            self.0.pop_front();
+        }
+        self.0.push_back((log_index, state.to_summary()));
+    }
+
+    /// Compares `batch.leader_state` with this replica's state at the same log index.
+    pub(crate) fn check_batch(&self, batch: &Batch) -> Result<(), String> {
+        let Some((log_index, expected)) = batch.leader_state else { return Ok(()) };
+        match self.0.iter().rfind(|(index, _)| *index == log_index) {
+            Some((_, actual)) if *actual != expected => Err(format!(
+                "at log index {log_index} it has {actual:?}, and the leader has {expected:?}"
+            )),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! A replica that lags behind the leader's ledger, or differs from it.
+
+use flatwire_model::{NodeId, Policy};
+use flatwire_planner::{Backup, PlannerError, Storage};
+use futures_util::FutureExt;
+
+use crate::disk::Disk;
+use crate::stored_format::{read_metadata, write_metadata};
+use crate::workload::*;
+
+#[tokio::test(start_paused = true)]
+async fn partitioned_planner_makes_a_backup_only_once_it_has_every_grant() {
+    for is_leader in [false, true] {
+        let mut cluster = start_cluster(1).await;
+        let planner =
+            if is_leader { cluster.find_leader().unwrap() } else { cluster.list_followers()[0] };
+        cluster.partitioned.insert(NodeId::Planner(planner));
+        cluster.open_flow("a").await;
+        for expected_flow_count in [None, Some(1)] {
+            let task = tokio::spawn(cluster.planners[&planner].handle.create_current_backup());
+            cluster.wait_until(11_000, |_| task.is_finished()).await;
+            let backup = task.await.unwrap();
+            assert_eq!(backup.as_ref().map(Backup::count_open_flows), expected_flow_count);
+            cluster.partitioned.clear();
+        }
+    }
+}
+
+/// The follower's initial snapshot has a policy that rejects the booking which the others accept.
+#[tokio::test(start_paused = true)]
+async fn replica_that_rejects_a_committed_booking_stops() {
+    let mut cluster = start_cluster(1).await;
+    let follower = cluster.list_followers()[0];
+    cluster.crash_planner(follower);
+    let (disk, mut network) = (Disk::default(), (*cluster.network).clone());
+    network.policy = Policy::default();
+    Storage::open_backend(disk.clone()).unwrap().initialize(&network).unwrap();
+    write_metadata(&disk, "ledger_id", &read_metadata(&cluster.disks[&follower], "ledger_id"));
+    cluster.disks.insert(follower, disk);
+    cluster.start_planner(follower);
+    cluster.open_flow("a").await;
+    cluster.advance_time(3_000).await;
+    for (id, planner) in &mut cluster.planners {
+        let failure = planner.handle.wait_for_failure().now_or_never();
+        assert_eq!(matches!(failure, Some(PlannerError::DivergedLedger(_))), *id == follower);
+    }
+}
