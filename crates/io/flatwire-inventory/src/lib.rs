@@ -5,6 +5,7 @@ mod inventory;
 mod number;
 pub mod output;
 mod plan;
+mod quoting;
 mod schedule_file;
 mod shared_risk;
 pub mod table;

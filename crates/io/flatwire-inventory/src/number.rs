@@ -3,6 +3,15 @@
 /// Characters that only ever group digits.
 const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}', '_'];
 
+/// The last words of the names of numeric columns.
+const UNITS: [&str; 12] =
+    ["bps", "bytes", "km", "messages", "ms", "ns", "percent", "rate", "s", "second", "slot", "us"];
+
+/// Returns whether `column` holds quantities. Names, addresses and notes can resemble numbers.
+pub(crate) fn is_numeric_column(column: &str) -> bool {
+    column.rsplit('_').next().is_some_and(|unit| UNITS.contains(&unit))
+}
+
 /// Parses `text` with the given `decimal_mark`. The other mark may group digits in threes.
 fn parse_with_mark(text: &str, decimal_mark: char) -> Option<f64> {
     let group_mark = if decimal_mark == '.' { ',' } else { '.' };
@@ -29,6 +38,7 @@ fn parse_with_mark(text: &str, decimal_mark: char) -> Option<f64> {
 
 /// Returns the decimal mark of `text` if it is a number under exactly one of the two marks.
 pub(crate) fn infer_decimal_mark(text: &str) -> Option<char> {
+    text.find(['.', ','])?;
     match (parse_with_mark(text, '.'), parse_with_mark(text, ',')) {
         (Some(_), None) => Some('.'),
         (None, Some(_)) => Some(','),

@@ -1,5 +1,6 @@
 //! CSV tables as people save them, with columns found by name.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -9,7 +10,8 @@ use flatwire_text::find_line;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::FileError;
-use crate::number::{infer_decimal_mark, parse_number};
+use crate::number::{infer_decimal_mark, is_numeric_column, parse_number};
+use crate::quoting::validate_quoting;
 
 /// Largest file that is read: about 100 million rows of `messages.csv`.
 pub const MAX_FILE_BYTES: u64 = 4 << 30;
@@ -26,6 +28,10 @@ pub fn read_text(path: &Path) -> Result<String, FileError> {
 /// Returns the one-based line of the row at `offset`, which may point at preceding line ends.
 fn find_row_line(text: &str, offset: usize) -> u64 {
     find_line(text, text.len() - text[offset..].trim_start_matches(['\r', '\n']).len())
+}
+
+fn get_offset(record: &StringRecord) -> usize {
+    record.position().map_or(0, |position| position.byte() as usize)
 }
 
 /// Converts a column name or keyword to snake case: `Latency (ms)` becomes `latency_ms`.
@@ -52,7 +58,7 @@ pub struct Row<'a> {
 impl Row<'_> {
     /// Creates an error that names this row's file and line.
     pub fn create_error(&self, cause: impl Display) -> FileError {
-        let offset = self.record.position().map_or(0, |position| position.byte() as usize);
+        let offset = get_offset(self.record);
         FileError::at_line(self.table.path, find_row_line(self.table.text, offset), cause)
     }
 
@@ -176,21 +182,14 @@ pub fn parse_table<T>(
     mut parse_row: impl FnMut(&Row<'_>) -> Result<T, FileError>,
 ) -> Result<Vec<T>, FileError> {
     let (delimiter, header_index, header) = find_header(text, required_columns).unwrap_or_default();
-    let iter_rows = || iter_records(text, delimiter).skip(header_index + 1);
-    let decimal_mark = iter_rows()
-        .find_map(|record| record.iter().find_map(|field| infer_decimal_mark(field.trim())))
-        .or((delimiter == b',').then_some('.'));
-    let table = Table {
-        path,
-        text,
-        header: &header,
-        columns: header.iter().map(normalize_keyword).collect(),
-        decimal_mark,
-    };
+    let columns = header.iter().map(normalize_keyword).collect();
+    let mut table = Table { path, text, header: &header, columns, decimal_mark: None };
+    table.decimal_mark = scan_records(&table, delimiter, header_index)?;
     validate_header(&Row { table: &table, record: &header }, required_columns)?;
 
     let is_blank = |field: &str| field.trim().is_empty();
-    iter_rows()
+    iter_records(text, delimiter)
+        .skip(header_index + 1)
         .filter(|record| !record.iter().all(is_blank) && *record != header)
         .map(|record| {
             let row = Row { table: &table, record: &record };
@@ -207,8 +206,33 @@ pub fn parse_table<T>(
         .collect()
 }
 
+/// Validates the quoting of the header and the rows, and returns the table's decimal mark. There is
+/// none if the numeric columns use both marks.
+fn scan_records(
+    table: &Table<'_>,
+    delimiter: u8,
+    header_index: usize,
+) -> Result<Option<char>, FileError> {
+    let is_numeric: Vec<_> = table.columns.iter().map(|column| is_numeric_column(column)).collect();
+    let mut decimal_marks = BTreeSet::new();
+    let mut records = iter_records(table.text, delimiter).skip(header_index).peekable();
+    while let Some(record) = records.next() {
+        let source =
+            &table.text[get_offset(&record)..records.peek().map_or(table.text.len(), get_offset)];
+        validate_quoting(&record, source, delimiter.into(), table.columns.len())
+            .map_err(|cause| Row { table, record: &record }.create_error(cause))?;
+        let numbers = record.iter().zip(&is_numeric).filter(|(_, is_numeric)| **is_numeric);
+        decimal_marks.extend(numbers.filter_map(|(field, _)| infer_decimal_mark(field.trim())));
+    }
+    Ok(match decimal_marks.len() {
+        0 => (delimiter == b',').then_some('.'),
+        1 => decimal_marks.pop_first(),
+        _ => None,
+    })
+}
+
 fn validate_header(header: &Row<'_>, required_columns: &[&str]) -> Result<(), FileError> {
-    let mut columns = std::collections::BTreeSet::new();
+    let mut columns = BTreeSet::new();
     for column in &header.table.columns {
         if !columns.insert(column.as_str()) && !column.is_empty() {
             return Err(header.create_error(format!("the header has column {column} twice")));

@@ -82,13 +82,19 @@ fn parse_flow(network: &Network, row: &Row<'_>, is_scenario: bool) -> Result<Flo
         })
     };
     let protection = row.get_optional_text("protection").map(parse_protection).transpose()?;
+    let label = row.get_text("class")?;
+    // A scenario may label its flows freely.
+    let class = normalize_keyword(label).parse().ok().or(is_scenario.then_some(FlowClass::Other));
+    let class = class.ok_or_else(|| {
+        row.create_error(format!("class {label:?} is not trip, alarm, control, telemetry or other"))
+    })?;
     let spec = FlowSpec {
         source: resolve_endpoint(row.get_text("source")?)?,
         destinations: row
             .iter_items("destinations")
             .map(resolve_endpoint)
             .collect::<Result<_, _>>()?,
-        class: normalize_keyword(row.get_text("class")?).parse().unwrap_or(FlowClass::Other),
+        class,
         deadline_ns: convert_to_ns(row.get_number("deadline_ms", 0.0..=MAX_TIME_S * 1e3)? / 1e3),
         max_message_bytes: row.get_integer("max_message_bytes", 1..=MAX_SCENARIO_MESSAGE_BYTES)?
             as u32,

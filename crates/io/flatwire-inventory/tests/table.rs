@@ -40,6 +40,37 @@ fn errors_name_the_file_line_and_cause() {
 }
 
 #[test]
+fn only_numeric_columns_decide_the_decimal_mark() {
+    for text in [
+        "a,latency_ms,a_address\nx,2.125,192.168.100.101\n",
+        "a,latency_ms,bays\nx,2.125,\"1,2\"\n",
+        "a;latency_ms;firmware;loss_rate\nx;2,125;1.5;0,01\n",
+    ] {
+        assert_eq!(parse_links(text), Ok(vec![("x".into(), 2.125)]), "{text:?}");
+    }
+    let error = parse_links("a,latency_ms\nx,\"1,5\"\ny,2.5\nz,2.125\n").unwrap_err();
+    assert!(error.starts_with("links.csv, line 4: latency_ms \"2.125\" is ambiguous"), "{error}");
+}
+
+#[test]
+fn stray_quotation_marks_merge_no_rows_or_fields() {
+    for (text, expected) in [
+        ("a,latency_ms,note\nx,1,\"bay 1\ny,2,\n", "line 2: field 3 opens a quotation mark"),
+        ("a,latency_ms,note\r\nx,1,\"bay 1\r\ny,2,\"bay 2\"\r\n", "line 2: field 3 opens"),
+        ("a,latency_ms,\"note\nx,1,\n", "line 1: field 3 opens"),
+        ("a,latency_ms,note,state\nx,1,\"bay 1,draining", "line 2: field 3 opens"),
+        ("a,latency_ms,note\nx,1,bay\ny,2,\"\nz,3,\"\n", "line 3: quotation marks join 2 lines"),
+    ] {
+        let error = parse_links(text).unwrap_err();
+        assert!(error.starts_with(&format!("links.csv, {expected}")), "{text:?}: {error}");
+    }
+    for note in ["\"bay 1,\r\nnorth\"", "\"19\"\", left \" ", "19\" rack", "\"old\" rack"] {
+        let links = parse_links(&format!("a,latency_ms,note\r\nx,1,{note}\r\ny,2,{note}"));
+        assert_eq!(links, Ok(vec![("x".into(), 1.0), ("y".into(), 2.0)]), "{note:?}");
+    }
+}
+
+#[test]
 fn byte_order_marks_are_decoded_and_legacy_encodings_are_named() {
     let file = tempfile::NamedTempFile::new().unwrap();
     for bytes in [&b"\xef\xbb\xbfa"[..], b"\xff\xfea\0"] {

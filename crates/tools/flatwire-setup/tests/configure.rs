@@ -159,6 +159,7 @@ fn errors_name_the_file_line_and_cause() {
         ("planners", "center-1,", "center-1,0", "line 2: public_key must be"),
         ("policy", "north-gateway,center", "nroth-gateway,center", "line 3: sources"),
         ("policy", "control", "contrl", "line 2: class"),
+        ("flows", ",control,", ",controls,", "line 2: class \"controls\" is not"),
         ("policy", ",4", ",-1", "line 2: max_flows"),
         ("users", "alice.crt", "alice.pem", "line 2: "),
         ("users", "operator", "admin", "line 2: role"),
