@@ -132,6 +132,8 @@ impl Shared {
         }
         let now_ns = read_unslewed_time_ns();
         if *state.turn_end_ns.get_or_insert(now_ns + MAX_TURN_NS) < now_ns {
+            // The turn ends here, because the caller may drop its future while it yields.
+            state.turn_end_ns = None;
             return Poll::Pending;
         }
         let Some(delivery) = state.core.take_delivery(now_ns) else { return Poll::Ready(None) };

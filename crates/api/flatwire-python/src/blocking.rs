@@ -1,5 +1,6 @@
 //! Runs the client library's futures on the calling Python thread.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
@@ -19,11 +20,16 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     builder.build().expect("the process can start a thread")
 });
 
-struct ThreadWaker(Thread);
+struct ThreadWaker {
+    thread: Thread,
+    has_yielded: AtomicBool,
+}
 
 impl Wake for ThreadWaker {
     fn wake(self: Arc<Self>) {
-        self.0.unpark();
+        // Only the future itself can wake its own thread, which is how it yields.
+        self.has_yielded.fetch_or(thread::current().id() == self.thread.id(), Ordering::Relaxed);
+        self.thread.unpark();
     }
 }
 
@@ -43,11 +49,17 @@ pub(crate) fn run_future<T>(
         timeout_s.map_or(Ok(Duration::MAX), |seconds| convert_duration("timeout_s", seconds))?;
     let start = Instant::now();
     let _runtime_context = RUNTIME.enter();
-    let waker = Waker::from(Arc::new(ThreadWaker(thread::current())));
+    let thread_waker =
+        Arc::new(ThreadWaker { thread: thread::current(), has_yielded: false.into() });
+    let waker = Waker::from(thread_waker.clone());
     let mut future = std::pin::pin!(future);
     loop {
         if let Poll::Ready(value) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
             return Ok(value);
+        }
+        // A future that yields has not begun to wait, so `timeout_s` does not apply yet.
+        if thread_waker.has_yielded.swap(false, Ordering::Relaxed) {
+            continue;
         }
         let Some(remaining) = timeout.checked_sub(start.elapsed()) else {
             return Err(PyTimeoutError::new_err(format!("no result within {timeout:?}")));

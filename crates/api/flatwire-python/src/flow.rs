@@ -2,6 +2,7 @@
 
 use flatwire_client::{FlowSender, MessageResult, Outcome};
 use pyo3::prelude::*;
+use tokio::sync::{Mutex, OnceCell};
 
 use crate::blocking::run_future;
 use crate::errors::convert_rejection;
@@ -30,7 +31,11 @@ impl Flow {
 
     fn send(&self, payload: &[u8]) -> PyResult<PendingMessage> {
         let future = self.0.send_tracked(payload.to_vec()).map_err(convert_rejection)?;
-        Ok(PendingMessage { future, result: None })
+        Ok(PendingMessage {
+            sequence: future.sequence,
+            future: future.into(),
+            result: OnceCell::new(),
+        })
     }
 
     #[pyo3(signature = (timeout_s=None))]
@@ -39,25 +44,19 @@ impl Flow {
     }
 }
 
-#[pyclass(module = "flatwire")]
+#[pyclass(module = "flatwire", frozen)]
 pub struct PendingMessage {
-    future: flatwire_client::PendingMessage,
-    result: Option<MessageResult>,
+    #[pyo3(get)]
+    sequence: u64,
+    future: Mutex<flatwire_client::PendingMessage>,
+    result: OnceCell<MessageResult>,
 }
 
 #[pymethods]
 impl PendingMessage {
-    #[getter]
-    fn get_sequence(&self) -> u64 {
-        self.future.sequence
-    }
-
-    fn wait_for_outcomes(&mut self, python: Python<'_>) -> PyResult<Vec<&'static str>> {
-        let result = match self.result.take() {
-            Some(result) => result,
-            None => run_future(python, None, &mut self.future)?,
-        };
-        let outcomes = self.result.insert(result).clone().map_err(convert_rejection)?;
+    fn wait_for_outcomes(&self, python: Python<'_>) -> PyResult<Vec<&'static str>> {
+        let result = self.result.get_or_init(|| async { (&mut *self.future.lock().await).await });
+        let outcomes = run_future(python, None, result)?.clone().map_err(convert_rejection)?;
         Ok(outcomes.into_iter().map(Outcome::as_str).collect())
     }
 }

@@ -1,10 +1,12 @@
 """The Python client and both examples against a real cluster."""
 
+import contextlib
 import os
 import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import flatwire
@@ -55,6 +57,30 @@ def test_flow_life_cycle(sender, receiver):
     assert_delivery(sender.attach_flow("life-cycle"), receiver, b"")
     assert sender.close_flow("life-cycle")
     assert not sender.close_flow("life-cycle")
+
+
+def test_polling_receives_every_waiting_message(sender, receiver):
+    flow = open_trip_flow(sender, "polling", deadline_ms=4000)
+    assert_delivery(flow, receiver, b"first")
+    time.sleep(0.5)
+    expected_payloads = [b"0", b"1", b"2"]
+    for payload in expected_payloads:
+        flow.send(payload)
+    payloads = []
+    deadline_s = time.monotonic() + 5
+    while len(payloads) < 3 and time.monotonic() < deadline_s:
+        time.sleep(0.1)
+        with contextlib.suppress(TimeoutError):
+            payloads.append(receiver.receive(timeout_s=0).payload)
+    assert payloads == expected_payloads
+
+
+def test_threads_share_a_pending_message(sender):
+    pending = open_trip_flow(sender, "threads").send(b"unread")
+    with ThreadPoolExecutor() as executor:
+        results = [executor.submit(pending.wait_for_outcomes) for _ in range(2)]
+        assert pending.sequence >= 0
+        assert results[0].result() == results[1].result() != ["confirmed"]
 
 
 def test_stale_message_is_not_delivered(sender, receiver):

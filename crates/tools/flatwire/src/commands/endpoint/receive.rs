@@ -1,13 +1,16 @@
 //! `flatwire receive`.
 
-use std::io::{self, Write};
+use std::io;
+use std::os::fd::AsFd;
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use flatwire_client::{Client, Delivery};
+use nix::libc::PIPE_BUF;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 use super::connection::EndpointArguments;
-use crate::output::print_json;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -25,20 +28,66 @@ pub(crate) async fn receive_messages(arguments: Arguments) -> anyhow::Result<Exi
     let client =
         Client::connect(arguments.connection.to_connect_options()?.enable_receiving()).await?;
     eprintln!("receiving as {}", client.get_endpoint());
-    for _ in 0..arguments.count.unwrap_or(u64::MAX) {
-        let delivery =
-            client.receive().await.context("a later receiver session owns the endpoint")?;
-        print_delivery(&delivery, arguments.json)?;
-    }
+    let result = print_messages(&client, arguments.count.unwrap_or(u64::MAX), arguments.json).await;
     client.close().await;
-    Ok(ExitCode::SUCCESS)
+    result.map(|()| ExitCode::SUCCESS)
 }
 
-fn print_delivery(delivery: &Delivery, json: bool) -> io::Result<()> {
-    if !json {
-        return io::stdout().write_all(&[&delivery.payload[..], b"\n"].concat());
+/// Prints `message_count` messages. Each is confirmed only if its whole line was written within its bound.
+async fn print_messages(client: &Client, message_count: u64, json: bool) -> anyhow::Result<()> {
+    let mut printed_count = 0;
+    while printed_count < message_count {
+        // While the output is full, messages expire in the library, which tells their senders.
+        if !wait_until_writable(PollTimeout::ZERO)? {
+            tokio::task::spawn_blocking(|| wait_until_writable(PollTimeout::NONE)).await??;
+        }
+        let mut result = Ok(false);
+        let print_delivery = |delivery: &Delivery| {
+            let remaining_ns = delivery.flow.bound_ns.saturating_sub(delivery.age_ns);
+            let deadline = Instant::now() + Duration::from_nanos(remaining_ns);
+            result = write_line(&format_delivery(delivery, json), deadline);
+            matches!(result, Ok(true))
+        };
+        client
+            .forward_message(print_delivery)
+            .await
+            .context("a later receiver session owns the endpoint")?;
+        printed_count += u64::from(result?);
     }
-    print_json(&serde_json::json!({
+    Ok(())
+}
+
+/// Returns whether a write of up to `PIPE_BUF` bytes to standard output would return at once.
+fn wait_until_writable(timeout: PollTimeout) -> io::Result<bool> {
+    Ok(poll(&mut [PollFd::new(io::stdout().as_fd(), PollFlags::POLLOUT)], timeout)? > 0)
+}
+
+/// Writes no byte of `line` after `deadline`. Returns false if it wrote none, and fails if it wrote a part.
+fn write_line(line: &[u8], deadline: Instant) -> io::Result<bool> {
+    let mut written_bytes = 0;
+    while let Some(remaining) = deadline.checked_duration_since(Instant::now())
+        && wait_until_writable(remaining.try_into().unwrap_or(PollTimeout::MAX))?
+    {
+        let chunk = &line[written_bytes..line.len().min(written_bytes + PIPE_BUF)];
+        written_bytes += nix::unistd::write(io::stdout(), chunk)?;
+        if written_bytes == line.len() {
+            return Ok(true);
+        }
+    }
+    match written_bytes {
+        0 => Ok(false),
+        _ => Err(io::Error::other(format!(
+            "standard output took only {written_bytes} of {} bytes within the message's bound; discard the incomplete last line",
+            line.len()
+        ))),
+    }
+}
+
+fn format_delivery(delivery: &Delivery, json: bool) -> Vec<u8> {
+    if !json {
+        return [&delivery.payload[..], b"\n"].concat();
+    }
+    let object = serde_json::json!({
         "source": delivery.flow.source,
         "flow": delivery.flow.name,
         // A string, because JSON readers round integers above 2^53.
@@ -47,5 +96,6 @@ fn print_delivery(delivery: &Delivery, json: bool) -> io::Result<()> {
         "bound_ns": delivery.flow.bound_ns,
         "text": std::str::from_utf8(&delivery.payload).ok(),
         "hex": hex::encode(&delivery.payload),
-    }))
+    });
+    format!("{object}\n").into_bytes()
 }
