@@ -31,7 +31,7 @@ has_firewall() {
 }
 
 count_dropped_packets() {
-    run_on "$1" nft list chain netdev flatwire egress_0 | sed -n 's/.*counter packets \([0-9]*\).*/\1/p'
+    run_on "$1" nft list chain netdev flatwire egress_wan0 | sed -n 's/.*counter packets \([0-9]*\).*/\1/p'
 }
 
 create_wan0() {
@@ -79,7 +79,7 @@ check_interface_faults() {
     echo "--- The firewall is flushed or changed"
     run_on north-1 nft flush ruleset
     wait_until has_firewall north-1 10.1.0.1
-    run_on north-1 nft insert rule netdev flatwire egress_0 accept
+    run_on north-1 nft insert rule netdev flatwire egress_wan0 accept
     wait_until has_firewall north-1 10.1.0.1
     wait_until grep -m 1 'removed or changed the firewall' north-1.log
 

@@ -1,7 +1,6 @@
 //! The runtime's side of the pacer thread.
 
 use std::collections::VecDeque;
-use std::sync::mpsc;
 
 use anyhow::Context;
 use flatwire_config::RelayConfig;
@@ -9,7 +8,7 @@ use flatwire_model::{Network, RelayId};
 use flatwire_pacer::{PacerHandle, PacerOptions, RelayClock, WholeCorePolicy, start_pacer};
 use flatwire_proto::{Forwarder, ForwarderCommand};
 
-use crate::interfaces::InterfaceMonitor;
+use crate::interfaces::{InterfaceMonitor, MonitorHandle};
 use crate::link_sockets::{LinkSockets, LocalLink, list_local_links};
 
 /// Most commands that wait for space in the ring. Further records are dropped, like lost cells.
@@ -20,7 +19,7 @@ pub(crate) struct Pacer {
     pub handle: PacerHandle,
     backlog: VecDeque<ForwarderCommand>,
     sockets: LinkSockets,
-    interface_monitor: mpsc::Sender<Vec<LocalLink>>,
+    pub interface_monitor: MonitorHandle,
 }
 
 impl Pacer {
@@ -38,7 +37,7 @@ impl Pacer {
         let whole_core = WholeCorePolicy::new(cpu_count, is_control_center);
         let options = PacerOptions { cpu: config.pacer.core, whole_core };
         let links = list_local_links(config, network, relay)?;
-        let monitor = InterfaceMonitor::new(config, links.clone());
+        let monitor = InterfaceMonitor::new(config, relay, links.clone());
         let (sockets, addresses) = LinkSockets::new(links);
         if let Some(core) = config.pacer.core.filter(|_| !config.pacer.other_cores.is_empty()) {
             // The pacer derives from this whether it shares its core.
@@ -58,9 +57,8 @@ impl Pacer {
         Ok(Self { handle, backlog: VecDeque::new(), sockets, interface_monitor })
     }
 
-    /// Applies the links of a later network version to the sockets and the firewall.
+    /// Applies the links of a later network version to the sockets.
     pub(crate) fn set_links(&mut self, links: Vec<LocalLink>) {
-        let _ = self.interface_monitor.send(links.clone());
         self.sockets.set_links(links, &mut self.handle);
     }
 

@@ -19,9 +19,9 @@ pub(crate) fn format_interface_files(
         let (local, peer) = (addresses[direction.to_side()], addresses[reverse.to_side()]);
         let mac = inventory.interfaces[reverse.to_index()].as_ref()?.mac;
         let neighbor = StaticNeighbor { address: peer.ip(), interface: interface.clone(), mac };
-        Some((FirewallRule { interface, local, peer }, neighbor))
+        Some((FirewallRule { interface, local, peer, needs_arp: false }, neighbor))
     });
     let (rules, neighbors): (Vec<_>, Vec<_>) = links.unzip();
     let interfaces = rules.iter().map(|rule| rule.interface).collect();
-    [format_firewall(&interfaces, &rules), format_neighbors(&neighbors)]
+    [format_firewall(relay, &interfaces, &rules), format_neighbors(&neighbors)]
 }

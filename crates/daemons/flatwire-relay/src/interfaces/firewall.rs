@@ -1,10 +1,8 @@
-//! The rule set that keeps a host from adding anything to a watched link.
+//! Loads and watches the rule set that keeps a host from adding anything to a watched link.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use nix::errno::Errno;
 use nix::libc::NFNLGRP_NFTABLES;
 use nix::sys::socket::{
@@ -12,93 +10,46 @@ use nix::sys::socket::{
 };
 
 use super::command::CommandRunner;
-
-/// Lets the cells of one link pass.
-pub struct FirewallRule<'a> {
-    /// The interface that the link uses.
-    pub interface: &'a str,
-    /// The address of this relay's socket.
-    pub local: SocketAddr,
-    /// The address of the neighbor's socket.
-    pub peer: SocketAddr,
-}
-
-/// Returns input for `nft -f` that drops everything but `rules` on `interfaces`. The `netdev` hooks
-/// see every frame, ARP and LLDP included.
-pub fn format_firewall(interfaces: &BTreeSet<&str>, rules: &[FirewallRule<'_>]) -> String {
-    let mut chains = String::new();
-    for (index, interface) in interfaces.iter().enumerate() {
-        for hook in ["egress", "ingress"] {
-            chains += &format!(
-                "    chain {hook}_{index} {{\n        type filter hook {hook} device \"{interface}\" priority filter; policy drop;\n"
-            );
-            for rule in rules.iter().filter(|rule| rule.interface == *interface) {
-                chains += &match hook {
-                    "egress" => format_rule(rule.local, rule.peer),
-                    _ => format_rule(rule.peer, rule.local),
-                };
-            }
-            chains += "        counter comment \"dropped\"\n    }\n";
-        }
-    }
-    format!(
-        "# Only cells cross the watched interfaces. Until the relay runs, load with: nft -f firewall.nft\n\
-         table netdev flatwire\n\
-         delete table netdev flatwire\n\
-         table netdev flatwire {{\n{chains}}}\n"
-    )
-}
-
-fn format_rule(source: SocketAddr, destination: SocketAddr) -> String {
-    format!(
-        "        ip saddr {} ip daddr {} udp sport {} udp dport {} accept\n",
-        source.ip(),
-        destination.ip(),
-        source.port(),
-        destination.port()
-    )
-}
-
-/// The table as this process loaded it.
-struct LoadedTable {
-    script: String,
-    /// A hook does not follow a name to a new device, so another index requires a reload.
-    device_indices: Vec<u32>,
-    listing: Vec<u8>,
-}
+use super::rule_set::RuleSet;
 
 #[derive(Default)]
 pub(crate) struct Firewall {
     /// Receives a message for each change of any nftables object.
     notifications: Option<OwnedFd>,
-    table: Option<LoadedTable>,
+    /// The arguments of the last call that found its rules in the kernel.
+    verified_state: Option<(RuleSet, Vec<u32>)>,
 }
 
 impl Firewall {
-    /// Loads `rules` for `devices`, which maps names to indices, unless the kernel still has them.
+    /// Loads whatever the kernel lacks of `rule_set`. The kernel removes the hook of a deleted device
+    /// without a notification, so other `device_indices` also require a comparison.
     pub(crate) fn ensure_loaded(
         &mut self,
-        devices: &BTreeMap<&str, u32>,
-        rules: Vec<FirewallRule<'_>>,
+        rule_set: RuleSet,
+        device_indices: Vec<u32>,
         runner: &mut CommandRunner,
     ) -> anyhow::Result<()> {
         let has_notification = self
             .drain_notifications()
             .context("cannot watch nftables, which requires CAP_NET_ADMIN")?;
-        let script = format_firewall(&devices.keys().copied().collect(), &rules);
-        let device_indices: Vec<_> = devices.values().copied().collect();
-        if let Some(table) = self.table.take()
-            && (&table.script, &table.device_indices) == (&script, &device_indices)
+        let is_unchanged = self
+            .verified_state
+            .take()
+            .is_some_and(|(rules, indices)| rules == rule_set && indices == device_indices);
+        if (has_notification || !is_unchanged)
+            && let Some(script) = rule_set.format_update(&list_table(runner)?)
         {
-            if !has_notification || list_table(runner).is_ok_and(|found| found == table.listing) {
-                self.table = Some(table);
-                return Ok(());
+            if is_unchanged {
+                tracing::warn!("another program removed or changed the firewall; loading it again");
             }
-            tracing::warn!("another program removed or changed the firewall; loading it again");
+            runner.run_command("nft", &["-f", "-"], &script)?;
+            ensure!(
+                rule_set.format_update(&list_table(runner)?).is_none(),
+                "the table differs from the rules that were just loaded"
+            );
+            tracing::info!("firewall loaded");
         }
-        runner.run_command("nft", &["-f", "-"], &script)?;
-        self.table = Some(LoadedTable { script, device_indices, listing: list_table(runner)? });
-        tracing::info!(interfaces = ?devices.keys(), "firewall loaded");
+        self.verified_state = Some((rule_set, device_indices));
         Ok(())
     }
 
@@ -124,7 +75,8 @@ fn subscribe_to_changes() -> nix::Result<OwnedFd> {
     Ok(socket)
 }
 
-/// Returns the table without its counters' values.
-fn list_table(runner: &mut CommandRunner) -> anyhow::Result<Vec<u8>> {
-    runner.run_command("nft", &["--stateless", "list", "table", "netdev", "flatwire"], "")
+/// Returns the tables of the `netdev` family, if there are any, without their counters' values.
+fn list_table(runner: &mut CommandRunner) -> anyhow::Result<String> {
+    let listing = runner.run_command("nft", &["--stateless", "list", "ruleset", "netdev"], "")?;
+    Ok(String::from_utf8_lossy(&listing).into_owned())
 }

@@ -8,8 +8,6 @@ use macaddr::MacAddr6;
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::net::if_::InterfaceFlags;
 
-use super::StaticNeighbor;
-
 /// One entry for each interface, and one for each of its addresses.
 pub(crate) struct InterfaceTable(Vec<InterfaceAddress>);
 
@@ -22,6 +20,13 @@ impl InterfaceTable {
     pub(crate) fn find_index(&self, name: &str) -> Option<u32> {
         let mut entries = self.0.iter().filter(|entry| entry.interface_name == name);
         entries.find_map(|entry| Some(entry.address?.as_link_addr()?.ifindex() as u32))
+    }
+
+    /// Returns whether the interface `name` has `address`.
+    pub(crate) fn has_address(&self, name: &str, address: IpAddr) -> bool {
+        self.0
+            .iter()
+            .any(|entry| entry.interface_name == name && get_ip_address(entry) == Some(address))
     }
 
     /// Checks that cells from `address` can leave through `interface`, which by default is the one
@@ -66,15 +71,15 @@ impl StaticEntries {
         Ok(Self { neighbors: read_table("/proc/net/arp")?, routes: read_table("/proc/net/route")? })
     }
 
-    /// Returns whether the kernel has both the permanent entry and the host route of `neighbor`.
-    pub(crate) fn contains(&self, neighbor: &StaticNeighbor) -> bool {
-        let IpAddr::V4(address) = neighbor.address else { return false };
+    /// Returns the MAC address of the permanent entry for `address` on `interface`, if there is one.
+    pub(crate) fn find_permanent_mac(&self, address: IpAddr, interface: &str) -> Option<MacAddr6> {
         // The flags 0x6 mean complete and permanent.
-        let has_entry = iter_rows(&self.neighbors).any(|row| {
-            matches!(row[..], [ip, _, "0x6", mac, _, device] if ip.parse() == Ok(address)
-                && mac.parse::<MacAddr6>() == Ok(neighbor.mac) && device == neighbor.interface)
-        });
-        has_entry && self.has_route(neighbor.address, &neighbor.interface)
+        iter_rows(&self.neighbors).find_map(|row| match row[..] {
+            [ip, _, "0x6", mac, _, device] if ip.parse() == Ok(address) && device == interface => {
+                mac.parse().ok()
+            }
+            _ => None,
+        })
     }
 
     /// Returns whether the kernel has a route to `address` alone that has no interface.
@@ -82,7 +87,8 @@ impl StaticEntries {
         self.has_route(address, "*")
     }
 
-    fn has_route(&self, address: IpAddr, interface: &str) -> bool {
+    /// Returns whether the kernel has a route to `address` alone through `interface`.
+    pub(crate) fn has_route(&self, address: IpAddr, interface: &str) -> bool {
         let IpAddr::V4(address) = address else { return false };
         let destination = format!("{:08X}", u32::from_ne_bytes(address.octets()));
         iter_rows(&self.routes).any(|row| {

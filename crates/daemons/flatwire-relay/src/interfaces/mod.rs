@@ -8,6 +8,8 @@ mod command;
 mod firewall;
 mod kernel;
 mod neighbors;
+mod route;
+mod rule_set;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -16,10 +18,13 @@ use std::thread;
 use std::time::Duration;
 
 use flatwire_config::RelayConfig;
+use flatwire_model::RelayId;
+use tokio::sync::oneshot;
 
-pub use self::firewall::{FirewallRule, format_firewall};
 use self::kernel::{InterfaceTable, StaticEntries};
 pub use self::neighbors::{StaticNeighbor, format_neighbors};
+use self::rule_set::RuleSet;
+pub use self::rule_set::{FirewallRule, format_firewall};
 use crate::faults::FaultGroup;
 use crate::link_sockets::LocalLink;
 
@@ -32,7 +37,21 @@ pub(crate) fn check_neighbors_file(config: &RelayConfig) -> anyhow::Result<()> {
     neighbors::read_neighbors(&config.neighbors_file).map(drop)
 }
 
+/// Passes the links of later network versions to the monitor's thread, which ends with it.
+pub(crate) struct MonitorHandle(mpsc::Sender<(Vec<LocalLink>, oneshot::Sender<()>)>);
+
+impl MonitorHandle {
+    /// Replaces the links. The result completes once their rules and routes have been attempted,
+    /// which must precede a new link's first cell.
+    pub(crate) fn prepare_links(&self, links: Vec<LocalLink>) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        let _ = self.0.send((links, sender));
+        receiver
+    }
+}
+
 pub(crate) struct InterfaceMonitor {
+    relay: RelayId,
     neighbors_file: PathBuf,
     /// The last valid content of `neighbors_file`, so that a damaged file opens no interface.
     neighbors: Vec<StaticNeighbor>,
@@ -44,8 +63,9 @@ pub(crate) struct InterfaceMonitor {
 
 impl InterfaceMonitor {
     /// Sets up the interfaces once, which must precede the first cell.
-    pub(crate) fn new(config: &RelayConfig, links: Vec<LocalLink>) -> Self {
+    pub(crate) fn new(config: &RelayConfig, relay: RelayId, links: Vec<LocalLink>) -> Self {
         let mut monitor = Self {
+            relay,
             neighbors_file: config.neighbors_file.clone(),
             neighbors: Vec::new(),
             links,
@@ -57,23 +77,27 @@ impl InterfaceMonitor {
         monitor
     }
 
-    /// Starts the thread. It takes each later set of links from the result, and ends with it.
-    pub(crate) fn start_thread(mut self) -> std::io::Result<mpsc::Sender<Vec<LocalLink>>> {
+    /// Starts the thread.
+    pub(crate) fn start_thread(mut self) -> std::io::Result<MonitorHandle> {
         let (sender, receiver) = mpsc::channel();
+        let handle = MonitorHandle(sender);
         thread::Builder::new().name("interfaces".to_owned()).spawn(move || {
             loop {
                 let has_run_command = std::mem::take(&mut self.runner.has_run_command);
                 let interval =
                     if has_run_command { INTERVAL_AFTER_COMMAND } else { CHECK_INTERVAL };
                 match receiver.recv_timeout(interval) {
-                    Ok(links) => self.links = links,
-                    Err(RecvTimeoutError::Timeout) => {}
+                    Ok((links, completion)) => {
+                        self.links = links;
+                        self.check_interfaces();
+                        let _ = completion.send(());
+                    }
+                    Err(RecvTimeoutError::Timeout) => self.check_interfaces(),
                     Err(RecvTimeoutError::Disconnected) => return,
                 }
-                self.check_interfaces();
             }
         })?;
-        Ok(sender)
+        Ok(handle)
     }
 
     fn check_interfaces(&mut self) {
@@ -97,19 +121,31 @@ impl InterfaceMonitor {
         let neighbors: Vec<_> = self.links.iter().map(|link| self.find_neighbor(link)).collect();
         let mut entries = StaticEntries::default();
         if !self.neighbors.is_empty() {
+            entries = StaticEntries::read()?;
             let rules = self.links.iter().zip(&neighbors).filter_map(|(link, neighbor)| {
-                let interface = &neighbor.as_ref()?.interface;
-                Some(FirewallRule { interface, local: link.address.local, peer: link.address.peer })
+                let (local, peer) = (link.address.local, link.address.peer);
+                // The firewall of a listed interface must also pass an unlisted link that uses it.
+                let carries_link = |StaticNeighbor { interface, .. }: &&StaticNeighbor| {
+                    interfaces.has_address(interface, local.ip())
+                        || entries.has_route(peer.ip(), interface)
+                };
+                let interface = &neighbor
+                    .as_ref()
+                    .or_else(|| self.neighbors.iter().find(carries_link))?
+                    .interface;
+                let needs_arp = neighbor.is_none()
+                    && entries.find_permanent_mac(peer.ip(), interface).is_none();
+                Some(FirewallRule { interface, local, peer, needs_arp })
             });
             // `nft` refuses the whole rule set if one device does not exist.
             let devices =
                 self.neighbors.iter().filter_map(|StaticNeighbor { interface, .. }| {
                     Some((interface.as_str(), interfaces.find_index(interface)?))
                 });
-            let result =
-                self.firewall.ensure_loaded(&devices.collect(), rules.collect(), &mut self.runner);
+            let (names, device_indices) = devices.unzip();
+            let rule_set = RuleSet::new(self.relay, &names, &rules.collect::<Vec<_>>());
+            let result = self.firewall.ensure_loaded(rule_set, device_indices, &mut self.runner);
             causes.extend(result.err().map(|error| ("firewall".to_owned(), format!("{error:#}"))));
-            entries = StaticEntries::read()?;
         }
         for (link, neighbor) in self.links.iter().zip(&neighbors) {
             let route_result = match neighbor {
@@ -121,12 +157,20 @@ impl InterfaceMonitor {
             let interface = neighbor.as_ref().map(|neighbor| neighbor.interface.as_str());
             let result = interfaces.check_link(interface, link.address.local.ip());
             let result = result.and_then(|()| match neighbor {
-                Some(neighbor) if !entries.contains(neighbor) => {
-                    neighbors::install_neighbor(neighbor, &mut self.runner)
+                Some(neighbor) => {
+                    let check_route = || route::check_route(link.address.local.ip(), neighbor, &interfaces);
+                    let mac = entries.find_permanent_mac(neighbor.address, &neighbor.interface);
+                    if check_route().is_err() {
+                        neighbors::remove_host_routes(neighbor, &mut self.runner)?;
+                    } else if mac == Some(neighbor.mac) && entries.has_route(neighbor.address, &neighbor.interface) {
+                        return Ok(());
+                    }
+                    neighbors::install_neighbor(neighbor, &mut self.runner)?;
+                    check_route()
                 }
                 None if link.is_between_sites && link.listed_peer.is_some() => {
                     let file = self.neighbors_file.display();
-                    anyhow::bail!("it has no firewall, because {file} does not list its address")
+                    anyhow::bail!("it has no firewall or static neighbor of its own, because {file} does not list its address")
                 }
                 _ => Ok(()),
             });

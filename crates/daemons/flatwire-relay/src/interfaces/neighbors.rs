@@ -95,6 +95,18 @@ pub(crate) fn install_neighbor(
     Ok(())
 }
 
+/// Removes the host routes to `neighbor`, except the unreachable one. `route replace` would leave
+/// all but the first.
+pub(crate) fn remove_host_routes(
+    neighbor: &StaticNeighbor,
+    runner: &mut CommandRunner,
+) -> anyhow::Result<()> {
+    let address = neighbor.address.to_string();
+    let result =
+        runner.run_command("ip", &["route", "flush", "exact", &address, "type", "unicast"], "");
+    result.map(drop).with_context(|| format!("cannot remove the routes to {address}"))
+}
+
 /// Adds the route that applies while the interface of `neighbor` is down. Without it, the link's
 /// cells would follow the default route onto the site's LAN.
 pub(crate) fn install_unreachable_route(

@@ -1,6 +1,7 @@
 //! Puts a committed network version into effect on this relay.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use flatwire_config::{Adoption, SignedNetwork};
 use tonic::Status;
@@ -10,6 +11,9 @@ use crate::driver::SharedDriver;
 use crate::faults::set_fault;
 use crate::link_sockets::list_local_links;
 use crate::management::run_blocking;
+
+/// Longest wait for the rules and routes of new links, so that a hung `nft` blocks no version.
+const INTERFACE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Verifies and stores `next`, applies it if it follows `current`, and offers it to planners and
 /// neighbors. An error changes nothing.
@@ -43,6 +47,8 @@ pub(crate) async fn install_network(
     })
     .await?;
     if let Some((private_key, links)) = change {
+        let preparation = driver.lock().pacer.interface_monitor.prepare_links(links.clone());
+        let _ = tokio::time::timeout(INTERFACE_TIMEOUT, preparation).await;
         driver.update(|driver| {
             driver.pacer.set_links(links);
             driver.core.set_private_key(private_key);
