@@ -158,7 +158,10 @@ fn relay_restarted_without_a_planner_forwards_and_explains_its_rejections() {
     grid.add_flow("d0", "f0", 10).spec.protection = Protection::None;
     grid.add_flow("e0", "f0", 10);
     grid.add_fault(100, CrashPlanner(PlannerTarget::All));
-    grid.add_fault(200, CrashRelay(grid.get_relay("e0")));
+    // The other crashes leave spare copies no path that avoids e0.
+    for name in ["e0", "e1", "c0", "c1"] {
+        grid.add_fault(200, CrashRelay(grid.get_relay(name)));
+    }
     grid.add_fault(500, RestartRelay(grid.get_relay("e0")));
     let result = grid.run_checked();
     assert_outage_within(&result, 0, 160..1_000);
