@@ -9,6 +9,12 @@ pub use cipher::{Cipher, TAG_BYTES};
 pub use handshake::{HANDSHAKE_OVERHEAD_BYTES, Initiator, Responder, SessionKeys};
 pub use keys::{PrivateKey, SymmetricKey, generate_seed};
 
+/// Returns the first 64 bits of the SHA-256 digest of `data`.
+pub fn compute_short_digest(data: &[u8]) -> u64 {
+    let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, data);
+    u64::from_be_bytes(std::array::from_fn(|index| digest.as_ref()[index]))
+}
+
 /// A ciphertext or handshake message is truncated, modified or made with another key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("message authentication failed")]

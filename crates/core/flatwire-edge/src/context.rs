@@ -8,6 +8,7 @@ use flatwire_model::{
     AdminState, DirectedLinkId, EndpointId, FlowClass, FlowHealth, FlowId, Grant, NS_PER_S,
     Network, Path, RelayId, Route, assess_flow,
 };
+use rustc_hash::FxHashSet;
 
 use crate::keys::MessageKeys;
 use crate::{ConnectionId, EdgeCounters, EdgeOutput};
@@ -36,7 +37,7 @@ pub(crate) struct Context {
     /// The relays that have restarted and cannot deliver yet, in increasing order.
     pub starting_relays: Arc<[RelayId]>,
     /// Cached; `None` after a change of `down_links` or `network`.
-    pub is_planner_reachable: Option<bool>,
+    pub reachable_relays: Option<FxHashSet<RelayId>>,
     pub keys: MessageKeys,
     pub counters: EdgeCounters,
     pub outputs: VecDeque<EdgeOutput>,
@@ -48,7 +49,11 @@ impl Context {
         use RelayEvent::*;
         let priority = match event {
             // A receiver's lease requires that no `Pong` overtakes `ReceiverFenced`.
-            Attached { .. } | Pong { .. } | Subscribed { .. } | ReceiverFenced => Priority::Urgent,
+            Attached { .. }
+            | Pong { .. }
+            | Subscribed { .. }
+            | OtherHomeChecked { .. }
+            | ReceiverFenced { .. } => Priority::Urgent,
             Accepted { .. } | Receipt { .. } => Priority::Deferrable,
             _ => Priority::Normal,
         };
@@ -122,21 +127,34 @@ impl Context {
 
     /// Returns whether links in service lead to the relay of some planner.
     pub(crate) fn can_reach_planner(&mut self) -> bool {
-        let network = &self.network;
-        let is_reachable = self.is_planner_reachable.unwrap_or_else(|| {
+        self.down_links.is_empty()
+            || self
+                .network
+                .clone()
+                .planners
+                .iter()
+                .any(|planner| self.can_reach_relay(planner.relay))
+    }
+
+    /// Returns whether links in service lead to `peer`.
+    pub(crate) fn can_reach_relay(&mut self, peer: RelayId) -> bool {
+        if self.down_links.is_empty() {
+            return true;
+        }
+        let relays = self.reachable_relays.take().unwrap_or_else(|| {
             let iter_neighbors = |&relay: &RelayId| {
-                network
-                    .get_relay(relay)
-                    .ports
-                    .iter()
+                let ports = self.network.get_relay(relay).ports.iter();
+                ports
                     .filter(|&&port| self.is_link_in_service(port))
-                    .map(|&port| network.get_receiver(port))
+                    .map(|&port| self.network.get_receiver(port))
             };
-            self.down_links.is_empty()
-                || pathfinding::prelude::bfs_reach(self.relay, iter_neighbors)
-                    .any(|relay| network.planners.iter().any(|planner| planner.relay == relay))
+            pathfinding::prelude::bfs_reach(self.relay, iter_neighbors).collect()
         });
-        *self.is_planner_reachable.insert(is_reachable)
+        self.reachable_relays.insert(relays).contains(&peer)
+    }
+
+    pub(crate) fn find_other_home(&self, endpoint: EndpointId) -> Option<RelayId> {
+        self.get_home_relays(endpoint).iter().copied().find(|&relay| relay != self.relay)
     }
 
     pub(crate) fn is_path_in_service(&self, path: &Path) -> bool {

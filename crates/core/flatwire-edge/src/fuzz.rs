@@ -1,13 +1,18 @@
 //! Entry points for fuzzing the parsers that read from a link.
 #![cfg(any(test, fuzzing))]
 
+use flatwire_control::messages::decode;
+
 use crate::egress::Content;
 use crate::envelope::Header;
+use crate::peer::PeerMessage;
 use crate::receipt::decode_batch;
 
-/// Decodes `data` as a receipt batch, and reassembles it as a series of fragment headers.
+/// Decodes `data` as another edge's message, and reassembles it as a series of fragment headers.
 pub fn fuzz_messages(data: &[u8]) {
-    let _ = decode_batch(data);
+    if let Some(PeerMessage::Receipts(batch)) = decode(data) {
+        let _ = decode_batch(batch);
+    }
     let Some((&limit, data)) = data.split_first_chunk() else { return };
     let max_message_bytes = usize::from(u16::from_le_bytes(limit)) / 4 + 1;
     let mut content = Content::EMPTY;

@@ -7,6 +7,7 @@ use flatwire_crypto::{Cipher, SymmetricKey, TAG_BYTES};
 use flatwire_model::{FlowId, RecordBody, RelayId};
 
 use crate::envelope::{Fragment, HEADER_BYTES, Header};
+use crate::identity::FlowIdentity;
 use crate::replay::ReplayFilter;
 
 /// The number of nonces of one kind from which a key should be replaced.
@@ -99,7 +100,7 @@ impl MessageKeys {
         &mut self,
         [ingress, egress]: [RelayId; 2],
         kind: RecordKind,
-        flow: FlowId,
+        (flow, identity): (FlowId, FlowIdentity),
         fragment: Fragment,
         payload: &[u8],
     ) -> Option<RecordBody> {
@@ -109,7 +110,7 @@ impl MessageKeys {
         let nonce = *count | if kind == RecordKind::Copy { COPY_NONCE_FLAG } else { 0 };
         *count += 1;
         let header = Header { ingress, key_id: *key_id, nonce, flow_hint: flow.into(), fragment };
-        let associated_data = build_associated_data(&header, flow);
+        let associated_data = build_associated_data(&header, identity);
         let mut body = RecordBody::new();
         for part in [&associated_data[..HEADER_BYTES], payload, &[0; TAG_BYTES]] {
             body.try_extend_from_slice(part).ok()?;
@@ -118,18 +119,22 @@ impl MessageKeys {
         Some(body)
     }
 
-    /// Returns the payload if `ciphertext` is authentic for `flow`.
+    /// Returns the payload if `ciphertext` is authentic for the flow with `identity`.
     pub(crate) fn open(
         &self,
         header: &Header,
-        flow: FlowId,
+        identity: FlowIdentity,
         ciphertext: &[u8],
     ) -> Option<RecordBody> {
         let key = &self.receive_keys.get(&(header.ingress, header.key_id))?.key;
         let mut payload = RecordBody::new();
         payload.try_extend_from_slice(ciphertext).ok()?;
         let payload_bytes = key
-            .open_in_place(header.nonce.into(), &build_associated_data(header, flow), &mut payload)
+            .open_in_place(
+                header.nonce.into(),
+                &build_associated_data(header, identity),
+                &mut payload,
+            )
             .ok()?
             .len();
         payload.truncate(payload_bytes);
@@ -145,9 +150,9 @@ impl MessageKeys {
     }
 }
 
-fn build_associated_data(header: &Header, flow: FlowId) -> [u8; HEADER_BYTES + 8] {
+fn build_associated_data(header: &Header, identity: FlowIdentity) -> [u8; HEADER_BYTES + 8] {
     let mut bytes = [0; HEADER_BYTES + 8];
     bytes[..HEADER_BYTES].copy_from_slice(&header.encode());
-    bytes[HEADER_BYTES..].copy_from_slice(&flow.0.to_be_bytes());
+    bytes[HEADER_BYTES..].copy_from_slice(&identity.0.to_be_bytes());
     bytes
 }

@@ -7,10 +7,12 @@ mod egress;
 mod envelope;
 #[doc(hidden)]
 pub mod fuzz;
+mod identity;
 mod ingress;
 mod keys;
 mod operations;
 mod output;
+mod peer;
 mod receipt;
 mod replay;
 mod urgency;

@@ -5,7 +5,7 @@ use flatwire_flow::api::{Priority, RelayEvent};
 use flatwire_model::{OutboundRecord, RelayId};
 use serde::{Deserialize, Serialize};
 
-/// Identifies a client connection. The driver chooses it and never reuses it within a boot.
+/// Identifies a client connection. Within a boot, an endpoint's later connection has a higher one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_control::messages::{decode, encode};
+use flatwire_control::messages::encode;
 use flatwire_flow::api::Verdict;
 use flatwire_model::{FlowId, NS_PER_MS, RelayId};
 
 use crate::EdgeOutput;
 use crate::context::Context;
+use crate::peer::PeerMessage;
 
 /// How long the first receipt after an idle period waits for others from the same burst.
 const HOLD_NS: u64 = 5 * NS_PER_MS;
@@ -29,9 +30,9 @@ pub(crate) struct Receipt {
 }
 
 /// Flow less the previous entry's flow; leg index and verdict; first sequence number; count.
-type WireReceipt = (u64, u8, [u8; 4], u32);
+pub(crate) type WireReceipt = (u64, u8, [u8; 4], u32);
 
-fn encode_batch(mut receipts: Vec<Receipt>) -> Vec<u8> {
+fn encode_batch(mut receipts: Vec<Receipt>) -> Vec<WireReceipt> {
     receipts.sort_unstable();
     receipts.dedup_by(|next, range| {
         let offset = next.first_sequence.wrapping_sub(range.first_sequence);
@@ -53,11 +54,11 @@ fn encode_batch(mut receipts: Vec<Receipt>) -> Vec<u8> {
             receipt.count,
         )
     };
-    encode(&receipts.into_iter().map(encode_receipt).collect::<Vec<_>>())
+    receipts.into_iter().map(encode_receipt).collect()
 }
 
-/// Returns `None` if `body` is malformed.
-pub(crate) fn decode_batch(body: &[u8]) -> Option<Vec<Receipt>> {
+/// Returns `None` if `batch` is malformed.
+pub(crate) fn decode_batch(batch: Vec<WireReceipt>) -> Option<Vec<Receipt>> {
     let mut flow = 0u64;
     let decode_receipt = |(flow_delta, kind, sequence, count): WireReceipt| {
         flow = flow.checked_add(flow_delta)?;
@@ -70,7 +71,7 @@ pub(crate) fn decode_batch(body: &[u8]) -> Option<Vec<Receipt>> {
             count,
         })
     };
-    decode::<Vec<WireReceipt>>(body)?.into_iter().map(decode_receipt).collect()
+    batch.into_iter().map(decode_receipt).collect()
 }
 
 #[derive(Default)]
@@ -119,7 +120,8 @@ impl ReceiptBatcher {
         if let Some(batch) = self.batches.get_mut(&peer).filter(|batch| !batch.receipts.is_empty())
         {
             batch.earliest_flush_ns = now_ns + BATCH_INTERVAL_NS;
-            let body = encode_batch(std::mem::take(&mut batch.receipts));
+            let receipts = encode_batch(std::mem::take(&mut batch.receipts));
+            let body = encode(&PeerMessage::Receipts(receipts));
             context.counters.sent_receipt_bytes += body.len() as u64;
             context.outputs.push_back(EdgeOutput::PeerMessage { peer, body });
         }
@@ -150,7 +152,7 @@ mod tests {
             let receipts: Vec<Receipt> = fields.into_iter().map(|(flow, leg_index, verdict, first, count)| {
                 Receipt { flow: FlowId(flow), leg_index, verdict: VERDICTS[verdict], first_sequence: first as u32, count }
             }).collect();
-            let decoded = decode_batch(&encode_batch(receipts.clone())).unwrap();
+            let decoded = decode_batch(encode_batch(receipts.clone())).unwrap();
             prop_assert_eq!(expand_ranges(&decoded), expand_ranges(&receipts));
         }
     }

@@ -16,6 +16,33 @@ pub const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1_024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
+/// Identifies a sender or receiver session, and orders it among those of its flow or endpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionRank {
+    /// From 1. A client raises it to replace a session that started earlier. With 0 it never does.
+    pub generation: u64,
+    /// Random.
+    pub session: u64,
+    /// No earlier than the start of the session. Negative before the zero of the relay's clock.
+    pub started_ns: i64,
+}
+
+impl SessionRank {
+    /// Returns whether this session wins against `other`. Unless a generation is 0, the result
+    /// depends on no clock, so all homes agree on it.
+    pub fn outranks(self, other: Self) -> bool {
+        if self.generation == 0 || other.generation == 0 {
+            return self.started_ns > other.started_ns;
+        }
+        (self.generation, self.session) > (other.generation, other.session)
+    }
+
+    /// Returns this rank if `loser` can outrank it with a higher generation.
+    pub fn to_rival(self, loser: Self) -> Option<Self> {
+        (self.generation > 0 && loser.generation > 0).then_some(self)
+    }
+}
+
 /// How soon a driver must write a request or an event to its stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
@@ -46,14 +73,16 @@ pub enum ClientRequest {
     Ping { client_ns: u64 },
     /// Answered with one [`RelayEvent::Reply`].
     Operation { request: RequestId, operation: FlowOperation },
-    /// Starts or resumes a sender session. Of two sessions, the later `started_ns` fences the other.
-    Claim { flow: FlowId, session: u64, started_ns: u64 },
+    /// Starts or resumes a sender session. Of two sessions, the higher `rank` fences the other.
+    /// `names` is empty, or has the flow's name and then its destinations. A flow with other names
+    /// is absent for this session.
+    Claim { flow: FlowId, rank: SessionRank, names: Vec<String> },
     /// Ends this connection's claim. The flow stays open.
     Release { flow: FlowId },
     /// Answered with [`RelayEvent::Accepted`] or [`RelayEvent::Rejected`]. Idempotent.
     Send(Message),
     /// Starts or resumes the endpoint's receiver session, with the fencing rule of `Claim`.
-    Subscribe { session: u64, started_ns: u64 },
+    Subscribe { rank: SessionRank },
     /// Reports what the receiving application took, and what it never will.
     Acknowledge(Vec<Acknowledgement>),
     /// Reports to the event log a trip that the sender rejected itself. It has no answer.
@@ -79,8 +108,9 @@ pub enum RelayEvent {
     Claimed { flow: FlowId, drained_ns: u64, bucket_full_ns: u64 },
     /// Follows `Claimed`, and each change while the claim lasts.
     Status { flow: FlowId, status: IngressStatus },
-    /// A later sender session owns the flow.
-    SenderFenced { flow: FlowId },
+    /// Another sender session owns the flow. A session that started after `rival` repeats its
+    /// `Claim` with a higher generation.
+    SenderFenced { flow: FlowId, rival: Option<SessionRank> },
     /// The message has left on this ingress's routes.
     Accepted { flow: FlowId, sequence: u64 },
     /// This request put no copy of the message on any route.
@@ -89,8 +119,11 @@ pub enum RelayEvent {
     Receipt { flow: FlowId, sequence: u64, leg_index: u8, verdict: Verdict },
     /// Answers `Subscribe`. No other session got a message from this relay after `exclusive_ns`.
     Subscribed { exclusive_ns: u64 },
-    /// A later receiver session owns the endpoint.
-    ReceiverFenced,
+    /// Follows `Subscribed`: the endpoint's other home has served no other session after
+    /// `exclusive_ns`. The value is 0 if this relay has no path to that home.
+    OtherHomeChecked { exclusive_ns: u64 },
+    /// Another receiver session owns the endpoint. `rival` is as in `SenderFenced`.
+    ReceiverFenced { rival: Option<SessionRank> },
     /// Precedes the flow's first `Deliver` on a connection.
     IncomingFlow(IncomingFlow),
     /// No `Deliver` of the flow follows.

@@ -1,5 +1,7 @@
 //! Limits on the offset between a client's and a relay's monotonic clocks.
 
+use std::ops::RangeInclusive;
+
 use flatwire_model::timing::{CLOCK_DRIFT_PPM, EGRESS_ALLOWANCE_NS, PAUSE_BACKLOG_NS};
 
 /// An interval that contains `relay clock - client clock`. Delay only ever widens it, so a stall on
@@ -104,8 +106,10 @@ impl ClockOffset {
         client_ns.saturating_add_signed(self.get_limits(client_ns).0)
     }
 
-    pub(crate) fn to_latest_relay_ns(self, client_ns: u64) -> u64 {
-        client_ns.saturating_add_signed(self.get_limits(client_ns).1)
+    /// The limits are negative for an instant before the zero of the relay's clock.
+    pub(crate) fn to_relay_range(self, client_ns: i64) -> RangeInclusive<i64> {
+        let (lower_ns, upper_ns) = self.get_limits(client_ns as u64);
+        client_ns.saturating_add(lower_ns)..=client_ns.saturating_add(upper_ns)
     }
 
     /// The result is negative for an instant before the zero of the client's clock.
@@ -162,7 +166,7 @@ mod tests {
             for (idle_ns, forward_ns, return_ns) in round_trips {
                 let sent_ns = now_ns + idle_ns;
                 prop_assert!(offset.to_earliest_relay_ns(sent_ns) <= read_relay_clock(sent_ns));
-                prop_assert!(offset.to_latest_relay_ns(sent_ns) >= read_relay_clock(sent_ns));
+                prop_assert!(offset.to_relay_range(sent_ns as i64).contains(&(read_relay_clock(sent_ns) as i64)));
                 now_ns = sent_ns + forward_ns + return_ns;
                 offset.merge(ClockOffset::measure(sent_ns, read_relay_clock(sent_ns + forward_ns), now_ns));
             }

@@ -10,7 +10,10 @@ use flatwire_client::wire::{BatchSender, QueueError};
 use flatwire_client::{
     Bytes, ConnectError, EventStream, FlowClass, FlowOptions, Protection, Rejection, RelayChannel,
 };
-use flatwire_flow::api::{ClientRequest, Message, PROTOCOL_VERSION, Priority, RelayEvent};
+use flatwire_flow::api::{
+    ClientRequest, FlowOperation, Message, PROTOCOL_VERSION, Priority, RelayEvent, RequestId,
+    SessionRank,
+};
 use ring::{
     Ring, collect_deliveries, create_flow_options, open_flow, retry_until_ok, run_with_timeout,
     send_until_confirmed,
@@ -33,6 +36,10 @@ impl RawClient {
             panic!("expected Attached")
         };
         Self { requests, events, attached: (relay_ns, Instant::now()) }
+    }
+
+    fn create_rank(&self) -> SessionRank {
+        SessionRank { generation: 0, session: 1, started_ns: self.get_relay_ns() as i64 }
     }
 
     fn get_relay_ns(&self) -> u64 {
@@ -108,7 +115,7 @@ async fn ingress_polices_a_sender_that_bypasses_the_library() {
     client
         .requests
         .send_item(
-            ClientRequest::Claim { flow, session: 1, started_ns: client.get_relay_ns() },
+            ClientRequest::Claim { flow, rank: client.create_rank(), names: Vec::new() },
             Priority::Normal,
         )
         .unwrap();
@@ -143,10 +150,7 @@ async fn client_that_stops_reading_is_detached() {
     let mut client = RawClient::attach(&ring, 2, "meter").await;
     client
         .requests
-        .send_item(
-            ClientRequest::Subscribe { session: 1, started_ns: client.get_relay_ns() },
-            Priority::Normal,
-        )
+        .send_item(ClientRequest::Subscribe { rank: client.create_rank() }, Priority::Normal)
         .unwrap();
     let options = FlowOptions {
         class: FlowClass::Telemetry,
@@ -197,4 +201,37 @@ async fn thousands_of_attachments_share_one_connection() {
     let status = retry_until_ok(async || ring.create_management_client(0).get_status().await).await;
     assert_eq!(status.edge.connection_count, attachments.len());
     check_conforming_flow(&ring).await;
+}
+
+#[tokio::test]
+async fn admitted_burst_above_16_mib_does_not_detach_its_receiver() {
+    const MESSAGE_COUNT: u32 = 1_300;
+    let ring = Ring::start().await;
+    let mut client = RawClient::attach(&ring, 2, "meter").await;
+    let subscribe = ClientRequest::Subscribe { rank: client.create_rank() };
+    client.requests.send_item(subscribe, Priority::Normal).unwrap();
+    let options = FlowOptions {
+        protection: Protection::None,
+        deadline: std::time::Duration::from_secs(4),
+        max_message_bytes: 16_384,
+        burst_messages: MESSAGE_COUNT,
+        peak_messages_per_second: 1.0,
+        ..FlowOptions::new(FlowClass::Telemetry, ["meter"])
+    };
+    let flow = open_flow(&ring.connect_sender("breaker").await, "records", options).await;
+    let payload = Bytes::from(vec![0; 16_384]);
+    let messages = (0..MESSAGE_COUNT).map(|_| flow.send_tracked(payload.clone()).unwrap());
+    let results = futures_util::future::join_all(messages.collect::<Vec<_>>()).await;
+    // The receiver has read nothing so far. A stall of the host can only fail messages early.
+    let unconfirmed = Ok(vec![flatwire_client::Outcome::Unconfirmed]);
+    let unconfirmed_count = results.iter().filter(|result| **result == unconfirmed).count();
+    let operation = FlowOperation::List { after: None };
+    let request = ClientRequest::Operation { request: RequestId(0), operation };
+    client.requests.send_item(request, Priority::Normal).unwrap();
+    let mut events = Vec::new();
+    while !events.iter().any(|event| matches!(event, RelayEvent::Reply { .. })) {
+        events.extend(run_with_timeout(client.events.receive_batch()).await.unwrap());
+    }
+    let deliveries = events.iter().filter(|event| matches!(event, RelayEvent::Deliver(_)));
+    assert!(deliveries.count() <= unconfirmed_count);
 }

@@ -7,7 +7,7 @@ use flatwire_model::FlowId;
 use flatwire_model::FlowState;
 
 use super::flow::decode_health;
-use super::proto::event::{Accepted, Attached, Claimed, Pong, Receipt, Rejected};
+use super::proto::event::{Accepted, Attached, Claimed, Outranked, Pong, Receipt, Rejected};
 use super::proto::{self, Empty, event, ingress_status, reply};
 use super::{DecodeError, WireEnum, convert_field, decode_all, encode_all, require_field};
 
@@ -35,7 +35,10 @@ impl From<RelayEvent> for proto::Event {
             RelayEvent::Status { flow, status } => {
                 Kind::Status(proto::IngressStatus { flow: flow.0, kind: Some(status.into()) })
             }
-            RelayEvent::SenderFenced { flow } => Kind::SenderFenced(flow.0),
+            RelayEvent::SenderFenced { flow, rival: None } => Kind::SenderFenced(flow.0),
+            RelayEvent::SenderFenced { flow, rival } => {
+                Kind::Outranked(Outranked { flow: Some(flow.0), rival: rival.map(Into::into) })
+            }
             RelayEvent::Accepted { flow, sequence } => {
                 Kind::Accepted(Accepted { flow: flow.0, sequence })
             }
@@ -49,7 +52,11 @@ impl From<RelayEvent> for proto::Event {
                 verdict: verdict.to_wire(),
             }),
             RelayEvent::Subscribed { exclusive_ns } => Kind::Subscribed(exclusive_ns),
-            RelayEvent::ReceiverFenced => Kind::ReceiverFenced(Empty {}),
+            RelayEvent::ReceiverFenced { rival: None } => Kind::ReceiverFenced(Empty {}),
+            RelayEvent::ReceiverFenced { rival } => {
+                Kind::Outranked(Outranked { flow: None, rival: rival.map(Into::into) })
+            }
+            RelayEvent::OtherHomeChecked { exclusive_ns } => Kind::OtherHomeChecked(exclusive_ns),
             RelayEvent::IncomingFlow(IncomingFlow { flow, name, source, class, bound_ns }) => {
                 let (flow, flow_class) = (flow.0, class.to_wire());
                 Kind::IncomingFlow(proto::IncomingFlow { flow, name, source, bound_ns, flow_class })
@@ -87,7 +94,7 @@ impl TryFrom<proto::Event> for RelayEvent {
                 flow: FlowId(status.flow),
                 status: require_field(status.kind, "IngressStatus.kind")?.try_into()?,
             },
-            Kind::SenderFenced(flow) => Self::SenderFenced { flow: FlowId(flow) },
+            Kind::SenderFenced(flow) => Self::SenderFenced { flow: FlowId(flow), rival: None },
             Kind::Accepted(Accepted { flow, sequence }) => {
                 Self::Accepted { flow: FlowId(flow), sequence }
             }
@@ -103,7 +110,15 @@ impl TryFrom<proto::Event> for RelayEvent {
                 verdict: WireEnum::from_wire(verdict)?,
             },
             Kind::Subscribed(exclusive_ns) => Self::Subscribed { exclusive_ns },
-            Kind::ReceiverFenced(_) => Self::ReceiverFenced,
+            Kind::ReceiverFenced(_) => Self::ReceiverFenced { rival: None },
+            Kind::Outranked(Outranked { flow, rival }) => {
+                let rival = Some(require_field(rival, "Outranked.rival")?.into());
+                match flow {
+                    Some(flow) => Self::SenderFenced { flow: FlowId(flow), rival },
+                    None => Self::ReceiverFenced { rival },
+                }
+            }
+            Kind::OtherHomeChecked(exclusive_ns) => Self::OtherHomeChecked { exclusive_ns },
             Kind::IncomingFlow(proto::IncomingFlow {
                 flow,
                 name,

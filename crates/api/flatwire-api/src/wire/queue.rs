@@ -128,6 +128,11 @@ impl<T: BatchItem> BatchSender<T> {
         Ok(())
     }
 
+    /// Changes the byte limit for the items that follow.
+    pub fn set_byte_limit(&mut self, byte_count: usize) {
+        self.limit.byte_count = byte_count;
+    }
+
     /// Has the queued items written.
     pub fn flush_items(&self) {
         let mut queue = lock_queue(&self.queue);

@@ -1,6 +1,6 @@
 //! Conversion of what a client sends.
 
-use flatwire_flow::api::{Acknowledgement, ClientRequest, FlowOperation, RequestId};
+use flatwire_flow::api::{Acknowledgement, ClientRequest, FlowOperation, RequestId, SessionRank};
 use flatwire_model::FlowId;
 
 use super::flow::decode_spec;
@@ -21,8 +21,9 @@ impl From<ClientRequest> for proto::Request {
                 request: request.0,
                 kind: Some(operation.into()),
             }),
-            ClientRequest::Claim { flow, session, started_ns } => {
-                Kind::Claim(Claim { flow: flow.0, session, started_ns })
+            ClientRequest::Claim { flow, rank, names } => {
+                let (session, started_ns, rank) = encode_rank(rank);
+                Kind::Claim(Claim { flow: flow.0, session, started_ns, rank, names })
             }
             ClientRequest::ConfirmPause { length_ns } => Kind::ConfirmPause(length_ns),
             ClientRequest::Release { flow } => Kind::Release(flow.0),
@@ -31,8 +32,9 @@ impl From<ClientRequest> for proto::Request {
                 Kind::ReportRejection(ReportRejection { flow, origin_ns, payload, rejection })
             }
             ClientRequest::Send(message) => Kind::Send(message.into()),
-            ClientRequest::Subscribe { session, started_ns } => {
-                Kind::Subscribe(Subscribe { session, started_ns })
+            ClientRequest::Subscribe { rank } => {
+                let (session, started_ns, rank) = encode_rank(rank);
+                Kind::Subscribe(Subscribe { session, started_ns, rank })
             }
             ClientRequest::Acknowledge(ranges) => {
                 Kind::Acknowledge(Acknowledge { ranges: encode_all(ranges) })
@@ -56,8 +58,9 @@ impl TryFrom<proto::Request> for ClientRequest {
                 request: RequestId(operation.request),
                 operation: require_field(operation.kind, "Operation.kind")?.try_into()?,
             },
-            Kind::Claim(Claim { flow, session, started_ns }) => {
-                Self::Claim { flow: FlowId(flow), session, started_ns }
+            Kind::Claim(Claim { flow, session, started_ns, rank, names }) => {
+                let rank = decode_rank(session, started_ns, rank);
+                Self::Claim { flow: FlowId(flow), rank, names }
             }
             Kind::ConfirmPause(length_ns) => Self::ConfirmPause { length_ns },
             Kind::Release(flow) => Self::Release { flow: FlowId(flow) },
@@ -66,13 +69,35 @@ impl TryFrom<proto::Request> for ClientRequest {
                 Self::ReportRejection { flow, origin_ns, payload, rejection }
             }
             Kind::Send(message) => Self::Send(message.try_into()?),
-            Kind::Subscribe(Subscribe { session, started_ns }) => {
-                Self::Subscribe { session, started_ns }
+            Kind::Subscribe(Subscribe { session, started_ns, rank }) => {
+                Self::Subscribe { rank: decode_rank(session, started_ns, rank) }
             }
             Kind::Acknowledge(Acknowledge { ranges }) => {
                 Self::Acknowledge(ranges.into_iter().map(Into::into).collect())
             }
         })
+    }
+}
+
+/// Returns the fields `session`, `started_ns` and `rank` of a request.
+fn encode_rank(rank: SessionRank) -> (u64, u64, Option<proto::Rank>) {
+    (rank.session, rank.started_ns.max(0) as u64, Some(rank.into()))
+}
+
+fn decode_rank(session: u64, started_ns: u64, rank: Option<proto::Rank>) -> SessionRank {
+    let started_ns = i64::try_from(started_ns).unwrap_or(i64::MAX);
+    rank.map_or(SessionRank { generation: 0, session, started_ns }, Into::into)
+}
+
+impl From<SessionRank> for proto::Rank {
+    fn from(SessionRank { generation, session, started_ns }: SessionRank) -> Self {
+        Self { generation, session, started_ns }
+    }
+}
+
+impl From<proto::Rank> for SessionRank {
+    fn from(proto::Rank { generation, session, started_ns }: proto::Rank) -> Self {
+        Self { generation, session, started_ns }
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use flatwire_control::EdgeInput;
-use flatwire_control::messages::Instruction;
+use flatwire_control::messages::{Instruction, decode};
 use flatwire_flow::api::{ClientRequest, MAX_ACKNOWLEDGEMENT_COUNT, PROTOCOL_VERSION, RelayEvent};
 use flatwire_model::{AdminState, EndpointId, FlowId, LinkId, NS_PER_US, Network, RelayId};
 
@@ -16,6 +16,7 @@ use crate::egress::{Arrival, Egress};
 use crate::ingress::{Ingress, LocalFragment};
 use crate::keys::RecordKind;
 use crate::operations::Operations;
+use crate::peer::PeerMessage;
 use crate::receipt::decode_batch;
 use crate::{ConnectionId, EdgeOutput, EdgeStatus, FlowLatency};
 
@@ -49,7 +50,7 @@ impl Edge {
             clock_pauses: Default::default(),
             down_links: Arc::default(),
             starting_relays: Arc::default(),
-            is_planner_reachable: None,
+            reachable_relays: None,
             keys: Default::default(),
             counters: Default::default(),
             outputs: VecDeque::new(),
@@ -129,15 +130,25 @@ impl Edge {
             EdgeInput::StartingRelays(relays) => self.handle_starting_relays(now_ns, relays),
             EdgeInput::LinkState { down_links } => {
                 context.down_links = down_links;
-                context.is_planner_reachable = None;
+                context.reachable_relays = None;
+                egress.handle_link_state(now_ns);
                 ingress.report_all_statuses(context, now_ns);
             }
-            EdgeInput::PeerMessage { peer, body } => ingress.handle_receipts(
-                context,
-                now_ns,
-                peer,
-                &decode_batch(&body).unwrap_or_default(),
-            ),
+            EdgeInput::PeerMessage { peer, body } => match decode(&body) {
+                Some(PeerMessage::Receipts(batch)) => {
+                    let receipts = decode_batch(batch).unwrap_or_default();
+                    ingress.handle_receipts(context, now_ns, peer, &receipts);
+                }
+                Some(PeerMessage::ReceiverQuery { sent_ns, sessions }) => {
+                    egress.handle_receiver_query(context, now_ns, peer, sent_ns, sessions)
+                }
+                Some(PeerMessage::ReceiverReports { sent_ns, reports }) => {
+                    for report in reports {
+                        egress.handle_receiver_report(context, now_ns, peer, sent_ns, report);
+                    }
+                }
+                None => {}
+            },
             EdgeInput::Key(event) => {
                 if context.keys.handle_event(event) {
                     ingress.report_all_statuses(context, now_ns);
@@ -157,7 +168,8 @@ impl Edge {
     /// Adopts a new network description and detaches the endpoints that it no longer homes here.
     pub fn handle_network(&mut self, now_ns: u64, network: Arc<Network>) {
         self.context.network = network;
-        self.context.is_planner_reachable = None;
+        self.context.reachable_relays = None;
+        self.egress.handle_network(&self.context, now_ns);
         self.ingress.rebuild_routes(&self.context);
         self.ingress.report_all_statuses(&mut self.context, now_ns);
         for (connection, endpoint) in self.connections.clone() {
@@ -273,8 +285,8 @@ impl Edge {
             ClientRequest::Operation { request, operation } => {
                 self.operations.handle_request(context, ingress, client, request, operation)
             }
-            ClientRequest::Claim { flow, session, started_ns } => {
-                ingress.handle_claim(context, now_ns, client, flow, session, started_ns)?
+            ClientRequest::Claim { flow, rank, names } => {
+                ingress.handle_claim(context, now_ns, client, flow, rank, &names)?
             }
             // Only the relay's event log reads it.
             ClientRequest::ReportRejection { .. } => {}
@@ -301,8 +313,8 @@ impl Edge {
                     egress.handle_fragment(context, now_ns, arrival, &payload);
                 }
             }
-            ClientRequest::Subscribe { session, started_ns } => {
-                egress.handle_subscribe(context, now_ns, client, session, started_ns)
+            ClientRequest::Subscribe { rank } => {
+                egress.handle_subscribe(context, now_ns, client, rank)
             }
             ClientRequest::Acknowledge(batch) if batch.len() > MAX_ACKNOWLEDGEMENT_COUNT => {
                 return Err(format!(

@@ -4,6 +4,7 @@ mod copies;
 mod finished;
 mod inline_map;
 mod message;
+mod other_home;
 mod subscription;
 mod table;
 mod timers;
@@ -16,6 +17,7 @@ use rustc_hash::FxHashMap;
 
 pub(crate) use self::message::Content;
 use self::message::{EgressMessage, PayloadArena};
+use self::other_home::HomeChecks;
 use self::subscription::Subscription;
 use self::table::{FlowTable, MessageKey, Source};
 use self::timers::{Timer, Timers};
@@ -43,6 +45,7 @@ pub(crate) struct Egress {
     last_generation: u64,
     /// One for each destination, so that a stalled receiver keeps only its own payloads allocated.
     arenas: FxHashMap<EndpointId, PayloadArena>,
+    home_checks: HomeChecks,
     receipts: ReceiptBatcher,
     timers: Timers,
 }
@@ -60,6 +63,7 @@ impl Egress {
                     is_booked: route.egress == relay,
                 };
                 self.flows.add_source(
+                    &context.network,
                     grant,
                     source,
                     WaitLimit::new(grant, |route| route.egress == relay),
@@ -75,6 +79,12 @@ impl Egress {
                 *flow.deletion_ns.get_or_insert(now_ns + flow.bound_ns + RETENTION_NS);
             self.timers.set_timer(deletion_ns, Timer::DeleteFlow(id));
         }
+    }
+
+    pub(crate) fn handle_network(&mut self, context: &Context, now_ns: u64) {
+        self.flows.update_identities(&context.network);
+        // An endpoint may have a new home.
+        self.subscriptions.keys().for_each(|&id| self.home_checks.schedule_check(now_ns, id));
     }
 
     pub(crate) fn count_flows(&self) -> usize {
@@ -164,7 +174,7 @@ impl Egress {
                 receiver_session: self
                     .subscriptions
                     .get(&destination)
-                    .map(|subscription| subscription.session),
+                    .map(|subscription| subscription.rank.session),
                 // An earlier copy of a message this recent would still have its entry.
                 is_undelivered: origin_ns > context.boot_ns
                     && origin_ns + bound_ns + RETENTION_NS > now_ns,
@@ -199,16 +209,27 @@ impl Egress {
             batch.into_iter().for_each(|timer| self.run_timer(context, now_ns, timer));
         }
         self.receipts.handle_timeout(context, now_ns);
+        self.send_due_queries(context, now_ns);
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<u64> {
-        self.timers.poll_timeout().into_iter().chain(self.receipts.poll_timeout()).min()
+        let timeouts = [
+            self.timers.poll_timeout(),
+            self.receipts.poll_timeout(),
+            self.home_checks.poll_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
     }
 
     fn run_timer(&mut self, context: &mut Context, now_ns: u64, timer: Timer) {
         match timer {
             Timer::AnnounceFlows { destination, generation, first_id } => {
                 self.announce_next_flow(context, destination, generation, first_id)
+            }
+            Timer::RepeatMessage { key, generation } => {
+                if self.subscriptions[&key.0].generation == generation {
+                    self.forward_message(context, now_ns, key, true);
+                }
             }
             Timer::ExpireMessage(key) => self.expire_message(context, now_ns, key),
             Timer::ConfirmCopies { first_key, count, verdict } => {
@@ -231,12 +252,14 @@ impl Egress {
         };
         let hinted = self.flows.iter_hinted_flows(header.flow_hint);
         let mut candidates = hinted
-            .filter_map(|flow| flow.sources.iter().any(is_match).then_some(flow.id))
+            .filter_map(|flow| {
+                flow.sources.iter().any(is_match).then_some((flow.id, flow.identity))
+            })
             .peekable();
         candidates.peek()?;
-        let Some((id, payload)) =
-            candidates.find_map(|id| Some((id, context.keys.open(&header, id, ciphertext)?)))
-        else {
+        let Some((id, payload)) = candidates.find_map(|(id, identity)| {
+            Some((id, context.keys.open(&header, identity, ciphertext)?))
+        }) else {
             context.outputs.push_back(EdgeOutput::MissingKey { peer: header.ingress });
             return None;
         };

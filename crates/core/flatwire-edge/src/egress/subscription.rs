@@ -1,7 +1,9 @@
 //! The receiver sessions of the attached endpoints.
 
-use flatwire_flow::api::{Acknowledgement, IncomingFlow, Message, RelayEvent, Verdict};
-use flatwire_model::{EndpointId, FlowId};
+use flatwire_flow::api::{
+    Acknowledgement, IncomingFlow, Message, RelayEvent, SessionRank, Verdict,
+};
+use flatwire_model::{EndpointId, FlowClass, FlowId};
 
 use super::copies::has_route_in_service;
 use super::message::Content;
@@ -13,17 +15,36 @@ use crate::describe::get_endpoint_name;
 use crate::receipt::Receipt;
 
 pub(super) struct Subscription {
-    pub session: u64,
-    started_ns: u64,
+    pub rank: SessionRank,
     /// The last time at which another session was connected.
-    exclusive_ns: u64,
+    pub exclusive_ns: u64,
     pub connection: Option<ConnectionId>,
-    disconnected_ns: u64,
+    /// The latest connection of the session, which may have ended.
+    latest_connection: ConnectionId,
+    pub disconnected_ns: u64,
+    /// The endpoint's other home has reported another session. Messages are held until that has ended.
+    pub has_rival: bool,
+    /// Only a query from this time on can show that the other home serves no rival.
+    pub check_start_ns: u64,
     /// Unique for each start or resumption of a session.
     pub generation: u64,
 }
 
 impl Subscription {
+    /// Stops serving the session, in favor of `winner`.
+    pub(crate) fn fence_receiver(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        winner: SessionRank,
+    ) {
+        if let Some(connection) = self.connection.take() {
+            let rival = winner.to_rival(self.rank);
+            context.send_event(connection, RelayEvent::ReceiverFenced { rival });
+            self.disconnected_ns = now_ns;
+        }
+    }
+
     /// Describes `flow` to the receiver, unless it is disconnected or has the description.
     fn announce_flow(&self, context: &mut Context, destination: EndpointId, flow: &mut EgressFlow) {
         let announcement = (destination, self.generation);
@@ -51,48 +72,70 @@ impl Egress {
         context: &mut Context,
         now_ns: u64,
         client: Client,
-        session: u64,
-        started_ns: u64,
+        mut rank: SessionRank,
     ) {
-        let mut started_ns = started_ns.min(now_ns);
-        let exclusive_ns = match self.subscriptions.get(&client.endpoint) {
+        rank.started_ns = rank.started_ns.min(now_ns as i64);
+        let mut has_rival = false;
+        let exclusive_ns = match self.subscriptions.get_mut(&client.endpoint) {
             None => context.boot_ns,
-            Some(current) if current.session == session => {
-                if current.connection == Some(client.connection) {
+            Some(current) if current.rank.session == rank.session => {
+                current.rank.generation = current.rank.generation.max(rank.generation);
+                // The client has abandoned any earlier connection.
+                if current.connection == Some(client.connection)
+                    || client.connection < current.latest_connection
+                {
                     return;
                 }
-                started_ns = current.started_ns;
+                (rank, has_rival) = (current.rank, current.has_rival);
                 current.exclusive_ns
             }
-            Some(current) if current.started_ns > started_ns => {
-                return context.send_event(client.connection, RelayEvent::ReceiverFenced);
+            Some(current) if current.rank.outranks(rank) => {
+                let rival = current.rank.to_rival(rank);
+                return context.send_event(client.connection, RelayEvent::ReceiverFenced { rival });
             }
-            Some(Subscription { connection: None, disconnected_ns, .. }) => *disconnected_ns,
-            Some(Subscription { connection: Some(previous), .. }) => {
-                context.send_event(*previous, RelayEvent::ReceiverFenced);
-                now_ns
+            Some(current) => {
+                current.fence_receiver(context, now_ns, rank);
+                current.disconnected_ns
             }
         };
-        let connection = Some(client.connection);
         self.last_generation += 1;
         let subscription = Subscription {
-            session,
-            started_ns,
+            rank,
             exclusive_ns,
-            connection,
+            connection: Some(client.connection),
+            latest_connection: client.connection,
             disconnected_ns: now_ns,
+            has_rival,
+            check_start_ns: now_ns,
             generation: self.last_generation,
         };
         self.subscriptions.insert(client.endpoint, subscription);
         context.send_event(client.connection, RelayEvent::Subscribed { exclusive_ns });
-        for key in self.list_messages(client.endpoint, session) {
-            self.forward_message(context, now_ns, key, true);
-        }
+        self.home_checks.schedule_check(now_ns, client.endpoint);
+        self.repeat_messages(context, now_ns, client.endpoint);
         let (destination, generation) = (client.endpoint, self.last_generation);
         self.timers.set_timer(
             now_ns,
             Timer::AnnounceFlows { destination, generation, first_id: FlowId(0) },
         );
+    }
+
+    /// Passes on the stored messages of the receiver's session: trips at once, and the others in
+    /// steps, so that a large burst delays no trip.
+    pub(super) fn repeat_messages(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        destination: EndpointId,
+    ) {
+        let Subscription { rank, generation, .. } = self.subscriptions[&destination];
+        for key in self.list_messages(destination, rank.session) {
+            if self.flows.get_flow_mut(key.1).is_some_and(|flow| flow.class == FlowClass::Trip) {
+                self.forward_message(context, now_ns, key, true);
+            } else {
+                self.timers.set_timer(0, Timer::RepeatMessage { key, generation });
+            }
+        }
     }
 
     /// Lists the unfinished messages for `destination` that arrived during `session`, in key order.
@@ -202,7 +245,7 @@ impl Egress {
         let (destination, id, sequence) = key;
         let flow = self.flows.get_flow_mut(id)?;
         let subscription = self.subscriptions.get(&destination)?;
-        let connection = subscription.connection?;
+        let connection = subscription.connection.filter(|_| !subscription.has_rival)?;
         let message = flow.messages.get_mut(&(destination, sequence))?;
         let Content::Complete(payload) = &message.content else { return None };
         // Only this relay's clock measured the wait for the receiver. The margin covers a clock
@@ -234,7 +277,7 @@ impl Egress {
         let predecessor_key = (destination, sequence.wrapping_sub(predecessor_distance.into()));
         let arrival_ns = flow.messages.get_mut(&predecessor_key).map(|message| message.arrival_ns);
         let arrival_ns = arrival_ns.or_else(|| flow.finished.get_arrival_ns(predecessor_key));
-        if arrival_ns.is_some_and(|arrival_ns| arrival_ns < subscription.started_ns) {
+        if arrival_ns.is_some_and(|arrival_ns| (arrival_ns as i64) < subscription.rank.started_ns) {
             delivery.predecessor_distance = 0;
         }
         subscription.announce_flow(context, destination, flow);

@@ -8,7 +8,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use flatwire_flow::prefetch_entries;
-use flatwire_model::{EndpointId, FlowClass, FlowId, Grant, RelayId};
+use flatwire_model::{EndpointId, FlowClass, FlowId, Grant, Network, RelayId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -17,6 +17,7 @@ use super::finished::FinishedMessages;
 use super::inline_map::InlineMap;
 use super::message::EgressMessage;
 use crate::envelope::FlowHint;
+use crate::identity::{FlowIdentity, is_same_flow};
 use crate::{FlowLatency, WaitLimit};
 
 /// Destination, flow and sequence number.
@@ -33,6 +34,7 @@ pub(super) struct Source {
 
 pub(super) struct EgressFlow {
     pub id: FlowId,
+    pub identity: FlowIdentity,
     /// The latest version.
     pub grant: Arc<Grant>,
     pub class: FlowClass,
@@ -55,9 +57,10 @@ pub(super) struct EgressFlow {
 }
 
 impl EgressFlow {
-    fn new(grant: &Arc<Grant>) -> Self {
+    fn new(network: &Network, grant: &Arc<Grant>) -> Self {
         Self {
             id: grant.flow,
+            identity: FlowIdentity::from_grant(network, grant),
             grant: grant.clone(),
             class: grant.spec.class,
             bound_ns: grant.bound_ns,
@@ -84,13 +87,24 @@ pub(super) struct FlowTable {
 }
 
 impl FlowTable {
-    pub(crate) fn add_source(&mut self, grant: &Arc<Grant>, source: Source, wait_limit: WaitLimit) {
+    pub(crate) fn add_source(
+        &mut self,
+        network: &Network,
+        grant: &Arc<Grant>,
+        source: Source,
+        wait_limit: WaitLimit,
+    ) {
         let hinted = self.flows.entry(grant.flow.into()).or_default();
         let index = hinted.iter().position(|flow| flow.id == grant.flow).unwrap_or_else(|| {
-            hinted.push(Box::new(EgressFlow::new(grant)));
+            hinted.push(Box::new(EgressFlow::new(network, grant)));
             hinted.len() - 1
         });
         let flow = &mut hinted[index];
+        if !is_same_flow(&flow.grant, grant) {
+            for source in std::mem::replace(&mut **flow, EgressFlow::new(network, grant)).sources {
+                self.destinations.remove(&(source.destination, grant.flow));
+            }
+        }
         (flow.grant, flow.deletion_ns, flow.wait_limit) = (grant.clone(), None, wait_limit);
         let is_same =
             |known: &&mut Source| Source { is_booked: source.is_booked, ..**known } == source;
@@ -101,6 +115,16 @@ impl FlowTable {
             self.destinations.insert((source.destination, grant.flow));
         }
         self.update_wait_limit(grant.flow.into());
+    }
+
+    /// Applies the endpoint names of `network`, as each ingress does.
+    pub(crate) fn update_identities(&mut self, network: &Network) {
+        for flow in self.flows.values_mut().flatten() {
+            let identity = FlowIdentity::from_grant(network, &flow.grant);
+            if std::mem::replace(&mut flow.identity, identity) != identity {
+                (flow.announcements, flow.messages) = Default::default();
+            }
+        }
     }
 
     /// Returns the flow unless it is deleted.

@@ -19,6 +19,11 @@ pub(super) enum Timer {
         generation: u64,
         first_id: FlowId,
     },
+    /// Passes a stored message to a receiver that has reconnected.
+    RepeatMessage {
+        key: MessageKey,
+        generation: u64,
+    },
     ExpireMessage(MessageKey),
     /// Repeats an acknowledgement's receipt for the ingress of the spare copies.
     ConfirmCopies {
@@ -34,6 +39,7 @@ pub(super) enum Timer {
 impl Timer {
     pub(crate) fn get_flow(&self) -> FlowId {
         let (Self::AnnounceFlows { first_id: id, .. }
+        | Self::RepeatMessage { key: (_, id, _), .. }
         | Self::ExpireMessage((_, id, _))
         | Self::ConfirmCopies { first_key: (_, id, _), .. }
         | Self::DeleteRange((_, id, _))

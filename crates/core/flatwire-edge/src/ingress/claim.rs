@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use flatwire_flow::api::{IngressStatus, RelayEvent, Verdict};
+use flatwire_flow::api::{IngressStatus, RelayEvent, SessionRank, Verdict};
 use flatwire_flow::prefetch_value;
 use flatwire_model::{MAX_DESTINATION_COUNT, RelayId};
 
 use super::summary::GrantSummary;
 use crate::context::{Context, RETENTION_NS};
+use crate::identity::FlowIdentity;
 use crate::receipt::Receipt;
 use crate::{ConnectionId, EdgeOutput};
 
@@ -65,8 +66,11 @@ impl SentMessage {
 }
 
 pub(super) struct Claim {
-    pub session: u64,
-    pub started_ns: u64,
+    pub rank: SessionRank,
+    /// The flow that the sender expects, if it has named one.
+    pub identity: Option<FlowIdentity>,
+    /// The latest connection of the session, which may have ended.
+    pub latest_connection: ConnectionId,
     /// The time by which all but the unresolved `messages` were delivered, if ever.
     pub drained_ns: u64,
     pub connection: Option<ConnectionId>,
@@ -82,10 +86,11 @@ pub(super) struct Claim {
 }
 
 impl Claim {
-    pub(crate) fn new(session: u64, started_ns: u64, drained_ns: u64) -> Self {
+    pub(crate) fn new(rank: SessionRank, connection: ConnectionId, drained_ns: u64) -> Self {
         Self {
-            session,
-            started_ns,
+            rank,
+            identity: None,
+            latest_connection: connection,
             drained_ns,
             connection: None,
             reported_status: None,

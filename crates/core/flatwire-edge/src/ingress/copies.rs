@@ -81,7 +81,13 @@ impl SpareCopy {
         let max_age_ns = grant.bound_ns.saturating_sub(EGRESS_ALLOWANCE_NS);
         for (fragment, range) in iter_fragments(grant, self.leg_index, message) {
             let payload = &message.payload[range];
-            let body = context.keys.seal(relays, RecordKind::Copy, message.flow, fragment, payload);
+            let body = context.keys.seal(
+                relays,
+                RecordKind::Copy,
+                (message.flow, grant.identity),
+                fragment,
+                payload,
+            );
             let record =
                 body.map(|body| OutboundRecord::Copy { header, origin_ns, max_age_ns, body });
             context.outputs.extend(record.map(EdgeOutput::Record));

@@ -15,6 +15,7 @@ use super::copies::{SpareCopies, select_copies};
 use super::route::{LocalFragment, LocalRoute};
 use super::summary::GrantSummary;
 use crate::context::Context;
+use crate::identity::FlowIdentity;
 
 /// Allowance for a record to reach the pacer.
 const HANDOFF_NS: u64 = 250 * NS_PER_US;
@@ -61,7 +62,7 @@ impl IngressFlow {
             shaper: build_bucket(POLICING_TOLERANCE_NS),
             routes: Vec::new(),
             copies: SpareCopies::new(),
-            summary: Arc::new(GrantSummary::new(context.relay, &grant)),
+            summary: Arc::new(GrantSummary::new(context, &grant)),
             claim_key: (grant.flow, grant.spec.source),
             grant,
         }
@@ -74,7 +75,7 @@ impl IngressFlow {
                 .iter()
                 .for_each(|previous| route.inherit_state(&grant, previous, &self.grant));
         }
-        self.summary = Arc::new(GrantSummary::new(context.relay, &grant));
+        self.summary = Arc::new(GrantSummary::new(context, &grant));
         (self.grant, self.routes) = (grant, routes);
         self.update_state(context);
     }
@@ -83,6 +84,11 @@ impl IngressFlow {
     pub(crate) fn update_state(&mut self, context: &Context) {
         self.state = context.assess_flow(&self.grant).state;
         self.copies = select_copies(context, &self.grant, self.state);
+    }
+
+    /// A sender that states no `identity` accepts any.
+    pub(crate) fn has_identity(&self, identity: Option<FlowIdentity>) -> bool {
+        identity.is_none_or(|identity| identity == self.summary.identity)
     }
 
     pub(crate) fn is_open(&self) -> bool {

@@ -21,6 +21,7 @@ use self::flow::IngressFlow;
 pub(crate) use self::route::LocalFragment;
 use self::status::Scan;
 use crate::context::{Context, MAX_STEP_ITEM_COUNT, RETENTION_NS};
+use crate::identity::{FlowIdentity, is_same_flow};
 use crate::{ConnectionId, WaitLimit};
 
 /// Deletions are rounded up to a multiple of this, so that they share a wake-up.
@@ -60,6 +61,11 @@ impl Ingress {
         let has_route = grant.iter_routes().any(|route| route.ingress == context.relay);
         if !has_route && !context.is_home(source, context.relay) {
             return self.remove_flow(context, now_ns, id);
+        }
+        if let Some(other) = self.flows.get(&id).filter(|flow| !is_same_flow(&flow.grant, &grant)) {
+            let other = other.grant.clone();
+            self.remove_flow(context, now_ns, id);
+            self.delete_flow(&other);
         }
         let wait_limit = WaitLimit::new(&grant, |route| route.ingress == context.relay);
         self.wait_limits.entry(id).or_insert(wait_limit);
@@ -150,6 +156,15 @@ impl Ingress {
             flows.remove(&key.0);
         }
         Some(claim)
+    }
+
+    /// Returns the flow of `key`, unless it differs from the `identity` that its sender expects.
+    fn get_claimed_flow(
+        &self,
+        key: ClaimKey,
+        identity: Option<FlowIdentity>,
+    ) -> Option<&IngressFlow> {
+        self.get_owned_flow(key).filter(|flow| flow.has_identity(identity))
     }
 
     fn get_owned_flow(&self, (id, source): ClaimKey) -> Option<&IngressFlow> {

@@ -128,8 +128,13 @@ impl LocalRoute {
                 });
                 continue;
             }
-            let body =
-                context.keys.seal(relays, RecordKind::Booked, flow, fragment, &payload[range])?;
+            let body = context.keys.seal(
+                relays,
+                RecordKind::Booked,
+                (flow, grant.identity),
+                fragment,
+                &payload[range],
+            )?;
             let nominal_start_ns = arrival_ns.max(state.next_start_ns);
             state.next_start_ns = nominal_start_ns + state.spacing_ns;
             let record = OutboundRecord::Guaranteed {

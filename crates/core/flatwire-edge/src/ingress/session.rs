@@ -1,12 +1,13 @@
 //! The methods of [`Ingress`] that serve senders.
 
 use flatwire_flow::PREFETCH_BATCH_SIZE;
-use flatwire_flow::api::{Message, Rejection, RelayEvent};
+use flatwire_flow::api::{Message, Rejection, RelayEvent, SessionRank};
 use flatwire_model::{FlowId, NS_PER_MS, RelayId};
 
 use super::Ingress;
 use super::claim::Claim;
 use crate::context::{Client, Context};
+use crate::identity::FlowIdentity;
 use crate::receipt::Receipt;
 
 /// Most flows that one connection may claim.
@@ -24,11 +25,11 @@ impl Ingress {
         now_ns: u64,
         client: Client,
         flow: FlowId,
-        session: u64,
-        started_ns: u64,
+        mut rank: SessionRank,
+        names: &[String],
     ) -> Result<(), String> {
         let (key, connection) = ((flow, client.endpoint), client.connection);
-        let started_ns = started_ns.min(now_ns);
+        rank.started_ns = rank.started_ns.min(now_ns as i64);
         if self
             .connection_claims
             .get(&connection)
@@ -38,29 +39,37 @@ impl Ingress {
                 "the connection exceeds the limit of {MAX_CLAIM_COUNT} claimed flows"
             ));
         }
-        if self
-            .claims
-            .get(&key)
-            .is_some_and(|current| current.session != session && current.started_ns > started_ns)
-        {
-            context.send_event(connection, RelayEvent::SenderFenced { flow });
-            return Ok(());
+        if let Some(current) = self.claims.get(&key) {
+            if current.rank.session == rank.session {
+                if connection < current.latest_connection {
+                    // The client has abandoned this connection.
+                    return Ok(());
+                }
+            } else if current.rank.outranks(rank) {
+                let rival = current.rank.to_rival(rank);
+                context.send_event(connection, RelayEvent::SenderFenced { flow, rival });
+                return Ok(());
+            }
         }
         let mut claim =
-            self.take_claim(key).unwrap_or_else(|| Box::new(Claim::new(session, started_ns, 0)));
-        if claim.session != session {
+            self.take_claim(key).unwrap_or_else(|| Box::new(Claim::new(rank, connection, 0)));
+        if claim.rank.session != rank.session {
             if let Some(previous) = claim.connection.filter(|previous| *previous != connection) {
-                context.send_event(previous, RelayEvent::SenderFenced { flow });
+                let rival = rank.to_rival(claim.rank);
+                context.send_event(previous, RelayEvent::SenderFenced { flow, rival });
             }
-            *claim = Claim::new(session, started_ns, claim.compute_drained_ns());
+            *claim = Claim::new(rank, connection, claim.compute_drained_ns());
         }
+        (claim.rank.generation, claim.latest_connection) = (rank.generation, connection);
+        claim.identity = (!names.is_empty())
+            .then(|| FlowIdentity::new(&context.network, flow, client.endpoint, names));
         let (mut drained_ns, mut bucket_full_ns) = (claim.drained_ns, 0);
         if let Some(installed) = self.get_owned_flow(key) {
             drained_ns = drained_ns.max(installed.drained_ns);
             bucket_full_ns = installed.policer.get_full_ns();
             context.request_keys(&installed.grant);
         }
-        let status = self.compute_status(context, now_ns, key);
+        let status = self.compute_status(context, now_ns, key, &claim);
         context.send_event(connection, RelayEvent::Claimed { flow, drained_ns, bucket_full_ns });
         context.send_event(connection, RelayEvent::Status { flow, status: status.clone() });
         (claim.connection, claim.reported_status) = (Some(connection), Some(status));
@@ -145,7 +154,9 @@ impl Ingress {
                 .ok_or(Rejection::OutOfSequence);
         }
         claim.last_sequence = Some(sequence);
-        let flow = self.flows.get_mut(&id).filter(|flow| flow.claim_key.1 == client.endpoint);
+        let flow = self.flows.get_mut(&id).filter(|flow| {
+            flow.claim_key.1 == client.endpoint && flow.has_identity(claim.identity)
+        });
         let flow = flow.ok_or(if context.is_registered {
             Rejection::NotOpen
         } else {

@@ -92,8 +92,9 @@ impl Ingress {
         context: &Context,
         now_ns: u64,
         key: ClaimKey,
+        claim: &Claim,
     ) -> IngressStatus {
-        match self.get_owned_flow(key) {
+        match self.get_claimed_flow(key, claim.identity) {
             Some(flow) => flow.compute_status(context, now_ns),
             None if context.is_registered => IngressStatus::Absent,
             None => IngressStatus::Starting,
@@ -101,10 +102,8 @@ impl Ingress {
     }
 
     fn report_status(&mut self, context: &mut Context, now_ns: u64, key: ClaimKey) {
-        if !self.claims.contains_key(&key) {
-            return;
-        }
-        let status = self.compute_status(context, now_ns, key);
+        let Some(claim) = self.claims.get(&key) else { return };
+        let status = self.compute_status(context, now_ns, key, claim);
         if let Some(Claim { connection: Some(connection), reported_status: Some(reported), .. }) =
             self.claims.get_mut(&key).map(Box::as_mut)
             && *reported != status

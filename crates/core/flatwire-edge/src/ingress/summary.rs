@@ -4,10 +4,13 @@ use flatwire_model::{FlowId, Grant, RelayId};
 use smallvec::SmallVec;
 
 use super::route::iter_local_routes;
+use crate::context::Context;
+use crate::identity::FlowIdentity;
 
 /// One allocation, where the [`Grant`] takes a cache miss for each of four levels.
 pub(super) struct GrantSummary {
     pub flow: FlowId,
+    pub identity: FlowIdentity,
     pub bound_ns: u64,
     pub max_message_bytes: usize,
     pub leg_count: usize,
@@ -17,7 +20,8 @@ pub(super) struct GrantSummary {
 }
 
 impl GrantSummary {
-    pub(crate) fn new(relay: RelayId, grant: &Grant) -> Self {
+    pub(crate) fn new(context: &Context, grant: &Grant) -> Self {
+        let relay = context.relay;
         let routes = iter_local_routes(relay, grant);
         let mut routes: SmallVec<_> =
             routes.map(|(leg_index, _, route)| (leg_index as u8, route.egress)).collect();
@@ -30,6 +34,7 @@ impl GrantSummary {
         }
         Self {
             flow: grant.flow,
+            identity: FlowIdentity::from_grant(&context.network, grant),
             bound_ns: grant.bound_ns,
             max_message_bytes: grant.spec.max_message_bytes as usize,
             leg_count: grant.legs.len(),

@@ -157,7 +157,9 @@ fn new_receiver_gets_each_flow_described_once_before_any_message() {
         client_ns: 0,
         confirms_pauses: false,
     };
-    let subscribe = |session| ClientRequest::Subscribe { session, started_ns: u64::MAX };
+    let subscribe = |session| ClientRequest::Subscribe {
+        rank: flatwire_flow::api::SessionRank { generation: 0, session, started_ns: i64::MAX },
+    };
     for request in [attach, subscribe(1), subscribe(2)] {
         harness.queue_input(2, 0, RelayInput::Request(ConnectionId(1), request));
     }

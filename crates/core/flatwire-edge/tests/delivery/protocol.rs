@@ -36,7 +36,8 @@ fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item =
         origin_ns,
         payload: "raw".into(),
     });
-    std::iter::once(ClientRequest::Claim { flow: FLOW, session: 1, started_ns: u64::MAX })
+    let rank = SessionRank { generation: 0, session: 1, started_ns: i64::MAX };
+    std::iter::once(ClientRequest::Claim { flow: FLOW, rank, names: Vec::new() })
         .chain(messages.map(ClientRequest::Send))
 }
 

@@ -5,6 +5,7 @@ use flatwire_model::{ClockPause, NS_PER_MS};
 use rand::Rng;
 
 use super::home::Home;
+use super::receiver::Receiver;
 use super::{EndpointCore, EndpointEvent, EndpointOutput, MAX_HOME_COUNT, SESSION_MARGIN_NS};
 use crate::api::{ClientRequest, PROTOCOL_VERSION, Rejection, RelayEvent};
 use crate::clock::ClockOffset;
@@ -198,7 +199,9 @@ impl EndpointCore {
             RelayEvent::Status { flow, status } => {
                 sender.handle_status(context, now_ns, home_index, flow, Some(status))
             }
-            RelayEvent::SenderFenced { flow } => sender.handle_fenced(context, flow),
+            RelayEvent::SenderFenced { flow, rival } => {
+                sender.handle_fenced(context, home_index, offset, flow, rival)
+            }
             RelayEvent::Accepted { flow, sequence } => {
                 sender.outcomes.handle_answer(context, home_index, (flow, sequence), Ok(()))
             }
@@ -237,13 +240,19 @@ impl EndpointCore {
                 home_index,
                 offset.to_latest_client_ns(now_ns, exclusive_ns),
             ),
-            RelayEvent::ReceiverFenced => receiver.handle_fenced(&mut self.context),
+            RelayEvent::OtherHomeChecked { exclusive_ns } => receiver.handle_other_home_checked(
+                home_index,
+                offset.to_latest_client_ns(now_ns, exclusive_ns),
+            ),
+            RelayEvent::ReceiverFenced { rival } => {
+                receiver.handle_fenced(&mut self.context, home_index, offset, rival)
+            }
             RelayEvent::IncomingFlow(info) => receiver.handle_flow_added(home_index, info),
             RelayEvent::IncomingFlowRemoved { flow } => {
                 receiver.handle_flow_removed(home_index, flow)
             }
             RelayEvent::Deliver(message) => {
-                receiver.handle_message(&self.context, now_ns, offset, message)
+                receiver.handle_message(&self.context, now_ns, home_index, offset, message)
             }
             _ => {}
         }
@@ -256,7 +265,11 @@ impl EndpointCore {
                 Some(receiver) => receiver.has_answer(index),
                 None => self.context.get_offset(index).is_some(),
             };
-            let is_settled = |index| has_answer(index) || self.context.is_unreachable(index);
+            let is_settled = |index| {
+                has_answer(index)
+                    || self.context.is_unreachable(index)
+                        && self.receiver.as_ref().is_none_or(Receiver::has_other_home_report)
+            };
             self.startup = match self.startup {
                 Startup::AwaitingFirstHome if (0..home_count).any(has_answer) => {
                     Startup::AwaitingSecondHome { timeout_ns: now_ns + SECOND_HOME_TIMEOUT_NS }

@@ -59,7 +59,7 @@ impl Lease {
     pub(crate) fn handle_subscribed(&mut self, home_index: usize, exclusive_ns: i64) -> bool {
         let home = &mut self.0[home_index];
         (home.is_subscribed, home.unanswered_count) = (true, 0);
-        home.expiry_ns = home.subscribe_ns + LEASE_NS;
+        home.expiry_ns = home.expiry_ns.max(home.subscribe_ns + LEASE_NS);
         home.exclusive_ns = exclusive_ns;
         exclusive_ns > home.subscribe_ns as i64
     }

@@ -8,6 +8,7 @@ mod inbox;
 mod lease;
 mod operation;
 mod outcome;
+mod rank;
 mod receiver;
 mod sender;
 mod session;

@@ -13,8 +13,9 @@ use rustc_hash::FxHashMap;
 use super::home::Context;
 use super::inbox::Inbox;
 use super::lease::LEASE_NS;
+use super::rank::{FenceResponse, LocalRank};
 use super::{EndpointEvent, MAX_HOME_COUNT};
-use crate::api::{ClientRequest, IncomingFlow, Message};
+use crate::api::{ClientRequest, IncomingFlow, Message, SessionRank};
 use crate::clock::{ClockOffset, compute_drift_ns};
 use crate::resequencer::{Arrival, Resequencer};
 use crate::{prefetch_entries, prefetch_shared};
@@ -50,8 +51,11 @@ enum Timer {
 
 #[derive(Debug)]
 pub(super) struct Receiver {
-    session: u64,
-    started_ns: u64,
+    rank: LocalRank,
+    /// The time of the latest answer to `Subscribe`.
+    subscribed_ns: u64,
+    /// For each home, its report of the last time that the other home served another session.
+    reported_exclusive_ns: [Option<i64>; MAX_HOME_COUNT],
     /// For each home that has answered, the last time that it served another session.
     home_exclusive_ns: [Option<i64>; MAX_HOME_COUNT],
     /// Messages that originate from this time on reach no earlier session. Nothing is delivered
@@ -68,8 +72,9 @@ pub(super) struct Receiver {
 impl Receiver {
     pub(crate) fn new(now_ns: u64, session: u64) -> Self {
         Self {
-            session,
-            started_ns: now_ns,
+            rank: LocalRank::new(now_ns, session),
+            subscribed_ns: now_ns,
+            reported_exclusive_ns: [None; MAX_HOME_COUNT],
             home_exclusive_ns: [None; MAX_HOME_COUNT],
             exclusive_ns: None,
             is_fenced: false,
@@ -90,12 +95,22 @@ impl Receiver {
         self.inbox.acknowledger.repeat_acknowledgements(context, home_index);
         if !self.is_fenced {
             self.inbox.lease.record_subscribe(now_ns, home_index);
-            let started_ns = offset.to_latest_relay_ns(self.started_ns);
-            context.send_request(
-                home_index,
-                ClientRequest::Subscribe { session: self.session, started_ns },
-            );
+            self.send_subscribe(context, home_index, offset);
         }
+    }
+
+    fn send_subscribe(&self, context: &mut Context, home_index: usize, offset: ClockOffset) {
+        let rank = self.rank.to_relay_rank(offset);
+        context.send_request(home_index, ClientRequest::Subscribe { rank });
+    }
+
+    pub(crate) fn handle_other_home_checked(&mut self, home_index: usize, exclusive_ns: i64) {
+        self.reported_exclusive_ns[home_index] = Some(exclusive_ns);
+    }
+
+    /// Returns whether a home has checked the other one for a predecessor.
+    pub(crate) fn has_other_home_report(&self) -> bool {
+        self.reported_exclusive_ns.iter().any(Option::is_some)
     }
 
     pub(crate) fn handle_subscribed(&mut self, now_ns: u64, home_index: usize, exclusive_ns: i64) {
@@ -105,6 +120,7 @@ impl Receiver {
             self.inbox.raise_fence(now_ns, exclusive_ns);
         }
         self.home_exclusive_ns[home_index].get_or_insert(exclusive_ns);
+        self.subscribed_ns = now_ns;
     }
 
     pub(crate) fn has_answer(&self, home_index: usize) -> bool {
@@ -117,23 +133,52 @@ impl Receiver {
         let homes = &self.home_exclusive_ns[..home_count];
         let fenced_ns = homes.iter().flatten().copied().max().unwrap_or(now_ns as i64);
         self.inbox.raise_fence(now_ns, fenced_ns);
+        let reported_ns = self.reported_exclusive_ns.iter().flatten().copied().max();
+        let lease_start_ns = fenced_ns.max(reported_ns.unwrap_or(self.subscribed_ns as i64));
         let lease_expiry_ns =
-            fenced_ns.saturating_add(LEASE_NS as i64 + compute_drift_ns(LEASE_NS));
+            lease_start_ns.saturating_add(LEASE_NS as i64 + compute_drift_ns(LEASE_NS));
         let exclusive_ns =
             if homes.contains(&None) { lease_expiry_ns.max(now_ns as i64) } else { fenced_ns };
         *self.exclusive_ns.insert(exclusive_ns)
     }
 
-    pub(crate) fn handle_fenced(&mut self, context: &mut Context) {
-        if !std::mem::replace(&mut self.is_fenced, true) {
-            self.flows.clear();
-            self.inbox.discard_messages();
-            context.events.push_back(EndpointEvent::ReceiverFenced);
+    pub(crate) fn handle_fenced(
+        &mut self,
+        context: &mut Context,
+        home_index: usize,
+        offset: ClockOffset,
+        rival: Option<SessionRank>,
+    ) {
+        if self.is_fenced {
+            return;
+        }
+        self.inbox.lease.handle_disconnected(home_index);
+        let is_starting = self.exclusive_ns.is_none();
+        if is_starting {
+            self.home_exclusive_ns[home_index] = None;
+            self.reported_exclusive_ns[home_index] = None;
+        }
+        match self.rank.handle_fence(offset, rival, is_starting) {
+            FenceResponse::Ignore => {}
+            FenceResponse::Repeat => context
+                .iter_attached()
+                .for_each(|(index, offset)| self.send_subscribe(context, index, offset)),
+            FenceResponse::Yield => {
+                self.is_fenced = true;
+                self.flows.clear();
+                self.inbox.discard_messages();
+                context.events.push_back(EndpointEvent::ReceiverFenced);
+            }
         }
     }
 
     pub(crate) fn handle_flow_added(&mut self, home_index: usize, info: IncomingFlow) {
         if !self.is_fenced {
+            // If the identifier now belongs to another flow, the other home's messages do not.
+            if let Some(flow) = self.flows.get_mut(&info.flow).filter(|flow| *flow.info != info) {
+                (flow.info, flow.home_mask) = (Arc::new(info.clone()), 0);
+                flow.resequencer = Resequencer::default();
+            }
             let flow = self.flows.entry(info.flow).or_insert_with(|| {
                 Box::new(Flow {
                     info: Arc::new(info),
@@ -166,6 +211,7 @@ impl Receiver {
         &mut self,
         context: &Context,
         now_ns: u64,
+        home_index: usize,
         offset: ClockOffset,
         message: Message,
     ) {
@@ -180,7 +226,9 @@ impl Receiver {
         let (Some(flow), Some(exclusive_ns)) = (self.flows.get_mut(&id), self.exclusive_ns) else {
             return;
         };
-        if offset.may_hide_age(now_ns, origin_ns, flow.info.bound_ns) {
+        if flow.home_mask & (1 << home_index) == 0
+            || offset.may_hide_age(now_ns, origin_ns, flow.info.bound_ns)
+        {
             return;
         }
         let origin_ns = offset.to_earliest_client_ns(now_ns, origin_ns);

@@ -9,9 +9,10 @@ use flatwire_model::{FlowClass, FlowId, NS_PER_US};
 
 use super::home::Context;
 use super::outcome::Outcomes;
+use super::rank::FenceResponse;
 use super::session::{Phase, Session};
 use super::{EndpointEvent, OperationError, SESSION_MARGIN_NS};
-use crate::api::{ClientRequest, FlowInfo, IngressStatus, Rejection, RequestId};
+use crate::api::{ClientRequest, FlowInfo, IngressStatus, Rejection, RequestId, SessionRank};
 use crate::clock::ClockOffset;
 use crate::prefetch_value;
 
@@ -45,6 +46,10 @@ impl Sender {
         first_sequence: u64,
     ) {
         let flow = info.flow;
+        let is_other_flow = |known: &FlowInfo| known.name != info.name || known.spec != info.spec;
+        if self.sessions.get(&flow).is_some_and(|session| is_other_flow(&session.info)) {
+            self.end_closed_session(context, flow);
+        }
         let existing =
             self.sessions.remove(&flow).filter(|session| !matches!(session.phase, Phase::Fenced));
         let mut session = existing.unwrap_or_else(|| {
@@ -208,13 +213,41 @@ impl Sender {
         if !session.is_closed(context) {
             return self.update_session(context, now_ns, flow);
         }
-        if matches!(session.phase, Phase::Active) {
+        self.end_closed_session(context, flow);
+    }
+
+    fn end_closed_session(&mut self, context: &mut Context, flow: FlowId) {
+        if self.get_active_session(flow).is_some() {
             context.events.push_back(EndpointEvent::FlowEnded { flow, reason: Rejection::NotOpen });
         }
         self.release_session(context, flow);
     }
 
-    pub(crate) fn handle_fenced(&mut self, context: &mut Context, flow: FlowId) {
+    pub(crate) fn handle_fenced(
+        &mut self,
+        context: &mut Context,
+        home_index: usize,
+        offset: ClockOffset,
+        flow: FlowId,
+        rival: Option<SessionRank>,
+    ) {
+        let Some(session) = self.sessions.get_mut(&flow) else { return };
+        let is_starting = match session.phase {
+            Phase::Fenced => return,
+            Phase::Starting { .. } => true,
+            Phase::Active => false,
+        };
+        session.statuses[home_index] = None;
+        match session.rank.handle_fence(offset, rival, is_starting) {
+            FenceResponse::Ignore => {}
+            FenceResponse::Repeat => context
+                .iter_attached()
+                .for_each(|(index, offset)| session.send_claim(context, index, offset)),
+            FenceResponse::Yield => self.fence_session(context, flow),
+        }
+    }
+
+    fn fence_session(&mut self, context: &mut Context, flow: FlowId) {
         if self.get_active_session(flow).is_some() {
             context.events.push_back(EndpointEvent::FlowEnded { flow, reason: Rejection::Fenced });
         }

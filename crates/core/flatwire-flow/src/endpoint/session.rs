@@ -6,6 +6,7 @@ use flatwire_model::timing::{CLOCK_DRIFT_PPM, POLICING_TOLERANCE_NS};
 use flatwire_model::{FlowHealth, FlowState, NS_PER_MS, NS_PER_S, TokenBucket};
 
 use super::home::Context;
+use super::rank::LocalRank;
 use super::{MAX_HOME_COUNT, SESSION_MARGIN_NS};
 use crate::api::{ClientRequest, FlowInfo, IngressStatus, RequestId, RouteHealth};
 use crate::clock::ClockOffset;
@@ -37,6 +38,7 @@ pub(super) enum Phase {
 pub(super) struct Session {
     pub info: Arc<FlowInfo>,
     pub phase: Phase,
+    pub rank: LocalRank,
     /// Random, so it also identifies the session.
     pub first_sequence: u64,
     pub next_sequence: u64,
@@ -70,6 +72,7 @@ impl Session {
             reported_health: FlowHealth { state: FlowState::Protected, ..info.health },
             info,
             phase: Phase::Starting { requests: Vec::new(), timeout_ns: now_ns },
+            rank: LocalRank::new(now_ns, first_sequence),
             first_sequence,
             next_sequence: first_sequence,
             grant_version: 1,
@@ -81,9 +84,9 @@ impl Session {
     }
 
     pub(crate) fn send_claim(&self, context: &mut Context, home_index: usize, offset: ClockOffset) {
-        let (flow, session) = (self.info.flow, self.first_sequence);
-        let started_ns = offset.to_latest_relay_ns(self.started_ns);
-        let request = ClientRequest::Claim { flow, session, started_ns };
+        let (flow, rank) = (self.info.flow, self.rank.to_relay_rank(offset));
+        let names = std::iter::once(&self.info.name).chain(&self.info.spec.destinations);
+        let request = ClientRequest::Claim { flow, rank, names: names.cloned().collect() };
         context.send_flow_request(home_index, self.info.spec.class, request);
     }
 

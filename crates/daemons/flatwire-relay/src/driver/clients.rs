@@ -1,5 +1,7 @@
 //! The methods of [`Driver`] that serve the clients' streams.
 
+mod event_limit;
+
 use std::sync::Arc;
 
 use flatwire_api::wire::{BatchSender, BatchStream, QueueError, QueueSize, create_queue};
@@ -9,6 +11,7 @@ use flatwire_node::ConnectionId;
 use tokio::sync::OwnedSemaphorePermit;
 use tonic::Status;
 
+use self::event_limit::{EventLimit, MAX_EVENT_QUEUE_BYTES};
 use super::Driver;
 use super::step::QueuedRequests;
 use crate::api::access::Identity;
@@ -16,14 +19,13 @@ use crate::api::read_gate::ReadGate;
 
 /// Most attachments of one relay.
 const MAX_ATTACHMENT_COUNT: usize = 65_536;
-/// Most memory in one client's unread events. It holds 30,000 simultaneous alarms.
-const MAX_EVENT_QUEUE_BYTES: usize = 16 << 20;
 
 pub(super) struct Attachment {
     identity: Identity,
     /// The name in the connection's first `Attach`.
     endpoint: Option<String>,
     pub events: BatchSender<RelayEvent>,
+    event_limit: EventLimit,
     gate: Arc<ReadGate>,
 }
 
@@ -42,7 +44,8 @@ impl Driver {
         self.next_connection.0 += 1;
         let (events, stream) =
             create_queue(QueueSize { item_count: usize::MAX, byte_count: MAX_EVENT_QUEUE_BYTES });
-        let attachment = Attachment { identity, endpoint: None, events, gate };
+        let event_limit = EventLimit::default();
+        let attachment = Attachment { identity, endpoint: None, events, event_limit, gate };
         self.attachments.insert(connection, attachment);
         Ok((connection, stream))
     }
@@ -133,10 +136,12 @@ impl Driver {
             RelayEvent::Detached { reason } => Some(Status::permission_denied(reason)),
             _ => None,
         };
+        let limit_bytes = attachment.event_limit.add_event(self.clock.now_ns(), &event);
+        attachment.events.set_byte_limit(limit_bytes);
         // After `Closed`, the stream's task closes the attachment once it has read the last request.
         if attachment.events.queue_item(event, priority) == Err(QueueError::Full) {
             attachment.events.discard_items();
-            let message = format!("unread events exceed {MAX_EVENT_QUEUE_BYTES} bytes");
+            let message = format!("unread events exceed {limit_bytes} bytes");
             final_status = Some(Status::resource_exhausted(message));
         }
         if let Some(status) = final_status {

@@ -94,6 +94,7 @@ pub(crate) struct Harness {
     pub rng: ChaCha8Rng,
     network: Arc<Network>,
     key_id: u8,
+    connection_count: u64,
 }
 
 impl Harness {
@@ -119,6 +120,7 @@ impl Harness {
             rng: ChaCha8Rng::seed_from_u64(seed),
             network: Arc::new(build_network()),
             key_id: 0,
+            connection_count: 0,
         };
         harness.relays = (0..RELAY_COUNT).map(|index| harness.build_relay(index)).collect();
         (0..RELAY_COUNT).for_each(|index| harness.restart_relay(index));
@@ -203,7 +205,9 @@ impl Harness {
         if self.relays[client.homes[home_index].0].resume_ns != u64::MAX
             && client.resume_ns != u64::MAX
         {
-            client.homes[home_index].1 = Some(ConnectionId(self.rng.random()));
+            self.connection_count += 1;
+            let id = self.connection_count << 48 | self.rng.random::<u64>() >> 16;
+            client.homes[home_index].1 = Some(ConnectionId(id));
             client.core.handle_connected(self.now_ns.wrapping_sub(client.start_ns), home_index);
         }
     }

@@ -1,0 +1,189 @@
+//! Fences a receiver whose rival reaches only the endpoint's other home.
+//!
+//! After each subscription, a home queries the other one until that serves no other session. A home
+//! that is queried about another session than its own starts to query too. Each fences its own
+//! receiver if the reported one outranks it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flatwire_flow::api::{RelayEvent, SessionRank};
+use flatwire_model::{EndpointId, NS_PER_MS, RelayId};
+
+use super::Egress;
+use crate::context::Context;
+use crate::peer::{OtherReceiver, PeerMessage, ReceiverReport};
+
+/// How long a query waits for those of other endpoints.
+const QUERY_DELAY_NS: u64 = 5 * NS_PER_MS;
+const QUERY_INTERVAL_NS: u64 = 200 * NS_PER_MS;
+/// A slower report of a rival is ignored, because its delay makes the rival look more recent.
+const MAX_ROUND_TRIP_NS: u64 = 1_000 * NS_PER_MS;
+/// Most endpoints in one query.
+const MAX_QUERY_SESSION_COUNT: usize = 256;
+
+/// The endpoints whose other home may serve another receiver.
+#[derive(Default)]
+pub(super) struct HomeChecks {
+    endpoints: BTreeSet<EndpointId>,
+    /// Those whose receiver knows that this relay has no path to the other home.
+    notified_endpoints: BTreeSet<EndpointId>,
+    query_ns: Option<u64>,
+}
+
+impl HomeChecks {
+    pub(crate) fn schedule_check(&mut self, now_ns: u64, endpoint: EndpointId) {
+        self.endpoints.insert(endpoint);
+        self.notified_endpoints.remove(&endpoint);
+        self.schedule_queries(now_ns);
+    }
+
+    /// Repeats the unfinished checks soon.
+    pub(crate) fn schedule_queries(&mut self, now_ns: u64) {
+        if !self.endpoints.is_empty() {
+            self.query_ns = Some(self.query_ns.unwrap_or(u64::MAX).min(now_ns + QUERY_DELAY_NS));
+        }
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
+        self.query_ns
+    }
+}
+
+impl Egress {
+    pub(crate) fn handle_link_state(&mut self, now_ns: u64) {
+        self.home_checks.schedule_queries(now_ns);
+    }
+
+    pub(super) fn send_due_queries(&mut self, context: &mut Context, now_ns: u64) {
+        if self.home_checks.query_ns.take_if(|query_ns| *query_ns <= now_ns).is_none() {
+            return;
+        }
+        let mut queries = BTreeMap::<_, Vec<_>>::new();
+        for endpoint in std::mem::take(&mut self.home_checks.endpoints) {
+            let subscription = &self.subscriptions[&endpoint];
+            let (Some(_), Some(peer)) =
+                (subscription.connection, context.find_other_home(endpoint))
+            else {
+                continue;
+            };
+            self.home_checks.endpoints.insert(endpoint);
+            if context.can_reach_relay(peer) {
+                queries.entry(peer).or_default().push((endpoint, subscription.rank.session));
+            } else if self.home_checks.notified_endpoints.insert(endpoint) {
+                self.finish_check(context, now_ns, endpoint, None);
+            }
+        }
+        for (peer, sessions) in queries {
+            self.home_checks.query_ns = Some(now_ns + QUERY_INTERVAL_NS);
+            for sessions in sessions.chunks(MAX_QUERY_SESSION_COUNT).map(<[_]>::to_vec) {
+                let query = PeerMessage::ReceiverQuery { sent_ns: now_ns, sessions };
+                context.outputs.push_back(query.to_output(peer));
+            }
+        }
+    }
+
+    pub(crate) fn handle_receiver_query(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        peer: RelayId,
+        sent_ns: u64,
+        mut sessions: Vec<(EndpointId, u64)>,
+    ) {
+        sessions.retain(|&(endpoint, _)| context.is_home(endpoint, peer));
+        let build_report = |(endpoint, session)| {
+            let other_receiver = self.report_other_receiver(context, now_ns, endpoint, session);
+            ReceiverReport { endpoint, session, other_receiver }
+        };
+        let reports = sessions.into_iter().map(build_report).collect();
+        context
+            .outputs
+            .push_back(PeerMessage::ReceiverReports { sent_ns, reports }.to_output(peer));
+    }
+
+    pub(crate) fn handle_receiver_report(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        peer: RelayId,
+        sent_ns: u64,
+        report: ReceiverReport,
+    ) {
+        let ReceiverReport { endpoint, session, other_receiver } = report;
+        let Some(subscription) = self.subscriptions.get_mut(&endpoint) else { return };
+        if subscription.rank.session != session
+            || !context.is_home(endpoint, peer)
+            || sent_ns > now_ns
+        {
+            return;
+        }
+        match other_receiver {
+            // An earlier query may have preceded the rival.
+            OtherReceiver::Absent { .. } if sent_ns < subscription.check_start_ns => {}
+            OtherReceiver::Absent { idle_ns } => {
+                self.home_checks.endpoints.remove(&endpoint);
+                self.finish_check(context, now_ns, endpoint, Some(now_ns.saturating_sub(idle_ns)));
+            }
+            OtherReceiver::Connected(mut rival) => {
+                // Where start times decide, only a rival that is certainly later may win.
+                let has_generations = rival.to_rival(subscription.rank).is_some();
+                let report_ns = if has_generations { now_ns } else { sent_ns };
+                rival.started_ns = rival.started_ns.saturating_add_unsigned(report_ns);
+                if now_ns - sent_ns <= MAX_ROUND_TRIP_NS && rival.outranks(subscription.rank) {
+                    subscription.has_rival = true;
+                    subscription.fence_receiver(context, now_ns, rival);
+                }
+            }
+        }
+    }
+
+    /// Notes that the other home serves `session`, and describes this relay's other receiver.
+    fn report_other_receiver(
+        &mut self,
+        context: &Context,
+        now_ns: u64,
+        endpoint: EndpointId,
+        session: u64,
+    ) -> OtherReceiver {
+        let connected_ns = match self.subscriptions.get_mut(&endpoint) {
+            None => context.boot_ns,
+            Some(own) if own.rank.session == session => own.exclusive_ns,
+            Some(own) if own.connection.is_none() => {
+                own.has_rival = true;
+                own.disconnected_ns
+            }
+            Some(own) => {
+                own.check_start_ns = now_ns;
+                if !self.home_checks.endpoints.contains(&endpoint) {
+                    self.home_checks.schedule_check(now_ns, endpoint);
+                }
+                let started_ns = own.rank.started_ns.saturating_sub_unsigned(now_ns);
+                return OtherReceiver::Connected(SessionRank { started_ns, ..own.rank });
+            }
+        };
+        OtherReceiver::Absent { idle_ns: now_ns.saturating_sub(connected_ns) }
+    }
+
+    /// Tells the receiver the result, and passes on the messages that were held because of a rival.
+    fn finish_check(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        endpoint: EndpointId,
+        exclusive_ns: Option<u64>,
+    ) {
+        let Some(subscription) = self.subscriptions.get_mut(&endpoint) else { return };
+        let Some(connection) = subscription.connection else { return };
+        if subscription.rank.generation > 0 {
+            let exclusive_ns = exclusive_ns.unwrap_or(0);
+            context.send_event(connection, RelayEvent::OtherHomeChecked { exclusive_ns });
+        }
+        if std::mem::take(&mut subscription.has_rival) {
+            // The receiver must neither take nor fail what the rival may have got.
+            let exclusive_ns = subscription.exclusive_ns.max(exclusive_ns.unwrap_or(now_ns));
+            subscription.exclusive_ns = exclusive_ns;
+            context.send_event(connection, RelayEvent::Subscribed { exclusive_ns });
+            self.repeat_messages(context, now_ns, endpoint);
+        }
+    }
+}

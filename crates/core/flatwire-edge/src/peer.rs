@@ -1,0 +1,46 @@
+//! The messages between two edges, which the control transport carries.
+
+use flatwire_control::messages::encode;
+use flatwire_flow::api::SessionRank;
+use flatwire_model::{EndpointId, RelayId};
+use serde::{Deserialize, Serialize};
+
+use crate::EdgeOutput;
+use crate::receipt::WireReceipt;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PeerMessage {
+    Receipts(Vec<WireReceipt>),
+    /// Names the receiver session that the sending home serves for each endpoint.
+    ReceiverQuery {
+        sent_ns: u64,
+        sessions: Vec<(EndpointId, u64)>,
+    },
+    /// Answers the query from `sent_ns`.
+    ReceiverReports {
+        sent_ns: u64,
+        reports: Vec<ReceiverReport>,
+    },
+}
+
+impl PeerMessage {
+    pub(crate) fn to_output(&self, peer: RelayId) -> EdgeOutput {
+        EdgeOutput::PeerMessage { peer, body: encode(self) }
+    }
+}
+
+/// What a home knows about the receivers of `endpoint` other than `session`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReceiverReport {
+    pub endpoint: EndpointId,
+    pub session: u64,
+    pub other_receiver: OtherReceiver,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum OtherReceiver {
+    /// Its `started_ns` is relative to the time of the report.
+    Connected(SessionRank),
+    /// None has been connected for `idle_ns`.
+    Absent { idle_ns: u64 },
+}

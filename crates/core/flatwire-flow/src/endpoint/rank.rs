@@ -1,0 +1,78 @@
+//! A session's rank, and the decision whether it replaces a rival or yields.
+//!
+//! Relays only compare ranks, and only the session itself compares start times. The session with
+//! the highest rank is therefore never fenced, whatever the errors of the clock offsets.
+
+use super::MAX_HOME_COUNT;
+use crate::api::SessionRank;
+use crate::clock::ClockOffset;
+
+/// The response to a fence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FenceResponse {
+    /// A request with a higher rank than the rival's is already on its way.
+    Ignore,
+    /// The generation was raised, and every home must get it.
+    Repeat,
+    Yield,
+}
+
+#[derive(Debug)]
+pub(super) struct LocalRank {
+    /// Its `started_ns` is on the client's clock.
+    rank: SessionRank,
+    raise_count: usize,
+}
+
+impl LocalRank {
+    pub(crate) fn new(now_ns: u64, session: u64) -> Self {
+        let rank = SessionRank { generation: 1, session, started_ns: now_ns as i64 };
+        Self { rank, raise_count: 0 }
+    }
+
+    pub(crate) fn to_relay_rank(&self, offset: ClockOffset) -> SessionRank {
+        SessionRank { started_ns: *offset.to_relay_range(self.rank.started_ns).end(), ..self.rank }
+    }
+
+    /// Replaces `rival` if this session certainly started later. A session that `is_starting` also
+    /// does so if it may have, at most once for each home.
+    pub(crate) fn handle_fence(
+        &mut self,
+        offset: ClockOffset,
+        rival: Option<SessionRank>,
+        is_starting: bool,
+    ) -> FenceResponse {
+        let Some(rival) = rival else { return FenceResponse::Yield };
+        if self.rank.outranks(rival) {
+            return FenceResponse::Ignore;
+        }
+        let (earliest_ns, latest_ns) = offset.to_relay_range(self.rank.started_ns).into_inner();
+        let wins_ties = is_starting && self.raise_count < MAX_HOME_COUNT;
+        let started_ns = if wins_ties { latest_ns } else { earliest_ns };
+        match rival.generation.checked_add(1).filter(|_| started_ns > rival.started_ns) {
+            Some(generation) => {
+                self.rank.generation = generation;
+                self.raise_count += 1;
+                FenceResponse::Repeat
+            }
+            None => FenceResponse::Yield,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::NS_PER_S;
+
+    use super::*;
+
+    #[test]
+    fn later_session_wins_when_both_started_before_the_zero_of_the_relay_clock() {
+        let offset = ClockOffset::measure(9_000 * NS_PER_S, NS_PER_S, 9_000 * NS_PER_S + 1_000);
+        for (started_s, expected) in [(10, FenceResponse::Yield), (30, FenceResponse::Repeat)] {
+            let rival = LocalRank::new(20 * NS_PER_S, 2).to_relay_rank(offset);
+            let mut rank = LocalRank::new(started_s * NS_PER_S, 1);
+            assert_eq!(rank.handle_fence(offset, Some(rival), false), expected);
+        }
+    }
+}
