@@ -2,6 +2,7 @@
 
 Each file records one design decision or investigation: the problem, the options with their numbers, and what failed. A file
 describes the code as it was then. [`docs/`](../docs) describes the product, and has the [current figures](../docs/performance.md).
+[`bugs/`](bugs) has a file for each bug: how it showed, its cause, its fix and its test.
 
 ## Delay bound, admission and planning
 

@@ -1,0 +1,135 @@
+"""Runs the cases of cases.toml, each of which must show its bug. Exits 1 if one passes or its set-up fails."""
+
+import argparse
+import os
+import queue
+import signal
+import subprocess
+import sys
+import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+DIRECTORY = Path(__file__).resolve().parent
+CORES_PER_CASE = 4
+# Most cases mainly wait, so several share a set of cores.
+CASES_PER_CORE_SET = 3
+# A race need not show in every run. Its case passes only if all of these runs do.
+RUN_COUNT = 4
+TIMEOUT_S = 400
+
+
+def run_script(command, environment):
+    """Returns the exit status and the output of `command`."""
+    with subprocess.Popen(
+        command,
+        env=environment,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        errors="replace",
+        start_new_session=True,
+    ) as process:
+        try:
+            output = process.communicate(timeout=TIMEOUT_S)[0]
+        except subprocess.TimeoutExpired:
+            os.killpg(process.pid, signal.SIGKILL)
+            output = f"no result within {TIMEOUT_S} s"
+    return process.returncode, output
+
+
+def evaluate_case(run_once, run_count=RUN_COUNT):
+    """Returns XFAIL, XPASS or ERROR, and the relevant output. `run_once` returns what `run_script` does."""
+    for _ in range(run_count):
+        exit_code, output = run_once()
+        last_line = output.strip().rpartition("\n")[2]
+        if exit_code == 1 and last_line.startswith("FAIL"):
+            return "XFAIL", last_line[:300]
+        if exit_code != 0 or not last_line.startswith("PASS"):
+            return "ERROR", output[-6000:]
+    return (
+        "XPASS",
+        f"{last_line}\nRemove the case from cases.toml, and its bug from README.md.",
+    )
+
+
+def run_case(case, options, core_sets):
+    """Runs `case`, which is AREA/SCRIPT and its arguments. Returns whether it showed its bug."""
+    name, *arguments = case.split()
+    script = DIRECTORY / f"{name}.py"
+    shared_script = options.repro_directory.resolve() / f"{name}.py"
+    environment = {**os.environ, "PYTHONPATH": str(shared_script.parent)}
+    cores = core_sets.get()
+    command = [
+        "taskset",
+        "-c",
+        cores,
+        sys.executable,
+        "-B",
+        script if script.exists() else shared_script,
+        options.flatwire.resolve(),
+        *arguments,
+    ]
+    start_s = time.monotonic()
+    verdict, output = evaluate_case(
+        lambda: run_script(command, environment),
+        options.run_counts.get(name, RUN_COUNT),
+    )
+    core_sets.put(cores)
+    print(
+        f"{verdict} {case} ({time.monotonic() - start_s:.0f} s) {output}\n",
+        end="",
+        flush=True,
+    )
+    return verdict == "XFAIL"
+
+
+def run_cases(cases, options, cases_per_core_set):
+    """Returns how many of `cases` did not show their bug."""
+    cores = sorted(os.sched_getaffinity(0))
+    core_sets = queue.Queue()
+    for index in list(range(max(1, len(cores) // CORES_PER_CASE))) * cases_per_core_set:
+        core_sets.put(
+            ",".join(map(str, cores[index * CORES_PER_CASE :][:CORES_PER_CASE]))
+        )
+    with ThreadPoolExecutor(core_sets.qsize()) as executor:
+        return list(
+            executor.map(lambda case: run_case(case, options, core_sets), cases)
+        ).count(False)
+
+
+def main():
+    manifest = tomllib.loads((DIRECTORY / "cases.toml").read_text())
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "flatwire", type=Path, help="the executable, with flatwired beside it"
+    )
+    parser.add_argument(
+        "--bugs", nargs="+", choices=manifest["bugs"], default=manifest["bugs"]
+    )
+    parser.add_argument(
+        "--repro-directory",
+        type=Path,
+        default="../shared/repro",
+        help="holds the harnesses, and the scripts that this directory lacks",
+    )
+    parser.set_defaults(run_counts=manifest["run_counts"])
+    options = parser.parse_args()
+    cases = [case for bug in options.bugs for case in manifest["bugs"][bug]]
+    exclusive_cases = [case for case in cases if case in manifest["exclusive_cases"]]
+    error_count = run_cases(exclusive_cases, options, 1)
+    error_count += run_cases(
+        [case for case in cases if case not in exclusive_cases],
+        options,
+        CASES_PER_CORE_SET,
+    )
+    print(
+        f"{len(cases) - error_count} expected failures, {error_count} unexpected results"
+    )
+    return int(error_count > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

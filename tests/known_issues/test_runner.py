@@ -1,0 +1,30 @@
+"""Only a case's own verdict counts as the expected failure, and the README lists each bug."""
+
+import re
+import tomllib
+
+import pytest
+from main import DIRECTORY, RUN_COUNT, evaluate_case
+
+PASS, FAIL = (0, "PASS: delivered\n"), (1, "log\nFAIL: lost\n")
+
+
+@pytest.mark.parametrize(
+    ("results", "expected"),
+    [
+        ([FAIL], "XFAIL"),
+        ([PASS, FAIL], "XFAIL"),
+        ([PASS] * RUN_COUNT, "XPASS"),
+        ([(2, "SET-UP FAILED"), FAIL], "ERROR"),
+        ([(1, "Traceback\nImportError")], "ERROR"),
+        ([(0, "")], "ERROR"),
+    ],
+)
+def test_verdict(results, expected):
+    assert evaluate_case(iter(results).__next__)[0] == expected
+
+
+def test_readme_lists_each_bug():
+    section = (DIRECTORY / "../../README.md").read_text().split("## Known issues")[1]
+    bugs = tomllib.loads((DIRECTORY / "cases.toml").read_text())["bugs"]
+    assert set(bugs) <= set(re.findall(r"^\| (\S+) \|", section, re.MULTILINE))
