@@ -18,6 +18,12 @@ CASES_PER_CORE_SET = 3
 # A race need not show in every run. Its case passes only if all of these runs do.
 RUN_COUNT = 4
 TIMEOUT_S = 400
+# Some scripts run relays with the default state directory, which must be neither shared nor the host's.
+ISOLATION_COMMAND = [
+    *["unshare", "--mount", "sh", "-c"],
+    'mkdir -p /var/lib/flatwire && mount -t tmpfs none /var/lib/flatwire && exec "$@"',
+    "sh",
+]
 
 
 def run_script(command, environment):
@@ -63,6 +69,7 @@ def run_case(case, options, core_sets):
     environment = {**os.environ, "PYTHONPATH": str(shared_script.parent)}
     cores = core_sets.get()
     command = [
+        *ISOLATION_COMMAND,
         "taskset",
         "-c",
         cores,

@@ -225,3 +225,22 @@ fn restart_does_not_excuse_a_silence_that_the_recorded_outages_lack() {
     assert!(audit_file(&file, None).has_passed());
     assert_eq!(audit_file(&file, Some(&[])).max_silence_ns, 500 * MS);
 }
+
+#[test]
+fn opposite_direction_shows_that_the_capture_outlasted_a_sender() {
+    let mut packets = create_packets(0);
+    packets.extend_from_within(..2_000);
+    packets[CELL_COUNT as usize..].iter_mut().for_each(|packet| packet.1[26..34].rotate_left(4));
+    let (running, crashed) =
+        read_capture(&write_pcap(DataLink::ETHERNET, 60, &packets)[..]).unwrap();
+    let crashed = crashed.unwrap();
+    let outages_ns = Vec::from_iter(std::iter::once(START_NS + 4_996 * MS..u64::MAX));
+    let has_passed = |capture, outages_ns| {
+        audit_capture_with_outages(capture, &SCHEDULE, &[], Some(outages_ns)).0.has_passed()
+    };
+    assert!(has_passed(&running, &[]) && has_passed(&crashed, &outages_ns));
+    assert!(!has_passed(&crashed, &[]));
+    let [running_mismatch, crashed_mismatch] =
+        [&running, &crashed].map(|capture| capture.compute_mismatch(&SCHEDULE, &outages_ns));
+    assert!(crashed_mismatch < 0.01 && running_mismatch > 1.0);
+}

@@ -414,3 +414,14 @@ fn lost_protection_is_counted_beside_admitted_protection() {
         assert_eq!(counts, expected);
     }
 }
+
+#[test]
+fn corrupted_and_nonconforming_messages_are_counted() {
+    let mut run = Run::new();
+    run.get_row(1, Event::Delivered).crc32 = Some(8);
+    run.scenario.messages[2].size_bytes += 1;
+    run.reject_message(2);
+    let trips = run.audit_history().get_class("trip");
+    assert_eq!(trips.miss_counts, [(MissCause::Corrupted, 1)].into());
+    assert_eq!(trips.failed_nonconforming_count, 1);
+}

@@ -1,5 +1,6 @@
 //! Packet captures in pcap format, with the kernel's timestamps.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::BufWriter;
 use std::net::SocketAddrV4;
@@ -46,6 +47,9 @@ pub(crate) enum CaptureSource {
     /// The emulator's UDP socket. The headers are synthesized from `addresses`.
     Emulator { batches: mpsc::Receiver<DatagramBatch>, addresses: [SocketAddrV4; 2] },
 }
+
+/// The packet socket of each captured direction.
+pub(crate) type CaptureSockets = BTreeMap<DirectedLinkId, Socket>;
 
 /// Captures in progress. Dropping it ends them and discards any error.
 pub struct Captures {
@@ -102,13 +106,16 @@ fn write_capture(
     let mut buffer = vec![0; RECEIVE_BUFFER_BYTES];
     let mut initial_overflow_count = None;
     let mut is_last_round = false;
+    if let CaptureSource::Interface(socket) = source {
+        while receive_packet(socket, &mut [0]).is_some() {}
+    }
     while !is_last_round {
         std::thread::sleep(POLL_INTERVAL);
         is_last_round = stop_flag.is_set();
         match source {
             CaptureSource::Interface(socket) => {
                 while let Some(frame) = receive_packet(socket, &mut buffer) {
-                    // Before it was bound, the socket may have dropped frames of other interfaces.
+                    // The socket may have dropped frames before the capture started.
                     let drop_count = frame.overflow_count
                         - *initial_overflow_count.get_or_insert(frame.overflow_count);
                     ensure!(drop_count == 0, "the capture socket dropped {drop_count} packets");

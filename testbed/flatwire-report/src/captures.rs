@@ -151,16 +151,22 @@ pub fn audit_capture_files_with_outages(
     outages: Option<&[RelayOutage]>,
     LeakTestOptions { measures_sensitivity, line_rate_bps }: LeakTestOptions,
 ) -> Result<CaptureAudit, FileError> {
-    let links = map_capture_files(paths, schedules, |name, mut capture, schedule| {
-        let outages_ns = outages.map(|outages| select_outages_ns(outages, name));
-        let (report, _) =
-            audit_capture_with_outages(&capture, schedule, windows, outages_ns.as_deref());
-        if let Some(line_rate_bps) = line_rate_bps {
-            let bit_count = 8 * (schedule.cell_bytes.min(u16::MAX.into()) + PACKET_OVERHEAD_BYTES);
-            serialize_cells(&mut capture.cells, bit_count * NS_PER_S / line_rate_bps);
-        }
-        (report, Trace::new(name.to_owned(), *schedule, capture.cells))
-    })?;
+    let links = map_capture_files(
+        paths,
+        schedules,
+        outages.unwrap_or_default(),
+        |name, mut capture, schedule| {
+            let outages_ns = outages.map(|outages| select_outages_ns(outages, name));
+            let (report, _) =
+                audit_capture_with_outages(&capture, schedule, windows, outages_ns.as_deref());
+            if let Some(line_rate_bps) = line_rate_bps {
+                let bit_count =
+                    8 * (schedule.cell_bytes.min(u16::MAX.into()) + PACKET_OVERHEAD_BYTES);
+                serialize_cells(&mut capture.cells, bit_count * NS_PER_S / line_rate_bps);
+            }
+            (report, Trace::new(name.to_owned(), *schedule, capture.cells))
+        },
+    )?;
     let (captures, traces): (_, Vec<Trace>) =
         links.into_iter().map(|(name, (report, trace))| ((name, report), trace)).unzip();
     let mut leak_test = run_leak_test(&traces, windows);
@@ -178,10 +184,11 @@ fn get_capture_name(path: &Path) -> String {
 }
 
 /// Reads one or both directions of a link. Addresses do not name relays, so two directions are
-/// assigned to the schedules that they match best.
+/// assigned to the schedules and outages that they match best.
 fn read_directions<'a>(
     path: &Path,
     schedules: &'a BTreeMap<String, Schedule>,
+    outages: &[RelayOutage],
 ) -> Result<Vec<Direction<'a>>, FileError> {
     let name = get_capture_name(path);
     let schedule = schedules.get(&name).ok_or_else(|| {
@@ -199,9 +206,11 @@ fn read_directions<'a>(
         .ok_or_else(|| {
             FileError::new(path, "the file holds both directions, and schedule.csv lists only one")
         })?;
-    if capture.compute_mismatch(schedule) + reverse.compute_mismatch(reverse_schedule)
-        > reverse.compute_mismatch(schedule) + capture.compute_mismatch(reverse_schedule)
-    {
+    let compute_mismatch = |forward: &Capture, reverse: &Capture| {
+        forward.compute_mismatch(schedule, &select_outages_ns(outages, &name))
+            + reverse.compute_mismatch(reverse_schedule, &select_outages_ns(outages, reverse_name))
+    };
+    if compute_mismatch(&capture, &reverse) > compute_mismatch(&reverse, &capture) {
         std::mem::swap(&mut capture, &mut reverse);
     }
     Ok(vec![(name, capture, schedule), (reverse_name.clone(), reverse, reverse_schedule)])
@@ -213,6 +222,7 @@ fn read_directions<'a>(
 pub(crate) fn map_capture_files<T: Send>(
     paths: &[PathBuf],
     schedules: &BTreeMap<String, Schedule>,
+    outages: &[RelayOutage],
     convert_capture: impl Fn(&str, Capture, &Schedule) -> T + Sync,
 ) -> Result<BTreeMap<String, T>, FileError> {
     let convert_file = |path: &PathBuf| {
@@ -223,7 +233,9 @@ pub(crate) fn map_capture_files<T: Send>(
             let value = convert_capture(&name, capture, schedule);
             (name, value)
         };
-        Ok(Vec::from_iter(read_directions(path, schedules)?.into_iter().map(convert_direction)))
+        Ok(Vec::from_iter(
+            read_directions(path, schedules, outages)?.into_iter().map(convert_direction),
+        ))
     };
     let files: Result<Vec<_>, FileError> = paths.par_iter().map(convert_file).collect();
     Ok(files?.into_iter().flatten().collect())

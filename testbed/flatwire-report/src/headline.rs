@@ -1,6 +1,6 @@
 //! The two sentences with which a report opens.
 
-use flatwire_audit::history::ClassReport;
+use flatwire_audit::history::{ClassReport, ViolationKind};
 use flatwire_leak::{LeakVerdict, MIN_BLOCK_COUNT};
 
 use crate::report::Report;
@@ -15,23 +15,41 @@ impl Report {
         [self.describe_trips(), self.describe_visibility()]
     }
 
+    /// The sentence is green only if every offered trip arrived once, intact and in time.
     fn describe_trips(&self) -> Sentence {
-        let ClassReport { missed_count, conforming_count, latency, .. } =
-            self.history.get_class("trip");
-        match (missed_count, conforming_count) {
-            (_, 0) => (Verdict::NotChecked, "No trip was sent.".to_owned()),
-            (0, _) => (
-                Verdict::Held,
-                format!(
-                    "No trip was missed: all {conforming_count} arrived in time, the slowest after {:.1} ms.",
-                    latency.max_ns as f64 / 1e6
-                ),
-            ),
-            (1, _) => (Verdict::Violated, format!("1 of {conforming_count} trips was missed.")),
-            _ => (
-                Verdict::Violated,
-                format!("{missed_count} of {conforming_count} trips were missed."),
-            ),
+        let trips = self.history.get_class("trip");
+        let ClassReport { missed_count, conforming_count, .. } = trips;
+        let mut failures = Vec::new();
+        if missed_count > 0 {
+            let verb = if missed_count == 1 { "was" } else { "were" };
+            failures.push(format!("{missed_count} of {conforming_count} trips {verb} missed."));
+        }
+        if trips.failed_nonconforming_count > 0 {
+            failures.push(format!(
+                "{} of {} offered trips were outside their flow's contract, and were rejected or failed.",
+                trips.failed_nonconforming_count, trips.offered_count
+            ));
+        }
+        let violations = &self.history.violations.0;
+        for (kind, text) in [
+            (ViolationKind::Corruption, "corrupted"),
+            (ViolationKind::Duplicate, "duplicated"),
+            (ViolationKind::Reordering, "reordered"),
+            (ViolationKind::UnexpectedDelivery, "delivered where they were not expected"),
+        ] {
+            let count = violations.get(&kind).map(|occurrences| occurrences.count);
+            failures.extend(count.map(|count| format!("{count} messages were {text}.")));
+        }
+        if !failures.is_empty() {
+            (Verdict::Violated, failures.join(" "))
+        } else if trips.offered_count == 0 {
+            (Verdict::NotChecked, "No trip was sent.".to_owned())
+        } else {
+            let (count, max_ms) = (trips.offered_count, trips.latency.max_ns as f64 / 1e6);
+            let text = format!(
+                "No trip was missed: all {count} arrived in time, the slowest after {max_ms:.1} ms."
+            );
+            (Verdict::Held, text)
         }
     }
 
@@ -47,7 +65,7 @@ impl Report {
             .count();
         match &self.leak_test {
             _ if link_count == 0 => describe_untested("no link was captured"),
-            Some(test) if test.has_leak() && !self.shares_cores => (
+            Some(test) if test.has_leak() => (
                 Verdict::Violated,
                 "An observer could see the storm in the cells of a captured link.".to_owned(),
             ),

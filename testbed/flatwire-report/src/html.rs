@@ -46,16 +46,18 @@ fn render_plots(scenario: &Scenario, report: &Report) -> Result<Markup, PlotErro
         ));
     }
     let misses = create_traffic_points(&|bin| bin.missed_trip_count as f64);
+    let trips = history.get_class("trip");
+    let line = if trips.min_bound_ns == trips.max_bound_ns { "bound" } else { "shortest bound" };
     plots.push((
-        "Slowest delivered trip in milliseconds; the red line is the bound, and red crosses are missed trips".to_owned(),
+        format!("Slowest delivered trip in milliseconds; the red line is the {line}, and red crosses are missed trips"),
         create_traffic_points(&|bin| bin.max_trip_latency_ns as f64 / 1e6)
             .into_iter()
             .filter(|point| point.1 > 0.0)
             .collect(),
-        Some(history.get_class("trip").max_bound_ns as f64 / 1e6),
+        Some(trips.min_bound_ns as f64 / 1e6),
         misses.iter().filter(|point| point.1 > 0.0).map(|point| point.0).collect(),
     ));
-    if history.get_class("trip").missed_count > 0 {
+    if trips.missed_count > 0 {
         let title = format!("Missed trips per {} ms", history.bin_ns / 1_000_000);
         plots.push((title, misses, None, Vec::new()));
     }

@@ -33,10 +33,10 @@ pub struct Report {
     pub history: HistoryReport,
     /// Keyed by the capture name `A__B`.
     pub captures: BTreeMap<String, LinkReport>,
-    /// Present if the scenario has `leak_blocks`. A leak violates P1 unless `shares_cores`.
+    /// Present if the scenario has `leak_blocks`. A leak violates P1.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leak_test: Option<LeakReport>,
-    /// Whether a captured relay shared cores with another. The report then claims nothing about leaks.
+    /// Whether a captured relay shared cores with another. The report then cannot rule out a leak.
     pub shares_cores: bool,
     /// The conditions of the run.
     pub run: RunInfo,
@@ -79,7 +79,7 @@ fn audit_links(
     let schedules = read_schedules(&output_directory.join("schedule.csv"))?;
     let windows = read_windows(&output_directory.join("windows.csv"))?;
     let paths = list_captures(&capture_directory)?;
-    let links = map_capture_files(&paths, &schedules, |name, capture, schedule| {
+    let links = map_capture_files(&paths, &schedules, outages, |name, capture, schedule| {
         let report = LinkReport::new(name, &capture, schedule, &windows, outages, run);
         (report, (block_count > 0).then(|| Trace::new(name.to_owned(), *schedule, capture.cells)))
     })?;
@@ -108,7 +108,7 @@ pub fn write_report(
     run.relay_timings.iter_mut().for_each(|timing| timing.run_queue_waits.clear());
     let shares_cores =
         captures.keys().filter_map(|name| run.find_sender(name)).any(|relay| relay.shares_cores);
-    let has_leak = !shares_cores && leak_test.as_ref().is_some_and(LeakReport::has_leak);
+    let has_leak = leak_test.as_ref().is_some_and(LeakReport::has_leak);
     let report = Report {
         verdicts: Verdicts::new(&history, &captures, has_leak),
         relay_count: scenario.network.relays.len(),

@@ -16,7 +16,7 @@ pub(crate) struct SenderStalls<'a> {
 }
 
 /// The departures of one link from its schedule that the capture checker does not count.
-#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct StallAudit {
     /// Slots of which no cell was captured, outside the outages of the sender.
     pub skipped_slot_count: u64,
@@ -48,6 +48,11 @@ impl<'a> SenderStalls<'a> {
             run_queue_waits,
             max_wait_interval_ns: lengths_ns.max().unwrap_or(0),
         }
+    }
+
+    /// Keeps only the stalls of the cores.
+    pub(crate) fn without_waits(self) -> Self {
+        Self { run_queue_waits: &[], ..self }
     }
 
     /// Returns the longest time for which the pacer could not run in `interval_ns`. It runs on one

@@ -4,6 +4,8 @@ use std::fmt;
 
 use flatwire_audit::Quantiles;
 use flatwire_audit::capture::{CaptureReport, PeriodReport};
+use flatwire_audit::history::ClassReport;
+use flatwire_leak::LeakReport;
 
 use crate::report::Report;
 use crate::run::{ProbeResult, RelayTiming};
@@ -16,6 +18,16 @@ type Figure = (&'static str, String);
 
 fn format_ms(duration_ns: u64) -> String {
     format!("{:.2} ms", duration_ns as f64 / 1e6)
+}
+
+fn format_max_latency(class: &ClassReport) -> String {
+    let [latency, min_bound, max_bound] =
+        [class.latency.max_ns, class.min_bound_ns, class.max_bound_ns].map(format_ms);
+    if min_bound == max_bound {
+        return format!("{latency} against a bound of {max_bound}");
+    }
+    let percent = class.max_latency_to_bound * 100.0;
+    format!("{latency}; at most {percent:.0}% of each flow's bound, {min_bound} to {max_bound}")
 }
 
 fn format_quantiles((label, quantiles): (&'static str, Quantiles)) -> Option<Figure> {
@@ -76,14 +88,7 @@ impl Report {
             });
         let mut figures = vec![
             ("Missed trips", format_misses("trip")),
-            (
-                "Maximum trip latency",
-                format!(
-                    "{} against a bound of {}",
-                    format_ms(trips.latency.max_ns),
-                    format_ms(trips.max_bound_ns)
-                ),
-            ),
+            ("Maximum trip latency", format_max_latency(&trips)),
             ("Flows admitted", format!("{admitted_count} of {flow_count}")),
             ("Full trip protection", trips.format_full_protection()),
         ];
@@ -138,7 +143,7 @@ impl Report {
             ("Schedule error, storm", format_period(|capture| &capture.storm)),
         ];
         match &self.leak_test {
-            _ if self.shares_cores => {
+            test if self.shares_cores && !test.as_ref().is_some_and(LeakReport::has_leak) => {
                 figures.push(("Leak test", "no claim: the relays shared cores".to_owned()))
             }
             None => {

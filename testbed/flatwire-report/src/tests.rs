@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use flatwire_audit::capture::{Capture, Cell, Schedule, Window};
-use flatwire_audit::history::{ClassReport, HistoryReport, RelayOutage, TrafficBin};
+use flatwire_audit::history::{
+    ClassReport, HistoryReport, Occurrences, RelayOutage, TrafficBin, ViolationKind,
+};
 use flatwire_scenario::generate::{GenerateOptions, generate_scenario};
 
 use crate::html::render_page;
@@ -79,11 +81,12 @@ fn late_cells_need_a_simultaneous_stall_of_one_core_of_the_sender() {
 fn run_queue_wait_excuses_only_its_own_duration_outside_the_stall_of_a_core() {
     let get_time_ms = |index| Some(if (100..105).contains(&index) { 105 } else { index });
     for (stall_ms, wait_interval_ms, wait_ms, expected) in [
-        (0..0, 99..106, 5, Verdict::HostLimited),
+        (0..0, 99..106, 5, Verdict::NotChecked),
         (0..0, 99..106, 1, Verdict::Violated),
         (0..0, 90..99, 8, Verdict::Violated),
         (0..0, 105..120, 14, Verdict::Violated),
-        (100..103, 102..106, 2, Verdict::HostLimited),
+        (100..103, 102..106, 2, Verdict::NotChecked),
+        (100..105, 102..106, 2, Verdict::HostLimited),
         (100..103, 100..103, 3, Verdict::Violated),
     ] {
         let wait = RunQueueWait {
@@ -152,8 +155,65 @@ fn only_an_outage_of_the_sender_excuses_its_silence() {
     }
 }
 
+#[test]
+fn catch_up_belongs_to_the_pause_that_caused_it() {
+    // Slots 550 to 599 are 50 ms old at most, and leave at twice the scheduled rate.
+    let get_time_ms = |index: u64| match index {
+        100..550 => None,
+        550..650 => Some(600 + (index - 550) / 2),
+        _ => Some(index),
+    };
+    let outages = [RelayOutage { relay: "a".to_owned(), time_ns: 99 * MS..599 * MS }];
+    assert_eq!(audit_link(get_time_ms, &[], &outages).get_verdict(), Verdict::Held);
+    let delay_later_cell =
+        |index| if (700..703).contains(&index) { Some(703) } else { get_time_ms(index) };
+    assert_eq!(audit_link(delay_later_cell, &[], &outages).get_verdict(), Verdict::Violated);
+}
+
+#[test]
+fn promises_without_evidence_are_not_checked() {
+    use Verdict::{Held, NotChecked};
+    for (admitted_flow_count, offered_count, has_planner_fault, expected) in [
+        (0, 0, true, [NotChecked, NotChecked, NotChecked]),
+        (1, 0, false, [Held, NotChecked, NotChecked]),
+        (1, 1, true, [Held, Held, Held]),
+    ] {
+        let trips = ClassReport { admitted_flow_count, offered_count, ..ClassReport::default() };
+        let classes = [("trip".to_owned(), trips)].into();
+        let history = HistoryReport { classes, has_planner_fault, ..HistoryReport::default() };
+        let verdicts = Verdicts::new(&history, &BTreeMap::new(), false);
+        assert_eq!([verdicts.p2, verdicts.p3, verdicts.p4], expected);
+    }
+}
+
+#[test]
+fn corrupted_or_rejected_trips_open_the_report() {
+    let mut corrupted = create_report(0, false);
+    let occurrences = Occurrences { count: 7, examples: Vec::new() };
+    corrupted.history.violations.0.insert(ViolationKind::Corruption, occurrences);
+    let mut rejected = create_report(0, false);
+    rejected.history.classes.get_mut("trip").unwrap().failed_nonconforming_count = 9;
+    for (report, expected) in [(corrupted, "7 messages were corrupted"), (rejected, "9 of 2588")] {
+        let [(verdict, sentence), _] = report.create_headline();
+        assert!(verdict == Verdict::Violated && sentence.starts_with(expected), "{sentence}");
+    }
+}
+
+#[test]
+fn longest_of_several_bounds_is_not_shown_as_the_bound() {
+    let mut report = create_report(0, false);
+    let trips = report.history.classes.get_mut("trip").unwrap();
+    (trips.min_bound_ns, trips.max_bound_ns) = (40 * MS, 400 * MS);
+    assert!(report.to_string().contains("each flow's bound, 40.00 ms to 400.00 ms"), "{report}");
+}
+
 fn create_report(missed_count: u64, shares_cores: bool) -> Report {
-    let trips = ClassReport { conforming_count: 2_588, missed_count, ..ClassReport::default() };
+    let trips = ClassReport {
+        offered_count: 2_588,
+        conforming_count: 2_588,
+        missed_count,
+        ..ClassReport::default()
+    };
     let history = HistoryReport {
         classes: [("trip".to_owned(), trips)].into(),
         bin_ns: 100 * MS,

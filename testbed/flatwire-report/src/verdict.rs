@@ -42,6 +42,9 @@ pub struct LinkReport {
     /// Which deviations the stalls of the host explain.
     #[serde(flatten)]
     pub stalls: StallAudit,
+    /// Whether only waits in the run queue explain some deviations. The relay's own threads can
+    /// cause those.
+    pub needs_run_queue_waits: bool,
 }
 
 impl LinkReport {
@@ -57,13 +60,16 @@ impl LinkReport {
         let (report, liveness) =
             audit_capture_with_outages(capture, schedule, windows, Some(&outages_ns));
         let segments = fit_segments(&capture.cells, schedule);
-        let stalls = SenderStalls::new(run, name).audit_segments(&segments, schedule, &liveness);
-        Self { capture: report, stalls }
+        let sender = SenderStalls::new(run, name);
+        let stalls = sender.audit_segments(&segments, schedule, &liveness);
+        let needs_run_queue_waits =
+            sender.without_waits().audit_segments(&segments, schedule, &liveness) != stalls;
+        Self { capture: report, stalls, needs_run_queue_waits }
     }
 
     /// Describes each way in which the link violated P1.
     pub(crate) fn list_violations(&self) -> Vec<String> {
-        let Self { capture, stalls } = self;
+        let Self { capture, stalls, .. } = self;
         let checks = [
             (capture.has_only_cells(), "no cells, or packets that are not its cells".to_owned()),
             (capture.has_constant_rate(), "not the scheduled cell rate".to_owned()),
@@ -91,6 +97,8 @@ impl LinkReport {
             Verdict::Violated
         } else if self.capture.has_passed() && self.stalls.skipped_slot_count == 0 {
             Verdict::Held
+        } else if self.needs_run_queue_waits {
+            Verdict::NotChecked
         } else {
             Verdict::HostLimited
         }
@@ -118,12 +126,20 @@ impl Verdicts {
         has_leak: bool,
     ) -> Self {
         let link_verdicts = links.values().map(LinkReport::get_verdict);
+        // A link without evidence outweighs those that kept their schedules.
         let p1 = link_verdicts
             .chain(has_leak.then_some(Verdict::Violated))
-            .max()
+            .max_by_key(|&verdict| {
+                (matches!(verdict, Verdict::NotChecked | Verdict::Violated), verdict)
+            })
             .unwrap_or(Verdict::NotChecked);
-        let [p2, p3, p4] = [Promise::P2, Promise::P3, Promise::P4]
-            .map(|promise| Verdict::from_check(history.has_held(promise)));
+        let [p2, p3, p4] = [Promise::P2, Promise::P3, Promise::P4].map(|promise| {
+            if history.has_exercised(promise) {
+                Verdict::from_check(history.has_held(promise))
+            } else {
+                Verdict::NotChecked
+            }
+        });
         Self { p1, p2, p3, p4 }
     }
 

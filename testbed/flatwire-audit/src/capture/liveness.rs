@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 
-use super::{Cell, MAX_SCHEDULE_ERROR_NS, Schedule, Segment, Window};
+use super::{Capture, Cell, MAX_SCHEDULE_ERROR_NS, Schedule, Segment, Window};
 
 /// Longest time from the record of a fault to its effect on the sender.
 const MAX_INJECTION_DELAY_NS: u64 = 100_000_000;
 /// Longest time from the end of an outage to the sender's first cell.
 const MAX_START_DELAY_NS: u64 = 5_000_000_000;
+/// Longest time in which a resumed sender catches up: 50 ms of slots on a line that is 95% full.
+const MAX_CATCH_UP_NS: u64 = 1_000_000_000;
 /// Random loss before the capture point can remove this many consecutive slots.
 const MAX_LOST_SLOT_COUNT: u64 = 2;
 /// Limits the allowance for lost slots on a link with a long period.
@@ -35,7 +37,7 @@ fn iter_gaps_ns(
 /// The times at which P1 binds the sender of a capture.
 #[derive(Clone, Debug)]
 pub struct Liveness {
-    /// The time that the cells or the windows span, less the sender's outages; in order.
+    /// The time that the cells of either direction or the windows span, less the sender's outages; in order.
     pub intervals_ns: Vec<Range<u64>>,
     /// The parts of `intervals_ns` without a cell that are too long for random loss.
     pub silences_ns: Vec<Range<u64>>,
@@ -45,7 +47,7 @@ impl Liveness {
     /// `outages_ns` are the intervals in which the sender is known to have been crashed or paused.
     /// Without such a record, the gap before a restart is one, unless it covers most of a window.
     pub(super) fn new(
-        cells: &[Cell],
+        Capture { cells, reverse_span_ns, .. }: &Capture,
         segments: &[Segment<'_>],
         schedule: &Schedule,
         windows: &[Window],
@@ -53,6 +55,11 @@ impl Liveness {
     ) -> Self {
         let starts_ns = windows.iter().map(|window| window.start_ns);
         let ends_ns = windows.iter().map(|window| window.end_ns);
+        let reverse_span_ns = reverse_span_ns.iter();
+        let starts_ns = starts_ns.chain(
+            reverse_span_ns.clone().map(|span| span.start.saturating_add(schedule.period_ns)),
+        );
+        let ends_ns = ends_ns.chain(reverse_span_ns.map(|span| span.end));
         let last_ns = cells.last().map(|cell| cell.time_ns.saturating_add(schedule.period_ns));
         let span_ns = starts_ns.chain(cells.first().map(|cell| cell.time_ns)).min().unwrap_or(0)
             ..ends_ns.chain(last_ns).max().unwrap_or(0);
@@ -69,7 +76,8 @@ impl Liveness {
         };
         let mut excused_ns: Vec<_> = match outages_ns {
             Some(outages_ns) => {
-                outages_ns.iter().map(|outage_ns| extend_outage(outage_ns, &gaps_ns)).collect()
+                let extended_ns = outages_ns.iter().map(|ns| extend_outage(ns, &gaps_ns));
+                extended_ns.map(|ns| ns.start..find_catch_up_end_ns(segments, ns.end)).collect()
             }
             None => restarts_ns.filter(|gap_ns| !covers_window(gap_ns)).collect(),
         };
@@ -95,6 +103,18 @@ impl Liveness {
         let index = self.intervals_ns.partition_point(|interval| interval.end <= time_ns);
         self.intervals_ns.get(index).is_some_and(|interval| interval.contains(&time_ns))
     }
+}
+
+/// Returns the time from which a sender that resumed before `resume_ns` is on schedule again.
+fn find_catch_up_end_ns(segments: &[Segment<'_>], resume_ns: u64) -> u64 {
+    let later_cells = segments.iter().flat_map(|Segment { cells, residuals_ns, .. }| {
+        let index = cells.partition_point(|cell| cell.time_ns < resume_ns);
+        cells[index..].iter().zip(&residuals_ns[index..])
+    });
+    let late_cells = later_cells.take_while(|(cell, residual_ns)| {
+        **residual_ns > MAX_SCHEDULE_ERROR_NS as f64 && cell.time_ns - resume_ns < MAX_CATCH_UP_NS
+    });
+    late_cells.last().map_or(resume_ns, |(cell, _)| cell.time_ns + 1)
 }
 
 /// Extends `outage_ns` over the gap that it caused, and over the slot that it interrupted.

@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
 
 use etherparse::{LaxNetSlice, LaxSlicedPacket, TransportSlice};
 
 use super::file::{CaptureError, read_packets};
+use super::liveness::intersect_ranges;
 use super::{PacketFields, Schedule};
 
 const UDP_HEADER_BYTES: u16 = 8;
+/// From this many datagrams on, the opposite direction is part of the capture however soon it ends.
+const MIN_REVERSE_CELL_COUNT: usize = 16;
 
 /// A UDP datagram between the link's two sockets.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -35,23 +39,33 @@ pub struct Capture {
     pub source: Option<SocketAddr>,
     /// Whether the file ends within a packet, which is ignored.
     pub is_truncated: bool,
+    /// From the first to the last cell of the opposite direction, if the file holds it.
+    pub reverse_span_ns: Option<Range<u64>>,
 }
 
 impl Capture {
-    fn get_duration_ns(&self) -> u64 {
-        self.cells
-            .first()
-            .zip(self.cells.last())
-            .map_or(0, |(first, last)| last.time_ns - first.time_ns)
+    fn get_span_ns(&self) -> Option<Range<u64>> {
+        Some(self.cells.first()?.time_ns..self.cells.last()?.time_ns)
     }
 
-    /// Returns the sum of the relative differences of cell size and cell rate from `schedule`.
-    pub fn compute_mismatch(&self, schedule: &Schedule) -> f64 {
+    fn get_duration_ns(&self) -> u64 {
+        self.get_span_ns().map_or(0, |span_ns| span_ns.end - span_ns.start)
+    }
+
+    /// Returns the sum of the relative differences of cell size and cell rate from those of a sender
+    /// with `schedule` and `outages_ns`, and of the share of the cells that lie in those outages.
+    pub fn compute_mismatch(&self, schedule: &Schedule, outages_ns: &[Range<u64>]) -> f64 {
         let size_bytes = self.cells.get(self.cells.len() / 2).map_or(0, |cell| cell.size_bytes);
-        let slot_count = self.get_duration_ns() / schedule.period_ns + 1;
+        let span_ns = self.get_span_ns().unwrap_or_default();
+        let overlaps_ns = outages_ns.iter().filter_map(|outage| intersect_ranges(outage, &span_ns));
+        let outage_ns = overlaps_ns.map(|overlap| overlap.end - overlap.start).sum();
+        let slot_count = self.get_duration_ns().saturating_sub(outage_ns) / schedule.period_ns + 1;
+        let is_in_outage = |cell: &&Cell| outages_ns.iter().any(|ns| ns.contains(&cell.time_ns));
+        let outage_cell_count = self.cells.iter().filter(is_in_outage).count();
         let scheduled_count = slot_count as f64 * schedule.cells_per_slot as f64;
         (f64::from(size_bytes) / schedule.cell_bytes as f64 - 1.0).abs()
             + (self.cells.len() as f64 / scheduled_count - 1.0).abs()
+            + outage_cell_count as f64 / scheduled_count
     }
 }
 
@@ -73,7 +87,7 @@ fn parse_cell(packet: LaxSlicedPacket<'_>, time_ns: u64) -> Option<([SocketAddr;
 }
 
 /// Reads a pcap or pcapng file. The link's sockets are the pair with the most datagrams. The second
-/// result is the opposite direction, if its datagrams span at least half as much time.
+/// result is the opposite direction, unless it has only a few datagrams in under half of the time.
 pub fn read_capture(reader: impl Read) -> Result<(Capture, Option<Capture>), CaptureError> {
     let mut cells_by_sockets = BTreeMap::<_, Vec<Cell>>::new();
     let mut packet_count = 0;
@@ -90,9 +104,13 @@ pub fn read_capture(reader: impl Read) -> Result<(Capture, Option<Capture>), Cap
             sockets.and_then(|sockets| cells_by_sockets.remove(&sockets)).unwrap_or_default();
         cells.sort_by_key(|cell| cell.time_ns);
         let source = sockets.map(|[source, _]| source);
-        Capture { cells, foreign_packet_count: 0, source, is_truncated }
+        Capture { cells, source, is_truncated, ..Capture::default() }
     });
-    let reverse = (2 * reverse.get_duration_ns() > forward.get_duration_ns()).then_some(reverse);
+    let has_reverse = reverse.cells.len() >= MIN_REVERSE_CELL_COUNT
+        || 2 * reverse.get_duration_ns() > forward.get_duration_ns();
+    let reverse =
+        has_reverse.then(|| Capture { reverse_span_ns: forward.get_span_ns(), ..reverse });
+    forward.reverse_span_ns = reverse.as_ref().and_then(Capture::get_span_ns);
     let cell_count = forward.cells.len() + reverse.as_ref().map_or(0, |other| other.cells.len());
     forward.foreign_packet_count = packet_count - cell_count as u64;
     Ok((forward, reverse))

@@ -194,7 +194,7 @@ pub fn audit_capture_with_outages(
 ) -> (CaptureReport, Liveness) {
     let cells = &capture.cells;
     let segments = fit_segments(cells, schedule);
-    let liveness = Liveness::new(cells, &segments, schedule, windows, outages_ns);
+    let liveness = Liveness::new(capture, &segments, schedule, windows, outages_ns);
     let silences_ns = liveness.silences_ns.iter().map(|silence| silence.end - silence.start);
     let index_errors = Vec::from_iter(segments.iter().map(count_index_errors));
     let [start_ns, end_ns] =

@@ -49,6 +49,9 @@ impl FlowAudit<'_> {
             class.report.lost_protection_flow_count += u64::from(is_lost || was_restored);
             class.report.permanently_lost_protection_flow_count += u64::from(is_lost);
         }
+        if class.report.admitted_flow_count == 1 || grant.bound_ns < class.report.min_bound_ns {
+            class.report.min_bound_ns = grant.bound_ns;
+        }
         class.report.max_bound_ns = class.report.max_bound_ns.max(grant.bound_ns);
         class.restoration_times_ns.extend(self.iter_restoration_times_ns());
 

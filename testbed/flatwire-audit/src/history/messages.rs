@@ -112,6 +112,8 @@ impl FlowAudit<'_> {
             statistics.add_offer(message, offer.time_ns - self.replay_start_ns);
             if is_conforming {
                 statistics.add_conforming(message_index, is_owed_everywhere, miss_cause);
+            } else if miss_cause.is_some() {
+                statistics.get_class_mut(&self.flow.class).report.failed_nonconforming_count += 1;
             }
         }
         let times_ns = rejecting_since_ns.zip(self.timeline.first_planner_fault_ns);
@@ -192,6 +194,7 @@ impl FlowAudit<'_> {
             transfer.get_outcome().is_some_and(|outcome| outcome != Outcome::Confirmed);
         let is_rejected = transfer.is_accepted == Some(false);
         match transfer.record.delivery {
+            Some(row) if row.crc32 != transfer.offer.crc32 => Some(MissCause::Corrupted),
             Some(_) if self.is_late(transfer) => Some(MissCause::Late),
             Some(_) => has_failed.then_some(MissCause::Unconfirmed),
             None if self.record.grant.is_none() => Some(MissCause::Refused),

@@ -266,6 +266,7 @@ impl<'a> HistoryAuditor<'a> {
             violations,
             rejection_counts: self.rejection_counts,
             relay_outages: timeline.list_relay_outages(self.scenario),
+            has_planner_fault: timeline.first_planner_fault_ns.is_some(),
             ..statistics.into_report()
         }
     }

@@ -23,6 +23,8 @@ pub enum MissCause {
     Lost,
     /// It was not delivered, and the sender received a failure notice.
     Failed,
+    /// It was delivered with another checksum.
+    Corrupted,
     /// It was delivered, but not on time.
     Late,
     /// It was delivered on time, but the sender received a failure notice.
@@ -50,6 +52,8 @@ pub struct ClassReport {
     pub conforming_count: u64,
     /// Conforming messages that were missed at one or more destinations.
     pub missed_count: u64,
+    /// Other offered messages that did not reach every destination intact and in time.
+    pub failed_nonconforming_count: u64,
     /// The missed messages, by cause.
     pub miss_counts: BTreeMap<MissCause, u64>,
     /// Conforming messages for which a route to every destination is known to have survived.
@@ -64,6 +68,8 @@ pub struct ClassReport {
     pub eight_hop_latency_above_propagation: Quantiles,
     /// Messages in flight at a crash or cut, or offered in the second after it.
     pub after_crash_latency: Quantiles,
+    /// The smallest bound that was granted.
+    pub min_bound_ns: u64,
     /// The largest bound that was granted.
     pub max_bound_ns: u64,
     /// The largest ratio of a latency to its flow's bound.
@@ -140,6 +146,8 @@ pub struct HistoryReport {
     pub slowest_trips: Vec<TripSample>,
     /// The crashes and pauses of relays.
     pub relay_outages: Vec<RelayOutage>,
+    /// Whether a fault was applied to a planner.
+    pub has_planner_fault: bool,
 }
 
 impl HistoryReport {
@@ -151,6 +159,17 @@ impl HistoryReport {
     /// Returns whether `promise` held.
     pub fn has_held(&self, promise: Promise) -> bool {
         self.violations.0.keys().all(|kind| kind.get_promise() != promise)
+    }
+
+    /// Returns whether the run could have broken `promise`: P2 needs an answered request, P3 a
+    /// message, and P4 an admitted flow and a planner fault.
+    pub fn has_exercised(&self, promise: Promise) -> bool {
+        let has_evidence = |class: &ClassReport| match promise {
+            Promise::P2 => class.admitted_flow_count + class.refused_flow_count > 0,
+            Promise::P3 => class.offered_count > 0,
+            Promise::P4 => class.admitted_flow_count > 0 && self.has_planner_fault,
+        };
+        !self.has_held(promise) || self.classes.values().any(has_evidence)
     }
 
     /// Returns whether every clause held that must hold under any host stall.
@@ -222,7 +241,11 @@ impl fmt::Display for HistoryReport {
             writeln!(formatter, "{count} rejected: {reason}")?;
         }
         for promise in [Promise::P2, Promise::P3, Promise::P4] {
-            let verdict = if self.has_held(promise) { "held" } else { "VIOLATED" };
+            let verdict = match (self.has_exercised(promise), self.has_held(promise)) {
+                (false, _) => "not_checked",
+                (true, true) => "held",
+                (true, false) => "VIOLATED",
+            };
             writeln!(formatter, "{promise:?} {verdict}")?;
             let violations = self.violations.0.iter();
             for (kind, occurrences) in violations.filter(|(kind, _)| kind.get_promise() == promise)

@@ -26,7 +26,7 @@ pub use process::ProcessUsage;
 pub use summary::{ClusterSummary, NodeSummary};
 use tokio::task::{JoinSet, spawn_blocking};
 
-use crate::capture::{CaptureSource, Captures, DatagramTap};
+use crate::capture::{CaptureSockets, CaptureSource, Captures, DatagramTap};
 use crate::cores::CorePlan;
 use crate::emulator::{Emulator, EmulatorStatistics};
 use crate::options::ClusterOptions;
@@ -199,10 +199,34 @@ impl Cluster {
 
     /// Starts writing `A__B.pcap` in `directory` for each of the options' `captured_directions`.
     pub fn start_captures(&self, directory: &Path) -> anyhow::Result<Captures> {
+        self.start_captures_with_sockets(directory, self.open_capture_sockets()?)
+    }
+
+    /// Opens a packet socket for each captured direction, if the links have interfaces. Each takes
+    /// tens of milliseconds.
+    pub(crate) fn open_capture_sockets(&self) -> anyhow::Result<CaptureSockets> {
+        let Some(namespaces) = &self.wiring.namespaces else { return Ok(CaptureSockets::new()) };
+        let sockets = self.options.captured_directions.iter().map(|&direction| {
+            let ends = self.wiring.get_ends(direction);
+            Ok((direction, namespaces.open_capture_socket(self.get_network(), ends, direction)?))
+        });
+        sockets.collect()
+    }
+
+    /// Like [`Self::start_captures`], with the result of [`Self::open_capture_sockets`].
+    pub(crate) fn start_captures_with_sockets(
+        &self,
+        directory: &Path,
+        mut sockets: CaptureSockets,
+    ) -> anyhow::Result<Captures> {
         let mut sources = Vec::new();
         for &direction in &self.options.captured_directions {
             std::fs::create_dir_all(directory).with_context(|| directory.display().to_string())?;
-            sources.push((direction, self.open_capture_source(direction)?));
+            let source = match sockets.remove(&direction) {
+                Some(socket) => CaptureSource::Interface(socket),
+                None => self.open_capture_source(direction)?,
+            };
+            sources.push((direction, source));
         }
         Captures::start(
             self.get_network(),
@@ -215,11 +239,6 @@ impl Cluster {
 
     fn open_capture_source(&self, direction: DirectedLinkId) -> anyhow::Result<CaptureSource> {
         let ends = self.wiring.get_ends(direction);
-        if let Some(namespaces) = &self.wiring.namespaces {
-            return namespaces
-                .open_capture_socket(self.get_network(), ends, direction)
-                .map(CaptureSource::Interface);
-        }
         let (sender, batches) = mpsc::channel();
         self.emulator.attach_tap(direction, DatagramTap(sender))?;
         Ok(CaptureSource::Emulator {

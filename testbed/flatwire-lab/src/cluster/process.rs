@@ -79,11 +79,14 @@ pub(crate) struct Process {
     past_usage: ProcessUsage,
     /// The end of the latest pause.
     pub resume_ns: u64,
+    /// An exit that preceded [`Self::kill`], until [`Self::check_running`] reports it.
+    unreported_exit: Option<anyhow::Error>,
 }
 
 impl Process {
     pub(crate) fn new(spec: ProcessSpec) -> Self {
-        Self { spec, child: None, past_usage: ProcessUsage::default(), resume_ns: 0 }
+        let past_usage = ProcessUsage::default();
+        Self { spec, child: None, past_usage, resume_ns: 0, unreported_exit: None }
     }
 
     /// Starts the node, after killing it if it runs.
@@ -106,6 +109,7 @@ impl Process {
     pub(crate) fn kill(&mut self) {
         self.past_usage = self.read_usage();
         self.resume_ns = 0;
+        self.unreported_exit = self.check_running().err();
         if let Some(mut child) = self.child.take() {
             // Both calls fail only for a child that has been reaped.
             child.kill().and_then(|()| child.wait()).ok();
@@ -147,6 +151,7 @@ impl Process {
 
     /// Fails, with the end of the log, if the node has exited without being killed.
     pub(crate) fn check_running(&mut self) -> anyhow::Result<()> {
+        self.unreported_exit.take().map_or(Ok(()), Err)?;
         let Some(status) = self.child.as_mut().map(Child::try_wait).transpose()?.flatten() else {
             return Ok(());
         };

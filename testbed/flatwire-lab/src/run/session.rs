@@ -15,6 +15,7 @@ use indicatif::ProgressBar;
 use super::Recording;
 use super::relay_timing::{choose_probe_cores, open_wait_logs, read_relay_cores, set_slot_counts};
 use super::run_queue_probe::RunQueueProbe;
+use crate::capture::CaptureSockets;
 use crate::clock::{read_clock_ns, sleep_until};
 use crate::cluster::{Cluster, ProcessUsage};
 use crate::load::{LoadDriver, LoadOptions};
@@ -38,6 +39,8 @@ pub(crate) struct Session<'a> {
     load: LoadDriver,
     options: Arc<LoadOptions>,
     progress: &'a ProgressBar,
+    /// Opened before time 0 is chosen, since that can take longer than `CAPTURE_LEAD_NS`.
+    capture_sockets: CaptureSockets,
 }
 
 impl<'a> Session<'a> {
@@ -48,7 +51,9 @@ impl<'a> Session<'a> {
         progress: &'a ProgressBar,
     ) -> anyhow::Result<Self> {
         let options = Arc::new(options);
-        Ok(Self { cluster, load: LoadDriver::start(cluster, &options)?, options, progress })
+        let capture_sockets = cluster.open_capture_sockets()?;
+        let load = LoadDriver::start(cluster, &options)?;
+        Ok(Self { cluster, load, options, progress, capture_sockets })
     }
 
     /// Waits for the answer to each initial flow, and returns the earliest suitable time 0.
@@ -77,7 +82,7 @@ impl<'a> Session<'a> {
 
     /// Replays the scenario with its time 0 at `start_ns`.
     pub(crate) async fn replay_from(
-        self,
+        mut self,
         start_ns: u64,
         capture_directory: &Path,
     ) -> anyhow::Result<Recording> {
@@ -90,7 +95,10 @@ impl<'a> Session<'a> {
         let probe = TimerProbe::start(&choose_probe_cores(cluster, &relay_timings))?;
         let run_queue_probe = RunQueueProbe::start(open_wait_logs(cluster, &relay_timings))?;
         self.wait_until(start_ns, start_ns - CAPTURE_LEAD_NS).await;
-        let captures = cluster.start_captures(capture_directory)?;
+        let captures = cluster.start_captures_with_sockets(
+            capture_directory,
+            std::mem::take(&mut self.capture_sockets),
+        )?;
         cluster.take_emulator_statistics();
         let (initial_usage, usage_start_ns) = (cluster.read_usage(), read_clock_ns());
         let (initial_statuses, observations) =

@@ -156,9 +156,9 @@ fn open_packet_socket(interface: &str) -> anyhow::Result<Socket> {
     configure_receiver(&socket)?;
     socket.attach_filter(&create_incoming_filter())?;
     nix::sys::socket::bind(socket.as_raw_fd(), &address)?;
-    // Until it was bound, the socket received the frames of every interface.
+    // Until it was bound, the socket received the frames of every interface. They must be queued
+    // before the capture starts and discards the queue.
     std::thread::sleep(std::time::Duration::from_millis(1));
-    while crate::receive::receive_packet(&socket, &mut [0]).is_some() {}
     Ok(socket)
 }
 

@@ -8,8 +8,12 @@ use flatwire_client::{
     FlowClass, FlowOptions, FlowState, OperationError, Outcome, Protection, Refusal,
 };
 use flatwire_lab::{Cluster, ClusterOptions, replay_scenario};
+use flatwire_model::NodeId;
 use flatwire_scenario::{FaultAction, Flow, Scenario};
 use indicatif::ProgressBar;
+use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
+use nix::unistd::Pid;
 use tokio::task::JoinSet;
 
 use crate::concurrency::acquire_cluster_permit;
@@ -127,6 +131,22 @@ async fn replay_repeats_the_refused_request_of_a_permanent_flow() -> anyhow::Res
         Ok(())
     })
     .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn exit_before_a_scheduled_crash_is_reported() -> anyhow::Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_retrying_cluster(create_loaded_scenario()).await?;
+    let relay = cluster.find_relay("b1")?;
+    let pid = cluster.get_pid(NodeId::Relay(relay)).context("relay b1 does not run")?;
+    let pid = Pid::from_raw(pid.cast_signed());
+    kill(pid, Signal::SIGKILL)?;
+    waitid(Id::Pid(pid), WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT)?;
+    cluster.inject_fault(&FaultAction::CrashRelay(relay))?;
+    cluster.inject_fault(&FaultAction::RestartRelay(relay))?;
+    let error = cluster.check_processes().unwrap_err().to_string();
+    ensure!(error.contains("b1 exited unexpectedly"), "{error}");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
