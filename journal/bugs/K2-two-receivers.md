@@ -1,0 +1,13 @@
+# Two receivers at different homes both delivered
+
+**Found.** Known from receiver-replacement.md; a model tester saw 98 of 98 trips twice.
+
+**Cause.** Only a common home could fence a receiver.
+
+**Fix.** The homes query each other about their receivers, and each fences its own if it is outranked. A home holds the messages of a returning receiver for which it knows a rival. A new receiver with one home waits out the lease of the other home's last receiver.
+
+**Test.** The two tests about a receiver's other home in `crates/core/flatwire-edge/tests/delivery/sessions.rs`.
+
+**Cost.** A control session between the homes, and a query for each subscription. A receiver that starts before the other home's failure is detected is ready after 870 ms.
+
+**Remaining.** Duplicates remain possible while the homes cannot exchange messages, and until their first exchange after that or after a restart. Letting each message name its receiver was not tried.
