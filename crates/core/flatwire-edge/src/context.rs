@@ -153,6 +153,16 @@ impl Context {
         self.reachable_relays.insert(relays).contains(&peer)
     }
 
+    /// Returns whether `source` may have closed flows through its other home, in a partition that
+    /// lacks this relay.
+    pub(crate) fn may_miss_closes(&mut self, source: EndpointId) -> bool {
+        let network = self.network.clone();
+        let reached_count =
+            network.planners.iter().filter(|planner| self.can_reach_relay(planner.relay)).count();
+        2 * reached_count <= network.planners.len()
+            && self.find_other_home(source).is_some_and(|peer| !self.can_reach_relay(peer))
+    }
+
     pub(crate) fn find_other_home(&self, endpoint: EndpointId) -> Option<RelayId> {
         self.get_home_relays(endpoint).iter().copied().find(|&relay| relay != self.relay)
     }

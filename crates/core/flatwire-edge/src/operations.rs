@@ -132,6 +132,7 @@ impl Operations {
             return;
         };
         self.pending_counts.entry(client.endpoint).and_modify(|count| *count -= 1);
+        let is_table_current = !context.may_miss_closes(client.endpoint);
         let reply_with_grant = |grant: Option<&Grant>| {
             grant.map_or(OperationReply::Pending, |grant| build_granted_reply(context, grant))
         };
@@ -154,9 +155,11 @@ impl Operations {
                 OperationReply::Listed { flows, has_more }
             }
             // A sender that restarts while no planner is reachable gets its installed flow back.
-            (OperationResult::Pending, Operation::Open { name, spec, .. }) => reply_with_grant(
-                ingress.find_open_grant(spec.source, &name).filter(|grant| grant.spec == spec),
-            ),
+            (OperationResult::Pending, Operation::Open { name, spec, .. }) if is_table_current => {
+                reply_with_grant(
+                    ingress.find_open_grant(spec.source, &name).filter(|grant| grant.spec == spec),
+                )
+            }
             (OperationResult::Pending, _) => OperationReply::Pending,
         };
         context.send_event(client.connection, RelayEvent::Reply { request, reply });

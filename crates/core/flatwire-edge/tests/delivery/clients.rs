@@ -1,8 +1,7 @@
 //! Senders and receivers that reconnect, restart, stall or exceed their contract.
 
-use std::sync::Arc;
-
-use flatwire_control::messages::{Operation, OperationResult};
+use flatwire_control::EdgeInput;
+use flatwire_control::messages::{Instruction, Operation, OperationResult};
 use flatwire_flow::Outcome::*;
 use flatwire_flow::api::Rejection;
 use flatwire_flow::{EndpointEvent, OperationError};
@@ -136,7 +135,6 @@ fn open_avoids_a_home_that_is_cut_off_from_the_planners() {
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.set_down_links(&[(0, 1), (0, 2), (0, 3), (0, 4)]);
     harness.operations.clear();
-    Arc::make_mut(&mut harness.grant).name = "not installed".into();
     let sender = harness.start_sender();
     wait_until_open(&mut harness, sender);
     assert!(matches!(harness.operations[..], [(1, Operation::Open { .. })]));
@@ -220,7 +218,10 @@ fn open_is_retried_at_the_other_home_and_with_the_closed_generation() {
     let mut harness = Harness::start(build_dual_homed_grant());
     harness.operations.clear();
     // The relay answers an open of an installed name by itself when no planner does.
-    Arc::make_mut(&mut harness.grant).name = "not installed".into();
+    let install = Instruction::Install { grant: harness.grant.clone(), is_ingress_enabled: true };
+    for (delay_ms, instruction) in [(0, Instruction::Remove(FLOW)), (20, install)] {
+        harness.queue_input(0, delay_ms, RelayInput::Control(EdgeInput::Instruction(instruction)));
+    }
     harness.scripted_results =
         vec![OperationResult::StaleGeneration { closed_flow: FlowId(3) }, OperationResult::Pending];
     let sender = harness.start_sender();

@@ -11,5 +11,6 @@ mod priority;
 mod protocol;
 mod random_faults;
 mod replacement;
+mod requests;
 mod routes;
 mod sessions;

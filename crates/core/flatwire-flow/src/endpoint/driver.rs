@@ -186,7 +186,7 @@ impl EndpointCore {
                 self.age_waiting_messages(now_ns, MAX_BOUND_NS);
             }
             RelayEvent::Reply { request, reply } => {
-                if let Some(info) =
+                if let Some((request, info)) =
                     self.operations.handle_reply(context, now_ns, home_index, request, reply)
                 {
                     sender.start_session(context, now_ns, request, info, self.rng.next_u64() >> 2);

@@ -84,7 +84,8 @@ impl EndpointCore {
     /// Closes a flow and frees its reservation.
     pub fn close_flow(&mut self, now_ns: u64, name: String) -> RequestId {
         let flow = self.sender.find_flow(&name);
-        if let Some(flow) = flow {
+        // The close of a circuit is refused. If it has been replaced, its homes end the session.
+        if let Some(flow) = flow.filter(|flow| !flow.is_circuit()) {
             self.release_flow(now_ns, flow);
         }
         let close_id = Some(self.rng.next_u64());

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use flatwire_model::{NS_PER_MS, Refusal};
+use flatwire_model::{FlowState, NS_PER_MS, Refusal};
 
 use super::home::Context;
 use super::{EndpointEvent, OperationError};
@@ -11,6 +11,9 @@ use crate::api::{ClientRequest, FlowInfo, FlowOperation, OperationReply, Request
 
 /// The pause after an inconclusive reply.
 const RETRY_INTERVAL_NS: u64 = 50 * NS_PER_MS;
+
+/// On the stream, the bits of a request's identifier from this one on number its attempts.
+const ATTEMPT_SHIFT: u32 = 48;
 
 #[derive(Debug)]
 struct Operation {
@@ -20,6 +23,9 @@ struct Operation {
     /// The home that has the outstanding attempt.
     home_index: Option<usize>,
     was_sent: bool,
+    attempt: u16,
+    /// A home's answer to `Find` that awaits the other's, because that home may be cut off.
+    unconfirmed_grant: Option<Box<FlowInfo>>,
     has_abandoned_attempt: bool,
     /// The homes that answered `NotFound`.
     not_found_mask: u8,
@@ -27,6 +33,15 @@ struct Operation {
 }
 
 impl Operation {
+    /// Returns whether `info` describes the flow that the operation names.
+    fn matches_grant(&self, info: &FlowInfo) -> bool {
+        match &self.operation {
+            FlowOperation::Open { name, spec, .. } => info.name == *name && info.spec == *spec,
+            FlowOperation::Find { name } => info.name == *name,
+            FlowOperation::Close { .. } | FlowOperation::List { .. } => false,
+        }
+    }
+
     fn get_epoch_mut(&mut self) -> Option<&mut u64> {
         match &mut self.operation {
             FlowOperation::Open { epoch, .. } | FlowOperation::Close { epoch, .. } => Some(epoch),
@@ -71,6 +86,8 @@ impl Operations {
             deadline_ns,
             home_index: None,
             was_sent: false,
+            attempt: 0,
+            unconfirmed_grant: None,
             has_abandoned_attempt: false,
             not_found_mask: 0,
             listed_flows: Vec::new(),
@@ -101,21 +118,42 @@ impl Operations {
         }
     }
 
-    /// Returns the granted flow if `request` now needs a sender session to complete.
+    /// Returns the granted flow and its request, if that now needs a sender session to complete.
     pub(crate) fn handle_reply(
         &mut self,
         context: &mut Context,
         now_ns: u64,
         home_index: usize,
-        request: RequestId,
+        attempt: RequestId,
         reply: OperationReply,
-    ) -> Option<Arc<FlowInfo>> {
+    ) -> Option<(RequestId, Arc<FlowInfo>)> {
+        let request = RequestId(attempt.0 & ((1 << ATTEMPT_SHIFT) - 1));
         let operation = self.operations.get_mut(&request)?;
-        operation.home_index.take_if(|index| *index == home_index)?;
+        let is_latest = attempt.0 >> ATTEMPT_SHIFT == u64::from(operation.attempt);
+        operation.home_index.take_if(|index| *index == home_index && is_latest)?;
+        let is_first_opinion = operation.unconfirmed_grant.is_none();
+        let reply = match (reply, &operation.unconfirmed_grant) {
+            (OperationReply::Pending, Some(info)) => OperationReply::Granted(info.clone()),
+            (reply, _) => reply,
+        };
         match reply {
+            OperationReply::Granted(info) if !operation.matches_grant(&info) => {
+                self.fail(context, request, OperationError::Refused(Refusal::Conflict))
+            }
+            OperationReply::Granted(info)
+                if matches!(operation.operation, FlowOperation::Find { .. })
+                    && info.health.state == FlowState::Down
+                    && is_first_opinion
+                    && context.is_responsive(1 - home_index) =>
+            {
+                operation.unconfirmed_grant = Some(info);
+                // The other home's `NotFound` is final.
+                operation.not_found_mask |= 1 << home_index;
+                self.retry_at_other_home(now_ns, home_index, request);
+            }
             OperationReply::Granted(info) => {
                 if self.remove(request)?.starts_session {
-                    return Some(info.into());
+                    return Some((request, info.into()));
                 }
                 context
                     .events
@@ -150,6 +188,13 @@ impl Operations {
                 }
             }
             OperationReply::Closed { was_open } => {
+                // The session's generation was closed earlier, and the name may be open again.
+                if let FlowOperation::Close { flow, .. } = &mut operation.operation
+                    && flow.take_if(|_| !was_open).is_some()
+                {
+                    self.send_attempt(context, request);
+                    return None;
+                }
                 self.remove(request);
                 context.events.push_back(EndpointEvent::Closed { request, result: Ok(was_open) });
             }
@@ -215,6 +260,8 @@ impl Operations {
             if let Some(epoch) = operation.get_epoch_mut() {
                 *epoch = self.epoch;
             }
+            operation.attempt = operation.attempt.wrapping_add(1);
+            let request = RequestId(request.0 | u64::from(operation.attempt) << ATTEMPT_SHIFT);
             let operation = operation.operation.clone();
             context.send_request(home_index, ClientRequest::Operation { request, operation });
         }

@@ -209,8 +209,9 @@ impl Sender {
         status: Option<IngressStatus>,
     ) {
         let Some(session) = self.sessions.get_mut(&flow) else { return };
-        session.statuses[home_index] = status;
-        if !session.is_closed(context) {
+        let previous = std::mem::replace(&mut session.statuses[home_index], status);
+        let was_accepting = matches!(previous, Some(IngressStatus::Accepting(_)));
+        if !session.is_closed(context, was_accepting && !flow.is_circuit()) {
             return self.update_session(context, now_ns, flow);
         }
         self.end_closed_session(context, flow);

@@ -132,9 +132,13 @@ impl Session {
         self.grant_version > previous_version
     }
 
-    pub(crate) fn is_closed(&self, context: &Context) -> bool {
+    /// After a home `has_removed_flow`, the answer of an unreachable one is not needed.
+    pub(crate) fn is_closed(&self, context: &Context, has_removed_flow: bool) -> bool {
         let statuses = &self.statuses[..context.homes.len()];
-        statuses.iter().all(|status| *status == Some(IngressStatus::Absent))
+        statuses.iter().enumerate().all(|(home_index, status)| {
+            *status == Some(IngressStatus::Absent)
+                || has_removed_flow && context.is_unreachable(home_index)
+        })
     }
 
     /// Combines the views of the homes that can carry a message. A paused relay cannot report its

@@ -1,0 +1,79 @@
+//! Each open, attach and close gets one true answer.
+
+use std::sync::Arc;
+
+use flatwire_control::EdgeInput;
+use flatwire_control::messages::{Instruction, Operation, OperationResult};
+use flatwire_flow::api::Rejection;
+use flatwire_flow::{EndpointEvent, OperationError};
+use flatwire_model::Refusal;
+
+use crate::harness::*;
+
+const REMOVAL: EdgeInput = EdgeInput::Instruction(Instruction::Remove(FLOW));
+
+fn find_open_error(harness: &Harness, client: usize) -> Option<OperationError> {
+    harness.iter_events(client).find_map(|event| match event {
+        EndpointEvent::Opened { result, .. } => result.clone().err(),
+        _ => None,
+    })
+}
+
+#[test]
+fn isolated_home_grants_no_flow_that_was_closed_through_the_other() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.set_down_links(&[(0, 1), (0, 2), (0, 3), (0, 4), (1, 3)]);
+    harness.queue_input(1, 0, RelayInput::Control(REMOVAL));
+    harness.scripted_results = vec![OperationResult::Refused(Refusal::Conflict)];
+    let opener = harness.start_sender();
+    let attacher = harness.start_client(harness.grant.spec.source, false);
+    harness.clients[attacher].core.attach_flow(0, "trip".into());
+    harness.run_ms(200);
+    assert_eq!(find_open_error(&harness, opener), Some(OperationError::Refused(Refusal::Conflict)));
+    assert_eq!(find_open_error(&harness, attacher), Some(OperationError::NotFound));
+}
+
+#[test]
+fn grant_of_another_flow_is_not_accepted() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    Arc::make_mut(&mut harness.grant).name = "other".into();
+    let sender = harness.start_sender();
+    harness.run_ms(100);
+    assert_eq!(find_open_error(&harness, sender), Some(OperationError::Refused(Refusal::Conflict)));
+}
+
+#[test]
+fn refusal_of_an_abandoned_attempt_does_not_answer_a_later_one() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.scripted_results = vec![OperationResult::Refused(Refusal::Conflict)];
+    let sender = harness.start_sender();
+    harness.run_ms(2);
+    harness.clients[sender].unread_home_index = Some(0);
+    while harness.operations.last().unwrap().0 == 0 {
+        harness.run_ms(1);
+    }
+    harness.crash_relay(1);
+    harness.clients[sender].unread_home_index = None;
+    harness.run_ms(200);
+    assert!(harness.send(sender, "trip").is_ok());
+}
+
+#[test]
+fn close_reaches_a_later_generation_than_that_of_the_session() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.scripted_results =
+        [true, false].map(|was_open| OperationResult::Closed { was_open }).into();
+    let request = harness.clients[SENDER].core.close_flow(0, "trip".into());
+    harness.run_ms(50);
+    assert!(matches!(harness.operations.last(), Some((_, Operation::Close { flow: None, .. }))));
+    let expected = EndpointEvent::Closed { request, result: Ok(true) };
+    assert!(harness.iter_events(SENDER).any(|event| *event == expected));
+}
+
+#[test]
+fn sender_learns_of_a_close_while_one_home_is_down() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.crash_relay(1);
+    harness.broadcast_control(REMOVAL);
+    assert_eq!(harness.send(SENDER, "trip"), Err(Rejection::NotOpen));
+}
