@@ -55,7 +55,7 @@ pub enum EventKind {
     OperatorCommand,
     /// A forced network version closed a flow that it does not permit.
     ForcedClose,
-    /// Events were lost because the disk did not keep up.
+    /// Events are or may be missing, from the time of the preceding row on.
     #[default]
     Gap,
 }
@@ -134,9 +134,12 @@ impl EventQuery {
             && self.until.is_none_or(|until| earliest < until)
     }
 
-    /// Returns whether the query selects `row`. A gap may hide rows of any flow.
-    pub fn matches(&self, row: &EventRow) -> bool {
-        self.overlaps(row.time, row.time)
-            && (self.flow.is_none() || self.flow == row.flow || row.event == EventKind::Gap)
+    /// Returns whether the query selects `row`. A gap may hide rows of any flow since
+    /// `previous_time`, which is that of the preceding row.
+    pub fn matches(&self, row: &EventRow, previous_time: Option<Timestamp>) -> bool {
+        if row.event == EventKind::Gap {
+            return self.overlaps(previous_time.unwrap_or(Timestamp::MIN), row.time);
+        }
+        self.overlaps(row.time, row.time) && (self.flow.is_none() || self.flow == row.flow)
     }
 }

@@ -121,7 +121,7 @@ fn start_driver(
     let access = AccessTable::new(&config.api.unix_users, &network);
     let pacer = Pacer::start(config, &network, relay, &clock)?;
     // Threads that start after the pacer inherit `pacer.other_cores`.
-    let (entries, event_writer) = start_writer(&config.node.state_directory)?;
+    let (entries, event_writer) = start_writer(&config.node.state_directory, &network)?;
     let recorder = Recorder::new(entries, network.clone());
     let core = RelayCore::new(clock.now_ns(), relay, network, private_key, generate_seed());
     tracing::info!(name, network_version = version, "relay started");

@@ -9,7 +9,8 @@ use flatwire_management::{LogCursor, LogPage};
 const MAX_RECORD_COUNT: usize = 1_024;
 /// Longer records are truncated.
 const MAX_RECORD_BYTES: usize = 512;
-const MAX_PAGE_RECORD_COUNT: usize = 128;
+/// A page must cross a line of 64 kbit/s within the timeout of its query.
+const MAX_PAGE_RECORD_COUNT: usize = 16;
 
 #[derive(Default)]
 struct RecentLog {
@@ -87,6 +88,6 @@ mod tests {
         let first = log.read_page(LogCursor { boot_id: [1; 8], record_index: 99 });
         assert_eq!((first.dropped_count, &*first.records[0]), (5, "5"));
         let second = log.read_page(first.next);
-        assert_eq!((second.dropped_count, &*second.records[0]), (0, "133"));
+        assert_eq!((second.dropped_count, &*second.records[0]), (0, "21"));
     }
 }

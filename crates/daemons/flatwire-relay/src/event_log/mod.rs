@@ -6,6 +6,7 @@ mod lines;
 mod query;
 mod recent_failures;
 mod recorder;
+mod run_marker;
 mod segments;
 mod trip;
 mod writer;

@@ -202,6 +202,7 @@ impl Recorder {
 
     /// Records the trips whose outcome is overdue, and the rejections that were only counted.
     pub(crate) fn expire_trips(&mut self, now_ns: u64, down_links: &Arc<[LinkId]>) {
+        self.queue.check_progress();
         let has_timed_out = |trip: &Trip| {
             trip.origin_ns + trip.arrival_age_ns + trip.grant.bound_ns + OUTCOME_TIMEOUT_NS < now_ns
         };

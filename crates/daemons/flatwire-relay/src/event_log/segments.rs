@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, ErrorKind, Seek, SeekFrom, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use flatwire_sys::memory::evict_cached_pages;
@@ -11,7 +11,7 @@ use super::entry::{Entry, EventStream};
 use super::lines::{HEADER_LINE, has_supported_version, write_row};
 
 /// A segment takes no further rows once it has this size.
-const SEGMENT_BYTES: u64 = 4 << 20;
+pub(super) const SEGMENT_BYTES: u64 = 4 << 20;
 /// Older segments are deleted.
 const MAX_SEGMENT_COUNT: usize = 64;
 /// A kernel without preemption allocates and clears the page cache of one write in a single step.
@@ -20,14 +20,25 @@ const WRITE_BYTES: usize = 4_096;
 
 struct Segment {
     file: File,
+    path: PathBuf,
     /// The length before the current write. A failed write may have left more.
     valid_bytes: u64,
+}
+
+impl Segment {
+    /// Returns whether an export would find the file. An operator may have moved or deleted it.
+    fn is_listed(&self) -> bool {
+        let identify = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        self.path.metadata().map(identify).ok() == self.file.metadata().map(identify).ok()
+    }
 }
 
 pub(super) struct SegmentWriter {
     directory: PathBuf,
     segment_bytes: u64,
     segment: Option<Segment>,
+    /// Exceeds the index of every segment that this writer has opened, deleted ones included.
+    min_new_index: u64,
 }
 
 impl SegmentWriter {
@@ -36,6 +47,7 @@ impl SegmentWriter {
             directory: get_stream_directory(state_directory, stream),
             segment_bytes: SEGMENT_BYTES,
             segment: None,
+            min_new_index: 0,
         }
     }
 
@@ -44,9 +56,10 @@ impl SegmentWriter {
         if entries.is_empty() {
             return Ok(());
         }
-        let segment =
-            self.segment.take().filter(|segment| segment.valid_bytes < self.segment_bytes);
-        let segment = self.segment.insert(segment.map_or_else(|| self.open_segment(), Ok)?);
+        let segment = (self.segment.take())
+            .filter(|segment| segment.valid_bytes < self.segment_bytes && segment.is_listed());
+        let segment = segment.map_or_else(|| self.open_segment(), Ok)?;
+        let segment = self.segment.insert(segment);
         segment.file.set_len(segment.valid_bytes)?;
         segment.file.seek(SeekFrom::Start(segment.valid_bytes))?;
         let mut writer = BufWriter::with_capacity(WRITE_BYTES, &segment.file);
@@ -58,6 +71,9 @@ impl SegmentWriter {
         }
         writer.flush()?;
         segment.file.sync_data()?;
+        if !segment.is_listed() {
+            return Err(io::Error::other(format!("{} was removed", segment.path.display())));
+        }
         segment.valid_bytes = writer.stream_position()?;
         evict_cached_pages(&segment.file);
         Ok(())
@@ -65,9 +81,12 @@ impl SegmentWriter {
 
     /// Continues the last segment if it is not full, so that a restart loop evicts nothing. None of its
     /// bytes is removed, damaged or not.
-    fn open_segment(&self) -> io::Result<Segment> {
+    fn open_segment(&mut self) -> io::Result<Segment> {
         let segments = list_segments(&self.directory)?;
-        if let Some((_, path)) = segments.last()
+        let index = segments.last().map_or(0, |(index, _)| index + 1);
+        let is_last_segment_current = index >= self.min_new_index;
+        self.min_new_index = self.min_new_index.max(index);
+        if let Some((_, path)) = segments.last().filter(|_| is_last_segment_current)
             && let Ok(bytes) = read_segment(path)
             && (bytes.len() as u64) < self.segment_bytes
             && has_supported_version(&bytes)
@@ -77,18 +96,19 @@ impl SegmentWriter {
             if bytes.last().is_some_and(|&byte| byte != b'\n') {
                 file.write_all(b"\n")?;
             }
-            return Ok(Segment { valid_bytes: file.stream_position()?, file });
+            return Ok(Segment { valid_bytes: file.stream_position()?, file, path: path.clone() });
         }
         for (_, path) in segments.iter().rev().skip(MAX_SEGMENT_COUNT - 1) {
             fs::remove_file(path)?;
         }
-        let index = segments.last().map_or(0, |(index, _)| index + 1);
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.directory)?;
-        let file = File::create_new(self.directory.join(format!("{index:08}.jsonl")))?;
+        let path = self.directory.join(format!("{:08}.jsonl", self.min_new_index));
+        let file = File::create_new(&path)?;
+        self.min_new_index += 1;
         for directory in self.directory.ancestors().take(3) {
             File::open(directory)?.sync_all()?;
         }
-        Ok(Segment { file, valid_bytes: 0 })
+        Ok(Segment { file, path, valid_bytes: 0 })
     }
 }
 
@@ -178,6 +198,37 @@ mod tests {
         let mut writer = SegmentWriter { segment_bytes: 1, ..create_writer(&directory) };
         (0..70).for_each(|sequence| append_row(&mut writer, sequence));
         assert_eq!(read_sequences(&directory).unwrap(), (6..70).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn rows_after_the_deletion_of_the_open_segment_are_stored() {
+        let directory = TempDir::new().unwrap();
+        let mut writer = create_writer(&directory);
+        append_row(&mut writer, 0);
+        fs::remove_file(directory.path().join("events/trips/00000000.jsonl")).unwrap();
+        append_row(&mut writer, 1);
+        assert_eq!(read_rows(&directory, None).unwrap(), [Some(1)]);
+    }
+
+    #[test]
+    fn truncated_missing_or_erased_part_of_a_finished_segment_is_a_gap() {
+        let directory = TempDir::new().unwrap();
+        let (bytes, path, rows) = create_segment(&directory);
+        let row = &bytes[rows[0].start..=rows[0].end];
+        let full = [HEADER_LINE, &row.repeat(SEGMENT_BYTES as usize / row.len() + 1)].concat();
+        for name in ["00000000.jsonl", "00000001.jsonl"] {
+            fs::write(path.with_file_name(name), &full).unwrap();
+        }
+        append_row(&mut create_writer(&directory), 1);
+        assert_eq!(read_rows(&directory, Some("another flow")).unwrap(), []);
+        let path = path.with_file_name("00000001.jsonl");
+        let erased = [&full[..full.len() - 512], &[0xff; 512]].concat();
+        for damaged in [&full[..HEADER_LINE.len() + row.len()], &[], &erased] {
+            fs::write(&path, damaged).unwrap();
+            assert_eq!(read_rows(&directory, Some("another flow")).unwrap(), [None]);
+        }
+        fs::remove_file(path).unwrap();
+        assert_eq!(read_rows(&directory, Some("another flow")).unwrap(), [None]);
     }
 
     /// Returns a segment with the rows 0 to 11, its path, and the byte range of each row's JSON.

@@ -1,14 +1,18 @@
 //! The thread that stores events, so that the disk never delays a message.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use flatwire_model::Network;
+use jiff::Timestamp;
 use strum::VariantArray;
 
 use super::entry::{Entry, EventKind, EventStream, Fields};
+use super::run_marker::RunMarker;
 use super::segments::SegmentWriter;
 use crate::faults::set_fault;
 
@@ -16,6 +20,9 @@ use crate::faults::set_fault;
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// Most entries of one stream that wait for the disk.
 const MAX_QUEUED_ENTRY_COUNT: usize = 131_072;
+/// The disk counts as hung after this many calls of `check_progress` during one round of writes.
+const MAX_UNANSWERED_CHECK_COUNT: u32 = 5;
+const FAULT_RESOURCE: &str = "event log";
 
 #[derive(Default)]
 struct Batch {
@@ -26,26 +33,38 @@ struct Batch {
 impl Batch {
     fn into_entries(mut self) -> Vec<Entry> {
         if let Some(last) = self.entries.last().filter(|_| self.dropped_count > 0) {
-            let fields = Fields {
-                detail: format!("{} events are missing", self.dropped_count),
-                ..Fields::default()
-            };
-            self.entries.push(Entry {
-                time: last.time,
-                network: last.network.clone(),
-                event: EventKind::Gap,
-                fields,
-            });
+            let detail = format!("{} events are missing", self.dropped_count);
+            self.entries.push(create_gap(&last.network, detail));
         }
         self.entries
     }
 }
 
+/// Creates the entry for events that were lost between the preceding entry and now.
+fn create_gap(network: &Arc<Network>, detail: String) -> Entry {
+    let fields = Fields { detail, ..Fields::default() };
+    Entry { time: Timestamp::now(), network: network.clone(), event: EventKind::Gap, fields }
+}
+
 /// The entries that wait for the writer thread, indexed by [`EventStream`].
 #[derive(Clone, Default)]
-pub(crate) struct EntryQueue(Arc<[Mutex<Batch>; EventStream::VARIANTS.len()]>);
+pub(crate) struct EntryQueue {
+    batches: Arc<[Mutex<Batch>; EventStream::VARIANTS.len()]>,
+    /// The calls of `check_progress` since the writer last finished a round.
+    unanswered_check_count: Arc<AtomicU32>,
+}
 
 impl EntryQueue {
+    /// Raises the fault if a call to the disk does not return. Call it once a second. Unlike a
+    /// clock, the count of calls does not advance while the whole process is paused.
+    pub(super) fn check_progress(&self) {
+        if self.unanswered_check_count.fetch_add(1, Ordering::Relaxed) >= MAX_UNANSWERED_CHECK_COUNT
+        {
+            let cause = format!("a write has not returned for {MAX_UNANSWERED_CHECK_COUNT} s");
+            set_fault(FAULT_RESOURCE, Some(cause));
+        }
+    }
+
     pub(super) fn push_entry(&self, stream: EventStream, entry: Entry) {
         let mut batch = self.lock_batch(stream);
         match batch.entries.len() {
@@ -60,7 +79,7 @@ impl EntryQueue {
     }
 
     fn lock_batch(&self, stream: EventStream) -> MutexGuard<'_, Batch> {
-        self.0[stream as usize].lock().expect("no thread panics while it holds a batch")
+        self.batches[stream as usize].lock().expect("no thread panics while it holds a batch")
     }
 }
 
@@ -78,8 +97,19 @@ impl Drop for WriterGuard {
 }
 
 /// Starts the thread that moves entries from the returned queue to `state_directory`.
-pub(crate) fn start_writer(state_directory: &Path) -> std::io::Result<(EntryQueue, WriterGuard)> {
+pub(crate) fn start_writer(
+    state_directory: &Path,
+    network: &Arc<Network>,
+) -> std::io::Result<(EntryQueue, WriterGuard)> {
     let queue = EntryQueue::default();
+    let marker = RunMarker::new(state_directory);
+    if marker.is_set() {
+        for &stream in EventStream::VARIANTS {
+            let detail = "events may be missing: the relay stopped before it had stored them all";
+            queue.push_entry(stream, create_gap(network, detail.to_owned()));
+        }
+    }
+    let unanswered_check_count = queue.unanswered_check_count.clone();
     let create_writer = |&stream| StreamWriter {
         stream,
         queue: queue.clone(),
@@ -90,14 +120,21 @@ pub(crate) fn start_writer(state_directory: &Path) -> std::io::Result<(EntryQueu
     let directory = state_directory.display().to_string();
     let (stop, stop_receiver) = mpsc::channel();
     let thread = thread::Builder::new().name("event-log".to_owned()).spawn(move || {
-        let mut is_running = true;
+        let (mut is_running, mut marker_result) = (true, marker.set());
         while is_running {
             is_running =
                 stop_receiver.recv_timeout(SYNC_INTERVAL) == Err(RecvTimeoutError::Timeout);
             let errors = writers.iter_mut().filter_map(|writer| writer.store_entries().err());
-            let causes: Vec<_> =
-                errors.map(|error| format!("cannot write to {directory}: {error}")).collect();
-            set_fault("event log", causes.first());
+            let describe_error =
+                |error: &std::io::Error| format!("cannot write to {directory}: {error}");
+            let causes: Vec<_> = errors.map(|error| describe_error(&error)).collect();
+            unanswered_check_count.store(0, Ordering::Relaxed);
+            marker_result = match is_running || !causes.is_empty() {
+                true => marker_result.or_else(|_| marker.set()),
+                false => marker.clear(),
+            };
+            let marker_cause = marker_result.as_ref().err().map(describe_error);
+            set_fault(FAULT_RESOURCE, causes.into_iter().next().or(marker_cause));
         }
     })?;
     Ok((queue, WriterGuard { stop, thread: Some(thread) }))
@@ -120,3 +157,6 @@ impl StreamWriter {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -18,7 +18,8 @@ use crate::recent_log::read_log_page;
 
 /// Most requests that wait for an answer. Further ones are dropped, and time out at their sender.
 const MAX_QUEUED_REQUEST_COUNT: usize = 256;
-const MAX_EVENT_ROW_COUNT: usize = 512;
+/// A page must cross a line of 64 kbit/s within the timeout of its query.
+const MAX_EVENT_ROW_COUNT: usize = 32;
 
 /// Any node of the network may send these, so none of them changes state.
 #[derive(Serialize, Deserialize)]
