@@ -19,6 +19,9 @@ pub const RECORD_HEADER_BYTES: usize = 7;
 pub const HOP_ENTRY_BYTES: usize = 2;
 /// Largest encoded record of any kind.
 pub const MAX_RECORD_BYTES: usize = compute_record_bytes(MAX_RECORD_BODY_BYTES, MAX_HOP_COUNT);
+/// Smallest encoded record that admission books.
+pub const MIN_BOOKED_RECORD_BYTES: usize =
+    compute_record_bytes(crate::envelope::ENVELOPE_BYTES + 1, 1);
 /// Most guaranteed bytes by which any record in progress can delay one with an earlier deadline.
 /// Control, overdue and retransmitted records are preempted at each cell, so they add nothing.
 pub const MAX_BLOCKING_BYTES: usize = MAX_RECORD_BYTES - 1;

@@ -9,10 +9,12 @@ use crate::{KeyExchangeCommand, KeyExchangeEvent, RouteSource};
 
 /// A request from the rest of the relay.
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "records cross threads without an allocation")]
 pub enum ForwarderCommand {
     /// Queues a record on the first link of its path.
     Send(OutboundRecord),
+    /// Like [`Self::Send`], for a record that has waited in the [`RecordFeeder`](crate::RecordFeeder).
+    /// It keeps its claim on the link and the source that its route had.
+    SendHeld(OutboundRecord, RouteSource),
     /// An output of [`LinkKeyExchange`](crate::LinkKeyExchange).
     KeyExchange(KeyExchangeCommand),
     /// Adds, removes and reschedules links. This is the only command that allocates.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use flatwire_model::PortIndex;
+use flatwire_model::{InboundRecord, PortIndex};
 
 use crate::prefault::reserve_deque;
 use crate::{ForwarderEvent, LinkState};
@@ -14,38 +14,56 @@ const COPY_EVENT_LIMIT: usize = 1_024;
 const EVENT_LIMIT: usize = RECORD_EVENT_LIMIT + 1_024;
 
 #[derive(Debug, Default)]
-pub(crate) struct EventQueue(VecDeque<ForwarderEvent>);
+pub(crate) struct EventQueue {
+    /// The fragments of messages. They wait while their ages are unverified.
+    fragments: VecDeque<ForwarderEvent>,
+    others: VecDeque<ForwarderEvent>,
+}
 
 impl EventQueue {
     /// Allocates the whole capacity, and makes the storage of `resident_count` events resident.
     pub(crate) fn reserve_memory(&mut self, resident_count: usize) {
-        reserve_deque(&mut self.0, EVENT_LIMIT, resident_count, || create_removal(PortIndex(0)));
+        for queue in [&mut self.fragments, &mut self.others] {
+            reserve_deque(queue, EVENT_LIMIT, resident_count, || create_removal(PortIndex(0)));
+        }
     }
 
     /// Returns `false` if the queue is full.
     pub(crate) fn push_event(&mut self, event: ForwarderEvent) -> bool {
-        let is_record = matches!(event, ForwarderEvent::Record(_));
-        let has_space = self.0.len() < if is_record { RECORD_EVENT_LIMIT } else { EVENT_LIMIT };
+        let (queue, limit) = match event {
+            ForwarderEvent::Record(InboundRecord::Guaranteed { .. }) => {
+                (&mut self.fragments, RECORD_EVENT_LIMIT)
+            }
+            ForwarderEvent::Record(_) => (&mut self.others, RECORD_EVENT_LIMIT),
+            _ => (&mut self.others, EVENT_LIMIT),
+        };
+        let has_space = queue.len() < limit;
         if has_space {
-            self.0.push_back(event);
+            queue.push_back(event);
         }
         has_space
     }
 
     pub(crate) fn has_space_for_copy(&self) -> bool {
-        self.0.len() < COPY_EVENT_LIMIT
+        self.fragments.len() < COPY_EVENT_LIMIT
     }
 
     /// Reports that the link of `port` was removed, even if the queue is full.
     pub(crate) fn push_removal(&mut self, port: PortIndex) {
-        self.0.push_back(create_removal(port));
+        self.others.push_back(create_removal(port));
     }
 
-    pub(crate) fn pop_event(&mut self) -> Option<ForwarderEvent> {
-        let event = self.0.pop_front();
-        if self.0.is_empty() {
+    pub(crate) fn pop_event(&mut self, are_ages_verified: bool) -> Option<ForwarderEvent> {
+        let has_fragment = are_ages_verified && !self.fragments.is_empty();
+        let queue = if has_fragment && self.others.is_empty() {
+            &mut self.fragments
+        } else {
+            &mut self.others
+        };
+        let event = queue.pop_front();
+        if queue.is_empty() {
             // Restarts the ring at its first entry, so that the rest never becomes resident.
-            self.0.clear();
+            queue.clear();
         }
         event
     }

@@ -45,7 +45,7 @@ impl LinkTable {
     }
 
     /// Queues `record` on the first port of its path. Returns `false` if there is no such link.
-    fn forward_record(&mut self, now_ns: u64, record: RoutedRecord) -> bool {
+    fn forward_record(&mut self, now_ns: u64, record: RoutedRecord, was_held: bool) -> bool {
         let (port, record, class) = match record {
             RoutedRecord::Guaranteed {
                 nominal_start_ns: eligible_ns,
@@ -58,6 +58,7 @@ impl LinkTable {
                 let class = RecordClass::Guaranteed(HopTimes {
                     eligible_ns,
                     budget: BudgetIndex(*budget),
+                    was_held,
                     origin_ns,
                     is_age_imprecise,
                     source,
@@ -97,6 +98,8 @@ pub struct Forwarder {
     /// The `until_ns` of the latest pause.
     reported_until_ns: u64,
     pause_backlog: PauseBacklog,
+    /// False while a backlog may hide a pause. No record with an age then leaves the forwarder.
+    is_clock_verified: bool,
     /// The next event, which precedes the queued ones.
     unreported_pause: Option<ClockPause>,
     /// The source of the routes that start here.
@@ -118,6 +121,7 @@ impl Forwarder {
             pause_window_end_ns: 0,
             reported_until_ns: 0,
             pause_backlog: PauseBacklog::default(),
+            is_clock_verified: true,
             unreported_pause: None,
             route_source: RouteSource::Leader,
             known_revision: 0,
@@ -150,7 +154,10 @@ impl Forwarder {
     /// Handles a request from the rest of the relay. A record for a removed link is dropped.
     pub fn handle_command(&mut self, now_ns: u64, command: ForwarderCommand) {
         match command {
-            ForwarderCommand::Send(record) => self.send_record(now_ns, &record),
+            ForwarderCommand::Send(record) => self.send_record(now_ns, &record, None),
+            ForwarderCommand::SendHeld(record, source) => {
+                self.send_record(now_ns, &record, Some(source))
+            }
             ForwarderCommand::KeyExchange(command) => {
                 if let Some(link) = self.links.get_link_mut(command.port) {
                     link.handle_key_action(now_ns, command.action, &mut self.events);
@@ -204,7 +211,8 @@ impl Forwarder {
                     dropped_count += u64::from(!events.push_event(ForwarderEvent::Record(inbound)));
                 }
                 None => {
-                    unroutable_count += u64::from(!self.links.forward_record(arrival_ns, record))
+                    unroutable_count +=
+                        u64::from(!self.links.forward_record(arrival_ns, record, false))
                 }
             }
         };
@@ -267,10 +275,28 @@ impl Forwarder {
 
     /// Ends a read of all ports. A driver that limits its reads must call it before
     /// [`Self::poll_event`]. Cells may still wait on `backlog_ports`.
-    pub fn finish_read(&mut self, backlog_ports: impl IntoIterator<Item = PortIndex>) {
-        // A flood of invalid datagrams need not end, and must not affect the other links.
-        let mut links = backlog_ports.into_iter().filter_map(|port| self.links.get_link(port));
-        let has_backlog = links.any(|link| link.valid_cell_surplus > 0);
+    pub fn finish_read(
+        &mut self,
+        now_ns: u64,
+        backlog_ports: impl Iterator<Item = PortIndex> + Clone,
+    ) {
+        let (mut has_backlog, mut may_hide_pause) = (false, false);
+        let (mut has_current_cell, mut has_current_fall) = (false, false);
+        for (index, link) in self.links.0.iter_mut().enumerate() {
+            let Some(link) = link else { continue };
+            link.finish_read(backlog_ports.clone().any(|port| port.to_index() == index));
+            has_backlog |= link.has_unread_cells();
+            may_hide_pause |= link.may_hide_pause();
+            if link.has_current_cell(now_ns) {
+                has_current_cell = true;
+                has_current_fall |= link.get_offset_fall_ns(now_ns) > Some(MIN_PAUSE_NS);
+            }
+        }
+        // A pause shows on every link, so the backlog of one link delays no flow of the others.
+        self.is_clock_verified = !may_hide_pause || has_current_cell && !has_current_fall;
+        if self.is_clock_verified {
+            self.links.iter_links_mut().for_each(Link::confirm_clock);
+        }
         if self.pause_backlog.finish_read(has_backlog) {
             // This length expires every message that the edge and its clients hold.
             let until_ns = self.reported_until_ns;
@@ -309,6 +335,7 @@ impl Forwarder {
         self.copies.detect_blockages(&mut self.links, prepare_ns);
         let link = self.links.get_link_mut(port)?;
         link.queue.clock_pause_ns = self.clock_pause_ns;
+        link.queue.are_ages_unverified = !self.is_clock_verified;
         link.queue.set_known_revision(self.known_revision);
         link.fill_slot(release_ns, buffer, &mut self.events)
     }
@@ -347,10 +374,7 @@ impl Forwarder {
         if let Some(pause) = self.unreported_pause.take() {
             return Some(ForwarderEvent::ClockPause(pause));
         }
-        if self.pause_backlog.is_holding_events() {
-            return None;
-        }
-        let mut event = self.events.pop_event()?;
+        let mut event = self.events.pop_event(self.is_clock_verified)?;
         if let ForwarderEvent::Record(InboundRecord::Guaranteed { origin_ns, .. }) = &mut event
             && *origin_ns <= self.clock_pause_ns
         {
@@ -364,12 +388,18 @@ impl Forwarder {
         self.links.get_link(port).map(Link::get_statistics)
     }
 
-    fn send_record(&mut self, now_ns: u64, record: &OutboundRecord) {
+    /// `held_source` is set for the record of a [`ForwarderCommand::SendHeld`].
+    fn send_record(
+        &mut self,
+        now_ns: u64,
+        record: &OutboundRecord,
+        held_source: Option<RouteSource>,
+    ) {
         match *record {
             OutboundRecord::Guaranteed { ref path, origin_ns, nominal_start_ns, ref body } => {
                 let path: &ArrayVec<u8, { MAX_HOP_COUNT * HOP_ENTRY_BYTES }> =
                     &path.iter().flat_map(|hop| [hop.port.0, hop.budget.0]).collect();
-                let source = self.route_source;
+                let source = held_source.unwrap_or(self.route_source);
                 let record = RoutedRecord::Guaranteed {
                     nominal_start_ns,
                     origin_ns,
@@ -378,7 +408,7 @@ impl Forwarder {
                     path,
                     body,
                 };
-                self.links.forward_record(now_ns, record);
+                self.links.forward_record(now_ns, record, held_source.is_some());
             }
             OutboundRecord::Copy { header, origin_ns, max_age_ns, ref body } => {
                 let copy = SpareCopy {
@@ -393,7 +423,11 @@ impl Forwarder {
             OutboundRecord::Control { ref path, priority, ref body } => {
                 let path: &ArrayVec<u8, MAX_CONTROL_HOP_COUNT> =
                     &path.iter().map(|port| port.0).collect();
-                self.links.forward_record(now_ns, RoutedRecord::Control { priority, path, body });
+                self.links.forward_record(
+                    now_ns,
+                    RoutedRecord::Control { priority, path, body },
+                    false,
+                );
             }
         }
     }

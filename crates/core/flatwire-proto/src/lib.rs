@@ -10,6 +10,7 @@ mod api;
 mod clock_filter;
 mod copies;
 mod event_queue;
+mod feeder;
 mod forwarder;
 pub mod fuzz;
 mod health;
@@ -26,6 +27,7 @@ mod slot_clock;
 mod wire;
 
 pub use api::{ForwarderCommand, ForwarderEvent, LinkState, LinkStatistics, Slot};
+pub use feeder::{RecordFeeder, estimate_record_bytes};
 pub use forwarder::Forwarder;
 pub use key_exchange::{KeyExchangeCommand, KeyExchangeEvent, LinkKeyExchange};
 pub use route_source::RouteSource;

@@ -45,7 +45,7 @@ pub(crate) enum KeyRole {
 /// The content of an authentic cell.
 pub(crate) enum OpenedCell<'a> {
     Session { role: KeyRole, cell_index: u64, plaintext: &'a [u8] },
-    Handshake(HandshakeMessage),
+    Handshake { cell_index: u64, message: HandshakeMessage },
 }
 
 #[derive(Debug)]
@@ -146,6 +146,6 @@ impl SessionTable {
         let cipher = &self.get_session(KeyRole::Handshake)?.receive;
         let plaintext = &mut buffer[..length - NONCE_BYTES];
         cipher.open_into(u64::from_be_bytes(*nonce), index, sealed, plaintext).ok()?;
-        plaintext.first_chunk().copied().map(OpenedCell::Handshake)
+        Some(OpenedCell::Handshake { cell_index, message: *plaintext.first_chunk()? })
     }
 }

@@ -19,6 +19,8 @@ const LEAD_RANGE_NS: u64 = 200 * NS_PER_US;
 const LINK_COST_NS: u64 = 5 * NS_PER_US;
 const READ_KIB_COST_NS: u64 = 2_000;
 const FILL_KIB_COST_NS: u64 = 1_000;
+/// [`LINK_COST_NS`] covers this many bytes of local records, however small a link's slots are.
+const MIN_COMMAND_BYTES: u64 = 1_024;
 /// Estimates for a send call, and for each cell in it.
 const SEND_CALL_COST_NS: u64 = 10 * NS_PER_US;
 const SEND_CELL_COST_NS: u64 = NS_PER_US;
@@ -72,6 +74,8 @@ pub struct Window {
     pub lead_range_ns: u64,
     /// The part of the lead that a late wake-up does not shorten.
     pub read_ns: u64,
+    /// The bytes of local records that one read takes. The rest of a lead takes further ones.
+    pub command_bytes: u64,
     /// From the cut-off to the earliest release.
     pub guard_ns: u64,
     /// The range of the secret delay from the slot time to the cut-off.
@@ -170,6 +174,7 @@ impl Window {
             is_shortened: work_scale < 1.0,
             lead_range_ns: scale_work(LEAD_RANGE_NS),
             read_ns: scale_work(read_ns),
+            command_bytes: sum_links(&|[outbound, _]| outbound.slot_bytes().max(MIN_COMMAND_BYTES)),
             guard_ns,
             shift_range_ns: scale_delay(shift_range_ns),
             dither_range_ns: scale_delay(dither_range_ns),

@@ -8,10 +8,10 @@ mod tests;
 
 use std::sync::Arc;
 
-use flatwire_model::MAX_PORT_COUNT;
 use flatwire_model::timing::MAX_READ_INTERVAL_NS;
 use flatwire_model::timing::SEND_JITTER_NS;
-use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent};
+use flatwire_model::{MAX_PORT_COUNT, MIN_BOOKED_RECORD_BYTES};
+use flatwire_proto::{Forwarder, ForwarderCommand, ForwarderEvent, estimate_record_bytes};
 use flatwire_sys::notifier::Notifier;
 use flatwire_sys::udp::ReceiveBatch;
 use rtrb::{Consumer, Producer};
@@ -26,6 +26,8 @@ use crate::{Activity, PacerLoad, RelayClock};
 
 /// An upper estimate for one call of [`Forwarder::advance_rerouting`].
 const REROUTING_STEP_NS: u64 = 15_000;
+/// An upper estimate for one command. The lead reads none this close to the cut-off.
+const COMMAND_MARGIN_NS: u64 = 5_000;
 /// Rerouting takes at most a quarter of a sleep. [`SleepDebt`] counts the whole sleep, and the rest of its
 /// 7% still exceeds the 5% below which the kernel throttles the thread.
 const REROUTING_SLEEP_DIVISOR: u64 = 4;
@@ -146,9 +148,13 @@ impl Worker {
             self.window = self.window.to_late_window(lateness_ns, self.has_priority);
         }
         let cutoff_ns = planned_ns.max(wake_ns + self.window.read_ns);
+        self.read_commands_until(cutoff_ns - COMMAND_MARGIN_NS);
         let read_ns = self.clock.spin_until(cutoff_ns);
         if wake_ns < planned_ns {
             self.read_input(read_ns);
+        } else if !self.has_priority {
+            // Such a window may have no lead, and a limit would starve the slots that it catches up.
+            (0..self.channels.commands.slots()).for_each(|_| _ = self.read_command(read_ns));
         }
         self.shift_ns = self.shift.sample_delay_ns(cutoff_ns, self.planned_window.shift_range_ns)
             + self.shift.sample_dither_ns(self.planned_window.dither_range_ns);
@@ -241,7 +247,7 @@ impl Worker {
         };
         self.ports.iter_mut().for_each(|port| port.receive_cells(&mut context));
         let backlog_ports = self.ports.iter().filter(|port| port.has_backlog());
-        self.forwarder.finish_read(backlog_ports.map(|port| port.index));
+        self.forwarder.finish_read(self.clock.now_ns(), backlog_ports.map(|port| port.index));
         while !self.channels.events.is_full()
             && let Some(event) = self.forwarder.poll_event()
         {
@@ -270,14 +276,42 @@ impl Worker {
             self.ports = ports;
             self.reserve_send_buffers();
         }
-        for _ in 0..self.channels.commands.slots() {
-            let Ok(command) = self.channels.commands.pop() else { break };
-            let changes_links = matches!(command, ForwarderCommand::SetNetwork(_));
-            self.forwarder.handle_command(now_ns, command);
-            if changes_links {
-                self.handle_link_change();
+        let mut remaining_bytes = self.planned_window.command_bytes.max(1);
+        while remaining_bytes > 0
+            && let Some(byte_count) = self.read_command(now_ns)
+        {
+            remaining_bytes = remaining_bytes.saturating_sub(byte_count);
+        }
+    }
+
+    /// Spends the time until `end_ns` on the commands that wait or arrive, in place of spinning.
+    fn read_commands_until(&mut self, end_ns: u64) {
+        while let now_ns = self.clock.now_ns()
+            && now_ns < end_ns
+        {
+            if self.read_command(now_ns).is_some() {
+                self.record_activity(Activity::Receive, now_ns);
             }
         }
+    }
+
+    /// Passes the next command to the forwarder, and returns its share of `Window::command_bytes`.
+    fn read_command(&mut self, now_ns: u64) -> Option<u64> {
+        let command = self.channels.commands.pop().ok()?;
+        #[cfg(test)]
+        crate::virtual_time::advance_time(tests::COMMAND_NS);
+        let byte_count = match &command {
+            ForwarderCommand::Send(record) | ForwarderCommand::SendHeld(record, _) => {
+                estimate_record_bytes(record)
+            }
+            _ => MIN_BOOKED_RECORD_BYTES as u64,
+        };
+        let changes_links = matches!(command, ForwarderCommand::SetNetwork(_));
+        self.forwarder.handle_command(now_ns, command);
+        if changes_links {
+            self.handle_link_change();
+        }
+        Some(byte_count)
     }
 
     fn reserve_send_buffers(&mut self) {

@@ -6,7 +6,7 @@ use anyhow::Context;
 use flatwire_config::RelayConfig;
 use flatwire_model::{Network, RelayId};
 use flatwire_pacer::{PacerHandle, PacerOptions, RelayClock, WholeCorePolicy, start_pacer};
-use flatwire_proto::{Forwarder, ForwarderCommand};
+use flatwire_proto::{Forwarder, ForwarderCommand, RecordFeeder};
 
 use crate::interfaces::{InterfaceMonitor, MonitorHandle};
 use crate::link_sockets::{LinkSockets, LocalLink, list_local_links};
@@ -17,6 +17,8 @@ const MAX_BACKLOG_COUNT: usize = 65_536;
 /// The pacer's handle, with a queue for bursts that exceed its command ring.
 pub(crate) struct Pacer {
     pub handle: PacerHandle,
+    feeder: RecordFeeder,
+    clock: RelayClock,
     backlog: VecDeque<ForwarderCommand>,
     sockets: LinkSockets,
     pub interface_monitor: MonitorHandle,
@@ -54,7 +56,14 @@ impl Pacer {
             flatwire_sys::thread::avoid_cpu(cpu).context("cannot leave the pacer's core")?;
         }
         let interface_monitor = monitor.start_thread()?;
-        Ok(Self { handle, backlog: VecDeque::new(), sockets, interface_monitor })
+        Ok(Self {
+            handle,
+            feeder: RecordFeeder::new(network, relay),
+            clock: clock.clone(),
+            backlog: VecDeque::new(),
+            sockets,
+            interface_monitor,
+        })
     }
 
     /// Applies the links of a later network version to the sockets.
@@ -67,8 +76,26 @@ impl Pacer {
         self.sockets.check_sockets(&mut self.handle);
     }
 
-    /// Sends `command` after all earlier ones.
+    /// Sends `command`. A record that is not due soon waits until its link can take it.
     pub(crate) fn send_command(&mut self, command: ForwarderCommand) {
+        if let Some(command) = self.feeder.handle_command(self.clock.now_ns(), command) {
+            self.push_command(command);
+        }
+    }
+
+    /// Sends the waiting records whose time has come, and returns the time of the next.
+    pub(crate) fn feed_records(&mut self) -> Option<u64> {
+        let now_ns = self.clock.now_ns();
+        while !self.has_backlog()
+            && let Some(command) = self.feeder.poll_command(now_ns)
+        {
+            self.push_command(command);
+        }
+        self.feeder.poll_timeout().filter(|_| !self.has_backlog())
+    }
+
+    /// Sends `command` after all earlier ones.
+    fn push_command(&mut self, command: ForwarderCommand) {
         if self.backlog.is_empty() {
             if let Err(command) = self.handle.send_command(command) {
                 self.backlog.push_back(command);
@@ -90,15 +117,14 @@ impl Pacer {
         !self.backlog.is_empty()
     }
 
-    /// Moves waiting commands into the ring. Returns whether none is left.
-    pub(crate) fn flush_backlog(&mut self) -> bool {
+    /// Moves waiting commands into the ring.
+    pub(crate) fn flush_backlog(&mut self) {
         while let Some(command) = self.backlog.pop_front() {
             if let Err(command) = self.handle.send_command(command) {
                 self.backlog.push_front(command);
-                return false;
+                return;
             }
         }
         self.backlog.shrink_to(16);
-        true
     }
 }

@@ -37,7 +37,7 @@ impl Link {
     }
 
     /// Returns the longest time between two cells of a neighbor and link that keep their limits.
-    fn compute_gap_limit_ns(&self) -> u64 {
+    pub(super) fn compute_gap_limit_ns(&self) -> u64 {
         self.config.inbound_schedule.period_ns() + SEND_JITTER_NS + self.config.latency.jitter_ns()
     }
 }

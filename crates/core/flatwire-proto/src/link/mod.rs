@@ -1,14 +1,18 @@
 //! Both directions of one link, as one of its relays sees them.
 
+mod backlog;
 mod blockage;
 mod config;
+mod handshake_replay;
 mod keys;
 mod peer;
 mod receive;
 mod send;
 
+use backlog::Backlog;
 pub(crate) use config::LinkConfig;
 use flatwire_model::{PortIndex, Schedule};
+use handshake_replay::HandshakeReplayFilter;
 use keys::HandshakeState;
 use peer::Peer;
 pub(crate) use receive::RoutedRecord;
@@ -37,6 +41,8 @@ pub(crate) struct Link {
     port: PortIndex,
     config: LinkConfig,
     handshake: HandshakeState,
+    handshake_replays: HandshakeReplayFilter,
+    backlog: Backlog,
     health: LinkHealth,
     reassemblers: [Reassembler; Stream::ALL.len()],
     peer_boot_id: Option<u64>,
@@ -49,9 +55,11 @@ pub(crate) struct Link {
 
 impl Link {
     pub(crate) fn new(now_ns: u64, port: PortIndex, config: LinkConfig) -> Self {
+        let mut queue = SendQueue::default();
+        queue.raise_limit(config.schedule);
         Self {
             clock: SlotClock::new(now_ns, port, &config),
-            queue: SendQueue::default(),
+            queue,
             statistics: LinkStatistics::default(),
             sessions: SessionTable::new(),
             clock_pause_ns: 0,
@@ -60,6 +68,8 @@ impl Link {
             port,
             config,
             handshake: HandshakeState::default(),
+            handshake_replays: HandshakeReplayFilter::default(),
+            backlog: Backlog::default(),
             health: LinkHealth::default(),
             reassemblers: Default::default(),
             peer_boot_id: None,
@@ -73,6 +83,7 @@ impl Link {
     pub(crate) fn set_config(&mut self, config: LinkConfig) {
         self.config = config;
         self.clock.set_config(&config);
+        self.queue.raise_limit(config.schedule);
         if let Some(peer) = &mut self.peer {
             peer.set_schedule(peer.schedule, &config);
         }

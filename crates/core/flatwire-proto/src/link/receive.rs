@@ -51,12 +51,15 @@ impl Link {
     ) {
         match self.sessions.open_cell(cell, buffer) {
             None => self.statistics.rejected_cells += 1,
-            // While the session works, the neighbor has no reason to send a handshake cell.
-            Some(OpenedCell::Handshake(_)) if self.is_bidirectional() => {
-                self.statistics.replayed_cells += 1;
-            }
-            Some(OpenedCell::Handshake(message)) => {
-                self.handle_handshake_message(arrival_ns, message, events);
+            Some(OpenedCell::Handshake { cell_index, message }) => {
+                // While the session works, the neighbor has no reason to send a handshake cell.
+                if self.handshake_replays.insert_cell(cell_index, &message)
+                    && !self.is_bidirectional()
+                {
+                    self.handle_handshake_message(arrival_ns, message, events);
+                } else {
+                    self.statistics.replayed_cells += 1;
+                }
             }
             Some(OpenedCell::Session { role, cell_index, mut plaintext }) => {
                 self.confirm_session(role, events);
@@ -127,6 +130,7 @@ impl Link {
         peer.next_cell_index = cell_index + 1;
         peer.last_arrival_ns = arrival_ns;
         self.statistics.received_cells += 1;
+        self.backlog.record_cell();
         self.statistics.lost_cells = self.statistics.lost_cells.saturating_add(lost_count);
         let counted_count = lost_count.min(MAX_LOSS_SLOTS_PER_GAP * u64::from(cells_per_slot));
         self.health.record_cell(counted_count, verdict.is_timely);

@@ -40,7 +40,7 @@ impl Link {
         let slot = self.clock.take_slot(now_ns);
         let retention_ns = 2 * self.config.compute_reply_time_ns() + RETENTION_MARGIN_NS;
         self.queue.start_slot(&slot, retention_ns);
-        if self.get_acknowledged_cell_index().is_none() {
+        if self.get_acknowledged_cell_index().is_none() || self.queue.are_ages_unverified {
             self.queue.demote_records(slot.slot_time_ns);
         }
         let send_delay_ns = slot.release_ns - slot.slot_time_ns;

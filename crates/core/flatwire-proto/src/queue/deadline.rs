@@ -42,13 +42,23 @@ pub(crate) struct DeadlineQueue<const LIMIT: usize> {
     sorted: VecDeque<Entry>,
     heap: BinaryHeap<Reverse<Entry>>,
     sequence: u32,
+    /// Replaces `LIMIT` if it is higher.
+    raised_limit: usize,
 }
 
 impl<const LIMIT: usize> DeadlineQueue<LIMIT> {
+    pub(crate) fn get_limit(&self) -> usize {
+        LIMIT.max(self.raised_limit)
+    }
+
+    pub(crate) fn raise_limit(&mut self, limit: usize) {
+        self.raised_limit = self.raised_limit.max(limit);
+    }
+
     pub(crate) fn reserve_memory(&mut self, resident_count: usize) {
         reserve_deque(&mut self.sorted, MAX_SORTED_COUNT, MAX_SORTED_COUNT, Entry::default);
         let mut entries = std::mem::take(&mut self.heap).into_vec();
-        reserve_vector(&mut entries, LIMIT, resident_count, Default::default);
+        reserve_vector(&mut entries, self.get_limit(), resident_count, Default::default);
         self.heap = entries.into();
     }
 
@@ -58,7 +68,7 @@ impl<const LIMIT: usize> DeadlineQueue<LIMIT> {
 
     /// Returns `false` if the queue is full.
     pub(crate) fn push_record(&mut self, key: u64, eligible_ns: u64, handle: RecordHandle) -> bool {
-        if self.record_count() >= LIMIT {
+        if self.record_count() >= self.get_limit() {
             return false;
         }
         self.sequence = self.sequence.wrapping_add(1);

@@ -9,8 +9,8 @@ mod scheduler;
 
 use std::ops::Range;
 
-use flatwire_model::ClockPauses;
 use flatwire_model::timing::SEND_JITTER_NS;
+use flatwire_model::{ClockPauses, Schedule};
 use history::SendHistory;
 pub(crate) use pool::{CopyClass, HopTimes, RecordClass};
 use pool::{RecordHandle, RecordPool};
@@ -39,6 +39,8 @@ pub(crate) struct SendQueue {
     pub clock_pause_ns: u64,
     /// Are added to the ages of the other records.
     pub clock_pauses: ClockPauses,
+    /// A pause may be missing from `clock_pauses`, so only control records are sent.
+    pub are_ages_unverified: bool,
     pool: RecordPool,
     scheduler: Scheduler,
     history: SendHistory,
@@ -55,10 +57,17 @@ impl SendQueue {
     /// storage of `resident_count` records resident.
     pub(crate) fn reserve_memory(&mut self, resident_count: usize) {
         // One more record is stored before a full queue refuses it.
-        self.pool.reserve_memory(Scheduler::LIMIT + SendHistory::LIMIT + Stream::ALL.len() + 1);
-        self.pool.prefault_records(resident_count.min(Scheduler::LIMIT));
+        self.pool.reserve_memory(
+            self.scheduler.sum_limits() + SendHistory::LIMIT + Stream::ALL.len() + 1,
+        );
+        self.pool.prefault_records(resident_count.min(self.scheduler.sum_limits()));
         self.scheduler.reserve_memory(resident_count);
         self.history.reserve_memory();
+    }
+
+    /// Makes the guaranteed queue hold every record that admission can book on `schedule`.
+    pub(crate) fn raise_limit(&mut self, schedule: Schedule) {
+        self.scheduler.raise_limit(schedule);
     }
 
     pub(crate) fn push_record(&mut self, record: &Record, class: RecordClass) {
@@ -148,6 +157,7 @@ impl SendQueue {
         cell_index: u64,
         is_control_only: bool,
     ) {
+        let is_control_only = is_control_only || self.are_ages_unverified;
         let used_bytes =
             self.write_segment(writer, Stream::Control, cell_index, self.control_quota_bytes);
         self.charge_control_share(used_bytes);

@@ -16,6 +16,8 @@ pub(crate) struct HopTimes {
     /// The nominal start. The record has a claim on every slot from this time on.
     pub eligible_ns: u64,
     pub budget: BudgetIndex,
+    /// The record reached this relay by its nominal start, and then waited in its feeder.
+    pub was_held: bool,
     /// Zero if the age is unknown.
     pub origin_ns: u64,
     pub is_age_imprecise: bool,
@@ -78,7 +80,14 @@ pub(crate) struct RecordPool {
 
 impl RecordPool {
     pub(crate) fn reserve_memory(&mut self, record_count: usize) {
-        self.records.reserve_exact(record_count - self.records.len());
+        // A reallocation would copy the whole capacity. If the host refuses the address space, the
+        // pool grows on demand.
+        let mut records = Vec::new();
+        if record_count > self.records.capacity() && records.try_reserve_exact(record_count).is_ok()
+        {
+            records.append(&mut self.records);
+            self.records = records;
+        }
         self.free_handles.reserve_exact(record_count - self.free_handles.len());
     }
 

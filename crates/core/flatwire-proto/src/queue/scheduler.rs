@@ -1,7 +1,7 @@
 //! Assigns each waiting record to a stream, and selects the next record of a stream.
 
-use flatwire_model::Schedule;
 use flatwire_model::timing::MAX_BOUND_NS;
+use flatwire_model::{MIN_BOOKED_RECORD_BYTES, Schedule};
 
 use super::control::ControlQueue;
 use super::copies::CopyQueue;
@@ -10,7 +10,7 @@ use super::pool::{RecordClass, RecordHandle, RecordPool};
 use crate::wire::cell::Stream;
 use crate::{LinkStatistics, RouteSource};
 
-const GUARANTEED_LIMIT: usize = 32_768;
+const MIN_GUARANTEED_LIMIT: usize = 32_768;
 const SPARE_LIMIT: usize = 16_384;
 /// Added to the deadline of an overdue record, so that retransmissions precede it.
 const OVERDUE_KEY_OFFSET: u64 = 1 << 63;
@@ -19,7 +19,7 @@ const OVERDUE_KEY_OFFSET: u64 = 1 << 63;
 pub(crate) struct Scheduler {
     /// The highest revision of the circuit table that this relay has seen.
     pub known_revision: u32,
-    guaranteed: DeadlineQueue<GUARANTEED_LIMIT>,
+    guaranteed: DeadlineQueue<MIN_GUARANTEED_LIMIT>,
     spare: DeadlineQueue<SPARE_LIMIT>,
     control: ControlQueue,
     copies: CopyQueue,
@@ -32,8 +32,16 @@ pub(crate) struct Scheduler {
 }
 
 impl Scheduler {
-    pub(crate) const LIMIT: usize =
-        GUARANTEED_LIMIT + SPARE_LIMIT + ControlQueue::LIMIT + CopyQueue::LIMIT;
+    pub(crate) fn sum_limits(&self) -> usize {
+        self.guaranteed.get_limit() + SPARE_LIMIT + ControlQueue::LIMIT + CopyQueue::LIMIT
+    }
+
+    /// Each waiting record is due within the largest bound, and admission has booked a slot for it.
+    pub(crate) fn raise_limit(&mut self, schedule: Schedule) {
+        let supply_bytes =
+            MAX_BOUND_NS.div_ceil(schedule.period_ns()) * schedule.slot_guaranteed_bytes();
+        self.guaranteed.raise_limit(supply_bytes as usize / MIN_BOOKED_RECORD_BYTES);
+    }
 
     pub(crate) fn reserve_memory(&mut self, resident_count: usize) {
         self.guaranteed.reserve_memory(resident_count);
@@ -83,7 +91,7 @@ impl Scheduler {
                 self.spare.push_record(times.get_deadline_ns(), times.eligible_ns, handle)
             }
             RecordClass::Guaranteed(times)
-                if times.eligible_ns <= self.served_until_ns
+                if times.eligible_ns <= self.served_until_ns && !times.was_held
                     || times.source == RouteSource::Outdated =>
             {
                 self.overdue_count += 1;

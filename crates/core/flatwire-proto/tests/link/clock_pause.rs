@@ -144,8 +144,43 @@ fn flood_of_invalid_datagrams_does_not_prolong_a_pause() {
     harness.pause_with_clock(1, 20 * MS);
     harness.run_for(21 * MS);
     (0..300).for_each(|_| harness.inject_cell(0, 1, &[0; 100]));
-    harness.nodes[1].forwarder.finish_read([PortIndex(0)]);
+    let now_ns = harness.nodes[1].to_local_ns(harness.now_ns);
+    harness.nodes[1].forwarder.finish_read(now_ns, [PortIndex(0)].into_iter());
     harness.run_for(1_000 * MS);
+    let bound_ns = harness.send_stream(&[2, 1], 0..100, MS);
+    harness.assert_delivered(1, 100, bound_ns);
+}
+
+#[test]
+fn stall_before_the_first_read_after_a_pause_hides_no_age() {
+    for (route, socket_cell_count) in
+        [(&[0, 1][..], usize::MAX), (&[0, 1], 500), (&[0, 1, 2], usize::MAX), (&[0, 1, 2], 500)]
+    {
+        let mut harness = connect_with_cell_budget(route.len(), 34);
+        harness.pause_with_clock(1, 1_000 * MS);
+        harness.nodes[1].paused_until_ns += 1_000 * MS;
+        harness.send_stream(route, 0..399, 5 * MS);
+        harness.run_for(5 * MS - 1);
+        harness.nodes[1].backlog.truncate(socket_cell_count);
+        harness.run_for(1_000 * MS);
+        assert!(harness.nodes[route.len() - 1].deliveries.len() >= 40);
+    }
+}
+
+#[test]
+fn relay_that_reads_no_faster_than_cells_arrive_hides_no_age() {
+    let mut harness = connect_with_cell_budget(2, 1);
+    harness.pause_with_clock(1, 20 * MS);
+    harness.send_stream(&[0, 1], 0..100, 2 * MS);
+    harness.nodes[1].cell_budget = Some(34);
+    harness.assert_delivered(1, 100, u64::MAX);
+}
+
+#[test]
+fn backlog_of_one_link_delays_no_record_of_another() {
+    let mut harness = connect_with_cell_budget(3, 2);
+    // Relay 0 then sends 40 slots at once.
+    harness.nodes[0].paused_until_ns = harness.now_ns + 40 * MS;
     let bound_ns = harness.send_stream(&[2, 1], 0..100, MS);
     harness.assert_delivered(1, 100, bound_ns);
 }

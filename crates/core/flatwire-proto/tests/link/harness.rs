@@ -71,7 +71,7 @@ pub(crate) struct Node {
     pub lateness_ns: u64,
     /// If set, the cells that waited through a stall are read at this count for each slot.
     pub cell_budget: Option<usize>,
-    backlog: Vec<(PortIndex, Vec<u8>)>,
+    pub backlog: Vec<(PortIndex, Vec<u8>)>,
     pub clock_offset_ns: u64,
     pub drift_ppm: i64,
     pub clock_pauses: ClockPauses,
@@ -94,7 +94,7 @@ impl Node {
         for (_, cell) in self.backlog.extract_if(.., |cell| cell.0 == port).take(cell_budget) {
             self.forwarder.handle_cell(now_ns, port, &cell);
         }
-        self.forwarder.finish_read(self.backlog.iter().map(|cell| cell.0));
+        self.forwarder.finish_read(now_ns, self.backlog.iter().map(|cell| cell.0));
     }
 
     fn to_global_ns(&self, local_ns: u64) -> u64 {

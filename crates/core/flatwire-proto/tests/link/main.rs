@@ -1,10 +1,12 @@
 //! Real forwarders joined by in-memory links, in virtual time.
 
+mod bursts;
 mod cells;
 mod clock_pause;
 mod copies;
 mod delay_bound;
 mod faults;
+mod handshake_replay;
 mod harness;
 mod imprecise_ages;
 mod latency;

@@ -26,6 +26,8 @@ const SHORT_SLOT_PADDED_CELL_NS: u64 = 400;
 /// The time of a send call, and of each cell in it.
 const SEND_CALL_NS: u64 = 6_000;
 const SEND_CELL_NS: u64 = 900;
+/// The time to queue one record from the command ring.
+pub(super) const COMMAND_NS: u64 = 200;
 const STALL_INTERVAL_NS: u64 = 50 * NS_PER_MS;
 
 /// A send call's start and its slot's time.
@@ -198,5 +200,31 @@ fn a_relay_with_long_periods_reads_between_its_windows() {
             None => worker.clock.now_ns(),
         };
         assert!(end_ns <= start_ns + MAX_READ_INTERVAL_NS + NS_PER_US);
+    }
+}
+
+#[test]
+fn send_times_are_the_same_for_an_empty_and_a_full_command_ring() {
+    let simulate = |schedule, is_loaded: bool| {
+        advance_time(NS_PER_S);
+        let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (mut worker, mut calls) = (create_worker(schedule, &sink), Vec::new());
+        let mut commands;
+        (commands, worker.channels.commands) = RingBuffer::new(4_096);
+        let header = CopyHeader { egress: RelayId(1), priority: CopyPriority::Other };
+        let body = RecordBody::from_iter([0; 291]);
+        let record = OutboundRecord::Copy { header, origin_ns: 1, max_age_ns: 1, body };
+        for _ in 0..50 {
+            while is_loaded && commands.push(ForwarderCommand::Send(record.clone())).is_ok() {}
+            simulate_step(&mut worker, FULL_CELL_NS, &mut calls);
+            assert!(commands.slots() as u64 * 298 >= LINK_COUNT as u64 * schedule.slot_bytes());
+        }
+        calls
+    };
+    for schedule in [Schedule::default(), LONG_SLOTS] {
+        let [idle, loaded] = [false, true].map(|is_loaded| {
+            std::thread::spawn(move || simulate(schedule, is_loaded)).join().unwrap()
+        });
+        assert!(idle == loaded, "the send times differ for {schedule:?}");
     }
 }

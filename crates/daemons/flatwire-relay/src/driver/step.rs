@@ -28,8 +28,10 @@ const MAX_BURST_NS: u64 = 40 * NS_PER_MS;
 const RING_PREFETCH_COUNT: usize = 8;
 /// Most pacer events that one step reads.
 const MAX_STEP_EVENT_COUNT: usize = 4_096;
-/// The queue length at which further events stay in the pacer's ring.
-const MAX_QUEUED_ITEM_COUNT: usize = 32_768;
+/// The queue lengths at which further events stay in the pacer's ring. The first exceeds the records
+/// that a `speed_percent` of 100 admits within the largest bound.
+const MAX_MESSAGE_RECORD_COUNT: usize = 1 << 20;
+const MAX_CONTROL_RECORD_COUNT: usize = 32_768;
 /// How long a timer waits for queued control records, which may cancel it.
 const MAX_TIMER_DELAY_NS: u64 = 100 * NS_PER_MS;
 /// The interval at which commands are offered to a full ring.
@@ -64,15 +66,20 @@ impl Driver {
             self.core.handle_edge_timeout(self.clock.now_ns());
         }
         let has_outputs = self.run_slice(slice_ns, Self::dispatch_next_output);
-        let awaits_pacer = !self.pacer.flush_backlog() || self.queued_requests.count_items() > 0;
+        self.pacer.flush_backlog();
+        let feed_ns = self.pacer.feed_records();
+        let awaits_pacer = self.pacer.has_backlog() || self.queued_requests.count_items() > 0;
         let retry_ns = if awaits_pacer { RING_RETRY_INTERVAL_NS } else { u64::MAX };
         let flush_ns = self.flush_connections(resume_ns.is_some());
         if has_messages || has_acknowledgements || has_input || has_outputs {
             return Duration::ZERO;
         }
         let edge_ns = resume_ns.or_else(|| self.core.get_edge().poll_timeout());
-        let timeout_ns =
-            edge_ns.into_iter().chain(self.core.poll_control_timeout()).fold(flush_ns, u64::min);
+        let timeout_ns = edge_ns
+            .into_iter()
+            .chain(feed_ns)
+            .chain(self.core.poll_control_timeout())
+            .fold(flush_ns, u64::min);
         Duration::from_nanos(timeout_ns.saturating_sub(self.clock.now_ns()).min(retry_ns))
     }
 
@@ -110,10 +117,12 @@ impl Driver {
     /// Passes trips and link events to the core, and queues the other records. Returns whether the
     /// event ring is empty.
     fn read_pacer_events(&mut self) -> bool {
-        let queued_count =
-            self.message_records.estimate_record_count() + self.control_records.len();
-        let mut free_count =
-            MAX_QUEUED_ITEM_COUNT.saturating_sub(queued_count).min(MAX_STEP_EVENT_COUNT);
+        let mut free_count = MAX_STEP_EVENT_COUNT
+            .min(
+                MAX_MESSAGE_RECORD_COUNT
+                    .saturating_sub(self.message_records.estimate_record_count()),
+            )
+            .min(MAX_CONTROL_RECORD_COUNT.saturating_sub(self.control_records.len()));
         while free_count > 0 {
             let (record_count, has_other_event) = self.queue_message_records(free_count);
             free_count -= record_count;

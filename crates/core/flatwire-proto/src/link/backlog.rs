@@ -1,0 +1,58 @@
+//! Whether the cells that a link has read show the present state of the local clock.
+//!
+//! A cell that waited in the socket shows only the part of a clock pause that preceded it, less any
+//! stall. A full socket drops the latest cells, so the last cell of a backlog proves nothing either.
+
+use super::Link;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Backlog {
+    /// The latest cell arrived in a socket that had been read to its end.
+    #[default]
+    None,
+    /// Cells wait in the socket.
+    Unread,
+    /// The socket has been read to its end, and no cell has arrived since.
+    Drained,
+}
+
+impl Backlog {
+    pub(super) fn record_cell(&mut self) {
+        if *self == Self::Drained {
+            *self = Self::None;
+        }
+    }
+}
+
+impl Link {
+    /// Records the end of a read of the link's socket.
+    pub(crate) fn finish_read(&mut self, has_backlog: bool) {
+        // A flood of invalid datagrams need not end, and must not affect the other links.
+        if has_backlog && self.valid_cell_surplus > 0 {
+            self.backlog = Backlog::Unread;
+        } else if self.has_unread_cells() {
+            self.backlog = Backlog::Drained;
+        }
+    }
+
+    pub(crate) fn has_unread_cells(&self) -> bool {
+        self.backlog == Backlog::Unread
+    }
+
+    /// Returns whether the latest cell may have waited through a pause that it does not show.
+    pub(crate) fn may_hide_pause(&self) -> bool {
+        self.backlog != Backlog::None
+    }
+
+    /// Returns whether the latest cell is the one that the schedule predicts for `now_ns`.
+    pub(crate) fn has_current_cell(&self, now_ns: u64) -> bool {
+        let limit_ns = self.compute_gap_limit_ns();
+        !self.may_hide_pause()
+            && self.peer.as_ref().is_some_and(|peer| now_ns <= peer.last_arrival_ns + limit_ns)
+    }
+
+    /// Stops waiting for a cell after a backlog, since another link has verified the clock.
+    pub(crate) fn confirm_clock(&mut self) {
+        self.backlog.record_cell();
+    }
+}
