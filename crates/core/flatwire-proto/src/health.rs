@@ -3,7 +3,7 @@
 //! All timers run on the link's active time, which stands still while this relay is stalled: a
 //! relay that resumes has no evidence against its neighbors.
 
-use flatwire_model::{NS_PER_MS, NS_PER_S};
+use flatwire_model::{NS_PER_MS, NS_PER_S, Schedule};
 
 use crate::LinkState;
 
@@ -17,9 +17,17 @@ const MAX_HOLD_DOWN_NS: u64 = 1_600 * NS_PER_MS;
 /// Time in service after which the hold-down returns to its minimum.
 const STABLE_NS: u64 = 5 * NS_PER_S;
 const LOSS_WINDOW_NS: u64 = 500 * NS_PER_MS;
-const LOSS_WINDOW_MIN_CELLS: u64 = 128;
+/// A window continues until it has this many cells before it ends the state `HighLoss`.
+const EXIT_MIN_CELL_COUNT: u64 = 128;
+/// A window continues until it has this many lost cells before it starts that state. A slow link has
+/// too few cells in a window to tell a high loss rate from a low one.
+const ENTER_MIN_LOST_COUNT: u64 = 8;
 const HIGH_LOSS_ENTER_PERCENT: u64 = 25;
 const HIGH_LOSS_EXIT_PERCENT: u64 = 15;
+
+fn compute_silence_timeout_ns(period_ns: u64) -> u64 {
+    MIN_SILENCE_TIMEOUT_NS.max(SILENCE_TIMEOUT_PERIODS * period_ns)
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct LinkHealth {
@@ -43,30 +51,43 @@ impl LinkHealth {
         self.active_ns += elapsed_ns;
     }
 
-    /// Notes a fresh, authentic cell that follows `lost_count` missing ones.
-    pub(crate) fn record_cell(&mut self, lost_count: u64, is_timely: bool) {
+    /// Notes a fresh, authentic cell of `schedule` that follows `lost_count` missing ones.
+    pub(crate) fn record_cell(&mut self, schedule: Schedule, lost_count: u64, is_timely: bool) {
+        // A gap as long as the silence timeout is an outage, which the hold-down handles.
+        let lost_slot_count = lost_count / u64::from(schedule.cells_per_slot).max(1);
+        let is_outage = lost_slot_count.saturating_mul(schedule.period_ns())
+            >= compute_silence_timeout_ns(schedule.period_ns());
         self.has_timely_cell |= is_timely;
         let gap_ns = (self.active_ns - self.last_cell_ns).min(MIN_SILENCE_TIMEOUT_NS);
         self.delayed_ns = if is_timely { 0 } else { self.delayed_ns + gap_ns };
         self.last_cell_ns = self.active_ns;
         self.window_received_count += 1;
-        self.window_lost_count += lost_count;
-        let cell_count = self.window_received_count + self.window_lost_count;
-        if cell_count >= LOSS_WINDOW_MIN_CELLS
-            && self.active_ns - self.loss_window_start_ns >= LOSS_WINDOW_NS
+        self.window_lost_count += if is_outage { 0 } else { lost_count };
+        if self.active_ns - self.loss_window_start_ns >= LOSS_WINDOW_NS
+            && let Some(has_high_loss) = self.evaluate_window()
         {
-            let limit_percent =
-                if self.has_high_loss { HIGH_LOSS_EXIT_PERCENT } else { HIGH_LOSS_ENTER_PERCENT };
-            self.has_high_loss = self.window_lost_count * 100 > cell_count * limit_percent;
+            self.has_high_loss = has_high_loss;
             self.loss_window_start_ns = self.active_ns;
             (self.window_received_count, self.window_lost_count) = (0, 0);
         }
     }
 
+    /// Returns whether the window shows high loss, or `None` if it needs further cells.
+    fn evaluate_window(&self) -> Option<bool> {
+        let cell_count = self.window_received_count + self.window_lost_count;
+        let exceeds_limit = |percent| self.window_lost_count * 100 > cell_count * percent;
+        if self.has_high_loss {
+            (cell_count >= EXIT_MIN_CELL_COUNT).then(|| exceeds_limit(HIGH_LOSS_EXIT_PERCENT))
+        } else if exceeds_limit(HIGH_LOSS_ENTER_PERCENT) {
+            (self.window_lost_count >= ENTER_MIN_LOST_COUNT).then_some(true)
+        } else {
+            Some(false)
+        }
+    }
+
     /// Returns whether a neighbor that sends every `period_ns` has exceeded the silence timeout.
     pub(crate) fn is_silent(&self, period_ns: u64) -> bool {
-        let timeout_ns = MIN_SILENCE_TIMEOUT_NS.max(SILENCE_TIMEOUT_PERIODS * period_ns);
-        self.active_ns - self.last_cell_ns > timeout_ns
+        self.active_ns - self.last_cell_ns > compute_silence_timeout_ns(period_ns)
     }
 
     /// Returns whether no cell has kept the latency limit, either ever or for the timeout.

@@ -17,9 +17,6 @@ use crate::wire::link_message::LinkMessage;
 use crate::wire::record::{OUTDATED_SLACK_NS, Record};
 use crate::wire::timeline::Timeline;
 
-/// A gap counts toward the loss rate with at most this many slots: an outage is not a lossy link.
-const MAX_LOSS_SLOTS_PER_GAP: u64 = 4;
-
 /// A record with times on the local clock. `path` starts with the next hop, or is empty.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum RoutedRecord<'a> {
@@ -132,8 +129,7 @@ impl Link {
         self.statistics.received_cells += 1;
         self.backlog.record_cell();
         self.statistics.lost_cells = self.statistics.lost_cells.saturating_add(lost_count);
-        let counted_count = lost_count.min(MAX_LOSS_SLOTS_PER_GAP * u64::from(cells_per_slot));
-        self.health.record_cell(counted_count, verdict.is_timely);
+        self.health.record_cell(schedule, lost_count, verdict.is_timely);
         Ok(slot_time_ns)
     }
 

@@ -83,6 +83,11 @@ impl<const LIMIT: usize> DeadlineQueue<LIMIT> {
         true
     }
 
+    pub(crate) fn get_first_key(&self) -> Option<u64> {
+        let heap_entry = self.heap.peek().map(|Reverse(entry)| entry);
+        heap_entry.into_iter().chain(self.sorted.front()).map(|entry| entry.key).min()
+    }
+
     /// Removes the first record, and prefetches a later one from `pool`.
     pub(crate) fn pop_record(&mut self, pool: &RecordPool) -> Option<RecordHandle> {
         let is_heap_first = (self.heap.peek())

@@ -3,12 +3,14 @@
 mod control;
 mod copies;
 mod deadline;
+mod debt;
 mod history;
 mod pool;
 mod scheduler;
 
 use std::ops::Range;
 
+use debt::SupplyDebt;
 use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_model::{ClockPauses, Schedule};
 use history::SendHistory;
@@ -50,6 +52,7 @@ pub(crate) struct SendQueue {
     release_ns: u64,
     /// What remains of the current slot's control share.
     control_quota_bytes: usize,
+    debt: SupplyDebt,
 }
 
 impl SendQueue {
@@ -135,7 +138,7 @@ impl SendQueue {
     pub(crate) fn start_slot(&mut self, slot: &Slot, retention_ns: u64) {
         self.slot_time_ns = slot.slot_time_ns;
         self.release_ns = slot.release_ns;
-        self.control_quota_bytes = slot.schedule.slot_control_bytes() as usize;
+        self.control_quota_bytes = self.debt.start_slot(slot.schedule, self.control_quota_bytes);
         // A slot that is catching up serves the present, not its own slot time.
         self.scheduler.start_slot(
             slot.slot_time_ns.max(slot.release_ns.saturating_sub(SEND_JITTER_NS)),
@@ -162,7 +165,11 @@ impl SendQueue {
             self.write_segment(writer, Stream::Control, cell_index, self.control_quota_bytes);
         self.charge_control_share(used_bytes);
         if !is_control_only {
+            self.write_urgent_spare_records(writer, cell_index);
             self.write_segment(writer, Stream::Guaranteed, cell_index, usize::MAX);
+            if self.is_idle(Stream::Guaranteed) {
+                self.debt.clear_bytes();
+            }
             self.write_segment(writer, Stream::Spare, cell_index, usize::MAX);
             let share_bytes = writer.get_segment_buffer(usize::MAX).len() * TRIP_COPY_PERCENT / 100;
             let limit_bytes = self.count_trip_copy_bytes().min(share_bytes);
@@ -171,6 +178,33 @@ impl SendQueue {
         self.write_segment(writer, Stream::Control, cell_index, usize::MAX);
         if !is_control_only {
             self.write_segment(writer, Stream::Copy, cell_index, usize::MAX);
+        }
+    }
+
+    /// Writes the urgent spare records, if there are any, after the guaranteed records that are due
+    /// before their bytes can be repaid.
+    fn write_urgent_spare_records(&mut self, writer: &mut CellWriter, cell_index: u64) {
+        let urgent_ns = self.scheduler.compute_urgent_deadline_ns();
+        let started_ns = self.transmissions[Stream::Spare as usize].as_ref().and_then(|started| {
+            let RecordClass::Guaranteed(times) = self.pool[started.handle].class else {
+                return None;
+            };
+            Some(times.get_deadline_ns())
+        });
+        let mut deadlines_ns =
+            started_ns.into_iter().chain(self.scheduler.get_first_deadline_ns(Stream::Spare));
+        if self.is_idle(Stream::Guaranteed) || !deadlines_ns.any(|time_ns| time_ns <= urgent_ns) {
+            return;
+        }
+        // The guaranteed stream needs a second segment.
+        let max_bytes = writer.get_segment_buffer(usize::MAX).len() + 2 * SEGMENT_HEADER_BYTES;
+        let Some(repayment_ns) = self.debt.compute_repayment_ns(max_bytes) else { return };
+        let repaid_ns = self.release_ns + repayment_ns;
+        self.write_due_records(writer, Stream::Guaranteed, cell_index, usize::MAX, repaid_ns);
+        let used_bytes =
+            self.write_due_records(writer, Stream::Spare, cell_index, usize::MAX, urgent_ns);
+        if used_bytes > 0 {
+            self.debt.add_bytes(used_bytes + SEGMENT_HEADER_BYTES);
         }
     }
 
@@ -194,6 +228,18 @@ impl SendQueue {
         cell_index: u64,
         limit_bytes: usize,
     ) -> usize {
+        self.write_due_records(writer, stream, cell_index, limit_bytes, u64::MAX)
+    }
+
+    /// Like [`Self::write_segment`], but starts no record that is due after `max_deadline_ns`.
+    fn write_due_records(
+        &mut self,
+        writer: &mut CellWriter,
+        stream: Stream,
+        cell_index: u64,
+        limit_bytes: usize,
+        max_deadline_ns: u64,
+    ) -> usize {
         if self.is_idle(stream) {
             return 0;
         }
@@ -203,6 +249,8 @@ impl SendQueue {
             .map_or(0, |transmission| self.copy_record(transmission, stream, cell_index, buffer));
         let mut length = continuation_length;
         while length < buffer.len()
+            && (max_deadline_ns == u64::MAX
+                || self.scheduler.get_first_deadline_ns(stream) <= Some(max_deadline_ns))
             && let Some(transmission) = self.start_transmission(stream, cell_index)
         {
             length += self.copy_record(transmission, stream, cell_index, &mut buffer[length..]);

@@ -1,7 +1,7 @@
 //! Assigns each waiting record to a stream, and selects the next record of a stream.
 
 use flatwire_model::timing::MAX_BOUND_NS;
-use flatwire_model::{MIN_BOOKED_RECORD_BYTES, Schedule};
+use flatwire_model::{MIN_BOOKED_RECORD_BYTES, NS_PER_MS, Schedule};
 
 use super::control::ControlQueue;
 use super::copies::CopyQueue;
@@ -12,7 +12,9 @@ use crate::{LinkStatistics, RouteSource};
 
 const MIN_GUARANTEED_LIMIT: usize = 32_768;
 const SPARE_LIMIT: usize = 16_384;
-/// Added to the deadline of an overdue record, so that retransmissions precede it.
+/// A spare record that is due within this time is urgent.
+const URGENT_NS: u64 = 100 * NS_PER_MS;
+/// Added to the deadline of each spare record other than an urgent retransmission.
 const OVERDUE_KEY_OFFSET: u64 = 1 << 63;
 
 #[derive(Debug, Default)]
@@ -59,6 +61,20 @@ impl Scheduler {
         }
     }
 
+    /// Returns the deadline of the next record of the guaranteed or the spare stream.
+    pub(crate) fn get_first_deadline_ns(&self, stream: Stream) -> Option<u64> {
+        match stream {
+            Stream::Guaranteed => self.guaranteed.get_first_key(),
+            Stream::Spare => self.spare.get_first_key().map(|key| key % OVERDUE_KEY_OFFSET),
+            Stream::Control | Stream::Copy => None,
+        }
+    }
+
+    /// Returns the latest deadline of an urgent spare record.
+    pub(crate) fn compute_urgent_deadline_ns(&self) -> u64 {
+        self.served_until_ns + URGENT_NS
+    }
+
     pub(crate) fn count_trip_copy_bytes(&self) -> usize {
         self.copies.trip_bytes
     }
@@ -88,7 +104,10 @@ impl Scheduler {
             u64::from(is_retransmission && !matches!(pool[handle].class, RecordClass::Copy(_)));
         let is_queued = match pool[handle].class {
             RecordClass::Guaranteed(times) if is_retransmission => {
-                self.spare.push_record(times.get_deadline_ns(), times.eligible_ns, handle)
+                let deadline_ns = times.get_deadline_ns();
+                let is_urgent = deadline_ns <= self.compute_urgent_deadline_ns();
+                let key = if is_urgent { deadline_ns } else { OVERDUE_KEY_OFFSET + deadline_ns };
+                self.spare.push_record(key, times.eligible_ns, handle)
             }
             RecordClass::Guaranteed(times)
                 if times.eligible_ns <= self.served_until_ns && !times.was_held

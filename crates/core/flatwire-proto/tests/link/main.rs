@@ -11,6 +11,7 @@ mod harness;
 mod imprecise_ages;
 mod latency;
 mod latency_limits;
+mod loss;
 mod outdated_routes;
 mod queue_key;
 mod reconfiguration;
