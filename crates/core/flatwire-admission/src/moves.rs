@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use flatwire_model::{DirectedLinkId, FlowSpec, Grant, Leg, Network, Refusal};
+use flatwire_model::{DirectedLinkId, FlowSpec, Grant, Leg, Network, Refusal, assess_leg};
 
 use crate::search::search_placement;
 use crate::{Ledger, Outages, Purpose, Repair, check_bound, find_repair, needs_repair};
@@ -55,7 +55,7 @@ pub fn find_moves(
     let mut moves = Vec::new();
     for grant in &candidates.grants {
         let Some(repair) = find_repair(&during_hold, &avoided, grant) else { continue };
-        if !preserves_guarantees(ledger.network(), &avoided, grant, &repair)
+        if !preserves_guarantees(ledger.network(), [outages, &avoided], grant, &repair)
             || during_hold.book_routes(&grant.spec, &repair.added, Purpose::Setup).is_err()
         {
             continue;
@@ -74,15 +74,26 @@ pub fn find_moves(
 /// those of the new routes. The bound must therefore hold for all of them together.
 fn preserves_guarantees(
     network: &Network,
-    avoided: &Outages,
+    [outages, avoided]: [&Outages; 2],
     grant: &Grant,
     repair: &Repair,
 ) -> bool {
     let mut moved = Grant { legs: repair.legs.clone(), ..grant.clone() };
+    let (source, protection) = (grant.spec.source, grant.spec.protection);
+    // `avoided` can make a home relay look failed, and a repair then settles for the other one.
+    let assess = |leg| {
+        let mut health = assess_leg(network, source, protection, leg, |route| {
+            outages.is_route_live(network, route)
+        });
+        health.tolerance.protection = health.tolerance.protection.min(protection);
+        health
+    };
     if needs_repair(network, avoided, &moved)
+        || needs_repair(network, outages, &moved)
         || repair.added.iter().any(|route| route.paths.len() > 1)
         || repair.legs.iter().zip(&grant.legs).any(|(leg, old_leg)| {
-            !list_common_risks(network, leg).is_subset(&list_common_risks(network, old_leg))
+            assess(leg).combine_worst(assess(old_leg)) != assess(old_leg)
+                || !list_common_risks(network, leg).is_subset(&list_common_risks(network, old_leg))
         })
     {
         return false;

@@ -41,8 +41,8 @@ struct LegHealth<'a> {
 impl<'a> LegHealth<'a> {
     fn new(network: &Network, outages: &Outages, grant: &Grant, leg: &'a Leg) -> Self {
         let spec = &grant.spec;
-        let sources = outages.select_home_relays(network, spec.source);
-        let targets = outages.select_home_relays(network, leg.destination);
+        let sources = outages.select_home_relays(network, spec.source, spec.protection);
+        let targets = outages.select_home_relays(network, leg.destination, spec.protection);
         let endpoints = [spec.source, leg.destination];
         let live: Vec<_> =
             leg.routes.iter().filter(|route| outages.is_route_live(network, route)).collect();
@@ -223,7 +223,14 @@ fn find_new_routes<'a>(
             return Some((vec![kept], partner));
         }
         // A split pair would almost never fit here, and doubles the cost of a failure.
-        return Some((Vec::new(), request.find_unsplit_routes(view)?.routes));
+        let pair = request.find_unsplit_routes(view)?.routes;
+        // After both endpoints have gained a home relay, their clients may still use only the first.
+        let has_same_ends =
+            |route: &Route| (route.ingress, route.egress) == (kept.ingress, kept.egress);
+        let may_disconnect = health.live.len() > 1
+            && health.live.iter().copied().all(has_same_ends)
+            && !pair.iter().any(has_same_ends);
+        return (!may_disconnect).then_some((Vec::new(), pair));
     }
     let accepts_single = health.live.is_empty() && request.route_count > 1;
     let routes = request

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use flatwire_model::{
-    AdminState, DirectedLinkId, EndpointId, MAX_HOP_COUNT, Network, Refusal, RelayId, Route,
+    AdminState, DirectedLinkId, EndpointId, MAX_HOP_COUNT, Network, Protection, Refusal, RelayId,
+    Route,
 };
 use pathfinding::directed::dijkstra::dijkstra_all;
 
@@ -40,12 +41,15 @@ impl Outages {
             })
     }
 
-    /// Returns the home relays of `endpoint` at which a new route may start or end. One that is
-    /// draining or has lost all its links is used only if the endpoint has no better one.
+    /// Returns the home relays of `endpoint` at which a new route may start or end. One that has
+    /// lost all its links is used only if the endpoint has no better one. So is one that is draining,
+    /// if `protection` is `None`. A protected flow keeps a route there, since clients may be attached
+    /// only to that relay, and has its other route when the relay stops.
     pub(crate) fn select_home_relays(
         &self,
         network: &Network,
         endpoint: EndpointId,
+        protection: Protection,
     ) -> Vec<RelayId> {
         let is_link_usable = |&direction: &DirectedLinkId| {
             network.get_link(direction).state == AdminState::Active
@@ -56,7 +60,9 @@ impl Outages {
         let compute_rank = |&id: &RelayId| {
             let relay = network.get_relay(id);
             (relay.state != AdminState::Removed && !self.relays.contains(&id)).then(|| {
-                (relay.ports.iter().any(is_link_usable), relay.state == AdminState::Active)
+                let is_eligible =
+                    relay.state == AdminState::Active || protection != Protection::None;
+                (relay.ports.iter().any(is_link_usable), is_eligible)
             })
         };
         let homes = &network.get_endpoint(endpoint).home_relays;

@@ -9,6 +9,7 @@ use flatwire_model::{AdminState, Network};
 
 use crate::DeploymentInventory;
 use crate::merge::merge_network;
+use crate::quota::apply_flow_quotas;
 use crate::reachability::check_planner_paths;
 
 /// The description of a valid input.
@@ -28,9 +29,12 @@ pub fn check_path(path: &Path) -> anyhow::Result<CheckReport> {
         let network = merge_network(&Network::default(), &inventory.network, &inventory.planners)?;
         check_planner_paths(&network)
             .with_context(|| path.join("links.csv").display().to_string())?;
+        let mut warnings = inventory.list_warnings();
+        let mut flows = inventory.flows.unwrap_or_default();
+        warnings.extend(apply_flow_quotas(&inventory.network, &mut flows, |_| false));
         return Ok(CheckReport {
             summary: format!("inventory of {}", describe_network(&network)),
-            warnings: inventory.list_warnings(),
+            warnings,
         });
     }
     let table: toml::Table = read_toml(path)?;

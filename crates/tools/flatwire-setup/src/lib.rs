@@ -11,6 +11,7 @@ mod links;
 mod merge;
 mod nodes;
 mod planning;
+mod quota;
 mod reachability;
 mod refusal;
 mod schedules;

@@ -9,6 +9,7 @@ use flatwire_model::{AdminState, Circuit, EndpointId, Network, Protection, Relay
 
 use crate::DeploymentInventory;
 use crate::merge::find_same_direction;
+use crate::quota::apply_flow_quotas;
 
 /// The previous version's circuits, by source and name.
 type Circuits = HashMap<(EndpointId, String), Circuit>;
@@ -77,20 +78,31 @@ fn is_permitted(network: &Network, circuit: &Circuit) -> bool {
 }
 
 /// Returns the forecast with the identifiers of `network`, and a warning for each standing flow that
-/// gets less protection than a client requests by default.
+/// the policy denies, or that gets less protection than a client requests by default.
 fn list_flows(
     network: &Network,
     inventory: &DeploymentInventory,
     circuits: &Circuits,
 ) -> (Vec<Flow>, Vec<String>) {
     let mut flows = inventory.flows.clone().unwrap_or_default();
+    let mut warnings = Vec::new();
     for flow in &mut flows {
         for id in flow.spec.destinations.iter_mut().chain([&mut flow.spec.source]) {
             let name = &inventory.network.get_endpoint(*id).name;
             *id = network.find_endpoint(name).expect("the merged network has every endpoint");
         }
-        // The inventory's warnings name such a flow.
-        flow.is_standing &= network.check_policy(&flow.spec, 0).is_ok();
+        if let Err(refusal) = network.check_policy(&flow.spec, 0) {
+            match find_circuit(circuits, flow).filter(|circuit| is_permitted(network, circuit)) {
+                Some(Circuit { name, spec, .. }) => {
+                    warnings.push(format!(
+                        "flows.csv: flow {name:?} keeps its previous circuit: {refusal}"
+                    ));
+                    (flow.spec, flow.has_explicit_protection) = (spec.clone(), true);
+                }
+                // The inventory's warnings name such a flow.
+                None => flow.is_standing = false,
+            }
+        }
         // Clients attach by specification, so a change of the topology must not change it.
         if let Some(circuit) =
             find_circuit(circuits, flow).filter(|_| !flow.has_explicit_protection)
@@ -98,16 +110,18 @@ fn list_flows(
             (flow.spec.protection, flow.has_explicit_protection) = (circuit.spec.protection, true);
         }
     }
+    warnings.extend(apply_flow_quotas(network, &mut flows, |flow| {
+        find_circuit(circuits, flow).is_some()
+    }));
     resolve_protection(network, &mut flows);
     let weakened = flows.iter().filter(|flow| {
         flow.is_standing
             && !flow.has_explicit_protection
             && flow.spec.protection != Protection::Full
     });
-    let warnings = weakened.map(|Flow { name, spec, .. }| {
+    warnings.extend(weakened.map(|Flow { name, spec, .. }| {
         format!("flows.csv: the links offer flow {name:?} only protection {}, which its sender must request", spec.protection)
-    });
-    let warnings = warnings.collect();
+    }));
     (flows, warnings)
 }
 

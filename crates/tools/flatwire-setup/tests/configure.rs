@@ -295,7 +295,7 @@ fn standing_row_changes_only_its_own_circuit() {
 #[test]
 fn circuit_stays_if_no_plan_replaces_it_and_goes_if_the_policy_denies_it() {
     let workspace = Workspace::create();
-    let first = workspace.configure_circuits(&[("a", 1)]);
+    let first = workspace.configure_circuits(&[("a", 2)]);
     workspace.edit_table("links", |text| text.replace(text.lines().nth(3).unwrap(), ""));
     let second = workspace.configure_network().unwrap();
     assert!(
@@ -305,7 +305,8 @@ fn circuit_stays_if_no_plan_replaces_it_and_goes_if_the_policy_denies_it() {
     );
     assert_eq!(second.network.get_network().circuits, first.network.get_network().circuits);
 
-    let third = workspace.configure_circuits(&[("a", 13), ("b", 1)]);
+    workspace.set_quotas(9, 1);
+    let third = workspace.configure_circuits(&[("a", 2), ("b", 1)]);
     for expected in ["\"a\" would be denied by policy", "\"b\" only protection none"] {
         assert!(
             third.warnings.iter().any(|warning| warning.contains(expected)),
@@ -314,4 +315,35 @@ fn circuit_stays_if_no_plan_replaces_it_and_goes_if_the_policy_denies_it() {
         );
     }
     assert_eq!(list_circuits(&third), [("b".into(), 2)]);
+}
+
+impl Workspace {
+    fn set_quotas(&self, max_flows: u32, max_burst_messages: u32) {
+        let header = "sources,destinations,classes,max_flows,max_message_bytes,max_burst_messages,max_messages_per_second";
+        self.edit_table("policy", |_| {
+            format!("{header}\n*,*,*,{max_flows},,{max_burst_messages},\n")
+        });
+    }
+}
+
+#[test]
+fn row_that_is_edited_past_a_quota_keeps_its_circuit() {
+    let workspace = Workspace::create();
+    workspace.set_quotas(9, 2);
+    workspace.configure_circuits(&[("a", 1)]);
+    let second = workspace.configure_circuits(&[("a", 3)]);
+    assert!(!second.is_changed);
+    assert!(second.warnings.iter().any(|text| text.contains("\"a\" keeps its previous circuit")));
+}
+
+#[test]
+fn row_past_max_flows_gets_no_circuit_and_displaces_none() {
+    let workspace = Workspace::create();
+    workspace.set_quotas(1, 9);
+    workspace.configure_circuits(&[("b", 1)]);
+    let second = workspace.configure_circuits(&[("a", 1), ("b", 1)]);
+    assert_eq!(list_circuits(&second), [("b".into(), 1)]);
+    for warnings in [second.warnings, check_path(workspace.directory.path()).unwrap().warnings] {
+        assert_eq!(warnings.iter().filter(|text| text.contains("max_flows = 1")).count(), 1);
+    }
 }

@@ -145,6 +145,44 @@ impl RouteFinder {
         })
     }
 
+    /// Like [`Self::find_choice`], with a first path between the ends of `previous`: the shortest
+    /// one, or else that of `previous`.
+    pub(crate) fn find_choice_between(
+        &self,
+        spec: &FlowSpec,
+        destination: EndpointId,
+        previous: &Route,
+    ) -> Option<Choice> {
+        let bound_ns = Traffic::new(spec, 1).bound_ns;
+        self.search_routes(spec, destination, None, |request, view| {
+            let single = RouteRequest { route_count: 1, ..request.clone() };
+            let mut first = single.clone();
+            first.terminals.sources = vec![previous.ingress];
+            first.terminals.targets = vec![previous.egress];
+            if request.route_count > 1 {
+                // The partner needs the other home relays.
+                let homes = request.terminals.sources.iter().chain(&request.terminals.targets);
+                let others = homes.filter(|&&id| id != previous.ingress && id != previous.egress);
+                first.excluded.extend(others.map(|id| id.to_index()));
+            }
+            let shortest = first.find_unsplit_routes(view).map(|priced| priced.routes);
+            shortest.into_iter().chain([vec![previous.clone()]]).find_map(|mut routes| {
+                if request.route_count > 1 {
+                    let mut partner = single.clone();
+                    partner.exclude_route(view, &routes[0]);
+                    routes.extend(partner.find_unsplit_routes(view)?.routes);
+                }
+                let choice = convert_routes(&routes);
+                let has_slack = |path: &Candidate| {
+                    self.compute_leg_slack_ns(&path.directions, &choice, bound_ns) > 0
+                };
+                (choice.iter().all(has_slack)
+                    && self.is_valid_leg(spec, &Leg { destination, routes }, None))
+                .then_some(choice)
+            })
+        })
+    }
+
     /// Finds a path that replaces a route of `leg` while `failed_relay` is down.
     pub(crate) fn find_replacement(
         &self,

@@ -32,6 +32,8 @@ pub(super) struct LegState {
     pub loads: Vec<HopLoad>,
     /// Whether `routes` stay as they are for as long as they keep the bound.
     pub is_pinned: bool,
+    /// Whether every choice joins two home relays that the previous circuit joined.
+    pub has_fixed_homes: bool,
     pub replacements: Vec<ReplacementState>,
     /// The paths that `replacements` were searched for.
     pub replaced_choice: Option<Choice>,
@@ -48,6 +50,7 @@ impl LegState {
             routes: Vec::new(),
             loads: Vec::new(),
             is_pinned: false,
+            has_fixed_homes: false,
             replacements: Vec::new(),
             replaced_choice: None,
             previous_replacements: Vec::new(),

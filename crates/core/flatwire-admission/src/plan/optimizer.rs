@@ -301,7 +301,8 @@ impl<'a> Optimizer<'a> {
             .map(|(key, (spec, destination))| (key, finder.find_choice(spec, destination)))
             .collect();
         for flow in &mut self.flows {
-            for leg in flow.legs.iter_mut().filter(|leg| leg.choices.len() < MAX_CHOICE_COUNT) {
+            let legs = flow.legs.iter_mut().filter(|leg| !leg.has_fixed_homes);
+            for leg in legs.filter(|leg| leg.choices.len() < MAX_CHOICE_COUNT) {
                 if let Some(choice) = &detours[&finder.get_terminals(flow.spec, leg.destination)] {
                     leg.insert_choice(choice.clone());
                 }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_model::{
-    Circuit, FlowClass, FlowSpec, Leg, Network, Relay, RelayId, Replacement, Schedule,
+    Circuit, FlowClass, FlowSpec, Leg, Network, Protection, Relay, RelayId, Replacement, Schedule,
+    iter_home_relays,
 };
 
 use super::candidates::{Choice, RouteFinder};
@@ -169,10 +170,13 @@ impl<'a> Problem<'a> {
     pub(crate) fn list_flows(&self) -> Vec<FlowState<'a>> {
         let mut flows = Vec::from_iter(self.iter_routable(true).map(|index| {
             let mut flow = self.create_flow(index, Role::Standing);
-            if let Some(circuit) =
-                self.find_circuit(index).filter(|circuit| self.can_keep_circuit(circuit))
-            {
-                flow.pin_routes(&circuit.legs, &circuit.replacements);
+            match self.find_circuit(index) {
+                Some(circuit) if self.can_keep_circuit(circuit) => {
+                    flow.pin_routes(&circuit.legs, &circuit.replacements)
+                }
+                Some(circuit) => (flow.legs.iter_mut().zip(&circuit.legs))
+                    .for_each(|(leg, previous)| self.keep_homes(&circuit.spec, leg, previous)),
+                None => {}
             }
             flow
         }));
@@ -205,6 +209,33 @@ impl<'a> Problem<'a> {
     /// Finds the previous circuit of a standing flow whose specification is unchanged.
     pub(crate) fn find_circuit(&self, forecast_index: usize) -> Option<&Circuit> {
         Some(&self.previous[*self.previous_indices.get(&forecast_index)?].circuit)
+    }
+
+    /// If an endpoint has gained a home relay, limits `leg` to the choices that still join the ends
+    /// of a route of `previous`, since running clients may be attached only there.
+    fn keep_homes(&self, spec: &FlowSpec, leg: &mut LegState, previous: &Leg) {
+        let [sources, targets] = [spec.source, leg.destination]
+            .map(|endpoint| Vec::from_iter(iter_home_relays(self.network, endpoint)));
+        let routes = || previous.routes.iter();
+        let has_new_home = sources.iter().any(|&id| routes().all(|route| route.ingress != id))
+            || targets.iter().any(|&id| routes().all(|route| route.egress != id));
+        let mut pairs = sources.iter().flat_map(|&a| targets.iter().map(move |&b| (a, b)));
+        let kept =
+            pairs.find_map(|ends| routes().find(|route| (route.ingress, route.egress) == ends));
+        let Some(kept) = kept.filter(|_| has_new_home && spec.protection != Protection::None)
+        else {
+            return;
+        };
+        let mut choices = leg.choices.clone();
+        choices.retain(|choice| {
+            choice.iter().any(|path| (path.ingress, path.egress) == (kept.ingress, kept.egress))
+        });
+        if choices.is_empty() {
+            choices.extend(self.finder.find_choice_between(spec, leg.destination, kept));
+        }
+        if !choices.is_empty() {
+            (leg.choices, leg.has_fixed_homes) = (choices, true);
+        }
     }
 
     fn can_keep_circuit(&self, circuit: &Circuit) -> bool {

@@ -56,32 +56,42 @@ pub fn find_placement(
     spec: &FlowSpec,
 ) -> Result<Placement, Refusal> {
     validate_spec(ledger.network(), spec)?;
+    check_homes(ledger.network(), outages, spec)?;
     let placement = search_legs(ledger, outages, spec, RouteRequest::explain_refusal)?;
-    check_protection(ledger.network(), outages, spec, &placement)?;
+    check_protection(ledger.network(), spec, &placement)?;
     check_edge_loads(ledger, spec, placement)
 }
 
-/// Refuses a placement that would start degraded. The search avoids a home relay that is out of
-/// service or draining, which suits a repair but is less than a new flow requests.
+/// Refuses a protected flow while a home relay of one of its endpoints is out of service or draining.
+/// A repair would do without that relay, or until it stops, which is less than a new flow requests.
+fn check_homes(network: &Network, outages: &Outages, spec: &FlowSpec) -> Result<(), Refusal> {
+    let protection = spec.protection;
+    let find_unavailable_home = |&endpoint| {
+        let selected = outages.select_home_relays(network, endpoint, Protection::None);
+        let mut homes = iter_home_relays(network, endpoint);
+        homes.find(|home| !selected.is_empty() && !selected.contains(home))
+    };
+    let mut endpoints = [&spec.source].into_iter().chain(&spec.destinations);
+    if protection != Protection::None
+        && let Some(home) = endpoints.find_map(find_unavailable_home)
+    {
+        let relay = network.get_relay(home).name.clone();
+        return Err(Refusal::HomeUnavailable { relay, protection });
+    }
+    Ok(())
+}
+
+/// Refuses a placement that would start degraded.
 fn check_protection(
     network: &Network,
-    outages: &Outages,
     spec: &FlowSpec,
     placement: &Placement,
 ) -> Result<(), Refusal> {
     let protection = spec.protection;
-    let is_weaker = |leg: &&Leg| {
-        assess_leg(network, spec.source, protection, leg, |_| true).state != FlowState::Protected
+    let is_protected = |leg: &Leg| {
+        assess_leg(network, spec.source, protection, leg, |_| true).state == FlowState::Protected
     };
-    let Some(leg) = placement.legs.iter().find(is_weaker) else { return Ok(()) };
-    let unavailable_home = [spec.source, leg.destination].into_iter().find_map(|endpoint| {
-        let selected = outages.select_home_relays(network, endpoint);
-        iter_home_relays(network, endpoint).find(|home| !selected.contains(home))
-    });
-    Err(unavailable_home.map_or(Refusal::NoRoute { protection }, |home| Refusal::HomeUnavailable {
-        relay: network.get_relay(home).name.clone(),
-        protection,
-    }))
+    placement.legs.iter().all(is_protected).then_some(()).ok_or(Refusal::NoRoute { protection })
 }
 
 /// Like [`find_placement`], but does not spend time on the cause of a refusal.

@@ -40,8 +40,9 @@ pub(crate) struct PricedRoutes {
 impl RouteRequest {
     /// Requests all routes from the source of `spec` to `destination`.
     pub(crate) fn new(view: &View, spec: &FlowSpec, destination: EndpointId) -> Self {
-        let [sources, targets] = [spec.source, destination]
-            .map(|endpoint| view.outages.select_home_relays(&view.topology.network, endpoint));
+        let [sources, targets] = [spec.source, destination].map(|endpoint| {
+            view.outages.select_home_relays(&view.topology.network, endpoint, spec.protection)
+        });
         let is_local = sources.len() == 1 && sources == targets;
         Self {
             terminals: Terminals {

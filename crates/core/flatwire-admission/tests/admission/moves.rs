@@ -30,3 +30,16 @@ fn move_adds_no_risk_group_that_all_routes_cross() {
     assert!(can_move_flow(["a", "a", "a"]));
     assert!(!can_move_flow(["a", "b", "b"]));
 }
+
+#[test]
+fn move_keeps_a_route_to_each_home_relay() {
+    let mut network = create_network(&[(0, 1, 0), (0, 2, 0), (1, 3, 0), (1, 4, 0), (2, 4, 0)]);
+    let destination = network.add_endpoint("dual", &[RelayId(3), RelayId(4)]).unwrap();
+    let mut ledger = create_ledger(&network);
+    let spec = create_spec(0, destination.0, Protection::Full);
+    let grant = Arc::new(admit_flow(&mut ledger, &spec).unwrap());
+    let refusal = Refusal::Capacity { link: "r1>r3".into() };
+    let candidates = MoveCandidates::select(&network, &refusal, [&grant].into_iter()).unwrap();
+    let trip = create_spec(1, 3, Protection::None);
+    assert_eq!(find_moves(&ledger, &Outages::default(), &trip, &candidates), None);
+}

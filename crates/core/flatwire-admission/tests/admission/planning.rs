@@ -350,3 +350,21 @@ fn periods_are_below_one_millisecond_only_for_a_tight_deadline() {
     forecast[0].spec.deadline_ns = 7_300 * NS_PER_US;
     assert!(find_shortest_period_us(&forecast) < 1_000);
 }
+
+#[test]
+fn second_homes_keep_a_circuit_route_between_the_first_homes() {
+    // The pair r0-r3 and r1-r2 takes two links, and any pair with a route from r0 to r2 takes more.
+    let links =
+        [(0, 3, 0), (1, 2, 0), (0, 4, 0), (4, 2, 0), (0, 5, 0), (5, 2, 0), (1, 6, 0), (6, 3, 0)];
+    let forecast = create_flows(FlowClass::Alarm, [0, 2], 1);
+    let network = lease_all_links(create_network(&links));
+    let mut network =
+        choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap().network;
+    network.endpoints[0].home_relays.push(RelayId(1));
+    network.endpoints[2].home_relays.push(RelayId(3));
+    let circuit = replan(&network, &forecast).network.circuits.iter_circuits().next().unwrap();
+    let mut ends =
+        Vec::from_iter(circuit.iter_routes().map(|route| (route.ingress.0, route.egress.0)));
+    ends.sort_unstable();
+    assert_eq!(ends, [(0, 2), (1, 3)]);
+}

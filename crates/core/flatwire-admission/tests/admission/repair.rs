@@ -153,3 +153,43 @@ fn survivor_is_tightened_before_a_partner_that_overstates_ages() {
     apply_repair(&mut ledger, &[2], &mut grant).unwrap();
     assert_eq!(list_paths(&network, grant.iter_routes()), [[0, 3, 1], [0, 4, 1]]);
 }
+
+#[test]
+fn second_homes_leave_a_route_between_the_first_homes() {
+    let mut network = create_network(&[(0, 1, 0), (1, 2, 0), (0, 2, 0), (0, 3, 0)]);
+    let spec = create_spec(0, 2, Protection::Full);
+    let grant = admit_flow(&mut create_ledger(&network), &spec).unwrap();
+    network.endpoints[0].home_relays.push(RelayId(1));
+    network.endpoints[2].home_relays.push(RelayId(3));
+    // The only disjoint pair is r0-r3 and r1-r2.
+    assert_eq!(find_repair(&create_ledger(&network), &Outages::default(), &grant), None);
+}
+
+#[test]
+fn refusal_names_a_failed_home_whatever_routes_remain() {
+    let mut network = create_network(&[(0, 1, 0), (0, 2, 0), (1, 2, 0)]);
+    let dual = network.add_endpoint("dual", &[RelayId(1), RelayId(2)]).unwrap();
+    let outages = Outages { relays: [RelayId(1)].into(), ..Outages::default() };
+    let protection = Protection::Full;
+    for source in [0, 2] {
+        let spec = create_spec(source, dual.0, protection);
+        assert_eq!(
+            flatwire_admission::find_placement(&create_ledger(&network), &outages, &spec),
+            Err(Refusal::HomeUnavailable { relay: "r1".into(), protection })
+        );
+    }
+}
+
+#[test]
+fn only_an_unprotected_flow_leaves_a_draining_home() {
+    for protection in [Protection::Full, Protection::None] {
+        let mut network = create_network(&[(0, 1, 0), (0, 2, 100), (0, 3, 0), (3, 2, 100)]);
+        let dual = network.add_endpoint("dual", &[RelayId(1), RelayId(2)]).unwrap();
+        let spec = create_spec(0, dual.0, protection);
+        let grant = admit_flow(&mut create_ledger(&network), &spec).unwrap();
+        assert!(grant.iter_routes().any(|route| route.egress == RelayId(1)));
+        network.relays[1].state = AdminState::Draining;
+        let repair = find_repair(&create_ledger(&network), &Outages::default(), &grant);
+        assert_eq!(repair.is_some(), protection == Protection::None);
+    }
+}
