@@ -176,11 +176,18 @@ impl Context {
         assess_flow(&self.network, grant, |route| self.is_route_up(grant.flow, route))
     }
 
-    /// Returns whether the egress of `route` has restarted and cannot deliver `flow` yet. A circuit
-    /// needs no planner there, so a key from after the restart suffices.
+    /// Returns whether the network version in effect has `flow` as a circuit. A circuit that a version
+    /// has replaced keeps its identifier, and is an ordinary flow.
+    pub(crate) fn is_listed_circuit(&self, flow: FlowId) -> bool {
+        flow.is_circuit() && self.network.circuits.find_entry(flow).is_some()
+    }
+
+    /// Returns whether the egress of `route` has restarted and cannot deliver `flow` yet. A listed
+    /// circuit needs no planner there, so a key from after the restart suffices.
     pub(crate) fn is_egress_starting(&self, flow: FlowId, route: &Route) -> bool {
         self.is_starting(route.egress)
-            && (!flow.is_circuit() || route.ingress == self.relay && !self.has_key(route.egress))
+            && (!self.is_listed_circuit(flow)
+                || route.ingress == self.relay && !self.has_key(route.egress))
     }
 
     /// Applies the link state to `route` of `flow`, which is intact.

@@ -11,7 +11,7 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::circuit::Circuit;
-use crate::ids::{EndpointId, FlowId, RelayId};
+use crate::ids::{EndpointId, FlowId};
 
 /// Most circuits in a network.
 pub const MAX_CIRCUIT_COUNT: usize = 100_000;
@@ -35,7 +35,7 @@ pub struct CircuitEntry {
     pub revision: u64,
     /// The sender of the circuit's flow.
     pub source: EndpointId,
-    egresses: Box<[RelayId]>,
+    destinations: Box<[EndpointId]>,
     encoding: Box<[u8]>,
 }
 
@@ -46,7 +46,7 @@ impl CircuitEntry {
             flow,
             revision,
             source: circuit.spec.source,
-            egresses: circuit.iter_routes().map(|route| route.egress).collect(),
+            destinations: circuit.spec.destinations.clone().into(),
             encoding: encoding.expect("a circuit is serializable").into(),
         }
     }
@@ -58,9 +58,9 @@ impl CircuitEntry {
         circuit
     }
 
-    /// Returns whether a route of the circuit ends at `relay`.
-    pub fn has_egress(&self, relay: RelayId) -> bool {
-        self.egresses.contains(&relay)
+    /// Returns the receivers of the circuit's flow.
+    pub fn get_destinations(&self) -> &[EndpointId] {
+        &self.destinations
     }
 }
 

@@ -18,7 +18,7 @@ use crate::grid::{Grid, MEDIUM, MS, finish_checked};
 use crate::results::{assert_no_missed_trip, assert_outage_within, get_states};
 
 /// Gives each flow that `grid` has so far a circuit.
-fn add_circuits(grid: &mut Grid) {
+pub(crate) fn add_circuits(grid: &mut Grid) {
     let scenario = &mut grid.scenario;
     let mut ledger = Ledger::new(Arc::new(scenario.network.clone()));
     scenario.flows.iter_mut().for_each(|flow| flow.is_standing = true);
@@ -33,7 +33,7 @@ fn passes_through(network: &Network, route: &Route, relay: RelayId) -> bool {
     route.iter_hops().any(|hop| network.get_sender(hop.direction) == relay)
 }
 
-fn find_grant(simulation: &Simulation, name: &str) -> Grant {
+pub(crate) fn find_grant(simulation: &Simulation, name: &str) -> Grant {
     simulation.list_grants().into_iter().find(|grant| grant.name == name).unwrap()
 }
 

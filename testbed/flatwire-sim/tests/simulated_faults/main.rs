@@ -1,5 +1,6 @@
 //! One test for each fault and time target, in virtual time. `docs/faults.md` lists them.
 
+mod circuit_restarts;
 mod circuits;
 mod clients;
 mod copies;

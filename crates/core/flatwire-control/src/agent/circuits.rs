@@ -3,11 +3,16 @@
 //! The stored version may be outdated, and an instruction may come from a deposed leader. Until the
 //! registration, a route that starts here is therefore used only if this relay's version lists it
 //! and every other relay on it has confirmed that version. See `docs/circuits.md`.
+//!
+//! Every home relay of a destination holds a circuit for as long as its version lists it. An ingress
+//! may use the circuit's own routes or those of a repair, and no planner need be there to say which.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use flatwire_model::{CircuitEntry, CircuitRevision, FlowId, Grant, Network, RelayId, Route};
+use flatwire_model::{
+    CircuitEntry, CircuitRevision, EndpointId, FlowId, Grant, Network, RelayId, Route,
+};
 
 use super::witnesses::Witnesses;
 use crate::RequestId;
@@ -47,6 +52,18 @@ fn take_route(routes: &mut Vec<Route>, route: &Route) -> bool {
     index.map(|index| routes.swap_remove(index)).is_some()
 }
 
+/// Returns whether `relay` is a home relay of `endpoint` in `network`.
+fn is_home(network: &Network, relay: RelayId, endpoint: EndpointId) -> bool {
+    let endpoint = network.endpoints.get(endpoint.to_index());
+    endpoint.is_some_and(|endpoint| endpoint.home_relays.contains(&relay))
+}
+
+/// Returns whether `relay` is a home relay of the source or a destination of `entry` in `network`.
+fn is_local(network: &Network, relay: RelayId, entry: &CircuitEntry) -> bool {
+    let mut endpoints = entry.get_destinations().iter().chain([&entry.source]);
+    endpoints.any(|&endpoint| is_home(network, relay, endpoint))
+}
+
 /// Derives the edge's instructions from network versions, witnesses and the leader's instructions.
 pub(crate) struct StoredCircuits {
     relay: RelayId,
@@ -75,13 +92,13 @@ impl StoredCircuits {
         is_installed: impl Fn(FlowId) -> bool,
     ) -> Vec<Instruction> {
         let previous = std::mem::replace(&mut self.network, network.clone());
-        let is_local = |relay, entry: &CircuitEntry| {
-            entry.has_egress(relay)
-                || network.get_endpoint(entry.source).home_relays.contains(&relay)
-        };
         let (relay, mut instructions) = (self.relay, Vec::new());
         self.circuits.retain(|&flow, circuit| {
-            if network.circuits.find_entry(flow).is_some_and(|entry| is_local(relay, entry)) {
+            if network
+                .circuits
+                .find_entry(flow)
+                .is_some_and(|entry| is_local(&network, relay, entry))
+            {
                 return true;
             }
             (circuit.unconfirmed_routes, circuit.confirmed_routes) = Default::default();
@@ -91,9 +108,11 @@ impl StoredCircuits {
             });
             circuit.is_instructed
         });
-        let entries = network.circuits.iter_changed_entries(&previous.circuits);
-        for entry in entries.filter(|entry| is_local(relay, entry)) {
-            if !(self.is_registered && is_installed(entry.flow)) {
+        let previous_revision = previous.circuits.get_revision().number;
+        let entries = network.circuits.get_entries().iter();
+        for entry in entries.filter(|entry| is_local(&network, relay, entry)) {
+            let is_new = entry.revision > previous_revision || !is_local(&previous, relay, entry);
+            if is_new && !(self.is_registered && is_installed(entry.flow)) {
                 instructions.push(self.store_entry(entry));
             }
         }
@@ -174,9 +193,20 @@ impl StoredCircuits {
                     return circuit.create_instruction(relay);
                 }
             }
-            _ => drop(self.circuits.remove(&flow)),
+            Instruction::Install { .. } => drop(self.circuits.remove(&flow)),
+            Instruction::Remove(_) => return self.remove_circuit(flow),
         }
         instruction
+    }
+
+    /// Returns the removal of `flow`, or its stored form if this relay must still receive it.
+    fn remove_circuit(&mut self, flow: FlowId) -> Instruction {
+        self.circuits.remove(&flow);
+        let (network, relay) = (self.network.clone(), self.relay);
+        let entry = network.circuits.find_entry(flow).filter(|entry| {
+            is_local(&network, relay, entry) && !is_home(&network, relay, entry.source)
+        });
+        entry.map_or(Instruction::Remove(flow), |entry| self.store_entry(entry))
     }
 
     /// Transfers every circuit to the leader. `find_instruction` returns its latest installation.
@@ -189,6 +219,8 @@ impl StoredCircuits {
         }
         self.witnesses = Witnesses::default();
         let flows = std::mem::take(&mut self.circuits).into_keys();
-        flows.map(|flow| find_instruction(flow).unwrap_or(Instruction::Remove(flow))).collect()
+        flows
+            .map(|flow| find_instruction(flow).unwrap_or_else(|| self.remove_circuit(flow)))
+            .collect()
     }
 }

@@ -305,6 +305,7 @@ impl Edge {
                 {
                     let arrival = Arrival {
                         flow,
+                        ingress: context.relay,
                         kind: RecordKind::Booked,
                         origin_ns,
                         is_age_imprecise: false,

@@ -12,8 +12,9 @@ mod timers;
 use std::sync::Arc;
 
 use flatwire_flow::api::{RelayEvent, Verdict};
-use flatwire_model::{EndpointId, FlowId, Grant, RecordBody};
+use flatwire_model::{EndpointId, FlowId, Grant, RecordBody, RelayId};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 pub(crate) use self::message::Content;
 use self::message::{EgressMessage, PayloadArena};
@@ -31,6 +32,7 @@ use crate::{EdgeOutput, FlowLatency, WaitLimit};
 #[derive(Clone, Copy)]
 pub(crate) struct Arrival {
     pub flow: FlowId,
+    pub ingress: RelayId,
     pub kind: RecordKind,
     pub origin_ns: u64,
     pub is_age_imprecise: bool,
@@ -52,16 +54,20 @@ pub(crate) struct Egress {
 
 impl Egress {
     pub(crate) fn install_flow(&mut self, context: &mut Context, grant: &Arc<Grant>) {
-        let relay = context.relay;
+        let (relay, is_listed) = (context.relay, context.is_listed_circuit(grant.flow));
         for (leg_index, leg) in grant.legs.iter().enumerate() {
             let ends_here = leg.routes.iter().any(|route| route.egress == relay);
-            for route in leg.routes.iter().filter(|_| ends_here) {
-                let source = Source {
-                    leg_index: leg_index as u8,
-                    ingress: route.ingress,
-                    destination: leg.destination,
-                    is_booked: route.egress == relay,
-                };
+            let routes = leg.routes.iter().filter(|_| ends_here);
+            let mut ingresses: SmallVec<[_; 4]> =
+                routes.map(|route| (route.ingress, route.egress == relay)).collect();
+            if is_listed && context.is_home(leg.destination, relay) {
+                // Either home of the source may hold a repair that this relay has not seen.
+                let homes = context.get_home_relays(grant.spec.source);
+                ingresses.extend(homes.iter().map(|&home| (home, false)));
+            }
+            for (ingress, is_booked) in ingresses {
+                let (leg_index, destination) = (leg_index as u8, leg.destination);
+                let source = Source { leg_index, ingress, destination, is_booked };
                 self.flows.add_source(
                     &context.network,
                     grant,
@@ -130,8 +136,9 @@ impl Egress {
             return;
         }
         if context.keys.record_nonce(&header) {
+            let Header { ingress, fragment, .. } = header;
             let arrival =
-                Arrival { flow: id, kind, origin_ns, is_age_imprecise, fragment: header.fragment };
+                Arrival { flow: id, ingress, kind, origin_ns, is_age_imprecise, fragment };
             self.handle_fragment(context, now_ns, arrival, &payload);
         } else if kind == RecordKind::Copy {
             context.counters.duplicate_fragment_count += 1;
@@ -147,12 +154,14 @@ impl Egress {
         arrival: Arrival,
         payload: &[u8],
     ) {
-        let Arrival { flow: id, kind, origin_ns, is_age_imprecise, fragment } = arrival;
+        let Arrival { flow: id, ingress, kind, origin_ns, is_age_imprecise, fragment } = arrival;
         let Some(flow) = self.flows.get_flow_mut(id) else { return };
-        let source = flow.sources.iter().find(|source| source.leg_index == fragment.leg_index);
-        let Some(&Source { destination, .. }) = source else {
-            return;
+        let is_match = |source: &&mut Source| {
+            (source.leg_index, source.ingress) == (fragment.leg_index, ingress)
         };
+        let Some(source) = flow.sources.iter_mut().find(is_match) else { return };
+        source.is_booked |= kind == RecordKind::Booked;
+        let destination = source.destination;
         let (key, bound_ns, origin_ns) =
             ((destination, id, fragment.sequence), flow.bound_ns, origin_ns.min(now_ns));
         context.counters.expired_fragment_count += u64::from(origin_ns + bound_ns <= now_ns);

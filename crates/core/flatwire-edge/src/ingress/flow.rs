@@ -12,6 +12,7 @@ use flatwire_model::{
 
 use super::ClaimKey;
 use super::copies::{SpareCopies, select_copies};
+use super::fallback::Fallback;
 use super::route::{LocalFragment, LocalRoute};
 use super::summary::GrantSummary;
 use crate::context::Context;
@@ -43,6 +44,8 @@ pub(super) struct IngressFlow {
     shaper: TokenBucket,
     pub routes: Vec<LocalRoute>,
     copies: SpareCopies,
+    /// Set while the leader has moved a circuit off its own routes.
+    fallback: Option<Box<Fallback>>,
 }
 
 impl IngressFlow {
@@ -62,13 +65,36 @@ impl IngressFlow {
             shaper: build_bucket(POLICING_TOLERANCE_NS),
             routes: Vec::new(),
             copies: SpareCopies::new(),
+            fallback: None,
             summary: Arc::new(GrantSummary::new(context, &grant)),
             claim_key: (grant.flow, grant.spec.source),
             grant,
         }
     }
 
-    pub(crate) fn replace_routes(&mut self, context: &Context, grant: Arc<Grant>) {
+    pub(crate) fn install_grant(&mut self, context: &Context, grant: Arc<Grant>) {
+        self.fallback = Fallback::new(context, &grant).map(Box::new);
+        self.replace_routes(context, grant);
+        self.update_state(context);
+    }
+
+    /// Applies a new network description.
+    pub(crate) fn handle_network(&mut self, context: &Context) {
+        let outdated = self.fallback.take_if(|fallback| !fallback.is_current(context));
+        let grant = outdated.map_or_else(|| self.grant.clone(), |fallback| fallback.instructed);
+        self.replace_routes(context, grant);
+        self.update_state(context);
+    }
+
+    /// Requests the keys that the flow's present and fallback routes lack, and returns whether there are any.
+    pub(crate) fn request_keys(&self, context: &mut Context) -> bool {
+        match &self.fallback {
+            Some(fallback) => fallback.request_keys(context),
+            None => context.request_keys(&self.grant),
+        }
+    }
+
+    fn replace_routes(&mut self, context: &Context, grant: Arc<Grant>) {
         let mut routes = LocalRoute::build_all(context, &grant);
         for route in &mut routes {
             self.routes
@@ -77,11 +103,14 @@ impl IngressFlow {
         }
         self.summary = Arc::new(GrantSummary::new(context, &grant));
         (self.grant, self.routes) = (grant, routes);
-        self.update_state(context);
     }
 
-    /// Derives the state and the spare copies from the link state and the keys.
+    /// Derives the routes in use, the state and the spare copies from the link state and the keys.
     pub(crate) fn update_state(&mut self, context: &Context) {
+        let selected = self.fallback.as_ref().map(|fallback| fallback.select_grant(context));
+        if let Some(grant) = selected.filter(|grant| *grant != self.grant) {
+            self.replace_routes(context, grant);
+        }
         self.state = context.assess_flow(&self.grant).state;
         self.copies = select_copies(context, &self.grant, self.state);
     }

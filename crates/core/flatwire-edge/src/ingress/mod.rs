@@ -3,6 +3,7 @@
 mod circuits;
 mod claim;
 mod copies;
+mod fallback;
 mod flow;
 mod route;
 mod session;
@@ -75,7 +76,7 @@ impl Ingress {
             .entry(id)
             .or_insert_with(|| Box::new(IngressFlow::new(context, grant.clone())));
         if is_enabled || !flow.is_open() {
-            flow.replace_routes(context, grant);
+            flow.install_grant(context, grant);
             flow.is_enabled = is_enabled;
             flow.deletion_ns = None;
         }
@@ -119,7 +120,7 @@ impl Ingress {
 
     /// Resolves the paths' ports again, after a change of the network description.
     pub(crate) fn rebuild_routes(&mut self, context: &Context) {
-        self.flows.values_mut().for_each(|flow| flow.replace_routes(context, flow.grant.clone()));
+        self.flows.values_mut().for_each(|flow| flow.handle_network(context));
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {

@@ -72,7 +72,7 @@ impl Ingress {
             self.update_flow_state(context, now_ns, id);
             if self.scan.requests_keys
                 && let Some(flow) = self.flows.get(&id).filter(|flow| flow.is_open())
-                && context.request_keys(&flow.grant)
+                && flow.request_keys(context)
             {
                 self.schedule_key_retry(now_ns);
             }

@@ -1,0 +1,60 @@
+//! Returns a repaired circuit to its own routes, without a planner, while those are the better ones.
+//!
+//! They stay booked until this relay has a network version that omits them.
+
+use std::sync::Arc;
+
+use flatwire_model::{Grant, Leg, Route, assess_leg};
+
+use crate::context::Context;
+
+/// The two sets of routes that a repaired circuit may use.
+pub(super) struct Fallback {
+    /// The leader's grant.
+    pub instructed: Arc<Grant>,
+    /// That grant with the legs of the network version.
+    standing: Grant,
+}
+
+fn find_standing_legs(context: &Context, grant: &Grant) -> Option<Vec<Leg>> {
+    Some(context.network.circuits.find_entry(grant.flow)?.to_circuit().legs)
+}
+
+impl Fallback {
+    /// Returns `None` unless `grant` is a circuit that a leader has moved off its own routes.
+    pub(crate) fn new(context: &Context, grant: &Arc<Grant>) -> Option<Self> {
+        // Before the registration, only the control layer knows which stored routes are confirmed.
+        let may_differ = context.is_registered && grant.version > 1;
+        let legs = may_differ.then(|| find_standing_legs(context, grant))??;
+        (legs != grant.legs).then(|| Self {
+            instructed: grant.clone(),
+            standing: Grant { legs, ..Grant::clone(grant) },
+        })
+    }
+
+    /// Returns whether the network version in effect still lists the standing routes.
+    pub(crate) fn is_current(&self, context: &Context) -> bool {
+        find_standing_legs(context, &self.standing).is_some_and(|legs| legs == self.standing.legs)
+    }
+
+    /// Requests the keys that either set of routes lacks, and returns whether there are any.
+    pub(crate) fn request_keys(&self, context: &mut Context) -> bool {
+        context.request_keys(&self.instructed) | context.request_keys(&self.standing)
+    }
+
+    /// Returns the leader's grant, with the standing routes for each leg whose state they improve.
+    pub(crate) fn select_grant(&self, context: &Context) -> Arc<Grant> {
+        let Grant { flow, spec, legs, .. } = &self.standing;
+        let is_up = |route: &Route| context.is_route_up(*flow, route);
+        let assess = |leg: &Leg| {
+            assess_leg(&context.network, spec.source, spec.protection, leg, is_up).state
+        };
+        let mut grant = self.instructed.clone();
+        for (index, (standing, instructed)) in legs.iter().zip(&self.instructed.legs).enumerate() {
+            if assess(standing) < assess(instructed) {
+                Arc::make_mut(&mut grant).legs[index].clone_from(standing);
+            }
+        }
+        grant
+    }
+}

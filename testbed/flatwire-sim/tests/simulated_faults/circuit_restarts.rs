@@ -1,0 +1,85 @@
+//! Restarts without a planner, after a repair or a version has changed a circuit.
+
+use std::sync::Arc;
+
+use flatwire_admission::{Ledger, Outages};
+use flatwire_model::FlowState::{Degraded, Down, Protected};
+use flatwire_model::Protection;
+use flatwire_scenario::FaultAction::*;
+use flatwire_scenario::PlannerTarget;
+use flatwire_sim::operator::{NetworkChange, OperatorAction, OperatorPlan};
+use flatwire_sim::random::place_circuit;
+
+use crate::circuits::{add_circuits, find_grant};
+use crate::grid::{Grid, MEDIUM, MS, finish_checked};
+use crate::results::{get_states, list_unconfirmed_times_ms};
+
+/// The leader moves an unprotected circuit from egress `e0` to `e1` and crashes. Then `relay` restarts.
+fn assert_delivery_after_restart(relay: &str, is_link_restored: bool) {
+    let mut grid = Grid::create_ring(MEDIUM, 6.0);
+    grid.add_flow("d0", "e", 20).spec.protection = Protection::None;
+    add_circuits(&mut grid);
+    grid.add_fault(100, CutGroup("d0".into()));
+    grid.add_fault(2_000, CrashPlanner(PlannerTarget::All));
+    if is_link_restored {
+        grid.add_fault(2_100, RestoreGroup("d0".into()));
+    }
+    let (relay, egress) = (grid.get_relay(relay), grid.get_relay("e1"));
+    grid.add_fault(3_500, CrashRelay(relay));
+    grid.add_fault(3_700, RestartRelay(relay));
+    let mut simulation = grid.start_simulation();
+    simulation.replay_until(1_900 * MS);
+    assert_eq!(find_grant(&simulation, "flow0").legs[0].routes[0].egress, egress);
+    let result = finish_checked(simulation);
+    assert!(list_unconfirmed_times_ms(&result, 0).last() < Some(&4_700));
+    assert_eq!(get_states(&result, 0, [4_700]), [Protected]);
+}
+
+#[test]
+fn restarted_ingress_delivers_on_the_route_that_a_repair_left() {
+    assert_delivery_after_restart("d0", true);
+}
+
+#[test]
+fn restarted_egress_of_a_repair_delivers() {
+    assert_delivery_after_restart("e1", false);
+}
+
+#[test]
+fn repaired_circuit_uses_its_own_routes_again_without_a_planner() {
+    let mut grid = Grid::create_ring(MEDIUM, 6.0);
+    grid.add_flow("d", "f", 20);
+    add_circuits(&mut grid);
+    let homes = ["f0", "f1"].map(|name| grid.get_relay(name));
+    grid.add_fault(100, CrashRelay(homes[0]));
+    grid.add_fault(2_000, CrashPlanner(PlannerTarget::All));
+    grid.add_fault(2_500, RestartRelay(homes[0]));
+    grid.add_fault(4_500, CrashRelay(homes[1]));
+    let mut simulation = grid.start_simulation();
+    simulation.replay_until(1_900 * MS);
+    assert!(find_grant(&simulation, "flow0").iter_routes().all(|route| route.egress == homes[1]));
+    let result = finish_checked(simulation);
+    assert_eq!(get_states(&result, 0, [2_400, 3_500]), [Degraded, Protected]);
+    assert_eq!(list_unconfirmed_times_ms(&result, 0), [0u64; 0]);
+}
+
+#[test]
+fn replaced_circuit_is_down_while_its_restarted_egress_has_no_planner() {
+    let mut grid = Grid::create_ring(MEDIUM, 5.0);
+    grid.add_flow("d0", "e0", 20);
+    add_circuits(&mut grid);
+    let mut larger = grid.scenario.flows[0].clone();
+    larger.spec.burst_messages += 1;
+    let mut ledger = Ledger::new(Arc::new(grid.scenario.network.clone()));
+    let circuits = Vec::from_iter(place_circuit(&mut ledger, &Outages::default(), &larger));
+    grid.add_fault(2_500, CrashPlanner(PlannerTarget::All));
+    grid.add_fault(2_600, CrashRelay(grid.get_relay("e0")));
+    grid.add_fault(2_800, RestartRelay(grid.get_relay("e0")));
+    let mut simulation = grid.start_simulation();
+    simulation.set_operator_plan(OperatorPlan {
+        actions: vec![(100 * MS, OperatorAction::Publish(NetworkChange::SetCircuits(circuits)))],
+        ..OperatorPlan::default()
+    });
+    // The history's checks take the flow for a circuit throughout, and would owe its messages.
+    assert_eq!(get_states(&simulation.finish_replay(), 0, [2_500, 4_900]), [Protected, Down]);
+}
