@@ -1,6 +1,6 @@
 //! Network versions in transit, and the progress of an update.
 
-use flatwire_config::{CommitProof, SignedNetwork};
+use flatwire_config::{CommitOrder, CommitProof, SignedNetwork};
 use flatwire_control::operator::decompress_network;
 use flatwire_model::CircuitTable;
 use serde::{Deserialize, Serialize};
@@ -9,8 +9,8 @@ use tonic::Status;
 /// Identifies a committed version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NetworkId {
-    /// The number of the version.
-    pub version: u64,
+    /// Its rank, number and digest.
+    pub order: CommitOrder,
     /// A planner's signature, made after the commit.
     pub proof: CommitProof,
 }
@@ -18,7 +18,7 @@ pub struct NetworkId {
 impl NetworkId {
     /// Returns `None` if `network` has no commit proof.
     pub fn from_committed(network: &SignedNetwork) -> Option<Self> {
-        Some(Self { version: network.get_network().version, proof: network.get_commit_proof()? })
+        Some(Self { order: network.get_commit_order()?, proof: network.get_commit_proof()? })
     }
 }
 

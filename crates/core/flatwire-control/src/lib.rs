@@ -7,6 +7,7 @@ pub mod activity;
 pub mod admission_state;
 mod agent;
 pub mod fuzz;
+pub mod identifiers;
 pub mod messages;
 pub mod monitor;
 pub mod operator;

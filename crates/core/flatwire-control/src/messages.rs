@@ -16,6 +16,8 @@ use flatwire_model::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::identifiers::IdentifierDigest;
+
 /// Most operations in one [`PlannerRequest::Submit`].
 pub const MAX_SUBMIT_OPERATION_COUNT: usize = 256;
 /// Most flows in one [`FlowPage`] or [`OperationResult::Listed`].
@@ -265,7 +267,7 @@ pub enum RelayRequest {
     Management(Vec<u8>),
     /// Answered with [`RelayReply::CircuitRevision`].
     CircuitRevision,
-    /// Queries an ingress for the rerouted grants that it got before the epoch of `term`, and sends on.
+    /// Queries a relay for the flows that it got before the epoch of `term`.
     ReroutedGrants {
         /// The term of the requesting leader.
         term: u64,
@@ -288,7 +290,16 @@ pub enum RelayReply {
     /// That of the network version in effect.
     CircuitRevision(CircuitRevision),
     /// Answers [`RelayRequest::ReroutedGrants`].
-    ReroutedGrants(Vec<Arc<Grant>>),
+    ReroutedGrants(EarlierFlows),
+}
+
+/// The flows that a relay holds from earlier epochs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlierFlows {
+    /// All of them, in increasing order.
+    pub flows: Vec<FlowId>,
+    /// The grants of those that have left their first routes.
+    pub rerouted_grants: Vec<Arc<Grant>>,
 }
 
 /// What a relay has learned from any ledger, by which a leader detects that it was another one.
@@ -298,4 +309,8 @@ pub struct RelayPosition {
     pub term: u64,
     /// Whether the relay has applied a [`FlowPage`] in the epoch of `term`.
     pub has_read_flows: bool,
+    /// The latest ledger state from which the relay has applied instructions.
+    pub applied_version: LedgerVersion,
+    /// Describes the network version in effect at the relay.
+    pub identifiers: IdentifierDigest,
 }

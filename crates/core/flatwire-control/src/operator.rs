@@ -34,8 +34,10 @@ pub enum OperatorRequest {
     CheckKey(PublicKey),
     /// For the leader. Ends the transition to `version`; has no effect on any other.
     CompleteNetwork { version: u64 },
-    /// For any planner. Answered with [`OperatorReply::Network`].
+    /// For any planner. Answered with the [`OperatorReply::Network`] of its replica, which may lag.
     GetNetwork,
+    /// For the leader. Answered with [`OperatorReply::Network`].
+    GetCurrentNetwork,
     /// For the leader. Answered with [`OperatorReply::Flows`]: the first 100 that use a draining
     /// link or pass through a draining relay, retired routes included.
     ListFlowsToDrain,
@@ -53,8 +55,8 @@ pub enum OperatorReply {
     Done,
     /// The command changed nothing, for this reason.
     Refused(String),
-    /// The latest committed network.
-    Network { version: u64, is_transitional: bool },
+    /// The latest committed network, and the rank of its commit proofs.
+    Network { version: u64, rank: u64, is_transitional: bool },
     /// A count of flows, and the names of some or all.
     Flows {
         flow_count: u64,

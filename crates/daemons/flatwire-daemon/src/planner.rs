@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use flatwire_config::PlannerConfig;
 use flatwire_config::file::create_secret_file;
-use flatwire_planner::{Backup, Storage, select_ledger_network};
+use flatwire_planner::{Backup, initialize_ledger, restore_ledger};
 use flatwire_sys::cpu_claim::avoid_claimed_cpus;
 
 /// The subcommand of the planner.
@@ -79,8 +79,7 @@ fn run_action(
             flatwire_planner::run_planner(config, lost_planners)?;
         }
         Some(Action::Init) => {
-            let network = select_ledger_network(config)?;
-            Storage::open_directory(state_directory)?.initialize(network.get_network())?;
+            initialize_ledger(config)?;
             println!("Created an empty ledger in {}.", state_directory.display());
         }
         Some(Action::Backup { file }) => {
@@ -89,21 +88,12 @@ fn run_action(
             println!("Wrote {} flows to {}.", backup.count_open_flows(), file.display());
         }
         Some(Action::Restore { file, empty: _ }) => {
-            let network = select_ledger_network(config)?;
-            let backup = match file {
-                Some(file) => read_backup(&file).with_context(|| file.display().to_string())?,
-                None => Backup::create_empty(network.get_network().clone())?,
-            };
-            let flow_count = backup.count_open_flows();
-            let closed_flows =
-                Storage::open_directory(state_directory)?.restore_backup(backup, &network)?;
+            let backup =
+                file.map(|file| read_backup(&file).with_context(|| file.display().to_string()));
+            let (flow_count, closed_flows) = restore_ledger(config, backup.transpose()?)?;
             for flow in &closed_flows {
-                println!(
-                    "Closed {flow}, which does not fit network version {}.",
-                    network.get_network().version
-                );
+                println!("Closed {flow}, which the network version in effect does not permit.");
             }
-            let flow_count = flow_count - closed_flows.len();
             println!(
                 "Restored {flow_count} flows. Start all planners; the others copy this ledger."
             );

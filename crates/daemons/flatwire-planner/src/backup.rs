@@ -91,6 +91,16 @@ impl Backup {
         [MAGIC, &FORMAT_VERSION.to_be_bytes(), checksum.as_ref(), &body].concat()
     }
 
+    pub(crate) fn into_state(self) -> Result<LedgerState, PlannerError> {
+        let mut state = LedgerState::from_image(self.image)?;
+        state.adoption.has_published = false;
+        Ok(state)
+    }
+
+    pub(crate) fn get_network(&self) -> &Arc<Network> {
+        self.image.get_committed_network()
+    }
+
     /// Counts the flows that are booked or active.
     pub fn count_open_flows(&self) -> usize {
         self.image.count_open_flows()
@@ -114,7 +124,7 @@ fn decode_version_1(body: &[u8]) -> Option<(u64, LedgerImage)> {
 
 impl Storage {
     /// Stores `backup` as the ledger of a new epoch. If the relays' `network` is later than the
-    /// backup's, the ledger adopts it. Returns the flows that do not fit it and are closed, as
+    /// backup's, the ledger adopts it. Returns the flows that it forbids, which are closed, as
     /// `source/name`. Fails if the database already holds a ledger.
     pub fn restore_backup(
         &self,
@@ -131,21 +141,38 @@ impl Storage {
         network: &SignedNetwork,
         unix_time_ms: u64,
     ) -> Result<Vec<String>, PlannerError> {
-        let mut state = LedgerState::from_image(backup.image)?;
-        let version = network.get_network().version;
-        if version > state.get_network().version {
-            let commands = vec![
-                Command::UploadNetwork { offset: 0, bytes: compress_network(&network.to_bytes()) },
-                Command::AdoptNetwork { version, keeps_bookings: false },
-            ];
-            let applied = state.apply_batch(Arc::new(Batch { commands, ..Batch::default() }), 0);
-            if let Some(Err(Rejection::Refused(refusal))) = applied.results.into_iter().last() {
-                return Err(PlannerError::IncompatibleBackup { version, refusal });
-            }
-        }
         let term = epoch::select_next_term(backup.term, unix_time_ms);
+        let mut state = backup.into_state()?;
+        let closed_flows = state.adopt_later_network(network)?;
         self.write_initial_state(&state, term)?;
-        Ok(state.get_network_update().closed_flows.clone())
+        Ok(closed_flows)
+    }
+}
+
+impl LedgerState {
+    /// Adopts `network` unless the ledger's is later. Returns the flows that it closes.
+    pub(crate) fn adopt_later_network(
+        &mut self,
+        network: &SignedNetwork,
+    ) -> Result<Vec<String>, PlannerError> {
+        let (version, ledger_rank) = (network.get_network().version, self.adoption.network_rank);
+        let rank = network.get_commit_proof().map_or(ledger_rank, |proof| proof.get_rank());
+        if network.get_network() == self.get_committed_network() {
+            self.adoption.raise_rank(rank);
+            return Ok(Vec::new());
+        }
+        if (rank, version) < (ledger_rank, self.get_network().version) {
+            return Ok(Vec::new());
+        }
+        let commands = vec![
+            Command::UploadNetwork { offset: 0, bytes: compress_network(&network.to_bytes()) },
+            Command::AdoptCommittedNetwork { rank },
+        ];
+        let applied = self.apply_batch(Arc::new(Batch { commands, ..Batch::default() }), 0);
+        if let Some(Err(Rejection::Refused(refusal))) = applied.results.into_iter().last() {
+            return Err(PlannerError::IncompatibleBackup { version, refusal });
+        }
+        Ok(self.get_network_update().closed_flows.clone())
     }
 }
 

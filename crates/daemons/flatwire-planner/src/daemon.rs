@@ -87,6 +87,9 @@ async fn serve_version(
 ) -> Result<SignedNetwork, PlannerError> {
     let options = wait_for_options(config, lost_planner_names, &mut sync).await?;
     let id = options.id;
+    if sync.current.get_commit_proof().is_some() {
+        storage.update_restored_voters(sync.current.get_network())?;
+    }
     let (outbound, inbound) = connect_to_relay(config.relay_socket.clone(), id);
     let mut planner = start_planner(options, storage, inbound, outbound);
     sync.inform_planner(&planner, id);
@@ -99,8 +102,8 @@ async fn serve_version(
                 send_backup(&planner, stream);
                 Adoption::Ignore
             }
-            Ok(()) = sync.from_relay.changed() => sync.adopt_relay_version()?,
-            () = tokio::time::sleep(STATUS_INTERVAL) => sync.certify_ledger_version(&planner, id)?,
+            Ok(()) = sync.from_relay.changed() => sync.adopt_relay_version(),
+            () = tokio::time::sleep(STATUS_INTERVAL) => sync.certify_ledger_version(&planner, id),
         };
         update_status(&planner, status_file, &mut status)?;
         match adoption {
@@ -126,7 +129,7 @@ async fn wait_for_options(
     }
     tracing::warn!(%error, "waiting for the relay's network version, which may list another key");
     let _ = sync.from_relay.wait_for(Option::is_some).await;
-    sync.adopt_relay_version()?;
+    sync.adopt_relay_version();
     load_options(config, lost_planner_names, sync.current.get_network())
 }
 

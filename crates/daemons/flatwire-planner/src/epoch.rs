@@ -14,6 +14,7 @@ pub(crate) const NONEXISTENT_PLANNER: PlannerId = PlannerId(u8::MAX);
 const FIRST_EPOCH_UNIX_TIME_S: u64 = 1_767_225_600;
 /// Exceeds the flows that can be opened in the one second between two epochs.
 const FLOWS_PER_EPOCH: u64 = 1 << 20;
+const MIN_EPOCH_STEP: u32 = 1 << 12;
 
 /// Returns the epoch of `term`.
 pub(crate) const fn from_term(term: u64) -> u32 {
@@ -34,7 +35,9 @@ pub(crate) const fn to_first_flow(epoch: u32) -> u64 {
 /// also follows those that only lost disks recorded.
 pub(crate) fn select_next_term(term: u64, unix_time_ms: u64) -> u64 {
     let elapsed_s = (unix_time_ms / 1_000).saturating_sub(FIRST_EPOCH_UNIX_TIME_S);
-    // With a clock that is far behind, this step still skips 2^32 flow identifiers.
-    let least_epoch = from_term(term).saturating_add(1 << 12);
+    // With a clock that is far behind, this step still skips 2^32 flow identifiers. It depends
+    // on the time, so two restores of one backup differ even if no relay reports the first.
+    let least_epoch =
+        from_term(term).saturating_add(MIN_EPOCH_STEP + elapsed_s as u32 % MIN_EPOCH_STEP);
     to_first_value(least_epoch.max(elapsed_s.min(i32::MAX as u64) as u32))
 }

@@ -18,6 +18,16 @@ pub enum PlannerError {
     /// A command that creates a ledger found one.
     #[error("the state directory already holds a ledger")]
     AlreadyInitialized,
+    /// `init` found a commit proof of this network version.
+    #[error(
+        "planners have already committed network version {0}, and a new ledger would close every online flow; start the planner without `init` to join the others, or run `flatwire planner restore`, with `--empty` if there is no backup"
+    )]
+    ExistingDeployment(u64),
+    /// `restore` would commit this version, which no leader has checked, at the expense of flows.
+    #[error(
+        "network_file has the unpublished version {0}, which flows of the backup do not fit; install a version that changes only the planners"
+    )]
+    UnpublishedNetwork(u64),
     /// The named planner's ledger has another origin.
     #[error(
         "planner {0:?} holds another ledger: the planners were initialized from different network files or backups"
@@ -44,9 +54,9 @@ pub enum PlannerError {
     /// The backup cannot be restored on the given network version.
     #[error("the backup does not fit network version {version}: {refusal}")]
     IncompatibleBackup { version: u64, refusal: Refusal },
-    /// The ledger and the relay have different committed versions.
+    /// The host's version neither follows nor precedes the committed one.
     #[error(
-        "the ledger, the stored network and the relay disagree on the committed version; restore the ledger while the relay runs"
+        "network_file does not fit the committed version; `flatwire fetch` that version, and continue from it"
     )]
     ConflictingNetwork(#[from] flatwire_config::UpdateError),
     /// No planner listens in the state directory.

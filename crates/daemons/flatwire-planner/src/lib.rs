@@ -7,6 +7,7 @@ mod activity;
 mod backup;
 mod boot;
 mod clock;
+mod creation;
 mod daemon;
 mod epoch;
 mod error;
@@ -23,9 +24,9 @@ mod service;
 mod storage;
 
 pub use backup::Backup;
+pub use creation::{initialize_ledger, restore_ledger};
 pub use daemon::{RoleStatus, STATUS_FILE_NAME, run_planner};
 pub use error::PlannerError;
 pub use ledger::{FlowPhase, FlowRecord, LedgerState};
-pub use network_sync::select_ledger_network;
 pub use node::{PlannerHandle, PlannerOptions, start_planner};
 pub use storage::Storage;

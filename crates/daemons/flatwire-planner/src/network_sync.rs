@@ -1,16 +1,12 @@
 //! Exchanges committed network versions between a planner's ledger, its disk and its relay.
 
-use std::time::Duration;
-
-use flatwire_config::planner_socket::{fetch_relay_version, follow_relay_versions};
+use flatwire_config::planner_socket::follow_relay_versions;
 use flatwire_config::{Adoption, NodeConfig, PlannerConfig, SecretKey, SignedNetwork};
 use flatwire_model::{Network, PlannerId};
 use tokio::sync::watch;
 
 use crate::ledger::network_update::extract_network;
 use crate::{PlannerError, PlannerHandle};
-
-const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns the key that `network` lists for `planner`.
 pub(crate) fn load_planner_key(
@@ -23,35 +19,14 @@ pub(crate) fn load_planner_key(
     Ok(config.load_key(entry.public_key)?)
 }
 
-/// Returns the version for a new or restored ledger: the latest committed one that this host or its
-/// relay has seen. A later `network_file` takes precedence only if it changes the planners, which is
-/// how a lost majority is replaced.
-pub fn select_ledger_network(config: &PlannerConfig) -> Result<SignedNetwork, PlannerError> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let fetched = runtime.block_on(async {
-        tokio::time::timeout(FETCH_TIMEOUT, fetch_relay_version(&config.relay_socket)).await
-    });
-    let mut network = config.node.load_network()?;
-    // Without a running relay, the leader adopts the relays' version later.
-    if let Ok(Ok(Some(committed))) = fetched
-        && config.node.select_adoption(&network, &committed)? != Adoption::Ignore
-    {
-        network = committed;
-    }
-    let installed = config.node.read_installed_network()?;
-    let (known, proposed) = (network.get_network(), installed.get_network());
-    let replaces_planners = proposed.version > known.version && proposed.planners != known.planners;
-    Ok(if replaces_planners { installed } else { network })
-}
-
 /// The network version of a planner process.
 pub(crate) struct NetworkSync {
     config: NodeConfig,
     pub current: SignedNetwork,
     to_relay: watch::Sender<Option<SignedNetwork>>,
     pub from_relay: watch::Receiver<Option<SignedNetwork>>,
-    /// The latest version of the ledger that [`Self::certify_ledger_version`] has handled.
-    ledger_version: Option<u64>,
+    /// The rank and number of the latest version that [`Self::certify_ledger_version`] has handled.
+    ledger_version: Option<(u64, u64)>,
 }
 
 impl NetworkSync {
@@ -77,10 +52,19 @@ impl NetworkSync {
         Self { config: config.node.clone(), current, to_relay, from_relay, ledger_version: None }
     }
 
-    /// Adopts the version that the relay sent last.
-    pub(crate) fn adopt_relay_version(&mut self) -> Result<Adoption, PlannerError> {
-        let committed = self.from_relay.borrow_and_update().clone();
-        committed.map_or(Ok(Adoption::Ignore), |committed| self.adopt_version(committed))
+    /// Adopts the version that the relay sent last. One whose signer this planner does not know yet
+    /// reaches it through the log instead.
+    pub(crate) fn adopt_relay_version(&mut self) -> Adoption {
+        let Some(committed) = self.from_relay.borrow_and_update().clone() else {
+            return Adoption::Ignore;
+        };
+        match self.config.select_adoption(&self.current, &committed) {
+            Ok(adoption) => self.adopt_version(committed, adoption),
+            Err(error) => {
+                tracing::warn!(%error, "ignoring the relay's network version; if the planner does not catch up, `flatwire fetch` it into network_file");
+                Adoption::Ignore
+            }
+        }
     }
 
     /// Signs the commit proof of the ledger's version once, and adopts that version.
@@ -88,21 +72,21 @@ impl NetworkSync {
         &mut self,
         planner: &PlannerHandle,
         id: PlannerId,
-    ) -> Result<Adoption, PlannerError> {
-        let status = planner.get_status();
-        if !status.is_trusted || self.ledger_version >= Some(status.network_version) {
-            return Ok(Adoption::Ignore);
+    ) -> Adoption {
+        if !planner.get_status().is_trusted {
+            return Adoption::Ignore;
         }
-        let (network, archive) = planner.read_state(|state| {
-            (state.get_committed_network().clone(), state.get_network_update().archive.clone())
+        let (network, archive, rank) = planner.read_state(|state| {
+            let archive = state.get_network_update().archive.clone();
+            (state.get_committed_network().clone(), archive, state.adoption.network_rank)
         });
-        self.ledger_version = Some(network.version);
+        let order = Some((rank, network.version));
+        if std::mem::replace(&mut self.ledger_version, order) == order
+            || order < self.current.get_commit_order().map(|order| (order.rank, order.version))
+        {
+            return Adoption::Ignore;
+        }
         let signed = match archive {
-            _ if network.version < self.current.get_network().version
-                && self.current.get_commit_proof().is_some() =>
-            {
-                None
-            }
             Some(archive) => extract_network(&archive, &network).ok(),
             // The ledger holds no signature of its initial version.
             None => [Ok(self.current.clone()), self.config.read_installed_network()]
@@ -110,30 +94,36 @@ impl NetworkSync {
                 .flatten()
                 .find(|signed| *signed.get_network() == network),
         };
-        let Some(signed) = signed else { return Ok(Adoption::Ignore) };
+        let Some(signed) = signed else { return Adoption::Ignore };
         let key = load_planner_key(&self.config, &network, id);
-        match key.map(|key| signed.certify_commit(&key)) {
-            Ok(Ok(committed)) => return self.adopt_version(committed),
+        match key.map(|key| signed.certify_commit(rank, &key)) {
+            Ok(Ok(committed)) => {
+                // The ledger has checked the signer against versions that this process has missed.
+                let adoption = self.config.select_adoption(&self.current, &committed);
+                return self.adopt_version(committed, adoption.unwrap_or(Adoption::Restart));
+            }
             Ok(Err(_)) => tracing::warn!(network.version, "the network has removed this planner"),
             Err(error) => {
                 tracing::error!(network.version, %error, "cannot load this planner's key")
             }
         }
-        Ok(Adoption::Ignore)
+        Adoption::Ignore
     }
 
-    fn adopt_version(&mut self, committed: SignedNetwork) -> Result<Adoption, PlannerError> {
-        let adoption = self.config.select_adoption(&self.current, &committed)?;
-        let is_known = adoption == Adoption::Confirm && self.current.get_commit_proof().is_some();
-        if adoption == Adoption::Ignore || is_known {
-            return Ok(Adoption::Ignore);
+    fn adopt_version(&mut self, committed: SignedNetwork, adoption: Adoption) -> Adoption {
+        if adoption == Adoption::Ignore
+            || committed.get_commit_order() == self.current.get_commit_order()
+        {
+            return Adoption::Ignore;
         }
         if let Err(error) = self.config.store_network(&committed) {
             tracing::error!(%error, "cannot store the network version; the next start fetches it from the relay");
         }
         self.to_relay.send_replace(Some(committed.clone()));
         self.current = committed;
-        Ok(adoption)
+        // This version may list the signer of one that was ignored.
+        self.from_relay.mark_changed();
+        adoption
     }
 
     /// Passes the current version to `planner`, if it is known to be committed.

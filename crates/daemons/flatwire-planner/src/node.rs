@@ -116,7 +116,7 @@ impl PlannerHandle {
         private_key: Option<PrivateKey>,
     ) {
         let (network, archive) = (signed.get_network(), compress_network(&signed.to_bytes()));
-        *self.known_version.lock() = Some(KnownVersion { version: network.version, archive });
+        *self.known_version.lock() = Some(KnownVersion { signed: signed.clone(), archive });
         self.rpc.set_network(network.clone(), private_key);
     }
 

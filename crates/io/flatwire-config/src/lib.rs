@@ -11,7 +11,7 @@ mod relay;
 mod signed;
 mod version_1;
 
-pub use commit_proof::CommitProof;
+pub use commit_proof::{CommitOrder, CommitProof};
 pub use deployment::{Deployment, NodeFiles, write_deployment};
 pub use file::FormatVersion;
 pub use flatwire_text::FileError;

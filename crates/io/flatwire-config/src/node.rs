@@ -7,7 +7,7 @@ use flatwire_model::{AdminState, Network, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::FileError;
-use crate::file::{FormatVersion, get_parent_directory, read_toml};
+use crate::file::{FormatVersion, get_parent_directory, read_toml, write_toml};
 use crate::keys::{KeyKind, SecretKey};
 use crate::signed::{SignedNetwork, UpdateError};
 
@@ -20,7 +20,7 @@ pub enum Adoption {
     Confirm,
     /// The version follows the node's.
     Apply,
-    /// The node's version was never committed, and its identifiers may have other meanings.
+    /// The node's version was never committed or was replaced after a restore, so its identifiers may have other meanings.
     Restart,
 }
 
@@ -45,18 +45,21 @@ impl NodeConfig {
     /// saved, or a later `network_file` with a commit proof. A `network_file` without a proof may
     /// have been refused, so it serves only while no saved version lists this node.
     pub fn load_network(&self) -> Result<SignedNetwork, FileError> {
-        let installed = self.read_installed_network()?;
         if !self.has_stored_network() {
-            return Ok(installed);
+            return self.read_installed_network();
         }
-        // The signer was checked against the preceding version before the file was stored.
-        let stored = SignedNetwork::read(&self.get_stored_network_file())?;
+        let (stored, installed) =
+            (self.read_stored_network()?, SignedNetwork::read(&self.network_file)?);
         let version = installed.get_network().version;
-        if version <= stored.get_network().version {
+        let is_later = match (installed.get_commit_order(), stored.get_commit_order()) {
+            (Some(installed), Some(stored)) => installed > stored,
+            _ => version > stored.get_network().version,
+        };
+        if !is_later {
             return Ok(stored);
         }
         if installed.get_commit_proof().is_some() || !self.is_listed(stored.get_network()) {
-            return Ok(installed);
+            return self.read_installed_network();
         }
         tracing::warn!(
             version,
@@ -65,13 +68,29 @@ impl NodeConfig {
         Ok(stored)
     }
 
-    /// Reads `network_file`, which one of `authority_keys` must have signed.
+    /// Reads `network_file`. One of `authority_keys` must have signed it, or else an authority or a
+    /// planner of the stored version, since the authorities may have changed.
     pub fn read_installed_network(&self) -> Result<SignedNetwork, FileError> {
         let installed = SignedNetwork::read(&self.network_file)?;
-        installed
-            .check_signer(&self.authority_keys)
-            .map_err(|error| FileError::new(&self.network_file, error))?;
-        Ok(installed)
+        let is_trusted_by = |stored: SignedNetwork| {
+            let network = stored.get_network();
+            installed.check_signer(&network.authority_keys).is_ok()
+                || installed.get_commit_proof().is_some_and(|proof| proof.has_signer_in(network))
+        };
+        match installed.check_signer(&self.authority_keys) {
+            Err(error) if !self.read_stored_network().is_ok_and(is_trusted_by) => {
+                Err(FileError::new(&self.network_file, error))
+            }
+            _ => Ok(installed),
+        }
+    }
+
+    /// The signer was checked against the preceding version before the file was stored.
+    fn read_stored_network(&self) -> Result<SignedNetwork, FileError> {
+        let stored = SignedNetwork::read(&self.get_stored_network_file())?;
+        // After a crash between the two writes, the separate proof is that of another version.
+        let proof = read_toml(&self.get_stored_proof_file()).ok();
+        Ok(proof.and_then(|proof| stored.with_commit_proof(proof).ok()).unwrap_or(stored))
     }
 
     /// Decides how a node that runs `current` adopts `committed`, which must have a commit proof.
@@ -80,8 +99,11 @@ impl NodeConfig {
         current: &SignedNetwork,
         committed: &SignedNetwork,
     ) -> Result<Adoption, UpdateError> {
-        committed.get_commit_proof().ok_or(UpdateError::BadCommitProof)?;
+        let proof = committed.get_commit_proof().ok_or(UpdateError::BadCommitProof)?;
         let network = current.get_network();
+        if committed.get_commit_order() < current.get_commit_order() {
+            return Ok(Adoption::Ignore);
+        }
         if network == committed.get_network() {
             return Ok(Adoption::Confirm);
         }
@@ -97,14 +119,34 @@ impl NodeConfig {
                     Adoption::Ignore
                 })
             }
-            Err(_) if committed.get_network().version < network.version => Ok(Adoption::Ignore),
+            // A removed planner's key must not bring back a version that still listed it.
+            Err(_)
+                if current.get_commit_proof().is_some()
+                    && proof.has_signer_in(network)
+                    && self.is_listed(committed.get_network()) =>
+            {
+                committed.check_signer(&network.authority_keys).map(|()| Adoption::Restart)
+            }
+            Err(_)
+                if current.get_commit_proof().is_none()
+                    && committed.get_network().version < network.version =>
+            {
+                Ok(Adoption::Ignore)
+            }
             Err(error) => Err(error),
         }
     }
 
     /// Durably saves a version that [`Self::select_adoption`] has accepted.
     pub fn store_network(&self, network: &SignedNetwork) -> Result<(), FileError> {
-        network.write(&self.get_stored_network_file())
+        match network.get_commit_proof().filter(|_| network.has_format_version_1()) {
+            // Release 0.3.0 refuses a file of format version 1 that contains a proof.
+            Some(proof) => {
+                write_toml(&self.get_stored_proof_file(), &proof)?;
+                network.without_commit_proof().write(&self.get_stored_network_file())
+            }
+            None => network.write(&self.get_stored_network_file()),
+        }
     }
 
     /// Finds the secret half of `public_key` in `key_directory`.
@@ -153,6 +195,10 @@ impl NodeConfig {
         for path in [&mut self.network_file, &mut self.key_directory, &mut self.state_directory] {
             *path = directory.join(&path);
         }
+    }
+
+    fn get_stored_proof_file(&self) -> PathBuf {
+        self.state_directory.join("commit-proof.toml")
     }
 
     fn get_stored_network_file(&self) -> PathBuf {

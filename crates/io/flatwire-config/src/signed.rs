@@ -7,6 +7,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use flatwire_model::{CircuitTable, Network, PublicKey};
 use serde::de::DeserializeOwned;
@@ -16,7 +17,7 @@ use crate::document::{DocumentResult, NetworkDocument};
 use crate::file::{parse_toml, read_text, write_toml};
 use crate::keys::SecretKey;
 use crate::version_1::DocumentVersion1;
-use crate::{CommitProof, FileError};
+use crate::{CommitOrder, CommitProof, FileError};
 
 /// The reason why a signed network is not accepted.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -101,6 +102,7 @@ pub struct SignedNetwork {
     network: Arc<Network>,
     signer: PublicKey,
     signature: Vec<u8>,
+    digest: [u8; 32],
     commit_proof: Option<CommitProof>,
     /// The file as it was signed, if it has format version 1.
     version_1_file: Option<Arc<NetworkFile<DocumentVersion1>>>,
@@ -219,8 +221,18 @@ impl SignedNetwork {
     }
 
     /// Returns this version with a proof from `planner_key`, whose owner has seen it committed.
-    pub fn certify_commit(&self, planner_key: &SecretKey) -> Result<Self, UpdateError> {
-        self.with_commit_proof(CommitProof::sign(&self.signature, planner_key))
+    pub fn certify_commit(&self, rank: u64, planner_key: &SecretKey) -> Result<Self, UpdateError> {
+        self.with_commit_proof(CommitProof::sign(&self.signature, rank, planner_key))
+    }
+
+    /// Returns `None`, which precedes every order, if the version has no commit proof.
+    pub fn get_commit_order(&self) -> Option<CommitOrder> {
+        let rank = self.commit_proof?.get_rank();
+        Some(CommitOrder { rank, version: self.network.version, digest: self.digest })
+    }
+
+    pub(crate) fn without_commit_proof(&self) -> Self {
+        Self { commit_proof: None, ..self.clone() }
     }
 
     /// Checks that one of `authority_keys` made the signature.
@@ -253,14 +265,19 @@ impl SignedNetwork {
     }
 
     fn verify_file<D: Document>(file: &NetworkFile<D>) -> Result<Self, UpdateError> {
+        let signed_bytes = file.network.encode_signed_bytes();
         UnparsedPublicKey::new(&ED25519, file.signer.0)
-            .verify(&file.network.encode_signed_bytes(), &file.signature)
+            .verify(&signed_bytes, &file.signature)
             .map_err(|_| UpdateError::BadSignature)?;
         let network = file.network.to_network();
         let signed = Self {
             network: Arc::new(network.map_err(UpdateError::from_cause)?),
             signer: file.signer,
             signature: file.signature.clone(),
+            digest: digest(&SHA256, &signed_bytes)
+                .as_ref()
+                .try_into()
+                .expect("SHA-256 has 32 bytes"),
             commit_proof: None,
             version_1_file: None,
         };

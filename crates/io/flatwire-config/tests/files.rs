@@ -146,7 +146,7 @@ fn node_prefers_the_stored_version_to_a_later_one_without_commit_proof() {
     later.write(&node.network_file).unwrap();
     assert_eq!(node.load_network().unwrap().get_network().version, 2);
     let planner_key = &deployment.planners[0].config.node.list_keys()[0];
-    later.certify_commit(planner_key).unwrap().write(&node.network_file).unwrap();
+    later.certify_commit(0, planner_key).unwrap().write(&node.network_file).unwrap();
     assert_eq!(node.load_network().unwrap().get_network().version, 3);
 }
 
@@ -156,14 +156,15 @@ fn commit_proof_is_valid_only_from_a_planner_and_for_one_version() {
     let relay_key = &deployment.relays[0].config.node.list_keys()[0];
     let planner_key = &deployment.planners[0].config.node.list_keys()[0];
     let expected = Some(UpdateError::BadCommitProof);
-    assert_eq!(deployment.network.certify_commit(relay_key).err(), expected);
-    let proof = deployment.network.certify_commit(planner_key).unwrap().get_commit_proof().unwrap();
+    assert_eq!(deployment.network.certify_commit(0, relay_key).err(), expected);
+    let proof =
+        deployment.network.certify_commit(0, planner_key).unwrap().get_commit_proof().unwrap();
     let next = sign_change(&deployment, |_| {}).unwrap();
     assert_eq!(next.with_commit_proof(proof).err(), expected);
     let next = sign_change(&deployment, |network| {
         network.planners[0].state = flatwire_model::AdminState::Removed
     });
-    assert_eq!(next.unwrap().certify_commit(planner_key).err(), expected);
+    assert_eq!(next.unwrap().certify_commit(0, planner_key).err(), expected);
 }
 
 /// Release 0.3.0 wrote the fixture. If this fails, a type of format version 1 has changed.

@@ -32,6 +32,8 @@ impl From<&Instruction> for Stage {
 #[derive(Default)]
 pub(crate) struct Fence {
     minimum: LedgerVersion,
+    /// The latest version of an applied batch.
+    pub applied_version: LedgerVersion,
     flows: BTreeMap<FlowId, (LedgerVersion, Stage)>,
     tombstones: VecDeque<FlowId>,
     grants: BTreeMap<FlowId, Arc<Grant>>,
@@ -50,10 +52,10 @@ impl Fence {
         Some(Instruction::Install { grant: self.grants.get(&flow)?.clone(), is_ingress_enabled })
     }
 
-    /// Iterates over the enabled grants from before the epoch of `term`.
+    /// Iterates over the grants from before the epoch of `term`.
     pub(crate) fn iter_earlier_grants(&self, term: u64) -> impl Iterator<Item = &Arc<Grant>> {
         self.grants.values().filter(move |grant| {
-            matches!(self.flows.get(&grant.flow), Some((version, Stage::Installed { is_ingress_enabled: true, .. }))
+            matches!(self.flows.get(&grant.flow), Some((version, _))
                 if version.term >> EPOCH_SHIFT < term >> EPOCH_SHIFT)
         })
     }
@@ -70,6 +72,7 @@ impl Fence {
             return None;
         }
         self.observe_term(version.term);
+        self.applied_version = self.applied_version.max(version);
         instructions.retain(|instruction| {
             self.advance_flow(instruction.get_flow(), version, instruction.into())
         });

@@ -23,8 +23,9 @@ pub(crate) use self::link_report::LinkReporter;
 pub use self::operations::OPERATION_TIMEOUT_NS;
 use self::operations::Operations;
 use self::requests::{OutstandingRequest, Registration};
+use crate::identifiers::IdentifierDigest;
 use crate::messages::{
-    EPOCH_SHIFT, Instruction, InstructionBatch, OperationResult, OperationToken,
+    EPOCH_SHIFT, EarlierFlows, Instruction, InstructionBatch, OperationResult, OperationToken,
     PlannerNotification, RelayPosition, RelayReply, encode,
 };
 use crate::{ControlOutput, ControlStatus, EdgeInput, ReplyHandle, RequestId, Transport};
@@ -112,10 +113,11 @@ impl Agent {
 
     /// Answers [`RelayRequest::ReroutedGrants`](crate::messages::RelayRequest::ReroutedGrants).
     pub(crate) fn list_rerouted_grants(&self, term: u64) -> RelayReply {
-        let grants = self.fence.iter_earlier_grants(term).filter(|grant| {
-            grant.version > 1 && grant.iter_routes().any(|route| route.ingress == self.relay)
-        });
-        RelayReply::ReroutedGrants(grants.cloned().collect())
+        let grants = || self.fence.iter_earlier_grants(term);
+        RelayReply::ReroutedGrants(EarlierFlows {
+            flows: grants().map(|grant| grant.flow).collect(),
+            rerouted_grants: grants().filter(|grant| grant.version > 1).cloned().collect(),
+        })
     }
 
     pub(crate) fn is_registered(&self) -> bool {
@@ -239,6 +241,8 @@ impl Agent {
                     let reply = RelayReply::Position(RelayPosition {
                         term: self.fence.get_minimum().term,
                         has_read_flows: self.registration.has_read_flows(),
+                        applied_version: self.fence.applied_version,
+                        identifiers: IdentifierDigest::new(&self.network),
                     });
                     self.transport.send_reply(now_ns, handle, encode(&reply));
                 }

@@ -43,7 +43,6 @@ pub(crate) use registration::PageRequest;
 use repair::RepairQueue;
 use search::{SearchResult, SearchTask};
 use sequencer::Sequencer;
-use verification::VERIFICATION_TIMEOUT_NS;
 
 use crate::ledger::{AppliedBatch, Batch, Command, FlowPhase, LedgerState, Rejection, Reservation};
 
@@ -102,8 +101,10 @@ pub(crate) struct Leader {
     installer: Installer,
     outbox: Outbox,
     outputs: Vec<Output>,
-    /// Set while a ledger that has never booked a flow waits for unverified relays.
+    /// Set while searches wait for unverified relays.
     verification_deadline_ns: Option<u64>,
+    /// No earlier leader has applied this index, unless the ledger has lost entries.
+    first_log_index: u64,
     is_epoch_ending: bool,
 }
 
@@ -123,12 +124,10 @@ impl Leader {
             sequencer: Sequencer::new(context.state),
             repairs: RepairQueue::default(),
             installer: Installer::default(),
-            outbox: Outbox::new(context.state),
+            outbox: Outbox::default(),
             outputs: Vec::new(),
-            verification_deadline_ns: context
-                .state
-                .is_unused()
-                .then_some(context.now_ns + VERIFICATION_TIMEOUT_NS),
+            verification_deadline_ns: None,
+            first_log_index: context.version.log_index,
             is_epoch_ending: false,
         };
         for record in

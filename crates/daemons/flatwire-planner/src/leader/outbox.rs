@@ -11,7 +11,7 @@ use flatwire_model::{ControlPriority, FlowClass, FlowId, NS_PER_MS, Refusal, Rel
 
 use super::Context;
 use super::backlog::Backlog;
-use crate::ledger::{FlowPhase, FlowRecord, LedgerState};
+use crate::ledger::{FlowPhase, FlowRecord};
 
 /// Most unanswered requests to one relay at one priority.
 const MAX_IN_FLIGHT_COUNT: usize = 16;
@@ -89,10 +89,8 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub(crate) fn new(state: &LedgerState) -> Self {
-        let relays = (0..state.get_network().relays.len()).map(RelayId::from_index);
-        let unverified_relays = relays.filter(|relay| !state.has_registration(*relay)).collect();
-        Self { unverified_relays, ..Self::default() }
+    pub(crate) fn mark_unverified(&mut self, relays: impl Iterator<Item = RelayId>) {
+        self.unverified_relays.extend(relays);
     }
 
     pub(crate) fn is_verified(&self, relay: RelayId) -> bool {

@@ -22,10 +22,12 @@ pub(crate) struct PageRequest {
 impl Leader {
     pub(crate) fn handle_registration(&mut self, context: &Context, request: PageRequest) {
         let PageRequest { relay, boot_id, .. } = request;
-        if request.after.is_none() {
+        let needs_report =
+            epoch::from_term(context.version.term) > 0 && !context.has_registration(relay);
+        if request.after.is_none() && !needs_report {
             self.outbox.mark_verified(relay);
         } else if !self.is_verified(relay) {
-            // The earlier pages came from another ledger.
+            // The relay may run routes that the ledger lacks, or has pages of another ledger.
             return self.outputs.push(Output::Reply(request.handle, PlannerReply::Unavailable));
         }
         if !context.state.is_boot_registered(relay, boot_id, epoch::from_term(context.version.term))

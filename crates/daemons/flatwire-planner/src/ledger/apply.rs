@@ -50,7 +50,19 @@ impl LedgerState {
             }
             Command::UploadNetwork { offset, bytes } => self.append_upload(*offset, bytes),
             Command::StageNetwork { is_forced, .. } => {
-                self.stage_network(*is_forced, &mut released)
+                self.stage_network(*is_forced, &mut released)?;
+                self.adoption.record_publication(epoch);
+                Ok(())
+            }
+            Command::AdoptCommittedNetwork { rank } => {
+                self.adopt_committed_network(*rank, &mut released)
+            }
+            Command::RaiseNetworkRank(rank) => {
+                self.adoption.raise_rank(*rank);
+                Ok(())
+            }
+            Command::RecoverFlow { flow, version, legs } => {
+                self.recover_flow(*flow, *version, legs, &mut released)
             }
             Command::StageAcceptedNetwork { .. } => self.stage_accepted_network(&mut released),
             Command::AdoptNetwork { keeps_bookings, .. } => {
@@ -69,7 +81,7 @@ impl LedgerState {
             Command::Abort { flow, .. } => self.abort_flow(*flow, &mut released),
             Command::Close { flow, close_id } => self.close_flow(*flow, *close_id, &mut released),
             Command::Reroute { flow, version, legs } => {
-                self.reroute_flow(*flow, *version, legs, epoch, &mut released)
+                self.reroute_flow(*flow, *version, legs, None, &mut released)
             }
             Command::Confirm { flow, revision, relays } => {
                 self.confirm_revision(*flow, *revision, relays, &mut released)
@@ -184,12 +196,13 @@ impl LedgerState {
         Ok(())
     }
 
-    fn reroute_flow(
+    /// The new grant has `recovered_version`, or else the one after `version`.
+    pub(super) fn reroute_flow(
         &mut self,
         flow: FlowId,
         version: u32,
         legs: &[Leg],
-        epoch: u32,
+        recovered_version: Option<u32>,
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
         let is_current = |record: &&FlowRecord| {
@@ -197,11 +210,12 @@ impl LedgerState {
         };
         let record = self.flows.get(flow.0).filter(is_current).ok_or(Rejection::Obsolete)?;
         let (old, standing) = (record.grant.clone(), record.standing.clone());
-        let grant = Arc::new(Grant { version: version + 1, legs: legs.to_vec(), ..(*old).clone() });
+        let version = recovered_version.unwrap_or(version + 1);
+        let grant = Arc::new(Grant { version, legs: legs.to_vec(), ..(*old).clone() });
         let [old_routes, new_routes] =
             [&old.legs[..], legs].map(|legs| standing.list_extra_routes(legs));
         let added = subtract_multiset(new_routes.clone(), old_routes.clone());
-        if epoch > 0 && !self.has_registration_in_epoch(epoch) {
+        if recovered_version.is_some() {
             // The recovery has tested these routes without the retired ones, which carry nothing.
             self.links.overbook_routes(&grant.spec, added.clone())?;
         } else {

@@ -35,13 +35,21 @@ pub(crate) enum Command {
     CompleteNetwork { version: u64 },
     /// Raises the request epoch below which the opens and closes of `source` are ignored.
     AdvanceRequestEpoch { source: EndpointId, epoch: u64 },
-    /// Like `StageNetwork` for a version that relays already run. It closes the flows that do not fit,
+    /// Format version 2's form of `AdoptCommittedNetwork`. It closes the flows that do not fit,
     /// unless `keeps_bookings` records that an earlier release has checked them.
     AdoptNetwork { version: u64, keeps_bookings: bool },
     /// Ends the transition to `version` for all but `waiting_relays` and their links.
     OpenLinks { version: u64, waiting_relays: Vec<RelayId> },
     /// A migrated `StageNetwork` that an earlier release has accepted. It passes no test.
     StageAcceptedNetwork { version: u64 },
+    /// Switches to the uploaded network, which relays already run with a commit proof of `rank`. It
+    /// closes the flows that the version forbids, and leaves those that may not fit to `RecoverFlow`.
+    AdoptCommittedNetwork { rank: u64 },
+    /// Raises the rank of the network's commit proofs.
+    RaiseNetworkRank(u64),
+    /// Sets the routes of an active flow, which the recovery has tested. If they differ from the
+    /// present ones, the grant gets `version`.
+    RecoverFlow { flow: FlowId, version: u32, legs: Vec<Leg> },
 }
 
 /// The commands of one log entry. An empty batch serves as a read barrier.

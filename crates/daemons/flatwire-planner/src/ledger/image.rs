@@ -6,6 +6,7 @@ use std::sync::Arc;
 use flatwire_model::{FlowId, Network, Refusal, RelayId};
 use serde::{Deserialize, Serialize};
 
+use super::adoption::AdoptionState;
 use super::tombstones::Tombstone;
 use super::{FlowPhase, FlowRecord, LedgerState, NetworkUpdate, Registration};
 
@@ -25,9 +26,15 @@ pub(crate) struct LedgerImage {
 
 /// The fields that format version 3 adds. A migrated image has their default values.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct ImageExtension {}
+pub(super) struct ImageExtension {
+    pub(super) adoption: AdoptionState,
+}
 
 impl LedgerImage {
+    pub(crate) fn get_committed_network(&self) -> &Arc<Network> {
+        self.network_update.target.as_ref().unwrap_or(&self.network)
+    }
+
     pub(crate) fn count_open_flows(&self) -> usize {
         self.flows.iter().filter(|record| record.phase != FlowPhase::Stopping).count()
     }
@@ -55,7 +62,7 @@ impl LedgerState {
             tombstones: request_epochs.collect(),
             flows: Vec::new(),
             network_update: self.network_update.clone(),
-            extension: ImageExtension {},
+            extension: ImageExtension { adoption: self.adoption.clone() },
         };
         let (tombstones, flows) = (self.tombstones.queue.clone(), self.flows.clone());
         move || {
@@ -72,6 +79,7 @@ impl LedgerState {
             clock_ms: image.clock_ms,
             registrations: image.registrations,
             network_update: image.network_update,
+            adoption: image.extension.adoption,
             ..Self::new(image.network)
         };
         for tombstone in image.tombstones {

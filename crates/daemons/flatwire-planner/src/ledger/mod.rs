@@ -1,5 +1,6 @@
 //! The replicated state: flows, their demand on each link, and relay incarnations.
 
+mod adoption;
 mod apply;
 mod circuits;
 mod command;
@@ -57,6 +58,7 @@ pub struct LedgerState {
     tombstones: Tombstones,
     request_epochs: BTreeMap<EndpointId, u64>,
     network_update: NetworkUpdate,
+    pub(crate) adoption: adoption::AdoptionState,
     /// The booked and active flows, apart from circuits.
     open_flows: HashMap<FlowKey, FlowId>,
     circuit_flows: HashMap<FlowKey, FlowId>,
@@ -79,6 +81,7 @@ impl LedgerState {
             tombstones: Tombstones::default(),
             request_epochs: BTreeMap::new(),
             network_update: NetworkUpdate::default(),
+            adoption: Default::default(),
             open_flows: HashMap::new(),
             circuit_flows: HashMap::new(),
             pending_circuits: BTreeSet::new(),
@@ -202,9 +205,11 @@ impl LedgerState {
         self.find_incarnation(relay, boot_id) > Some(crate::epoch::to_first_value(epoch))
     }
 
-    /// Returns whether any boot of `relay` has registered with this ledger.
-    pub(crate) fn has_registration(&self, relay: RelayId) -> bool {
-        self.registrations.contains_key(&relay)
+    /// Returns whether any boot of `relay` has registered with this ledger in `epoch`.
+    pub(crate) fn has_registration(&self, relay: RelayId, epoch: u32) -> bool {
+        let incarnation =
+            self.registrations.get(&relay).map(|registration| registration.incarnation);
+        incarnation > Some(crate::epoch::to_first_value(epoch))
     }
 
     /// Returns whether a leader of `epoch` has served any relay.

@@ -3,35 +3,62 @@
 use std::time::Duration;
 
 use flatwire_control::messages::{
-    PlannerNotification, RelayPosition, RelayReply, RelayRequest, decode, encode,
+    EarlierFlows, PlannerNotification, RelayPosition, RelayReply, RelayRequest, decode, encode,
 };
 use flatwire_model::{ControlPriority, NodeId, RelayId};
 use openraft::raft::VoteRequest;
 
+use crate::epoch;
 use crate::raft::{LeaderId, LogId, Raft, Vote};
 use crate::rpc::RpcClient;
 
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
-const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Exceeds the transfer time of a relay's flows on a slow link.
+const MAX_REPORT_TIMEOUT: Duration = Duration::from_secs(64);
+
+/// A relay's answer to an announcement.
+pub(super) struct RelayReport {
+    pub position: RelayPosition,
+    /// `None` in epoch 0, and if the relay has read its flows in the announced epoch or a later one.
+    pub earlier_flows: Option<EarlierFlows>,
+}
 
 /// Announces `term` until `relay` answers. A relay that was cut off learns of a new epoch only so.
-pub(super) async fn announce_term(rpc: RpcClient, relay: RelayId, term: u64) -> RelayPosition {
-    let body = encode(&RelayRequest::Notify(PlannerNotification::Leader { term }));
-    let (peer, priority) = (NodeId::Relay(relay), ControlPriority::Restoration);
+pub(super) async fn announce_term(rpc: RpcClient, relay: RelayId, term: u64) -> RelayReport {
+    let call_relay = async |request: RelayRequest, timeout| {
+        let reply = rpc.call_node(
+            NodeId::Relay(relay),
+            ControlPriority::Restoration,
+            encode(&request),
+            timeout,
+        );
+        decode(&reply.await.ok()?)
+    };
+    let mut report_timeout = ANNOUNCEMENT_TIMEOUT;
     loop {
         let retry = tokio::time::sleep(MIN_RETRY_INTERVAL);
-        let reply = rpc.call_node(peer, priority, body.clone(), ANNOUNCEMENT_TIMEOUT).await;
-        match reply.ok().and_then(|body| decode(&body)) {
-            Some(RelayReply::Position(position)) => return position,
-            _ => retry.await,
+        let announcement = RelayRequest::Notify(PlannerNotification::Leader { term });
+        if let Some(RelayReply::Position(position)) =
+            call_relay(announcement, ANNOUNCEMENT_TIMEOUT).await
+        {
+            if epoch::from_term(term) == 0 || position.has_read_flows || position.term > term {
+                return RelayReport { position, earlier_flows: None };
+            }
+            let reply = call_relay(RelayRequest::ReroutedGrants { term }, report_timeout).await;
+            if let Some(RelayReply::ReroutedGrants(flows)) = reply {
+                return RelayReport { position, earlier_flows: Some(flows) };
+            }
+            report_timeout = MAX_REPORT_TIMEOUT.min(2 * report_timeout);
         }
+        retry.await;
     }
 }
 
 /// Makes the leader `leader_id` step down and campaign in the term after `term`. openraft has no
 /// call that raises the term, so the leader votes in `term` for a node that does not exist.
 pub(super) async fn campaign_after_term(raft: Raft, leader_id: LeaderId, term: u64) {
-    let vote = Vote::new(term, crate::epoch::NONEXISTENT_PLANNER);
+    let vote = Vote::new(term, epoch::NONEXISTENT_PLANNER);
     let request = VoteRequest {
         vote,
         last_log_id: Some(LogId::new(vote.leader_id, 0)),

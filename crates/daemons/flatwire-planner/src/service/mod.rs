@@ -79,6 +79,7 @@ pub(crate) struct Service {
     tenure: Option<Tenure>,
     /// That of the latest tenure.
     last_leader_id: Option<LeaderId>,
+    last_reports: recovery::Reports,
     next_sequence: u64,
     next_tenure_ns: u64,
 }
@@ -92,6 +93,7 @@ impl Service {
             status: PlannerStatus::default(),
             tenure: None,
             last_leader_id: None,
+            last_reports: Default::default(),
             next_sequence: 0,
             next_tenure_ns: 0,
         }
@@ -220,8 +222,12 @@ impl Service {
         }
         if is_leader && self.tenure.is_none() && now_ns >= self.next_tenure_ns {
             let is_elected = self.last_leader_id.replace(leader_id) != Some(leader_id);
-            let tenure =
+            let mut tenure =
                 Tenure::new(raft, leader_id, is_elected, self.next_sequence, &self.resources);
+            let reports = std::mem::take(&mut self.last_reports);
+            if !is_elected {
+                tenure.reports = reports;
+            }
             self.tenure.insert(tenure).announce_leadership(&self.network);
             self.status.leader = None;
         }
@@ -230,6 +236,7 @@ impl Service {
     fn end_tenure(&mut self) {
         if let Some(tenure) = self.tenure.take() {
             self.next_sequence = tenure.next_sequence;
+            self.last_reports = tenure.reports;
             self.status.leader = None;
             self.status.degraded_flow_count = 0;
         }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use flatwire_config::SignedNetwork;
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{PlannerReply, encode};
 use flatwire_control::operator::OperatorReply;
@@ -21,7 +22,7 @@ const MAX_LISTED_FLOW_COUNT: usize = 100;
 
 /// A version with a commit proof that the planner has received from its relay.
 pub(crate) struct KnownVersion {
-    pub version: u64,
+    pub signed: SignedNetwork,
     pub archive: Vec<u8>,
 }
 
@@ -73,7 +74,8 @@ impl PendingUpdate {
             match command {
                 Command::UploadNetwork { .. } => self.propose_next_command(leader),
                 Command::StageNetwork { .. }
-                | Command::AdoptNetwork { .. }
+                | Command::AdoptCommittedNetwork { .. }
+                | Command::RaiseNetworkRank(_)
                 | Command::OpenLinks { .. }
                 | Command::CompleteNetwork { .. } => {
                     self.reply = PlannerReply::from(match result {
@@ -131,6 +133,7 @@ pub(super) fn build_upload_commands(archive: &[u8], command: Command) -> Vec<Com
 pub(super) fn describe_network(state: &LedgerState) -> OperatorReply {
     OperatorReply::Network {
         version: state.get_network().version,
+        rank: state.adoption.network_rank,
         is_transitional: state.get_network_update().target.is_some(),
     }
 }

@@ -1,20 +1,23 @@
 //! The dispatch of operator requests.
 
 use flatwire_control::ReplyHandle;
-use flatwire_control::messages::PlannerReply;
+use flatwire_control::messages::{PlannerReply, encode};
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
+use openraft::ReadPolicy;
+use openraft::type_config::TypeConfigExt;
 
 use super::Service;
 use super::monitor::answer_monitor_request;
 use super::network_update::{
-    PendingUpdate, build_upload_commands, check_archive, describe_network, list_closed_flows,
-    list_flows_to_drain,
+    KnownVersion, PendingUpdate, build_upload_commands, check_archive, describe_network,
+    list_closed_flows, list_flows_to_drain,
 };
 use super::tenure::Tenure;
 use crate::ledger::{Command, LedgerState};
+use crate::raft::Types;
 
 impl Service {
-    /// Returns the reply to `request`, unless it follows a commit.
+    /// Returns the reply to `request`, unless it follows a commit or a majority's confirmation.
     pub(super) fn serve_operator(
         &mut self,
         state: &LedgerState,
@@ -22,24 +25,18 @@ impl Service {
         request: OperatorRequest,
     ) -> Option<PlannerReply> {
         let commands = match request {
-            OperatorRequest::GetNetwork => Err(describe_network(state)),
+            OperatorRequest::GetNetwork => return Some(describe_network(state).into()),
             OperatorRequest::CheckKey(key) => {
                 let result = self.resources.node_config.as_ref().map(|config| config.load_key(key));
-                Err(result
-                    .and_then(Result::err)
-                    .map_or(OperatorReply::Done, |error| OperatorReply::Refused(error.to_string())))
+                let refusal = result.and_then(Result::err).map(|error| error.to_string());
+                return Some(refusal.map_or(OperatorReply::Done, OperatorReply::Refused).into());
             }
             _ if self.tenure.is_none() => {
                 return Some(PlannerReply::NotLeader { leader: self.status.leader });
             }
             // The ledger may lack the entries of earlier leaders.
-            OperatorRequest::StageNetwork { .. }
-            | OperatorRequest::CheckNetwork { .. }
-            | OperatorRequest::OpenLinks { .. }
-                if self.status.leader.is_none() =>
-            {
-                return Some(PlannerReply::Unavailable);
-            }
+            _ if self.status.leader.is_none() => return Some(PlannerReply::Unavailable),
+            OperatorRequest::GetCurrentNetwork => Err(describe_network(state)),
             OperatorRequest::ListClosedFlows => Err(list_closed_flows(state)),
             OperatorRequest::ListFlowsToDrain => Err(list_flows_to_drain(state)),
             OperatorRequest::Monitor(request) => {
@@ -82,7 +79,17 @@ impl Service {
             }
         };
         match (commands, &mut self.tenure) {
-            (Err(reply), _) => Some(reply.into()),
+            (Err(reply), Some(Tenure { raft, .. })) => {
+                // A deposed leader's ledger may lack any later change.
+                let (raft, rpc) = (raft.clone(), self.resources.rpc.clone());
+                drop(Types::spawn(async move {
+                    let result = raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+                    let reply =
+                        result.map_or(PlannerReply::NotLeader { leader: None }, |_| reply.into());
+                    rpc.send_reply(handle, encode(&reply));
+                }));
+                None
+            }
             (
                 Ok(commands),
                 Some(Tenure { leader: Some(leader), network_update: update @ None, .. }),
@@ -99,7 +106,8 @@ impl Service {
         }
     }
 
-    /// Proposes the version that the relays run if the ledger lacks it, as after a restore.
+    /// Proposes the version that the relays run if the ledger lacks it, as after a restore. If it
+    /// conflicts with one that was published here, proposes a rank with which that one replaces it.
     pub(super) fn adopt_known_version(&mut self, state: &LedgerState) {
         let Some(Tenure {
             leader: Some(leader),
@@ -111,19 +119,35 @@ impl Service {
             return;
         };
         let known = self.resources.known_version.lock();
-        let least_version = state.get_network().version.max(*adopted_version) + 1;
-        let Some(known) = known.as_ref().filter(|known| known.version >= least_version) else {
+        let Some(KnownVersion { signed, archive }) = &*known else { return };
+        let (network, ledger_rank) = (signed.get_network(), state.adoption.network_rank);
+        let rank = signed.get_commit_proof().map_or(ledger_rank, |proof| proof.get_rank());
+        let order = (rank, network.version);
+        if order < (ledger_rank, state.get_network().version)
+            || adopted_version.replace(order) == Some(order)
+        {
             return;
+        }
+        let commands = if network == state.get_committed_network() {
+            if rank == ledger_rank {
+                return;
+            }
+            vec![Command::RaiseNetworkRank(rank)]
+        } else if signed.check_continuity(state.get_network()).is_ok() {
+            tracing::warn!(network.version, "adopting the relays' network version");
+            build_upload_commands(archive, Command::AdoptCommittedNetwork { rank })
+        } else if state.adoption.has_published {
+            tracing::warn!(
+                network.version,
+                "replacing the relays' version, which conflicts with the ledger's"
+            );
+            vec![Command::RaiseNetworkRank(rank.saturating_add(1))]
+        } else {
+            return tracing::error!(
+                network.version,
+                "the relays' version does not follow the ledger's; restore a backup of this network"
+            );
         };
-        tracing::warn!(
-            known.version,
-            "adopting the relays' network version, and closing the flows that do not fit it"
-        );
-        *adopted_version = known.version;
-        let commands = build_upload_commands(
-            &known.archive,
-            Command::AdoptNetwork { version: known.version, keeps_bookings: false },
-        );
         *update = Some(PendingUpdate::start(None, commands, leader, self.resources.rpc.clone()));
     }
 }

@@ -1,188 +1,236 @@
 //! Keeps flows on the routes that they got in entries which the ledger has lost, as after a restore.
 //!
-//! The first leader of an epoch queries the ingresses for those routes, and commits them before it
-//! serves any relay.
+//! Each relay reports its flows before it is first served in an epoch. The leader commits the routes
+//! that differ, and only then decides whether a flow fits.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
-use flatwire_admission::{Ledger, Purpose};
-use flatwire_control::messages::{RelayReply, RelayRequest, decode, encode};
-use flatwire_model::{AdminState, ControlPriority, FlowId, Grant, NodeId, RelayId};
-use futures_util::future::join_all;
+use flatwire_admission::{Ledger, Purpose, find_placement};
+use flatwire_control::messages::EarlierFlows;
+use flatwire_model::{AdminState, DirectedLinkId, FlowId, Grant, Leg, RelayId, Route};
 
+use super::announcement::RelayReport;
 use crate::epoch;
 use crate::leader::Context;
-use crate::ledger::{Command, FlowPhase, FlowRecord, LedgerState};
-use crate::rpc::RpcClient;
+use crate::ledger::{Command, FlowPhase, FlowRecord};
 
-/// Shorter than the timeout of the registrations that wait meanwhile.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// A higher reported grant version could overflow in later reroutes.
+const MAX_REPORTED_VERSION: u32 = u32::MAX / 2;
 
-/// Returns whether relays may run flows of the ledger on routes from an earlier epoch.
-pub(super) fn needs_recovery(context: &Context) -> bool {
-    let epoch = epoch::from_term(context.version.term);
+pub(super) type Reports = BTreeMap<RelayId, RelayReport>;
+/// The flows of the relays that have reported, and have not been served in this epoch.
+type ReportedFlows<'a> = BTreeMap<RelayId, &'a EarlierFlows>;
+
+/// Returns whether no relay has been served in this epoch, and one in service has not reported.
+pub(super) fn is_report_missing(context: &Context, reports: &Reports) -> bool {
+    let (network, epoch) = (context.state.get_network(), epoch::from_term(context.version.term));
     epoch > 0
         && !context.state.has_registration_in_epoch(epoch)
-        && context.state.iter_flows().next().is_some()
+        && (0..network.relays.len()).map(RelayId::from_index).any(|relay| {
+            network.get_relay(relay).state != AdminState::Removed
+                && !context.outages.relays.contains(&relay)
+                && !reports.contains_key(&relay)
+        })
 }
 
-/// Returns the rerouted grants that the relays in service send on.
-pub(super) fn fetch_grants(
-    rpc: RpcClient,
-    context: &Context,
-) -> impl Future<Output = Vec<Arc<Grant>>> + use<> {
-    let (network, term) = (context.state.get_network(), context.version.term);
-    let relays = (0..network.relays.len()).map(RelayId::from_index).filter(|relay| {
-        network.get_relay(*relay).state != AdminState::Removed
-            && !context.outages.relays.contains(relay)
-    });
-    let peers = Vec::from_iter(relays.map(NodeId::Relay));
-    async move {
-        let body = encode(&RelayRequest::ReroutedGrants { term });
-        let calls = peers.into_iter().map(|peer| {
-            rpc.call_node(peer, ControlPriority::Restoration, body.clone(), REQUEST_TIMEOUT)
-        });
-        let replies = join_all(calls).await.into_iter().filter_map(|reply| decode(&reply.ok()?));
-        let grants = replies.flat_map(|reply| match reply {
-            RelayReply::ReroutedGrants(grants) => grants,
-            _ => Vec::new(),
-        });
-        grants.collect()
-    }
+/// Returns whether the relay's identifiers have the same meaning in the ledger.
+pub(super) fn is_report_usable(context: &Context, report: &RelayReport) -> bool {
+    report.position.identifiers.is_prefix_of(context.state.get_network())
 }
 
-/// Returns the reroutes to the latest of `grants` that still fit. One may not, since a restore
-/// reopens the flows that were closed after the backup.
-pub(super) fn plan_reroutes(state: &LedgerState, mut grants: Vec<Arc<Grant>>) -> Vec<Command> {
-    grants.sort_by_key(|grant| grant.version);
-    let latest: BTreeMap<FlowId, _> = grants.iter().map(|grant| (grant.flow, grant)).collect();
-    let mut moves = Vec::from_iter(latest.into_values().filter_map(|grant| {
-        let record = state.get_flow(grant.flow)?;
-        is_later_grant(state, record, grant).then_some((record, &**grant))
+/// What the home relays of a flow's source show.
+#[derive(Clone, Copy, PartialEq)]
+enum Usage {
+    Running,
+    /// A home has not reported, and no other holds the flow.
+    Unknown,
+    /// No home holds the flow: it was closed in the lost entries, or the homes have restarted.
+    Idle,
+}
+
+/// A flow whose routes the recovery tests.
+struct Candidate<'a> {
+    record: &'a FlowRecord,
+    usage: Usage,
+    /// A reported grant with other routes than the ledger's.
+    reported: Option<&'a Grant>,
+}
+
+/// Returns the commands that bring the ledger into line with `reports`. Once they are applied, the
+/// same reports give none.
+pub(super) fn plan_recovery(context: &Context, reports: &Reports) -> Vec<Command> {
+    let reported = ReportedFlows::from_iter(reports.iter().filter_map(|(&relay, report)| {
+        let flows = report.earlier_flows.as_ref()?;
+        (!context.has_registration(relay) && is_report_usable(context, report))
+            .then_some((relay, flows))
     }));
-    moves.sort_by_key(|(_, grant)| grant.spec.class);
-    let mut links = state.get_links().clone();
-    // The lost entries released these before they gave their capacity to any of `grants`.
-    for record in state.iter_flows() {
-        links.release_routes(&record.grant.spec, &record.retired_routes);
+    let candidates = list_candidates(context, &reported);
+    if candidates.is_empty() {
+        return Vec::new();
     }
-    let move_count = moves.len();
-    // A flow that returns to its old routes can displace another one.
-    while remove_misfits(links.clone(), &mut moves) {}
-    tracing::info!(
-        kept_flow_count = moves.len(),
-        returned_flow_count = move_count - moves.len(),
-        "flows keep the routes that the ledger has lost, or return to its routes for lack of capacity"
-    );
-    let commands = moves.into_iter().map(|(record, grant)| Command::Reroute {
-        flow: grant.flow,
-        version: record.grant.version,
-        legs: grant.legs.clone(),
-    });
-    commands.collect()
+    let mut plan = Plan::new(context, &candidates);
+    let select = |usage| candidates.iter().filter(move |candidate| candidate.usage == usage);
+    let displaced =
+        Vec::from_iter(select(Usage::Running).filter(|flow| !plan.try_keep_routes(flow)));
+    for candidate in select(Usage::Unknown) {
+        if candidate.reported.is_none() || !plan.try_keep_routes(candidate) {
+            plan.overbook_record(candidate.record);
+        }
+    }
+    displaced.into_iter().for_each(|candidate| plan.replace_routes(candidate));
+    let displaced = Vec::from_iter(select(Usage::Idle).filter(|flow| !plan.try_keep_routes(flow)));
+    displaced.into_iter().for_each(|candidate| plan.replace_routes(candidate));
+    plan.commands
 }
 
-fn is_later_grant(state: &LedgerState, record: &FlowRecord, grant: &Grant) -> bool {
-    let known = &record.grant;
-    record.phase == FlowPhase::Active
-        && (&grant.name, &grant.spec, grant.bound_ns) == (&known.name, &known.spec, known.bound_ns)
-        && grant.version > known.version
-        && grant.legs != known.legs
-        && state.get_links().has_valid_routes(grant)
+/// Lists by class the flows that have moved, the untested ones, and those that may have to give way.
+fn list_candidates<'a>(context: &Context<'a>, reported: &ReportedFlows<'a>) -> Vec<Candidate<'a>> {
+    let moved_grants = find_moved_grants(context, reported);
+    let untested_flows = &context.state.adoption.untested_flows;
+    let untested = untested_flows.iter().filter_map(|&flow| context.state.get_flow(flow));
+    let grants = moved_grants.values().copied().chain(untested.map(|record| &*record.grant));
+    let contested = BTreeSet::from_iter(grants.flat_map(iter_directions));
+    if moved_grants.is_empty() && contested.is_empty() {
+        return Vec::new();
+    }
+    let records = context.state.iter_flows().filter(|record| record.phase == FlowPhase::Active);
+    let mut candidates = Vec::from_iter(records.filter_map(|record| {
+        let (grant, usage) = (&record.grant, find_usage(context, reported, &record.grant));
+        let reported = moved_grants.get(&grant.flow).copied();
+        let is_candidate = reported.is_some()
+            || untested_flows.contains(&grant.flow)
+            || usage != Usage::Running
+                && iter_directions(grant).any(|direction| contested.contains(&direction));
+        is_candidate.then_some(Candidate { record, usage, reported })
+    }));
+    candidates.sort_by_key(|candidate| candidate.record.grant.spec.class);
+    candidates
 }
 
-/// Makes all `moves` at once on `links`, since flows may have exchanged links. Removes those that
-/// do not fit, and returns whether there were any.
-fn remove_misfits(mut links: Ledger, moves: &mut Vec<(&FlowRecord, &Grant)>) -> bool {
-    for (record, grant) in moves.iter() {
-        links.release_routes(&grant.spec, record.list_extra_routes());
+fn iter_directions(grant: &Grant) -> impl Iterator<Item = DirectedLinkId> {
+    grant.iter_routes().flat_map(Route::iter_hops).map(|hop| hop.direction)
+}
+
+fn find_usage(context: &Context, reported: &ReportedFlows, grant: &Grant) -> Usage {
+    let homes = &context.state.get_network().get_endpoint(grant.spec.source).home_relays;
+    let holds_flow = |home: &RelayId| {
+        context.has_registration(*home)
+            || reported.get(home).is_some_and(|held| held.flows.binary_search(&grant.flow).is_ok())
+    };
+    if homes.iter().any(holds_flow) {
+        Usage::Running
+    } else if homes.iter().all(|home| reported.contains_key(home)) {
+        Usage::Idle
+    } else {
+        Usage::Unknown
     }
-    let move_count = moves.len();
-    moves.retain(|(record, grant)| {
-        let routes = record.standing.list_extra_routes(&grant.legs);
-        links.book_routes(&grant.spec, routes, Purpose::Restoration).is_ok()
-    });
-    moves.len() < move_count
+}
+
+/// Returns each flow's latest reported grant, if it has left the ledger's routes. A report counts
+/// from a home of the source or, while none holds the flow, from a home of each rerouted destination.
+fn find_moved_grants<'a>(
+    context: &Context,
+    reported: &ReportedFlows<'a>,
+) -> BTreeMap<FlowId, &'a Grant> {
+    let get_homes = |endpoint| &context.state.get_network().get_endpoint(endpoint).home_relays;
+    let mut latest = BTreeMap::<FlowId, (&Grant, bool)>::new();
+    for (relay, flows) in reported {
+        for grant in &flows.rerouted_grants {
+            let Some(FlowRecord { grant: known, .. }) = context.state.get_flow(grant.flow) else {
+                continue;
+            };
+            let homes = get_homes(known.spec.source);
+            let mut changed_legs = known.legs.iter().filter(|leg| !grant.legs.contains(leg));
+            let is_owner = homes.contains(relay)
+                || find_usage(context, reported, known) != Usage::Running
+                    && changed_legs.all(|leg| get_homes(leg.destination).contains(relay));
+            let is_served = homes.iter().any(|&home| context.has_registration(home));
+            if is_owner
+                && (&grant.name, &grant.spec, grant.bound_ns)
+                    == (&known.name, &known.spec, known.bound_ns)
+                && (known.version + u32::from(is_served)..MAX_REPORTED_VERSION)
+                    .contains(&grant.version)
+                && latest.get(&grant.flow).is_none_or(|(other, _)| other.version < grant.version)
+                && context.state.get_links().has_valid_routes(grant)
+            {
+                latest.insert(grant.flow, (grant, grant.legs != known.legs));
+            }
+        }
+    }
+    latest
+        .into_iter()
+        .filter_map(|(flow, (grant, has_moved))| has_moved.then_some((flow, grant)))
+        .collect()
+}
+
+struct Plan<'a> {
+    context: &'a Context<'a>,
+    links: Ledger,
+    commands: Vec<Command>,
+}
+
+impl<'a> Plan<'a> {
+    /// Releases all `candidates` at once, since flows may have exchanged links.
+    fn new(context: &'a Context<'a>, candidates: &[Candidate]) -> Self {
+        let mut links = context.state.get_links().clone();
+        // The lost entries released these before they gave their capacity to another flow.
+        for record in context.state.iter_flows() {
+            let routes = record.retired_routes.iter().chain(record.standing.iter_revoked_routes());
+            links.release_routes(&record.grant.spec, routes);
+        }
+        for Candidate { record, .. } in candidates {
+            links.release_routes(&record.grant.spec, record.list_extra_routes());
+        }
+        Self { context, links, commands: Vec::new() }
+    }
+
+    fn overbook_record(&mut self, record: &FlowRecord) {
+        let booking = self.links.overbook_routes(&record.grant.spec, record.list_extra_routes());
+        booking.expect("the ledger has booked these routes");
+    }
+
+    /// Gives the flow `legs` as its grant version `version`, if they pass the admission test.
+    fn try_legs(&mut self, record: &FlowRecord, legs: &[Leg], version: u32) -> bool {
+        let grant = Grant { legs: legs.to_vec(), ..Grant::clone(&record.grant) };
+        let routes = record.standing.list_extra_routes(legs);
+        let is_booked = self.links.has_valid_routes(&grant)
+            && self.links.book_routes(&grant.spec, routes, Purpose::Restoration).is_ok();
+        let is_untested = self.context.state.adoption.untested_flows.contains(&grant.flow);
+        if is_booked && (is_untested || legs != record.grant.legs) {
+            self.commands.push(Command::RecoverFlow {
+                flow: grant.flow,
+                version,
+                legs: grant.legs,
+            });
+        }
+        is_booked
+    }
+
+    fn try_keep_routes(&mut self, &Candidate { record, usage, reported }: &Candidate) -> bool {
+        let grant = reported.unwrap_or(&record.grant);
+        // An egress's number must not outrank the later report of an ingress.
+        let reported_version = if usage == Usage::Running { grant.version } else { 0 };
+        self.try_legs(record, &grant.legs, reported_version.max(record.grant.version + 1))
+    }
+
+    /// Finds routes for a flow whose latest ones do not fit, or else closes it.
+    fn replace_routes(&mut self, &Candidate { record, reported, .. }: &Candidate) {
+        let (known, Context { state, outages, .. }) = (&record.grant, self.context);
+        if record.standing.is_circuit {
+            return self.overbook_record(record);
+        }
+        let version = reported.unwrap_or(known).version + 1;
+        let is_live =
+            known.iter_routes().all(|route| outages.is_route_live(state.get_network(), route));
+        let has_routes = is_live && self.try_legs(record, &known.legs, version)
+            || find_placement(&self.links, outages, &known.spec)
+                .is_ok_and(|placement| self.try_legs(record, &placement.legs, version))
+            || self.try_legs(record, &known.legs, version);
+        if !has_routes {
+            self.commands.push(Command::Close { flow: known.flow, close_id: None });
+        }
+    }
 }
 
 #[cfg(test)]
-mod tests {
-    use flatwire_admission::{Outages, find_placement};
-    use flatwire_model::{
-        BudgetIndex, EndpointId, FlowClass, FlowSpec, Leg, Link, NS_PER_MS, Network, Policy,
-        Protection, Schedule, SiteId,
-    };
-
-    use super::*;
-    use crate::ledger::Batch;
-
-    /// Two relays with one link and one detour, each of which carries one flow of the specification.
-    fn create_triangle() -> (Network, FlowSpec) {
-        let mut network = Network::default();
-        network.policy = Policy::allow_all();
-        let [a, b, c] = ["a", "b", "c"].map(|name| network.add_relay(name, SiteId(0)).unwrap());
-        for relays in [[a, b], [a, c], [c, b]] {
-            let schedules = [Schedule { cell_bytes: 512, period_us: 2_000, cells_per_slot: 1 }; 2];
-            network
-                .add_link(Link { schedules, ..Link::new(relays, NS_PER_MS, 10_000_000) })
-                .unwrap();
-        }
-        let spec = FlowSpec {
-            source: network.add_endpoint("a", &[a]).unwrap(),
-            destinations: vec![network.add_endpoint("b", &[b]).unwrap()],
-            class: FlowClass::Trip,
-            deadline_ns: 400 * NS_PER_MS,
-            max_message_bytes: 256,
-            burst_messages: 1,
-            message_interval_ns: 2 * NS_PER_MS,
-            protection: Protection::None,
-        };
-        (network, spec)
-    }
-
-    /// Returns a ledger with two flows, and later grants in which they have exchanged their routes.
-    fn create_exchanged_grants() -> (LedgerState, [Arc<Grant>; 2]) {
-        let (network, spec) = create_triangle();
-        let mut state = LedgerState::new(Arc::new(network));
-        let [first, second] = [1, 2].map(|flow| {
-            let placement = find_placement(state.get_links(), &Outages::default(), &spec).unwrap();
-            let grant =
-                Arc::new(placement.into_grant(FlowId(flow), flow.to_string(), spec.clone()));
-            let commands = vec![Command::Book(grant.clone()), Command::Activate(grant.flow)];
-            state.apply_batch(Arc::new(Batch { commands, ..Batch::default() }), 0);
-            grant
-        });
-        let grants = [(&first, &second), (&second, &first)].map(|(grant, other)| {
-            Arc::new(Grant { version: 2, legs: other.legs.clone(), ..Grant::clone(grant) })
-        });
-        (state, grants)
-    }
-
-    #[test]
-    fn malformed_legs_are_not_committed() {
-        let (state, [first, second]) = create_exchanged_grants();
-        let edits: [fn(&mut Vec<Leg>); 6] = [
-            |legs| legs.clear(),
-            |legs| legs[0].destination = EndpointId(99),
-            |legs| legs[0].routes.clear(),
-            |legs| legs[0].routes[0].paths.clear(),
-            |legs| legs[0].routes[0].paths[0].hops.clear(),
-            |legs| legs[0].routes[0].paths[0].hops[0].budget = BudgetIndex(u8::MAX),
-        ];
-        for (index, edit_legs) in edits.into_iter().enumerate() {
-            let mut grant = Grant::clone(&first);
-            edit_legs(&mut grant.legs);
-            let commands = plan_reroutes(&state, vec![Arc::new(grant), second.clone()]);
-            assert!(commands.is_empty(), "edit {index}");
-        }
-    }
-
-    #[test]
-    fn flows_that_exchanged_full_links_keep_their_routes_unless_one_must_return() {
-        let (state, grants) = create_exchanged_grants();
-        assert_eq!(plan_reroutes(&state, grants.to_vec()).len(), 2);
-        assert!(plan_reroutes(&state, grants[..1].to_vec()).is_empty());
-    }
-}
+mod tests;

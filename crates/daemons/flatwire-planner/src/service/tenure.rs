@@ -1,32 +1,34 @@
 //! One uninterrupted period in which this planner leads, and the I/O of its [`Leader`].
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_control::activity::Activity;
-use flatwire_control::messages::{RelayPosition, RelayReply, decode, encode};
-use flatwire_model::{AdminState, Grant, Network, NodeId, RelayId};
+use flatwire_control::messages::{RelayReply, decode, encode};
+use flatwire_model::{AdminState, Network, NodeId, RelayId};
 use openraft::type_config::TypeConfigExt;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::announcement::{announce_term, campaign_after_term};
+use super::announcement::{MIN_RETRY_INTERVAL, RelayReport, announce_term, campaign_after_term};
 use super::network_update::PendingUpdate;
 use super::proposer::propose_batches;
-use super::recovery::{fetch_grants, needs_recovery, plan_reroutes};
+use super::recovery::{Reports, is_report_missing, is_report_usable, plan_recovery};
 use super::{DecodedRequest, Resources};
 use crate::activity::ActivityRecorder;
 use crate::executor::Executor;
 use crate::leader::{
     Context, Delivery, Leader, OutgoingRequest, Output, RecentResults, SearchJob, SearchOutput,
 };
-use crate::ledger::{AppliedBatch, Batch};
-use crate::raft::{LeaderId, Raft, Types};
+use crate::ledger::network_update::format_flow;
+use crate::ledger::{AppliedBatch, Batch, Command};
+use crate::raft::{LeaderId, Raft, Types, list_members};
 use crate::rpc::RpcClient;
 
 const INSTRUCTION_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_RECOVERY_BATCH_COMMAND_COUNT: usize = 256;
+/// Shorter than the timeout of the registrations that wait meanwhile.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The completion of an operation that a tenure started.
 pub(super) enum TenureEvent {
@@ -35,11 +37,19 @@ pub(super) enum TenureEvent {
         delivery: Delivery,
         is_applied: bool,
     },
-    Announced(RelayId, RelayPosition),
-    /// The rerouted grants of an earlier epoch.
-    Recovered(Vec<Arc<Grant>>),
+    Announced(RelayId, RelayReport),
+    /// The wait for the reports of all relays has ended.
+    ReportTimeout,
     /// A batch was rejected or may be lost, so the speculative state is invalid.
     ProposalFailed,
+}
+
+/// The wait of an epoch's first leader for the relays' reports.
+#[derive(PartialEq)]
+enum ReportWait {
+    NotStarted,
+    Waiting,
+    Finished,
 }
 
 /// Dropping a tenure discards its tasks and their results.
@@ -49,15 +59,17 @@ pub(super) struct Tenure {
     pub leader: Option<Leader>,
     /// Whether that entry is the one that Raft appends after an election, and not an empty batch.
     is_elected: bool,
-    /// Whether the relays were asked for the routes of an earlier epoch. `leader` waits for their commit.
-    has_started_recovery: bool,
-    /// The requests and the answers to the announcement that arrived before `leader` was set.
+    /// Whether this is the first tenure under `leader_id`.
+    is_first: bool,
+    report_wait: ReportWait,
+    /// The requests that arrived before `leader` was set.
     pub early_requests: Vec<DecodedRequest>,
-    early_positions: Vec<(RelayId, RelayPosition)>,
+    /// The answers to the announcements under `leader_id`.
+    pub reports: Reports,
     announced_count: usize,
     pub network_update: Option<PendingUpdate>,
-    /// The latest version that this tenure has proposed to adopt.
-    pub adopted_version: u64,
+    /// The rank and number of the latest version that this tenure has compared with the ledger's.
+    pub adopted_version: Option<(u64, u64)>,
     /// The sequence number of the next batch to propose.
     pub next_sequence: u64,
     /// The sequence number of the next batch to be applied.
@@ -99,12 +111,13 @@ impl Tenure {
             leader_id,
             leader: None,
             is_elected,
-            has_started_recovery: false,
+            is_first: is_elected,
+            report_wait: ReportWait::NotStarted,
             early_requests: Vec::new(),
-            early_positions: Vec::new(),
+            reports: Reports::new(),
             announced_count: 0,
             network_update: None,
-            adopted_version: 0,
+            adopted_version: None,
             next_sequence,
             expected_sequence,
             events,
@@ -156,21 +169,63 @@ impl Tenure {
         }
     }
 
+    /// Starts the leader once the ledger has the routes that the reports show. No batch is in flight.
     fn start_leader(&mut self, context: &Context) {
-        if !self.has_started_recovery && needs_recovery(context) {
-            (self.has_started_recovery, self.is_elected) = (true, false);
-            let (grants, events) =
-                (fetch_grants(self.rpc.clone(), context), self.event_sender.clone());
-            self.tasks.spawn(async move { _ = events.send(TenureEvent::Recovered(grants.await)) });
-            return;
-        }
-        let leader = Leader::new(context, self.next_sequence, self.recent_results.clone());
-        let leader = self.leader.insert(leader);
-        for (relay, position) in self.early_positions.drain(..) {
-            leader.handle_position(context, relay, position);
-        }
+        self.is_elected = false;
         // The entries of earlier leaders may have added relays.
         self.announce_leadership(context.state.get_network());
+        if self.report_wait != ReportWait::Finished && is_report_missing(context, &self.reports) {
+            if std::mem::replace(&mut self.report_wait, ReportWait::Waiting)
+                == ReportWait::NotStarted
+            {
+                let events = self.event_sender.clone();
+                self.tasks.spawn(async move {
+                    tokio::time::sleep(REPORT_TIMEOUT).await;
+                    let _ = events.send(TenureEvent::ReportTimeout);
+                });
+            }
+            return;
+        }
+        self.report_wait = ReportWait::Finished;
+        let commands = plan_recovery(context, &self.reports);
+        if !commands.is_empty() {
+            return self.propose_recovery(context, &commands);
+        }
+        let leader = Leader::new(context, self.next_sequence, self.recent_results.clone());
+        let is_sole_planner = list_members(context.state.get_network()).len() == 1;
+        self.leader.insert(leader).start_verification(context, self.is_first && is_sole_planner);
+        for relay in Vec::from_iter(self.reports.keys().copied()) {
+            self.verify_relay(context, relay);
+        }
+    }
+
+    /// Passes the report of `relay` to the leader, or requests another if the relay's network differs.
+    fn verify_relay(&mut self, context: &Context, relay: RelayId) {
+        let report = &self.reports[&relay];
+        match &mut self.leader {
+            Some(leader)
+                if context.has_registration(relay) || is_report_usable(context, report) =>
+            {
+                leader.handle_position(context, relay, report.position)
+            }
+            _ => self.spawn_announcement(relay, MIN_RETRY_INTERVAL),
+        }
+    }
+
+    /// Returns `false` if the report requires a recovery, which only a new tenure can commit.
+    fn handle_report(&mut self, context: &Context, relay: RelayId, report: RelayReport) -> bool {
+        let has_earlier_flows =
+            report.earlier_flows.is_some() && is_report_usable(context, &report);
+        self.reports.insert(relay, report);
+        if self.leader.is_some() {
+            if has_earlier_flows && !plan_recovery(context, &self.reports).is_empty() {
+                return false;
+            }
+            self.verify_relay(context, relay);
+        } else if self.report_wait == ReportWait::Waiting {
+            self.start_leader(context);
+        }
+        true
     }
 
     /// Processes `event`. Returns `false` if the tenure cannot continue.
@@ -182,22 +237,29 @@ impl Tenure {
             (TenureEvent::Delivered { delivery, is_applied }, Some(leader)) => {
                 leader.handle_delivery(context, delivery, is_applied);
             }
-            (TenureEvent::Announced(relay, position), Some(leader)) => {
-                leader.handle_position(context, relay, position);
+            (TenureEvent::Announced(relay, report), _) => {
+                return self.handle_report(context, relay, report);
             }
-            (TenureEvent::Announced(relay, position), None) => {
-                self.early_positions.push((relay, position))
+            (TenureEvent::ReportTimeout, _) => {
+                if std::mem::replace(&mut self.report_wait, ReportWait::Finished)
+                    == ReportWait::Waiting
+                {
+                    self.start_leader(context);
+                }
             }
-            (TenureEvent::Recovered(grants), None) => self.propose_recovery(context, grants),
             _ => return false,
         }
         true
     }
 
-    fn propose_recovery(&mut self, context: &Context, grants: Vec<Arc<Grant>>) {
-        let commands = plan_reroutes(context.state, grants);
-        if commands.is_empty() {
-            return self.start_leader(context);
+    fn propose_recovery(&mut self, context: &Context, commands: &[Command]) {
+        for command in commands {
+            if let Command::Close { flow, .. } = command
+                && let Some(record) = context.state.get_flow(*flow)
+            {
+                let flow = format_flow(context.state.get_network(), &record.grant);
+                tracing::warn!(flow, "closing a restored flow for which no route fits");
+            }
         }
         for commands in commands.chunks(MAX_RECOVERY_BATCH_COMMAND_COUNT) {
             let _ = self.batches.send(Batch {
@@ -236,18 +298,30 @@ impl Tenure {
         let relays = network.relays.iter().enumerate().skip(self.announced_count);
         self.announced_count = network.relays.len();
         for (index, _) in relays.filter(|(_, relay)| relay.state != AdminState::Removed) {
-            let (relay, events) = (RelayId::from_index(index), self.event_sender.clone());
-            let announcement = announce_term(self.rpc.clone(), relay, self.leader_id.term);
-            self.tasks.spawn(async move {
-                let _ = events.send(TenureEvent::Announced(relay, announcement.await));
-            });
+            self.spawn_announcement(RelayId::from_index(index), Duration::ZERO);
+        }
+    }
+
+    fn spawn_announcement(&mut self, relay: RelayId, delay: Duration) {
+        self.join_finished_tasks();
+        let announcement = announce_term(self.rpc.clone(), relay, self.leader_id.term);
+        let events = self.event_sender.clone();
+        self.tasks.spawn(async move {
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
+            let _ = events.send(TenureEvent::Announced(relay, announcement.await));
+        });
+    }
+
+    fn join_finished_tasks(&mut self) {
+        while let Some(result) = self.tasks.try_join_next() {
+            result.expect("a task of the leader panicked");
         }
     }
 
     fn spawn_search(&mut self, job: SearchJob) {
-        while let Some(result) = self.tasks.try_join_next() {
-            result.expect("a task of the leader panicked");
-        }
+        self.join_finished_tasks();
         let (executor, events) = (self.executor.clone(), self.event_sender.clone());
         let (recorder, start) = (self.recorder.clone(), Instant::now());
         self.tasks.spawn(async move {

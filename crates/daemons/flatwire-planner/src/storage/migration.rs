@@ -124,7 +124,48 @@ fn fix_network_outcomes(entries: &mut [raft::Entry], format_version: u32) {
 
 #[cfg(test)]
 mod tests {
+    use flatwire_control::operator::decompress_network as decompress;
+
     use super::*;
+    use crate::{Backup, LedgerState};
+
+    /// The log of 0.4.0 has a refused version 2 that later releases would accept, and that of 0.5.0
+    /// has a version 3 that 0.4.0 would refuse. Each backup is that release's state after its log.
+    #[test]
+    fn logs_of_format_version_2_give_the_state_that_their_release_derived() {
+        for (release, network_version, flow_count) in [("0.4.0", 1, 77), ("0.5.0", 3, 80)] {
+            let read_fixture = |extension| {
+                let directory = env!("CARGO_MANIFEST_DIR");
+                std::fs::read(format!("{directory}/tests/fixtures/release-{release}.{extension}"))
+                    .unwrap()
+            };
+            let directory = tempfile::tempdir().unwrap();
+            let database = decompress(&read_fixture("redb.deflate")).unwrap();
+            std::fs::write(directory.path().join("ledger.redb"), database).unwrap();
+            drop(Storage::open_directory(&directory).unwrap());
+
+            let storage = Storage::open_directory(&directory).unwrap();
+            assert_eq!(storage.read_value(tables::FORMAT_VERSION_KEY).unwrap(), Some(3_u32));
+            let (_, snapshot) = storage.read_snapshot().unwrap().unwrap();
+            let mut state = LedgerState::from_image(decode(&snapshot.snapshot).unwrap()).unwrap();
+            for entry in storage.read_entries::<raft::Entry>().unwrap() {
+                if let EntryPayload::Normal(batch) = entry.payload {
+                    state.apply_batch(batch, 0);
+                }
+            }
+            assert_eq!(
+                (state.get_network().version, state.count_open_flows()),
+                (network_version, flow_count)
+            );
+            let expected =
+                Backup::from_bytes(&read_fixture("backup")).unwrap().into_state().unwrap();
+            assert_eq!(state.get_network(), expected.get_network());
+            let list_grants = |state: &LedgerState| {
+                Vec::from_iter(state.iter_flows().map(|record| record.grant.clone()))
+            };
+            assert_eq!(list_grants(&state), list_grants(&expected));
+        }
+    }
 
     #[test]
     fn staged_versions_keep_the_outcome_that_later_batches_show() {

@@ -22,7 +22,7 @@ use redb::{
 use serde::de::DeserializeOwned;
 
 use crate::PlannerError;
-use crate::ledger::LedgerState;
+use crate::ledger::{LedgerImage, LedgerState};
 use crate::raft::{LeaderId, LogId, Snapshot, SnapshotMeta, StoredMembership, Vote, list_members};
 use tables::{LOG, METADATA, SNAPSHOT_CHUNKS, SnapshotHeader};
 pub(crate) use writer::Writer;
@@ -49,6 +49,14 @@ fn create_builder() -> Builder {
     let mut builder = Builder::new();
     builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
     builder
+}
+
+/// Returns the first log identifier, and the snapshot metadata that makes the planners of `network` voters.
+fn create_initial_meta(network: &Network) -> (LogId, SnapshotMeta) {
+    let log_id = LogId::new(LeaderId { term: 0, node_id: Default::default() }, 0);
+    let membership = Membership::new_with_defaults(vec![list_members(network)], BTreeSet::new());
+    let last_membership = StoredMembership::new(Some(log_id), membership);
+    (log_id, SnapshotMeta { last_log_id: Some(log_id), last_membership })
 }
 
 impl Storage {
@@ -139,20 +147,21 @@ impl Storage {
         self.write_initial_state(&state.map_err(PlannerError::InvalidCircuit)?, 0)
     }
 
+    pub(crate) fn check_uninitialized(&self) -> Result<(), PlannerError> {
+        match self.read_value::<LedgerId>(tables::LEDGER_ID_KEY)? {
+            Some(_) => Err(PlannerError::AlreadyInitialized),
+            None => Ok(()),
+        }
+    }
+
     /// Stores `state` as the snapshot at the start of the log. Elections continue from `term`.
     pub(crate) fn write_initial_state(
         &self,
         state: &LedgerState,
         term: u64,
     ) -> Result<(), PlannerError> {
-        if self.read_value::<LedgerId>(tables::LEDGER_ID_KEY)?.is_some() {
-            return Err(PlannerError::AlreadyInitialized);
-        }
-        let log_id = LogId::new(LeaderId { term: 0, node_id: Default::default() }, 0);
-        let voters = vec![list_members(state.get_network())];
-        let membership = Membership::new_with_defaults(voters, BTreeSet::new());
-        let last_membership = StoredMembership::new(Some(log_id), membership);
-        let meta = SnapshotMeta { last_log_id: Some(log_id), last_membership };
+        self.check_uninitialized()?;
+        let (log_id, meta) = create_initial_meta(state.get_network());
         let image = encode(&state.to_image());
         let hash = digest(&SHA256, &image);
         let ledger_id: &LedgerId = hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
@@ -166,6 +175,27 @@ impl Storage {
             )?;
             tables::write_value(transaction, tables::LEDGER_ID_KEY, ledger_id)
         })?)
+    }
+
+    /// Makes the planners of a later committed `network` the voters of a restored ledger that has no
+    /// log entry yet. Those of the backup may be gone, and could then elect no leader to replace them.
+    pub(crate) fn update_restored_voters(&self, network: &Network) -> Result<(), PlannerError> {
+        let term = self.read_value::<Vote>(tables::VOTE_KEY)?.map_or(0, |vote| vote.leader_id.term);
+        let has_entries = self
+            .read_transaction(|transaction| Ok(transaction.open_table(LOG)?.first()?.is_some()))?;
+        if has_entries || crate::epoch::from_term(term) == 0 {
+            return Ok(());
+        }
+        let (_, meta) = create_initial_meta(network);
+        if let Some((generation, snapshot)) = self.read_snapshot()?
+            && snapshot.meta.last_log_id == meta.last_log_id
+            && let Some(image) = decode::<LedgerImage>(&snapshot.snapshot)
+            && image.get_committed_network().version < network.version
+        {
+            let header = SnapshotHeader { generation, meta };
+            self.write_transaction(|transaction| tables::commit_snapshot(transaction, &header))?;
+        }
+        Ok(())
     }
 
     /// Runs `write` in one transaction, which is durable when this returns.

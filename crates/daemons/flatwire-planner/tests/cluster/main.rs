@@ -18,6 +18,7 @@ mod outdated_rule;
 mod overload;
 mod replicas;
 mod reroutes;
+mod restores;
 mod retries;
 mod stored_format;
 mod workload;

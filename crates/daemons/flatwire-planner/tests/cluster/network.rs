@@ -10,14 +10,14 @@ use flatwire_model::{
 use crate::harness::Cluster;
 use crate::workload::*;
 
-async fn start_signed_cluster() -> (Cluster, SecretKey) {
+pub(crate) async fn start_signed_cluster() -> (Cluster, SecretKey) {
     let key = SecretKey::generate(KeyKind::Authority);
     let mut network = create_network(3, 16);
     (network.version, network.authority_keys) = (1, vec![key.to_public_key()]);
     (Cluster::start(network, 1).await, key)
 }
 
-fn send_request(cluster: &mut Cluster, request: &OperatorRequest) {
+pub(crate) fn send_request(cluster: &mut Cluster, request: &OperatorRequest) {
     let (now_ns, leader) = (cluster.get_now_ns(), cluster.find_leader());
     let relay = cluster.relays.get_mut(&INGRESS).unwrap();
     relay.planner_reply = None;

@@ -1,10 +1,13 @@
 //! A replica that lags behind the leader's ledger, or differs from it.
 
+use flatwire_control::messages::PlannerReply;
+use flatwire_control::operator::OperatorRequest;
 use flatwire_model::{NodeId, Policy};
 use flatwire_planner::{Backup, PlannerError, Storage};
 use futures_util::FutureExt;
 
 use crate::disk::Disk;
+use crate::network::{call_leader, send_request};
 use crate::stored_format::{read_metadata, write_metadata};
 use crate::workload::*;
 
@@ -43,5 +46,17 @@ async fn replica_that_rejects_a_committed_booking_stops() {
     for (id, planner) in &mut cluster.planners {
         let failure = planner.handle.wait_for_failure().now_or_never();
         assert_eq!(matches!(failure, Some(PlannerError::DivergedLedger(_))), *id == follower);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_without_a_majority_answers_no_operator_query() {
+    for request in [OperatorRequest::GetCurrentNetwork, OperatorRequest::ListFlowsToDrain] {
+        let mut cluster = start_cluster(1).await;
+        call_leader(&mut cluster, request.clone()).await;
+        cluster.partitioned = cluster.list_followers().into_iter().map(NodeId::Planner).collect();
+        send_request(&mut cluster, &request);
+        cluster.advance_time(2_000).await;
+        assert!(!matches!(cluster.relays[&INGRESS].planner_reply, Some(PlannerReply::Operator(_))));
     }
 }

@@ -1,10 +1,11 @@
 //! Obtains committed network versions from local planners and neighbors.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use flatwire_config::{Adoption, SignedNetwork};
+use flatwire_config::{Adoption, CommitOrder, SignedNetwork};
 use flatwire_model::{AdminState, CircuitTable, NS_PER_S, RelayId};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -31,7 +32,9 @@ struct Follower {
     /// A committed version that is not installed yet. It is kept so that a retry needs no download.
     pending: Option<SignedNetwork>,
     /// The latest version that [`Adoption::Ignore`] applied to, which is not downloaded again.
-    ignored_version: Option<u64>,
+    ignored_version: Option<CommitOrder>,
+    /// The versions that cannot replace `current`, each with the cause.
+    rejected_versions: BTreeMap<Option<CommitOrder>, String>,
     failed_download_count: u32,
     key_probe: KeyProbe,
 }
@@ -50,12 +53,19 @@ pub(crate) async fn follow_versions(
         current,
         pending: None,
         ignored_version: None,
+        rejected_versions: BTreeMap::new(),
         failed_download_count: 0,
         key_probe,
     };
     loop {
         let result = follower.synchronize_version().await;
-        set_fault("network update", result.as_ref().err().map(Status::message));
+        let rejection = follower.rejected_versions.values().next_back();
+        let rejection = rejection
+            .map(|cause| format!("the committed network cannot replace this relay's: {cause}"));
+        set_fault(
+            "network update",
+            result.as_ref().err().map(Status::message).or(rejection.as_deref()),
+        );
         if state.is_store_due.load(Ordering::Relaxed) {
             let (state, network) = (state.clone(), follower.current.clone());
             tokio::task::spawn_blocking(move || store_network(&state, &network)).await?;
@@ -73,16 +83,23 @@ impl Follower {
     async fn synchronize_version(&mut self) -> Result<Option<Adoption>, Status> {
         self.pending = self.fetch_version().await?.or(self.pending.take());
         let Some(next) = self.pending.clone() else { return Ok(None) };
+        // A version that can never be adopted must not hide those of lower order.
+        if let Err(error) = self.state.config.node.select_adoption(&self.current, &next) {
+            self.pending = None;
+            self.rejected_versions.insert(next.get_commit_order(), error.to_string());
+            return Ok(None);
+        }
         let adoption = install_network(&self.driver, self.current.clone(), next.clone()).await?;
         self.pending = None;
         if adoption == Adoption::Ignore {
-            self.ignored_version = Some(next.get_network().version);
+            self.ignored_version = next.get_commit_order();
             return Ok(None);
         }
         if adoption == Adoption::Apply {
             self.key_probe.stop();
         }
         self.current = next;
+        self.rejected_versions.clear();
         for neighbor in self.list_neighbors().into_iter().filter(|_| adoption != Adoption::Restart)
         {
             let driver = self.driver.clone();
@@ -106,12 +123,12 @@ impl Follower {
 
     /// Returns a committed version later than any that this relay has seen a proof of.
     async fn fetch_version(&mut self) -> Result<Option<SignedNetwork>, Status> {
-        let pending_version = self.pending.as_ref().map(|network| network.get_network().version);
-        let committed_version = self.state.get_committed().map(|id| id.version);
+        let pending_version = self.pending.as_ref().and_then(SignedNetwork::get_commit_order);
+        let committed_version = self.state.get_committed().map(|id| id.order);
         let known_version = pending_version.max(committed_version).max(self.ignored_version);
         let answers = loop {
             let offered = self.state.take_offer();
-            if offered.as_ref().map(|network| network.get_network().version) > known_version {
+            if offered.as_ref().and_then(SignedNetwork::get_commit_order) > known_version {
                 return Ok(offered);
             }
             // An offer or announcement restarts the poll, which may be waiting for a failed neighbor.
@@ -121,13 +138,13 @@ impl Follower {
             }
         };
         let latest = answers.iter().filter_map(|&(neighbor, id)| Some((neighbor, id?)));
-        let latest = latest.max_by_key(|(_, id)| id.version);
+        let latest = latest.max_by_key(|(_, id)| id.order);
         match latest {
-            Some((_, id)) => self.key_probe.handle_neighbor_version(id.version).await,
+            Some((_, id)) => self.key_probe.handle_neighbor_version(id.order.version).await,
             None if answers.is_empty() => self.key_probe.try_next_key().await,
             None => {}
         }
-        let Some((neighbor, id)) = latest.filter(|(_, id)| Some(id.version) > known_version) else {
+        let Some((neighbor, id)) = latest.filter(|(_, id)| Some(id.order) > known_version) else {
             return Ok(None);
         };
         if let Ok(network) = self.current.with_commit_proof(id.proof) {
@@ -161,7 +178,7 @@ impl Follower {
     /// is no rollback. A relay discards a later version only if no neighbor confirms it.
     async fn poll_neighbors(
         &self,
-        known_version: Option<u64>,
+        known_version: Option<CommitOrder>,
     ) -> Vec<(RelayId, Option<NetworkId>)> {
         let poll_neighbor = |neighbor| async move {
             let request = PeerRequest::CommittedNetwork;
@@ -176,9 +193,12 @@ impl Follower {
         let mut answers = Vec::new();
         while let Some((neighbor, answer)) = polls.next().await {
             let Ok(id) = answer else { continue };
+            let id = id.filter(|id| !self.rejected_versions.contains_key(&Some(id.order)));
             answers.push((neighbor, id));
-            let version = id.map(|id| id.version);
-            if version > known_version && version >= Some(self.current.get_network().version) {
+            let version = id.map(|id| id.order.version);
+            if id.map(|id| id.order) > known_version
+                && version >= Some(self.current.get_network().version)
+            {
                 break;
             }
         }

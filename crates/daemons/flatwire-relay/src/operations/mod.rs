@@ -22,14 +22,17 @@ pub(crate) use self::planner::call_leader;
 pub(crate) use self::publish::{check_network, get_update_progress, publish_network};
 use crate::driver::SharedDriver;
 
-/// The relay runs a version that was never committed, and must start again with this one.
+/// The relay runs a version that the committed one does not follow, and must start again with this one.
 #[derive(Debug)]
 pub(crate) struct RestartRequest(pub SignedNetwork);
 
 impl std::fmt::Display for RestartRequest {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let version = self.0.get_network().version;
-        write!(formatter, "network_file was not committed; restarting with version {version}")
+        write!(
+            formatter,
+            "the committed version {version} does not follow this relay's; restarting with it"
+        )
     }
 }
 
@@ -86,9 +89,8 @@ impl UpdateState {
     /// Has the relay adopt `network` if it has a commit proof and is later than the committed one.
     pub(crate) fn offer_network(&self, network: SignedNetwork) {
         let mut offer = self.offer.lock().expect("no holder panics");
-        let is_latest = offer
-            .as_ref()
-            .is_none_or(|old| old.get_network().version < network.get_network().version);
+        let is_latest =
+            offer.as_ref().is_none_or(|old| old.get_commit_order() < network.get_commit_order());
         if is_latest && network.get_commit_proof().is_some() {
             *offer = Some(network);
             self.poll_request.notify_one();

@@ -169,16 +169,16 @@ async fn check_replaced_keys(driver: &SharedDriver, next: &Network) -> Result<()
 
 /// Queries the leader and every relay.
 pub(crate) async fn get_update_progress(driver: &SharedDriver) -> Result<UpdateProgress, Status> {
-    let network = call_leader(driver, &OperatorRequest::GetNetwork).await?;
+    let network = call_leader(driver, &OperatorRequest::GetCurrentNetwork).await?;
     let flows = call_leader(driver, &OperatorRequest::ListFlowsToDrain).await?;
     let (
-        OperatorReply::Network { version, is_transitional },
+        OperatorReply::Network { version, rank, is_transitional },
         OperatorReply::Flows { flow_count, names },
     ) = (network, flows)
     else {
         return Err(create_refusal("the leader sent an unsupported reply"));
     };
-    let survey = survey_relays(driver, version).await;
+    let survey = survey_relays(driver, rank, version).await;
     let network = driver.lock().core.get_network().clone();
     let list_names = |mut relays: Vec<RelayId>| {
         relays.sort_unstable();

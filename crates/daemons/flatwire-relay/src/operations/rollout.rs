@@ -1,8 +1,10 @@
 //! Ends the ledger's transition once the relays have the new version. This runs on the leader's
 //! relay, so it does not depend on the operator's command staying connected.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
+use flatwire_config::CommitOrder;
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{AdminState, NS_PER_S, RelayId};
 use futures_util::{StreamExt, stream};
@@ -26,8 +28,15 @@ pub(crate) struct Survey {
     pub unreachable: Vec<RelayId>,
 }
 
-/// Queries every relay whether it has `version` in effect.
-pub(crate) async fn survey_relays(driver: &SharedDriver, version: u64) -> Survey {
+/// Queries every relay whether it has `version` of `rank` in effect, with the same content as this relay.
+pub(crate) async fn survey_relays(driver: &SharedDriver, rank: u64, version: u64) -> Survey {
+    let local = driver.lock().updates.get_committed().map(|id| id.order);
+    let is_current = |order: CommitOrder| match (order.rank, order.version).cmp(&(rank, version)) {
+        Ordering::Equal => {
+            local.is_none_or(|local| local.version != version || local.digest == order.digest)
+        }
+        ordering => ordering.is_gt() && order.version > version,
+    };
     let network = driver.lock().core.get_network().clone();
     let mut relays: Vec<_> = (0..network.relays.len()).map(RelayId::from_index).collect();
     relays.retain(|&relay| network.get_relay(relay).state != AdminState::Removed);
@@ -39,7 +48,7 @@ pub(crate) async fn survey_relays(driver: &SharedDriver, version: u64) -> Survey
     let mut survey = Survey::default();
     while let Some((relay, reply)) = replies.next().await {
         match reply {
-            Ok(Some(id)) if id.version >= version => {}
+            Ok(Some(id)) if is_current(id.order) => {}
             Ok(_) => survey.outdated.push(relay),
             Err(_) => survey.unreachable.push(relay),
         }
@@ -55,7 +64,7 @@ pub(crate) async fn complete_transitions(driver: SharedDriver) -> anyhow::Result
         tokio::time::sleep(PLANNER_POLL_INTERVAL * if planners.is_empty() { 20 } else { 1 }).await;
         for planner in planners.into_iter().map(Some) {
             let reply = call_planner(&driver, planner, &OperatorRequest::GetNetwork).await;
-            let Ok(OperatorReply::Network { version, is_transitional: true }) = reply else {
+            let Ok(OperatorReply::Network { version, rank, is_transitional: true }) = reply else {
                 continue;
             };
             if driver.lock().get_status().control.leader != planner {
@@ -63,7 +72,7 @@ pub(crate) async fn complete_transitions(driver: SharedDriver) -> anyhow::Result
             }
             transition = transition.filter(|&(known_version, _)| known_version == version);
             let (_, start) = *transition.get_or_insert((version, Instant::now()));
-            let Survey { outdated, unreachable } = survey_relays(&driver, version).await;
+            let Survey { outdated, unreachable } = survey_relays(&driver, rank, version).await;
             let request = if outdated.is_empty() {
                 OperatorRequest::CompleteNetwork { version }
             } else if start.elapsed() >= OUTDATED_RELAY_TIMEOUT {

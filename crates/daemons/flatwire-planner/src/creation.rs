@@ -1,0 +1,112 @@
+//! `planner init` and `planner restore`, and the network version with which they create a ledger.
+
+use std::time::Duration;
+
+use flatwire_config::planner_socket::fetch_relay_version;
+use flatwire_config::{Adoption, PlannerConfig, SignedNetwork};
+use flatwire_model::PublicKey;
+
+use crate::clock::Clock;
+use crate::network_sync::load_planner_key;
+use crate::{Backup, PlannerError, Storage, epoch};
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Creates the ledger of a new deployment. Fails if this host shows that the deployment has had one.
+pub fn initialize_ledger(config: &PlannerConfig) -> Result<(), PlannerError> {
+    let network = find_latest_network(config, &[])?;
+    let storage = Storage::open_directory(&config.node.state_directory)?;
+    storage.check_uninitialized()?;
+    if network.get_commit_proof().is_some() {
+        return Err(PlannerError::ExistingDeployment(network.get_network().version));
+    }
+    storage.initialize(network.get_network())
+}
+
+/// Creates a ledger from `backup`, or one without online flows. Returns the number of restored flows,
+/// and the names of those that the network version forbids.
+pub fn restore_ledger(
+    config: &PlannerConfig,
+    backup: Option<Backup>,
+) -> Result<(usize, Vec<String>), PlannerError> {
+    let authority_keys =
+        backup.as_ref().map_or(&[][..], |backup| &backup.get_network().authority_keys);
+    let latest = find_latest_network(config, authority_keys)?;
+    let backup = backup.map_or_else(|| Backup::create_empty(latest.get_network().clone()), Ok)?;
+    let committed = Some(latest).filter(|network| network.get_commit_proof().is_some());
+    let unix_time_ms = Clock::new(true).read_unix_time_ms();
+    let replacement =
+        certify_planner_replacement(config, &backup, committed.as_ref(), unix_time_ms)?;
+
+    let flow_count = backup.count_open_flows();
+    let term = epoch::select_next_term(backup.term, unix_time_ms);
+    let mut state = backup.into_state()?;
+    let mut closed_flows = Vec::new();
+    if let Some(network) = &committed {
+        closed_flows = state.adopt_later_network(network)?;
+    }
+    if let Some(network) = &replacement {
+        let untested_count = state.adoption.untested_flows.len();
+        if !state.adopt_later_network(network)?.is_empty()
+            || state.adoption.untested_flows.len() > untested_count
+        {
+            return Err(PlannerError::UnpublishedNetwork(network.get_network().version));
+        }
+        state.adoption.has_published = true;
+    }
+    Storage::open_directory(&config.node.state_directory)?.write_initial_state(&state, term)?;
+    // The planner passes the stored version to its relay, and relays then forward for new planners.
+    if let Some(network) = replacement.or(committed) {
+        config.node.store_network(&network)?;
+    }
+    Ok((flow_count - closed_flows.len(), closed_flows))
+}
+
+/// Returns the latest version that this host or its relay has. `authority_keys` are trusted too.
+fn find_latest_network(
+    config: &PlannerConfig,
+    authority_keys: &[PublicKey],
+) -> Result<SignedNetwork, PlannerError> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let fetched = runtime.block_on(async {
+        tokio::time::timeout(FETCH_TIMEOUT, fetch_relay_version(&config.relay_socket)).await
+    });
+    let local = config.node.load_network()?;
+    // Without a running relay, the leader adopts the relays' version later.
+    let Ok(Ok(Some(committed))) = fetched else { return Ok(local) };
+    match config.node.select_adoption(&local, &committed) {
+        Ok(Adoption::Ignore) if local.get_commit_proof().is_some() => Ok(local),
+        Err(error) if committed.check_signer(authority_keys).is_err() => Err(error.into()),
+        _ => Ok(committed),
+    }
+}
+
+/// Signs a commit proof for a later `network_file` that changes the planners, which is how a lost
+/// majority is replaced. Any other file without a proof may have been refused, and is ignored.
+fn certify_planner_replacement(
+    config: &PlannerConfig,
+    backup: &Backup,
+    committed: Option<&SignedNetwork>,
+    unix_time_ms: u64,
+) -> Result<Option<SignedNetwork>, PlannerError> {
+    let installed = config.node.read_installed_network()?;
+    let later = committed
+        .map(SignedNetwork::get_network)
+        .filter(|network| network.version >= backup.get_network().version);
+    let (known, proposed) = (later.unwrap_or(backup.get_network()), installed.get_network());
+    if installed.get_commit_proof().is_some()
+        || proposed.version <= known.version
+        || proposed.planners == known.planners
+    {
+        return Ok(None);
+    }
+    installed.check_successor(known)?;
+    let name = &config.node.name;
+    let id =
+        proposed.find_planner(name).ok_or_else(|| PlannerError::UnknownPlanner(name.clone()))?;
+    let epoch = epoch::from_term(epoch::select_next_term(backup.term, unix_time_ms));
+    let known_rank =
+        committed.and_then(SignedNetwork::get_commit_order).map_or(0, |order| order.rank);
+    let key = load_planner_key(&config.node, proposed, id)?;
+    Ok(Some(installed.certify_commit(known_rank.max(epoch.into()), &key)?))
+}

@@ -1,0 +1,167 @@
+//! Restores and old disks, under relays that keep running.
+
+use flatwire_config::{SecretKey, SignedNetwork};
+use flatwire_control::operator::{OperatorReply, OperatorRequest};
+use flatwire_model::{AdminState, FlowId, Leg, NS_PER_S, Network, NodeId, PlannerId, RelayId};
+use flatwire_planner::{Backup, Storage};
+
+use crate::harness::Cluster;
+use crate::network::*;
+use crate::workload::*;
+
+fn create_backup(cluster: &Cluster) -> Vec<u8> {
+    cluster.planners[&cluster.find_leader().unwrap()].handle.create_backup().unwrap().to_bytes()
+}
+
+/// Restores `backup` on the relays' version, with a wall clock that never advances.
+fn restore_backup(cluster: &mut Cluster, key: &SecretKey, backup: &[u8]) {
+    cluster.planners.clear();
+    cluster.disks.clear();
+    let storage = Storage::open_backend(cluster.disks.entry(PlannerId(0)).or_default().clone());
+    let network = SignedNetwork::sign(&cluster.network, key).unwrap();
+    let closed_flows =
+        storage.unwrap().restore_backup_at(Backup::from_bytes(backup).unwrap(), &network, 0);
+    assert!(closed_flows.unwrap().is_empty());
+    cluster.list_planners().into_iter().for_each(|id| cluster.start_planner(id));
+}
+
+async fn publish_change(
+    cluster: &mut Cluster,
+    key: &SecretKey,
+    apply_change: impl FnOnce(&mut Network),
+) {
+    let next = create_next_version(cluster, key, apply_change);
+    assert_eq!(call_leader(cluster, create_stage(&next, false)).await, OperatorReply::Done);
+    update_relays(cluster, &next);
+    call_leader(cluster, OperatorRequest::CompleteNetwork { version: cluster.network.version })
+        .await;
+    cluster.advance_time(3_000).await;
+}
+
+fn read_legs(cluster: &Cluster, relay: RelayId, flow: FlowId) -> Vec<Leg> {
+    cluster.relays[&relay].flows[&flow].0.legs.clone()
+}
+
+/// Checks at every millisecond that both ends of `flow` have the `expected` legs.
+async fn assert_legs_stay(cluster: &mut Cluster, flow: FlowId, expected: &[Leg], duration_ms: u64) {
+    for _ in 0..duration_ms {
+        cluster.advance_time(1).await;
+        for relay in [INGRESS, EGRESS] {
+            assert_eq!(read_legs(cluster, relay, flow), expected, "relay {relay}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_restores_of_one_backup_reuse_no_flow_identifier() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let (backup, mut lost) = (create_backup(&cluster), FlowId(0));
+    for name in ["a", "b", "c"] {
+        restore_backup(&mut cluster, &key, &backup);
+        let flow = cluster.open_flow(name).await;
+        assert!(flow > lost, "flow {flow} does not follow the lost flow {lost}");
+        cluster.assert_converged([flow]).await;
+        lost = flow;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sole_planner_with_an_old_disk_reuses_no_flow_identifier() {
+    let (mut cluster, planner) = (Cluster::start(create_network(1, 16), 1).await, PlannerId(0));
+    let kept = cluster.open_flow("kept").await;
+    let old_disk = cluster.disks[&planner].copy_contents();
+    let mut lost = cluster.open_flow("a").await;
+    for name in ["b", "c"] {
+        cluster.crash_planner(planner);
+        cluster.disks.insert(planner, old_disk.copy_contents());
+        cluster.start_planner(planner);
+        let flow = cluster.open_flow(name).await;
+        assert!(flow > lost, "flow {flow} does not follow the lost flow {lost}");
+        cluster.assert_converged([kept, flow]).await;
+        lost = flow;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flow_survives_although_its_routes_in_the_backup_exceed_its_bound() {
+    for has_restarted_ends in [false, true] {
+        let (mut cluster, key) = start_signed_cluster().await;
+        let flow = cluster.open_flow("a").await;
+        let backup = create_backup(&cluster);
+        let link = read_legs(&cluster, INGRESS, flow)[0].routes[0].paths[0].hops[0]
+            .direction
+            .to_link()
+            .to_index();
+        publish_change(&mut cluster, &key, |network| {
+            network.links[link].state = AdminState::Draining
+        })
+        .await;
+        publish_change(&mut cluster, &key, |network| network.links[link].latency_ns = NS_PER_S / 5)
+            .await;
+        let legs = read_legs(&cluster, INGRESS, flow);
+        restore_backup(&mut cluster, &key, &backup);
+        if has_restarted_ends {
+            [INGRESS, EGRESS].into_iter().for_each(|relay| cluster.start_relay(relay));
+            cluster.advance_time(5_000).await;
+        } else {
+            assert_legs_stay(&mut cluster, flow, &legs, 5_000).await;
+        }
+        cluster.assert_converged([flow]).await;
+        assert!(
+            flatwire_admission::check_bound(
+                &cluster.network,
+                &cluster.read_leader_records()[0].grant
+            )
+            .is_ok()
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ingress_that_is_silent_during_a_restore_keeps_its_routes() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let flow = cluster.open_flow("a").await;
+    let (backup, first_legs) = (create_backup(&cluster), read_legs(&cluster, INGRESS, flow));
+    cluster.crash_relay(RelayId(3));
+    cluster.advance_time(1_000).await;
+    cluster.start_relay(RelayId(3));
+    cluster.assert_converged([flow]).await;
+    let legs = read_legs(&cluster, INGRESS, flow);
+    assert_ne!(legs, first_legs);
+
+    cluster.partitioned.insert(NodeId::Relay(INGRESS));
+    restore_backup(&mut cluster, &key, &backup);
+    assert_legs_stay(&mut cluster, flow, &legs, 6_000).await;
+    cluster.partitioned.insert(NodeId::Relay(EGRESS));
+    restore_backup(&mut cluster, &key, &backup);
+    assert_legs_stay(&mut cluster, flow, &legs, 12_000).await;
+    assert!(cluster.find_leader().is_some());
+    cluster.partitioned.clear();
+    assert_legs_stay(&mut cluster, flow, &legs, 8_000).await;
+    cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn relay_whose_version_gives_identifiers_another_meaning_gets_no_flow() {
+    let (mut cluster, key) = start_signed_cluster().await;
+    let backup = create_backup(&cluster);
+    let [lost, published] = ["breaker-1", "breaker-2"].map(|name| {
+        create_next_version(&cluster, &key, |network| _ = network.add_endpoint(name, &[EGRESS]))
+    });
+    let now_ns = cluster.get_now_ns();
+    let mut egress = cluster.relays.remove(&EGRESS).unwrap();
+    egress.control.handle_network(now_ns, lost.get_network().clone());
+    restore_backup(&mut cluster, &key, &backup);
+    cluster.advance_time(5_000).await;
+    publish_change(&mut cluster, &key, |network| network.clone_from(published.get_network())).await;
+    cluster.relays.insert(EGRESS, egress);
+    cluster.submit_operation(INGRESS, create_open("a"));
+    for _ in 0..8_000 {
+        cluster.advance_time(1).await;
+        assert!(cluster.relays[&EGRESS].flows.is_empty());
+    }
+    cluster.start_relay(EGRESS);
+    cluster.advance_time(3_000).await;
+    let flow = cluster.open_flow("b").await;
+    cluster.assert_converged([flow]).await;
+}
