@@ -5,3 +5,4 @@
 - **Fix.** Two-phase commits; the planner reports the damage and admits nothing until a restore.
 - **Test.** `tests/cluster/damage.rs`.
 - **Cost.** A second sync for each commit.
+- **Remains.** The header bit that selects redb's current root has no checksum. Its flip looks like an old disk, which the boot rule or the relays reveal.

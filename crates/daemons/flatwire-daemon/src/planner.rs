@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use flatwire_config::PlannerConfig;
 use flatwire_config::file::create_secret_file;
-use flatwire_planner::{Backup, initialize_ledger, restore_ledger};
+use flatwire_planner::{Backup, RestoredFlows, initialize_ledger, restore_ledger};
 use flatwire_sys::cpu_claim::avoid_claimed_cpus;
 
 /// The subcommand of the planner.
@@ -90,9 +90,15 @@ fn run_action(
         Some(Action::Restore { file, empty: _ }) => {
             let backup =
                 file.map(|file| read_backup(&file).with_context(|| file.display().to_string()));
-            let (flow_count, closed_flows) = restore_ledger(config, backup.transpose()?)?;
+            let RestoredFlows { flow_count, closed_flows, untested_flows } =
+                restore_ledger(config, backup.transpose()?)?;
             for flow in &closed_flows {
                 println!("Closed {flow}, which the network version in effect does not permit.");
+            }
+            for flow in &untested_flows {
+                println!(
+                    "{flow} does not fit on its routes in the backup. If it fits on no others, the leader closes it and logs that."
+                );
             }
             println!(
                 "Restored {flow_count} flows. Start all planners; the others copy this ledger."

@@ -7,6 +7,7 @@ use flatwire_config::{Adoption, PlannerConfig, SignedNetwork};
 use flatwire_model::PublicKey;
 
 use crate::clock::Clock;
+use crate::ledger::network_update::format_flow;
 use crate::network_sync::load_planner_key;
 use crate::{Backup, PlannerError, Storage, epoch};
 
@@ -23,12 +24,21 @@ pub fn initialize_ledger(config: &PlannerConfig) -> Result<(), PlannerError> {
     storage.initialize(network.get_network())
 }
 
-/// Creates a ledger from `backup`, or one without online flows. Returns the number of restored flows,
-/// and the names of those that the network version forbids.
+/// The flows of a restored ledger. Names have the form `source/name`.
+pub struct RestoredFlows {
+    /// The number of open flows.
+    pub flow_count: usize,
+    /// The flows that the network version forbids, which are closed.
+    pub closed_flows: Vec<String>,
+    /// The open flows that the leader closes unless they have, or it finds, other routes.
+    pub untested_flows: Vec<String>,
+}
+
+/// Creates a ledger from `backup`, or one without online flows.
 pub fn restore_ledger(
     config: &PlannerConfig,
     backup: Option<Backup>,
-) -> Result<(usize, Vec<String>), PlannerError> {
+) -> Result<RestoredFlows, PlannerError> {
     let authority_keys =
         backup.as_ref().map_or(&[][..], |backup| &backup.get_network().authority_keys);
     let latest = find_latest_network(config, authority_keys)?;
@@ -38,7 +48,6 @@ pub fn restore_ledger(
     let replacement =
         certify_planner_replacement(config, &backup, committed.as_ref(), unix_time_ms)?;
 
-    let flow_count = backup.count_open_flows();
     let term = epoch::select_next_term(backup.term, unix_time_ms);
     let mut state = backup.into_state()?;
     let mut closed_flows = Vec::new();
@@ -59,7 +68,10 @@ pub fn restore_ledger(
     if let Some(network) = replacement.or(committed) {
         config.node.store_network(&network)?;
     }
-    Ok((flow_count - closed_flows.len(), closed_flows))
+    let untested = state.adoption.untested_flows.iter().filter_map(|&flow| state.get_flow(flow));
+    let untested_flows =
+        untested.map(|record| format_flow(state.get_network(), &record.grant)).collect();
+    Ok(RestoredFlows { flow_count: state.count_open_flows(), closed_flows, untested_flows })
 }
 
 /// Returns the latest version that this host or its relay has. `authority_keys` are trusted too.

@@ -24,7 +24,7 @@ mod service;
 mod storage;
 
 pub use backup::Backup;
-pub use creation::{initialize_ledger, restore_ledger};
+pub use creation::{RestoredFlows, initialize_ledger, restore_ledger};
 pub use daemon::{RoleStatus, STATUS_FILE_NAME, run_planner};
 pub use error::PlannerError;
 pub use ledger::{FlowPhase, FlowRecord, LedgerState};

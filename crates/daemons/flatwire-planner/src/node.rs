@@ -24,7 +24,8 @@ use crate::clock::Clock;
 use crate::executor::Executor;
 use crate::raft::membership::reconcile_membership;
 use crate::raft::{
-    Failover, LogStore, PeerServer, Raft, Runtime, SharedReplica, StateMachine, list_members,
+    Failover, LogStore, PeerServer, Raft, Runtime, SharedReplica, StateMachine,
+    compute_heartbeat_interval_ms, list_members, wait_for_changed_round_trip,
     wait_for_read_barrier, wait_for_slower_network,
 };
 use crate::rpc::{RpcClient, RpcDriver};
@@ -184,11 +185,21 @@ pub fn start_planner(
         }
         NodeId::Planner(_) => drop(peer_sender.try_send((handle, body))),
     }));
-    let failover =
-        Failover { id, gate: gate.clone(), rpc: rpc.clone(), last_silence: Arc::default() };
+    let failover = Failover {
+        id,
+        gate: gate.clone(),
+        rpc: rpc.clone(),
+        last_silence: Arc::default(),
+        reachability: Arc::default(),
+    };
+    let reachability = failover.reachability.clone();
     let (failure_hints, hint_receiver) = mpsc::channel(MAX_QUEUED_HINT_COUNT);
-    tasks.spawn(Runtime::scope(rng.random(), async {
-        tokio::join!(serve_peers(failover.clone(), peer_requests), failover.run(hint_receiver));
+    tasks.spawn(Runtime::scope(rng.random(), async move {
+        tokio::join!(
+            serve_peers(failover.clone(), peer_requests),
+            failover.clone().run(hint_receiver),
+            failover.hand_over_when_isolated()
+        );
     }));
     let known_version = SharedKnownVersion::default();
     let resources = Resources {
@@ -199,6 +210,7 @@ pub fn start_planner(
         gate: gate.clone(),
         known_version: known_version.clone(),
         node_config,
+        reachability,
         recent_results: Default::default(),
         recorder: recorder.clone(),
         replica: replica.clone(),
@@ -272,23 +284,29 @@ async fn run_consensus(
     let mut successor = state_machine.create_successor();
     let mut raft =
         boot::start_raft(&poller, &gate, &storage, log_store.clone(), state_machine).await?;
+    let mut network_version = poller.network.version;
+    let mut planned_interval_ms = compute_heartbeat_interval_ms(&poller.network);
     loop {
         let participate = async {
             boot::wait_until_trusted(&poller, &gate, &raft).await?;
             Ok(reconcile_membership(raft.clone(), replica.clone()).await)
         };
-        let network = tokio::select! {
+        let interval_ms = tokio::select! {
             biased;
             error = wait_for_raft_failure(&raft) => return Err(error),
             result = participate => return result,
-            network = wait_for_slower_network(&raft, &replica, poller.network.version) => network,
+            network = wait_for_slower_network(planned_interval_ms, &replica, network_version) => {
+                (network_version, planned_interval_ms) = (network.version, compute_heartbeat_interval_ms(&network));
+                planned_interval_ms
+            }
+            interval_ms = wait_for_changed_round_trip(&raft, &poller.rpc, planned_interval_ms) => interval_ms,
         };
-        tracing::info!(network.version, "restarting Raft with longer timers");
+        tracing::info!(interval_ms, "restarting Raft with another heartbeat interval");
         raft.shutdown().await.map_err(PlannerError::from_consensus)?;
         state_machine = successor.await;
         successor = state_machine.create_successor();
-        raft =
-            boot::restart_raft(&poller, &gate, &network, log_store.clone(), state_machine).await?;
+        raft = boot::restart_raft(&poller, &gate, interval_ms, log_store.clone(), state_machine)
+            .await?;
     }
 }
 

@@ -9,7 +9,6 @@ mod rule;
 
 use std::time::Duration;
 
-use flatwire_model::Network;
 use openraft::storage::RaftLogStorage;
 use openraft::{RaftLogReader, StorageHelper};
 use tokio::time::sleep;
@@ -19,7 +18,9 @@ use gate::{Stage, create_report};
 pub(crate) use poll::Poller;
 
 use crate::PlannerError;
-use crate::raft::{LogStore, Raft, StateMachine, Vote, create_config};
+use crate::raft::{
+    LogStore, Raft, StateMachine, Vote, compute_heartbeat_interval_ms, create_config,
+};
 use crate::storage::{Storage, tables};
 
 const FLOOR_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -50,25 +51,30 @@ pub(crate) async fn start_raft(
     if Some(clearance.vote) > vote {
         log_store.save_vote(&Vote { leader_id: clearance.vote, committed: false }).await?;
     }
-    let config = create_config(&poller.network);
+    let config = create_config(compute_heartbeat_interval_ms(&poller.network));
     let raft = Raft::new(poller.id, config, poller.rpc.clone(), log_store, state_machine);
     let raft = raft.await.map_err(PlannerError::from_consensus)?;
     gate.set_stage(Stage::Cleared { raft: raft.clone(), ledger_id, floor: clearance.floor });
     Ok(raft)
 }
 
-/// Replaces a stopped Raft node by one with the timers of `network`; openraft cannot change them.
+/// Replaces a stopped Raft node by one with other timers; openraft cannot change them.
 pub(crate) async fn restart_raft(
     poller: &Poller,
     gate: &BootGate,
-    network: &Network,
+    heartbeat_interval_ms: u64,
     log_store: LogStore,
     state_machine: StateMachine,
 ) -> Result<Raft, PlannerError> {
     // A new node takes its whole log for durable.
     log_store.flush_writes().await?;
-    let raft =
-        Raft::new(poller.id, create_config(network), poller.rpc.clone(), log_store, state_machine);
+    let raft = Raft::new(
+        poller.id,
+        create_config(heartbeat_interval_ms),
+        poller.rpc.clone(),
+        log_store,
+        state_machine,
+    );
     let raft = raft.await.map_err(PlannerError::from_consensus)?;
     gate.replace_raft(raft.clone());
     Ok(raft)

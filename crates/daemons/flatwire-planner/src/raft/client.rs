@@ -49,6 +49,10 @@ pub(crate) enum PeerRequest {
     Fence,
     /// The [`LogId`] at the end of the log, if the leader of this vote does not answer a probe.
     ProbeLeader(Vote),
+    /// The `usize` number of relays that the planner's relay reaches over links in service.
+    CountReachableRelays,
+    /// `()`, once the planner campaigns. The leader of the vote sends it with the end of its log.
+    TakeOver(Vote, Option<LogId>),
 }
 
 /// The serializable form of an [`AppendResult`].

@@ -5,9 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use flatwire_model::{ControlPriority, NodeId, PlannerId};
+use flatwire_model::{ControlPriority, NS_PER_S, NodeId, PlannerId, TokenBucket};
 use futures_util::future::ready;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use openraft::async_runtime::WatchReceiver;
@@ -15,13 +14,14 @@ use openraft::raft::TransferLeaderRequest;
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::{Instant, timeout};
 
-use super::{LogId, PeerClient, PeerRequest, Raft, Vote};
+use super::{LogId, PeerClient, PeerRequest, Raft, Reachability, Vote};
 use crate::boot::{BootGate, MemberReport};
 use crate::rpc::RpcClient;
 
-/// Least time between two checks of one leader for one kind of hint. Each check could coincide with
+/// Mean time between two checks of one leader for one kind of hint. Each check could coincide with
 /// a brief stall.
-const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+const CHECK_INTERVAL_NS: u64 = 10 * NS_PER_S;
+const CHECK_BURST_COUNT: u32 = 4;
 /// While the leader's last entries are arriving, each follower can find another's log more advanced.
 const MAX_ROUND_COUNT: usize = 3;
 
@@ -42,6 +42,7 @@ pub(crate) struct Failover {
     pub rpc: RpcClient,
     /// The leader and the end time of the latest unanswered probe. Locked during a probe.
     pub last_silence: Arc<Mutex<Option<(Vote, Instant)>>>,
+    pub reachability: Arc<parking_lot::Mutex<Reachability>>,
 }
 
 fn read_vote(raft: &Raft) -> Vote {
@@ -51,18 +52,24 @@ fn read_vote(raft: &Raft) -> Vote {
 impl Failover {
     /// Checks the leader when `hints` names it.
     pub(crate) async fn run(self, mut hints: mpsc::Receiver<(PlannerId, HintKind)>) {
-        let mut last_checks = BTreeMap::<HintKind, (Vote, Instant)>::new();
+        let (start, mut checked_vote, mut rate_limits) = (Instant::now(), None, BTreeMap::new());
         while let Some((suspect, kind)) = hints.recv().await {
             let Some(raft) = self.gate.get_raft() else { continue };
             let vote = read_vote(&raft);
-            let is_repeated = last_checks
-                .get(&kind)
-                .is_some_and(|(checked, time)| *checked == vote && time.elapsed() < CHECK_INTERVAL);
+            if checked_vote.replace(vote) != Some(vote) {
+                rate_limits.clear();
+            }
+            let rate_limit = rate_limits
+                .entry(kind)
+                .or_insert_with(|| TokenBucket::new(CHECK_BURST_COUNT, CHECK_INTERVAL_NS, 0));
             // The boot rule enables elections, and a leadership transfer ignores that setting.
             let may_campaign = suspect != self.id && raft.runtime_config().is_elect_enabled();
-            if vote.committed && vote.leader_id.node_id == suspect && may_campaign && !is_repeated {
+            if vote.committed
+                && vote.leader_id.node_id == suspect
+                && may_campaign
+                && rate_limit.try_take_token(start.elapsed().as_nanos() as u64)
+            {
                 tracing::info!(%suspect, ?kind, "probing the leader after a failure hint");
-                last_checks.insert(kind, (vote, Instant::now()));
                 self.check_leader(&raft, vote).await;
             }
         }
@@ -121,7 +128,7 @@ impl Failover {
         report.last_log_id.filter(|_| report.vote == Some(vote.leader_id))
     }
 
-    fn create_client(&self, peer: PlannerId) -> PeerClient {
+    pub(super) fn create_client(&self, peer: PlannerId) -> PeerClient {
         PeerClient { rpc: self.rpc.clone(), peer, priority: ControlPriority::Consensus }
     }
 }

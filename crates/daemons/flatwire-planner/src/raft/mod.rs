@@ -2,6 +2,7 @@
 
 mod client;
 mod failover;
+mod handover;
 mod log_store;
 pub(crate) mod membership;
 mod read_barrier;
@@ -22,11 +23,14 @@ use openraft_rt::deterministic_rng::DeterministicRng;
 
 pub(crate) use client::{PeerClient, PeerRequest};
 pub(crate) use failover::{Failover, HintKind};
+pub(crate) use handover::Reachability;
 pub(crate) use log_store::LogStore;
 pub(crate) use read_barrier::wait_for_read_barrier;
 pub(crate) use server::PeerServer;
 pub(crate) use state_machine::{Replica, SharedReplica, StateMachine};
-pub(crate) use timing::wait_for_slower_network;
+pub(crate) use timing::{
+    compute_heartbeat_interval_ms, wait_for_changed_round_trip, wait_for_slower_network,
+};
 
 use crate::ledger::Batch;
 
@@ -53,10 +57,9 @@ pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub(crate) type SnapshotData = Arc<Vec<u8>>;
 pub(crate) type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
 
-/// Returns the Raft settings. A follower campaigns after the leader's lease
+/// Returns the Raft settings for an interval in milliseconds. A follower campaigns after the leader's lease
 /// (`election_timeout_max`) plus one election timeout: 6 to 8 intervals after the last heartbeat.
-pub(crate) fn create_config(network: &Network) -> Arc<Config> {
-    let heartbeat_interval = timing::compute_heartbeat_interval_ms(network);
+pub(crate) fn create_config(heartbeat_interval: u64) -> Arc<Config> {
     let config = Config {
         cluster_name: "flatwire".into(),
         heartbeat_interval,

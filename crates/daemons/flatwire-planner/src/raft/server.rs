@@ -50,6 +50,12 @@ impl PeerServer {
             (Some(PeerRequest::ProbeLeader(vote)), Some(_)) => {
                 encode(&self.failover.probe_leader(vote).await)
             }
+            (Some(PeerRequest::CountReachableRelays), Some(_)) => {
+                encode(&Some(self.failover.reachability.lock().relay_count))
+            }
+            (Some(PeerRequest::TakeOver(vote, last_log_id)), Some(_)) => {
+                encode(&self.failover.take_over(vote, last_log_id).await)
+            }
             (Some(PeerRequest::Append { request, is_pipelined }), Some(raft)) => {
                 if is_pipelined {
                     self.wait_for_predecessor(&request).await;

@@ -34,7 +34,7 @@ use crate::executor::Executor;
 use crate::leader::{Context, PageRequest, RecentResults, Requester, Submission};
 use crate::ledger::LedgerState;
 use crate::network_sync::load_planner_key;
-use crate::raft::{HintKind, LeaderId, Replica, SharedReplica};
+use crate::raft::{HintKind, LeaderId, Reachability, Replica, SharedReplica};
 use crate::rpc::RpcClient;
 
 /// The longest time for which a step of the boot rule goes unnoticed, and the delay after a failed
@@ -63,6 +63,7 @@ pub(crate) struct Resources {
     pub gate: BootGate,
     pub known_version: SharedKnownVersion,
     pub node_config: Option<NodeConfig>,
+    pub reachability: Arc<Mutex<Reachability>>,
     pub recent_results: RecentResults,
     pub recorder: ActivityRecorder,
     pub replica: SharedReplica,
@@ -332,6 +333,20 @@ impl Service {
         }
         self.status.flow_count = context.state.count_open_flows() as u64;
         self.status.network_version = context.state.get_network().version;
+        let (network, unreachable) = (context.state.get_network(), &context.outages.relays);
+        *self.resources.reachability.lock() = Reachability {
+            relay_count: if self.link_state.has_report() {
+                network.relays.len() - unreachable.len()
+            } else {
+                0
+            },
+            has_unreachable_planner: self.status.voters.iter().any(|id| {
+                network
+                    .planners
+                    .get(id.to_index())
+                    .is_some_and(|planner| unreachable.contains(&planner.relay))
+            }),
+        };
         self.resources.status.lock().clone_from(&self.status);
     }
 }

@@ -17,6 +17,10 @@ pub(super) struct LinkState {
 }
 
 impl LinkState {
+    pub(crate) fn has_report(&self) -> bool {
+        self.local_relay.is_some()
+    }
+
     pub(crate) fn handle_report(
         &mut self,
         now_ns: u64,

@@ -80,3 +80,47 @@ async fn leader_exit_soon_after_a_wrong_link_state_needs_no_election_timeout() {
     report_disconnect(&mut cluster, leader);
     cluster.wait_until(100, |cluster| cluster.find_leader().is_some()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn leader_exit_soon_after_a_reconnect_needs_no_election_timeout() {
+    let (mut cluster, leader) = start_stable_cluster(3, 3).await;
+    report_disconnect(&mut cluster, leader);
+    cluster.advance_time(1_000).await;
+    assert_eq!(cluster.find_leader(), Some(leader));
+    cluster.crash_planner(leader);
+    report_disconnect(&mut cluster, leader);
+    cluster.wait_until(100, |cluster| cluster.find_leader().is_some()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_whose_links_are_out_of_service_but_pass_records_is_replaced() {
+    let (mut cluster, leader) = start_stable_cluster(3, 4).await;
+    let (network, now_ns) = (cluster.network.clone(), cluster.get_now_ns());
+    let host = network.planners[leader.to_index()].relay;
+    for &direction in &network.get_relay(host).ports {
+        let control = &mut cluster.relays.get_mut(&host).unwrap().control;
+        control.handle_link_state(now_ns, network.get_port(direction), false);
+    }
+    cluster.wait_until(2_000, |cluster| cluster.find_leader().is_some_and(|id| id != leader)).await;
+    let flow = cluster.open_flow("a").await;
+    cluster.assert_converged([flow]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn admission_continues_when_round_trips_exceed_the_heartbeat_interval() {
+    for is_only_leader_slow in [true, false] {
+        let (mut cluster, leader) = start_stable_cluster(3, 5).await;
+        cluster.planner_delays_ms = match is_only_leader_slow {
+            true => [(leader, 320)].into(),
+            false => cluster.list_planners().into_iter().map(|id| (id, 160)).collect(),
+        };
+        cluster.advance_time(if is_only_leader_slow { 3_000 } else { 15_000 }).await;
+        let flows = [cluster.open_flow("a").await, cluster.open_flow("b").await];
+
+        cluster.planner_delays_ms.clear();
+        cluster.assert_converged(flows).await;
+        let leader = cluster.find_leader().unwrap();
+        cluster.crash_planner(leader);
+        cluster.wait_until(1_000, |cluster| cluster.find_leader().is_some()).await;
+    }
+}

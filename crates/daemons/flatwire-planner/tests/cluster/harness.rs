@@ -31,6 +31,8 @@ pub(crate) struct TestPlanner {
     pub handle: PlannerHandle,
     inbound: mpsc::Sender<ControlDatagram>,
     outbound: mpsc::Receiver<ControlDatagram>,
+    /// The sent datagrams, each with the time at which it reaches the relay.
+    delayed: Vec<(u64, ControlDatagram)>,
 }
 
 pub(crate) struct Cluster {
@@ -41,6 +43,8 @@ pub(crate) struct Cluster {
     pub disks: BTreeMap<PlannerId, Disk>,
     /// Nodes whose datagrams are dropped, with no change of the link state.
     pub partitioned: BTreeSet<NodeId>,
+    /// The time for which the datagrams from a planner are delayed.
+    pub planner_delays_ms: BTreeMap<PlannerId, u64>,
     pub lost_planners: BTreeSet<PlannerId>,
     /// Applies to the planners that start later.
     pub search_time: Duration,
@@ -70,6 +74,7 @@ impl Cluster {
             planners: BTreeMap::new(),
             disks: BTreeMap::new(),
             partitioned: BTreeSet::new(),
+            planner_delays_ms: BTreeMap::new(),
             lost_planners: BTreeSet::new(),
             search_time: Duration::ZERO,
             results: BTreeMap::new(),
@@ -107,7 +112,7 @@ impl Cluster {
         let (inbound, inbound_receiver) = mpsc::channel(8_192);
         let (outbound_sender, outbound) = mpsc::channel(8_192);
         let handle = start_planner(options, storage, inbound_receiver, outbound_sender);
-        self.planners.insert(id, TestPlanner { handle, inbound, outbound });
+        self.planners.insert(id, TestPlanner { handle, inbound, outbound, delayed: Vec::new() });
     }
 
     /// Stops a planner. What it writes while it shuts down does not reach its disk.
@@ -243,9 +248,15 @@ impl Cluster {
 
     fn drain_planners(&mut self) {
         let now_ns = self.get_now_ns();
-        for planner in self.planners.values_mut() {
+        for (id, planner) in &mut self.planners {
+            let due_ms = self.now_ms + self.planner_delays_ms.get(id).unwrap_or(&0);
             while let Ok(datagram) = planner.outbound.try_recv() {
                 self.trace.push((self.now_ms, datagram.destination, datagram.payload.len()));
+                planner.delayed.push((due_ms, datagram));
+            }
+            for (_, datagram) in
+                planner.delayed.extract_if(.., |(due_ms, _)| *due_ms <= self.now_ms)
+            {
                 let relay = self.relays.get_mut(&self.network.get_host_relay(datagram.source));
                 if let Some(relay) = relay.filter(|_| !self.partitioned.contains(&datagram.source))
                 {

@@ -96,7 +96,7 @@ impl Follower {
             return Ok(None);
         }
         if adoption == Adoption::Apply {
-            self.key_probe.stop();
+            self.key_probe.handle_network(next.get_network().clone());
         }
         self.current = next;
         self.rejected_versions.clear();
@@ -140,7 +140,13 @@ impl Follower {
         let latest = answers.iter().filter_map(|&(neighbor, id)| Some((neighbor, id?)));
         let latest = latest.max_by_key(|(_, id)| id.order);
         match latest {
-            Some((_, id)) => self.key_probe.handle_neighbor_version(id.order.version).await,
+            Some((_, id)) => {
+                let is_later = match self.current.get_commit_order() {
+                    Some(order) => id.order > order,
+                    None => id.order.version > self.current.get_network().version,
+                };
+                self.key_probe.handle_answer(is_later).await
+            }
             None if answers.is_empty() => self.key_probe.try_next_key().await,
             None => {}
         }

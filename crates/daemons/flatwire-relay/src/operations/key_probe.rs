@@ -1,7 +1,7 @@
 //! Finds the key that the neighbors expect of a relay which has missed its own key rotation.
 //!
-//! Until a neighbor has answered, the relay tries the keys of its key directory in turn. With the
-//! right one, it fetches the version that lists it.
+//! While cells arrive that do not authenticate, and no neighbor answers, the relay tries the keys of
+//! its key directory in turn. With the right one, it fetches the version that lists it.
 
 use std::sync::Arc;
 
@@ -17,51 +17,68 @@ pub(crate) const NODE_KEY_RESOURCE: &str = "node key";
 
 pub(crate) struct KeyProbe {
     driver: SharedDriver,
-    /// The version with which the relay started, until the probe ends.
-    network: Option<Arc<Network>>,
+    /// The version in effect, with the key that it lists.
+    network: Arc<Network>,
     attempt_count: usize,
+    /// The rejected cells of all links, as of the previous unanswered poll.
+    rejected_cell_count: u64,
+    /// Whether that count grew during the previous poll.
+    was_rejecting: bool,
 }
 
 impl KeyProbe {
     pub(crate) fn new(driver: SharedDriver, network: Arc<Network>) -> Self {
-        let relay = driver.lock().core.get_relay_id();
-        let has_links = !network.get_relay(relay).ports.is_empty();
-        Self { driver, network: has_links.then_some(network), attempt_count: 0 }
+        Self { driver, network, attempt_count: 0, rejected_cell_count: 0, was_rejecting: false }
     }
 
-    /// Ends the probe, because a later version has set the key.
-    pub(crate) fn stop(&mut self) {
-        self.network = None;
+    /// Starts again from the key that the installed version `network` has set.
+    pub(crate) fn handle_network(&mut self, network: Arc<Network>) {
+        (self.network, self.attempt_count) = (network, 0);
         set_fault(NODE_KEY_RESOURCE, None::<&str>);
     }
 
-    /// Switches to another key, after a poll that no neighbor answered.
+    /// After a poll that no neighbor answered, switches to another key if cells were rejected during
+    /// this poll and the previous one. One is not enough, since a handshake rejects cells too.
     pub(crate) async fn try_next_key(&mut self) {
-        // Keeping a key at random ends the lockstep of two neighbors that both probe.
-        if generate_seed()[0] >= u8::MAX / 4 {
+        let links = self.driver.lock().core.list_links();
+        let cell_count = links.iter().map(|link| link.statistics.rejected_cells).sum();
+        let is_rejecting =
+            cell_count > std::mem::replace(&mut self.rejected_cell_count, cell_count);
+        let was_rejecting = std::mem::replace(&mut self.was_rejecting, is_rejecting);
+        if !is_rejecting {
+            self.restore_listed_key().await;
+        } else if was_rejecting && (self.attempt_count == 0 || generate_seed()[0] >= u8::MAX / 4) {
+            // Keeping a key at random ends the lockstep of two neighbors that both probe.
             self.attempt_count += 1;
             self.select_key(self.attempt_count).await;
         }
     }
 
-    /// Ends the probe. Unless the neighbor has a later version, the listed key is the right one.
-    pub(crate) async fn handle_neighbor_version(&mut self, version: u64) {
-        if self.network.as_ref().is_some_and(|network| version <= network.version)
-            && self.attempt_count > 0
-        {
+    /// Unless the neighbor that answered has a later version, the listed key is the right one.
+    pub(crate) async fn handle_answer(&mut self, has_later_version: bool) {
+        self.was_rejecting = false;
+        if !has_later_version {
+            self.restore_listed_key().await;
+        }
+    }
+
+    async fn restore_listed_key(&mut self) {
+        if std::mem::take(&mut self.attempt_count) > 0 {
             self.select_key(0).await;
         }
-        self.network = None;
     }
 
     /// Uses the key at `index`, modulo their number. The listed key has index 0.
     async fn select_key(&self, index: usize) {
-        let Some(network) = self.network.clone() else { return };
+        let network = self.network.clone();
         let state = self.driver.lock().updates.clone();
         let relay = self.driver.lock().core.get_relay_id();
         let key_in_use = self.driver.lock().core.get_network().get_relay(relay).public_key;
         let change = run_blocking(move || {
             let mut keys = state.config.node.list_keys();
+            keys.retain(|key| {
+                network.planners.iter().all(|planner| planner.public_key != key.to_public_key())
+            });
             keys.sort_by_key(|key| {
                 (key.to_public_key() != network.get_relay(relay).public_key, key.to_public_key().0)
             });
