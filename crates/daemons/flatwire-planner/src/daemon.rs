@@ -91,7 +91,7 @@ async fn serve_version(
         storage.update_restored_voters(sync.current.get_network())?;
     }
     let (outbound, inbound) = connect_to_relay(config.relay_socket.clone(), id);
-    let mut planner = start_planner(options, storage, inbound, outbound);
+    let mut planner = start_planner(options, storage.clone(), inbound, outbound);
     sync.inform_planner(&planner, id);
     let backup_server = BackupServer::bind(&config.node.state_directory)?;
     let mut status = RoleStatus::default();
@@ -111,6 +111,10 @@ async fn serve_version(
             Adoption::Restart => return Ok(sync.current),
             // The boot rule polls the planners of the version with which it started.
             Adoption::Apply if !status.is_trusted => return Ok(sync.current),
+            // The proof permits `update_restored_voters`.
+            Adoption::Confirm if !status.is_trusted && storage.is_newly_restored()? => {
+                return Ok(sync.current);
+            }
             Adoption::Apply | Adoption::Confirm => sync.inform_planner(&planner, id),
         }
     }

@@ -177,13 +177,18 @@ impl Storage {
         })?)
     }
 
-    /// Makes the planners of a later committed `network` the voters of a restored ledger that has no
-    /// log entry yet. Those of the backup may be gone, and could then elect no leader to replace them.
-    pub(crate) fn update_restored_voters(&self, network: &Network) -> Result<(), PlannerError> {
+    /// Returns whether the ledger is past epoch 0 and has no log entry.
+    pub(crate) fn is_newly_restored(&self) -> Result<bool, PlannerError> {
         let term = self.read_value::<Vote>(tables::VOTE_KEY)?.map_or(0, |vote| vote.leader_id.term);
         let has_entries = self
             .read_transaction(|transaction| Ok(transaction.open_table(LOG)?.first()?.is_some()))?;
-        if has_entries || crate::epoch::from_term(term) == 0 {
+        Ok(!has_entries && crate::epoch::from_term(term) > 0)
+    }
+
+    /// Makes the planners of a later committed `network` the voters of a restored ledger that has no
+    /// log entry yet. Those of the backup may be gone, and could then elect no leader to replace them.
+    pub(crate) fn update_restored_voters(&self, network: &Network) -> Result<(), PlannerError> {
+        if !self.is_newly_restored()? {
             return Ok(());
         }
         let (_, meta) = create_initial_meta(network);
