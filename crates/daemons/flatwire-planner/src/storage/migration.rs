@@ -145,7 +145,9 @@ mod tests {
             drop(Storage::open_directory(&directory).unwrap());
 
             let storage = Storage::open_directory(&directory).unwrap();
-            assert_eq!(storage.read_value(tables::FORMAT_VERSION_KEY).unwrap(), Some(3_u32));
+            // The row of the format version has no checksum.
+            let unchecked = Storage { checksum_bytes: 0, ..storage.clone() };
+            assert_eq!(unchecked.read_value(tables::FORMAT_VERSION_KEY).unwrap(), Some(3_u32));
             let (_, snapshot) = storage.read_snapshot().unwrap().unwrap();
             let mut state = LedgerState::from_image(decode(&snapshot.snapshot).unwrap()).unwrap();
             for entry in storage.read_entries::<raft::Entry>().unwrap() {
