@@ -14,6 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::backup::{BackupServer, send_backup};
 use crate::network_sync::{NetworkSync, load_planner_key};
+use crate::raft::list_members;
 use crate::{PlannerError, PlannerHandle, PlannerOptions, Storage, start_planner};
 
 /// The file in the state directory that holds the [`RoleStatus`].
@@ -112,7 +113,11 @@ async fn serve_version(
             // The boot rule polls the planners of the version with which it started.
             Adoption::Apply if !status.is_trusted => return Ok(sync.current),
             // The proof permits `update_restored_voters`.
-            Adoption::Confirm if !status.is_trusted && storage.is_newly_restored()? => {
+            Adoption::Apply | Adoption::Confirm
+                if storage.is_newly_restored()?
+                    && BTreeSet::from_iter(planner.get_status().voters)
+                        != list_members(sync.current.get_network()) =>
+            {
                 return Ok(sync.current);
             }
             Adoption::Apply | Adoption::Confirm => sync.inform_planner(&planner, id),
