@@ -124,7 +124,19 @@ impl Alarms {
         device: impl Display,
         detail: impl Display,
     ) {
-        let (total_count, device) = (self.update_metrics(service, kind), device.to_string());
+        self.raise_with_count(service, kind, 1, device, detail);
+    }
+
+    /// Raises one alarm for `count` occurrences.
+    pub(crate) fn raise_with_count(
+        &self,
+        service: &str,
+        kind: AlarmKind,
+        count: u64,
+        device: impl Display,
+        detail: impl Display,
+    ) {
+        let (total_count, device) = (self.update_metrics(service, kind, count), device.to_string());
         let mut history = self.history.lock().expect("no holder of the lock panics");
         if !kind.is_state_change() {
             let events = history.recent_events.entry((service.to_owned(), kind)).or_default();
@@ -217,7 +229,7 @@ impl Alarms {
     }
 
     /// Returns the new total of `kind` for `service`.
-    fn update_metrics(&self, service: &str, kind: AlarmKind) -> u64 {
+    fn update_metrics(&self, service: &str, kind: AlarmKind, count: u64) -> u64 {
         let set_flow_state =
             |value| self.flow_states.get_or_create(&[("service", service.into())]).set(value);
         match kind {
@@ -233,7 +245,7 @@ impl Alarms {
         };
         self.alarm_counts
             .get_or_create(&[("service", service.into()), ("kind", kind.to_string())])
-            .inc()
-            + 1
+            .inc_by(count)
+            + count
     }
 }

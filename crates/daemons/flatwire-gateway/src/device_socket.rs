@@ -89,7 +89,7 @@ impl DeviceSocket {
             if count > 0 {
                 let detail =
                     format_args!("the kernel dropped {count} incoming packets, as in a flood");
-                uplink.raise_alarm(AlarmKind::MessageRejected, detail);
+                uplink.raise_counted_alarm(AlarmKind::MessageRejected, count.into(), detail);
             }
         }
         for (device, error) in std::iter::from_fn(|| read_error(&self.socket)).take(MAX_ERROR_COUNT)

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use flatwire_client::FlowClass;
 use flatwire_sys::ethernet::{InterfaceState, get_interface_state};
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::libc;
@@ -18,6 +17,7 @@ use tokio::sync::watch;
 use crate::alarm::{AlarmKind, Alarms};
 use crate::config::{Device, GatewayConfig};
 use crate::device_socket::convert_address;
+use crate::route::{RouteSocket, build_message, encode_address};
 
 /// Longest time between two updates if the kernel announces no change.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,6 +34,15 @@ struct PortState {
     /// The interface that leads to the device, if it is known.
     interface: Option<String>,
     fault: Option<String>,
+    /// The most specific route that has led to the device since the start.
+    best_route: Option<DeviceRoute>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct DeviceRoute {
+    device: IpAddr,
+    prefix_length: u32,
+    interface: String,
 }
 
 /// The LAN side of a service, or of the heartbeats, whose name is empty and whose weight is zero.
@@ -42,12 +51,17 @@ struct Port {
     device: Device,
     fault_weight: u32,
     state: watch::Sender<PortState>,
+    /// The device that last used a wildcard `listen` address, with port 0.
+    last_device: watch::Sender<Option<SocketAddr>>,
 }
 
 /// A service's view of its port.
 #[derive(Clone)]
 pub(crate) struct LanStatus {
     state: watch::Receiver<PortState>,
+    /// Whether the devices can be on any interface.
+    is_wildcard: bool,
+    last_device: watch::Sender<Option<SocketAddr>>,
     socket: Arc<Socket>,
 }
 
@@ -66,6 +80,16 @@ impl LanStatus {
         }
     }
 
+    /// Makes a port with a wildcard `listen` address watch the interface that leads to `device`.
+    pub(crate) fn record_device(&self, mut device: SocketAddr) {
+        device.set_port(0);
+        if self.is_wildcard && self.last_device.send_replace(Some(device)) != Some(device) {
+            // The kernel's acknowledgement wakes the monitor's thread.
+            let request = build_message(libc::NLMSG_NOOP as u16, libc::NLM_F_ACK, &[]);
+            let _ = self.socket.send_with_flags(&request, libc::MSG_DONTWAIT);
+        }
+    }
+
     pub(crate) async fn wait_for_change(&mut self, timeout: Duration) {
         let _ = tokio::time::timeout(timeout, self.state.changed()).await;
     }
@@ -76,6 +100,7 @@ pub(crate) struct LanMonitor {
     ports: Vec<Port>,
     /// Receives the kernel's notifications, and serves for interface queries.
     socket: Arc<Socket>,
+    routes: RouteSocket,
     alarms: Arc<Alarms>,
 }
 
@@ -86,9 +111,7 @@ impl LanMonitor {
         bind(socket.as_raw_fd(), &NetlinkAddr::new(0, NOTIFICATION_GROUPS as u32))?;
         socket.set_read_timeout(Some(UPDATE_INTERVAL))?;
         let services = config.services.iter().map(|service| {
-            let carries_trips = matches!(service.device, Device::Goose { .. })
-                || service.flow.as_ref().is_some_and(|flow| flow.class == FlowClass::Trip);
-            let fault_weight = if carries_trips { TRIP_FAULT_WEIGHT } else { 1 };
+            let fault_weight = if service.carries_trips { TRIP_FAULT_WEIGHT } else { 1 };
             (service.name.clone(), service.device.clone(), fault_weight)
         });
         let heartbeats = config.redundancy.map(|pair| {
@@ -103,9 +126,11 @@ impl LanMonitor {
             device,
             fault_weight,
             state: Default::default(),
+            last_device: Default::default(),
         };
         let ports = services.chain(heartbeats).map(create_port).collect();
-        let monitor = Arc::new(Self { ports, socket: Arc::new(socket), alarms });
+        let routes = RouteSocket::open()?;
+        let monitor = Arc::new(Self { ports, socket: Arc::new(socket), routes, alarms });
         monitor.update_ports()?;
         let weak_monitor = Arc::downgrade(&monitor);
         std::thread::spawn(move || {
@@ -122,9 +147,16 @@ impl LanMonitor {
 
     /// Iterates in the order of the configuration's services.
     pub(crate) fn iter_statuses(&self) -> impl Iterator<Item = LanStatus> {
-        self.ports
-            .iter()
-            .map(|port| LanStatus { state: port.state.subscribe(), socket: self.socket.clone() })
+        self.ports.iter().map(|port| LanStatus {
+            state: port.state.subscribe(),
+            is_wildcard: matches!(
+                port.device,
+                Device::Udp { listen: Some(address), connect: None } | Device::TcpListen(address)
+                    if address.ip().is_unspecified()
+            ),
+            last_device: port.last_device.clone(),
+            socket: self.socket.clone(),
+        })
     }
 
     /// Returns the sum of the weights of the services whose port has a fault.
@@ -154,13 +186,14 @@ impl LanMonitor {
     fn update_ports(&self) -> io::Result<()> {
         let addresses: Vec<_> = getifaddrs()?.collect();
         for port in &self.ports {
-            let (interface, result) = match find_interface(&port.device, &addresses) {
+            let old_state = port.state.borrow().clone();
+            let mut best_route = old_state.best_route.clone();
+            let (interface, result) = match self.find_interface(port, &addresses, &mut best_route) {
                 Ok(Some(name)) => (Some(name.to_owned()), check_interface(&self.socket, name)),
                 result => (None, result.map(drop)),
             };
-            let state =
-                PortState { interface, fault: result.err().map(|error| format!("{error:#}")) };
-            let old_state = port.state.borrow().clone();
+            let fault = result.err().map(|error| format!("{error:#}"));
+            let state = PortState { interface, fault, best_route };
             if state != old_state {
                 port.state.send_replace(state.clone());
             }
@@ -174,6 +207,48 @@ impl LanMonitor {
             }
         }
         Ok(())
+    }
+
+    /// Returns the interface through which the device of `port` is reached, or `None` if it can be
+    /// any. Fails if the `listen` address or the route to the device is missing. A route through
+    /// another interface that is less specific than `best_route`, such as a default route, does not count.
+    fn find_interface<'a>(
+        &self,
+        port: &'a Port,
+        addresses: &'a [InterfaceAddress],
+        best_route: &mut Option<DeviceRoute>,
+    ) -> anyhow::Result<Option<&'a str>> {
+        let (listen, connect) = match port.device {
+            Device::Goose { ref interface, .. } => return Ok(Some(interface)),
+            Device::Udp { listen, connect } => (listen, connect),
+            Device::TcpListen(address) => (Some(address), None),
+            Device::TcpConnect(address) => (None, Some(address)),
+        };
+        if let Some(mut address) = listen {
+            address.set_port(0);
+            UdpSocket::bind(address)
+                .with_context(|| format!("no interface has address {}", address.ip()))?;
+        }
+        let Some(destination) = connect.or(*port.last_device.borrow()) else {
+            return Ok(listen.and_then(|address| find_owner(address.ip(), addresses)));
+        };
+        let device = destination.ip();
+        let (source, prefix_length) = find_source_address(destination)
+            .and_then(|source| Ok((source, self.routes.find_prefix_length(destination)?)))
+            .with_context(|| format!("no route to {device}"))?;
+        let Some(interface) = find_owner(source, addresses) else { return Ok(None) };
+        let subnet_routes = addresses.iter().filter_map(|entry| find_subnet_route(device, entry));
+        // Of equally specific routes, the last one is chosen.
+        *best_route = subnet_routes
+            .chain(best_route.take().filter(|route| route.device == device))
+            .chain([DeviceRoute { device, prefix_length, interface: interface.to_owned() }])
+            .max_by_key(|route| route.prefix_length);
+        match best_route.as_ref().filter(|route| route.interface != interface) {
+            Some(DeviceRoute { interface: expected, .. }) => {
+                bail!("no route to {device} on interface {expected:?}, only on {interface:?}")
+            }
+            None => Ok(Some(interface)),
+        }
     }
 }
 
@@ -189,35 +264,28 @@ fn check_interface(socket: &Socket, name: &str) -> anyhow::Result<()> {
     }
 }
 
-/// Returns the interface through which `device` is reached, or `None` if it can be any. Fails if
-/// the `listen` address or the route to the `connect` address is missing.
-fn find_interface<'a>(
-    device: &'a Device,
-    addresses: &'a [InterfaceAddress],
-) -> anyhow::Result<Option<&'a str>> {
-    let (listen, connect) = match *device {
-        Device::Goose { ref interface, .. } => return Ok(Some(interface)),
-        Device::Udp { listen, connect } => (listen, connect),
-        Device::TcpListen(address) => (Some(address), None),
-        Device::TcpConnect(address) => (None, Some(address)),
+/// Returns the name of the interface that has `address`.
+fn find_owner(address: IpAddr, addresses: &[InterfaceAddress]) -> Option<&str> {
+    let has_address = |entry: &&InterfaceAddress| {
+        let local = entry.address.as_ref().and_then(convert_address);
+        local.is_some_and(|local| local.ip() == address.to_canonical())
     };
-    if let Some(mut address) = listen {
-        address.set_port(0);
-        UdpSocket::bind(address)
-            .with_context(|| format!("no interface has address {}", address.ip()))?;
-    }
-    let local_address = match connect {
-        Some(address) => Some(
-            find_source_address(address)
-                .with_context(|| format!("no route to {}", address.ip()))?,
-        ),
-        None => listen.map(|address| address.ip()),
-    };
-    let has_local_address = |entry: &&InterfaceAddress| {
-        let address = entry.address.as_ref().and_then(convert_address);
-        address.is_some_and(|address| Some(address.ip()) == local_address)
-    };
-    Ok(addresses.iter().find(has_local_address).map(|entry| entry.interface_name.as_str()))
+    addresses.iter().find(has_address).map(|entry| entry.interface_name.as_str())
+}
+
+/// Returns the route that `entry` gives to `device` while its interface is up.
+fn find_subnet_route(device: IpAddr, entry: &InterfaceAddress) -> Option<DeviceRoute> {
+    let [address, mask] = [&entry.address, &entry.netmask]
+        .map(|address| Some(encode_address(convert_address(address.as_ref()?)?.ip())));
+    let (address, mask, target) = (address?, mask?, encode_address(device));
+    let mut bytes = address.iter().zip(&target).zip(&mask);
+    let is_inside = address.len() == target.len()
+        && bytes.all(|((local, remote), mask)| (local ^ remote) & mask == 0);
+    is_inside.then(|| DeviceRoute {
+        device,
+        prefix_length: mask.iter().map(|byte| byte.count_ones()).sum(),
+        interface: entry.interface_name.clone(),
+    })
 }
 
 /// Returns the source address of the route to `destination`. Sends nothing.

@@ -14,6 +14,7 @@ mod lan;
 mod monitor;
 mod priority;
 mod redundancy;
+mod route;
 mod service;
 mod tcp;
 mod udp;

@@ -106,7 +106,7 @@ impl Partner {
             // A gateway that has lost its own LAN cannot determine whether a silent partner has failed.
             let is_isolated = heartbeat.is_none() && self.lan.is_isolated();
             inactive_count = if is_partner_serving || is_isolated { 0 } else { inactive_count + 1 };
-            is_partner_unheard |= is_isolated && self.last_heartbeat.is_some();
+            is_partner_unheard |= is_isolated;
             is_partner_unheard &= self.silent_count > 0;
             let defers = heartbeat.is_some_and(|heartbeat| {
                 (heartbeat.fault_weight, self.is_preferred) < (fault_weight, true)

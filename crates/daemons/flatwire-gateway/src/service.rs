@@ -61,7 +61,7 @@ impl RunningService {
         let mut lan = self.lan.clone();
         loop {
             let mut tasks = JoinSet::new();
-            match open_adapter(&config, &self.uplink, &mut tasks).await {
+            match open_adapter(&config, &self.uplink, &self.lan, &mut tasks).await {
                 Ok(adapter) => {
                     self.adapter.send_replace(Some(adapter.clone()));
                     while adapter.check_socket() {
@@ -86,6 +86,7 @@ impl RunningService {
 async fn open_adapter(
     config: &GatewayConfig,
     uplink: &Arc<Uplink>,
+    lan: &LanStatus,
     tasks: &mut JoinSet<()>,
 ) -> anyhow::Result<Arc<dyn Adapter>> {
     Ok(match &uplink.service.device {
@@ -108,7 +109,7 @@ async fn open_adapter(
         }
         &Device::Udp { listen, connect } => {
             let adapter = Arc::new(UdpAdapter::open(listen, connect, uplink.clone())?);
-            tasks.spawn(adapter.clone().forward_datagrams());
+            tasks.spawn(adapter.clone().forward_datagrams(lan.clone()));
             adapter
         }
         Device::TcpListen(address) => {

@@ -44,19 +44,26 @@ impl UdpAdapter {
     }
 
     /// Sends the device's datagrams to the peers. Never returns.
-    pub(crate) async fn forward_datagrams(self: Arc<Self>) {
+    pub(crate) async fn forward_datagrams(self: Arc<Self>, lan: LanStatus) {
         let mut buffer = vec![0; PACKET_BUFFER_BYTES];
         loop {
             let info = self.socket.receive_packet(&mut buffer).await;
-            let Some(source) = info.source.filter(|_| self.uplink.service.flow.is_some()) else {
+            let Some(source) = info.source else { continue };
+            if self.connect.is_none() {
+                self.last_source.send_replace(Some(source));
+                lan.record_device(source);
+            }
+            if self.uplink.service.flow.is_none() {
                 continue;
-            };
-            if self.connect.is_some_and(|device| device.ip() != source.ip()) {
+            }
+            if self
+                .connect
+                .is_some_and(|device| device.ip().to_canonical() != source.ip().to_canonical())
+            {
                 let detail = "the sender is not the configured device";
                 self.uplink.raise_device_alarm(AlarmKind::MessageRejected, source, detail);
                 continue;
             }
-            self.last_source.send_replace(Some(source));
             let _ =
                 self.uplink.send_message(buffer[..info.length].to_vec().into(), info.age, source);
         }

@@ -34,6 +34,7 @@ fn errors_name_the_line_and_the_cause() {
         ("iec104", "modbus", "line 27: unknown variant"),
         (r#"connect = "192.0.2.10:2404""#, "", "line 24: a TCP service requires"),
         (r#"protection = "relay""#, "max_message_bytes = 1", "line 30: max_message_bytes must"),
+        (r#"connect = "192.0.2.11"#, r#"listen = "239.1.2.3"#, "line 30: listen must be a unicast"),
         ("north-monitor", "north-rtu", "line 38: service name"),
         ("[[udp]]", overlapping, r#"line 30: service "intertrip" already carries"#),
     ];

@@ -8,16 +8,21 @@ use socket2::{Domain, SockAddr, SockAddrStorage, SockFilter, Socket, Type};
 
 /// Opens a socket that sends on `interface_index` and receives its incoming frames for the
 /// multicast `groups`, which it joins. The kernel reports VLAN tags in `PACKET_AUXDATA`.
+///
+/// Unless `groups` is empty, the interface is promiscuous while the socket is open, because an
+/// adapter's VLAN filter otherwise discards tagged frames. Only the last 4 bytes of the destination
+/// address are compared, so the caller must filter again.
 pub fn open_ethernet_socket(interface_index: u32, groups: &[[u8; 6]]) -> io::Result<Socket> {
     let interface_index = interface_index as libc::c_int;
     let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
     socket.attach_filter(&build_group_filter(groups))?;
     set_packet_option(&socket, libc::PACKET_AUXDATA, &1i32)?;
     set_packet_option(&socket, libc::PACKET_IGNORE_OUTGOING, &1i32)?;
-    for group in groups {
+    let multicast = groups.iter().map(|group| (libc::PACKET_MR_MULTICAST as u16, group));
+    let promiscuous = groups.first().map(|_| (libc::PACKET_MR_PROMISC as u16, &[0; 6]));
+    for (mr_type, group) in multicast.chain(promiscuous) {
         let mut mr_address = [0; 8];
         mr_address[..6].copy_from_slice(group);
-        let mr_type = libc::PACKET_MR_MULTICAST as u16;
         let membership =
             libc::packet_mreq { mr_ifindex: interface_index, mr_type, mr_alen: 6, mr_address };
         set_packet_option(&socket, libc::PACKET_ADD_MEMBERSHIP, &membership)?;
@@ -84,24 +89,17 @@ pub fn get_drop_count(socket: &Socket) -> io::Result<u32> {
     Ok(values[libc::SK_MEMINFO_DROPS as usize])
 }
 
-/// Accepts the frames whose destination address is one of `groups`.
+/// Accepts the frames whose destination address ends like one of `groups`. The kernel expands each
+/// packet load to many instructions, which count toward `net.core.optmem_max`, so there is only one.
 fn build_group_filter(groups: &[[u8; 6]]) -> Vec<SockFilter> {
-    let load = |size: u32, offset| {
-        SockFilter::new((libc::BPF_LD | size | libc::BPF_ABS) as u16, 0, 0, offset)
-    };
+    let load = SockFilter::new((libc::BPF_LD | libc::BPF_W | libc::BPF_ABS) as u16, 0, 0, 2);
     let skip_unless_equal =
-        |value, count| SockFilter::new((libc::BPF_JMP | libc::BPF_JEQ) as u16, 0, count, value);
+        |value| SockFilter::new((libc::BPF_JMP | libc::BPF_JEQ) as u16, 0, 1, value);
     let accept_bytes = |count| SockFilter::new(libc::BPF_RET as u16, 0, 0, count);
-    let match_group = |&[a, b, c, d, e, f]: &[u8; 6]| {
-        [
-            load(libc::BPF_W, 2),
-            skip_unless_equal(u32::from_be_bytes([c, d, e, f]), 3),
-            load(libc::BPF_H, 0),
-            skip_unless_equal(u16::from_be_bytes([a, b]).into(), 1),
-            accept_bytes(u32::MAX),
-        ]
+    let match_group = |&[_, _, suffix @ ..]: &[u8; 6]| {
+        [skip_unless_equal(u32::from_be_bytes(suffix)), accept_bytes(u32::MAX)]
     };
-    groups.iter().flat_map(match_group).chain([accept_bytes(0)]).collect()
+    [load].into_iter().chain(groups.iter().flat_map(match_group)).chain([accept_bytes(0)]).collect()
 }
 
 /// Selects every protocol, because a socket bound to one gets frames after their tag is discarded.

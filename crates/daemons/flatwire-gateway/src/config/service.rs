@@ -3,7 +3,7 @@
 use std::fmt;
 use std::net::SocketAddr;
 
-use flatwire_client::FlowOptions;
+use flatwire_client::{FlowClass, FlowOptions};
 use flatwire_model::{MAX_DESTINATION_COUNT, validate_name};
 use macaddr::MacAddr6;
 use serde::Deserialize;
@@ -22,6 +22,8 @@ pub(crate) struct Service {
     pub peers: Vec<String>,
     /// `None` if the service only receives.
     pub flow: Option<FlowOptions>,
+    /// Whether the service is GOOSE or has the trip class, even if it only receives.
+    pub carries_trips: bool,
     pub device: Device,
 }
 
@@ -49,7 +51,8 @@ impl Service {
     fn new(
         name: String,
         peers: Vec<String>,
-        flow: Option<FlowOptions>,
+        flow: FlowOptions,
+        is_receive_only: bool,
         device: Device,
     ) -> Result<Self, String> {
         validate_name("service", &name)
@@ -58,7 +61,13 @@ impl Service {
         if !(1..=MAX_DESTINATION_COUNT).contains(&peers.len()) {
             return Err(format!("peers must list 1 to {MAX_DESTINATION_COUNT} endpoints"));
         }
-        Ok(Self { name, peers, flow, device })
+        if let Device::Udp { listen: Some(address), .. } | Device::TcpListen(address) = device
+            && address.ip().to_canonical().is_multicast()
+        {
+            return Err(format!("listen must be a unicast address, but {address} is multicast"));
+        }
+        let carries_trips = matches!(device, Device::Goose { .. }) || flow.class == FlowClass::Trip;
+        Ok(Self { name, peers, flow: (!is_receive_only).then_some(flow), carries_trips, device })
     }
 }
 
@@ -95,8 +104,7 @@ impl TryFrom<GooseTable> for Service {
             publishers: parse_addresses(&publishers, false)?,
         };
         let flow = flow.apply(Profile::Goose, filter.count_devices() as u32, &peers)?;
-        let flow = Some(flow).filter(|_| !groups.is_empty());
-        Self::new(name, peers, flow, Device::Goose { interface, filter })
+        Self::new(name, peers, flow, groups.is_empty(), Device::Goose { interface, filter })
     }
 }
 
@@ -133,8 +141,8 @@ impl TryFrom<UdpTable> for Service {
         if listen.is_none() && connect.is_none() {
             return Err("a UDP service requires listen, connect or both".into());
         }
-        let flow = Some(flow.fit_datagrams().apply(profile, 1, &peers)?).filter(|_| !receive_only);
-        Self::new(name, peers, flow, Device::Udp { listen, connect })
+        let flow = flow.fit_datagrams().apply(profile, 1, &peers)?;
+        Self::new(name, peers, flow, receive_only, Device::Udp { listen, connect })
     }
 }
 
@@ -161,6 +169,18 @@ impl TryFrom<TcpTable> for Service {
         };
         let peers = vec![table.peer];
         let flow = table.flow.apply(table.profile, 1, &peers)?;
-        Self::new(table.name, peers, Some(flow), device)
+        Self::new(table.name, peers, flow, false, device)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn receive_only_service_keeps_its_trip_class() {
+        let text = "name = 'trip'\npeers = ['west']\nprofile = 'goose'\nconnect = '192.0.2.1:102'\nreceive_only = true";
+        let service = Service::try_from(toml::from_str::<UdpTable>(text).unwrap()).unwrap();
+        assert!(service.carries_trips && service.flow.is_none());
     }
 }

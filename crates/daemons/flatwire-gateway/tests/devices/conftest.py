@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
+from device_host import DeviceHost
 
 from testbed import Cluster, Gateway
 
@@ -41,3 +42,10 @@ def start_gateway(cluster: Cluster) -> Iterator[StartGateway]:
         gateway.close()
     for endpoint in dict(gateways):
         cluster.close_flow(endpoint, SERVICE)
+
+
+@pytest.fixture
+def host() -> Iterator[DeviceHost]:
+    """Create a LAN with one device."""
+    with contextlib.closing(DeviceHost()) as device_host:
+        yield device_host

@@ -129,6 +129,13 @@ def test_overflow_of_the_receive_buffer_raises_an_alarm(
         link.raw.send(build_frame(WEST_GROUP, index, 500))
     link.west.process.send_signal(signal.SIGCONT)
     link.west.read_alarm("message_rejected", "the kernel dropped")
+    wait_until(
+        lambda: (
+            link.west.count_alarms("message_(?:rejected|throttled)")
+            + (link.west.read_metric('messages_total.*"sent"') or 0)
+            >= 10_000
+        )
+    )
 
 
 @pytest.mark.parametrize(("profile", "length"), [("c37118", 554), ("dnp3", 584)])

@@ -1,10 +1,14 @@
 """Interfaces and addresses that are missing at the start, fail, and return."""
 
+import select
 import socket
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from conftest import SERVICE, StartGateway
+from device_host import DeviceHost
 from test_datagrams import EAST_GROUP, WEST_GROUP, collect_frames, format_goose
 
 from testbed import (
@@ -240,3 +244,111 @@ def test_standby_without_its_lan_and_heartbeats_does_not_take_over(
     assert active.read_metric("active") == 1
     run_ip(f"address add 203.0.113.2/32 dev {lan[0]}")
     standby.read_alarm("partner_found")
+
+
+def test_standby_that_started_without_carrier_waits_for_heartbeats(
+    start_gateway: StartGateway,
+) -> None:
+    lan = create_lan(2)
+    run_ip(f"link set {lan[1]} down")
+    _, standby = start_pair(start_gateway, lan, ["127.0.0.1", "203.0.113.3"])
+    standby.read_alarm("partner_lost")
+    # The heartbeats stay away, as behind a switch port that does not forward yet.
+    run_ip(f"link set {lan[1]} up")
+    wait_for_lan(standby, True)
+    time.sleep(1)
+    assert standby.count_alarms("active") == 0
+
+
+def format_udp(peer: str, **values: object) -> str:
+    """Format a UDP service whose bound outlasts a host stall."""
+    table = format_table(
+        "[[udp]]", name=SERVICE, profile="dnp3", peers=[peer], **values
+    )
+    return table + LONG_DEADLINE
+
+
+@pytest.mark.parametrize(
+    ("fault", "is_before_start"),
+    [
+        ("link set {} down", False),
+        ("link set {} down", True),
+        ("link delete {}", False),
+    ],
+)
+def test_less_specific_route_does_not_replace_the_lan(
+    start_gateway: StartGateway, host: DeviceHost, fault: str, is_before_start: bool
+) -> None:
+    router = DeviceHost()
+    run_ip(f"route add default via {router.device_ip}")
+    try:
+        if is_before_start:
+            run_ip(fault.format(host.gateway_interface))
+        east = start_gateway("east", format_udp("west", connect=f"{host.device_ip}:1"))
+        if not is_before_start:
+            wait_for_lan(east, True)
+            run_ip(fault.format(host.gateway_interface))
+        east.read_alarm("lan_down", f'only on "{router.gateway_interface}"')
+        assert east.read_metric("lan_up") == 0
+        routed = start_gateway("west", format_udp("east", connect="198.18.0.1:1"))
+        wait_for_lan(routed, True)
+    finally:
+        run_ip("route delete default")
+        router.close()
+
+
+def test_wildcard_listen_address_watches_the_interface_of_its_device(
+    start_gateway: StartGateway, host: DeviceHost
+) -> None:
+    port = next(PORTS)
+    west = start_gateway("west", format_udp("east", listen=f"0.0.0.0:{port}"))
+    device = host.open_socket(socket.SOCK_DGRAM)
+    wait_until(
+        lambda: (
+            device.sendto(b"poll", (host.gateway_ip, port))
+            and west.read_metric('messages_total.*"sent"')
+        )
+    )
+    host.set_gateway_cable(False)
+    west.read_alarm("lan_down", f'"{host.gateway_interface}" has no carrier')
+
+
+def test_receive_only_service_sends_to_the_last_sender(
+    start_gateway: StartGateway,
+) -> None:
+    addresses = [("127.0.0.1", next(PORTS)) for _ in range(2)]
+    west, east = ("{}:{}".format(*address) for address in addresses)
+    start_gateway("west", format_udp("east", listen=west))
+    start_gateway("east", format_udp("west", listen=east, receive_only=True))
+    pmu, concentrator = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
+    wait_until(
+        lambda: (
+            concentrator.sendto(b"start", addresses[1])
+            and pmu.sendto(b"phasor", addresses[0])
+            and select.select([concentrator], [], [], 0.1)[0]
+        )
+    )
+    assert concentrator.recv(16) == b"phasor"
+
+
+def test_service_with_256_groups_opens_and_turns_off_the_vlan_filter(
+    start_gateway: StartGateway,
+) -> None:
+    # Before Linux 6.8 the limit is global, and already has this value.
+    if (limit := Path("/proc/sys/net/core/optmem_max")).exists():
+        limit.write_text("20480")
+    interface, device = create_lan(2)
+    groups = [f"01:0c:cd:01:00:{index:02x}" for index in range(256)]
+    table = format_table(
+        "[[goose]]", name=SERVICE, interface=interface, peers=["east"], groups=groups
+    )
+    flow = "flow = { burst_messages = 8, peak_messages_per_second = 100 }\n"
+    west, raw = start_gateway("west", table + flow), open_raw_socket(device)
+    wait_until(
+        lambda: (
+            raw.send(build_frame(groups[-1], 0))
+            and west.read_metric('messages_total.*"sent"')
+        )
+    )
+    command = ["ip", "-details", "link", "show", interface]
+    assert "promiscuity 1" in subprocess.check_output(command, text=True)
