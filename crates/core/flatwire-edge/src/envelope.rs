@@ -2,7 +2,7 @@
 
 use flatwire_crypto::TAG_BYTES;
 use flatwire_model::envelope::ENVELOPE_BYTES;
-use flatwire_model::{FlowId, RelayId};
+use flatwire_model::{FlowId, NS_PER_MS, NS_PER_US, RelayId};
 
 pub(crate) const HEADER_BYTES: usize = 19;
 const _: () = assert!(HEADER_BYTES + TAG_BYTES == ENVELOPE_BYTES);
@@ -10,9 +10,40 @@ const _: () = assert!(
     flatwire_model::MAX_RELAY_COUNT <= 1 << 12 && flatwire_model::MAX_DESTINATION_COUNT <= 1 << 4
 );
 
-/// The largest predecessor distance in a header. A smaller value than the true one is safe: the
-/// receiver then waits for a message that was never sent.
-pub(crate) const MAX_PREDECESSOR_DISTANCE: u8 = 31;
+/// The largest distance with a [`PredecessorCode`] of its own.
+const MAX_PREDECESSOR_DISTANCE: u8 = 16;
+/// The code above [`MAX_PREDECESSOR_DISTANCE`] has this gap, and each further one twice as much.
+const MIN_PREDECESSOR_GAP_NS: u64 = 250 * NS_PER_US;
+/// A predecessor that has had no outcome for this long is probably lost.
+const LOST_PREDECESSOR_GAP_NS: u64 = 256 * NS_PER_MS;
+const MAX_PREDECESSOR_CODE: u8 = 31;
+
+/// Five bits with a message's predecessor distance, or with its predecessor gap and a distance of 1.
+/// Smaller values than the true ones are safe: the receiver waits until the true predecessor has expired.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct PredecessorCode(u8);
+
+impl PredecessorCode {
+    pub(crate) fn new(distance: u8, gap_ns: u64) -> Self {
+        let needs_distance =
+            (2..=MAX_PREDECESSOR_DISTANCE).contains(&distance) && gap_ns < LOST_PREDECESSOR_GAP_NS;
+        if distance == 0 || needs_distance {
+            return Self(distance);
+        }
+        let exponent = (gap_ns / MIN_PREDECESSOR_GAP_NS).checked_ilog2();
+        let code = exponent.map_or(1, |exponent| MAX_PREDECESSOR_DISTANCE + 1 + exponent as u8);
+        Self(code.min(MAX_PREDECESSOR_CODE))
+    }
+
+    pub(crate) fn get_distance(self) -> u8 {
+        if self.0 > MAX_PREDECESSOR_DISTANCE { 1 } else { self.0 }
+    }
+
+    pub(crate) fn get_gap_ns(self) -> u64 {
+        let exponent = self.0.checked_sub(MAX_PREDECESSOR_DISTANCE + 1);
+        exponent.map_or(0, |exponent| MIN_PREDECESSOR_GAP_NS << exponent)
+    }
+}
 
 /// The low 20 bits of a [`FlowId`]. The whole identifier is authenticated, which distinguishes the
 /// flows that share a hint.
@@ -41,7 +72,7 @@ impl From<FlowId> for FlowHint {
 pub(crate) struct Fragment {
     pub leg_index: u8,
     pub sequence: u64,
-    pub predecessor_distance: u8,
+    pub predecessor: PredecessorCode,
     pub index: u8,
     pub is_last: bool,
 }
@@ -62,7 +93,7 @@ impl Header {
             | u64::from(self.key_id) << 36
             | u64::from(self.flow_hint.0) << 16
             | u64::from(fragment.leg_index) << 12
-            | u64::from(fragment.predecessor_distance.min(MAX_PREDECESSOR_DISTANCE)) << 7
+            | u64::from(fragment.predecessor.0) << 7
             | u64::from(fragment.index) << 1
             | u64::from(fragment.is_last);
         let mut bytes = [0; HEADER_BYTES];
@@ -84,7 +115,7 @@ impl Header {
             fragment: Fragment {
                 leg_index: (fields >> 12) as u8 & 0xf,
                 sequence: read_word(11),
-                predecessor_distance: (fields >> 7) as u8 & MAX_PREDECESSOR_DISTANCE,
+                predecessor: PredecessorCode((fields >> 7) as u8 & MAX_PREDECESSOR_CODE),
                 index: (fields >> 1) as u8 & 0x3f,
                 is_last: fields & 1 == 1,
             },
@@ -108,10 +139,17 @@ mod tests {
         }
 
         #[test]
+        fn a_predecessor_code_overstates_nothing(distance: u8, gap_ns: u64, shift in 0..64) {
+            let code = PredecessorCode::new(distance, gap_ns >> shift);
+            prop_assert!(code.0 <= MAX_PREDECESSOR_CODE && code.get_gap_ns() <= gap_ns >> shift);
+            prop_assert!((distance.min(1)..=distance).contains(&code.get_distance()));
+        }
+
+        #[test]
         fn the_fragment_key_covers_the_fields_that_all_routes_share(bytes: [u8; HEADER_BYTES]) {
             let describe = |bytes: &[u8; HEADER_BYTES]| {
                 let Header { flow_hint, fragment, .. } = Header::decode(bytes);
-                (flow_hint, Fragment { predecessor_distance: 0, ..fragment })
+                (flow_hint, Fragment { predecessor: PredecessorCode::default(), ..fragment })
             };
             for bit_index in 0..HEADER_BYTES * 8 {
                 let mut other = bytes;

@@ -141,6 +141,8 @@ pub struct Message {
     pub sequence: u64,
     /// `sequence` less that of the latest earlier message that may still be delivered; 0 if none.
     pub predecessor_distance: u8,
+    /// That earlier message was submitted at least this long before this one.
+    pub predecessor_gap_ns: u64,
     /// No later than the instant at which the sending application submitted the message.
     pub origin_ns: u64,
     /// Set only in `Deliver`: `origin_ns` may be far too early, and a better copy may follow. The

@@ -23,6 +23,8 @@ const MAX_SESSION_COUNT: usize = 1_024;
 pub(crate) struct Arrival {
     pub sequence: u64,
     pub predecessor_distance: u8,
+    /// Every earlier message that may still arrive expires at least this long before this one.
+    pub predecessor_gap_ns: u64,
     /// Contains the time at which the message was sent.
     pub origin_ns: RangeInclusive<u64>,
     /// No later than the end of the message's bound.
@@ -40,9 +42,14 @@ impl Arrival {
         Gap { sequences, earliest_origin_ns: *self.origin_ns.start() }
     }
 
-    /// Returns the time at which this message stops waiting for its predecessors.
+    /// Returns the latest time at which this message can leave the resequencer.
     pub(crate) fn get_release_ns(&self) -> u64 {
         self.expiry_ns.saturating_sub(EGRESS_ALLOWANCE_NS)
+    }
+
+    /// Returns the time at which this message stops waiting for its predecessors: when they have expired.
+    fn compute_gap_timeout_ns(&self) -> u64 {
+        self.get_release_ns().min(self.expiry_ns.saturating_sub(self.predecessor_gap_ns))
     }
 }
 
@@ -175,7 +182,8 @@ impl Resequencer {
             session.exclusive_sequence = session.exclusive_sequence.min(sequence);
         }
         if arrival.is_provisional {
-            return Some(session.provisional.insert_copy(now_ns, arrival));
+            let is_in_order = session.is_in_order(&arrival);
+            return Some(session.provisional.insert_copy(now_ns, arrival, is_in_order));
         }
         if session.is_in_order(&arrival) && session.waiting.is_empty() {
             session.release(arrival, &mut emit);
@@ -190,7 +198,7 @@ impl Resequencer {
             session.waiting.insert(sequence, arrival);
         }
         session.release_waiting(0, &mut emit);
-        session.waiting.get(&sequence).map(Arrival::get_release_ns)
+        session.waiting.get(&sequence).map(Arrival::compute_gap_timeout_ns)
     }
 
     /// Fails the gaps before `sequence` if that message is still waiting and can wait no longer.
@@ -205,8 +213,8 @@ impl Resequencer {
         if let Some(arrival) = session.provisional.expire_copy(now_ns, sequence) {
             session.waiting.entry(sequence).or_insert(arrival);
         }
-        if session.waiting.get(&sequence).is_some_and(|arrival| arrival.get_release_ns() <= now_ns)
-        {
+        let arrival = session.waiting.get(&sequence);
+        if arrival.is_some_and(|arrival| arrival.compute_gap_timeout_ns() <= now_ns) {
             let mut emit = |release| emit(self.order.check_release(release));
             session.release_waiting(sequence.saturating_add(1), &mut emit);
         }

@@ -124,6 +124,7 @@ async fn ingress_polices_a_sender_that_bypasses_the_library() {
             flow,
             sequence,
             predecessor_distance: 0,
+            predecessor_gap_ns: 0,
             is_provisional: false,
             origin_ns: client.get_relay_ns(),
             payload: Bytes::new(),

@@ -12,6 +12,7 @@ impl From<Message> for proto::Message {
             flow: message.flow.0,
             sequence: message.sequence,
             predecessor_distance: message.predecessor_distance.into(),
+            predecessor_gap_ns: message.predecessor_gap_ns,
             origin_ns: message.origin_ns,
             is_provisional: message.is_provisional,
             payload: message.payload,
@@ -30,6 +31,7 @@ impl TryFrom<proto::Message> for Message {
                 message.predecessor_distance,
                 "predecessor_distance",
             )?,
+            predecessor_gap_ns: message.predecessor_gap_ns,
             origin_ns: message.origin_ns,
             is_provisional: message.is_provisional,
             // A slice would keep the stream's whole receive buffer allocated.

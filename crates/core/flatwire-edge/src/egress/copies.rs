@@ -44,6 +44,12 @@ pub(super) fn has_route_in_service(
     legs.flat_map(|leg| &leg.routes).any(|route| context.is_route_up(grant.flow, route))
 }
 
+/// Returns whether more than one booked path leads to `destination`.
+pub(super) fn has_several_paths(grant: &Grant, destination: EndpointId) -> bool {
+    let legs = grant.legs.iter().filter(|leg| leg.destination == destination);
+    legs.flat_map(|leg| &leg.routes).map(|route| route.paths.len()).sum::<usize>() > 1
+}
+
 impl Egress {
     /// Notes the receiver's `verdict` on `count` messages from `first_key` on.
     pub(super) fn record_acknowledgement(

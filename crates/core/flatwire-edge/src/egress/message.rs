@@ -5,7 +5,7 @@ use flatwire_flow::prefetch_value;
 use flatwire_model::envelope::compute_fragment_payload_bytes;
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 
-use crate::envelope::Fragment;
+use crate::envelope::{Fragment, PredecessorCode};
 
 /// Stores payloads in shared chunks, which saves two allocations for each.
 #[derive(Default)]
@@ -37,14 +37,14 @@ pub(crate) enum Content {
 pub(super) struct EgressMessage {
     /// The latest of the copies' estimates, each of which is no later than the true origin.
     pub origin_ns: u64,
-    pub predecessor_distance: u8,
+    pub predecessor: PredecessorCode,
     /// The time of the first fragment.
     pub arrival_ns: u64,
     /// The receiver session at the time of the first fragment.
     pub receiver_session: Option<u64>,
     /// Whether no copy has been passed to a receiver, in this boot or an earlier one.
     pub is_undelivered: bool,
-    /// Whether a booked route has supplied a fragment within the bound, with a precise age.
+    /// Whether a booked route has supplied a fragment within the bound, with a precise age or as the only path.
     pub is_booked: bool,
     pub was_forwarded: bool,
     /// The value of `origin_ns` at the latest forwarding, if that was provisional.

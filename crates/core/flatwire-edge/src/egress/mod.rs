@@ -16,6 +16,7 @@ use flatwire_model::{EndpointId, FlowId, Grant, RecordBody, RelayId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use self::copies::has_several_paths;
 pub(crate) use self::message::Content;
 use self::message::{EgressMessage, PayloadArena};
 use self::other_home::HomeChecks;
@@ -173,13 +174,15 @@ impl Egress {
             context.counters.duplicate_fragment_count += 1;
             return;
         }
+        // Only another path can bring this message, or an earlier one, with a better age.
+        let is_provisional = is_age_imprecise && has_several_paths(&flow.grant, destination);
         let mut is_new = false;
         let message = flow.messages.get_or_insert_with((destination, fragment.sequence), || {
             is_new = true;
             EgressMessage {
                 origin_ns,
                 arrival_ns: now_ns,
-                predecessor_distance: fragment.predecessor_distance,
+                predecessor: fragment.predecessor,
                 receiver_session: self
                     .subscriptions
                     .get(&destination)
@@ -195,7 +198,7 @@ impl Egress {
         });
         message.origin_ns = message.origin_ns.max(origin_ns);
         message.is_booked |=
-            kind == RecordKind::Booked && !is_age_imprecise && origin_ns + bound_ns > now_ns;
+            kind == RecordKind::Booked && !is_provisional && origin_ns + bound_ns > now_ns;
         let arena = self.arenas.entry(destination).or_default();
         let is_duplicate =
             !message.content.add_fragment(flow.max_message_bytes, fragment, payload, arena);

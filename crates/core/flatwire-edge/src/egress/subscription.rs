@@ -260,11 +260,12 @@ impl Egress {
             message.is_booked && context.clock_pauses.get_lost_ns(message.origin_ns) == 0;
         let is_provisional = !is_precise && has_route_in_service(context, &flow.grant, destination);
         message.provisional_origin_ns = is_provisional.then_some(message.origin_ns);
-        let predecessor_distance = message.predecessor_distance;
+        let predecessor_distance = message.predecessor.get_distance();
         let mut delivery = Message {
             flow: id,
             sequence,
             predecessor_distance,
+            predecessor_gap_ns: message.predecessor.get_gap_ns(),
             origin_ns,
             is_provisional,
             payload: payload.clone(),

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use super::summary::GrantSummary;
 use crate::EdgeOutput;
 use crate::context::Context;
-use crate::envelope::Fragment;
+use crate::envelope::{Fragment, PredecessorCode};
 use crate::keys::RecordKind;
 
 /// A fragment on a path without hops, which needs no sealing.
@@ -162,7 +162,10 @@ pub(super) fn iter_fragments(
         let fragment = Fragment {
             leg_index: leg_index as u8,
             sequence: message.sequence,
-            predecessor_distance: message.predecessor_distance,
+            predecessor: PredecessorCode::new(
+                message.predecessor_distance,
+                message.predecessor_gap_ns,
+            ),
             index: index as u8,
             is_last: range.end == payload_bytes,
         };

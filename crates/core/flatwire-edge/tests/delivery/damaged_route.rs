@@ -1,6 +1,7 @@
 //! A damaged route never makes an outcome worse than its absence would.
 
 use flatwire_flow::Outcome::{self, Confirmed};
+use flatwire_model::{Grant, NS_PER_MS};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -62,4 +63,40 @@ fn stream_with_only_imprecise_ages_continues_after_a_lost_message() {
     harness.run_until_outcomes();
     // Message 2 looks expired while a healthy route could still bring message 1.
     assert_eq!(harness.get_payloads(RECEIVER).concat(), [0, 3, 4, 5, 6, 7, 8, 9, 10, 11]);
+}
+
+/// Loses one message on all routes, and sends a second after `gap_ms` with the given age error.
+fn send_after_lost_message(grant: Grant, gap_ms: u64, age_error_ms: u64) -> Harness {
+    let mut harness = Harness::start(grant);
+    for (payload, loss_percent) in [("lost", 100), ("owed", 0)] {
+        let condition = Condition { delay_ms: 1, jitter_ms: 0, age_error_ms, loss_percent };
+        harness.conditions = [[condition; RELAY_COUNT]; RELAY_COUNT];
+        harness.send(SENDER, payload).unwrap();
+        harness.run_ms(gap_ms);
+    }
+    harness.run_until_outcomes();
+    harness
+}
+
+#[test]
+fn message_waits_for_a_lost_one_only_until_that_has_expired() {
+    for grant in [build_single_homed_grant(), build_dual_homed_grant()] {
+        let harness = send_after_lost_message(grant, 20, 0);
+        assert_eq!(harness.get_payloads(RECEIVER), ["owed"]);
+        // The header rounds the gap of 20 ms down to 16 ms.
+        let age_ms = harness.clients[RECEIVER].deliveries[0].1.age_ns / NS_PER_MS;
+        assert!((BOUND_MS - 20..=BOUND_MS - 16).contains(&age_ms), "age_ms = {age_ms}");
+    }
+}
+
+#[test]
+fn imprecise_message_is_delivered_once_its_lost_predecessor_has_certainly_expired() {
+    let harness = send_after_lost_message(build_dual_homed_grant(), 20, 10);
+    assert_eq!(harness.get_payloads(RECEIVER), ["owed"]);
+}
+
+#[test]
+fn imprecise_message_on_the_only_path_is_delivered_after_a_lost_one() {
+    let grant = build_grant("source", vec![("sink", vec![build_route(&[&[0, 2]])])]);
+    assert_eq!(send_after_lost_message(grant, 2, 20).get_payloads(RECEIVER), ["owed"]);
 }

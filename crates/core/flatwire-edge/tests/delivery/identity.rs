@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::Instruction;
-use flatwire_flow::api::Rejection;
+use flatwire_flow::api::{IncomingFlow, Rejection, RelayEvent};
 use flatwire_flow::{EndpointEvent, Outcome};
 use flatwire_model::Grant;
 
@@ -59,4 +59,40 @@ fn sender_does_not_resume_on_another_flow_after_a_restart() {
     harness.restart_relay(2);
     harness.run_ms(100);
     assert_eq!(harness.send(SENDER, "trip"), Err(Rejection::NotOpen));
+}
+
+/// Makes the receiver's home `home_index` announce the flow under `name`.
+fn announce_flow(harness: &mut Harness, home_index: usize, name: &str) {
+    let info = IncomingFlow {
+        flow: FLOW,
+        name: name.into(),
+        source: "dual_source".into(),
+        class: harness.grant.spec.class,
+        bound_ns: harness.grant.bound_ns,
+    };
+    let client = &mut harness.clients[RECEIVER];
+    let now_ns = harness.now_ns - client.start_ns;
+    client.core.handle_relay_event(now_ns, home_index, RelayEvent::IncomingFlow(info));
+}
+
+#[test]
+fn home_that_announces_another_flow_does_not_silence_the_other_home() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.conditions[1][3].loss_percent = 100;
+    announce_flow(&mut harness, 1, "earlier");
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_payloads(RECEIVER), ["trip"]);
+}
+
+#[test]
+fn home_that_announces_another_flow_for_a_while_causes_no_duplicate() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.conditions[1][3].delay_ms = 20;
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_ms(10);
+    announce_flow(&mut harness, 1, "earlier");
+    announce_flow(&mut harness, 1, "trip");
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_payloads(RECEIVER), ["trip"]);
 }

@@ -32,6 +32,7 @@ fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item =
         flow: FLOW,
         sequence,
         predecessor_distance: 1,
+        predecessor_gap_ns: 0,
         is_provisional: false,
         origin_ns,
         payload: "raw".into(),

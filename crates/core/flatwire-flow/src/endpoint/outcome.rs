@@ -106,14 +106,17 @@ impl Outcomes {
         let (flow, sequence) = (info.flow, earlier_sequences.end);
         let predecessor =
             self.messages.range((flow, earlier_sequences.start)..(flow, sequence)).next_back();
+        let predecessor = predecessor.filter(|(_, predecessor)| predecessor.expiry_ns >= now_ns);
+        let predecessor_gap_ns =
+            predecessor.map_or(0, |(_, earlier)| now_ns.saturating_sub(earlier.message.origin_ns));
         let predecessor_distance = predecessor
-            .filter(|(_, predecessor)| predecessor.expiry_ns >= now_ns)
             .map_or(0, |((_, earlier), _)| u8::try_from(sequence - earlier).unwrap_or(u8::MAX));
         let mut outstanding = Outstanding {
             message: Message {
                 flow,
                 sequence,
                 predecessor_distance,
+                predecessor_gap_ns,
                 origin_ns: now_ns,
                 is_provisional: false,
                 payload,

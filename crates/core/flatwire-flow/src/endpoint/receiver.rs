@@ -9,6 +9,7 @@ use std::sync::Arc;
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use flatwire_model::{FlowId, NS_PER_S};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::home::Context;
 use super::inbox::Inbox;
@@ -62,7 +63,8 @@ pub(super) struct Receiver {
     /// before it is known.
     exclusive_ns: Option<i64>,
     is_fenced: bool,
-    flows: FxHashMap<FlowId, Box<Flow>>,
+    /// After the reuse of an identifier, the homes can disagree on its flow, or return to an earlier one.
+    flows: FxHashMap<FlowId, SmallVec<[Box<Flow>; 1]>>,
     timers: BinaryHeap<Reverse<(u64, Timer)>>,
     /// For each queue of the inbox, the flows whose next message may have a provisional copy.
     provisional_flows: [VecDeque<FlowId>; 2],
@@ -173,36 +175,39 @@ impl Receiver {
     }
 
     pub(crate) fn handle_flow_added(&mut self, home_index: usize, info: IncomingFlow) {
-        if !self.is_fenced {
-            // If the identifier now belongs to another flow, the other home's messages do not.
-            if let Some(flow) = self.flows.get_mut(&info.flow).filter(|flow| *flow.info != info) {
-                (flow.info, flow.home_mask) = (Arc::new(info.clone()), 0);
-                flow.resequencer = Resequencer::default();
-            }
-            let flow = self.flows.entry(info.flow).or_insert_with(|| {
-                Box::new(Flow {
-                    info: Arc::new(info),
-                    resequencer: Resequencer::default(),
-                    home_mask: 0,
-                    retention_ns: 0,
-                    is_listed: false,
-                })
-            });
-            flow.home_mask |= 1 << home_index;
+        if self.is_fenced {
+            return;
         }
+        let flows = self.flows.entry(info.flow).or_default();
+        let others = flows.iter_mut().filter(|flow| *flow.info != info);
+        self.timers.extend(others.filter_map(|flow| flow.remove_home(home_index)));
+        let index = flows.iter().position(|flow| *flow.info == info).unwrap_or_else(|| {
+            flows.push(Box::new(Flow {
+                info: Arc::new(info),
+                resequencer: Resequencer::default(),
+                home_mask: 0,
+                retention_ns: 0,
+                is_listed: false,
+            }));
+            flows.len() - 1
+        });
+        flows[index].home_mask |= 1 << home_index;
     }
 
     pub(crate) fn handle_flow_removed(&mut self, home_index: usize, id: FlowId) {
-        self.timers.extend(self.flows.get_mut(&id).and_then(|flow| flow.remove_home(home_index)));
+        let flows = self.flows.get_mut(&id).into_iter().flatten();
+        self.timers.extend(flows.filter_map(|flow| flow.remove_home(home_index)));
     }
 
     pub(crate) fn handle_disconnected(&mut self, home_index: usize) {
         self.inbox.lease.handle_disconnected(home_index);
-        self.timers.extend(self.flows.values_mut().filter_map(|flow| flow.remove_home(home_index)));
+        let flows = self.flows.values_mut().flatten();
+        self.timers.extend(flows.filter_map(|flow| flow.remove_home(home_index)));
     }
 
     pub(crate) fn prefetch_flows(&self, ids: impl Iterator<Item = FlowId>) {
-        for flow in prefetch_entries(ids.filter_map(|id| self.flows.get(&id).map(Box::as_ref))) {
+        let flows = ids.filter_map(|id| self.flows.get(&id)?.last().map(Box::as_ref));
+        for flow in prefetch_entries(flows) {
             prefetch_shared(&flow.info);
         }
     }
@@ -219,16 +224,15 @@ impl Receiver {
             flow: id,
             sequence,
             predecessor_distance,
+            predecessor_gap_ns,
             origin_ns,
             is_provisional,
             payload,
         } = message;
-        let (Some(flow), Some(exclusive_ns)) = (self.flows.get_mut(&id), self.exclusive_ns) else {
-            return;
-        };
-        if flow.home_mask & (1 << home_index) == 0
-            || offset.may_hide_age(now_ns, origin_ns, flow.info.bound_ns)
-        {
+        let mut flows = self.flows.get_mut(&id).into_iter().flatten();
+        let flow = flows.find(|flow| flow.home_mask & (1 << home_index) != 0);
+        let (Some(flow), Some(exclusive_ns)) = (flow, self.exclusive_ns) else { return };
+        if offset.may_hide_age(now_ns, origin_ns, flow.info.bound_ns) {
             return;
         }
         let origin_ns = offset.to_earliest_client_ns(now_ns, origin_ns);
@@ -238,6 +242,7 @@ impl Receiver {
         let arrival = Arrival {
             sequence,
             predecessor_distance,
+            predecessor_gap_ns,
             origin_ns: origin_ns.max(0) as u64..=latest_origin_ns,
             expiry_ns,
             is_exclusive: origin_ns >= exclusive_ns,
@@ -271,17 +276,16 @@ impl Receiver {
         {
             match timer {
                 Timer::Release { flow, sequence } => {
-                    let Some(flow) = self.flows.get_mut(&flow) else { continue };
-                    let emit = |release| self.inbox.push(now_ns, &flow.info, release);
-                    flow.resequencer.handle_timeout(now_ns, sequence, emit);
-                    flow.list_provisional(&mut self.provisional_flows);
+                    for flow in self.flows.get_mut(&flow).into_iter().flatten() {
+                        let emit = |release| self.inbox.push(now_ns, &flow.info, release);
+                        flow.resequencer.handle_timeout(now_ns, sequence, emit);
+                        flow.list_provisional(&mut self.provisional_flows);
+                    }
                 }
                 Timer::Remove { flow: id } => {
-                    if self
-                        .flows
-                        .get(&id)
-                        .is_some_and(|flow| flow.home_mask == 0 && flow.retention_ns <= now_ns)
-                    {
+                    let Some(flows) = self.flows.get_mut(&id) else { continue };
+                    flows.retain(|flow| flow.home_mask != 0 || flow.retention_ns > now_ns);
+                    if flows.is_empty() {
                         self.flows.remove(&id);
                     }
                 }

@@ -6,21 +6,28 @@
 
 use std::collections::BTreeMap;
 
+use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
+
 use super::{Arrival, Resequencer, Session};
 
 /// The provisional copies of one sender session's undecided messages.
 #[derive(Debug, Default)]
 pub(super) struct ProvisionalCopies {
     copies: BTreeMap<u64, Arrival>,
-    /// By this time a healthy route has supplied a message that is undecided now.
+    /// By this time a healthy route has supplied the first message that is undecided now.
     decision_due_ns: Option<u64>,
 }
 
 impl ProvisionalCopies {
     /// Keeps the better of `arrival` and an earlier copy. Returns the time for [`Self::expire_copy`].
-    pub(super) fn insert_copy(&mut self, now_ns: u64, arrival: Arrival) -> u64 {
+    pub(super) fn insert_copy(&mut self, now_ns: u64, arrival: Arrival, is_in_order: bool) -> u64 {
         let bound_ns = arrival.expiry_ns.saturating_sub(*arrival.origin_ns.start());
-        self.decision_due_ns.get_or_insert(now_ns + bound_ns);
+        // The message was sent before `now_ns`, whatever its age says.
+        let gap_ns = if is_in_order { 0 } else { arrival.predecessor_gap_ns };
+        let lead_ns = EGRESS_ALLOWANCE_NS.saturating_add(gap_ns);
+        let due_ns = (now_ns + bound_ns).saturating_sub(lead_ns);
+        self.decision_due_ns =
+            Some(self.decision_due_ns.map_or(due_ns, |time_ns| time_ns.min(due_ns)));
         let release_ns = arrival.get_release_ns();
         if self.copies.get(&arrival.sequence).is_none_or(|copy| copy.expiry_ns < arrival.expiry_ns)
         {

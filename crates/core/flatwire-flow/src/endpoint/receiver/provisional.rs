@@ -46,7 +46,7 @@ impl Receiver {
 
     /// Moves the provisional copy of the next message of flow `id` to the inbox, if it can be taken now.
     fn release_provisional(&mut self, now_ns: u64, id: FlowId) -> Option<()> {
-        let flow = self.flows.get_mut(&id)?;
+        let flow = self.flows.get_mut(&id)?.iter_mut().find(|flow| flow.is_listed)?;
         flow.is_listed = false;
         let copy = flow.resequencer.get_next_provisional()?;
         let take_ns = self.inbox.compute_take_ns(now_ns, &flow.info, copy)?;

@@ -53,6 +53,7 @@ fn acknowledgement_before_the_slower_copy_is_its_outcome() {
             flow: FLOW,
             sequence,
             predecessor_distance: 0,
+            predecessor_gap_ns: 0,
             origin_ns: 0,
             is_provisional: false,
             payload,
