@@ -27,8 +27,8 @@ use crate::wire::{BatchSender, MAX_FRAME_BYTES, QueueSize, create_queue, decode_
 
 /// The DNS name in every relay certificate. Clients identify a relay by its pinned certificate.
 pub const TLS_SERVER_NAME: &str = "flatwire";
-/// Capacity of the request queue of one stream.
-pub const REQUEST_QUEUE_CAPACITY: usize = 65_536;
+/// Capacity of the request queue of one stream. A reconnect queues up to 131,072 claims at once.
+pub const REQUEST_QUEUE_CAPACITY: usize = 131_072 + 65_536;
 /// The HTTP/2 window of a stream's events. A trip cannot overtake the events that are within it.
 const EVENT_WINDOW_BYTES: u32 = 256 << 10;
 const MAX_REPLY_BYTES: usize = 256 << 20;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use flatwire_flow::api::{FlowInfo, RequestId};
 use flatwire_flow::{Delivery, EndpointCore, EndpointEvent, MAX_HOME_COUNT, OperationError};
@@ -56,7 +56,8 @@ impl Client {
     /// Returns at once and attaches in the background, for a service that may start before its
     /// relays. Must be called inside a tokio runtime.
     pub fn start(options: ConnectOptions) -> Result<Self, ConnectError> {
-        let ConnectOptions { config, channels } = options;
+        let ConnectOptions { mut config, channels } = options;
+        config.start_unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         if !(1..=MAX_HOME_COUNT).contains(&channels.len()) {
             let cause =
                 format!("expected 1 or {MAX_HOME_COUNT} home relays, got {}", channels.len());
@@ -139,18 +140,23 @@ impl Client {
 
     /// Like [`Self::receive`], for an application that passes messages on. The sender gets
     /// `confirmed` only after `forward` has returned true, and `not_delivered` if it returns false.
+    /// With `None` it gets `unconfirmed`.
     /// `forward` must not block, because the message's age was checked before the call.
-    pub async fn forward_message(&self, forward: impl FnOnce(&Delivery) -> bool) -> Option<()> {
+    pub async fn forward_message<R: Into<Option<bool>>>(
+        &self,
+        forward: impl FnOnce(&Delivery) -> R,
+    ) -> Option<()> {
         tokio::task::consume_budget().await;
         let take_delivery = |state: &mut State, now_ns| match state.is_receiving {
             true => state.core.take_unacknowledged_delivery(now_ns).map(Some),
             false => Some(None),
         };
         let delivery = self.get_shared().wait_until(take_delivery).await.flatten()?;
-        let is_delivered = forward(&delivery);
-        self.get_shared().update_state(|state, now_ns| {
-            state.core.acknowledge_delivery(now_ns, &delivery, is_delivered)
-        });
+        if let Some(is_delivered) = forward(&delivery).into() {
+            self.get_shared().update_state(|state, now_ns| {
+                state.core.acknowledge_delivery(now_ns, &delivery, is_delivered)
+            });
+        }
         Some(())
     }
 
@@ -189,12 +195,13 @@ impl Client {
         name: &str,
         start: impl FnOnce(&mut EndpointCore, u64) -> RequestId,
     ) -> Result<FlowSender, OperationError> {
+        let mut started_request = None;
         let receiver = self.start_operation(|state, now_ns| {
             let request = start(&mut state.core, now_ns);
             state.references.start_open(request, name);
-            request
+            *started_request.insert(request)
         });
-        let mut pending = PendingSender { client: self, receiver };
+        let mut pending = PendingSender { client: self, request: started_request, receiver };
         let event = (&mut pending.receiver).await.map_err(|_| OperationError::Disconnected)?;
         Ok(FlowSender::new(self.clone(), extract_open_result(event)?))
     }
@@ -223,14 +230,19 @@ impl Client {
     }
 }
 
-/// Releases the session reference in a result that arrived but was never taken.
+/// On drop, keeps a late grant from starting a session, and releases the session reference in a
+/// result that arrived but was never taken.
 struct PendingSender<'a> {
     client: &'a Client,
+    request: Option<RequestId>,
     receiver: oneshot::Receiver<EndpointEvent>,
 }
 
 impl Drop for PendingSender<'_> {
     fn drop(&mut self) {
+        if let Some(request) = self.request {
+            self.client.get_shared().lock_state().core.cancel_session_start(request);
+        }
         self.receiver.close();
         if let Ok(Ok(info)) = self.receiver.try_recv().map(extract_open_result) {
             drop(FlowSender::new(self.client.clone(), info));

@@ -80,10 +80,11 @@ impl FlowSender {
 
     /// Waits until the flow's burst and rate allow one more message.
     pub async fn wait_for_capacity(&self) {
-        let next_send_ns =
-            self.client.get_shared().lock_state().core.get_next_send_ns(self.info.flow);
-        if let Some(delay_ns) =
-            next_send_ns.and_then(|next_ns| next_ns.checked_sub(read_unslewed_time_ns()))
+        let get_next_send_ns =
+            || self.client.get_shared().lock_state().core.get_next_send_ns(self.info.flow);
+        // A time daemon slews tokio's clock, so a sleep can end before the policer's time.
+        while let Some(delay_ns) =
+            get_next_send_ns().and_then(|next_ns| next_ns.checked_sub(read_unslewed_time_ns()))
         {
             tokio::time::sleep(Duration::from_nanos(delay_ns)).await;
         }
@@ -95,14 +96,15 @@ impl FlowSender {
     }
 
     /// Returns the flow's state and the failures that it survives now, or `None` once the flow is
-    /// closed or fenced.
+    /// closed or fenced, or the client is closed.
     pub fn get_health(&self) -> Option<FlowHealth> {
-        self.client.get_shared().lock_state().core.get_flow_health(self.info.flow)
+        let state = self.client.get_shared().lock_state();
+        state.core.get_flow_health(self.info.flow).filter(|_| !state.is_closed)
     }
 
-    /// Returns the flow's state, or `None` once the flow is closed or fenced.
+    /// Returns the state in [`Self::get_health`].
     pub fn get_state(&self) -> Option<FlowState> {
-        self.client.get_shared().lock_state().core.get_flow_state(self.info.flow)
+        Some(self.get_health()?.state)
     }
 
     fn submit_message(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flatwire_sys::clock::read_unslewed_time_ns;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::error::ConnectError;
@@ -27,6 +27,7 @@ pub(crate) async fn maintain_connection(
 ) {
     let reconnect_forever = async {
         while !shared.closed.is_cancelled() {
+            let start = Instant::now();
             let error = run_connection(&shared, home_index, &channel).await;
             let interval = shared.update_state(|state, _| {
                 match state.homes[home_index].error.get_or_insert(error) {
@@ -34,8 +35,9 @@ pub(crate) async fn maintain_connection(
                     _ => RECONNECT_INTERVAL,
                 }
             });
-            // Jitter spreads the reconnects of a restarted relay's endpoints.
-            let delay = sleep(interval.mul_f64(rand::random_range(0.5..1.5)));
+            // The interval counts from the previous attempt, so an established stream is replaced
+            // at once. Jitter spreads the reconnects of a restarted relay's endpoints.
+            let delay = sleep_until(start + interval.mul_f64(rand::random_range(0.5..1.5)));
             shared.closed.run_until_cancelled(delay).await;
         }
     };
@@ -113,6 +115,8 @@ async fn forward_events(
 pub(crate) async fn run_timer(shared: Arc<Shared>) {
     while !shared.closed.is_cancelled() {
         let timer_ns = shared.update_state(|state, now_ns| {
+            // The runtime runs this client's tasks, so `receive` need not yield to it.
+            state.turn_end_ns = None;
             if state.core.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns) {
                 state.core.handle_timeout(now_ns);
             }

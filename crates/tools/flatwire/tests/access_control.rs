@@ -58,6 +58,7 @@ async fn certificate_grants_only_its_permissions_until_it_is_revoked() {
     let flow = open_flow(&sender, "trip", create_flow_options(&["breaker"])).await;
     send_until_confirmed(&flow).await;
 
+    let (_idle_requests, mut idle_events) = channel.open_stream().await.unwrap();
     let mut next = Network::clone(ring.deployment.network.get_network());
     next.version += 1;
     next.policy.credentials.clear();
@@ -91,6 +92,8 @@ async fn certificate_grants_only_its_permissions_until_it_is_revoked() {
         )
     };
     run_with_timeout(async { while !is_down(sender.next_event().await) {} }).await;
+    // A stream that has not attached yet ends only with its connection.
+    assert!(run_with_timeout(idle_events.receive_batch()).await.is_err());
 }
 
 #[tokio::test]

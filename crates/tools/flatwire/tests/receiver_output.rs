@@ -11,9 +11,12 @@ use futures_util::FutureExt;
 use ring::{Process, Ring, create_flow_options, open_flow, run_with_timeout};
 
 fn start_receiver(ring: &Ring) -> Process {
+    start_receiver_with_output(ring, Stdio::piped())
+}
+
+fn start_receiver_with_output(ring: &Ring, output: Stdio) -> Process {
     let mut command = ring.create_client_command(2, "receive --endpoint breaker --timeout-s 90");
-    let mut process =
-        Process(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
+    let mut process = Process(command.stdout(output).stderr(Stdio::piped()).spawn().unwrap());
     let line = BufReader::new(process.0.stderr.as_mut().unwrap()).lines().next().unwrap().unwrap();
     assert_eq!(line, "receiving as breaker");
     process
@@ -76,6 +79,28 @@ async fn message_for_a_full_pipe_is_neither_confirmed_nor_printed_later() {
 }
 
 #[tokio::test]
+async fn receiver_exits_if_its_terminal_stalls_inside_a_line() {
+    let ring = Ring::start().await;
+    let sender = ring.connect_sender("scada").await;
+    let options = FlowOptions {
+        max_message_bytes: 16_384,
+        burst_messages: 1,
+        peak_messages_per_second: 2.0,
+        ..create_flow_options(&["breaker"])
+    };
+    let flow = open_flow(&sender, "trip", options).await;
+    let terminal = nix::pty::openpty(None, None).unwrap();
+    let mut receiver = start_receiver_with_output(&ring, terminal.slave.into());
+    run_with_timeout(async {
+        while receiver.0.try_wait().unwrap().is_none() {
+            send_message(&flow, 16_381).await;
+        }
+    })
+    .await;
+    assert_eq!(receiver.0.wait().unwrap().code(), Some(2));
+}
+
+#[tokio::test]
 async fn receiver_that_polls_each_future_once_gets_a_burst() {
     let ring = Ring::start().await;
     let (sender, receiver) =
@@ -93,6 +118,29 @@ async fn receiver_that_polls_each_future_once_gets_a_burst() {
             }
             tokio::time::sleep(Duration::from_millis(1)).await;
             received_count += usize::from(receiver.receive().now_or_never().flatten().is_some());
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn each_poll_of_a_periodic_receiver_returns_a_waiting_message() {
+    let ring = Ring::start().await;
+    let (sender, receiver) =
+        (ring.connect_sender("scada").await, ring.connect_receiver("breaker").await);
+    let options =
+        FlowOptions { deadline: Duration::from_secs(4), ..create_flow_options(&["breaker"]) };
+    let flow = open_flow(&sender, "trip", options).await;
+    run_with_timeout(async {
+        let mut consecutive_count = 0;
+        while consecutive_count < 3 {
+            for _ in 0..2 {
+                flow.wait_for_capacity().await;
+                let _ = flow.send(vec![0]);
+            }
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            let is_received = receiver.receive().now_or_never().flatten().is_some();
+            consecutive_count = if is_received { consecutive_count + 1 } else { 0 };
         }
     })
     .await;

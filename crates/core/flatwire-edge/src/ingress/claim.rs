@@ -83,6 +83,8 @@ pub(super) struct Claim {
     /// Confirmations, with their egress, of messages that the sender's other home passed on before
     /// this one has read them. No egress repeats them.
     early_receipts: VecDeque<(RelayId, Receipt)>,
+    /// The last earlier session that has sent messages, while those may still get receipts.
+    predecessor: Option<Box<Self>>,
 }
 
 impl Claim {
@@ -97,6 +99,17 @@ impl Claim {
             last_sequence: None,
             messages: VecDeque::with_capacity(1),
             early_receipts: VecDeque::new(),
+            predecessor: None,
+        }
+    }
+
+    /// Passes the claim to another session. The receipts of the current one still reach its connection.
+    pub(crate) fn replace_session(&mut self, rank: SessionRank, connection: ConnectionId) {
+        let successor = Self::new(rank, connection, self.compute_drained_ns());
+        let mut replaced = std::mem::replace(self, successor);
+        self.predecessor = replaced.predecessor.take();
+        if !replaced.messages.is_empty() {
+            self.predecessor = Some(Box::new(replaced));
         }
     }
 
@@ -109,7 +122,7 @@ impl Claim {
     }
 
     /// Returns the time after which no message of this or an earlier session can be delivered.
-    pub(crate) fn compute_drained_ns(&self) -> u64 {
+    fn compute_drained_ns(&self) -> u64 {
         let is_unresolved =
             |message: &&SentMessage| message.verdicts[..message.grant.leg_count].contains(&None);
         let last_unresolved = self.messages.iter().rfind(is_unresolved);
@@ -132,11 +145,9 @@ impl Claim {
         sequence: u64,
         route_mask: u64,
     ) {
-        while self
-            .messages
-            .pop_front_if(|message| message.expiry_ns + RETENTION_NS < now_ns)
-            .is_some()
-        {}
+        let is_outdated = |message: &SentMessage| message.expiry_ns + RETENTION_NS < now_ns;
+        while self.messages.pop_front_if(|message| is_outdated(message)).is_some() {}
+        self.predecessor.take_if(|claim| claim.messages.back().is_none_or(is_outdated));
         let mut message = SentMessage {
             sequence,
             expiry_ns: now_ns + grant.bound_ns,
@@ -177,6 +188,9 @@ impl Claim {
         egress: RelayId,
         receipt: Receipt,
     ) {
+        if let Some(predecessor) = &mut self.predecessor {
+            predecessor.handle_receipt(context, now_ns, egress, receipt);
+        }
         self.store_early_receipt(egress, receipt);
         let Some(last_sequence) = self.messages.back().map(|message| message.sequence) else {
             return;

@@ -58,7 +58,7 @@ impl Ingress {
                 let rival = rank.to_rival(claim.rank);
                 context.send_event(previous, RelayEvent::SenderFenced { flow, rival });
             }
-            *claim = Claim::new(rank, connection, claim.compute_drained_ns());
+            claim.replace_session(rank, connection);
         }
         (claim.rank.generation, claim.latest_connection) = (rank.generation, connection);
         claim.identity = (!names.is_empty())

@@ -77,3 +77,40 @@ fn sender_learns_of_a_close_while_one_home_is_down() {
     harness.broadcast_control(REMOVAL);
     assert_eq!(harness.send(SENDER, "trip"), Err(Rejection::NotOpen));
 }
+
+#[test]
+fn sender_learns_of_a_close_that_it_missed_while_one_home_is_down() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.crash_relay(1);
+    harness.disconnect(SENDER, 0);
+    harness.broadcast_control(REMOVAL);
+    harness.reconnect(SENDER, 0);
+    harness.run_ms(10);
+    assert_eq!(harness.send(SENDER, "trip"), Err(Rejection::NotOpen));
+}
+
+#[test]
+fn refused_or_unanswered_close_leaves_the_sender_running() {
+    for results in [vec![OperationResult::Refused(Refusal::Conflict)], Vec::new()] {
+        let mut harness = Harness::start(build_single_homed_grant());
+        harness.scripted_results = results;
+        harness.clients[SENDER].core.close_flow(0, "trip".into());
+        harness.run_ms(100);
+        assert!(harness.send(SENDER, "trip").is_ok());
+    }
+}
+
+#[test]
+fn attach_does_not_wait_4_s_for_a_silent_home() {
+    let grant = build_grant("dual_source", vec![("sink", vec![build_route(&[&[1, 2]])])]);
+    let mut harness = Harness::start(grant);
+    let attacher = harness.start_client(harness.grant.spec.source, false);
+    harness.run_ms(10);
+    harness.pause_relay(1, 10_000);
+    for name in ["trip", "unknown"] {
+        harness.clients[attacher].core.attach_flow(10_000_000, name.into());
+    }
+    harness.run_ms(1_000);
+    let is_result = |event: &&EndpointEvent| matches!(event, EndpointEvent::Opened { .. });
+    assert_eq!(harness.iter_events(attacher).filter(is_result).count(), 2);
+}

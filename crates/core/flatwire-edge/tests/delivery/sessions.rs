@@ -126,3 +126,35 @@ fn receiver_that_returns_to_its_other_home_takes_nothing_from_its_successor() {
     assert!(!is_receiving(&harness, RECEIVER) && is_receiving(&harness, successor));
     assert!(harness.get_payloads(RECEIVER).is_empty());
 }
+
+#[test]
+fn replaced_sessions_do_not_disturb_successors_that_never_met_them() {
+    for seed in 0..8 {
+        let mut harness = Harness::start_with_seed(build_single_homed_grant(), seed);
+        harness.has_wall_clock = true;
+        let replaced = [harness.start_sender(), harness.start_receiver()];
+        harness.run_ms(200);
+        [0, 2].into_iter().for_each(|relay| harness.restart_relay(relay));
+        replaced.into_iter().for_each(|client| harness.disconnect(client, 0));
+        let (sender, receiver) = (harness.start_sender(), harness.start_receiver());
+        harness.run_ms(200);
+        harness.send(sender, "trip").unwrap();
+        harness.run_ms(1);
+        [sender, receiver].into_iter().for_each(|client| harness.pause_client(client, 10));
+        harness.reconnect(replaced[0], 0);
+        harness.run_ms(5);
+        assert!(harness.send(replaced[0], "old").is_err());
+        harness.run_until_outcomes();
+        assert_eq!(harness.get_outcomes(sender), [Confirmed], "seed {seed}");
+    }
+}
+
+#[test]
+fn replaced_sender_still_gets_its_receipts() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    harness.send(SENDER, "trip").unwrap();
+    harness.clients[SENDER].core.release_flow(0, FLOW);
+    harness.clients[SENDER].core.attach_flow(100_000_000, "trip".into());
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
+}

@@ -70,8 +70,13 @@ impl EndpointCore {
             self.sender.update_sessions(&mut self.context, now_ns);
         }
         match event {
+            RelayEvent::Attached { relay, .. } if self.context.is_attached_to(&relay) => {
+                let reason = format!("both addresses lead to relay {relay:?}");
+                self.handle_relay_event(now_ns, home_index, RelayEvent::Detached { reason });
+                self.context.outputs.push_back(EndpointOutput::Reconnect { home_index });
+            }
             RelayEvent::Attached { relay, home_count, client_ns, relay_ns } => {
-                self.context.set_ping_phase(home_index, &relay);
+                self.context.set_relay_name(home_index, &relay);
                 self.context.handle_round_trip(now_ns, home_index, client_ns, relay_ns);
                 self.handle_attached(now_ns, home_index, home_count.into());
             }
@@ -118,6 +123,7 @@ impl EndpointCore {
             }
         }
         self.operations.handle_timeout(&mut self.context, now_ns);
+        self.finish_closes(now_ns);
         self.sender.handle_timeout(&mut self.context, now_ns);
         if let Some(receiver) = &mut self.receiver {
             receiver.handle_timeout(now_ns);
@@ -189,8 +195,10 @@ impl EndpointCore {
                 if let Some((request, info)) =
                     self.operations.handle_reply(context, now_ns, home_index, request, reply)
                 {
-                    sender.start_session(context, now_ns, request, info, self.rng.next_u64() >> 2);
+                    let rank = self.rank_clock.create_rank(now_ns, self.rng.next_u64() >> 2);
+                    sender.start_session(context, now_ns, request, info, rank);
                 }
+                self.finish_closes(now_ns);
             }
             RelayEvent::Claimed { flow, drained_ns, bucket_full_ns } => {
                 let convert_time = |relay_ns| offset.to_latest_client_ns(now_ns, relay_ns);

@@ -21,13 +21,21 @@ pub struct EndpointConfig {
     pub is_receiver: bool,
     /// How long an operation is retried before it fails with [`OperationError::Pending`].
     pub operation_timeout_ns: u64,
+    /// The wall clock at the creation of the core, or 0. It sets the first generation of each session.
+    pub start_unix_ms: u64,
 }
 
 impl EndpointConfig {
     /// Creates a configuration with an operation timeout of 15 s.
     pub fn new(endpoint: impl Into<String>, home_count: usize, is_receiver: bool) -> Self {
         let operation_timeout_ns = 15 * NS_PER_S;
-        Self { endpoint: endpoint.into(), home_count, is_receiver, operation_timeout_ns }
+        Self {
+            endpoint: endpoint.into(),
+            home_count,
+            is_receiver,
+            operation_timeout_ns,
+            start_unix_ms: 0,
+        }
     }
 }
 

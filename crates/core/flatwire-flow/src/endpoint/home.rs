@@ -29,6 +29,8 @@ const MAX_TIMEOUT_COUNT: u8 = 20;
 pub(super) struct Connection {
     /// `None` until the relay has answered `Attach`.
     offset: Option<ClockOffset>,
+    /// Empty until the relay has answered `Attach`.
+    relay_name: String,
     last_ping_ns: u64,
     next_ping_ns: u64,
     ping_interval_ns: u64,
@@ -126,6 +128,7 @@ impl Context {
     pub(crate) fn open_connection(&mut self, now_ns: u64, home_index: usize) {
         self.homes[home_index] = Home::Connected(Connection {
             offset: None,
+            relay_name: String::new(),
             last_ping_ns: now_ns,
             next_ping_ns: u64::MAX,
             reply_timeout_ns: Some(now_ns + REPLY_TIMEOUT_NS),
@@ -141,8 +144,14 @@ impl Context {
         self.outputs.retain(|output| !matches!(output, EndpointOutput::Request { home_index: index, .. } if *index == home_index));
     }
 
-    pub(crate) fn set_ping_phase(&mut self, home_index: usize, relay_name: &str) {
+    pub(crate) fn is_attached_to(&self, relay_name: &str) -> bool {
+        let is_match = |home: &Home| matches!(home, Home::Connected(connection) if connection.relay_name == relay_name);
+        self.homes.iter().any(is_match)
+    }
+
+    pub(crate) fn set_relay_name(&mut self, home_index: usize, relay_name: &str) {
         if let Home::Connected(connection) = &mut self.homes[home_index] {
+            relay_name.clone_into(&mut connection.relay_name);
             connection.ping_phase_ns =
                 FxBuildHasher.hash_one(relay_name) % self.max_ping_interval_ns;
         }
@@ -213,6 +222,11 @@ impl Context {
     pub(crate) fn is_responsive(&self, home_index: usize) -> bool {
         matches!(self.homes.get(home_index), Some(Home::Connected(connection))
             if connection.timeout_count < UNRESPONSIVE_TIMEOUT_COUNT)
+    }
+
+    /// Returns whether a home is connected and does not answer in time.
+    pub(crate) fn is_silent(&self, home_index: usize) -> bool {
+        matches!(self.homes[home_index], Home::Connected(_)) && !self.is_responsive(home_index)
     }
 
     /// Starts the reply timeout of each connection on which it is not running.

@@ -24,6 +24,7 @@ use rand_chacha::ChaCha8Rng;
 use self::driver::Startup;
 use self::home::Context;
 use self::operation::Operations;
+use self::rank::RankClock;
 use self::receiver::Receiver;
 use self::sender::Sender;
 use crate::api::{FlowInfo, FlowOperation, Rejection, RequestId};
@@ -41,6 +42,7 @@ pub struct EndpointCore {
     operations: Operations,
     sender: Sender,
     receiver: Option<Receiver>,
+    rank_clock: RankClock,
     rng: ChaCha8Rng,
 }
 
@@ -48,13 +50,16 @@ impl EndpointCore {
     /// Creates a core whose homes are still connecting. `seed` must differ on each start.
     pub fn new(now_ns: u64, config: EndpointConfig, seed: [u8; 32]) -> Self {
         let mut rng = ChaCha8Rng::from_seed(seed);
+        let rank_clock = RankClock { start_ns: now_ns, start_unix_ms: config.start_unix_ms };
+        let create_receiver = || Receiver::new(now_ns, rng.next_u64());
         Self {
             context: Context::new(config.home_count, config.is_receiver),
             startup: Startup::AwaitingFirstHome,
             operations: Operations::default(),
             sender: Sender::default(),
-            receiver: config.is_receiver.then(|| Receiver::new(now_ns, rng.next_u64())),
+            receiver: config.is_receiver.then(create_receiver),
             config,
+            rank_clock,
             rng,
         }
     }
@@ -81,19 +86,22 @@ impl EndpointCore {
         self.sender.release_session(&mut self.context, flow);
     }
 
-    /// Closes a flow and frees its reservation.
+    /// Makes the open or attach `request` start no sender session, unless it has started one.
+    pub fn cancel_session_start(&mut self, request: RequestId) {
+        self.operations.cancel_session_start(request);
+    }
+
+    /// Closes a flow and frees its reservation. Its sender session ends once the flow is closed.
     pub fn close_flow(&mut self, now_ns: u64, name: String) -> RequestId {
         let flow = self.sender.find_flow(&name);
-        // The close of a circuit is refused. If it has been replaced, its homes end the session.
-        if let Some(flow) = flow.filter(|flow| !flow.is_circuit()) {
-            self.release_flow(now_ns, flow);
-        }
         let close_id = Some(self.rng.next_u64());
-        self.submit_operation(
-            now_ns,
-            FlowOperation::Close { name, flow, epoch: 0, close_id },
-            false,
-        )
+        let close = FlowOperation::Close { name, flow, epoch: 0, close_id };
+        let request = self.submit_operation(now_ns, close, false);
+        if let Some(flow) = flow {
+            self.sender.start_close(request, flow);
+        }
+        self.finish_closes(now_ns);
+        request
     }
 
     /// Lists the endpoint's outgoing flows.
@@ -178,6 +186,12 @@ impl EndpointCore {
     /// Returns the next notification for the application.
     pub fn poll_event(&mut self) -> Option<EndpointEvent> {
         self.context.events.pop_front()
+    }
+
+    fn finish_closes(&mut self, now_ns: u64) {
+        for (request, is_closed) in self.operations.finished_closes.drain(..) {
+            self.sender.finish_close(&mut self.context, now_ns, request, is_closed);
+        }
     }
 
     fn submit_operation(

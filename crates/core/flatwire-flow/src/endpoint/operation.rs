@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use flatwire_model::{FlowState, NS_PER_MS, Refusal};
+use flatwire_model::{FlowState, MAX_DESTINATION_COUNT, MAX_NAME_BYTES, NS_PER_MS, Refusal};
 
 use super::home::Context;
 use super::{EndpointEvent, OperationError};
@@ -58,6 +58,23 @@ impl Operation {
     }
 }
 
+/// Refuses names that could exceed the size limit of a request, which would end the connection.
+fn check_names(operation: &FlowOperation) -> Result<(), Refusal> {
+    let (name, destinations) = match operation {
+        FlowOperation::Open { name, spec, .. } => (name, &spec.destinations[..]),
+        FlowOperation::Find { name } | FlowOperation::Close { name, .. } => (name, &[][..]),
+        FlowOperation::List { .. } => return Ok(()),
+    };
+    let cause = if destinations.len() > MAX_DESTINATION_COUNT {
+        format!("a flow must have 1 to {MAX_DESTINATION_COUNT} destinations")
+    } else if destinations.iter().chain([name]).any(|name| name.len() > MAX_NAME_BYTES) {
+        format!("the name of a flow or destination exceeds {MAX_NAME_BYTES} bytes")
+    } else {
+        return Ok(());
+    };
+    Err(Refusal::InvalidRequest(cause))
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Operations {
     operations: BTreeMap<RequestId, Box<Operation>>,
@@ -68,6 +85,8 @@ pub(super) struct Operations {
     epoch: u64,
     /// The home that gets the next attempt if it is attached.
     preferred_home_index: usize,
+    /// The closes that have just ended, and whether the planners have confirmed each.
+    pub finished_closes: Vec<(RequestId, bool)>,
 }
 
 impl Operations {
@@ -80,6 +99,7 @@ impl Operations {
     ) -> RequestId {
         let request = RequestId(self.request_count);
         self.request_count += 1;
+        let verdict = check_names(&operation);
         let operation = Operation {
             operation,
             starts_session,
@@ -94,8 +114,15 @@ impl Operations {
         };
         self.operations.insert(request, Box::new(operation));
         self.timeouts.insert((deadline_ns, request));
-        self.send_attempt(context, request);
+        match verdict {
+            Ok(()) => self.send_attempt(context, request),
+            Err(refusal) => self.fail(context, request, OperationError::Refused(refusal)),
+        }
         request
+    }
+
+    pub(crate) fn cancel_session_start(&mut self, request: RequestId) {
+        self.operations.entry(request).and_modify(|operation| operation.starts_session = false);
     }
 
     /// Resends the operations that were lost with, or were waiting for, a connection to this home.
@@ -178,10 +205,9 @@ impl Operations {
             }
             OperationReply::NotFound => {
                 operation.not_found_mask |= 1 << home_index;
-                if context
-                    .iter_attached()
-                    .all(|(index, _)| operation.not_found_mask & (1 << index) != 0)
-                {
+                if context.iter_attached().all(|(index, _)| {
+                    operation.not_found_mask & (1 << index) != 0 || context.is_silent(index)
+                }) {
                     self.fail(context, request, OperationError::NotFound);
                 } else {
                     self.retry_at_other_home(now_ns, home_index, request);
@@ -196,6 +222,7 @@ impl Operations {
                     return None;
                 }
                 self.remove(request);
+                self.finished_closes.push((request, true));
                 context.events.push_back(EndpointEvent::Closed { request, result: Ok(was_open) });
             }
             OperationReply::Listed { flows, has_more } => {
@@ -273,7 +300,10 @@ impl Operations {
             FlowOperation::Open { .. } | FlowOperation::Find { .. } => {
                 EndpointEvent::Opened { request, result: Err(error) }
             }
-            FlowOperation::Close { .. } => EndpointEvent::Closed { request, result: Err(error) },
+            FlowOperation::Close { .. } => {
+                self.finished_closes.push((request, false));
+                EndpointEvent::Closed { request, result: Err(error) }
+            }
             FlowOperation::List { .. } => EndpointEvent::Listed { request, result: Err(error) },
         });
     }

@@ -2,6 +2,11 @@
 //!
 //! Relays only compare ranks, and only the session itself compares start times. The session with
 //! the highest rank is therefore never fenced, whatever the errors of the clock offsets.
+//!
+//! The first generation is the wall clock. A replaced session thus stays outranked by a successor
+//! that has never met it. If that clock is wrong, the successor raises its generation when they meet.
+
+use flatwire_model::NS_PER_MS;
 
 use super::MAX_HOME_COUNT;
 use crate::api::SessionRank;
@@ -17,6 +22,22 @@ pub(super) enum FenceResponse {
     Yield,
 }
 
+/// Creates the ranks of one core's sessions.
+#[derive(Debug)]
+pub(super) struct RankClock {
+    pub start_ns: u64,
+    /// The wall clock at `start_ns`.
+    pub start_unix_ms: u64,
+}
+
+impl RankClock {
+    pub(crate) fn create_rank(&self, now_ns: u64, session: u64) -> LocalRank {
+        let generation = 1 + self.start_unix_ms + now_ns.saturating_sub(self.start_ns) / NS_PER_MS;
+        let rank = SessionRank { generation, session, started_ns: now_ns as i64 };
+        LocalRank { rank, raise_count: 0 }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct LocalRank {
     /// Its `started_ns` is on the client's clock.
@@ -26,8 +47,11 @@ pub(super) struct LocalRank {
 
 impl LocalRank {
     pub(crate) fn new(now_ns: u64, session: u64) -> Self {
-        let rank = SessionRank { generation: 1, session, started_ns: now_ns as i64 };
-        Self { rank, raise_count: 0 }
+        RankClock { start_ns: now_ns, start_unix_ms: 0 }.create_rank(now_ns, session)
+    }
+
+    pub(crate) fn get_session(&self) -> u64 {
+        self.rank.session
     }
 
     pub(crate) fn to_relay_rank(&self, offset: ClockOffset) -> SessionRank {
@@ -69,9 +93,12 @@ mod tests {
     #[test]
     fn later_session_wins_when_both_started_before_the_zero_of_the_relay_clock() {
         let offset = ClockOffset::measure(9_000 * NS_PER_S, NS_PER_S, 9_000 * NS_PER_S + 1_000);
+        let create_rank = |start_ns, session| {
+            RankClock { start_ns, start_unix_ms: 0 }.create_rank(start_ns, session)
+        };
         for (started_s, expected) in [(10, FenceResponse::Yield), (30, FenceResponse::Repeat)] {
-            let rival = LocalRank::new(20 * NS_PER_S, 2).to_relay_rank(offset);
-            let mut rank = LocalRank::new(started_s * NS_PER_S, 1);
+            let rival = create_rank(20 * NS_PER_S, 2).to_relay_rank(offset);
+            let mut rank = create_rank(started_s * NS_PER_S, 1);
             assert_eq!(rank.handle_fence(offset, Some(rival), false), expected);
         }
     }

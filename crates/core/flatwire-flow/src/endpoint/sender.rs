@@ -9,7 +9,7 @@ use flatwire_model::{FlowClass, FlowId, NS_PER_US};
 
 use super::home::Context;
 use super::outcome::Outcomes;
-use super::rank::FenceResponse;
+use super::rank::{FenceResponse, LocalRank};
 use super::session::{Phase, Session};
 use super::{EndpointEvent, OperationError, SESSION_MARGIN_NS};
 use crate::api::{ClientRequest, FlowInfo, IngressStatus, Rejection, RequestId, SessionRank};
@@ -32,6 +32,8 @@ pub(super) struct Sender {
     next_update: Option<(u64, FlowId)>,
     /// The timeouts of the sessions in [`Phase::Starting`].
     timeouts: BTreeSet<(u64, FlowId)>,
+    /// The sessions that this core's unfinished closes concern.
+    closes: BTreeMap<RequestId, FlowId>,
     pub outcomes: Outcomes,
 }
 
@@ -43,7 +45,7 @@ impl Sender {
         now_ns: u64,
         request: RequestId,
         info: Arc<FlowInfo>,
-        first_sequence: u64,
+        rank: LocalRank,
     ) {
         let flow = info.flow;
         let is_other_flow = |known: &FlowInfo| known.name != info.name || known.spec != info.spec;
@@ -54,7 +56,7 @@ impl Sender {
             self.sessions.remove(&flow).filter(|session| !matches!(session.phase, Phase::Fenced));
         let mut session = existing.unwrap_or_else(|| {
             self.names.insert((info.name.clone(), flow));
-            let session = Session::new(now_ns, info.clone(), first_sequence);
+            let session = Session::new(now_ns, info.clone(), rank);
             context
                 .iter_attached()
                 .for_each(|(index, offset)| session.send_claim(context, index, offset));
@@ -79,6 +81,29 @@ impl Sender {
                     ClientRequest::Release { flow },
                 );
             }
+        }
+    }
+
+    pub(crate) fn start_close(&mut self, request: RequestId, flow: FlowId) {
+        if let Some(session) = self.sessions.get_mut(&flow) {
+            session.is_closing = true;
+            self.closes.insert(request, flow);
+        }
+    }
+
+    pub(crate) fn finish_close(
+        &mut self,
+        context: &mut Context,
+        now_ns: u64,
+        request: RequestId,
+        is_closed: bool,
+    ) {
+        let Some(flow) = self.closes.remove(&request) else { return };
+        if is_closed {
+            self.release_session(context, flow);
+        } else if let Some(session) = self.sessions.get_mut(&flow) {
+            session.is_closing = false;
+            self.update_session(context, now_ns, flow);
         }
     }
 
@@ -209,12 +234,9 @@ impl Sender {
         status: Option<IngressStatus>,
     ) {
         let Some(session) = self.sessions.get_mut(&flow) else { return };
-        let previous = std::mem::replace(&mut session.statuses[home_index], status);
-        let was_accepting = matches!(previous, Some(IngressStatus::Accepting(_)));
-        if !session.is_closed(context, was_accepting && !flow.is_circuit()) {
-            return self.update_session(context, now_ns, flow);
-        }
-        self.end_closed_session(context, flow);
+        session.was_installed[home_index] |= matches!(status, Some(IngressStatus::Accepting(_)));
+        session.statuses[home_index] = status;
+        self.update_session(context, now_ns, flow);
     }
 
     fn end_closed_session(&mut self, context: &mut Context, flow: FlowId) {
@@ -283,6 +305,13 @@ impl Sender {
     /// Activates the session if it is due, and reports a change of the flow's state.
     fn update_session(&mut self, context: &mut Context, now_ns: u64, flow: FlowId) {
         let Some(session) = self.sessions.get_mut(&flow) else { return };
+        if session.is_closed(context) {
+            // The answer to this core's own close reports the end.
+            if !session.is_closing {
+                self.end_closed_session(context, flow);
+            }
+            return;
+        }
         let is_starting = matches!(session.phase, Phase::Starting { .. });
         let start_ns = if is_starting { session.compute_start_ns(context, now_ns) } else { 0 };
         match &mut session.phase {

@@ -50,6 +50,10 @@ pub(super) struct Session {
     grant_version: u32,
     /// Each home's latest status on its current connection.
     pub statuses: [Option<IngressStatus>; MAX_HOME_COUNT],
+    /// Whether each home has had the flow, on any connection.
+    pub was_installed: [bool; MAX_HOME_COUNT],
+    /// Whether this core's close of the flow awaits its answer.
+    pub is_closing: bool,
     /// The time after which no message of an earlier session can be delivered.
     pub drained_ns: u64,
     started_ns: u64,
@@ -58,7 +62,8 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub(crate) fn new(now_ns: u64, info: Arc<FlowInfo>, first_sequence: u64) -> Self {
+    pub(crate) fn new(now_ns: u64, info: Arc<FlowInfo>, rank: LocalRank) -> Self {
+        let first_sequence = rank.get_session();
         // The application may pace itself by another clock than this one.
         let drift_ns = info.spec.message_interval_ns / (1_000_000 / (2 * CLOCK_DRIFT_PPM));
         let interval_ns = info.spec.message_interval_ns - drift_ns;
@@ -72,11 +77,13 @@ impl Session {
             reported_health: FlowHealth { state: FlowState::Protected, ..info.health },
             info,
             phase: Phase::Starting { requests: Vec::new(), timeout_ns: now_ns },
-            rank: LocalRank::new(now_ns, first_sequence),
+            rank,
             first_sequence,
             next_sequence: first_sequence,
             grant_version: 1,
             statuses: Default::default(),
+            was_installed: Default::default(),
+            is_closing: false,
             drained_ns: now_ns,
             started_ns: now_ns,
             routed_ns: None,
@@ -95,7 +102,7 @@ impl Session {
         let statuses = &self.statuses[..context.homes.len()];
         let state = self.compute_health(context).state;
         let is_settled = statuses.iter().enumerate().all(|(home_index, status)| match status {
-            None => context.is_unreachable(home_index),
+            None => context.is_unreachable(home_index) || context.is_silent(home_index),
             Some(IngressStatus::Accepting(health)) => health.has_keys,
             Some(IngressStatus::Starting) => false,
             // The installation may still be on its way to this home.
@@ -132,13 +139,14 @@ impl Session {
         self.grant_version > previous_version
     }
 
-    /// After a home `has_removed_flow`, the answer of an unreachable one is not needed.
-    pub(crate) fn is_closed(&self, context: &Context, has_removed_flow: bool) -> bool {
-        let statuses = &self.statuses[..context.homes.len()];
-        statuses.iter().enumerate().all(|(home_index, status)| {
-            *status == Some(IngressStatus::Absent)
-                || has_removed_flow && context.is_unreachable(home_index)
-        })
+    /// Returns whether no home has the flow, or one has removed it and the other has no route for it.
+    pub(crate) fn is_closed(&self, context: &Context) -> bool {
+        let is_absent = |index: usize| self.statuses[index] == Some(IngressStatus::Absent);
+        let mut home_indices = 0..context.homes.len();
+        home_indices.clone().all(is_absent)
+            || !self.info.flow.is_circuit()
+                && home_indices.any(|index| is_absent(index) && self.was_installed[index])
+                && self.compute_health(context).state == FlowState::Down
     }
 
     /// Combines the views of the homes that can carry a message. A paused relay cannot report its

@@ -92,8 +92,10 @@ impl Relay for Service {
                 forward_requests(&driver, connection, &read_ahead, request.into_inner()).await;
             // The answers to the queued requests precede the end of the stream.
             let _permit = read_ahead.acquire_many(MAX_READ_AHEAD_BYTES as u32).await;
-            let status = result.err().unwrap_or_else(|| Status::ok(""));
-            driver.update(|driver| driver.close_attachment(connection, status));
+            driver.update(|driver| match result {
+                Ok(()) => driver.handle_half_close(connection),
+                Err(status) => driver.close_attachment(connection, status),
+            });
         });
         Ok(Response::new(events))
     }

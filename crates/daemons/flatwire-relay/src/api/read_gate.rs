@@ -58,6 +58,7 @@ pub(crate) struct ReadGate {
     scheduler: Arc<ReadScheduler>,
     has_trips: AtomicBool,
     is_waiting: AtomicBool,
+    is_closed: AtomicBool,
     task: AtomicWaker,
 }
 
@@ -65,6 +66,12 @@ impl ReadGate {
     /// From now on, the connection never waits for a turn.
     pub(crate) fn mark_trip_sender(&self) {
         self.has_trips.store(true, Relaxed);
+    }
+
+    /// Makes the connection's next read fail, which closes it.
+    pub(crate) fn close_connection(&self) {
+        self.is_closed.store(true, Relaxed);
+        self.task.wake();
     }
 }
 
@@ -130,6 +137,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for GatedStream<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         self.info.gate.task.register(context.waker());
+        if self.info.gate.is_closed.load(Relaxed) {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
         let waker = Waker::from(self.info.gate.clone());
         Pin::new(&mut self.stream).poll_read(&mut Context::from_waker(&waker), buffer)
     }

@@ -3,7 +3,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -22,15 +22,17 @@ use tokio_rustls::rustls::{
     self, CertificateError, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme,
 };
 use tokio_rustls::server::TlsStream;
+use tonic::transport::server::Connected;
 
 use super::access::{Identity, compute_fingerprint};
-use super::read_gate::{GatedStream, ReadScheduler};
+use super::read_gate::{GatedStream, ReadGate, ReadScheduler};
 use crate::driver::SharedDriver;
 use crate::faults::set_fault;
 use crate::listener::retry_accept;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+const REVOCATION_INTERVAL: Duration = Duration::from_millis(500);
 const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_HANDSHAKE_COUNT: usize = 256;
 
@@ -42,6 +44,8 @@ pub(crate) fn bind_tls_listener(
 ) -> anyhow::Result<impl Stream<Item = io::Result<TlsStream<GatedStream<TcpStream>>>> + use<>> {
     let (acceptor_sender, acceptor) = watch::channel(create_acceptor(config, driver.clone())?);
     let scheduler = driver.lock().read_scheduler.clone();
+    let (established_sender, established) = mpsc::channel();
+    tasks.spawn(close_revoked_connections(driver.clone(), established));
     tasks.spawn(reload_certificate(config.clone(), driver, acceptor_sender));
     let connections = stream::once(bind_address(config.listen_address)).flat_map(|listener| {
         stream::unfold(listener, async |listener| {
@@ -54,11 +58,39 @@ pub(crate) fn bind_tls_listener(
     let handshakes = connections.map(move |connection| {
         complete_handshake(acceptor.borrow().clone(), connection, scheduler.clone())
     });
-    Ok(handshakes.buffer_unordered(MAX_CONCURRENT_HANDSHAKE_COUNT).filter(|result| {
-        let result =
-            result.as_ref().inspect_err(|error| tracing::warn!(%error, "TLS handshake failed"));
+    Ok(handshakes.buffer_unordered(MAX_CONCURRENT_HANDSHAKE_COUNT).filter(move |result| {
+        match result.as_ref().map(TlsStream::get_ref) {
+            Ok((socket, session)) => {
+                let certificate = session.peer_certificates().and_then(<[_]>::first);
+                let certificate = certificate.expect("the verifier requires a certificate");
+                let identity = Identity::Certificate(compute_fingerprint(certificate));
+                _ = established_sender
+                    .send((identity, Arc::downgrade(&socket.connect_info().gate)));
+            }
+            Err(error) => tracing::warn!(%error, "TLS handshake failed"),
+        }
         std::future::ready(result.is_ok())
     }))
+}
+
+/// Closes each of the `established` connections once the policy no longer lists its certificate.
+async fn close_revoked_connections(
+    driver: SharedDriver,
+    established: mpsc::Receiver<(Identity, Weak<ReadGate>)>,
+) -> anyhow::Result<()> {
+    let (mut connections, mut revoked) = (Vec::new(), Vec::new());
+    loop {
+        // The delay of one interval lets the streams of a revoked connection report the reason.
+        tokio::time::sleep(REVOCATION_INTERVAL).await;
+        let gates = revoked.drain(..).filter_map(|(_, gate)| Weak::upgrade(&gate));
+        gates.for_each(|gate: Arc<ReadGate>| gate.close_connection());
+        connections.extend(established.try_iter());
+        connections.retain(|(_, gate)| gate.strong_count() > 0);
+        let driver = driver.lock();
+        revoked.extend(
+            connections.extract_if(.., |(identity, _)| !driver.access.has_principal(*identity)),
+        );
+    }
 }
 
 /// Retries until the host has `address` and its port is free.

@@ -27,6 +27,10 @@ pub(super) struct Attachment {
     pub events: BatchSender<RelayEvent>,
     event_limit: EventLimit,
     gate: Arc<ReadGate>,
+    /// The operations without a reply.
+    operation_count: usize,
+    /// Whether the client has sent its last request.
+    is_half_closed: bool,
 }
 
 impl Driver {
@@ -45,7 +49,15 @@ impl Driver {
         let (events, stream) =
             create_queue(QueueSize { item_count: usize::MAX, byte_count: MAX_EVENT_QUEUE_BYTES });
         let event_limit = EventLimit::default();
-        let attachment = Attachment { identity, endpoint: None, events, event_limit, gate };
+        let attachment = Attachment {
+            identity,
+            endpoint: None,
+            events,
+            event_limit,
+            gate,
+            operation_count: 0,
+            is_half_closed: false,
+        };
         self.attachments.insert(connection, attachment);
         Ok((connection, stream))
     }
@@ -54,6 +66,23 @@ impl Driver {
     pub(crate) fn close_attachment(&mut self, connection: ConnectionId, status: Status) {
         let Some(attachment) = self.attachments.remove(&connection) else { return };
         attachment.events.close_stream(status);
+        if !attachment.is_half_closed {
+            self.end_sessions(connection);
+        }
+    }
+
+    /// Ends the sessions of `connection` now, and its stream after the reply to its last operation.
+    pub(crate) fn handle_half_close(&mut self, connection: ConnectionId) {
+        match self.attachments.get_mut(&connection) {
+            Some(attachment) if attachment.operation_count > 0 => {
+                attachment.is_half_closed = true;
+                self.end_sessions(connection);
+            }
+            _ => self.close_attachment(connection, Status::ok("")),
+        }
+    }
+
+    fn end_sessions(&mut self, connection: ConnectionId) {
         let now_ns = self.clock.now_ns();
         while let Some(batch) = self.deferred.pop_connection_batch(connection) {
             self.core.handle_client_request(now_ns, connection, ClientRequest::Acknowledge(batch));
@@ -71,7 +100,10 @@ impl Driver {
         permit: OwnedSemaphorePermit,
     ) -> bool {
         let now_ns = self.clock.now_ns();
-        let Some(attachment) = self.attachments.get(&connection) else { return false };
+        let Some(attachment) = self.attachments.get_mut(&connection) else { return false };
+        let is_operation =
+            |request: &&ClientRequest| matches!(request, ClientRequest::Operation { .. });
+        attachment.operation_count += requests.iter().filter(is_operation).count();
         let is_first_batch = attachment.endpoint.is_none();
         let get_wait_limit = |request: &ClientRequest| match request {
             _ if is_first_batch => WaitLimit::ZERO,
@@ -132,6 +164,7 @@ impl Driver {
         {
             attachment.gate.mark_trip_sender();
         }
+        attachment.operation_count -= usize::from(matches!(event, RelayEvent::Reply { .. }));
         let mut final_status = match &event {
             RelayEvent::Detached { reason } => Some(Status::permission_denied(reason)),
             _ => None,
@@ -147,6 +180,8 @@ impl Driver {
         if let Some(status) = final_status {
             tracing::warn!(reason = status.message(), "client detached");
             self.close_attachment(connection, status);
+        } else if attachment.is_half_closed && attachment.operation_count == 0 {
+            self.close_attachment(connection, Status::ok(""));
         } else if priority == Priority::Urgent {
             attachment.events.flush_items();
         } else {

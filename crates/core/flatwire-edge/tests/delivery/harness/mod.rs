@@ -91,6 +91,8 @@ pub(crate) struct Harness {
     pub scripted_results: Vec<OperationResult>,
     /// Events for connections that belong to no client.
     pub unrouted_events: Vec<RelayEvent>,
+    /// Whether the clients that start from now on have a correct wall clock.
+    pub has_wall_clock: bool,
     pub rng: ChaCha8Rng,
     network: Arc<Network>,
     key_id: u8,
@@ -117,6 +119,7 @@ impl Harness {
             operations: Vec::new(),
             scripted_results: Vec::new(),
             unrouted_events: Vec::new(),
+            has_wall_clock: false,
             rng: ChaCha8Rng::seed_from_u64(seed),
             network: Arc::new(build_network()),
             key_id: 0,
@@ -146,11 +149,9 @@ impl Harness {
         let homes: Vec<_> =
             endpoint.home_relays.iter().map(|relay| (relay.to_index(), None)).collect();
         let (index, home_count) = (self.clients.len(), homes.len());
-        let core = EndpointCore::new(
-            0,
-            EndpointConfig::new(&endpoint.name, home_count, is_receiver),
-            self.rng.random(),
-        );
+        let mut config = EndpointConfig::new(&endpoint.name, home_count, is_receiver);
+        config.start_unix_ms = if self.has_wall_clock { self.now_ns / NS_PER_MS } else { 0 };
+        let core = EndpointCore::new(0, config, self.rng.random());
         let (events, deliveries, inbox) = Default::default();
         self.clients.push(Client {
             core,

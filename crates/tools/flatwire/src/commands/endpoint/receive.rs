@@ -1,13 +1,15 @@
 //! `flatwire receive`.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, ErrorKind, IsTerminal, Write};
 use std::os::fd::AsFd;
+use std::os::unix::fs::OpenOptionsExt;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use flatwire_client::{Client, Delivery};
-use nix::libc::PIPE_BUF;
+use nix::libc::{O_NOCTTY, O_NONBLOCK, PIPE_BUF};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 use super::connection::EndpointArguments;
@@ -35,7 +37,7 @@ pub(crate) async fn receive_messages(arguments: Arguments) -> anyhow::Result<Exi
 
 /// Prints `message_count` messages. Each is confirmed only if its whole line was written within its bound.
 async fn print_messages(client: &Client, message_count: u64, json: bool) -> anyhow::Result<()> {
-    let mut printed_count = 0;
+    let (output, mut printed_count) = (open_output()?, 0);
     while printed_count < message_count {
         // While the output is full, messages expire in the library, which tells their senders.
         if !wait_until_writable(PollTimeout::ZERO)? {
@@ -45,8 +47,10 @@ async fn print_messages(client: &Client, message_count: u64, json: bool) -> anyh
         let print_delivery = |delivery: &Delivery| {
             let remaining_ns = delivery.flow.bound_ns.saturating_sub(delivery.age_ns);
             let deadline = Instant::now() + Duration::from_nanos(remaining_ns);
-            result = write_line(&format_delivery(delivery, json), deadline);
-            matches!(result, Ok(true))
+            result = write_line(&output, &format_delivery(delivery, json), deadline);
+            // A write to a file on a hung disk blocks, whatever `poll` has reported.
+            let is_written = matches!(result, Ok(true));
+            (!is_written || Instant::now() <= deadline).then_some(is_written)
         };
         client
             .forward_message(print_delivery)
@@ -57,19 +61,32 @@ async fn print_messages(client: &Client, message_count: u64, json: bool) -> anyh
     Ok(())
 }
 
-/// Returns whether a write of up to `PIPE_BUF` bytes to standard output would return at once.
+/// Returns standard output. A terminal is opened again as non-blocking, because it is writable with
+/// one free byte, and the flags of the inherited descriptor are shared with the shell.
+fn open_output() -> io::Result<File> {
+    let mut options = File::options();
+    options.write(true).custom_flags(O_NONBLOCK | O_NOCTTY);
+    let terminal = io::stdout().is_terminal().then(|| options.open("/proc/self/fd/1").ok());
+    terminal.flatten().map_or_else(|| Ok(io::stdout().as_fd().try_clone_to_owned()?.into()), Ok)
+}
+
+/// Returns whether standard output has free space, which for a pipe is at least `PIPE_BUF` bytes.
 fn wait_until_writable(timeout: PollTimeout) -> io::Result<bool> {
     Ok(poll(&mut [PollFd::new(io::stdout().as_fd(), PollFlags::POLLOUT)], timeout)? > 0)
 }
 
 /// Writes no byte of `line` after `deadline`. Returns false if it wrote none, and fails if it wrote a part.
-fn write_line(line: &[u8], deadline: Instant) -> io::Result<bool> {
+fn write_line(mut output: &File, line: &[u8], deadline: Instant) -> io::Result<bool> {
     let mut written_bytes = 0;
     while let Some(remaining) = deadline.checked_duration_since(Instant::now())
         && wait_until_writable(remaining.try_into().unwrap_or(PollTimeout::MAX))?
+        && Instant::now() <= deadline
     {
         let chunk = &line[written_bytes..line.len().min(written_bytes + PIPE_BUF)];
-        written_bytes += nix::unistd::write(io::stdout(), chunk)?;
+        written_bytes += match output.write(chunk) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            result => result?,
+        };
         if written_bytes == line.len() {
             return Ok(true);
         }
