@@ -23,6 +23,8 @@ pub(crate) fn create_client_config(tls: &TlsAddress) -> Result<Arc<ClientConfig>
     let key_file = &tls.private_key_file;
     let key = PrivateKeyDer::from_pem_file(key_file)
         .map_err(|error| create_file_error(key_file, error))?;
+    flatwire_text::check_secret_permissions(key_file)
+        .map_err(|error| create_file_error(key_file, error.cause))?;
     let mut config =
         ClientConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])

@@ -16,6 +16,7 @@ pub const PACKET_OVERHEAD_BYTES: u64 = 66;
 
 /// Every `period_us`, the sender emits `cells_per_slot` UDP datagrams of `cell_bytes` each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Schedule {
     /// The UDP payload of each cell.
     pub cell_bytes: u16,

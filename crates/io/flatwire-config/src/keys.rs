@@ -49,8 +49,9 @@ impl SecretKey {
         Ok(key)
     }
 
-    /// Reads the key at `path`, which must be of `kind`.
+    /// Reads the key at `path`, which must be of `kind` and unreadable by other accounts.
     pub fn read(path: &Path, kind: KeyKind) -> Result<Self, FileError> {
+        flatwire_text::check_secret_permissions(path)?;
         let key: Self = read_toml(path)?;
         if key.kind != kind {
             let message = format!("key kind is {:?}, expected {kind:?}", key.kind);

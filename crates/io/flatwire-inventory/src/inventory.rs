@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use flatwire_model::{Link, MAX_SPEED_PERCENT, Network, RelayId, Site, SiteId};
+use flatwire_model::{AdminState, Link, MAX_SPEED_PERCENT, Network, RelayId, Site, SiteId};
 
 use crate::FileError;
 use crate::shared_risk::GroupNames;
@@ -75,12 +75,24 @@ fn add_relay(network: &mut Network, row: &Row<'_>) -> Result<(), FileError> {
     let relay =
         network.add_relay(row.get_text("name")?, site).map_err(|error| row.create_error(error))?;
     let relay = &mut network.relays[relay.to_index()];
+    relay.state = read_state(row)?;
     relay.transit = row.get_optional_boolean("transit")?.unwrap_or(true);
     if row.get_optional_text("speed_percent").is_some() {
         relay.speed_percent =
             row.get_integer("speed_percent", 1..=MAX_SPEED_PERCENT.into())? as u16;
     }
     Ok(())
+}
+
+/// Reads the optional `state` column. An element is removed by deleting its row.
+fn read_state(row: &Row<'_>) -> Result<AdminState, FileError> {
+    match row.get_optional_text("state").map(str::to_lowercase).as_deref() {
+        None | Some("active") => Ok(AdminState::Active),
+        Some("draining") => Ok(AdminState::Draining),
+        Some(state) => {
+            Err(row.create_error(format!("state {state:?} is neither active nor draining")))
+        }
+    }
 }
 
 /// Attaches a planner to the first relay of each control center.
@@ -118,6 +130,7 @@ fn add_link(
     link.floor_latency_ns = row
         .get_optional_number("floor_latency_ms", min_latency_ms..=latency_ms)?
         .map(|floor_latency_ms| convert_to_ns(floor_latency_ms / 1e3));
+    link.state = read_state(row)?;
     link.shared_risk_groups = groups.read_field(row)?;
     network.add_link(link).map(drop).map_err(|error| row.create_error(error))
 }

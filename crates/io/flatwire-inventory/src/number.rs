@@ -3,13 +3,40 @@
 /// Characters that only ever group digits.
 const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}', '_'];
 
-/// The last words of the names of numeric columns.
-const UNITS: [&str; 12] =
-    ["bps", "bytes", "km", "messages", "ms", "ns", "percent", "rate", "s", "second", "slot", "us"];
+/// The columns that decide a table's decimal mark. Those that users add can resemble numbers,
+/// whatever their names.
+const NUMERIC_COLUMNS: [&str; 26] = [
+    "bound_us",
+    "burst_messages",
+    "bytes",
+    "capacity_bps",
+    "cell_bytes",
+    "cells_per_slot",
+    "close_time_s",
+    "deadline_ms",
+    "end_s",
+    "floor_latency_ms",
+    "latency_ms",
+    "loss_rate",
+    "max_burst_messages",
+    "max_flows",
+    "max_message_bytes",
+    "max_messages_per_second",
+    "min_latency_ms",
+    "open_time_s",
+    "peak_messages_per_second",
+    "period_us",
+    "spacing_ns",
+    "speed_percent",
+    "start_s",
+    "time_s",
+    "x_km",
+    "y_km",
+];
 
-/// Returns whether `column` holds quantities. Names, addresses and notes can resemble numbers.
+/// Returns whether `column` is one of the formats' quantities.
 pub(crate) fn is_numeric_column(column: &str) -> bool {
-    column.rsplit('_').next().is_some_and(|unit| UNITS.contains(&unit))
+    NUMERIC_COLUMNS.contains(&column)
 }
 
 /// Parses `text` with the given `decimal_mark`. The other mark may group digits in threes.

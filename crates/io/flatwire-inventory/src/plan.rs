@@ -1,6 +1,6 @@
 //! The options of offline planning, and the files of a plan.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -74,12 +74,17 @@ pub fn read_previous_plan(
     }
     let circuits = read_circuits(&directory.join("circuits.csv"), network, flows)?;
     network.circuits.set_circuits(circuits);
-    let names = read_table(&directory.join("admissions.csv"), &["flow", "outcome"], |row| {
-        Ok((row.get_text("outcome")? == "admitted").then_some(row.get_text("flow")?.to_owned()))
+    // The table does not name the sources, so the flows of one name are matched in their order.
+    let mut outcomes: HashMap<String, VecDeque<bool>> = HashMap::new();
+    read_table(&directory.join("admissions.csv"), &["flow", "outcome"], |row| {
+        let is_admitted = row.get_text("outcome")? == "admitted";
+        outcomes.entry(row.get_text("flow")?.to_owned()).or_default().push_back(is_admitted);
+        Ok(())
     })?;
-    let admitted_names: HashSet<String> = names.into_iter().flatten().collect();
-    let is_kept =
-        |&index: &usize| !flows[index].is_standing && admitted_names.contains(&flows[index].name);
+    let is_kept = |&index: &usize| {
+        let was_admitted = outcomes.get_mut(&flows[index].name).and_then(VecDeque::pop_front);
+        was_admitted == Some(true) && !flows[index].is_standing
+    };
     options.kept_indices = (0..flows.len()).filter(is_kept).collect();
     Ok(())
 }

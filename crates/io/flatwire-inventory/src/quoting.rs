@@ -4,12 +4,13 @@ use csv::StringRecord;
 
 const LINE_ENDS: [char; 2] = ['\r', '\n'];
 
-/// Checks `record` against `source`, the text that it was parsed from.
+/// Checks `record` against `source`, the text that it was parsed from. A line with `min_field_count`
+/// fields could be a row.
 pub(crate) fn validate_quoting(
     record: &StringRecord,
     source: &str,
     delimiter: char,
-    column_count: usize,
+    min_field_count: usize,
 ) -> Result<(), String> {
     if !source.contains('"') {
         return Ok(());
@@ -26,7 +27,7 @@ pub(crate) fn validate_quoting(
             format!("field {} opens a quotation mark that is not closed at its end", index + 1)
         })?;
     }
-    let is_complete_row = |line: &&str| line.split(delimiter).count() >= column_count.max(2);
+    let is_complete_row = |line: &&str| line.split(delimiter).count() >= min_field_count.max(2);
     match source.split(LINE_ENDS).filter(is_complete_row).count() {
         0 | 1 => Ok(()),
         row_count => Err(format!(

@@ -184,7 +184,7 @@ pub fn parse_table<T>(
     let (delimiter, header_index, header) = find_header(text, required_columns).unwrap_or_default();
     let columns = header.iter().map(normalize_keyword).collect();
     let mut table = Table { path, text, header: &header, columns, decimal_mark: None };
-    table.decimal_mark = scan_records(&table, delimiter, header_index)?;
+    table.decimal_mark = scan_records(&table, delimiter, header_index, required_columns)?;
     validate_header(&Row { table: &table, record: &header }, required_columns)?;
 
     let is_blank = |field: &str| field.trim().is_empty();
@@ -212,14 +212,18 @@ fn scan_records(
     table: &Table<'_>,
     delimiter: u8,
     header_index: usize,
+    required_columns: &[&str],
 ) -> Result<Option<char>, FileError> {
+    // A row may end after its last required field.
+    let last_index = table.columns.iter().rposition(|name| required_columns.contains(&&**name));
+    let min_field_count = last_index.map_or(table.columns.len(), |index| index + 1);
     let is_numeric: Vec<_> = table.columns.iter().map(|column| is_numeric_column(column)).collect();
     let mut decimal_marks = BTreeSet::new();
     let mut records = iter_records(table.text, delimiter).skip(header_index).peekable();
     while let Some(record) = records.next() {
         let source =
             &table.text[get_offset(&record)..records.peek().map_or(table.text.len(), get_offset)];
-        validate_quoting(&record, source, delimiter.into(), table.columns.len())
+        validate_quoting(&record, source, delimiter.into(), min_field_count)
             .map_err(|cause| Row { table, record: &record }.create_error(cause))?;
         let numbers = record.iter().zip(&is_numeric).filter(|(_, is_numeric)| **is_numeric);
         decimal_marks.extend(numbers.filter_map(|(field, _)| infer_decimal_mark(field.trim())));

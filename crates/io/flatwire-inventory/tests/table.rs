@@ -44,6 +44,7 @@ fn only_numeric_columns_decide_the_decimal_mark() {
     for text in [
         "a,latency_ms,a_address\nx,2.125,192.168.100.101\n",
         "a,latency_ms,bays\nx,2.125,\"1,2\"\n",
+        "a,latency_ms,VLAN(s),monthly rate\nx,2.125,\"1,2\",\"1,2\"\n",
         "a;latency_ms;firmware;loss_rate\nx;2,125;1.5;0,01\n",
     ] {
         assert_eq!(parse_links(text), Ok(vec![("x".into(), 2.125)]), "{text:?}");
@@ -60,6 +61,7 @@ fn stray_quotation_marks_merge_no_rows_or_fields() {
         ("a,latency_ms,\"note\nx,1,\n", "line 1: field 3 opens"),
         ("a,latency_ms,note,state\nx,1,\"bay 1,draining", "line 2: field 3 opens"),
         ("a,latency_ms,note\nx,1,bay\ny,2,\"\nz,3,\"\n", "line 3: quotation marks join 2 lines"),
+        ("a,latency_ms,note,owner\ny,2,\"\nz,3,\"\n", "line 2: quotation marks join 2 lines"),
     ] {
         let error = parse_links(text).unwrap_err();
         assert!(error.starts_with(&format!("links.csv, {expected}")), "{text:?}: {error}");

@@ -1,12 +1,14 @@
 //! Reading the text files that users write.
 
 mod error;
+mod secret;
 
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
 pub use error::FileError;
+pub use secret::check_secret_permissions;
 
 /// Reads a UTF-8 file, or a UTF-16 file with a byte-order mark, of at most `max_bytes`.
 pub fn read_text(path: &Path, max_bytes: u64) -> Result<String, FileError> {

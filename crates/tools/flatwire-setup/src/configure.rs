@@ -54,7 +54,18 @@ pub fn configure_network(
     keep_schedules(&mut inventory, &previous)?;
     inventory.keep_drains(&previous);
     let mut network = merge_network(&previous, &inventory.network, &inventory.planners)?;
-    warnings.extend(plan_network(&mut network, &previous, &inventory, &options.plan)?);
+    let mut plan_warnings = plan_network(&mut network, &previous, &inventory, &options.plan)?;
+    // A plan that builds on this one may admit more, and would then change an unedited network. No
+    // running circuit constrains these rounds, and each admits at least one further row.
+    while previous.circuits.iter_circuits().next().is_none() {
+        let planned = network.clone();
+        let later_warnings = plan_network(&mut network, &planned, &inventory, &options.plan)?;
+        if network == planned {
+            break;
+        }
+        plan_warnings = later_warnings;
+    }
+    warnings.extend(plan_warnings);
     // This is no error here, because revoking one relay may have to cut off another.
     warnings.extend(check_planner_paths(&network).err().map(|error| error.to_string()));
     update_authorities(&mut network.authority_keys, options)?;

@@ -11,7 +11,7 @@ use flatwire_relay::interfaces::StaticNeighbor;
 use macaddr::MacAddr6;
 
 use crate::inventory::parse_field;
-use crate::nodes::{read_state, resolve_relay};
+use crate::nodes::resolve_relay;
 
 /// The UDP port of a link address that has none.
 const DEFAULT_LINK_PORT: u16 = 7_460;
@@ -24,7 +24,7 @@ pub(crate) struct Interface {
     pub mac: MacAddr6,
 }
 
-/// Stores each link's addresses and state in `network`, and returns the interface of each direction.
+/// Stores each link's addresses in `network`, and returns the interface of each direction.
 pub(crate) fn read_link_ends(
     path: &Path,
     network: &mut Network,
@@ -48,7 +48,6 @@ pub(crate) fn read_link_ends(
             .ok_or_else(|| row.create_error("the file changed while it was read"))?;
         let link = &mut network.links[direction.to_link().to_index()];
         link.addresses = Some(addresses);
-        link.state = read_state(row)?;
         // The scenario default, a constant latency, would be an unchecked assumption about a real link.
         if row.get_optional_text("min_latency_ms").is_none() {
             return Err(row.create_error(

@@ -3,6 +3,9 @@
 //! Elements are matched by name, so rows may be sorted, inserted and deleted. An element whose row
 //! is gone stays as `Removed`, and gets its identifier back if the row returns.
 
+use std::collections::HashMap;
+use std::fmt::Debug;
+
 use flatwire_model::{
     AdminState, DirectedLinkId, Link, Network, NetworkError, Planner, Relay, RelayId,
 };
@@ -15,6 +18,8 @@ pub(crate) fn merge_network(
 ) -> Result<Network, NetworkError> {
     let mut network = previous.clone();
     network.policy = inventory.policy.clone();
+    keep_order(&mut network.policy.rules, &previous.policy.rules);
+    keep_order(&mut network.policy.credentials, &previous.policy.credentials);
     mark_all_removed(&mut network);
     let relay_ids = merge_relays(&mut network, inventory)?;
     let translate_id = |relay: RelayId| relay_ids[relay.to_index()];
@@ -37,6 +42,13 @@ pub(crate) fn merge_network(
         network.planners[id.to_index()] = Planner { relay, ..planner.clone() };
     }
     Ok(network)
+}
+
+/// Gives `rows` the order of `previous`, which has no meaning. New rows follow the others.
+fn keep_order<T: Debug>(rows: &mut [T], previous: &[T]) {
+    let format_key = |row: &T| format!("{row:?}");
+    let indices: HashMap<String, usize> = previous.iter().map(format_key).zip(0..).collect();
+    rows.sort_by_cached_key(|row| indices.get(&format_key(row)).copied().unwrap_or(usize::MAX));
 }
 
 /// Finds in `target`, removed links included, what is `direction` in `source`.

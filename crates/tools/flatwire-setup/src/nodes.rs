@@ -16,7 +16,7 @@ pub(crate) struct RelaySettings {
     pub has_explicit_state: bool,
 }
 
-/// Reads each relay's key and state into `network`. The result is indexed by `RelayId`.
+/// Reads each relay's key into `network`. The result is indexed by `RelayId`.
 pub(crate) fn read_relay_settings(
     path: &Path,
     network: &mut Network,
@@ -25,7 +25,6 @@ pub(crate) fn read_relay_settings(
     read_table(path, &["name", "site", "public_key"], |row| {
         let relay = resolve_relay(row, "name", network)?;
         network.relays[relay.to_index()].public_key = read_unique_key(row, &mut used_keys)?;
-        network.relays[relay.to_index()].state = read_state(row)?;
         let address: Option<SocketAddr> = parse_optional_field(row, "tls_address")?;
         if address.is_some_and(|address| address.ip().is_unspecified()) {
             return Err(row.create_error(
@@ -70,17 +69,6 @@ pub(crate) fn resolve_relay(
     network: &Network,
 ) -> Result<RelayId, FileError> {
     row.resolve_name("relay", row.get_text(column)?, |name| network.find_relay(name))
-}
-
-/// Reads the optional `state` column. An element is removed by deleting its row.
-pub(crate) fn read_state(row: &Row<'_>) -> Result<AdminState, FileError> {
-    match row.get_optional_text("state").map(str::to_lowercase).as_deref() {
-        None | Some("active") => Ok(AdminState::Active),
-        Some("draining") => Ok(AdminState::Draining),
-        Some(state) => {
-            Err(row.create_error(format!("state {state:?} is neither active nor draining")))
-        }
-    }
 }
 
 fn read_unique_key(

@@ -66,7 +66,15 @@ pub(crate) fn plan_network(
         warnings.push(format!("flows.csv: flow {:?} {result}: {refusal}", flow.name));
         planned.extend(kept.cloned());
     }
-    network.links = plan.network.links;
+    // A plan that admits no further row is no reason to change schedules or routes.
+    let unchanged = planned.iter().map(|circuit| {
+        let old = circuits.get(&(circuit.spec.source, circuit.name.clone()));
+        old.filter(|old| old.spec == circuit.spec).cloned()
+    });
+    match unchanged.collect::<Option<Vec<_>>>().filter(|_| has_same_topology(network, previous)) {
+        Some(unchanged) if new_direction.is_none() => planned = unchanged,
+        _ => network.links = plan.network.links,
+    }
     network.circuits.set_circuits(planned);
     Ok(warnings)
 }

@@ -84,6 +84,9 @@ fn host_files_are_valid() {
         "east-1/network.toml",
     ] {
         let expected = "network version 1 with 3 relays, 3 links, 2 endpoints, 1 planners, 2 policy rules and 1 certificates";
+        // The test must not read the state of a relay that is installed on this host.
+        let text = fs::read_to_string(hosts.join(file)).unwrap();
+        fs::write(hosts.join(file), text.replace("/var/lib/flatwire", "state")).unwrap();
         assert_eq!(check_path(&hosts.join(file)).unwrap().summary, expected);
     }
     let count_users = |relay: &str| {

@@ -5,6 +5,7 @@ mod booking;
 mod candidates;
 mod control;
 mod flows;
+mod fresh;
 mod hop_cost;
 mod link_model;
 mod load;
@@ -159,5 +160,6 @@ pub fn choose_schedules(
     forecast: &[ForecastFlow],
     options: &PlanOptions,
 ) -> Result<Plan, PlanError> {
-    Problem::new(network, forecast, options).find_plan(true)
+    let problem = Problem::new(network, forecast, options);
+    problem.improve_plan(problem.find_plan(true)?)
 }

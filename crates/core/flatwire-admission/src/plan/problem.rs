@@ -13,7 +13,7 @@ use super::control::estimate_control_rates;
 use super::flows::{FlowState, LegState, Role};
 use super::online::{Group, find_group, select_margin_flows, select_peak_flows};
 use super::periods::{PERIOD_STEP_US, list_live_ports};
-use super::slots::SlotRule;
+use super::slots::{MAX_CAPACITY_PERCENT, SlotRule};
 use super::transition::PreviousCircuit;
 use super::{
     DEFAULT_MAX_RELAY_CELL_RATE, FailureHeadroom, ForecastFlow, PlanOptions, Progress,
@@ -276,7 +276,8 @@ impl<'a> Problem<'a> {
         }));
         let to_rule = |id| {
             let schedule = network.get_schedule(id);
-            let is_allowed = schedule.wire_bps() <= network.get_link(id).capacity_bps
+            let is_allowed = schedule.wire_bps()
+                <= network.get_link(id).capacity_bps / 100 * MAX_CAPACITY_PERCENT
                 && schedule.period_us >= options.min_period_us
                 && !is_over_cap[network.get_sender(id).to_index()];
             match options.schedule_origins.get(id.to_index()) {

@@ -130,7 +130,7 @@ impl Solution {
 }
 
 impl Problem<'_> {
-    fn count_admissions(&self, outcomes: &BTreeMap<usize, Outcome>) -> Admissions {
+    pub(crate) fn count_admissions(&self, outcomes: &BTreeMap<usize, Outcome>) -> Admissions {
         let admitted = outcomes.iter().filter(|entry| entry.1.is_ok()).map(|entry| *entry.0);
         let iter_specs = |class| {
             let specs = admitted.clone().map(|index| &self.forecast[index].spec);

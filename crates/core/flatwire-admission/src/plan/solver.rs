@@ -236,6 +236,17 @@ impl<'a> Problem<'a> {
         Ok(best)
     }
 
+    /// Optimizes for `flows` under `rules`, with the settings of the first try.
+    pub(crate) fn solve_thoroughly(
+        &'a self,
+        flows: Vec<FlowState<'a>>,
+        rules: Vec<SlotRule>,
+    ) -> Result<Solution, PlanError> {
+        let attempt =
+            Attempt { trip_wait_share: MAX_WAIT_SHARE, is_thorough: true, has_only_trips: false };
+        self.solve(flows, rules, attempt)
+    }
+
     /// Optimizes for all `flows`. While some are refused, later rounds optimize for those that
     /// were admitted and a few more.
     fn solve(

@@ -7,7 +7,7 @@ use flatwire_model::{Failure, FlowClass, Network, Route};
 
 use super::problem::Problem;
 use super::slots::MAX_CAPACITY_PERCENT;
-use super::{ForecastFlow, Plan, PlanError, PlanOptions, is_link_limit};
+use super::{ForecastFlow, Plan, PlanError, PlanOptions, ScheduleOrigin, is_link_limit};
 
 /// A rate at which no line limits a plan.
 const UNLIMITED_BPS: u64 = 100_000_000_000;
@@ -37,6 +37,8 @@ pub struct Upgrades {
 
 struct Search<'a> {
     problem: Problem<'a>,
+    /// The same problem for a network that runs the plan on the present rates, if that has circuits.
+    running_problem: Option<Problem<'a>>,
     /// The plan on unlimited lines.
     ideal: Plan,
     /// The numbers of trips and of all flows that advice must admit.
@@ -65,7 +67,7 @@ impl Problem<'_> {
         [trips.count(), admitted.count()]
     }
 
-    fn has_link_refusal(&self, plan: &Plan) -> bool {
+    pub(crate) fn has_link_refusal(&self, plan: &Plan) -> bool {
         plan.outcomes.iter().zip(self.choices.iter()).any(|(outcome, choices)| {
             !choices.is_empty() && outcome.as_ref().is_err_and(is_link_limit)
         })
@@ -90,11 +92,20 @@ impl Search<'_> {
         rank > other_rank
     }
 
-    /// Returns a plan for `rates_bps`. If it is enough, it is the one that the user would get.
+    /// Returns a plan for `rates_bps`. If it is enough, it is the one that the user would get, and
+    /// the rates also admit as much in a running network.
     fn try_rates(&self, rates_bps: &[u64], has_headroom: bool) -> Result<Plan, PlanError> {
-        let plan = self.problem.plan_with_rates(rates_bps, false)?;
+        let mut plan = self.problem.plan_with_rates(rates_bps, false)?;
         if self.is_enough(&plan, has_headroom) && self.problem.has_link_refusal(&plan) {
-            return self.problem.plan_with_rates(rates_bps, true);
+            plan = self.problem.plan_with_rates(rates_bps, true)?;
+        }
+        if let Some(problem) = &self.running_problem
+            && self.is_enough(&plan, has_headroom)
+        {
+            let running = problem.plan_with_rates(rates_bps, true)?;
+            if !self.is_enough(&running, false) {
+                return Ok(running);
+            }
         }
         Ok(plan)
     }
@@ -130,11 +141,18 @@ impl Search<'_> {
         let (mut rates_bps, mut suspects) =
             (least_bps.clone(), self.list_suspects(&best, has_headroom));
         let step = if self.problem.forecast.len() < LARGE_FLOW_COUNT { 1 } else { 2 };
-        for factor in COVER_FACTORS.into_iter().skip(step - 1).step_by(step) {
+        let factors = COVER_FACTORS.into_iter().skip(step - 1).step_by(step);
+        // If upgrading the suspects is not enough, a second pass upgrades every line.
+        let passes =
+            [false, true].map(|has_all| factors.clone().map(move |factor| (factor, has_all)));
+        for (factor, has_all_links) in passes.into_iter().flatten() {
             if self.is_enough(&best, has_headroom) {
                 break;
             }
             let old_bps = rates_bps.clone();
+            if has_all_links {
+                (rates_bps, suspects) = (least_bps.clone(), (0..least_bps.len()).collect());
+            }
             for &index in &suspects {
                 let cover_bps = self.ideal.network.links[index].schedules.map(|s| s.wire_bps());
                 let needed_bps = cover_bps[0].max(cover_bps[1]) * 100 / MAX_CAPACITY_PERCENT;
@@ -215,7 +233,13 @@ pub fn find_upgrades(
     if problem.has_link_refusal(&ideal) {
         target_counts[1] -= target_counts[1] * TOLERATED_LOSS_PERCENT / 100;
     }
-    let search = Search { problem, ideal, target_counts };
+    let schedule_origins = vec![ScheduleOrigin::Previous; network.iter_directions().len()];
+    let running_options = PlanOptions { schedule_origins, ..options.clone() };
+    // With a previous plan, `problem` is the running network.
+    let running_problem = (problem.previous.is_empty()
+        && plan.network.circuits.iter_circuits().next().is_some())
+    .then(|| Problem::new(&plan.network, forecast, &running_options));
+    let search = Search { problem, running_problem, ideal, target_counts };
     if search.is_enough(plan, true) {
         return Ok(None);
     }

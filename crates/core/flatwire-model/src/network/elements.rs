@@ -57,6 +57,7 @@ pub enum AdminState {
 
 /// A substation or control center.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Site {
     /// Unique among the sites.
     pub name: String,

@@ -42,7 +42,17 @@ pub(crate) async fn serve_management_request(
     if role < Role::Operator {
         return execute_request(driver, principal, request).await;
     }
-    // The command is recorded first, because its caller may disconnect before the outcome.
+    // In a task of its own, the command completes and is recorded even if its caller disconnects.
+    let task = tokio::spawn(execute_command(driver.clone(), principal.clone(), request));
+    task.await.map_err(|error| Status::internal(error.to_string()))?
+}
+
+/// Executes an operator's request, and records it before and after.
+async fn execute_command(
+    driver: SharedDriver,
+    principal: Principal,
+    request: ManagementRequest,
+) -> Result<String, Status> {
     let command = format!("{} by {:?}", <&str>::from(&request), principal.name);
     let record_stage = |stage: &str| {
         driver
@@ -51,7 +61,7 @@ pub(crate) async fn serve_management_request(
             .record_change(EventKind::OperatorCommand, &format!("{command}: {stage}"))
     };
     record_stage("requested");
-    let result = execute_request(driver, principal, request).await;
+    let result = execute_request(&driver, &principal, request).await;
     record_stage(result.as_ref().map_or_else(Status::message, |_| "done"));
     result
 }

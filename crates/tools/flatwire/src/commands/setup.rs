@@ -16,8 +16,6 @@ use serde::Serialize;
 use super::endpoint::connection::{RelayArguments, run_async};
 use crate::output::{print_json, print_table};
 
-const MAX_PRINTED_WARNING_COUNT: usize = 20;
-
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Create keys and certificates; an existing file is never overwritten
@@ -151,11 +149,8 @@ fn write_configuration(arguments: ConfigureArguments) -> anyhow::Result<()> {
 }
 
 fn print_warnings(warnings: &[String]) {
-    for warning in warnings.iter().take(MAX_PRINTED_WARNING_COUNT) {
+    for warning in warnings {
         eprintln!("warning: {warning}");
-    }
-    if warnings.len() > MAX_PRINTED_WARNING_COUNT {
-        eprintln!("{} more warnings", warnings.len() - MAX_PRINTED_WARNING_COUNT);
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use flatwire_audit::capture::{self, Capture, CaptureReport, Cell, audit_capture};
+use flatwire_audit::capture::{self, Capture, CaptureReport, Cell, Window, audit_capture};
 use flatwire_model::{Link, NS_PER_MS, Network, PortIndex, RelayId, Schedule, SiteId};
 use flatwire_pacer::{PacerOptions, PacerStatus, PortAddress, RelayClock, start_pacer};
 use flatwire_proto::Forwarder;
@@ -25,6 +25,11 @@ fn create_star_network(schedule: Schedule) -> anyhow::Result<Network> {
         })?;
     }
     Ok(network)
+}
+
+/// Reads the clock of the sockets' receive timestamps.
+fn read_wall_time_ns() -> anyhow::Result<u64> {
+    Ok(UNIX_EPOCH.elapsed()?.as_nanos() as u64)
 }
 
 /// Appends the cells that are queued in `socket` to `capture`.
@@ -71,12 +76,18 @@ pub(crate) fn measure_pacing(
     pacer.status().cpu.map(flatwire_sys::thread::avoid_cpu).transpose()?;
 
     let mut batch = ReceiveBatch::default();
+    let mut window = Window { start_ns: 0, end_ns: 0, is_storm: false };
     // The first phase covers the start of the thread, and is discarded.
     for phase_duration in [Duration::from_millis(200), duration] {
         sinks.iter_mut().for_each(|(_, capture)| capture.cells.clear());
         let start = Instant::now();
-        while start.elapsed() < phase_duration {
+        window.start_ns = read_wall_time_ns()?;
+        let mut is_last_round = false;
+        while !is_last_round {
             std::thread::sleep(Duration::from_millis(2));
+            is_last_round = start.elapsed() >= phase_duration;
+            // A stall at the end leaves no late cell, so only the window shows it.
+            window.end_ns = read_wall_time_ns()?;
             sinks
                 .iter_mut()
                 .for_each(|(socket, capture)| receive_cells(socket, &mut batch, capture));
@@ -90,6 +101,6 @@ pub(crate) fn measure_pacing(
     Ok((
         pacer.status(),
         flatwire_relay::compute_core_share(&pacer),
-        sinks.iter().map(|(_, capture)| audit_capture(capture, &schedule, &[])).collect(),
+        sinks.iter().map(|(_, capture)| audit_capture(capture, &schedule, &[window])).collect(),
     ))
 }

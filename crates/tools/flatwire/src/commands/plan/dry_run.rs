@@ -15,7 +15,7 @@ pub(crate) struct Request {
     /// Explain one request instead of writing the plan; exits with 1 if it is refused
     #[arg(long)]
     dry_run: bool,
-    /// A flow of flows.csv
+    /// A flow of flows.csv; each source's flow of that name is explained
     #[arg(long, value_name = "NAME", conflicts_with = "source")]
     flow: Option<String>,
     /// The source of a new flow, which is requested after all flows that never close
@@ -73,11 +73,12 @@ pub(crate) fn run_request(
     flows: &[Flow],
 ) -> anyhow::Result<ExitCode> {
     let network = Arc::new(plan.network);
-    let mut decisions = flows.iter().zip(plan.outcomes);
-    let (spec, outcome) = if let Some(name) = &request.flow {
-        let (flow, outcome) = (decisions.find(|(flow, _)| flow.name == *name))
-            .with_context(|| format!("flow {name:?} is not in flows.csv"))?;
-        (flow.spec.clone(), outcome)
+    let decisions = flows.iter().zip(plan.outcomes);
+    let mut requests = Vec::new();
+    if let Some(name) = &request.flow {
+        let named = decisions.filter(|(flow, _)| flow.name == *name);
+        requests.extend(named.map(|(flow, outcome)| (flow.spec.clone(), outcome)));
+        ensure!(!requests.is_empty(), "flow {name:?} is not in flows.csv");
     } else {
         let spec = request.create_spec(&network)?;
         let mut ledger = Ledger::new(Arc::clone(&network));
@@ -87,20 +88,19 @@ pub(crate) fn run_request(
             }
         }
         let outcome = find_placement(&ledger, &Outages::default(), &spec);
-        (spec, outcome)
-    };
-    match outcome {
-        Ok(placement) => {
-            println!("admitted with protection {}", spec.protection);
-            print!(
-                "{}",
-                BoundExplanation { network: &network, spec: &spec, legs: &placement.legs }
-            );
-            Ok(ExitCode::SUCCESS)
+        requests.push((spec, outcome));
+    }
+    for (spec, outcome) in &requests {
+        if requests.len() > 1 {
+            print!("from {}: ", network.get_endpoint(spec.source).name);
         }
-        Err(refusal) => {
-            println!("refused: {refusal}");
-            Ok(ExitCode::FAILURE)
+        match outcome {
+            Ok(placement) => {
+                println!("admitted with protection {}", spec.protection);
+                print!("{}", BoundExplanation { network: &network, spec, legs: &placement.legs });
+            }
+            Err(refusal) => println!("refused: {refusal}"),
         }
     }
+    Ok(ExitCode::from(u8::from(requests.iter().any(|(_, outcome)| outcome.is_err()))))
 }

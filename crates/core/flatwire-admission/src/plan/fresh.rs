@@ -1,0 +1,95 @@
+//! Compares a plan that builds on schedules or circuits with the plan of a new network. The search
+//! is a heuristic, so the former can refuse flows that the latter, which `flatwire plan` shows, admits.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use flatwire_model::{Circuit, Network};
+
+use super::flows::Role;
+use super::problem::Problem;
+use super::slots::SlotRule;
+use super::solution::Admissions;
+use super::{Plan, PlanError, PlanOptions, ScheduleOrigin};
+use crate::ledger::Ledger;
+
+impl<'a> Problem<'a> {
+    /// Returns `plan`, unless the plan of a new network leads to one that admits more.
+    pub(crate) fn improve_plan(&'a self, plan: Plan) -> Result<Plan, PlanError> {
+        let origins = &self.options.schedule_origins;
+        let is_new = origins.iter().all(|&origin| origin == ScheduleOrigin::New)
+            && self.previous.is_empty()
+            && self.kept_indices.is_empty();
+        if is_new || !self.has_link_refusal(&plan) {
+            return Ok(plan);
+        }
+        let mut network = self.network.clone();
+        network.circuits.set_circuits([]);
+        let options = PlanOptions {
+            schedule_origins: Vec::new(),
+            kept_indices: Default::default(),
+            ..self.options.clone()
+        };
+        // Fixed schedules may exceed the limits under which others are chosen.
+        let Ok(fresh) = Problem::new(&network, self.forecast, &options).find_plan(true) else {
+            return Ok(plan);
+        };
+        let admissions = self.count_plan_admissions(&plan);
+        if self.count_plan_admissions(&fresh) <= admissions {
+            return Ok(plan);
+        }
+        if self.keeps_fixed_schedules(&fresh.network) && self.holds_transition(&fresh.network) {
+            return Ok(fresh);
+        }
+        let adapted = self.adapt_plan(&fresh)?;
+        Ok(if self.count_plan_admissions(&adapted) > admissions { adapted } else { plan })
+    }
+
+    fn count_plan_admissions(&self, plan: &Plan) -> Admissions {
+        self.count_admissions(&plan.outcomes.iter().cloned().enumerate().collect())
+    }
+
+    fn keeps_fixed_schedules(&self, planned: &Network) -> bool {
+        let mut origins = self.network.iter_directions().zip(&self.options.schedule_origins);
+        origins.all(|(id, &origin)| {
+            origin != ScheduleOrigin::Fixed
+                || planned.get_schedule(id) == self.network.get_schedule(id)
+        })
+    }
+
+    /// Returns whether the schedules of `planned` hold its circuits beside those that they replace.
+    fn holds_transition(&self, planned: &Network) -> bool {
+        let circuits = Vec::from_iter(planned.circuits.iter_circuits());
+        let by_name = BTreeMap::from_iter(
+            circuits.iter().map(|circuit| ((circuit.spec.source, &circuit.name), circuit)),
+        );
+        let is_kept = |old: &Circuit| {
+            let new = by_name.get(&(old.spec.source, &old.name));
+            new.is_some_and(|new| new.spec == old.spec && new.legs == old.legs)
+        };
+        let previous = self.previous.iter().map(|previous| &previous.circuit);
+        let booked = Vec::from_iter(previous.filter(|old| !is_kept(old)).chain(&circuits));
+        let mut ledger = Ledger::new(Arc::new(planned.clone()));
+        booked
+            .iter()
+            .all(|circuit| ledger.overbook_routes(&circuit.spec, circuit.iter_routes()).is_ok())
+            && ledger.check_supply(booked.iter().flat_map(|circuit| circuit.iter_routes())).is_ok()
+    }
+
+    /// Plans with the routes of `fresh`, on its schedules as far as they are not fixed. Those may
+    /// grow for the previous circuits.
+    fn adapt_plan(&'a self, fresh: &Plan) -> Result<Plan, PlanError> {
+        let mut flows = self.list_flows();
+        for flow in flows.iter_mut().filter(|flow| flow.role == Role::Standing) {
+            if let Ok(placement) = &fresh.outcomes[flow.forecast_index] {
+                flow.pin_routes(&placement.legs, &[]);
+            }
+        }
+        let rules = self.network.iter_directions().zip(self.list_rules(|_| SlotRule::Free));
+        let rules = rules.map(|(id, rule)| match rule {
+            SlotRule::Free => SlotRule::Grow { from: fresh.network.get_schedule(id), growth: 1.0 },
+            rule => rule,
+        });
+        Ok(self.solve_thoroughly(flows, rules.collect())?.into_plan(self))
+    }
+}

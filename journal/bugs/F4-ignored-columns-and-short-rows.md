@@ -1,0 +1,10 @@
+# F4, G1, G2: two inventories got past the fixes of 1.16 and 1.5
+
+Two model testers found both forms independently, by reading the fixes.
+
+- An ignored column `VLAN(s)` with the value `1,2` made latencies 1,000 times too large. The first fix took every column whose last word is a
+  unit for numeric. Only the formats' own quantities, listed by name, now decide the decimal mark.
+- Ditto marks in rows that omit their last, optional fields joined those rows and closed a circuit. The first fix counted a line as a row only
+  if it had every column. The required columns now suffice.
+
+Cost: a quoted note of several lines is refused sooner if those lines contain delimiters. Both are cases in `flatwire-inventory/tests/table.rs`.
