@@ -10,6 +10,7 @@ use flatwire_model::{ControlDatagram, ControlPriority, Network, NodeId};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::clock::Clock;
+use crate::raft::transfer_timeout::TransferTimeouts;
 
 /// Most inputs of one kind that are handled before datagrams are sent.
 const MAX_INPUT_BATCH_COUNT: usize = 256;
@@ -32,7 +33,10 @@ enum Action {
 
 /// Queues messages for the transport task. Each caller limits its own outstanding requests.
 #[derive(Clone)]
-pub(crate) struct RpcClient(mpsc::UnboundedSender<Action>);
+pub(crate) struct RpcClient {
+    actions: mpsc::UnboundedSender<Action>,
+    pub transfer_timeouts: TransferTimeouts,
+}
 
 impl RpcClient {
     /// Sends a request, and calls `callback` with its outcome unless the planner stops first.
@@ -45,7 +49,7 @@ impl RpcClient {
         callback: impl FnOnce(RpcResult) + Send + 'static,
     ) {
         let callback = Box::new(callback);
-        let _ = self.0.send(Action::Request { peer, priority, body, timeout, callback });
+        let _ = self.actions.send(Action::Request { peer, priority, body, timeout, callback });
     }
 
     /// Sends a request and waits for its outcome.
@@ -64,16 +68,16 @@ impl RpcClient {
     /// See [`Transport::get_round_trip_limit_ns`]. The priority is that of Raft's heartbeats.
     pub(crate) async fn read_round_trip_limit(&self, peer: NodeId) -> Option<Duration> {
         let (sender, receiver) = oneshot::channel();
-        let _ = self.0.send(Action::ReadRoundTripLimit(peer, sender));
+        let _ = self.actions.send(Action::ReadRoundTripLimit(peer, sender));
         receiver.await.ok()?.map(Duration::from_nanos)
     }
 
     pub(crate) fn send_reply(&self, handle: ReplyHandle, body: Vec<u8>) {
-        let _ = self.0.send(Action::Reply(handle, body));
+        let _ = self.actions.send(Action::Reply(handle, body));
     }
 
     pub(crate) fn set_network(&self, network: Arc<Network>, private_key: Option<PrivateKey>) {
-        let _ = self.0.send(Action::SetNetwork(network, private_key));
+        let _ = self.actions.send(Action::SetNetwork(network, private_key));
     }
 }
 
@@ -95,7 +99,7 @@ impl RpcDriver {
         let (sender, actions) = mpsc::unbounded_channel();
         (
             Self { transport, network_version, clock, actions, callbacks: BTreeMap::new() },
-            RpcClient(sender),
+            RpcClient { actions: sender, transfer_timeouts: TransferTimeouts::default() },
         )
     }
 

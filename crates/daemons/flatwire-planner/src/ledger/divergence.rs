@@ -44,14 +44,45 @@ impl SummaryHistory {
         self.0.push_back((log_index, state.to_summary()));
     }
 
-    /// Compares `batch.leader_state` with this replica's state at the same log index.
+    /// Compares `batch.leader_state` with this replica's state at the same log index. A migrated batch
+    /// has only the leader's network version, which reveals an update whose outcome the migration lacked.
     pub(crate) fn check_batch(&self, batch: &Batch) -> Result<(), String> {
-        let Some((log_index, expected)) = batch.leader_state else { return Ok(()) };
+        let Some((log_index, expected)) = batch.leader_state else {
+            return match self.0.back() {
+                Some((log_index, actual)) if actual.network_version < batch.network_version => {
+                    Err(format!(
+                        "at log index {log_index} it has network version {}, and the leader had {}",
+                        actual.network_version, batch.network_version
+                    ))
+                }
+                _ => Ok(()),
+            };
+        };
         match self.0.iter().rfind(|(index, _)| *index == log_index) {
             Some((_, actual)) if *actual != expected => Err(format!(
                 "at log index {log_index} it has {actual:?}, and the leader has {expected:?}"
             )),
             _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use flatwire_model::Network;
+
+    use super::*;
+
+    #[test]
+    fn migrated_batch_with_a_later_network_version_reveals_a_skipped_update() {
+        let (mut network, mut history) = (Network::default(), SummaryHistory::default());
+        network.version = 4;
+        history.record_state(7, &LedgerState::new(Arc::new(network)));
+        for network_version in [0, 3, 4, 5] {
+            let result = history.check_batch(&Batch { network_version, ..Batch::default() });
+            assert_eq!(result.is_err(), network_version == 5);
         }
     }
 }

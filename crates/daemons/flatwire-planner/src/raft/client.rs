@@ -21,8 +21,6 @@ use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, Types, Vote};
 use crate::rpc::RpcClient;
 
 const BASE_TIMEOUT: Duration = Duration::from_millis(500);
-/// Extends the timeout of a request so that it completes at 10 kB/s, the control share of a slow link.
-const TIMEOUT_PER_BYTE: Duration = Duration::from_micros(100);
 /// Most unanswered replication requests to one follower.
 const PIPELINE_DEPTH: u32 = 16;
 const TRANSFER_CHUNK_BYTES: usize = 64 << 10;
@@ -127,9 +125,11 @@ impl PeerClient {
         let is_election = matches!(request, PeerRequest::Vote(_) | PeerRequest::PreVote(_));
         let priority = if is_election { ControlPriority::Consensus } else { self.priority };
         let body = encode(&request);
-        let timeout = base_timeout + TIMEOUT_PER_BYTE * body.len() as u32;
-        let reply = self.rpc.call_node(NodeId::Planner(self.peer), priority, body, timeout).await?;
-        let reply: Option<T> = decode(&reply).ok_or(RequestError::MalformedReply)?;
+        let transfer = self.rpc.transfer_timeouts.start_transfer(self.peer, priority, body.len());
+        let timeout = base_timeout + transfer.timeout;
+        let reply = self.rpc.call_node(NodeId::Planner(self.peer), priority, body, timeout).await;
+        transfer.record_result(&reply);
+        let reply: Option<T> = decode(&reply?).ok_or(RequestError::MalformedReply)?;
         reply.ok_or(PeerError::Unavailable)
     }
 

@@ -11,6 +11,7 @@ mod server;
 mod snapshot;
 mod state_machine;
 mod timing;
+pub(crate) mod transfer_timeout;
 mod watch;
 
 use std::collections::BTreeSet;

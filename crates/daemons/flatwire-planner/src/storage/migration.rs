@@ -96,7 +96,8 @@ impl Storage {
 /// Replaces each `StageNetwork` by its outcome, which this release's admission test could change. The
 /// outcome shows in the network version of later batches. Without one, the command has no effect:
 /// if a node has received the version, it has a commit proof, and the leader adopts it. Format
-/// version 1 had no such proofs, so there the command stays.
+/// version 1 had no such proofs, so there the command stays. If another replica's log continues
+/// and shows another outcome, [`SummaryHistory`](crate::ledger::divergence::SummaryHistory) detects that.
 fn fix_network_outcomes(entries: &mut [raft::Entry], format_version: u32) {
     // The version in effect at the next `StageNetwork`, or else at the end of the log.
     let mut later_version = None;

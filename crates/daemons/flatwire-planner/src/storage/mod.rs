@@ -208,11 +208,12 @@ impl Storage {
         &self,
         write: impl FnOnce(&WriteTransaction) -> Result<(), redb::Error>,
     ) -> Result<(), redb::Error> {
-        let mut transaction = self.database.begin_write()?;
-        // With one sync, redb takes damage to the last transaction for an interrupted write, and undoes it.
-        transaction.set_two_phase_commit(true);
+        let transaction = self.database.begin_write()?;
         write(&transaction)?;
-        Ok(transaction.commit()?)
+        transaction.commit()?;
+        // redb takes damage to the last transaction for an interrupted write, and undoes it. So the
+        // last one is empty.
+        Ok(self.database.begin_write()?.commit()?)
     }
 
     pub(crate) fn read_transaction<T>(

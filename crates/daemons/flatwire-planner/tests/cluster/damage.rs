@@ -8,6 +8,8 @@ use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 use crate::disk::Disk;
 use crate::workload::*;
 
+/// The start of redb's header, with the flags that select the current transaction.
+const HEADER_BYTES: usize = 16;
 const FLOW_NAME: &str = "feeder-7-trip";
 
 /// Returns the disk of a planner that has crashed after one open.
@@ -50,9 +52,11 @@ async fn flipped_bit_is_detected_or_changes_no_row() {
             ![[0; 16], [255; 16]].iter().any(|fill| bytes[index / 16 * 16..][..16] == *fill)
         };
         let (mut other_states, mut detection_count) = (BTreeSet::new(), 0);
-        for index in (0..bytes.len()).filter(is_used) {
+        let header_bits = (0..8 * HEADER_BYTES).map(|bit| (bit / 8, bit % 8));
+        let used_bits = (0..bytes.len()).filter(is_used).map(|index| (index, index % 8));
+        for (index, bit) in header_bits.chain(used_bits) {
             let mut damaged = bytes.clone();
-            damaged[index] ^= 1 << (index % 8);
+            damaged[index] ^= 1 << bit;
             let disk = Disk::from_bytes(&damaged);
             match Storage::open_backend(disk.clone()).map(drop) {
                 Ok(()) => {

@@ -35,6 +35,12 @@ pub(crate) struct TestPlanner {
     delayed: Vec<(u64, ControlDatagram)>,
 }
 
+pub(crate) struct SlowLine {
+    pub destination: PlannerId,
+    pub bytes_per_ms: u64,
+    pub busy_until_ms: u64,
+}
+
 pub(crate) struct Cluster {
     pub network: Arc<Network>,
     pub now_ms: u64,
@@ -45,6 +51,8 @@ pub(crate) struct Cluster {
     pub partitioned: BTreeSet<NodeId>,
     /// The time for which the datagrams from a planner are delayed.
     pub planner_delays_ms: BTreeMap<PlannerId, u64>,
+    /// Limits the rate at which the other planners reach one.
+    pub slow_line: Option<SlowLine>,
     pub lost_planners: BTreeSet<PlannerId>,
     /// Applies to the planners that start later.
     pub search_time: Duration,
@@ -75,6 +83,7 @@ impl Cluster {
             disks: BTreeMap::new(),
             partitioned: BTreeSet::new(),
             planner_delays_ms: BTreeMap::new(),
+            slow_line: None,
             lost_planners: BTreeSet::new(),
             search_time: Duration::ZERO,
             results: BTreeMap::new(),
@@ -252,6 +261,14 @@ impl Cluster {
             let due_ms = self.now_ms + self.planner_delays_ms.get(id).unwrap_or(&0);
             while let Ok(datagram) = planner.outbound.try_recv() {
                 self.trace.push((self.now_ms, datagram.destination, datagram.payload.len()));
+                let due_ms = match &mut self.slow_line {
+                    Some(line) if datagram.destination == NodeId::Planner(line.destination) => {
+                        let transfer_ms = datagram.payload.len() as u64 / line.bytes_per_ms;
+                        line.busy_until_ms = line.busy_until_ms.max(due_ms) + transfer_ms;
+                        line.busy_until_ms
+                    }
+                    _ => due_ms,
+                };
                 planner.delayed.push((due_ms, datagram));
             }
             for (_, datagram) in

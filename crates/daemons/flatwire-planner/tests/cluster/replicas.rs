@@ -7,6 +7,7 @@ use flatwire_planner::{Backup, PlannerError, Storage};
 use futures_util::FutureExt;
 
 use crate::disk::Disk;
+use crate::harness::SlowLine;
 use crate::network::{call_leader, send_request};
 use crate::stored_format::{read_metadata, write_metadata};
 use crate::workload::*;
@@ -59,4 +60,20 @@ async fn leader_without_a_majority_answers_no_operator_query() {
         cluster.advance_time(2_000).await;
         assert!(!matches!(cluster.relays[&INGRESS].planner_reply, Some(PlannerReply::Operator(_))));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn planner_with_an_empty_disk_catches_up_over_a_line_of_6_kb_per_second() {
+    let mut cluster = start_cluster(1).await;
+    let opens = (0..150).map(|index| create_open(&index.to_string()));
+    cluster.run_operations(opens).await.into_iter().for_each(|result| _ = expect_grant(result));
+    let follower = cluster.list_followers()[0];
+    cluster.crash_planner(follower);
+    cluster.disks.remove(&follower);
+    cluster.slow_line = Some(SlowLine { destination: follower, bytes_per_ms: 6, busy_until_ms: 0 });
+    cluster.start_planner(follower);
+    cluster
+        .wait_until(60_000, |cluster| cluster.planners[&follower].handle.get_status().is_trusted)
+        .await;
+    assert_eq!(cluster.read_records(follower).len(), 150);
 }
