@@ -3,6 +3,7 @@
 mod ring;
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use flatwire_client::ConnectOptions;
@@ -21,6 +22,7 @@ fn write_certificate(config: &TlsConfig, year: i32) {
     parameters.not_after = date_time_ymd(year, 12, 31);
     fs::write(&config.certificate_file, parameters.self_signed(&key).unwrap().pem()).unwrap();
     fs::write(&config.private_key_file, key.serialize_pem()).unwrap();
+    fs::set_permissions(&config.private_key_file, fs::Permissions::from_mode(0o600)).unwrap();
 }
 
 #[tokio::test]

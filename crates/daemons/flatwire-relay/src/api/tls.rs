@@ -141,6 +141,7 @@ pub(crate) fn read_identity(
         .with_context(|| config.certificate_file.display().to_string())?;
     let private_key = PrivateKeyDer::from_pem_file(&config.private_key_file)
         .with_context(|| config.private_key_file.display().to_string())?;
+    flatwire_text::check_secret_permissions(&config.private_key_file)?;
     Ok((certificate, private_key))
 }
 
