@@ -1,6 +1,6 @@
 //! Whether the planners admit flows, derived from the status that each reports.
 
-use flatwire_model::{AdminState, Network, PlannerId};
+use flatwire_model::{AdminState, Network, PlannerId, RelayId};
 use serde::Serialize;
 
 use crate::messages::PlannerStatus;
@@ -12,6 +12,34 @@ pub struct AdmissionStop {
     pub cause: String,
     /// What the operator can do about it.
     pub remedy: String,
+}
+
+/// The part of the network that a relay still reaches while it is cut off. The planners beyond it may
+/// be admitting flows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Isolation {
+    /// The relays in reach, the observer included.
+    pub reachable_count: usize,
+    /// The relays that are not removed.
+    pub relay_count: usize,
+}
+
+impl Isolation {
+    /// Returns `Some` if `observer` reaches under half of the relays, or no other site.
+    pub fn find(
+        network: &Network,
+        observer: RelayId,
+        is_reachable: impl Fn(RelayId) -> bool,
+    ) -> Option<Self> {
+        let ids = (0..network.relays.len()).map(RelayId::from_index);
+        let ids = ids.filter(|&id| network.get_relay(id).state != AdminState::Removed);
+        let reachable = ids.clone().filter(|&id| is_reachable(id));
+        let (reachable_count, relay_count) = (reachable.clone().count(), ids.clone().count());
+        let is_local = |id| network.get_relay(id).site == network.get_relay(observer).site;
+        let is_site_isolated = reachable.clone().all(is_local) && !ids.clone().all(is_local);
+        (2 * reachable_count < relay_count || is_site_isolated)
+            .then_some(Self { reachable_count, relay_count })
+    }
 }
 
 /// The status of each planner that is not removed. It is `None` if the planner does not answer.

@@ -70,12 +70,15 @@ pub struct Connectivity {
 }
 
 impl Connectivity {
-    /// Finds the relays that `observer` reaches without `down_links`.
+    /// Finds the relays that `observer` reaches without `down_links`. As for every route, only
+    /// transit relays forward.
     pub fn new(network: &Network, observer: RelayId, down_links: BTreeSet<LinkId>) -> Self {
         let mut reachable_relays = vec![false; network.relays.len()];
         let mut stack = vec![observer];
         while let Some(relay) = stack.pop() {
-            if !std::mem::replace(&mut reachable_relays[relay.to_index()], true) {
+            if !std::mem::replace(&mut reachable_relays[relay.to_index()], true)
+                && (relay == observer || network.get_relay(relay).transit)
+            {
                 let directions = network.get_relay(relay).ports.iter().filter(|&&direction| {
                     network.get_link(direction).state != AdminState::Removed
                         && !down_links.contains(&direction.to_link())

@@ -1,6 +1,6 @@
 //! The states that both the metrics and the web console show. Only fresh data yields a healthy one.
 
-use flatwire_control::admission_state::{AdmissionStop, PlannerGroup};
+use flatwire_control::admission_state::{AdmissionStop, Isolation, PlannerGroup};
 use flatwire_control::messages::PlannerStatus;
 use flatwire_control::monitor::{FlowCounts, LinkReservation};
 use flatwire_management::RelayReport;
@@ -33,26 +33,11 @@ pub enum Health {
     Removed,
 }
 
-/// The part of the network that a console still reaches while it is cut off.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub(crate) struct Isolation {
-    pub reachable_count: usize,
-    pub relay_count: usize,
-}
-
 impl Store {
-    /// Returns `Some` if the local relay reaches under half of the relays, or no other site.
+    /// Returns `Some` while the local relay is cut off.
     pub(crate) fn find_isolation(&self) -> Option<Isolation> {
-        let local_site =
-            self.network.get_relay(self.local_relay.filter(|_| self.is_connected())?).site;
-        let relays = self.network.relays.iter().zip(&self.relays);
-        let relays = relays.filter(|(relay, _)| relay.state != AdminState::Removed);
-        let reachable = relays.clone().filter(|(_, entry)| entry.is_reachable);
-        let (reachable_count, relay_count) = (reachable.clone().count(), relays.clone().count());
-        let is_site_isolated = reachable.clone().all(|(relay, _)| relay.site == local_site)
-            && relays.clone().any(|(relay, _)| relay.site != local_site);
-        (2 * reachable_count < relay_count || is_site_isolated)
-            .then_some(Isolation { reachable_count, relay_count })
+        let observer = self.local_relay.filter(|_| self.is_connected())?;
+        Isolation::find(&self.network, observer, |id| self.relays[id.to_index()].is_reachable)
     }
 
     /// Returns `None` until every planner was queried, and while the console is cut off: the

@@ -3,8 +3,9 @@
 use std::io::{self, Write, stdout};
 use std::process::ExitCode;
 
-use flatwire_control::admission_state::{AdmissionStop, PlannerGroup};
+use flatwire_control::admission_state::{AdmissionStop, Isolation, PlannerGroup};
 use flatwire_control::messages::PlannerStatus;
+use flatwire_control::monitor::Connectivity;
 use flatwire_model::{AdminState, Network, PlannerId};
 use flatwire_relay::{ManagementClient, RelayStatus};
 use futures_util::future::join_all;
@@ -35,9 +36,10 @@ struct PlannerRow {
 
 pub(crate) async fn print_status(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let client = arguments.connection.to_management_client()?;
+    let local_relay = client.get_status().await?;
     let relay = match &arguments.name {
         Some(name) => client.get_relay_status(name).await?,
-        None => client.get_status().await?,
+        None => local_relay.clone(),
     };
     let network = client.get_network().await?;
     let mut planners = query_planners(&client, &network).await;
@@ -48,16 +50,30 @@ pub(crate) async fn print_status(arguments: Arguments) -> anyhow::Result<ExitCod
         row.role = "no quorum";
     }
     let is_ready = relay.is_ready() && stop.is_none();
+    let isolation = find_isolation(&network, &local_relay).filter(|_| leader.is_none());
+    let stop = stop.filter(|_| isolation.is_none());
     if arguments.json {
         print_json(
-            &serde_json::json!({ "is_ready": is_ready, "admission_stop": stop, "relay": relay, "planners": planners }),
+            &serde_json::json!({ "is_ready": is_ready, "admission_stop": stop, "isolation": isolation, "relay": relay, "planners": planners }),
         )?;
     } else {
-        print_summary(&relay, &network, stop.as_ref())?;
+        print_summary(&relay, &network, stop.as_ref(), isolation)?;
         print_links(&relay)?;
         print_planners(planners)?;
     }
     Ok(if is_ready { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Returns `Some` if `relay` is cut off, and so from at least one planner.
+fn find_isolation(network: &Network, relay: &RelayStatus) -> Option<Isolation> {
+    let observer = network.find_relay(&relay.name)?;
+    let down_links = relay.control.down_links.iter().copied().collect();
+    let connectivity = Connectivity::new(network, observer, down_links);
+    let reaches_planners = (network.planners.iter()).all(|planner| {
+        planner.state == AdminState::Removed || connectivity.is_reachable(planner.relay)
+    });
+    Isolation::find(network, observer, |id| connectivity.is_reachable(id))
+        .filter(|_| !reaches_planners)
 }
 
 async fn query_planners(client: &ManagementClient, network: &Network) -> Vec<PlannerRow> {
@@ -82,6 +98,7 @@ fn print_summary(
     relay: &RelayStatus,
     network: &Network,
     stop: Option<&AdmissionStop>,
+    isolation: Option<Isolation>,
 ) -> io::Result<()> {
     let state = match (relay.control.incarnation, &relay.leader) {
         (Some(_), Some(_)) if stop.is_some() => "carrying its flows, but admission has stopped",
@@ -97,6 +114,12 @@ fn print_summary(
     writeln!(output, "relay {}: {state}{warning}", relay.name)?;
     if let Some(AdmissionStop { cause, remedy }) = stop {
         writeln!(output, "admission has stopped: {cause}\nremedy: {remedy}")?;
+    }
+    if let Some(Isolation { reachable_count, relay_count }) = isolation {
+        writeln!(
+            output,
+            "cut off: the connected relay reaches {reachable_count} of {relay_count} relays, so the state of the planners is unknown"
+        )?;
     }
     for fault in &relay.faults {
         writeln!(output, "fault: {}: {}", fault.resource, fault.cause)?;
