@@ -10,4 +10,6 @@
 
 **Cost.** A control session between the homes, and a query for each subscription. A receiver that starts before the other home's failure is detected is ready after 870 ms.
 
-**Remaining.** Duplicates remain possible while the homes cannot exchange messages, and until their first exchange after that or after a restart. Letting each message name its receiver was not tried.
+**Remaining.** Duplicates remain possible while the homes cannot exchange messages, and until their first exchange after that or after a restart. `receivers_at_homes_without_a_path_between_them_take_each_trip_once` is the expected failure.
+To a new receiver, that partition looks like the crash of its other home, so it must deliver. Only the sender reaches both sides. It would have to learn each change of receiver
+on each flow, and name the receiver in each message's header. That was designed but not built.

@@ -51,6 +51,7 @@ impl Context {
             // A receiver's lease requires that no `Pong` overtakes `ReceiverFenced`.
             Attached { .. }
             | Pong { .. }
+            | AgeError { .. }
             | Subscribed { .. }
             | OtherHomeChecked { .. }
             | ReceiverFenced { .. } => Priority::Urgent,

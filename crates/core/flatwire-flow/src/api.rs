@@ -117,6 +117,8 @@ pub enum RelayEvent {
     Rejected { flow: FlowId, sequence: u64, rejection: Rejection },
     /// What became of an accepted message at `spec.destinations[leg_index]`.
     Receipt { flow: FlowId, sequence: u64, leg_index: u8, verdict: Verdict },
+    /// Precedes `Subscribed`: a route to the endpoint overstates an age by at most `length_ns`.
+    AgeError { length_ns: u64 },
     /// Answers `Subscribe`. No other session got a message from this relay after `exclusive_ns`.
     Subscribed { exclusive_ns: u64 },
     /// Follows `Subscribed`: the endpoint's other home has served no other session after

@@ -207,6 +207,8 @@ async fn thousands_of_attachments_share_one_connection() {
 #[tokio::test]
 async fn admitted_burst_above_16_mib_does_not_detach_its_receiver() {
     const MESSAGE_COUNT: u32 = 1_300;
+    /// Exceeds the fixed 16 MiB of the event queue and the stream's window.
+    const MIN_DELIVERY_COUNT: usize = 1_100;
     let ring = Ring::start().await;
     let mut client = RawClient::attach(&ring, 2, "meter").await;
     let subscribe = ClientRequest::Subscribe { rank: client.create_rank() };
@@ -234,5 +236,5 @@ async fn admitted_burst_above_16_mib_does_not_detach_its_receiver() {
         events.extend(run_with_timeout(client.events.receive_batch()).await.unwrap());
     }
     let deliveries = events.iter().filter(|event| matches!(event, RelayEvent::Deliver(_)));
-    assert!(deliveries.count() <= unconfirmed_count);
+    assert!((MIN_DELIVERY_COUNT..=unconfirmed_count).contains(&deliveries.count()));
 }

@@ -51,6 +51,7 @@ impl From<RelayEvent> for proto::Event {
                 leg_index: leg_index.into(),
                 verdict: verdict.to_wire(),
             }),
+            RelayEvent::AgeError { length_ns } => Kind::AgeError(length_ns),
             RelayEvent::Subscribed { exclusive_ns } => Kind::Subscribed(exclusive_ns),
             RelayEvent::ReceiverFenced { rival: None } => Kind::ReceiverFenced(Empty {}),
             RelayEvent::ReceiverFenced { rival } => {
@@ -109,6 +110,7 @@ impl TryFrom<proto::Event> for RelayEvent {
                 leg_index: convert_field(leg_index, "leg_index")?,
                 verdict: WireEnum::from_wire(verdict)?,
             },
+            Kind::AgeError(length_ns) => Self::AgeError { length_ns },
             Kind::Subscribed(exclusive_ns) => Self::Subscribed { exclusive_ns },
             Kind::ReceiverFenced(_) => Self::ReceiverFenced { rival: None },
             Kind::Outranked(Outranked { flow, rival }) => {

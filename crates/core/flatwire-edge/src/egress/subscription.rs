@@ -110,6 +110,10 @@ impl Egress {
             generation: self.last_generation,
         };
         self.subscriptions.insert(client.endpoint, subscription);
+        if rank.generation > 0 {
+            let length_ns = self.flows.get_age_error_ns(client.endpoint);
+            context.send_event(client.connection, RelayEvent::AgeError { length_ns });
+        }
         context.send_event(client.connection, RelayEvent::Subscribed { exclusive_ns });
         self.home_checks.schedule_check(now_ns, client.endpoint);
         self.repeat_messages(context, now_ns, client.endpoint);
@@ -246,6 +250,11 @@ impl Egress {
         let flow = self.flows.get_flow_mut(id)?;
         let subscription = self.subscriptions.get(&destination)?;
         let connection = subscription.connection.filter(|_| !subscription.has_rival)?;
+        if subscription.rank.generation == 0
+            && flow.is_copy_unsafe(context, now_ns, subscription.rank.started_ns, key)
+        {
+            return None;
+        }
         let message = flow.messages.get_mut(&(destination, sequence))?;
         let Content::Complete(payload) = &message.content else { return None };
         // Only this relay's clock measured the wait for the receiver. The margin covers a clock

@@ -8,7 +8,8 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use flatwire_flow::prefetch_entries;
-use flatwire_model::{EndpointId, FlowClass, FlowId, Grant, Network, RelayId};
+use flatwire_model::timing::HopTiming;
+use flatwire_model::{EndpointId, FlowClass, FlowId, Grant, Network, Path, RelayId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -84,9 +85,21 @@ pub(super) struct FlowTable {
     /// For each hint, the shortest limit of a flow that has it. Unlike `flows`, this stays in the cache.
     wait_limits: Vec<WaitLimit>,
     destinations: BTreeSet<(EndpointId, FlowId)>,
+    /// For each destination, the most by which a path of any flow so far overstates an age.
+    age_errors_ns: FxHashMap<EndpointId, u64>,
+}
+
+fn compute_age_error_ns(network: &Network, path: &Path) -> u64 {
+    let directions = path.hops.iter().map(|hop| hop.direction);
+    let known = directions.filter(|direction| direction.to_link().to_index() < network.links.len());
+    known.map(|direction| HopTiming::new(network, direction).mapping_ns).sum()
 }
 
 impl FlowTable {
+    pub(crate) fn get_age_error_ns(&self, destination: EndpointId) -> u64 {
+        self.age_errors_ns.get(&destination).copied().unwrap_or(0)
+    }
+
     pub(crate) fn add_source(
         &mut self,
         network: &Network,
@@ -94,6 +107,11 @@ impl FlowTable {
         source: Source,
         wait_limit: WaitLimit,
     ) {
+        let error_ns = self.age_errors_ns.entry(source.destination).or_default();
+        let routes = &grant.legs[usize::from(source.leg_index)].routes;
+        for path in routes.iter().flat_map(|route| &route.paths) {
+            *error_ns = compute_age_error_ns(network, path).max(*error_ns);
+        }
         let hinted = self.flows.entry(grant.flow.into()).or_default();
         let index = hinted.iter().position(|flow| flow.id == grant.flow).unwrap_or_else(|| {
             hinted.push(Box::new(EgressFlow::new(network, grant)));

@@ -1,5 +1,7 @@
 //! A receiver that is replaced while it is stalled.
 
+use flatwire_control::EdgeInput;
+use flatwire_control::messages::Instruction;
 use flatwire_flow::EndpointEvent;
 use flatwire_flow::Outcome::{Confirmed, Unconfirmed};
 use flatwire_model::NS_PER_MS;
@@ -35,6 +37,25 @@ fn receiver_that_was_replaced_during_a_pause_takes_no_earlier_message() {
     harness.run_ms(1_000);
     assert_eq!(harness.get_payloads(successor), ["second"]);
     assert!(harness.get_payloads(RECEIVER).is_empty());
+}
+
+#[test]
+fn ready_receiver_takes_a_message_whose_route_overstates_its_age() {
+    let mut grant = build_grant("source", vec![("sink", vec![build_route(&[&[0, 2]])])]);
+    grant.bound_ns = 200 * NS_PER_MS;
+    let mut harness = Harness::start(grant);
+    let mut network = build_network();
+    network.links.iter_mut().for_each(|link| link.latency_ns = 51 * NS_PER_MS);
+    harness.relays[2].edge.handle_network(0, network.into());
+    let install = Instruction::Install { grant: harness.grant.clone(), is_ingress_enabled: true };
+    harness.broadcast_control(EdgeInput::Instruction(install));
+    harness.conditions[0][2] = Condition { delay_ms: 50, age_error_ms: 50, ..Condition::default() };
+    harness.run_ms(1_000);
+    let successor = harness.start_receiver();
+    wait_until_ready(&mut harness, successor);
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_ms(200);
+    assert_eq!(harness.get_payloads(successor), ["trip"]);
 }
 
 #[test]

@@ -141,9 +141,9 @@ fn replaced_sessions_do_not_disturb_successors_that_never_met_them() {
         harness.send(sender, "trip").unwrap();
         harness.run_ms(1);
         [sender, receiver].into_iter().for_each(|client| harness.pause_client(client, 10));
-        harness.reconnect(replaced[0], 0);
+        replaced.into_iter().for_each(|client| harness.reconnect(client, 0));
         harness.run_ms(5);
-        assert!(harness.send(replaced[0], "old").is_err());
+        assert!(harness.send(replaced[0], "old").is_err() && !is_receiving(&harness, replaced[1]));
         harness.run_until_outcomes();
         assert_eq!(harness.get_outcomes(sender), [Confirmed], "seed {seed}");
     }
@@ -157,4 +157,17 @@ fn replaced_sender_still_gets_its_receipts() {
     harness.clients[SENDER].core.attach_flow(100_000_000, "trip".into());
     harness.run_until_outcomes();
     assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
+}
+
+#[test]
+#[should_panic(expected = "known issue K2")]
+fn receivers_at_homes_without_a_path_between_them_take_each_trip_once() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.set_down_links(&[(0, 1), (0, 3), (0, 4), (1, 2), (2, 3), (2, 4)]);
+    harness.disconnect(RECEIVER, 1);
+    let successor = harness.start_receiver();
+    harness.disconnect(successor, 0);
+    send_trips(&mut harness, 150);
+    assert!(!harness.get_payloads(successor).is_empty());
+    assert_eq!(count_duplicates(&harness, [RECEIVER, successor]), 0, "known issue K2");
 }

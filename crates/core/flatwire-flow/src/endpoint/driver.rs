@@ -248,6 +248,9 @@ impl EndpointCore {
                 home_index,
                 offset.to_latest_client_ns(now_ns, exclusive_ns),
             ),
+            RelayEvent::AgeError { length_ns } => {
+                receiver.age_error_ns = receiver.age_error_ns.max(length_ns.min(MAX_BOUND_NS))
+            }
             RelayEvent::OtherHomeChecked { exclusive_ns } => receiver.handle_other_home_checked(
                 home_index,
                 offset.to_latest_client_ns(now_ns, exclusive_ns),
@@ -285,12 +288,10 @@ impl EndpointCore {
                 Startup::AwaitingSecondHome { timeout_ns }
                     if timeout_ns <= now_ns || (0..home_count).all(is_settled) =>
                 {
-                    let exclusive_ns = self
-                        .receiver
-                        .as_mut()
-                        .map(|receiver| receiver.start_delivery(now_ns, home_count));
-                    let timeout_ns = exclusive_ns
-                        .map_or(0, |time_ns| SESSION_MARGIN_NS.saturating_add_signed(time_ns));
+                    let timeout_ns = self.receiver.as_mut().map_or(0, |receiver| {
+                        let margin_ns = SESSION_MARGIN_NS + receiver.age_error_ns;
+                        margin_ns.saturating_add_signed(receiver.start_delivery(now_ns, home_count))
+                    });
                     Startup::AwaitingMargin { timeout_ns }
                 }
                 Startup::AwaitingMargin { timeout_ns } if timeout_ns <= now_ns => {

@@ -30,7 +30,8 @@ use self::sender::Sender;
 use crate::api::{FlowInfo, FlowOperation, Rejection, RequestId};
 
 /// Ages are overestimated, so a message sent just after a change of session looks older than the
-/// change and is dropped. A session that replaces another is reported ready this much later.
+/// change and is dropped. A session that replaces another is reported ready this much later, and a
+/// receiver also waits for the age error of its routes.
 const SESSION_MARGIN_NS: u64 = 20 * NS_PER_MS;
 
 /// One start of an application. After a batch of inputs, drain `poll_output` and `poll_event`.
@@ -51,7 +52,8 @@ impl EndpointCore {
     pub fn new(now_ns: u64, config: EndpointConfig, seed: [u8; 32]) -> Self {
         let mut rng = ChaCha8Rng::from_seed(seed);
         let rank_clock = RankClock { start_ns: now_ns, start_unix_ms: config.start_unix_ms };
-        let create_receiver = || Receiver::new(now_ns, rng.next_u64());
+        let create_receiver =
+            || Receiver::new(now_ns, rank_clock.create_rank(now_ns, rng.next_u64()));
         Self {
             context: Context::new(config.home_count, config.is_receiver),
             startup: Startup::AwaitingFirstHome,

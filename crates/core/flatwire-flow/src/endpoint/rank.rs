@@ -46,10 +46,6 @@ pub(super) struct LocalRank {
 }
 
 impl LocalRank {
-    pub(crate) fn new(now_ns: u64, session: u64) -> Self {
-        RankClock { start_ns: now_ns, start_unix_ms: 0 }.create_rank(now_ns, session)
-    }
-
     pub(crate) fn get_session(&self) -> u64 {
         self.rank.session
     }

@@ -53,6 +53,8 @@ enum Timer {
 #[derive(Debug)]
 pub(super) struct Receiver {
     rank: LocalRank,
+    /// The most by which a route to this endpoint overstates an age.
+    pub age_error_ns: u64,
     /// The time of the latest answer to `Subscribe`.
     subscribed_ns: u64,
     /// For each home, its report of the last time that the other home served another session.
@@ -72,9 +74,10 @@ pub(super) struct Receiver {
 }
 
 impl Receiver {
-    pub(crate) fn new(now_ns: u64, session: u64) -> Self {
+    pub(crate) fn new(now_ns: u64, rank: LocalRank) -> Self {
         Self {
-            rank: LocalRank::new(now_ns, session),
+            rank,
+            age_error_ns: 0,
             subscribed_ns: now_ns,
             reported_exclusive_ns: [None; MAX_HOME_COUNT],
             home_exclusive_ns: [None; MAX_HOME_COUNT],
