@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use flatwire_model::{InboundRecord, PortIndex};
 
-use crate::prefault::reserve_deque;
+use crate::prefault::{PREFAULT_STEP_COUNT, reserve_deque};
 use crate::{ForwarderEvent, LinkState};
 
 /// Records are dropped when this many events wait.
@@ -18,14 +18,22 @@ pub(crate) struct EventQueue {
     /// The fragments of messages. They wait while their ages are unverified.
     fragments: VecDeque<ForwarderEvent>,
     others: VecDeque<ForwarderEvent>,
+    resident_count: usize,
 }
 
 impl EventQueue {
-    /// Allocates the whole capacity, and makes the storage of `resident_count` events resident.
-    pub(crate) fn reserve_memory(&mut self, resident_count: usize) {
+    /// Allocates the whole capacity, and makes some more storage resident. Returns `false` if that of
+    /// `expected_count` events already is.
+    pub(crate) fn advance_reservation(&mut self, expected_count: usize) -> bool {
+        if self.resident_count >= expected_count {
+            return false;
+        }
+        let resident_count = expected_count.min(self.resident_count + PREFAULT_STEP_COUNT);
+        self.resident_count = resident_count;
         for queue in [&mut self.fragments, &mut self.others] {
             reserve_deque(queue, EVENT_LIMIT, resident_count, || create_removal(PortIndex(0)));
         }
+        true
     }
 
     /// Returns `false` if the queue is full.

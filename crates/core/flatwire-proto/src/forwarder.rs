@@ -14,6 +14,7 @@ use crate::link::{Link, LinkConfig, RoutedRecord};
 use crate::pause_backlog::PauseBacklog;
 use crate::queue::{HopTimes, RecordClass};
 use crate::session::PlaintextBuffer;
+use crate::slot_clock::has_slot_expired;
 use crate::wire::record::{CopyRoute, Record, Timing};
 use crate::{ForwarderCommand, ForwarderEvent, LinkStatistics, RouteSource, Slot};
 
@@ -133,17 +134,25 @@ impl Forwarder {
     /// Reserves address space for full queues on all present links, and makes the part resident that
     /// 40 ms of full cells need. Afterwards only [`ForwarderCommand::SetNetwork`] allocates.
     pub fn reserve_memory(&mut self) {
+        self.copies.reserve_memory();
+        while self.advance_reservation() {}
+    }
+
+    /// Does one step, of some tens of microseconds, of [`Self::reserve_memory`] for the links that
+    /// [`ForwarderCommand::SetNetwork`] has added or changed. Returns whether more may be pending.
+    pub fn advance_reservation(&mut self) -> bool {
         let mut inbound_count = 0;
         for link in self.links.iter_links_mut() {
             let record_counts = link.get_schedules().map(|schedule| {
                 let cell_rate = schedule.cells_per_second() as usize;
                 MIN_RESIDENT_RECORDS.max(cell_rate / CELL_RATE_PER_RESIDENT_RECORD)
             });
-            link.queue.reserve_memory(record_counts[0]);
+            if link.queue.advance_reservation(record_counts[0]) {
+                return true;
+            }
             inbound_count += record_counts[1];
         }
-        self.copies.reserve_memory();
-        self.events.reserve_memory(inbound_count / RESIDENT_RECORDS_PER_EVENT);
+        self.events.advance_reservation(inbound_count / RESIDENT_RECORDS_PER_EVENT)
     }
 
     /// Iterates over the published outbound and inbound schedule of each link.
@@ -345,6 +354,14 @@ impl Forwarder {
     /// while no send call is near.
     pub fn advance_rerouting(&mut self, now_ns: u64) -> bool {
         self.copies.advance_rerouting(&mut self.links, now_ns)
+    }
+
+    /// Returns whether the filled `slots` of one link have expired in a stall. They then count as
+    /// skipped, their records are queued again, and their cells must not be sent.
+    pub fn discard_expired_slots(&mut self, now_ns: u64, slots: &[Slot]) -> bool {
+        let expired = slots.first().filter(|slot| has_slot_expired(slot, now_ns));
+        let link = expired.and_then(|slot| self.links.get_link_mut(slot.port));
+        link.map(|link| link.discard_slots(slots.len() as u64)).is_some()
     }
 
     /// Updates the statistics with the real send time of a filled slot and the socket's result.

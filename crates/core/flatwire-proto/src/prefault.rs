@@ -5,6 +5,9 @@
 
 use std::collections::VecDeque;
 
+/// The records or events that one step makes resident.
+pub(crate) const PREFAULT_STEP_COUNT: usize = 64;
+
 /// Raises the capacity of `vector` to `capacity`, and writes to the storage of its first
 /// `resident_count` entries. Its content is unchanged.
 pub(crate) fn reserve_vector<T>(

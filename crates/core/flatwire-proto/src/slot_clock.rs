@@ -14,6 +14,11 @@ const MAX_BACKLOG_NS: u64 = 50 * NS_PER_MS;
 /// Slots are also skipped if the link's unused capacity cannot clear them within this time.
 const MAX_CATCH_UP_NS: u64 = 250 * NS_PER_MS;
 
+/// Returns whether a filled `slot` is later at `now_ns` than the oldest one that a window catches up.
+pub(crate) fn has_slot_expired(slot: &Slot, now_ns: u64) -> bool {
+    now_ns > slot.slot_time_ns + MAX_BACKLOG_NS + 2 * SEND_JITTER_NS
+}
+
 #[derive(Debug)]
 pub(crate) struct SlotClock {
     timeline: Timeline,

@@ -8,6 +8,7 @@ use flatwire_sys::udp::{CellSocket, ReceiveBatch};
 use crate::RelayClock;
 use crate::clock::read_wall_time_ns;
 use crate::port_reader::{PortReader, ReadContext};
+use crate::window::MAX_RELEASE_DELAY_NS;
 
 /// How long after a slot is due its transmit timestamp may hold up the other links.
 const TRANSMIT_TIMEOUT_NS: u64 = SEND_JITTER_NS * 7 / 10;
@@ -24,8 +25,8 @@ pub(crate) struct Port {
     reader: PortReader,
     /// Whether the previous send call had a transmit timestamp in time. Some drivers give none.
     has_timestamps: bool,
-    /// The end of the wait for the latest send call's timestamp.
-    transmit_deadline_ns: u64,
+    /// When the first slot of the latest send call was due.
+    prepare_ns: u64,
 }
 
 impl Port {
@@ -40,7 +41,7 @@ impl Port {
             socket,
             reader: PortReader::default(),
             has_timestamps: false,
-            transmit_deadline_ns: 0,
+            prepare_ns: 0,
         }
     }
 
@@ -87,27 +88,33 @@ impl Port {
         self.reader.start_slot(forwarder.count_inbound_cells_per_slot(self.index), true);
     }
 
-    /// Sends the filled slots in one call, and returns the first.
+    /// Sends the filled slots in one call and returns the first, unless they have expired.
     pub(crate) fn send_slots(&mut self, now_ns: u64, forwarder: &mut Forwarder) -> Option<Slot> {
+        if forwarder.discard_expired_slots(now_ns, &self.filled_slots) {
+            self.filled_slots.clear();
+        }
         let first_slot = *self.filled_slots.first()?;
         let result = self.socket.send_cells(&self.cells, first_slot.schedule.cell_bytes.into());
         for slot in self.filled_slots.drain(..) {
             forwarder.record_send(&slot, now_ns, result.is_err());
         }
-        self.transmit_deadline_ns = first_slot.prepare_ns + TRANSMIT_TIMEOUT_NS;
+        self.prepare_ns = first_slot.prepare_ns;
         Some(first_slot)
     }
 
     /// Returns when the first cell of the latest send call reached the device, if the driver reports it.
     ///
     /// While another CPU serves the device's queue, the call returns before that. The next link's
-    /// cell would then follow without a gap, so this waits for the timestamp.
+    /// cell would then follow without a gap, so this waits for the timestamp. The wait leaves
+    /// `remaining_ns` until the window's last call is due.
     pub(crate) fn read_transmit_time_ns(
         &mut self,
         clock: &RelayClock,
         batch: &mut ReceiveBatch,
+        remaining_ns: u64,
     ) -> Option<u64> {
-        let deadline_ns = if self.has_timestamps { self.transmit_deadline_ns } else { 0 };
+        let timeout_ns = TRANSMIT_TIMEOUT_NS.min(MAX_RELEASE_DELAY_NS.saturating_sub(remaining_ns));
+        let deadline_ns = if self.has_timestamps { self.prepare_ns + timeout_ns } else { 0 };
         let mut wall_time_ns = self.socket.read_transmit_time_ns(batch);
         while wall_time_ns.is_none() && clock.now_ns() < deadline_ns {
             wall_time_ns = self.socket.read_transmit_time_ns(batch);
@@ -116,6 +123,12 @@ impl Port {
         // The wall clock is read first, so that a stall between the reads shortens no gap.
         let age_ns = read_wall_time_ns().checked_sub(wall_time_ns?)?;
         clock.now_ns().checked_sub(age_ns)
+    }
+
+    /// Makes the next call wait for a timestamp that `socket`, which has none enabled, never gives.
+    #[cfg(test)]
+    pub(crate) fn withhold_timestamp(&mut self, socket: CellSocket) {
+        (self.socket, self.has_timestamps) = (socket, true);
     }
 
     /// Returns whether the latest read may have left cells in the socket.

@@ -28,7 +28,9 @@ use crate::{Activity, PacerLoad, RelayClock};
 const REROUTING_STEP_NS: u64 = 15_000;
 /// An upper estimate for one command. The lead reads none this close to the cut-off.
 const COMMAND_MARGIN_NS: u64 = 5_000;
-/// Rerouting takes at most a quarter of a sleep. [`SleepDebt`] counts the whole sleep, and the rest of its
+/// What one step adds to the resident part of each receive buffer.
+const PREFAULT_STEP_BYTES: usize = 1_024;
+/// Rerouting and reserving memory take at most a quarter of a sleep. [`SleepDebt`] counts the whole sleep, and the rest of its
 /// 7% still exceeds the 5% below which the kernel throttles the thread.
 const REROUTING_SLEEP_DIVISOR: u64 = 4;
 
@@ -53,6 +55,8 @@ struct PendingSend {
     gap_ns: u64,
     /// The planned length of the call.
     call_ns: u64,
+    /// The planned time from the end of this call to the start of the window's last one.
+    remaining_ns: u64,
 }
 
 pub(crate) struct Worker {
@@ -76,6 +80,11 @@ pub(crate) struct Worker {
     /// In sending order.
     pending_sends: Vec<PendingSend>,
     has_new_events: bool,
+    /// Whether a change of the links may have left memory to reserve.
+    is_reserving: bool,
+    /// The largest inbound slot, and the resident part of each receive buffer.
+    max_datagram_bytes: usize,
+    resident_datagram_bytes: usize,
 }
 
 impl Worker {
@@ -105,8 +114,13 @@ impl Worker {
             shift_ns: 0,
             pending_sends: Vec::with_capacity(MAX_PORT_COUNT),
             has_new_events: false,
+            is_reserving: false,
+            max_datagram_bytes: 0,
+            resident_datagram_bytes: 0,
         };
+        worker.forwarder.reserve_memory();
         worker.handle_link_change();
+        while worker.advance_reservation() {}
         worker
     }
 
@@ -170,6 +184,10 @@ impl Worker {
         let early_ns =
             if has_whole_core { self.planned_window.limit_early_read_ns(idle_ns) } else { 0 };
         self.reroute_copies(now_ns, idle_ns - early_ns);
+        let end_ns = now_ns + (idle_ns - early_ns) / REROUTING_SLEEP_DIVISOR;
+        while self.is_reserving && self.clock.now_ns() < end_ns {
+            self.is_reserving = self.advance_reservation();
+        }
         self.clock.sleep_until(self.sleep_debt.plan_sleep(now_ns, now_ns + idle_ns - early_ns));
         if early_ns == 0 {
             return self.clock.now_ns();
@@ -202,9 +220,16 @@ impl Worker {
                 let call_ns = self.window.compute_call_ns(slot.schedule, slot_count);
                 let gap_ns = self.gap.sample_delay_ns(cutoff_ns, self.window.gap_range_ns);
                 let position = self.gap.sample_index(self.pending_sends.len() + 1);
-                self.pending_sends
-                    .insert(position, PendingSend { port_index, slot_count, gap_ns, call_ns });
+                self.pending_sends.insert(
+                    position,
+                    PendingSend { port_index, slot_count, gap_ns, call_ns, remaining_ns: 0 },
+                );
             }
+        }
+        for index in (1..self.pending_sends.len()).rev() {
+            let next = self.pending_sends[index];
+            let call_ns = if index + 1 < self.pending_sends.len() { next.call_ns } else { 0 };
+            self.pending_sends[index - 1].remaining_ns = next.gap_ns + call_ns + next.remaining_ns;
         }
         let mut release_ns = cutoff_ns + self.window.guard_ns;
         for send in &self.pending_sends {
@@ -230,8 +255,11 @@ impl Worker {
             self.channels.load.record_lateness(sent_ns.saturating_sub(slot.slot_time_ns));
         }
         // An interrupt before the cell reached the device would otherwise shorten the next gap.
-        let transmit_ns =
-            self.ports[send.port_index].read_transmit_time_ns(&self.clock, &mut self.batch);
+        let transmit_ns = self.ports[send.port_index].read_transmit_time_ns(
+            &self.clock,
+            &mut self.batch,
+            send.call_ns + send.remaining_ns,
+        );
         self.record_activity(Activity::Send, sent_ns);
         sent_ns.max(transmit_ns.unwrap_or(0)) + send.call_ns
     }
@@ -314,16 +342,26 @@ impl Worker {
         Some(byte_count)
     }
 
+    /// Does one step of the reservation of the links' memory. Returns whether more may be pending.
+    fn advance_reservation(&mut self) -> bool {
+        if self.resident_datagram_bytes >= self.max_datagram_bytes {
+            return self.forwarder.advance_reservation();
+        }
+        self.resident_datagram_bytes += PREFAULT_STEP_BYTES;
+        self.batch.prefault_buffers(self.resident_datagram_bytes);
+        true
+    }
+
     fn reserve_send_buffers(&mut self) {
         let slot_count = 1 + self.planned_window.max_extra_slot_count;
         self.ports.iter_mut().for_each(|port| port.reserve_buffers(slot_count, &self.forwarder));
     }
 
     fn handle_link_change(&mut self) {
-        self.forwarder.reserve_memory();
         let schedules = Vec::from_iter(self.forwarder.iter_schedules());
         let slot_sizes = schedules.iter().map(|[_, inbound]| inbound.slot_bytes());
-        self.batch.prefault_buffers(slot_sizes.max().unwrap_or(0) as usize);
+        self.max_datagram_bytes = slot_sizes.max().unwrap_or(0) as usize;
+        self.is_reserving = true;
         self.planned_window = Window::new(&schedules);
         self.reserve_send_buffers();
         self.lead_ns = self.planned_window.lead_ns;

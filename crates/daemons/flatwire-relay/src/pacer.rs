@@ -46,6 +46,7 @@ impl Pacer {
             flatwire_sys::thread::set_affinity(&[&config.pacer.other_cores[..], &[core]].concat())
                 .context("cannot apply pacer.core and pacer.other_cores")?;
         }
+        let earlier_thread_ids = flatwire_sys::thread::list_thread_ids();
         let forwarder = Forwarder::new(clock.now_ns(), network, relay);
         let handle = start_pacer(forwarder, clock.clone(), &addresses, options)
             .context("cannot start the pacer")?;
@@ -55,6 +56,8 @@ impl Pacer {
         } else if let Some(cpu) = handle.status().cpu {
             flatwire_sys::thread::avoid_cpu(cpu).context("cannot leave the pacer's core")?;
         }
+        let other_cpus = flatwire_sys::thread::get_affinity()?;
+        flatwire_sys::thread::move_threads(&earlier_thread_ids, &other_cpus);
         let interface_monitor = monitor.start_thread()?;
         Ok(Self {
             handle,

@@ -3,13 +3,13 @@
 //! A claim is a read lock on byte `cpu` of the root directory. It needs no permission, ends with its
 //! process, and is visible from the private mounts and network of another service.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::time::Duration;
 use std::{io, thread};
 
 use nix::fcntl::{FcntlArg, fcntl};
 
-use crate::thread::{get_affinity, set_thread_affinity};
+use crate::thread::{get_affinity, list_thread_ids, move_threads};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The byte that stands for the right to take a whole core. No CPU has this number.
@@ -80,12 +80,7 @@ pub fn avoid_claimed_cpus() -> io::Result<()> {
 }
 
 fn move_all_threads(cpus: &[usize]) {
-    for entry in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
-        if let Ok(thread_id) = entry.file_name().to_string_lossy().parse() {
-            // The thread may have exited.
-            let _ = set_thread_affinity(thread_id, cpus);
-        }
-    }
+    move_threads(&list_thread_ids(), cpus);
 }
 
 #[cfg(test)]

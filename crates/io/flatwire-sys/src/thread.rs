@@ -19,7 +19,20 @@ pub fn set_affinity(cpus: &[usize]) -> io::Result<()> {
     set_thread_affinity(CALLING_THREAD.as_raw(), cpus)
 }
 
-pub(crate) fn set_thread_affinity(thread_id: i32, cpus: &[usize]) -> io::Result<()> {
+/// Lists the present threads of this process.
+pub fn list_thread_ids() -> Vec<i32> {
+    let entries = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_string_lossy().parse().ok()).collect()
+}
+
+/// Restricts each of `thread_ids` that still exists to `cpus`.
+pub fn move_threads(thread_ids: &[i32], cpus: &[usize]) {
+    for &thread_id in thread_ids {
+        let _ = set_thread_affinity(thread_id, cpus);
+    }
+}
+
+fn set_thread_affinity(thread_id: i32, cpus: &[usize]) -> io::Result<()> {
     let mut cpu_set = CpuSet::new();
     cpus.iter().try_for_each(|cpu| cpu_set.set(*cpu))?;
     Ok(sched_setaffinity(Pid::from_raw(thread_id), &cpu_set)?)

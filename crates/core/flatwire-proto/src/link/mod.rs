@@ -81,9 +81,11 @@ impl Link {
 
     /// Applies `config` from the next slot on. The session and the queues are kept.
     pub(crate) fn set_config(&mut self, config: LinkConfig) {
+        if config.schedule != self.config.schedule {
+            self.queue.raise_limit(config.schedule);
+        }
         self.config = config;
         self.clock.set_config(&config);
-        self.queue.raise_limit(config.schedule);
         if let Some(peer) = &mut self.peer {
             peer.set_schedule(peer.schedule, &config);
         }

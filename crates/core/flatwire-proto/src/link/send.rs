@@ -54,6 +54,15 @@ impl Link {
         Some(slot)
     }
 
+    /// Takes back the latest `slot_count` filled slots. Their cell indices stay used.
+    pub(crate) fn discard_slots(&mut self, slot_count: u64) {
+        let cell_count = slot_count * u64::from(self.config.schedule.cells_per_slot);
+        let end_index = self.clock.next_cell_index();
+        self.queue.retransmit_cells(end_index - cell_count..end_index);
+        self.statistics.sent_cells -= cell_count;
+        self.statistics.skipped_slots += slot_count;
+    }
+
     /// Counts a slot whose lateness turned out to be `lateness_ns` instead of `counted_ns`.
     pub(crate) fn record_lateness(&mut self, counted_ns: u64, lateness_ns: u64) {
         let is_newly_late = counted_ns <= SEND_JITTER_NS && lateness_ns > SEND_JITTER_NS;

@@ -53,24 +53,32 @@ pub(crate) struct SendQueue {
     /// What remains of the current slot's control share.
     control_quota_bytes: usize,
     debt: SupplyDebt,
+    /// The next step of [`Self::advance_reservation`].
+    reservation_step: usize,
 }
 
 impl SendQueue {
-    /// Allocates the capacity of every queue, so that no later call allocates, and makes the
-    /// storage of `resident_count` records resident.
-    pub(crate) fn reserve_memory(&mut self, resident_count: usize) {
-        // One more record is stored before a full queue refuses it.
-        self.pool.reserve_memory(
-            self.scheduler.sum_limits() + SendHistory::LIMIT + Stream::ALL.len() + 1,
-        );
-        self.pool.prefault_records(resident_count.min(self.scheduler.sum_limits()));
-        self.scheduler.reserve_memory(resident_count);
-        self.history.reserve_memory();
+    /// Does one step of the allocation of every queue's capacity, which makes the storage of
+    /// `resident_count` records resident. Returns `false` once nothing is left to do.
+    pub(crate) fn advance_reservation(&mut self, resident_count: usize) -> bool {
+        let limit = self.scheduler.sum_limits();
+        match self.reservation_step {
+            // One more record is stored before a full queue refuses it.
+            0 => self.pool.reserve_memory(limit + SendHistory::LIMIT + Stream::ALL.len() + 1),
+            1 => self.history.reserve_memory(),
+            step => match Stream::ALL.get(step - 2) {
+                Some(&stream) => self.scheduler.reserve_memory(stream, resident_count),
+                None => return self.pool.prefault_records(resident_count.min(limit)),
+            },
+        }
+        self.reservation_step += 1;
+        true
     }
 
     /// Makes the guaranteed queue hold every record that admission can book on `schedule`.
     pub(crate) fn raise_limit(&mut self, schedule: Schedule) {
         self.scheduler.raise_limit(schedule);
+        self.reservation_step = 0;
     }
 
     pub(crate) fn push_record(&mut self, record: &Record, class: RecordClass) {

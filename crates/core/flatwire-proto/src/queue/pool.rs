@@ -5,6 +5,7 @@ use std::ops::{Index, IndexMut};
 use flatwire_model::{BudgetIndex, ControlPriority, CopyPriority};
 
 use crate::RouteSource;
+use crate::prefault::PREFAULT_STEP_COUNT;
 use crate::wire::record::{Record, RecordBytes};
 
 /// How many records ahead of its use an entry is prefetched.
@@ -91,12 +92,14 @@ impl RecordPool {
         self.free_handles.reserve_exact(record_count - self.free_handles.len());
     }
 
-    /// Creates free entries until there are `record_count`. A page fault can take tens of
-    /// microseconds in a virtual machine, so a burst must not be the first to touch them.
-    pub(crate) fn prefault_records(&mut self, record_count: usize) {
-        let indices = self.records.len()..record_count.max(self.records.len());
+    /// Creates some free entries, and returns `false` if there already are `record_count`. A page fault
+    /// can take tens of microseconds in a virtual machine, so a burst must not be the first to touch them.
+    pub(crate) fn prefault_records(&mut self, record_count: usize) -> bool {
+        let length = self.records.len();
+        let indices = length..record_count.clamp(length, length + PREFAULT_STEP_COUNT);
         self.records.resize_with(indices.end, StoredRecord::default);
         self.free_handles.extend(indices.rev().map(|index| RecordHandle(index as u32)));
+        length < record_count
     }
 
     pub(crate) fn store_record(&mut self, record: &Record, class: RecordClass) -> RecordHandle {

@@ -45,11 +45,13 @@ impl Scheduler {
         self.guaranteed.raise_limit(supply_bytes as usize / MIN_BOOKED_RECORD_BYTES);
     }
 
-    pub(crate) fn reserve_memory(&mut self, resident_count: usize) {
-        self.guaranteed.reserve_memory(resident_count);
-        self.spare.reserve_memory(resident_count);
-        self.control.reserve_memory();
-        self.copies.reserve_memory();
+    pub(crate) fn reserve_memory(&mut self, stream: Stream, resident_count: usize) {
+        match stream {
+            Stream::Control => self.control.reserve_memory(),
+            Stream::Guaranteed => self.guaranteed.reserve_memory(resident_count),
+            Stream::Spare => self.spare.reserve_memory(resident_count),
+            Stream::Copy => self.copies.reserve_memory(),
+        }
     }
 
     pub(crate) fn count_records(&self, stream: Stream) -> usize {

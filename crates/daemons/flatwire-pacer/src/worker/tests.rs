@@ -37,16 +37,26 @@ struct SendCall {
     slot_time_ns: u64,
 }
 
-fn create_worker(schedule: Schedule, sink: &UdpSocket) -> Worker {
+fn bind_socket(sink: &UdpSocket) -> CellSocket {
+    CellSocket::bind(([127, 0, 0, 1], 0).into(), sink.local_addr().unwrap()).unwrap()
+}
+
+/// Creates a star around relay 0.
+fn create_network(schedule: Schedule, link_count: usize) -> Network {
     let mut network = Network::default();
     let hub = network.add_relay("hub", SiteId(0)).unwrap();
-    let ports = Vec::from_iter((0..LINK_COUNT).map(|index| {
+    for index in 0..link_count {
         let neighbor = network.add_relay(&format!("r{index}"), SiteId(0)).unwrap();
         let link = Link::new([hub, neighbor], NS_PER_MS, 10_000_000_000);
         network.add_link(Link { schedules: [schedule; 2], ..link }).unwrap();
-        let socket = CellSocket::bind(([127, 0, 0, 1], 0).into(), sink.local_addr().unwrap());
-        Port::new(PortIndex::from_index(index), socket.unwrap())
-    }));
+    }
+    network
+}
+
+fn create_worker(schedule: Schedule, sink: &UdpSocket) -> Worker {
+    let (network, hub) = (create_network(schedule, LINK_COUNT), RelayId(0));
+    let create_port = |index| Port::new(PortIndex::from_index(index), bind_socket(sink));
+    let ports = Vec::from_iter((0..LINK_COUNT).map(create_port));
     let channels = Channels {
         commands: RingBuffer::new(1).1,
         events: RingBuffer::new(1).0,
@@ -227,4 +237,53 @@ fn send_times_are_the_same_for_an_empty_and_a_full_command_ring() {
         });
         assert!(idle == loaded, "the send times differ for {schedule:?}");
     }
+}
+
+#[test]
+fn slot_that_expires_between_its_fill_and_its_call_is_skipped() {
+    advance_time(NS_PER_S);
+    let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut worker = create_worker(Schedule::default(), &sink);
+    simulate_step(&mut worker, FULL_CELL_NS, &mut Vec::new());
+    let count_cells = |worker: &Worker| worker.forwarder.get_statistics(PortIndex(0)).unwrap();
+    let before = count_cells(&worker);
+    let cutoff_ns = std::iter::repeat_with(|| worker.wait_for_cutoff()).flatten().next().unwrap();
+    worker.fill_slots(cutoff_ns);
+    advance_time(300 * NS_PER_MS);
+    for send in worker.pending_sends.clone() {
+        worker.send_slot(cutoff_ns, send);
+    }
+    let after = count_cells(&worker);
+    assert_eq!(
+        (after.sent_cells, after.skipped_slots),
+        (before.sent_cells, before.skipped_slots + 1)
+    );
+}
+
+#[test]
+fn missing_transmit_timestamps_make_no_call_late() {
+    advance_time(NS_PER_S);
+    let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let (mut worker, mut calls) = (create_worker(SLOW_SLOTS, &sink), Vec::new());
+    for _ in 0..100 {
+        worker.ports.iter_mut().for_each(|port| port.withhold_timestamp(bind_socket(&sink)));
+        simulate_step(&mut worker, FULL_CELL_NS, &mut calls);
+    }
+    assert!(calls.len() > 100);
+    assert_eq!(count_late_calls(&calls), 0);
+}
+
+#[test]
+fn memory_of_new_links_is_reserved_in_a_sleep_and_not_in_a_window() {
+    advance_time(NS_PER_S);
+    let sink = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut worker = create_worker(Schedule::default(), &sink);
+    let mut commands;
+    (commands, worker.channels.commands) = RingBuffer::new(1);
+    let network = create_network(Schedule::default(), LINK_COUNT + 3);
+    commands.push(ForwarderCommand::SetNetwork(network.into())).unwrap();
+    worker.read_input(worker.clock.now_ns());
+    assert!(worker.forwarder.advance_reservation());
+    worker.sleep_until_lead(worker.clock.now_ns(), NS_PER_MS / 2);
+    assert!(!worker.forwarder.advance_reservation());
 }
