@@ -83,3 +83,17 @@ fn replaced_circuit_is_down_while_its_restarted_egress_has_no_planner() {
     // The history's checks take the flow for a circuit throughout, and would owe its messages.
     assert_eq!(get_states(&simulation.finish_replay(), 0, [2_500, 4_900]), [Protected, Down]);
 }
+
+#[test]
+fn stalls_of_both_homes_in_turn_cost_a_circuit_no_trip() {
+    for names in [["f0", "f1"], ["d0", "d1"]] {
+        let mut grid = Grid::create_ring(MEDIUM, 3.0);
+        grid.add_flow("d", "f", 5);
+        add_circuits(&mut grid);
+        for (name, time_ms) in names.into_iter().zip([500, 920]) {
+            grid.add_fault(time_ms, PauseRelayMs(grid.get_relay(name), 400.0));
+        }
+        let result = finish_checked(grid.start_simulation());
+        assert_eq!(result.history.get_class("trip").missed_count, 0, "{names:?}");
+    }
+}

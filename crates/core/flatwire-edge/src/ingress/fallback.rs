@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use flatwire_model::{Grant, Leg, Route, assess_leg};
+use flatwire_model::{Grant, Leg, Protection, Route, assess_leg};
 
 use crate::context::Context;
 
@@ -43,6 +43,7 @@ impl Fallback {
     }
 
     /// Returns the leader's grant, with the standing routes for each leg whose state they improve.
+    /// In any other leg, a standing route is a standby route for a home relay that the leg has left.
     pub(crate) fn select_grant(&self, context: &Context) -> Arc<Grant> {
         let Grant { flow, spec, legs, .. } = &self.standing;
         let is_up = |route: &Route| context.is_route_up(*flow, route);
@@ -53,6 +54,15 @@ impl Fallback {
         for (index, (standing, instructed)) in legs.iter().zip(&self.instructed.legs).enumerate() {
             if assess(standing) < assess(instructed) {
                 Arc::make_mut(&mut grant).legs[index].clone_from(standing);
+                continue;
+            }
+            for route in &standing.routes {
+                let routes = &grant.legs[index].routes;
+                let has_unused_home = routes.iter().all(|other| other.ingress != route.ingress)
+                    || routes.iter().all(|other| other.egress != route.egress);
+                if has_unused_home && spec.protection != Protection::None {
+                    Arc::make_mut(&mut grant).legs[index].routes.push(route.clone());
+                }
             }
         }
         grant

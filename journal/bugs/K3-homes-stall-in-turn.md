@@ -1,0 +1,14 @@
+# K3: stalls of both homes in turn cost messages
+
+**Found by** the experiments in [spare-copies](../spare-copies.md). A model tester reproduced it on release 0.5.0.
+
+**How it showed.** The homes of a destination stalled for 400 ms each, 20 ms apart. Online trips lost nothing, but a trip circuit and an alarm flow lost messages.
+
+**Cause.** After 100 ms the leader moves both routes to the other home. Only online trip flows kept the route through the first as a standby route.
+
+**Fix.** A circuit's own routes stay booked after a repair. Its ingress now also sends on each of them that uses a home which the repair has left.
+
+**Test.** `stalls_of_both_homes_in_turn_cost_a_circuit_no_trip`.
+
+**Cost.** A third record for each message while a home is out of service. The leader does not test the bound for all three routes together, so the receiver may give up a
+gap early by the difference of their age uncertainties.
