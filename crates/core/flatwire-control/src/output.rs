@@ -46,6 +46,8 @@ pub enum EdgeInput {
     StartingRelays(Arc<[RelayId]>),
     /// The body of a peer's [`RelayControl::send_to_relay`](crate::RelayControl::send_to_relay).
     PeerMessage { peer: RelayId, body: Vec<u8> },
+    /// Whether a message to `peer` was queued behind unacknowledged ones, until none is left.
+    PeerBacklog { peer: RelayId, has_backlog: bool },
     /// A change to the keys that seal messages.
     Key(KeyEvent),
 }

@@ -50,7 +50,7 @@ pub(crate) struct MessageKeys {
 }
 
 impl MessageKeys {
-    /// Returns whether the event gives a peer a usable send key where it had none.
+    /// Returns whether the event changes whether a peer has a usable send key.
     pub(crate) fn handle_event(&mut self, event: KeyEvent) -> bool {
         match event {
             KeyEvent::ReceiveKeyAdded { peer, key_id, key } => {
@@ -77,6 +77,10 @@ impl MessageKeys {
                     },
                 )
                 .is_none_or(|previous| previous.is_stale),
+            KeyEvent::SendKeyInvalidated { peer } => {
+                self.invalidate_send_key(peer);
+                true
+            }
         }
     }
 

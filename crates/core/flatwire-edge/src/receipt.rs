@@ -14,7 +14,11 @@ use crate::peer::PeerMessage;
 const HOLD_NS: u64 = 5 * NS_PER_MS;
 /// Least time between two batches to one peer.
 const BATCH_INTERVAL_NS: u64 = 100 * NS_PER_MS;
-/// Most receipts in one batch, which the ingress processes in one call. A full batch is sent at once.
+/// The same while earlier batches are unacknowledged. The receipts of a flow merge meanwhile, so
+/// their rate on a slow path follows the number of flows and not that of messages.
+const BACKLOG_INTERVAL_NS: u64 = 500 * NS_PER_MS;
+/// Most receipts in one batch, which the ingress processes in one call. Without a backlog, a full
+/// batch is sent at once.
 const MAX_BATCH_RECEIPT_COUNT: usize = 512;
 const VERDICTS: [Verdict; 3] = [Verdict::Delivered, Verdict::NotDelivered, Verdict::Discarded];
 
@@ -32,7 +36,7 @@ pub(crate) struct Receipt {
 /// Flow less the previous entry's flow; leg index and verdict; first sequence number; count.
 pub(crate) type WireReceipt = (u64, u8, [u8; 4], u32);
 
-fn encode_batch(mut receipts: Vec<Receipt>) -> Vec<WireReceipt> {
+fn merge_receipts(mut receipts: Vec<Receipt>) -> Vec<Receipt> {
     receipts.sort_unstable();
     receipts.dedup_by(|next, range| {
         let offset = next.first_sequence.wrapping_sub(range.first_sequence);
@@ -44,8 +48,13 @@ fn encode_batch(mut receipts: Vec<Receipt>) -> Vec<WireReceipt> {
         }
         is_adjacent
     });
+    receipts
+}
+
+/// `receipts` are in order of their flows.
+fn encode_batch(receipts: &[Receipt]) -> Vec<WireReceipt> {
     let mut previous_flow = 0;
-    let encode_receipt = |receipt: Receipt| -> WireReceipt {
+    let encode_receipt = |receipt: &Receipt| -> WireReceipt {
         let flow_delta = receipt.flow.0 - std::mem::replace(&mut previous_flow, receipt.flow.0);
         (
             flow_delta,
@@ -54,7 +63,7 @@ fn encode_batch(mut receipts: Vec<Receipt>) -> Vec<WireReceipt> {
             receipt.count,
         )
     };
-    receipts.into_iter().map(encode_receipt).collect()
+    receipts.iter().map(encode_receipt).collect()
 }
 
 /// Returns `None` if `batch` is malformed.
@@ -77,7 +86,18 @@ pub(crate) fn decode_batch(batch: Vec<WireReceipt>) -> Option<Vec<Receipt>> {
 #[derive(Default)]
 struct Batch {
     receipts: Vec<Receipt>,
-    earliest_flush_ns: u64,
+    /// The time of the first of `receipts`.
+    first_ns: u64,
+    flushed_ns: Option<u64>,
+    has_backlog: bool,
+}
+
+impl Batch {
+    fn compute_timeout_ns(&self) -> Option<u64> {
+        let interval_ns = if self.has_backlog { BACKLOG_INTERVAL_NS } else { BATCH_INTERVAL_NS };
+        let earliest_ns = self.flushed_ns.map_or(0, |flushed_ns| flushed_ns + interval_ns);
+        (!self.receipts.is_empty()).then(|| earliest_ns.max(self.first_ns + HOLD_NS))
+    }
 }
 
 #[derive(Default)]
@@ -95,13 +115,23 @@ impl ReceiptBatcher {
         receipt: Receipt,
     ) {
         let batch = self.batches.entry(peer).or_default();
-        if batch.receipts.is_empty() {
-            self.timeouts.insert((batch.earliest_flush_ns.max(now_ns + HOLD_NS), peer));
-        }
         batch.receipts.push(receipt);
-        if batch.receipts.len() >= MAX_BATCH_RECEIPT_COUNT {
+        if batch.receipts.len() == 1 {
+            batch.first_ns = now_ns;
+            self.timeouts.extend(batch.compute_timeout_ns().map(|time_ns| (time_ns, peer)));
+        }
+        if batch.receipts.len() >= MAX_BATCH_RECEIPT_COUNT && !batch.has_backlog {
             self.flush(context, now_ns, peer);
         }
+    }
+
+    pub(crate) fn set_backlog(&mut self, peer: RelayId, has_backlog: bool) {
+        let batch = self.batches.entry(peer).or_default();
+        if let Some(time_ns) = batch.compute_timeout_ns() {
+            self.timeouts.remove(&(time_ns, peer));
+        }
+        batch.has_backlog = has_backlog;
+        self.timeouts.extend(batch.compute_timeout_ns().map(|time_ns| (time_ns, peer)));
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
@@ -117,11 +147,13 @@ impl ReceiptBatcher {
     }
 
     fn flush(&mut self, context: &mut Context, now_ns: u64, peer: RelayId) {
-        if let Some(batch) = self.batches.get_mut(&peer).filter(|batch| !batch.receipts.is_empty())
-        {
-            batch.earliest_flush_ns = now_ns + BATCH_INTERVAL_NS;
-            let receipts = encode_batch(std::mem::take(&mut batch.receipts));
-            let body = encode(&PeerMessage::Receipts(receipts));
+        let Some(batch) = self.batches.get_mut(&peer) else { return };
+        let Some(time_ns) = batch.compute_timeout_ns() else { return };
+        self.timeouts.remove(&(time_ns, peer));
+        batch.flushed_ns = Some(now_ns);
+        let receipts = merge_receipts(std::mem::take(&mut batch.receipts));
+        for receipts in receipts.chunks(MAX_BATCH_RECEIPT_COUNT) {
+            let body = encode(&PeerMessage::Receipts(encode_batch(receipts)));
             context.counters.sent_receipt_bytes += body.len() as u64;
             context.outputs.push_back(EdgeOutput::PeerMessage { peer, body });
         }
@@ -152,7 +184,7 @@ mod tests {
             let receipts: Vec<Receipt> = fields.into_iter().map(|(flow, leg_index, verdict, first, count)| {
                 Receipt { flow: FlowId(flow), leg_index, verdict: VERDICTS[verdict], first_sequence: first as u32, count }
             }).collect();
-            let decoded = decode_batch(encode_batch(receipts.clone())).unwrap();
+            let decoded = decode_batch(encode_batch(&merge_receipts(receipts.clone()))).unwrap();
             prop_assert_eq!(expand_ranges(&decoded), expand_ranges(&receipts));
         }
     }

@@ -2,7 +2,7 @@
 
 mod requests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flatwire_crypto::PrivateKey;
@@ -15,15 +15,20 @@ use crate::agent::{Agent, LinkReporter};
 use crate::messages::{
     Operation, OperationToken, PlannerRequest, RelayReply, RelayRequest, decode, encode,
 };
-use crate::router::{ControlBody, Router, decode_body};
+use crate::router::{ControlBody, Router, decode_body, to_boot_tag};
 use crate::transport::find_public_key;
 use crate::{
-    ControlOutput, ControlStatus, EdgeInput, ReplyHandle, RequestId, Transport, TransportEvent,
+    ControlOutput, ControlStatus, EdgeInput, KeyEvent, ReplyHandle, RequestId, Transport,
+    TransportEvent,
 };
 
 const PEER_MESSAGE_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 /// A later hint would gain nothing over the election timeout.
 const HINT_TIMEOUT_NS: u64 = NS_PER_S / 2;
+
+fn has_queued_receipts(transport: &Transport, peer: RelayId) -> bool {
+    transport.has_queued_message(NodeId::Relay(peer), ControlPriority::Receipt)
+}
 
 /// Transport, router and planner agent. After a batch of inputs, drain [`Self::poll_output`].
 pub struct RelayControl {
@@ -33,6 +38,8 @@ pub struct RelayControl {
     agent: Agent,
     link_reporter: LinkReporter,
     owner_requests: BTreeMap<RequestId, OwnerRequest>,
+    /// The relays whose latest [`EdgeInput::PeerBacklog`] reported a backlog.
+    backlog_peers: BTreeSet<RelayId>,
 }
 
 impl RelayControl {
@@ -49,11 +56,12 @@ impl RelayControl {
         agent.handle_network(now_ns, network.clone());
         Self {
             relay,
-            router: Router::new(now_ns, relay, network.clone()),
+            router: Router::new(now_ns, relay, agent.transport.get_boot_id(), network.clone()),
             network,
             agent,
             link_reporter: LinkReporter::default(),
             owner_requests: BTreeMap::new(),
+            backlog_peers: BTreeSet::new(),
         }
     }
 
@@ -140,6 +148,9 @@ impl RelayControl {
 
     /// Sends `body` reliably, unordered, at receipt priority, for up to 2 s. `peer` may be this relay.
     pub fn send_to_relay(&mut self, now_ns: u64, peer: RelayId, body: Vec<u8>) {
+        if has_queued_receipts(&self.agent.transport, peer) && self.backlog_peers.insert(peer) {
+            self.agent.emit_input(EdgeInput::PeerBacklog { peer, has_backlog: true });
+        }
         let (peer, priority) = (NodeId::Relay(peer), ControlPriority::Receipt);
         self.agent.transport.send_notification(
             now_ns,
@@ -197,7 +208,27 @@ impl RelayControl {
         }
     }
 
+    /// Reports the end of the backlog for `peer`, if it has ended.
+    fn check_backlog(&mut self, peer: RelayId) {
+        if self.backlog_peers.contains(&peer) && !has_queued_receipts(&self.agent.transport, peer) {
+            self.backlog_peers.remove(&peer);
+            self.agent.emit_input(EdgeInput::PeerBacklog { peer, has_backlog: false });
+        }
+    }
+
+    /// Replaces each send key that belongs to an earlier boot of its peer.
+    fn handle_restarts(&mut self, now_ns: u64) {
+        while let Some((peer, boot_tag)) = self.router.poll_restart() {
+            let boot_id = self.agent.transport.get_peer_boot_id(NodeId::Relay(peer));
+            if boot_id.is_some_and(|boot_id| to_boot_tag(boot_id) != boot_tag) {
+                self.agent.emit_input(EdgeInput::Key(KeyEvent::SendKeyInvalidated { peer }));
+                self.agent.transport.replace_session(now_ns, NodeId::Relay(peer));
+            }
+        }
+    }
+
     fn flush_outputs(&mut self, now_ns: u64) {
+        self.handle_restarts(now_ns);
         let previous_links = self.router.flush_outputs(now_ns, &mut self.agent.outputs);
         let down_links = self.router.get_down_links();
         let is_restored = |link| down_links.binary_search(link).is_err();
@@ -222,7 +253,11 @@ impl RelayControl {
             let record = self.router.build_record(now_ns, host, &datagram);
             self.agent.outputs.extend(record.map(ControlOutput::Record));
         } else if datagram.destination == NodeId::Relay(self.relay) {
+            let source = datagram.source;
             self.agent.transport.handle_datagram(now_ns, datagram);
+            if let NodeId::Relay(peer) = source {
+                self.check_backlog(peer);
+            }
         } else {
             self.agent.outputs.push_back(ControlOutput::PlannerDatagram(datagram));
         }

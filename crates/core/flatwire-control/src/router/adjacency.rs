@@ -24,7 +24,7 @@ struct SentUpdate {
 /// superseded advertisement is never sent.
 pub(crate) struct Adjacency {
     pub unsent_origins: BTreeSet<RelayId>,
-    /// Whether the neighbor has reported its state, with a current network version.
+    /// Whether the neighbor has reported its state, with a current network version, and sent its database.
     pub is_confirmed: bool,
     in_flight: VecDeque<SentUpdate>,
     pending_acks: Vec<u32>,

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use flatwire_model::{AdminState, LinkId, NS_PER_MS, Network, PortIndex, RelayId};
 
 use super::adjacency::Adjacency;
-use super::wire::{Advertisement, FloodPacket, NeighborState};
+use super::wire::{Advertisement, BootTag, FloodPacket, NeighborState};
 
 /// After boot, links have this long to enter service before they are advertised as down, and
 /// receivers have this long to reconnect before the relay is advertised as ready.
@@ -20,6 +20,9 @@ const MIN_ORIGINATION_INTERVAL_NS: u64 = 10 * NS_PER_MS;
 
 pub(crate) struct Flood {
     relay: RelayId,
+    boot_tag: BootTag,
+    /// The relays whose advertised boot has changed, until the owner takes them.
+    pub restarted_relays: BTreeMap<RelayId, BootTag>,
     database: BTreeMap<RelayId, Advertisement>,
     /// One entry for each port that is in service.
     adjacencies: BTreeMap<PortIndex, Adjacency>,
@@ -33,9 +36,11 @@ pub(crate) struct Flood {
 }
 
 impl Flood {
-    pub(crate) fn new(now_ns: u64, relay: RelayId) -> Self {
+    pub(crate) fn new(now_ns: u64, relay: RelayId, boot_tag: BootTag) -> Self {
         Self {
             relay,
+            boot_tag,
+            restarted_relays: BTreeMap::new(),
             database: BTreeMap::new(),
             adjacencies: BTreeMap::new(),
             boot_end_ns: Some(now_ns + BOOT_DELAY_NS),
@@ -98,10 +103,11 @@ impl Flood {
         port: PortIndex,
         state: NeighborState,
     ) {
-        let NeighborState { is_starting, network_version } = state;
+        let NeighborState { is_starting, network_version, has_backlog } = state;
         let Some(adjacency) = self.adjacencies.get_mut(&port) else { return };
         // A neighbor that missed an update may not supply the schedule that the ledger assumes.
-        if network_version >= network.version {
+        // Until its database has arrived, this relay may count on an egress that has restarted.
+        if network_version >= network.version && !has_backlog {
             self.is_origination_due |= !std::mem::replace(&mut adjacency.is_confirmed, true);
         }
         let neighbor = network.get_receiver(network.get_relay(self.relay).ports[port.to_index()]);
@@ -157,6 +163,9 @@ impl Flood {
         let stored = self.database.entry(origin).or_default();
         let ordering = advertisement.cmp(stored);
         if ordering == Ordering::Greater {
+            if ![BootTag::default(), advertisement.boot_tag].contains(&stored.boot_tag) {
+                self.restarted_relays.insert(origin, advertisement.boot_tag);
+            }
             *stored = advertisement;
             self.is_changed = true;
             // An advertisement from an earlier boot is superseded if it no longer holds.
@@ -227,22 +236,24 @@ impl Flood {
             let down_ports = self.select_ports(network, |adjacency| {
                 adjacency.is_none_or(|adjacency| !adjacency.is_confirmed)
             });
-            if (down_ports, is_starting) != (stored.down_ports, stored.is_starting) {
+            let current =
+                Advertisement { down_ports, is_starting, boot_tag: self.boot_tag, ..stored };
+            if current != stored {
                 let sequence_number = stored.sequence_number.saturating_add(1);
                 self.merge_advertisement(
                     None,
                     self.relay,
-                    Advertisement { sequence_number, down_ports, is_starting },
+                    Advertisement { sequence_number, ..current },
                 );
                 self.next_origination_ns = now_ns + MIN_ORIGINATION_INTERVAL_NS;
             }
         }
         for (&port, adjacency) in &mut self.adjacencies {
             while let Some(packet) = adjacency.poll_packet(now_ns, &self.database) {
-                send_packet(
-                    port,
-                    (NeighborState { is_starting, network_version: network.version }, packet),
-                );
+                let has_backlog = !adjacency.unsent_origins.is_empty();
+                let state =
+                    NeighborState { is_starting, network_version: network.version, has_backlog };
+                send_packet(port, (state, packet));
             }
         }
     }

@@ -15,7 +15,9 @@ use flatwire_model::{
 
 use self::flood::{Flood, iter_port_links};
 use self::routes::Routes;
-pub(crate) use self::wire::{ControlBody, FloodPacket, NeighborState, decode_body};
+pub(crate) use self::wire::{
+    BootTag, ControlBody, FloodPacket, NeighborState, decode_body, to_boot_tag,
+};
 use crate::messages::encode;
 use crate::{ControlOutput, EdgeInput};
 
@@ -40,12 +42,12 @@ pub(crate) struct Router {
 }
 
 impl Router {
-    pub(crate) fn new(now_ns: u64, relay: RelayId, network: Arc<Network>) -> Self {
+    pub(crate) fn new(now_ns: u64, relay: RelayId, boot_id: u64, network: Arc<Network>) -> Self {
         let search_interval_ns = SEARCH_INTERVAL_PER_LINK_NS * network.links.len() as u64;
         Self {
             relay,
             network,
-            flood: Flood::new(now_ns, relay),
+            flood: Flood::new(now_ns, relay, to_boot_tag(boot_id)),
             routes: Routes::new(relay, Vec::new()),
             down_links: Arc::default(),
             starting_relays: Arc::default(),
@@ -71,6 +73,11 @@ impl Router {
     ) {
         self.flood.handle_neighbor_state(&self.network, port, sender);
         self.flood.handle_packet(port, packet);
+    }
+
+    /// Returns a relay whose advertised boot has changed, with the new one.
+    pub(crate) fn poll_restart(&mut self) -> Option<(RelayId, BootTag)> {
+        self.flood.restarted_relays.pop_first()
     }
 
     pub(crate) fn handle_registration(&mut self, now_ns: u64) {

@@ -6,9 +6,16 @@ use serde::{Deserialize, Serialize};
 use crate::messages::decode;
 
 /// Most bytes of a [`FloodPacket::Update`] that are not advertisements.
-pub(crate) const UPDATE_HEADER_BYTES: usize = 20;
+pub(crate) const UPDATE_HEADER_BYTES: usize = 21;
 /// Addresses from this value on are planners.
 const FIRST_PLANNER_ADDRESS: u16 = 0xff00;
+
+/// The low bytes of a relay's random boot identifier. Zero if it is unknown.
+pub(crate) type BootTag = [u8; 4];
+
+pub(crate) fn to_boot_tag(boot_id: u64) -> BootTag {
+    (boot_id as u32).to_be_bytes()
+}
 
 /// One relay's view of its links. Of two advertisements from one origin the greater is the newer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -18,6 +25,8 @@ pub(crate) struct Advertisement {
     pub down_ports: u64,
     /// Whether the relay forwards but cannot deliver messages yet.
     pub is_starting: bool,
+    /// Shows a restart to a relay that was cut off while this one was starting.
+    pub boot_tag: BootTag,
 }
 
 /// A relay's own state, as it appears in every flood record.
@@ -25,6 +34,8 @@ pub(crate) struct Advertisement {
 pub(crate) struct NeighborState {
     pub is_starting: bool,
     pub network_version: u64,
+    /// Whether further advertisements wait for this link.
+    pub has_backlog: bool,
 }
 
 /// Follows the [`NeighborState`] in a one-hop record of priority [`ControlPriority::LinkState`].

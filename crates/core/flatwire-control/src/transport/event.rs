@@ -50,6 +50,8 @@ pub enum KeyEvent {
     /// Messages to `peer` are sealed with `key` and name `key_id` from now on. No key is selected
     /// twice, so its nonces may start at zero.
     SendKeySelected { peer: RelayId, key_id: u8, key: [u8; 32] },
+    /// `peer` has restarted since its send key was selected. Another follows once it answers.
+    SendKeyInvalidated { peer: RelayId },
 }
 
 impl std::fmt::Debug for KeyEvent {
@@ -58,6 +60,9 @@ impl std::fmt::Debug for KeyEvent {
             Self::ReceiveKeyAdded { peer, key_id, .. } => ("ReceiveKeyAdded", peer, key_id),
             Self::ReceiveKeyRemoved { peer, key_id } => ("ReceiveKeyRemoved", peer, key_id),
             Self::SendKeySelected { peer, key_id, .. } => ("SendKeySelected", peer, key_id),
+            Self::SendKeyInvalidated { peer } => {
+                return write!(formatter, "SendKeyInvalidated {{ peer: {peer} }}");
+            }
         };
         write!(formatter, "{name} {{ peer: {peer}, key_id: {key_id} }}")
     }

@@ -124,6 +124,18 @@ impl Transport {
         self.context.boot_id
     }
 
+    /// Returns the boot of `peer` that its sessions belong to.
+    pub(crate) fn get_peer_boot_id(&self, peer: NodeId) -> Option<u64> {
+        self.peers.get(&peer)?.boot_id
+    }
+
+    /// Returns whether a message of `priority` waits for `peer` or for its acknowledgement.
+    pub(crate) fn has_queued_message(&self, peer: NodeId, priority: ControlPriority) -> bool {
+        let channel =
+            self.peers.get(&peer).and_then(|peer| peer.channels[priority as usize].as_ref());
+        channel.is_some_and(|channel| !channel.outbox.is_empty())
+    }
+
     /// Returns the totals since boot.
     pub fn get_counters(&self) -> ControlCounters {
         self.context.counters
@@ -172,6 +184,13 @@ impl Transport {
     pub fn rekey_session(&mut self, now_ns: u64, peer: NodeId) {
         if let Some((peer, _)) = self.get_peer_mut(peer) {
             peer.sessions.timer.handle_unknown_key(now_ns);
+        }
+    }
+
+    /// Starts a handshake as soon as the rate limit allows, however recent the last one is.
+    pub(crate) fn replace_session(&mut self, now_ns: u64, peer: NodeId) {
+        if let Some((peer, _)) = self.get_peer_mut(peer) {
+            peer.sessions.timer.request_initiation(now_ns);
         }
     }
 

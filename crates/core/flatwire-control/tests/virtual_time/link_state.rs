@@ -1,8 +1,8 @@
 //! Flooding and its reports.
 
-use flatwire_control::TransportEvent;
 use flatwire_control::messages::{PlannerReply, PlannerRequest, decode, encode};
-use flatwire_model::{LinkId, PortIndex};
+use flatwire_control::{EdgeInput, KeyEvent, TransportEvent};
+use flatwire_model::{LinkId, PortIndex, RelayId};
 
 use crate::grid::{Grid, to_node};
 
@@ -113,5 +113,36 @@ fn links_of_a_returning_relay_stay_down_until_it_has_the_current_network() {
     let (now_ns, network) = (grid.now_ns, grid.network.clone());
     grid.get_relay(8).handle_network(now_ns, network);
     grid.run_for_ms(100);
+    assert_down_links(&grid, &[]);
+}
+
+#[test]
+fn cut_off_relay_learns_of_a_restart_before_its_links_are_up() {
+    // The database takes several packets, and the restarted relay is the last in it.
+    let mut grid = Grid::new(10, 10, 200_000);
+    let (ingress, egress) = (9, RelayId(99));
+    grid.send_to_relay(ingress, egress.to_index(), b"first");
+    grid.run_for_ms(2_000);
+    let set_links = |grid: &mut Grid, is_in_service| {
+        grid.notify_neighbors(ingress, is_in_service);
+        let now_ns = grid.now_ns;
+        for port in [PortIndex(0), PortIndex(1)] {
+            grid.get_relay(ingress).handle_link_state(now_ns, port, is_in_service);
+        }
+    };
+    set_links(&mut grid, false);
+    grid.start_relay(egress.to_index());
+    grid.run_for_ms(2_000);
+    grid.edge_inputs[ingress].clear();
+    set_links(&mut grid, true);
+    grid.run_for_ms(1_000);
+    let inputs = &grid.edge_inputs[ingress][..];
+    let [EdgeInput::Key(KeyEvent::SendKeyInvalidated { peer }), later @ ..] = inputs else {
+        panic!("unexpected inputs {inputs:?}");
+    };
+    assert_eq!(*peer, egress);
+    assert!(
+        later.iter().any(|input| matches!(input, EdgeInput::Key(KeyEvent::SendKeySelected { .. })))
+    );
     assert_down_links(&grid, &[]);
 }

@@ -1,6 +1,6 @@
 //! Delivery, loss recovery and congestion control.
 
-use flatwire_control::{MAX_MESSAGE_BYTES, RequestError, RequestId, TransportEvent};
+use flatwire_control::{EdgeInput, MAX_MESSAGE_BYTES, RequestError, RequestId, TransportEvent};
 use flatwire_model::{ControlPriority, NS_PER_S, NodeId, PlannerId};
 
 use crate::grid::{Grid, PLANNERS};
@@ -116,4 +116,22 @@ fn a_reply_to_an_earlier_boot_does_not_answer_a_new_request() {
     grid.planners[1].send_reply(grid.now_ns, handle, vec![1]);
     grid.run_for_ms(5_000);
     assert_eq!(list_replies(&grid, id), [Err(RequestError::Timeout)]);
+}
+
+#[test]
+fn a_backlog_of_peer_messages_is_reported_until_they_are_acknowledged() {
+    let mut grid = Grid::new(1, 5, 200_000);
+    let list_reports = |grid: &Grid| {
+        Vec::from_iter(grid.edge_inputs[3].iter().filter_map(|input| match input {
+            EdgeInput::PeerBacklog { has_backlog, .. } => Some(*has_backlog),
+            _ => None,
+        }))
+    };
+    for expected in [&[][..], &[true]] {
+        grid.send_to_relay(3, 4, &create_body(5_000));
+        grid.run_for_ms(100);
+        assert_eq!(list_reports(&grid), expected);
+    }
+    grid.run_for_ms(1_000);
+    assert_eq!(list_reports(&grid), [true, false]);
 }

@@ -149,6 +149,7 @@ impl Edge {
                 }
                 None => {}
             },
+            EdgeInput::PeerBacklog { peer, has_backlog } => egress.set_backlog(peer, has_backlog),
             EdgeInput::Key(event) => {
                 if context.keys.handle_event(event) {
                     ingress.report_all_statuses(context, now_ns);

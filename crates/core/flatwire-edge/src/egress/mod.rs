@@ -94,6 +94,10 @@ impl Egress {
         self.subscriptions.keys().for_each(|&id| self.home_checks.schedule_check(now_ns, id));
     }
 
+    pub(crate) fn set_backlog(&mut self, peer: RelayId, has_backlog: bool) {
+        self.receipts.set_backlog(peer, has_backlog);
+    }
+
     pub(crate) fn count_flows(&self) -> usize {
         self.flows.count_flows()
     }

@@ -294,3 +294,20 @@ fn flow_that_is_down_when_it_is_opened_is_reported_down() {
     harness.run_ms(600);
     assert_eq!(harness.get_states(sender), [Down]);
 }
+
+#[test]
+fn receipts_merge_while_earlier_ones_are_unacknowledged() {
+    let count_receipt_bytes = |has_backlog| {
+        let mut harness = Harness::start(build_single_homed_grant());
+        let peer = flatwire_model::RelayId(0);
+        harness.broadcast_control(flatwire_control::EdgeInput::PeerBacklog { peer, has_backlog });
+        for _ in 0..100 {
+            harness.send(SENDER, "trip").unwrap();
+            harness.run_ms(20);
+        }
+        harness.run_until_outcomes();
+        assert_eq!(harness.get_outcomes(SENDER), [flatwire_flow::Outcome::Confirmed; 100]);
+        harness.relays[2].edge.get_status().counters.sent_receipt_bytes
+    };
+    assert!(4 * count_receipt_bytes(true) <= count_receipt_bytes(false));
+}
