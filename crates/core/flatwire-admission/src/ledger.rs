@@ -1,15 +1,17 @@
 //! The booked demand of a whole network.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flatwire_model::timing::HopTiming;
-use flatwire_model::{DirectedLinkId, FlowClass, FlowSpec, Hop, Network, Refusal, Route};
+use flatwire_model::{DirectedLinkId, FlowClass, FlowId, FlowSpec, Hop, Network, Refusal, Route};
 use serde::{Deserialize, Serialize};
 
 use crate::demand::{HopDemand, Traffic, iter_route_demands};
 use crate::edge_load::EdgeLoads;
 use crate::link::{LinkLedger, Share};
 use crate::price::Pricing;
+use crate::repair::Repair;
 use crate::topology::Topology;
 use crate::validation::{validate_route, validate_traffic};
 
@@ -38,6 +40,8 @@ pub struct Ledger {
     pub(crate) topology: Arc<Topology>,
     pub(crate) links: Vec<Arc<LinkLedger>>,
     pub(crate) edge_loads: EdgeLoads,
+    /// The demand of [`Self::hold_capacity`].
+    holds: Arc<BTreeMap<FlowId, Vec<(Hop, HopDemand)>>>,
 }
 
 impl Ledger {
@@ -54,7 +58,12 @@ impl Ledger {
         };
         let links: Vec<_> = network.iter_directions().map(create_link).collect();
         let edge_loads = EdgeLoads::new(&network);
-        Self { topology: Arc::new(Topology::new(network, links.clone())), links, edge_loads }
+        Self {
+            topology: Arc::new(Topology::new(network, links.clone())),
+            links,
+            edge_loads,
+            holds: Arc::default(),
+        }
     }
 
     /// Returns the network that the ledger describes.
@@ -170,6 +179,47 @@ impl Ledger {
             self.subtract_demands(iter_route_demands(spec, route));
             self.edge_loads.subtract_route(spec, route);
         }
+    }
+
+    /// Keeps the capacity for `repair.deferred` from other flows until [`Self::release_hold`]. On the
+    /// links of `repair.removed`, the booking of those routes does that.
+    pub fn hold_capacity(&mut self, flow: FlowId, spec: &FlowSpec, repair: &Repair) {
+        if repair.deferred.is_empty() {
+            return;
+        }
+        self.release_hold(flow);
+        let is_booked = |hop: &Hop| {
+            repair
+                .removed
+                .iter()
+                .flat_map(Route::iter_hops)
+                .any(|old| old.direction == hop.direction)
+        };
+        let demands = repair.deferred.iter().flat_map(|route| iter_route_demands(spec, route));
+        let demands = Vec::from_iter(demands.filter(|(hop, _)| !is_booked(hop)));
+        for (hop, demand) in &demands {
+            Arc::make_mut(&mut self.links[hop.direction.to_index()])
+                .add_demand(demand, hop.budget.0.into());
+        }
+        Arc::make_mut(&mut self.holds).insert(flow, demands);
+    }
+
+    /// Returns whether [`Self::hold_capacity`] is in effect for `flow`.
+    pub fn has_hold(&self, flow: FlowId) -> bool {
+        self.holds.contains_key(&flow)
+    }
+
+    /// Ends [`Self::hold_capacity`] for `flow`, if it is in effect.
+    pub fn release_hold(&mut self, flow: FlowId) {
+        if self.has_hold(flow) {
+            let demands = Arc::make_mut(&mut self.holds).remove(&flow);
+            self.subtract_demands(demands.into_iter().flatten());
+        }
+    }
+
+    /// Ends [`Self::hold_capacity`] for every flow.
+    pub fn release_all_holds(&mut self) {
+        self.holds.clone().keys().for_each(|&flow| self.release_hold(flow));
     }
 
     fn subtract_demands(&mut self, demands: impl Iterator<Item = (Hop, HopDemand)>) {

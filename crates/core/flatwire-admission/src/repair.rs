@@ -22,6 +22,8 @@ pub struct Repair {
     pub added: Vec<Route>,
     /// The routes that the grant had and `legs` has not.
     pub removed: Vec<Route>,
+    /// The routes that a further repair can add once `removed` is released.
+    pub deferred: Vec<Route>,
     /// Least time from this repair's installation at the ingress to the flow's next repair. It is
     /// nonzero if budgets were cut, since messages under the old budgets are that much slower.
     pub settle_ns: u64,

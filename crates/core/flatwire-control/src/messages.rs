@@ -75,6 +75,8 @@ pub enum Operation {
     },
     /// Lists flows in increasing order of identifier, starting past `after`.
     List { source: Option<EndpointId>, after: Option<FlowId> },
+    /// A client has attached to this circuit, so the earlier flows with its name are closed.
+    AdoptCircuit(FlowId),
 }
 
 /// The outcome of an [`Operation`].

@@ -7,11 +7,13 @@
 //! `CompleteNetwork` switches the ledger to the version itself. While some relays lack it,
 //! `OpenLinks` does that for the links between the others.
 
+use std::collections::BTreeSet;
+
 use flatwire_model::{AdminState, LinkId, Network, PublicKey, RelayId};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::{PlannerReply, encode};
-use crate::monitor::{Connectivity, MonitorReply, MonitorRequest};
+use crate::monitor::{MonitorReply, MonitorRequest};
 
 /// A command for a planner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,26 +109,69 @@ pub fn build_partial_network(
     network
 }
 
-/// Finds the relays that stay connected to `observer` while relays switch from `current` to `next`.
-/// A link that is added or gets other addresses works only once both of its ends have switched.
+/// Finds the relays that stay connected to `observer` while relays switch from `current` to `next`,
+/// and afterwards, if `down_links` stay out of service.
+///
+/// A link that is added or gets other addresses works only once both of its ends have switched. Every
+/// relay passes a version to its neighbors, but only a transit relay forwards control traffic.
 pub fn compute_lasting_connectivity(
     current: &Network,
     next: &Network,
     observer: RelayId,
-) -> Connectivity {
-    let is_present = |network: &Network, link: &flatwire_model::Link| {
+    down_links: &[LinkId],
+) -> BTreeSet<RelayId> {
+    let find_addresses = |network: &Network, id: LinkId| {
+        let link = network.links.get(id.to_index())?;
         let [a, b] = link.relays.map(|relay| network.get_relay(relay).state);
-        ![link.state, a, b].contains(&AdminState::Removed)
+        (![link.state, a, b].contains(&AdminState::Removed)).then_some(link.addresses)
     };
-    let interrupted = next.links.iter().enumerate().filter(|&(index, link)| {
-        let old = current.links.get(index).filter(|old| is_present(current, old));
-        !is_present(next, link) || old.is_none_or(|old| old.addresses != link.addresses)
+    let find_relays = |has_switched: bool| {
+        let is_usable = |id| match find_addresses(next, id) {
+            None => false,
+            addresses if addresses != find_addresses(current, id) => has_switched,
+            _ => !down_links.contains(&id),
+        };
+        let (mut reached, mut stack) = (BTreeSet::new(), vec![observer]);
+        while let Some(id) = stack.pop() {
+            let relay = next.get_relay(id);
+            if reached.insert(id) && (!has_switched || relay.transit || id == observer) {
+                let ports = relay.ports.iter().filter(|port| is_usable(port.to_link()));
+                stack.extend(ports.map(|&port| next.get_receiver(port)));
+            }
+        }
+        reached
+    };
+    &find_relays(false) & &find_relays(true)
+}
+
+/// Lists the relays that `next` would disconnect from a planner of the largest group of planners that
+/// stay connected. Any of those may lead, whereas a planner outside that group cannot.
+pub fn list_isolated_relays(
+    current: &Network,
+    next: &Network,
+    down_links: &[LinkId],
+) -> BTreeSet<RelayId> {
+    let planners = current.planners.iter().zip(&next.planners).filter(|(old, new)| {
+        ![old.state, new.state].contains(&AdminState::Removed)
+            && old.relay.to_index() < next.relays.len()
     });
-    Connectivity::new(
-        next,
-        observer,
-        interrupted.map(|(index, _)| LinkId::from_index(index)).collect(),
-    )
+    let hosts = Vec::from_iter(planners.map(|(old, _)| old.relay));
+    let lasting = Vec::from_iter(
+        hosts.iter().map(|&host| compute_lasting_connectivity(current, next, host, down_links)),
+    );
+    let count_hosts =
+        |relays: &&BTreeSet<RelayId>| hosts.iter().filter(|host| relays.contains(host)).count();
+    // If no planner stays, the leader gives the better reason.
+    let Some(group) = lasting.iter().max_by_key(count_hosts) else { return BTreeSet::new() };
+    let mut isolated = BTreeSet::new();
+    for (&host, lasting) in hosts.iter().zip(&lasting).filter(|(host, _)| group.contains(host)) {
+        isolated
+            .extend(&compute_lasting_connectivity(current, current, host, down_links) - lasting);
+    }
+    isolated.retain(|id| {
+        next.relays.get(id.to_index()).is_some_and(|relay| relay.state != AdminState::Removed)
+    });
+    isolated
 }
 
 impl From<OperatorReply> for PlannerReply {
@@ -144,4 +189,53 @@ pub fn compress_network(bytes: &[u8]) -> Vec<u8> {
 pub fn decompress_network(archive: &[u8]) -> Result<Vec<u8>, String> {
     miniz_oxide::inflate::decompress_to_vec_with_limit(archive, 64 << 20)
         .map_err(|error| format!("invalid network archive: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::{Link, SiteId};
+
+    use super::*;
+
+    /// Creates a ring of the relays 0 to 3, of which 0 to 2 host planners, and the chain 3-4-5.
+    fn create_network() -> Network {
+        let mut network = Network::default();
+        for index in 0..6 {
+            let relay = network.add_relay(&format!("r{index}"), SiteId(0)).unwrap();
+            if index < 3 {
+                network.add_planner(&format!("p{index}"), relay).unwrap();
+            }
+        }
+        for relays in [[0, 1], [1, 2], [2, 3], [3, 0], [3, 4], [4, 5]] {
+            network.add_link(Link::new(relays.map(RelayId), 0, 0)).unwrap();
+        }
+        network
+    }
+
+    fn list_isolated(down_links: &[LinkId], apply_change: impl FnOnce(&mut Network)) -> Vec<u16> {
+        let (current, mut next) = (create_network(), create_network());
+        apply_change(&mut next);
+        list_isolated_relays(&current, &next, down_links).iter().map(|relay| relay.0).collect()
+    }
+
+    #[test]
+    fn link_that_is_out_of_service_is_no_path_for_a_version() {
+        let remove_link = |next: &mut Network| next.links[2].state = AdminState::Removed;
+        assert!(list_isolated(&[], remove_link).is_empty());
+        assert_eq!(list_isolated(&[LinkId::from_index(3)], remove_link), [3, 4, 5]);
+    }
+
+    #[test]
+    fn relay_without_transit_isolates_the_relays_behind_it() {
+        assert_eq!(list_isolated(&[], |next| next.relays[4].transit = false), [5]);
+        assert!(list_isolated(&[], |next| next.relays[5].transit = false).is_empty());
+    }
+
+    #[test]
+    fn planner_does_not_excuse_the_isolation_of_its_own_relay() {
+        let remove_links = |next: &mut Network| {
+            next.links[..2].iter_mut().for_each(|link| link.state = AdminState::Removed)
+        };
+        assert_eq!(list_isolated(&[], remove_links), [1]);
+    }
 }

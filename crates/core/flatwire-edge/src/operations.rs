@@ -99,17 +99,17 @@ impl Operations {
             return None;
         };
         let circuit = ingress.find_circuit(context, source, name)?;
-        if let &FlowOperation::Open { ref spec, closed_flow, epoch, .. } = operation {
-            let (spec, _) = check_spec(context, source, spec)
+        if let FlowOperation::Open { spec, .. } = operation {
+            check_spec(context, source, spec)
                 .ok()
                 .filter(|(spec, refusal)| refusal.is_none() && *spec == circuit.grant.spec)?;
-            if circuit.has_predecessor {
-                // The leader closes the predecessor. Nobody awaits the result.
-                let operation = Operation::Open { name: name.clone(), spec, closed_flow, epoch };
-                context
-                    .outputs
-                    .push_back(EdgeOutput::Operation { token: self.create_token(), operation });
-            }
+        }
+        if circuit.has_predecessor {
+            // Nobody awaits the result.
+            let operation = Operation::AdoptCircuit(circuit.grant.flow);
+            context
+                .outputs
+                .push_back(EdgeOutput::Operation { token: self.create_token(), operation });
         }
         Some(build_granted_reply(context, &circuit.grant))
     }

@@ -19,6 +19,8 @@ const MIN_RTT_LIFETIME_NS: u64 = 10 * NS_PER_S;
 const INITIAL_PROBE_TIMEOUT_NS: u64 = 80 * NS_PER_MS;
 /// Covers the reordering that a link causes when it resends a cell.
 const REORDER_ALLOWANCE_NS: u64 = 5 * NS_PER_MS;
+/// A sample that exceeds the probe timeout by this much may span a pause of either node.
+const OUTLIER_MARGIN_NS: u64 = NS_PER_S / 2;
 
 #[derive(Debug)]
 pub(crate) struct Congestion {
@@ -29,6 +31,8 @@ pub(crate) struct Congestion {
     latest_rtt_ns: u64,
     min_rtt_ns: u64,
     min_rtt_expiry_ns: u64,
+    /// The time of the latest outlier, and its round trip.
+    outlier_ns: Option<(u64, u64)>,
 }
 
 impl Default for Congestion {
@@ -46,6 +50,7 @@ impl Congestion {
             latest_rtt_ns: 0,
             min_rtt_ns: 0,
             min_rtt_expiry_ns: 0,
+            outlier_ns: None,
         }
     }
 
@@ -68,7 +73,26 @@ impl Congestion {
         self.smoothed_rtt_ns.unwrap_or(0).max(self.latest_rtt_ns) * 9 / 8 + REORDER_ALLOWANCE_NS
     }
 
+    /// Returns whether a sample measures the path. An outlier does only if it repeats one that had
+    /// ended shortly before its packet was sent, so no pause lengthens the timers.
+    fn check_sample(&mut self, now_ns: u64, rtt_ns: u64) -> bool {
+        let sent_ns = now_ns - rtt_ns;
+        if self.outlier_ns.is_some_and(|(outlier_ns, _)| sent_ns < outlier_ns) {
+            return false;
+        }
+        let is_repeated = self.outlier_ns.take().is_some_and(|(outlier_ns, outlier_rtt_ns)| {
+            sent_ns < outlier_ns + MIN_RTT_LIFETIME_NS
+                && rtt_ns.abs_diff(outlier_rtt_ns) < OUTLIER_MARGIN_NS
+        });
+        let is_valid = is_repeated || rtt_ns <= self.get_probe_timeout_ns() + OUTLIER_MARGIN_NS;
+        self.outlier_ns = (!is_valid).then_some((now_ns, rtt_ns));
+        is_valid
+    }
+
     pub(crate) fn handle_rtt_sample(&mut self, now_ns: u64, rtt_ns: u64) {
+        if !self.check_sample(now_ns, rtt_ns) {
+            return;
+        }
         self.latest_rtt_ns = rtt_ns;
         if rtt_ns <= self.min_rtt_ns || now_ns >= self.min_rtt_expiry_ns {
             self.min_rtt_ns = rtt_ns;
@@ -98,5 +122,26 @@ impl Congestion {
             .doubled_window
             .saturating_add_signed(half_packets)
             .clamp(2 * MIN_WINDOW_PACKETS, 2 * MAX_WINDOW_PACKETS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pause_leaves_the_timers_and_a_slower_path_lengthens_them() {
+        let mut congestion = Congestion::default();
+        congestion.handle_rtt_sample(NS_PER_S, 20 * NS_PER_MS);
+        let timers_ns = (congestion.get_probe_timeout_ns(), congestion.get_loss_delay_ns());
+        // After a pause of 18 s, the peer acknowledges every packet that waited.
+        for rtt_ms in (300..=18_000).rev().step_by(300) {
+            congestion.handle_rtt_sample(20 * NS_PER_S, rtt_ms * NS_PER_MS);
+        }
+        assert_eq!((congestion.get_probe_timeout_ns(), congestion.get_loss_delay_ns()), timers_ns);
+        for time_s in [23, 26] {
+            congestion.handle_rtt_sample(time_s * NS_PER_S, 2 * NS_PER_S);
+        }
+        assert!(congestion.get_loss_delay_ns() > 2 * NS_PER_S);
     }
 }

@@ -57,6 +57,7 @@ impl SearchJob {
         let Self { mut ledger, released, outages, task_lists, move_task } = self;
         for Reservation { grant, routes } in &released {
             ledger.release_routes(&grant.spec, routes);
+            ledger.release_hold(grant.flow);
         }
         let mut output = SearchOutput { ledger, results: Vec::new(), skipped_tasks: Vec::new() };
         for mut tasks in task_lists {

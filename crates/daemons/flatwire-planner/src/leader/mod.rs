@@ -15,6 +15,7 @@ mod registration;
 mod release;
 mod repair;
 mod repair_states;
+mod retired_routes;
 mod scan;
 mod search;
 mod sequencer;

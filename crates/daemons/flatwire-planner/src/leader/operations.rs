@@ -11,7 +11,7 @@ use super::proposals::Continuation;
 use super::search::QueuedOpen;
 use super::{Context, Leader, Requester};
 use crate::ledger::{
-    Command, FlowKey, FlowPhase, LedgerState, Rejection, Reservation, create_flow_key,
+    Command, FlowKey, FlowPhase, FlowRecord, LedgerState, Rejection, Reservation, create_flow_key,
 };
 
 /// Further operations on a busy name are dropped, and their relays report them as pending.
@@ -49,6 +49,7 @@ impl Leader {
         let (key, epoch) = match &submission.operation {
             Operation::Open { name, spec, epoch, .. } => ((spec.source, name.clone()), *epoch),
             Operation::Close { source, name, epoch, .. } => ((*source, name.clone()), *epoch),
+            &Operation::AdoptCircuit(flow) => return self.adopt_circuit(context, requester, flow),
             &Operation::List { source, after } if is_confirmed => {
                 return self.outbox.queue_result(
                     requester,
@@ -79,7 +80,8 @@ impl Leader {
             return self.send_result(context, requester, result, flow);
         }
         let is_new_client = is_initial_epoch(epoch) && is_known_source(context, &key);
-        match (submission.operation, context.state.find_open_flow(&key)) {
+        let record = select_open_flow(context.state, &key, &submission.operation);
+        match (submission.operation, record) {
             (Operation::Open { spec, closed_flow: known_flow, .. }, None) => {
                 let closed_flow = context.state.find_closed_flow(&key);
                 if let Some(closed_flow) = closed_flow.filter(|_| closed_flow > known_flow) {
@@ -96,6 +98,9 @@ impl Leader {
             {
                 if is_new_client {
                     self.cancel_requests(context, &key);
+                }
+                if flow.is_none() {
+                    self.close_predecessors(context, &key, Some(record.grant.flow));
                 }
                 self.proposals.push_command(Command::Close {
                     flow: record.grant.flow,
@@ -276,6 +281,21 @@ impl Leader {
     fn dispatch_deferred(&mut self, context: &Context, deferred: Vec<Submission>) {
         deferred.into_iter().for_each(|submission| self.handle_submission(context, submission));
     }
+}
+
+/// Returns the open flow of `key` that `operation` names, or else any.
+fn select_open_flow<'a>(
+    state: &'a LedgerState,
+    key: &FlowKey,
+    operation: &Operation,
+) -> Option<&'a FlowRecord> {
+    // Of equal flows, the oldest has the sender, since opening a later circuit would have closed it.
+    let named = state.iter_open_flows(key).filter(|record| match operation {
+        Operation::Open { spec, .. } => *spec == record.grant.spec,
+        Operation::Close { flow, .. } => *flow == Some(record.grant.flow),
+        _ => false,
+    });
+    named.last().or_else(|| state.find_open_flow(key))
 }
 
 /// Applies the checks that need no route search.

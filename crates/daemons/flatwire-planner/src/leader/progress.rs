@@ -5,6 +5,7 @@ use flatwire_model::{AdminState, FlowId, NS_PER_S, Protection, RelayId, Route};
 
 use super::outbox::Outbox;
 use super::proposals::Proposals;
+use super::retired_routes::RetiredRoutes;
 use super::{Context, Requester};
 use crate::ledger::{
     Command, FlowPhase, FlowRecord, collect_relays, has_same_links, iter_egresses,
@@ -48,6 +49,7 @@ pub(super) struct Progress {
     /// Relays that have answered and are not yet in a proposed confirmation.
     acknowledged: Vec<RelayId>,
     last_acknowledgement_ns: u64,
+    retired_routes: RetiredRoutes,
     /// The opens that are answered once the flow is usable.
     pub waiters: Vec<Requester>,
     pub timer_ns: Option<u64>,
@@ -66,6 +68,7 @@ impl Progress {
             stage_start_ns: context.now_ns,
             waiters: previous.waiters,
             timer_ns: previous.timer_ns,
+            retired_routes: previous.retired_routes.start_revision(record),
             ..Self::default()
         };
         if record.phase == FlowPhase::Stopping {
@@ -163,7 +166,9 @@ impl Progress {
         }
         self.instruct_withheld(context, record, outbox);
         self.answer_waiters(context, record.grant.flow, outbox);
-        if let Some(command) = self.confirm_relays(context, record) {
+        self.retired_routes.record_stops(&self.acknowledged, self.last_acknowledgement_ns);
+        let command = self.confirm_relays(context, record);
+        for command in command.into_iter().chain(self.release_earlier_routes(context, record)) {
             proposals.defer_command(context.now_ns, command);
         }
         self.withheld.is_empty() && self.instructed.is_empty() && self.acknowledged.is_empty()
@@ -281,8 +286,26 @@ impl Progress {
         }
         self.check_deadline(context, self.last_acknowledgement_ns + wait_ns).then(|| {
             let relays = std::mem::take(&mut self.acknowledged);
+            self.retired_routes.remove_routes(&relays);
             Command::Confirm { flow: record.grant.flow, revision: self.revision, relays }
         })
+    }
+
+    /// Frees the routes of earlier revisions after their own hold time, which later ones do not restart.
+    fn release_earlier_routes(
+        &mut self,
+        context: &Context,
+        record: &FlowRecord,
+    ) -> Option<Command> {
+        let (links, spec) = (context.state.get_links(), &record.grant.spec);
+        let (routes, next_ns) = self
+            .retired_routes
+            .take_due(context.now_ns, |route| links.compute_hold_ns(spec, [route]));
+        if let Some(next_ns) = next_ns {
+            self.check_deadline(context, next_ns);
+        }
+        let (flow, revision) = (record.grant.flow, self.revision);
+        (!routes.is_empty()).then_some(Command::ReleaseRoutes { flow, revision, routes })
     }
 }
 

@@ -1,8 +1,10 @@
-//! Drops the failed routes whose capacity a replacement needs. Other failed routes stay booked, so
+//! Drops the routes whose capacity a replacement needs. Other failed routes stay booked, so
 //! that they deliver again as soon as their links return.
 
-use flatwire_admission::{Ledger, Outages, Repair, find_repair};
-use flatwire_model::{AdminState, Grant, Hop, NS_PER_S, Route};
+use flatwire_admission::{Ledger, Outages, Purpose, Repair, find_repair, needs_repair};
+use flatwire_model::{AdminState, FlowState, Grant, Hop, Leg, NS_PER_S, Route, assess_leg};
+
+use crate::ledger::subtract_multiset;
 
 /// How long a leg with no route in service keeps one through an unreachable relay, which may only
 /// have stalled.
@@ -10,9 +12,71 @@ const RELAY_OUTAGE_TIMEOUT_NS: u64 = NS_PER_S;
 /// How long a leg with another route in service keeps one whose links may only be flapping.
 pub(super) const LINK_OUTAGE_TIMEOUT_NS: u64 = 2 * NS_PER_S;
 
-/// Returns a repair that only drops routes of `grant`, if a replacement fits after their hold time.
-/// `wait_ns` is the time for which no replacement has fitted.
+/// Returns a repair that drops routes of each leg of `grant` whose replacement fits after their hold
+/// time. `wait_ns` is the time for which no replacement has fitted.
 pub(super) fn find_release(
+    ledger: &Ledger,
+    outages: &Outages,
+    grant: &Grant,
+    wait_ns: u64,
+) -> Option<Repair> {
+    let (mut release, mut after_hold) = (Repair::default(), ledger.clone());
+    let may_drop_live_route = wait_ns >= LINK_OUTAGE_TIMEOUT_NS && !ledger.has_hold(grant.flow);
+    for leg in &grant.legs {
+        let single = Grant { legs: vec![leg.clone()], ..grant.clone() };
+        let found = needs_repair(ledger.network(), outages, &single).then(|| {
+            drop_failed_routes(&after_hold, outages, &single, wait_ns).or_else(|| {
+                may_drop_live_route.then(|| drop_live_route(&after_hold, outages, &single))?
+            })
+        });
+        let Some(Repair { legs, added, removed, deferred, .. }) = found.flatten() else {
+            release.legs.push(leg.clone());
+            continue;
+        };
+        after_hold.release_routes(&grant.spec, &removed);
+        after_hold.overbook_routes(&grant.spec, added.iter().chain(&deferred)).ok()?;
+        release.legs.extend(legs);
+        release.added.extend(added);
+        release.removed.extend(removed);
+        release.deferred.extend(deferred);
+    }
+    (!release.removed.is_empty()).then_some(release)
+}
+
+/// Reduces the only leg of the degraded `grant` to one working route, if the capacity of the others
+/// then lets it regain protection. That route is a new one if no partner fits beside the present ones.
+fn drop_live_route(ledger: &Ledger, outages: &Outages, grant: &Grant) -> Option<Repair> {
+    let (network, spec, leg) = (ledger.network(), &grant.spec, &grant.legs[0]);
+    let is_live = |route: &Route| outages.is_route_live(network, route);
+    let assess = |leg: &Leg| assess_leg(network, spec.source, spec.protection, leg, is_live);
+    let health = assess(leg);
+    // An ingress that is out of service cannot confirm that it has stopped.
+    if health.state != FlowState::Degraded
+        || leg.routes.iter().any(|route| outages.relays.contains(&route.ingress))
+    {
+        return None;
+    }
+    let create_grant =
+        |routes| Grant { legs: vec![Leg { routes, ..leg.clone() }], ..grant.clone() };
+    let mut vacated = ledger.clone();
+    vacated.release_routes(spec, &leg.routes);
+    let pair = find_repair(&vacated, outages, &create_grant(Vec::new()))?.added;
+    leg.routes.iter().filter(|route| is_live(route)).chain(&pair).find_map(|route| {
+        let (reduced, mut after_hold) = (create_grant(vec![route.clone()]), vacated.clone());
+        let added = Vec::from_iter((!leg.routes.contains(route)).then(|| route.clone()));
+        ledger.clone().book_routes(spec, &added, Purpose::Restoration).ok()?;
+        after_hold.overbook_routes(spec, [route]).ok()?;
+        let Repair { legs, added: deferred, .. } = find_repair(&after_hold, outages, &reduced)?;
+        let restored = assess(&legs[0]);
+        let is_better = restored.state < health.state
+            || restored.tolerance.protection > health.tolerance.protection;
+        let removed = subtract_multiset(&leg.routes, [route]).into_iter().cloned().collect();
+        is_better.then_some(Repair { legs: reduced.legs, added, removed, deferred, settle_ns: 0 })
+    })
+}
+
+/// Drops the failed and standby routes of the only leg of `grant`, if a replacement then fits.
+fn drop_failed_routes(
     ledger: &Ledger,
     outages: &Outages,
     grant: &Grant,
@@ -54,12 +118,13 @@ pub(super) fn find_release(
     }
     let mut after_hold = ledger.clone();
     after_hold.release_routes(&grant.spec, &release.removed);
-    find_repair(&after_hold, outages, grant).map(|_| release)
+    release.deferred = find_repair(&after_hold, outages, grant)?.added;
+    Some(release)
 }
 
 #[cfg(test)]
 mod tests {
-    use flatwire_admission::{Purpose, find_placement};
+    use flatwire_admission::find_placement;
     use flatwire_model::{FlowId, FlowSpec, Protection};
 
     use super::super::job::tests::create_mesh;

@@ -163,7 +163,9 @@ impl SearchResult {
                 ledger.book_routes(&open.spec, routes, Purpose::Setup)
             }
             Self::Repaired(grant, repair) => {
-                ledger.book_routes(&grant.spec, &repair.added, Purpose::Restoration)
+                ledger.book_routes(&grant.spec, &repair.added, Purpose::Restoration)?;
+                ledger.hold_capacity(grant.flow, &grant.spec, repair);
+                Ok(())
             }
             Self::Refused(..) | Self::Unmovable(..) | Self::Unrepaired(..) => Ok(()),
         }

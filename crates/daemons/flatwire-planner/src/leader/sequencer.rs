@@ -227,6 +227,7 @@ impl Sequencer {
     /// Returns whether the speculative ledger has the rates of `applied`, or a job is running.
     pub(crate) fn matches_ledger(&self, applied: &Ledger) -> bool {
         let Some(mut ledger) = self.ledger.clone() else { return true };
+        ledger.release_all_holds();
         for Reservation { grant, routes } in &self.released {
             ledger.release_routes(&grant.spec, routes);
         }

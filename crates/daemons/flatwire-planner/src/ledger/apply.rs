@@ -72,6 +72,10 @@ impl LedgerState {
                 self.open_links(*version, waiting_relays, &mut released)
             }
             Command::CompleteNetwork { version } => self.complete_network(*version, &mut released),
+            Command::HoldCircuits(flows) => self.hold_circuits(flows),
+            Command::ReleaseRoutes { flow, revision, routes } => {
+                self.release_retired_routes(*flow, *revision, routes, &mut released)
+            }
             Command::AdvanceRequestEpoch { source, epoch } => {
                 self.request_epochs.insert(*source, self.get_request_epoch(*source).max(*epoch));
                 Ok(())
@@ -89,11 +93,14 @@ impl LedgerState {
             Command::Register { relay, boot_id } => self.register_boot(*relay, *boot_id, epoch),
         };
         let results = batch.commands.iter().map(apply_command).collect();
+        if batch.is_migrated {
+            self.stop_older_predecessors(&mut released);
+        }
         AppliedBatch { batch, results, released }
     }
 
     fn book_flow(&mut self, grant: &Arc<Grant>) -> Result<(), Rejection> {
-        if grant.flow < self.next_flow || self.open_flows.contains_key(&create_flow_key(grant)) {
+        if grant.flow < self.next_flow || self.find_open_flow(&create_flow_key(grant)).is_some() {
             return Err(Rejection::Obsolete);
         }
         self.next_flow = FlowId(grant.flow.0 + 1);
@@ -270,6 +277,25 @@ impl LedgerState {
             self.flows.remove(flow.0);
             self.trip_flows.remove(&flow);
         }
+        Ok(())
+    }
+
+    fn release_retired_routes(
+        &mut self,
+        flow: FlowId,
+        revision: u32,
+        routes: &[Route],
+        released: &mut Vec<Reservation>,
+    ) -> Result<(), Rejection> {
+        let record = self.flows.get_mut(flow.0).filter(|record| {
+            record.revision == revision
+                && subtract_multiset(routes, &record.retired_routes).is_empty()
+        });
+        let record = record.ok_or(Rejection::Obsolete)?;
+        record.retired_routes =
+            subtract_multiset(&record.retired_routes, routes).into_iter().cloned().collect();
+        self.links.release_routes(&record.grant.spec, routes);
+        released.push(Reservation { grant: record.grant.clone(), routes: routes.to_vec() });
         Ok(())
     }
 

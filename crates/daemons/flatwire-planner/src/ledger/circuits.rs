@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 
-use flatwire_admission::{Ledger, Purpose};
+use flatwire_admission::{Ledger, Outages, Purpose};
 use flatwire_model::{
     Circuit, CircuitEntry, CircuitTable, FlowId, FlowState, Grant, Network, Refusal, RelayId,
     Route, assess_leg,
@@ -14,7 +14,7 @@ use flatwire_model::{
 use super::network_update::format_flow;
 use super::record::{collect_relays, subtract_multiset};
 use super::standing::Standing;
-use super::{FlowKey, FlowPhase, FlowRecord, LedgerState, Reservation, create_flow_key};
+use super::{FlowKey, FlowPhase, FlowRecord, LedgerState, Rejection, Reservation, create_flow_key};
 
 /// An added or changed circuit of a version that is about to be staged.
 pub(super) struct CircuitChange {
@@ -177,18 +177,54 @@ impl LedgerState {
     ) {
         for (flow, circuit) in self.list_due_circuits(waiting_relays) {
             match circuit {
-                Some(circuit) => self.apply_circuit(flow, &circuit, released),
+                Some(circuit) => self.apply_circuit(flow, &circuit),
                 None => self.remove_circuit(flow, released),
             }
         }
     }
 
+    /// Lists the due circuits whose new routes would give a destination a worse state under `outages`.
+    pub(crate) fn list_blocked_circuits(
+        &self,
+        waiting_relays: &[RelayId],
+        outages: &Outages,
+    ) -> Vec<FlowId> {
+        let network = self.get_network();
+        let is_blocked = |(flow, circuit): &(FlowId, Option<Circuit>)| {
+            let record = self.get_flow(*flow).filter(|record| record.phase == FlowPhase::Active);
+            let Some((record, Circuit { spec, legs, .. })) = record.zip(circuit.as_ref()) else {
+                return false;
+            };
+            let is_up = |route: &Route| outages.is_route_live(network, route);
+            let assess = |leg| assess_leg(network, spec.source, spec.protection, leg, is_up).state;
+            legs.iter().zip(&record.grant.legs).any(|(new, old)| assess(new) > assess(old))
+        };
+        let due = self.list_due_circuits(waiting_relays).into_iter();
+        due.filter(is_blocked).map(|(flow, _)| flow).collect()
+    }
+
+    /// Leaves each of `flows` as a repair would, so that it takes its new routes once they work.
+    pub(super) fn hold_circuits(&mut self, flows: &[FlowId]) -> Result<(), Rejection> {
+        for &flow in flows {
+            let record = self
+                .get_flow(flow)
+                .filter(|record| record.phase == FlowPhase::Active && record.standing.is_pending);
+            let entry = self.get_network().circuits.find_entry(flow);
+            let Some((mut record, entry)) = record.cloned().zip(entry) else { continue };
+            record.standing.apply_circuit(self.get_network().version, Some(&entry.to_circuit()));
+            Arc::make_mut(&mut record.grant).version += 1;
+            start_revocation(&mut record, Vec::new());
+            self.replace_record(record);
+        }
+        Ok(())
+    }
+
     /// Moves `flow` to the routes of `circuit`.
-    fn apply_circuit(&mut self, flow: FlowId, circuit: &Circuit, released: &mut Vec<Reservation>) {
+    fn apply_circuit(&mut self, flow: FlowId, circuit: &Circuit) {
         let key = (circuit.spec.source, circuit.name.clone());
         let predecessor = self.circuit_flows.get(&key).copied().filter(|&other| other != flow);
         if let Some(predecessor) = predecessor {
-            self.demote_circuit(predecessor, released);
+            self.demote_circuit(predecessor);
         }
         let Some(mut record) = self.get_flow(flow).cloned() else { return };
         record.standing.apply_circuit(self.get_network().version, Some(circuit));
@@ -207,14 +243,19 @@ impl LedgerState {
 
     /// Turns a circuit whose name has a successor into an ordinary flow, so that its sender misses
     /// nothing. It is closed once a client opens the successor.
-    fn demote_circuit(&mut self, flow: FlowId, released: &mut Vec<Reservation>) {
+    fn demote_circuit(&mut self, flow: FlowId) {
         let Some(mut record) = self.get_flow(flow).cloned() else { return };
-        if let Some(older) = self.find_open_flow(&create_flow_key(&record.grant)) {
-            _ = self.stop_flow(older.grant.flow, released);
-        }
         record.standing.apply_circuit(self.get_network().version, None);
         start_revocation(&mut record, Vec::new());
         self.replace_record(record);
+    }
+
+    /// Leaves each name only its latest predecessor, as the releases before format 3 did.
+    pub(super) fn stop_older_predecessors(&mut self, released: &mut Vec<Reservation>) {
+        let older = self.replaced_circuits.keys().flat_map(|key| self.iter_open_flows(key).skip(1));
+        for flow in BTreeSet::from_iter(older.map(|record| record.grant.flow)) {
+            _ = self.stop_flow(flow, released);
+        }
     }
 
     fn remove_circuit(&mut self, flow: FlowId, released: &mut Vec<Reservation>) {
@@ -225,9 +266,8 @@ impl LedgerState {
         // A forced version may have closed the flow already.
         _ = self.stop_flow(flow, released);
         let Some(mut record) = self.get_flow(flow).cloned() else { return };
-        let predecessor = self.open_flows.get(&create_flow_key(&record.grant)).copied();
-        if let Some(demoted) =
-            predecessor.filter(|other| other.is_circuit() && record.standing.is_circuit)
+        let replaced = self.replaced_circuits.get(&create_flow_key(&record.grant));
+        for demoted in replaced.filter(|_| record.standing.is_circuit).cloned().unwrap_or_default()
         {
             _ = self.stop_flow(demoted, released);
         }

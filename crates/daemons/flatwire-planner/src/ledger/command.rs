@@ -4,7 +4,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use flatwire_model::{EndpointId, FlowId, Grant, Leg, RelayId};
+use flatwire_model::{EndpointId, FlowId, Grant, Leg, RelayId, Route};
 use serde::{Deserialize, Serialize};
 
 use super::divergence::LedgerSummary;
@@ -50,6 +50,11 @@ pub(crate) enum Command {
     /// Sets the routes of an active flow, which the recovery has tested. If they differ from the
     /// present ones, the grant gets `version`.
     RecoverFlow { flow: FlowId, version: u32, legs: Vec<Leg> },
+    /// Puts the pending changes of these circuits into effect, but leaves them on their present routes.
+    HoldCircuits(Vec<FlowId>),
+    /// Frees retired routes whose ingress has left them in a revision before `revision`, and whose
+    /// hold time has elapsed since.
+    ReleaseRoutes { flow: FlowId, revision: u32, routes: Vec<Route> },
 }
 
 /// The commands of one log entry. An empty batch serves as a read barrier.

@@ -16,6 +16,7 @@ mod tombstones;
 pub(crate) mod version_1;
 pub(crate) mod version_2;
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -32,7 +33,7 @@ use network_update::NetworkUpdate;
 use paged_map::PagedMap;
 pub(crate) use record::{
     FlowKey, Reservation, collect_relays, create_flow_key, has_same_links, iter_egresses,
-    iter_source_relays,
+    iter_source_relays, subtract_multiset,
 };
 pub use record::{FlowPhase, FlowRecord};
 pub(crate) use standing::Standing;
@@ -47,7 +48,7 @@ struct Registration {
     incarnation: u64,
 }
 
-/// The result of applying a prefix of the log. The hash maps are never iterated.
+/// The result of applying a prefix of the log. No result depends on the order of a hash map.
 #[derive(Debug)]
 pub struct LedgerState {
     links: Ledger,
@@ -62,6 +63,8 @@ pub struct LedgerState {
     /// The booked and active flows, apart from circuits.
     open_flows: HashMap<FlowKey, FlowId>,
     circuit_flows: HashMap<FlowKey, FlowId>,
+    /// The circuits that a version has replaced, and whose senders may still be running.
+    replaced_circuits: HashMap<FlowKey, BTreeSet<FlowId>>,
     pending_circuits: BTreeSet<FlowId>,
     open_flow_counts: HashMap<(EndpointId, FlowClass), usize>,
     relay_flows: BTreeSet<(RelayId, FlowId)>,
@@ -84,6 +87,7 @@ impl LedgerState {
             adoption: Default::default(),
             open_flows: HashMap::new(),
             circuit_flows: HashMap::new(),
+            replaced_circuits: HashMap::new(),
             pending_circuits: BTreeSet::new(),
             open_flow_counts: HashMap::new(),
             relay_flows: BTreeSet::new(),
@@ -128,7 +132,8 @@ impl LedgerState {
 
     /// Counts the flows that are booked or active.
     pub fn count_open_flows(&self) -> usize {
-        self.open_flows.len() + self.circuit_flows.len()
+        let replaced_count: usize = self.replaced_circuits.values().map(BTreeSet::len).sum();
+        self.open_flows.len() + self.circuit_flows.len() + replaced_count
     }
 
     pub(crate) fn iter_flows_after(
@@ -168,7 +173,17 @@ impl LedgerState {
     }
 
     pub(crate) fn find_open_flow(&self, key: &FlowKey) -> Option<&FlowRecord> {
-        self.get_flow(*self.open_flows.get(key)?)
+        self.iter_open_flows(key).next()
+    }
+
+    /// Iterates over the open flows of `key` other than its circuit, the latest first. There are
+    /// several only if versions have replaced that circuit before any client opened it.
+    pub(crate) fn iter_open_flows(
+        &self,
+        key: &FlowKey,
+    ) -> impl Iterator<Item = &FlowRecord> + use<'_> {
+        let replaced = self.replaced_circuits.get(key).into_iter().flatten().rev();
+        replaced.chain(self.open_flows.get(key)).filter_map(|&flow| self.get_flow(flow))
     }
 
     /// Returns the latest generation of `key` that was closed recently.
@@ -243,6 +258,11 @@ impl LedgerState {
         if record.phase != FlowPhase::Stopping {
             if record.standing.is_circuit {
                 self.circuit_flows.insert(create_flow_key(grant), grant.flow);
+            } else if grant.flow.is_circuit() && !record.standing.is_pending {
+                self.replaced_circuits
+                    .entry(create_flow_key(grant))
+                    .or_default()
+                    .insert(grant.flow);
             } else if !record.standing.is_pending {
                 self.open_flows.insert(create_flow_key(grant), grant.flow);
             }
@@ -264,6 +284,12 @@ impl LedgerState {
             if index.get(&key) == Some(&grant.flow) {
                 index.remove(&key);
             }
+        }
+        if let Entry::Occupied(mut replaced) = self.replaced_circuits.entry(key)
+            && replaced.get_mut().remove(&grant.flow)
+            && replaced.get().is_empty()
+        {
+            replaced.remove();
         }
         self.source_flows.remove(&(grant.spec.source, grant.flow));
         let count_key = (grant.spec.source, grant.spec.class);

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use flatwire_admission::{Ledger, Purpose, check_bound, version_1, version_2};
+use flatwire_admission::{Ledger, Outages, Purpose, check_bound, version_1, version_2};
 use flatwire_config::SignedNetwork;
 use flatwire_control::operator::{
     build_partial_network, build_transitional_network, decompress_network,
 };
 use flatwire_model::{
     AdminState, CircuitEntry, EndpointId, FlowId, Grant, Network, Refusal, RelayId, Route,
-    is_route_intact,
+    is_route_intact, iter_home_relays,
 };
 use serde::{Deserialize, Serialize};
 
@@ -293,8 +293,9 @@ impl LedgerState {
         Ok(denied_flows)
     }
 
-    /// Iterates over the flows that hold capacity on a draining link or through a draining relay.
-    pub(crate) fn iter_flows_to_drain(&self) -> impl Iterator<Item = &Grant> {
+    /// Iterates over the flows that hold capacity on a draining link or through a draining relay, and
+    /// those that depend on a draining home relay under `outages`.
+    pub(crate) fn iter_flows_to_drain(&self, outages: &Outages) -> impl Iterator<Item = &Grant> {
         let network = self.get_committed_network();
         let is_draining = move |route: &Route| {
             route.iter_hops().any(|hop| {
@@ -305,9 +306,30 @@ impl LedgerState {
             })
         };
         self.iter_flows()
-            .filter(move |record| record.iter_used_routes().any(is_draining))
+            .filter(move |record| {
+                record.iter_used_routes().any(is_draining)
+                    || record.phase == FlowPhase::Active
+                        && depends_on_draining_home(network, outages, &record.grant)
+            })
             .map(|record| &*record.grant)
     }
+}
+
+/// Returns whether every working route to a destination of `grant` starts or ends at a draining relay
+/// of an endpoint that has an active one too. Any other endpoint is reported as cut off.
+fn depends_on_draining_home(network: &Network, outages: &Outages, grant: &Grant) -> bool {
+    let is_active = |relay| network.get_relay(relay).state == AdminState::Active;
+    let must_leave =
+        |endpoint, relay| !is_active(relay) && iter_home_relays(network, endpoint).any(is_active);
+    grant.legs.iter().any(|leg| {
+        let live = leg.routes.iter().filter(|route| outages.is_route_live(network, route));
+        let mut live = live.peekable();
+        live.peek().is_some()
+            && live.all(|route| {
+                must_leave(grant.spec.source, route.ingress)
+                    || must_leave(leg.destination, route.egress)
+            })
+    })
 }
 
 /// Formats a flow as `source/name`.

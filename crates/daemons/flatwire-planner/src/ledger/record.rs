@@ -127,7 +127,7 @@ pub(crate) fn has_same_links(left: &Route, right: &Route) -> bool {
 }
 
 /// Returns the multiset difference of two lists of routes. Two legs can have equal routes.
-pub(super) fn subtract_multiset<'a, 'b>(
+pub(crate) fn subtract_multiset<'a, 'b>(
     minuend: impl IntoIterator<Item = &'a Route>,
     subtrahend: impl IntoIterator<Item = &'b Route>,
 ) -> Vec<&'a Route> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use flatwire_control::operator::compute_lasting_connectivity;
-use flatwire_model::{AdminState, Network, PlannerId, RelayId};
+use flatwire_model::{AdminState, LinkId, Network, PlannerId, RelayId};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, EmptyNode, Instant};
 
@@ -65,6 +65,7 @@ pub(crate) fn check_quorum_survives(
     raft: &Raft,
     current: &Network,
     next: &Network,
+    down_links: &[LinkId],
     is_forced: bool,
 ) -> Result<(), String> {
     let metrics = raft.metrics().borrow_watched().clone();
@@ -77,9 +78,9 @@ pub(crate) fn check_quorum_survives(
     let find_host = |id: &PlannerId| find_unchanged_host(current, next, *id, is_forced);
     for voters in metrics.membership_config.get_joint_config() {
         let groups = voters.iter().filter_map(find_host).map(|host| {
-            let connectivity = compute_lasting_connectivity(current, next, host);
+            let connectivity = compute_lasting_connectivity(current, next, host, down_links);
             let is_connected =
-                |id: &PlannerId| find_host(id).is_some_and(|host| connectivity.is_reachable(host));
+                |id: &PlannerId| find_host(id).is_some_and(|host| connectivity.contains(&host));
             voters.iter().copied().filter(is_connected).collect::<BTreeSet<_>>()
         });
         let count_running = |group: &BTreeSet<_>| group.iter().filter(|id| is_running(id)).count();

@@ -2,6 +2,7 @@
 //! this planner leads.
 
 mod announcement;
+mod circuit_rows;
 mod monitor;
 mod network_update;
 mod operator;

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use flatwire_admission::Outages;
 use flatwire_config::SignedNetwork;
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{PlannerReply, encode};
 use flatwire_control::operator::OperatorReply;
-use flatwire_model::Refusal;
+use flatwire_model::{Refusal, RelayId};
 
+use super::circuit_rows::check_circuit_rows;
 use crate::leader::Leader;
 use crate::ledger::network_update::{extract_network, format_flow};
 use crate::ledger::{AppliedBatch, Command, LedgerState, Rejection};
@@ -72,7 +74,9 @@ impl PendingUpdate {
     ) -> Option<bool> {
         for (command, result) in applied.batch.commands.iter().zip(&applied.results) {
             match command {
-                Command::UploadNetwork { .. } => self.propose_next_command(leader),
+                Command::UploadNetwork { .. } | Command::HoldCircuits(_) => {
+                    self.propose_next_command(leader)
+                }
                 Command::StageNetwork { .. }
                 | Command::AdoptCommittedNetwork { .. }
                 | Command::RaiseNetworkRank(_)
@@ -106,6 +110,7 @@ fn describe_refusal(refusal: &Refusal) -> OperatorReply {
 pub(super) fn check_archive(
     state: &LedgerState,
     raft: &Raft,
+    outages: &Outages,
     archive: &[u8],
     is_forced: bool,
 ) -> Result<u64, OperatorReply> {
@@ -117,7 +122,11 @@ pub(super) fn check_archive(
             if is_committed { OperatorReply::Done } else { describe_refusal(&refusal) }
         })?
         .network;
-    check_quorum_survives(raft, state.get_network(), &next, is_forced)
+    if !is_forced {
+        check_circuit_rows(state, &next).map_err(OperatorReply::Refused)?;
+    }
+    let down_links = Vec::from_iter(outages.directions.iter().map(|direction| direction.to_link()));
+    check_quorum_survives(raft, state.get_network(), &next, &down_links, is_forced)
         .map_err(OperatorReply::Refused)?;
     Ok(next.version)
 }
@@ -130,6 +139,19 @@ pub(super) fn build_upload_commands(archive: &[u8], command: Command) -> Vec<Com
     uploads.chain([command]).collect()
 }
 
+/// Returns `command`, which ends the transition to `version` for all but `waiting_relays`. It follows
+/// one that keeps circuits off new routes that are out of service, if there are any.
+pub(super) fn build_switch_commands(
+    state: &LedgerState,
+    outages: &Outages,
+    (version, waiting_relays): (u64, &[RelayId]),
+    command: Command,
+) -> Vec<Command> {
+    let flows = state.list_blocked_circuits(waiting_relays, outages);
+    let has_effect = !flows.is_empty() && version == state.get_network().version;
+    has_effect.then_some(Command::HoldCircuits(flows)).into_iter().chain([command]).collect()
+}
+
 pub(super) fn describe_network(state: &LedgerState) -> OperatorReply {
     OperatorReply::Network {
         version: state.get_network().version,
@@ -138,8 +160,8 @@ pub(super) fn describe_network(state: &LedgerState) -> OperatorReply {
     }
 }
 
-pub(super) fn list_flows_to_drain(state: &LedgerState) -> OperatorReply {
-    let mut grants = state.iter_flows_to_drain();
+pub(super) fn list_flows_to_drain(state: &LedgerState, outages: &Outages) -> OperatorReply {
+    let mut grants = state.iter_flows_to_drain(outages);
     let listed = grants.by_ref().take(MAX_LISTED_FLOW_COUNT);
     let names: Vec<_> = listed.map(|grant| format_flow(state.get_network(), grant)).collect();
     OperatorReply::Flows { flow_count: (names.len() + grants.count()) as u64, names }

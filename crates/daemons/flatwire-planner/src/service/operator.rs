@@ -9,8 +9,8 @@ use openraft::type_config::TypeConfigExt;
 use super::Service;
 use super::monitor::answer_monitor_request;
 use super::network_update::{
-    KnownVersion, PendingUpdate, build_upload_commands, check_archive, describe_network,
-    list_closed_flows, list_flows_to_drain,
+    KnownVersion, PendingUpdate, build_switch_commands, build_upload_commands, check_archive,
+    describe_network, list_closed_flows, list_flows_to_drain,
 };
 use super::tenure::Tenure;
 use crate::ledger::{Command, LedgerState};
@@ -24,6 +24,7 @@ impl Service {
         handle: ReplyHandle,
         request: OperatorRequest,
     ) -> Option<PlannerReply> {
+        let outages = &self.link_state.outages;
         let commands = match request {
             OperatorRequest::GetNetwork => return Some(describe_network(state).into()),
             OperatorRequest::CheckKey(key) => {
@@ -38,22 +39,18 @@ impl Service {
             _ if self.status.leader.is_none() => return Some(PlannerReply::Unavailable),
             OperatorRequest::GetCurrentNetwork => Err(describe_network(state)),
             OperatorRequest::ListClosedFlows => Err(list_closed_flows(state)),
-            OperatorRequest::ListFlowsToDrain => Err(list_flows_to_drain(state)),
+            OperatorRequest::ListFlowsToDrain => Err(list_flows_to_drain(state, outages)),
             OperatorRequest::Monitor(request) => {
-                let reply = answer_monitor_request(
-                    state,
-                    &self.resources,
-                    &self.link_state.outages,
-                    &request,
-                );
+                let reply = answer_monitor_request(state, &self.resources, outages, &request);
                 Err(OperatorReply::Monitor(reply))
             }
             OperatorRequest::CompleteNetwork { version } => {
-                Ok(vec![Command::CompleteNetwork { version }])
+                let command = Command::CompleteNetwork { version };
+                Ok(build_switch_commands(state, outages, (version, &[]), command))
             }
             OperatorRequest::StageNetwork { signed_network, operator, is_forced } => {
                 let raft = &self.tenure.as_ref()?.raft;
-                check_archive(state, raft, &signed_network, is_forced).map(|version| {
+                check_archive(state, raft, outages, &signed_network, is_forced).map(|version| {
                     build_upload_commands(
                         &signed_network,
                         Command::StageNetwork { version, operator, is_forced },
@@ -61,8 +58,13 @@ impl Service {
                 })
             }
             OperatorRequest::CheckNetwork { signed_network, is_forced } => {
-                let result =
-                    check_archive(state, &self.tenure.as_ref()?.raft, &signed_network, is_forced);
+                let result = check_archive(
+                    state,
+                    &self.tenure.as_ref()?.raft,
+                    outages,
+                    &signed_network,
+                    is_forced,
+                );
                 Err(result.err().unwrap_or(OperatorReply::Done))
             }
             OperatorRequest::OpenLinks { version, waiting_relays } => {
@@ -72,7 +74,14 @@ impl Service {
                         if network != **state.get_network()
                             || !state.list_due_circuits(&waiting_relays).is_empty() =>
                     {
-                        Ok(vec![Command::OpenLinks { version, waiting_relays }])
+                        let command =
+                            Command::OpenLinks { version, waiting_relays: waiting_relays.clone() };
+                        Ok(build_switch_commands(
+                            state,
+                            outages,
+                            (version, &waiting_relays),
+                            command,
+                        ))
                     }
                     _ => Err(OperatorReply::Done),
                 }

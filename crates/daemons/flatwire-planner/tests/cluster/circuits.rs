@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use flatwire_admission::{Ledger, Outages, Purpose, find_placement};
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
-use flatwire_control::messages::OperationResult;
+use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
-use flatwire_model::{Circuit, FlowClass, FlowId, FlowSpec, Network, Refusal, RelayId, Route};
+use flatwire_model::{
+    AdminState, Circuit, FlowClass, FlowId, FlowSpec, Network, Refusal, RelayId, Route,
+};
 use flatwire_planner::{Backup, Storage};
 use rand::{RngExt, SeedableRng};
 
@@ -310,5 +312,99 @@ async fn random_changes_between_faults_never_send_on_a_released_route() {
             grid.cluster.open_flow(&circuit.name).await;
         }
         grid.assert_only_circuits_remain().await;
+    }
+}
+
+fn create_burst_circuit(burst_messages: u32) -> Circuit {
+    create_circuit("a", FlowSpec { burst_messages, ..create_spec(FlowClass::Trip) }, 3)
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_replaced_circuit_runs_until_a_client_adopts_the_latest() {
+    let mut grid = Grid::start(vec![create_burst_circuit(1)], 1).await;
+    let mut flows = grid.list_circuit_flows();
+    for burst_messages in [2, 3] {
+        grid.publish_circuits(vec![create_burst_circuit(burst_messages)]).await;
+        flows.extend(grid.list_circuit_flows());
+        grid.cluster.assert_converged(flows.clone()).await;
+    }
+    assert_eq!(grid.cluster.open_flow("a").await, flows[0]);
+    grid.cluster.run_operation(INGRESS, Operation::AdoptCircuit(flows[1])).await;
+    grid.cluster.assert_converged(flows.clone()).await;
+    grid.cluster.run_operation(INGRESS, Operation::AdoptCircuit(flows[2])).await;
+    grid.assert_only_circuits_remain().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn circuit_keeps_its_routes_until_the_new_ones_are_in_service() {
+    let (old, new) = (create_trip("a", 3), create_trip("a", 7));
+    let mut grid = Grid::start(vec![old.clone()], 1).await;
+    grid.cluster.crash_relay(RelayId(3));
+    grid.publish_circuits(vec![new.clone()]).await;
+    for _ in 0..3_000 {
+        grid.cluster.advance_time(1).await;
+        assert_eq!(grid.list_sending_routes(), list_routes(&old));
+    }
+    grid.cluster.start_relay(RelayId(3));
+    grid.cluster.advance_time(3_000).await;
+    assert_eq!(grid.list_sending_routes(), list_routes(&new));
+    grid.assert_only_circuits_remain().await;
+}
+
+async fn assert_refused(cluster: &mut Cluster, next: &SignedNetwork, cause: &str) {
+    let reply = call_leader(cluster, create_stage(next, false)).await;
+    assert!(matches!(&reply, OperatorReply::Refused(text) if text.contains(cause)), "{reply:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn version_that_replaces_a_circuit_by_an_equal_one_is_refused() {
+    let mut grid = Grid::start(vec![create_trip("a", 3)], 1).await;
+    let next = create_next_version(&grid.cluster, &grid.key, |network| {
+        network.circuits.set_circuits([]);
+        network.circuits.set_circuits([create_trip("a", 3)]);
+    });
+    assert_refused(&mut grid.cluster, &next, "replaced by an equal one").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn circuits_count_toward_max_flows_with_the_online_flows() {
+    let mut grid = Grid::start(Vec::new(), 1).await;
+    grid.cluster.open_flow("online").await;
+    let sign_version = |names: &[&str]| {
+        create_next_version(&grid.cluster, &grid.key, |network| {
+            network.policy.rules[0].max_flows = Some(2);
+            network.circuits.set_circuits(names.iter().map(|name| create_trip(name, 3)));
+        })
+    };
+    let (excessive, permitted) = (sign_version(&["a", "b"]), sign_version(&["a", "online"]));
+    assert_refused(&mut grid.cluster, &excessive, "max_flows").await;
+    grid.run_command(create_stage(&permitted, false)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_names_a_flow_whose_other_home_is_dead() {
+    let mut grid = Grid::start(Vec::new(), 1).await;
+    let next = create_next_version(&grid.cluster, &grid.key, |network| {
+        network.endpoints[EGRESS.to_index()].home_relays.push(RelayId(7));
+    });
+    grid.run_command(create_stage(&next, false)).await;
+    update_relays(&mut grid.cluster, &next);
+    grid.complete_version().await;
+    grid.cluster.advance_time(100).await;
+    grid.cluster.open_flow("a").await;
+    let next = create_next_version(&grid.cluster, &grid.key, |network| {
+        network.relays[EGRESS.to_index()].state = AdminState::Draining;
+    });
+    grid.run_command(create_stage(&next, false)).await;
+    update_relays(&mut grid.cluster, &next);
+    grid.complete_version().await;
+    for expected in [vec![], vec!["e1/a".to_owned()]] {
+        grid.cluster.advance_time(2_000).await;
+        let reply = call_leader(&mut grid.cluster, OperatorRequest::ListFlowsToDrain).await;
+        assert_eq!(
+            reply,
+            OperatorReply::Flows { flow_count: expected.len() as u64, names: expected }
+        );
+        grid.cluster.crash_relay(RelayId(7));
     }
 }

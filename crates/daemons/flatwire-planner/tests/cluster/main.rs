@@ -16,6 +16,7 @@ mod installation;
 mod network;
 mod outdated_rule;
 mod overload;
+mod releases;
 mod replicas;
 mod reroutes;
 mod restores;

@@ -1,13 +1,15 @@
 //! The operator's commands for a network update.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use flatwire_control::operator::{
-    OperatorReply, OperatorRequest, compress_network, compute_lasting_connectivity,
+    OperatorReply, OperatorRequest, compress_network, list_isolated_relays,
 };
 use flatwire_management::UpdateProgress;
 use flatwire_model::{AdminState, NS_PER_S, Network, PlannerId, RelayId};
 use futures_util::future::try_join_all;
+use tokio::time::Instant;
 use tonic::Status;
 
 use super::planner::{call_leader, call_planner};
@@ -19,6 +21,9 @@ use crate::management::peer::{PeerRequest, query_relay};
 use crate::management::run_blocking;
 
 const QUERY_TIMEOUT_NS: u64 = 2 * NS_PER_S;
+/// A link that the previous version has added may take this long to enter service.
+const LINK_START_TIMEOUT: Duration = Duration::from_secs(2);
+const LINK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Has the leader commit the network in `compressed`.
 pub(crate) async fn publish_network(
@@ -82,29 +87,24 @@ async fn submit_network(
     call_leader(driver, request).await.map(drop)
 }
 
-/// Refuses a version that cannot reach a running relay, because it ends every path to it first.
+/// Refuses a version that ends every working path between the planners and a running relay.
 async fn check_update_paths(driver: &SharedDriver, next: &Network) -> Result<(), Status> {
     let current = driver.lock().core.get_network().clone();
-    let planners = current.planners.iter().zip(&next.planners);
-    let sources =
-        planners.filter(|(old, new)| ![old.state, new.state].contains(&AdminState::Removed));
-    let sources = sources.filter(|(old, _)| old.relay.to_index() < next.relays.len());
-    let paths = Vec::from_iter(
-        sources.map(|(old, _)| compute_lasting_connectivity(&current, next, old.relay)),
-    );
-    let relays = next.relays.iter().take(current.relays.len()).enumerate();
-    let relays = relays.map(|(index, relay)| (RelayId::from_index(index), relay));
-    // If no planner stays, the leader gives the better reason.
-    let isolated = relays.filter(|&(id, relay)| {
-        relay.state != AdminState::Removed
-            && !paths.is_empty()
-            && !paths.iter().any(|paths| paths.is_reachable(id))
-    });
+    let deadline = Instant::now() + LINK_START_TIMEOUT;
+    let isolated = loop {
+        let down_links = driver.lock().core.get_down_links().clone();
+        let isolated = list_isolated_relays(&current, next, &down_links);
+        if isolated.is_empty() || down_links.is_empty() || Instant::now() >= deadline {
+            break isolated;
+        }
+        tokio::time::sleep(LINK_POLL_INTERVAL).await;
+    };
+    let isolated = isolated.into_iter().map(|id| (id, next.get_relay(id)));
     let checks = isolated.map(|(id, relay)| async move {
         let request = PeerRequest::CommittedNetwork;
         match query_relay::<Option<NetworkId>>(driver, id, &request, QUERY_TIMEOUT_NS).await {
             Ok(_) => Err(create_refusal(format!(
-                "the version cannot reach relay {:?}, since it removes or readdresses a link of every path to it; change one path per version, or use --force and copy the result of `flatwire fetch` to the relay",
+                "the version cannot reach relay {:?}, since it removes or readdresses a link, or ends a relay's transit, on every path in service to it; change one path per version, or use --force and copy the result of `flatwire fetch` to the relay",
                 relay.name
             ))),
             Err(_) => Ok(()),

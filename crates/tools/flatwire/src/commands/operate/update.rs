@@ -70,23 +70,41 @@ pub(crate) async fn publish_file(arguments: PublishArguments) -> anyhow::Result<
         anyhow::Ok(result?)
     };
     if let Err(error) = submit_network.await {
-        if let Err(cause) = discard_version(&client, &arguments.network_file, &next).await {
-            eprintln!(
-                "warning: `configure` may continue from this version; run `flatwire fetch` first: {cause:#}"
-            );
-        }
+        discard_version(&client, &arguments.network_file, &next).await;
         return Err(error);
     }
     clear_refusal(&arguments.network_file)?;
     if arguments.update.dry_run {
+        // A circuit that is put back after this dry run must keep its identifier.
+        let circuits = &next.get_network().circuits;
+        if current
+            .circuits
+            .get_entries()
+            .iter()
+            .any(|entry| circuits.find_entry(entry.flow).is_none())
+        {
+            discard_version(&client, &arguments.network_file, &next).await;
+        }
         writeln!(io::stdout(), "version {} passes the checks", next.get_network().version)?;
         return Ok(ExitCode::SUCCESS);
     }
     wait_for_completion(&client, next.get_network().version, arguments.update.wait_s).await
 }
 
-/// Makes the next `configure` continue from the version in effect, and not from `refused`.
+/// Makes the next `configure` continue from the version in effect, and not from `unpublished`.
 async fn discard_version(
+    client: &ManagementClient,
+    network_file: &Path,
+    unpublished: &SignedNetwork,
+) {
+    if let Err(cause) = record_version_in_effect(client, network_file, unpublished).await {
+        eprintln!(
+            "warning: `configure` may continue from this version; run `flatwire fetch` first: {cause:#}"
+        );
+    }
+}
+
+async fn record_version_in_effect(
     client: &ManagementClient,
     network_file: &Path,
     refused: &SignedNetwork,
