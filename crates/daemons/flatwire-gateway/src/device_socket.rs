@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use flatwire_sys::ethernet::get_drop_count;
 use nix::libc;
@@ -17,6 +17,7 @@ use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
 use crate::alarm::AlarmKind;
+use crate::arrival::ArrivalClock;
 use crate::uplink::Uplink;
 
 /// Larger than any message, so that a truncated packet is rejected as too large.
@@ -55,11 +56,21 @@ impl DeviceSocket {
 
     /// Waits for a packet. The errors of a receive call refer to an earlier event, such as the
     /// interface going down, which the LAN monitor or [`Self::report_losses`] reports.
-    pub(crate) async fn receive_packet(&self, buffer: &mut [u8]) -> PacketInfo {
+    pub(crate) async fn receive_packet(
+        &self,
+        buffer: &mut [u8],
+        clock: &mut ArrivalClock,
+    ) -> PacketInfo {
         loop {
             // A flood on one socket must not starve the other services.
             tokio::task::consume_budget().await;
-            let read = || read_packet(&self.socket, buffer);
+            let read = || {
+                read_packet(&self.socket, buffer, clock).inspect_err(|error| {
+                    if error.kind() == io::ErrorKind::WouldBlock {
+                        clock.record_empty_socket();
+                    }
+                })
+            };
             if let Ok(info) = self.socket.async_io(Interest::READABLE, read).await {
                 return info;
             }
@@ -121,7 +132,11 @@ pub(crate) fn convert_address(address: &SockaddrStorage) -> Option<SocketAddr> {
     ipv4.or(address.as_sockaddr_in6().map(|&address| address.into()))
 }
 
-fn read_packet(socket: &UdpSocket, buffer: &mut [u8]) -> io::Result<PacketInfo> {
+fn read_packet(
+    socket: &UdpSocket,
+    buffer: &mut [u8],
+    clock: &mut ArrivalClock,
+) -> io::Result<PacketInfo> {
     let mut control_buffer = nix::cmsg_space!(libc::timespec, libc::tpacket_auxdata);
     let mut slices = [IoSliceMut::new(buffer)];
     let message = recvmsg::<SockaddrStorage>(
@@ -135,8 +150,7 @@ fn read_packet(socket: &UdpSocket, buffer: &mut [u8]) -> io::Result<PacketInfo> 
     for control in message.cmsgs()? {
         match control {
             ControlMessageOwned::ScmTimestampns(time) => {
-                info.age =
-                    (SystemTime::UNIX_EPOCH + Duration::from(time)).elapsed().unwrap_or_default();
+                info.age = clock.measure_age(time.into());
             }
             ControlMessageOwned::Unknown(control)
                 if control.cmsg_header.cmsg_level == libc::SOL_PACKET =>

@@ -12,6 +12,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::task::JoinSet;
 
 use crate::alarm::{AlarmKind, Alarms};
+use crate::arrival::monitor_clocks;
 use crate::config::{Device, GatewayConfig};
 use crate::flow::{close_abandoned_probes, maintain_flow};
 use crate::lan::LanMonitor;
@@ -37,6 +38,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     let lan =
         LanMonitor::start(&config, alarms.clone()).context("cannot monitor the interfaces")?;
     tokio::spawn(maintain_priority());
+    tokio::spawn(monitor_clocks());
     tokio::spawn(serve_monitor(config.monitor_address, alarms.clone()));
     let Some(redundancy) = config.redundancy else {
         let mut services = Services::start(&config, &lan, &alarms);
@@ -130,13 +132,16 @@ impl Services {
     }
 
     /// Returns whether the message was passed to the LAN.
-    fn dispatch_delivery(&self, Delivery { flow, payload, .. }: &Delivery) -> bool {
+    fn dispatch_delivery(&self, Delivery { flow, payload, age_ns, .. }: &Delivery) -> bool {
         match self
             .services
             .get(&flow.name)
             .filter(|service| service.uplink.service.peers.contains(&flow.source))
         {
-            Some(service) => service.inject_message(payload),
+            Some(service) => {
+                let lifetime = Duration::from_nanos(flow.bound_ns.saturating_sub(*age_ns));
+                service.inject_message(payload, Instant::now() + lifetime)
+            }
             None => {
                 let detail = format_args!("no service {:?} has peer {:?}", flow.name, flow.source);
                 self.alarms.raise(AlarmKind::MessageUnexpected, detail);

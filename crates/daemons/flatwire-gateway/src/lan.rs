@@ -60,12 +60,22 @@ struct Port {
 pub(crate) struct LanStatus {
     state: watch::Receiver<PortState>,
     /// Whether the devices can be on any interface.
-    is_wildcard: bool,
+    pub is_wildcard: bool,
     last_device: watch::Sender<Option<SocketAddr>>,
     socket: Arc<Socket>,
 }
 
 impl LanStatus {
+    #[cfg(test)]
+    pub(crate) fn create_working() -> Self {
+        Self {
+            state: watch::channel(PortState::default()).1,
+            is_wildcard: false,
+            last_device: Default::default(),
+            socket: Arc::new(Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap()),
+        }
+    }
+
     pub(crate) fn get_fault(&self) -> Option<String> {
         self.state.borrow().fault.clone()
     }

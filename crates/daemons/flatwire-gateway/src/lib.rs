@@ -5,6 +5,7 @@
 extern crate anstream;
 
 mod alarm;
+mod arrival;
 mod config;
 mod device_socket;
 mod flow;
@@ -12,6 +13,7 @@ mod gateway;
 mod goose;
 mod lan;
 mod monitor;
+mod neighbor;
 mod priority;
 mod redundancy;
 mod route;

@@ -1,14 +1,16 @@
-//! Queries of the kernel's routing table.
+//! Queries of the kernel's routing and neighbor tables.
 
 use std::io::{self, Read};
 use std::net::{IpAddr, SocketAddr};
 
+use flatwire_sys::ethernet::get_interface_flags;
 use nix::libc;
+use nix::net::if_::if_indextoname;
 use socket2::{Domain, Socket, Type};
 
 /// The size of `nlmsghdr`.
 const HEADER_BYTES: usize = 16;
-/// The size of `rtmsg`, which the attributes follow.
+/// The size of `rtmsg` and of `ndmsg`, which the attributes follow.
 const BODY_BYTES: usize = 12;
 const ATTRIBUTE_HEADER_BYTES: usize = 4;
 const REPLY_BUFFER_BYTES: usize = 4_096;
@@ -25,6 +27,42 @@ impl RouteSocket {
     pub(crate) fn find_prefix_length(&self, destination: SocketAddr) -> io::Result<u32> {
         let request = build_route_request(destination, libc::RTM_F_FIB_MATCH);
         Ok(self.send_query(libc::RTM_GETROUTE, &request)?[1].into())
+    }
+
+    /// Returns the `NUD_*` state of the next hop from `source` to `destination`, or `None` if the
+    /// route needs no address resolution.
+    pub(crate) fn find_neighbor_state(
+        &self,
+        source: IpAddr,
+        destination: SocketAddr,
+    ) -> io::Result<Option<u16>> {
+        let mut request = build_route_request(destination, 0);
+        if !source.to_canonical().is_unspecified() {
+            let source = encode_address(source);
+            request[2] = 8 * source.len() as u8;
+            append_attribute(&mut request, libc::RTA_SRC, &source);
+        }
+        let route = self.send_query(libc::RTM_GETROUTE, &request)?;
+        let index = find_attribute(&route, libc::RTA_OIF).and_then(<[u8]>::first_chunk::<4>);
+        let Some(&index) = index.filter(|_| route[7] == libc::RTN_UNICAST) else { return Ok(None) };
+        let name = if_indextoname(u32::from_ne_bytes(index))?;
+        let flags = get_interface_flags(&self.0, &name.to_string_lossy())?;
+        if flags & (libc::IFF_NOARP | libc::IFF_LOOPBACK | libc::IFF_POINTOPOINT) != 0 {
+            return Ok(None);
+        }
+        let device = encode_address(destination.ip());
+        let next_hop = find_attribute(&route, libc::RTA_GATEWAY)
+            .or_else(|| {
+                find_attribute(&route, libc::RTA_VIA)?.get(size_of::<libc::sa_family_t>()..)
+            })
+            .unwrap_or(&device);
+        let mut request = [[get_family(next_hop), 0, 0, 0], index, [0; 4]].concat();
+        append_attribute(&mut request, libc::NDA_DST, next_hop);
+        match self.send_query(libc::RTM_GETNEIGH, &request) {
+            Ok(entry) => Ok(Some(u16::from_ne_bytes([entry[8], entry[9]]))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Some(libc::NUD_NONE)),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns the reply without its header. The kernel queues it during the send call.
@@ -66,6 +104,19 @@ fn build_route_request(destination: SocketAddr, flags: u32) -> Vec<u8> {
 fn append_attribute(request: &mut Vec<u8>, kind: u16, value: &[u8]) {
     let length = (ATTRIBUTE_HEADER_BYTES + value.len()) as u16;
     request.extend([&length.to_ne_bytes()[..], &kind.to_ne_bytes(), value].concat());
+}
+
+fn find_attribute(reply: &[u8], kind: u16) -> Option<&[u8]> {
+    let mut rest = reply.get(BODY_BYTES..)?;
+    loop {
+        let &[first, second, third, fourth] = rest.first_chunk()?;
+        let length = usize::from(u16::from_ne_bytes([first, second]));
+        let value = rest.get(ATTRIBUTE_HEADER_BYTES..length)?;
+        if u16::from_ne_bytes([third, fourth]) == kind {
+            return Some(value);
+        }
+        rest = rest.get(length.next_multiple_of(4)..)?;
+    }
 }
 
 pub(crate) fn encode_address(address: IpAddr) -> Vec<u8> {

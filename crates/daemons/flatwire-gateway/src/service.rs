@@ -1,12 +1,11 @@
 //! The device side of a service, which is opened again until it works.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use flatwire_client::Bytes;
 use prometheus_client::metrics::counter::Counter;
-use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -14,7 +13,7 @@ use crate::alarm::{AlarmKind, Alarms};
 use crate::config::{Device, GatewayConfig, Service};
 use crate::goose::GooseAdapter;
 use crate::lan::LanStatus;
-use crate::tcp::{Role, TcpAdapter, TcpInjector};
+use crate::tcp::{Role, TcpAdapter, TcpInjector, open_listener};
 use crate::udp::UdpAdapter;
 use crate::uplink::Uplink;
 
@@ -23,10 +22,10 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The sockets of one service.
 pub(crate) trait Adapter: Send + Sync {
-    /// Passes a peer's message to the LAN without blocking, or raises an alarm and returns false.
-    fn inject_message(&self, message: &Bytes, lan: &LanStatus) -> bool;
+    /// Passes a peer's message, whose bound ends at `expiry`, to the LAN, or raises an alarm and returns false.
+    fn inject_message(&self, message: &Bytes, expiry: Instant, lan: &LanStatus) -> bool;
     /// Reports the losses that only the kernel has seen. Returns false if the socket must be replaced.
-    fn check_socket(&self) -> bool;
+    fn check_socket(&self, lan: &LanStatus) -> bool;
 }
 
 pub(crate) struct RunningService {
@@ -45,7 +44,7 @@ impl RunningService {
     }
 
     /// Returns whether `message` was passed to the LAN.
-    pub(crate) fn inject_message(&self, message: &Bytes) -> bool {
+    pub(crate) fn inject_message(&self, message: &Bytes, expiry: Instant) -> bool {
         self.received_count.inc();
         let Some(adapter) = self.adapter.borrow().clone() else {
             let cause = self.lan.get_fault().unwrap_or("the socket is not open".into());
@@ -53,7 +52,7 @@ impl RunningService {
             self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
             return false;
         };
-        adapter.inject_message(message, &self.lan)
+        adapter.inject_message(message, expiry, &self.lan)
     }
 
     /// Keeps the service's socket open. Never returns.
@@ -64,7 +63,7 @@ impl RunningService {
             match open_adapter(&config, &self.uplink, &self.lan, &mut tasks).await {
                 Ok(adapter) => {
                     self.adapter.send_replace(Some(adapter.clone()));
-                    while adapter.check_socket() {
+                    while adapter.check_socket(&lan) {
                         lan.wait_for_change(CHECK_INTERVAL).await;
                     }
                     self.adapter.send_replace(None);
@@ -113,22 +112,24 @@ async fn open_adapter(
             adapter
         }
         Device::TcpListen(address) => {
-            let listener = TcpListener::bind(address)
+            let listener = open_listener(*address)
                 .await
                 .with_context(|| format!("cannot bind TCP address {address}"))?;
-            start_tcp_adapter(Role::Listen(listener), uplink, tasks)
+            start_tcp_adapter(Role::Listen(listener), uplink, lan, tasks)
         }
-        &Device::TcpConnect(address) => start_tcp_adapter(Role::Connect(address), uplink, tasks),
+        &Device::TcpConnect(address) => {
+            start_tcp_adapter(Role::Connect(address), uplink, lan, tasks)
+        }
     })
 }
 
 fn start_tcp_adapter(
     role: Role,
     uplink: &Arc<Uplink>,
+    lan: &LanStatus,
     tasks: &mut JoinSet<()>,
 ) -> Arc<dyn Adapter> {
-    let flow = uplink.service.flow.as_ref().expect("a TCP service always has an outgoing flow");
-    let adapter = TcpAdapter::new(role, uplink.clone(), flow.max_message_bytes as usize);
+    let adapter = TcpAdapter::new(role, uplink.clone(), lan.clone());
     let (handle_message, accept_streams) = adapter.start_service();
     tasks.spawn(accept_streams);
     Arc::new(TcpInjector { handle_message, uplink: uplink.clone() })

@@ -1,21 +1,29 @@
 //! UDP datagrams, one message each.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use flatwire_client::Bytes;
 use nix::sys::socket::{setsockopt, sockopt};
 use tokio::sync::watch;
 
 use crate::alarm::AlarmKind;
+use crate::arrival::ArrivalClock;
 use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
 use crate::lan::LanStatus;
+use crate::neighbor::{Resolution, resolve_neighbor};
 use crate::service::Adapter;
 use crate::uplink::Uplink;
 
+/// How long a datagram blocks the thread for a neighbor that the kernel had forgotten.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_millis(3);
+const RESOLUTION_POLL_INTERVAL: Duration = Duration::from_micros(200);
+
 pub(crate) struct UdpAdapter {
     socket: DeviceSocket,
+    local_address: IpAddr,
     connect: Option<SocketAddr>,
     last_source: watch::Sender<Option<SocketAddr>>,
     uplink: Arc<Uplink>,
@@ -40,18 +48,27 @@ impl UdpAdapter {
                 DeviceSocket::new(socket.into())
             })
             .with_context(|| format!("cannot bind UDP address {address}"))?;
-        Ok(Self { socket, connect, last_source: watch::Sender::new(None), uplink })
+        Ok(Self {
+            socket,
+            local_address: address.ip(),
+            connect,
+            last_source: watch::Sender::new(None),
+            uplink,
+        })
     }
 
     /// Sends the device's datagrams to the peers. Never returns.
     pub(crate) async fn forward_datagrams(self: Arc<Self>, lan: LanStatus) {
-        let mut buffer = vec![0; PACKET_BUFFER_BYTES];
+        let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
         loop {
-            let info = self.socket.receive_packet(&mut buffer).await;
+            let info = self.socket.receive_packet(&mut buffer, &mut clock).await;
             let Some(source) = info.source else { continue };
             if self.connect.is_none() {
-                self.last_source.send_replace(Some(source));
-                lan.record_device(source);
+                let previous = self.last_source.send_replace(Some(source));
+                if previous.is_none_or(|previous| previous.ip() != source.ip()) {
+                    lan.record_device(source);
+                    resolve_neighbor(self.local_address, source);
+                }
             }
             if self.uplink.service.flow.is_none() {
                 continue;
@@ -68,18 +85,41 @@ impl UdpAdapter {
                 self.uplink.send_message(buffer[..info.length].to_vec().into(), info.age, source);
         }
     }
+
+    fn get_destination(&self) -> Option<SocketAddr> {
+        self.connect.or(*self.last_source.borrow())
+    }
+
+    /// Fails unless the kernel would send a datagram to `device` at once, and before `expiry`.
+    fn check_neighbor(&self, device: SocketAddr, expiry: Instant) -> anyhow::Result<()> {
+        let mut resolution = resolve_neighbor(self.local_address, device);
+        if resolution == Resolution::Started {
+            let deadline = expiry.min(Instant::now() + RESOLUTION_TIMEOUT);
+            while resolution != Resolution::Complete && Instant::now() < deadline {
+                std::thread::sleep(RESOLUTION_POLL_INTERVAL);
+                resolution = resolve_neighbor(self.local_address, device);
+            }
+        }
+        ensure!(
+            resolution == Resolution::Complete,
+            "the device does not answer address resolution"
+        );
+        ensure!(Instant::now() < expiry, "its bound has ended");
+        Ok(())
+    }
 }
 
 impl Adapter for UdpAdapter {
     /// Sends to the configured device, or else to the one that last sent.
-    fn inject_message(&self, payload: &Bytes, lan: &LanStatus) -> bool {
-        let Some(device) = self.connect.or(*self.last_source.borrow()) else {
+    fn inject_message(&self, payload: &Bytes, expiry: Instant, lan: &LanStatus) -> bool {
+        let Some(device) = self.get_destination() else {
             let detail = "no device has sent a datagram yet, and connect is not set";
             self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
             return false;
         };
         let result = lan
             .check_carrier()
+            .and_then(|()| self.check_neighbor(device, expiry))
             .and_then(|()| Ok(self.socket.send_packet(payload, Some(device))?));
         let raise_alarm = |error: anyhow::Error| {
             let detail = format_args!("cannot send a datagram: {error}");
@@ -88,7 +128,11 @@ impl Adapter for UdpAdapter {
         result.map_err(raise_alarm).is_ok()
     }
 
-    fn check_socket(&self) -> bool {
+    /// Also resolves the device's address ahead of the next datagram.
+    fn check_socket(&self, lan: &LanStatus) -> bool {
+        if let Some(device) = self.get_destination().filter(|_| lan.check_carrier().is_ok()) {
+            resolve_neighbor(self.local_address, device);
+        }
         self.socket.report_losses(&self.uplink);
         true
     }

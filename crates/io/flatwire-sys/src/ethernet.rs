@@ -52,6 +52,16 @@ pub enum InterfaceState {
 
 /// Reads the state of the interface `name` in the network namespace of `socket`, without a lock.
 pub fn get_interface_state(socket: &Socket, name: &str) -> io::Result<InterfaceState> {
+    let flags = get_interface_flags(socket, name)?;
+    Ok(match (flags & libc::IFF_UP, flags & libc::IFF_RUNNING) {
+        (0, _) => InterfaceState::Down,
+        (_, 0) => InterfaceState::NoCarrier,
+        _ => InterfaceState::Running,
+    })
+}
+
+/// Reads the `IFF_*` flags of the interface `name`.
+pub fn get_interface_flags(socket: &Socket, name: &str) -> io::Result<libc::c_int> {
     // SAFETY: all zeros is a valid value of `ifreq`.
     let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
     if name.len() >= request.ifr_name.len() {
@@ -63,12 +73,7 @@ pub fn get_interface_state(socket: &Socket, name: &str) -> io::Result<InterfaceS
         libc::ioctl(socket.as_raw_fd(), libc::SIOCGIFFLAGS as _, &mut request)
     })?;
     // SAFETY: the call has set this member of the union.
-    let flags = libc::c_int::from(unsafe { request.ifr_ifru.ifru_flags });
-    Ok(match (flags & libc::IFF_UP, flags & libc::IFF_RUNNING) {
-        (0, _) => InterfaceState::Down,
-        (_, 0) => InterfaceState::NoCarrier,
-        _ => InterfaceState::Running,
-    })
+    Ok(unsafe { request.ifr_ifru.ifru_flags }.into())
 }
 
 /// Returns how many incoming packets the kernel has dropped for `socket`, modulo 2^32.

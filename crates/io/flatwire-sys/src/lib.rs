@@ -12,5 +12,6 @@ pub mod memory;
 pub mod notifier;
 pub mod priority;
 pub mod supervision;
+pub mod tcp;
 pub mod thread;
 pub mod udp;

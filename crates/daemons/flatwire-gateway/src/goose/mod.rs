@@ -16,6 +16,7 @@ pub use self::frame::fuzz_goose_frame;
 use self::frame::{FrameSummary, format_address, parse_frame};
 use self::scheduler::{Contract, Scheduler, Throttle};
 use crate::alarm::AlarmKind;
+use crate::arrival::ArrivalClock;
 use crate::device_socket::{DeviceSocket, PACKET_BUFFER_BYTES};
 use crate::lan::LanStatus;
 use crate::service::Adapter;
@@ -81,10 +82,10 @@ impl GooseAdapter {
 
     /// Sends the LAN's matching frames to the peers. Never returns.
     pub(crate) async fn forward_frames(self: Arc<Self>) {
-        let mut buffer = vec![0; PACKET_BUFFER_BYTES];
+        let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
         let (mut scheduler, start) = (Scheduler::new(self.filter.count_devices()), Instant::now());
         loop {
-            let info = self.socket.receive_packet(&mut buffer).await;
+            let info = self.socket.receive_packet(&mut buffer, &mut clock).await;
             let frame = &buffer[..info.length];
             if !self.filter.matches(frame) {
                 continue;
@@ -153,7 +154,7 @@ impl GooseAdapter {
 impl Adapter for GooseAdapter {
     /// A frame that a gateway with this configuration would send back is refused, so no loop forms
     /// even while both gateways of a pair are active.
-    fn inject_message(&self, frame: &Bytes, lan: &LanStatus) -> bool {
+    fn inject_message(&self, frame: &Bytes, _expiry: Instant, lan: &LanStatus) -> bool {
         let Some(FrameSummary { control_block, .. }) = parse_frame(frame) else {
             self.uplink
                 .raise_alarm(AlarmKind::MessageUnexpected, "the message is not a GOOSE frame");
@@ -174,7 +175,7 @@ impl Adapter for GooseAdapter {
         result.map_err(raise_alarm).is_ok()
     }
 
-    fn check_socket(&self) -> bool {
+    fn check_socket(&self, _lan: &LanStatus) -> bool {
         self.socket.report_losses(&self.uplink);
         let index = get_bound_interface(&self.socket.get_socket()).ok().flatten();
         index.is_some() && index == nix::net::if_::if_nametoindex(self.interface.as_str()).ok()

@@ -1,11 +1,15 @@
 //! TCP connections, terminated at each gateway and multiplexed on one flow each way.
 
+mod connection;
+mod reset;
 mod segment;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod timer;
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,10 +18,12 @@ use anyhow::{Context, anyhow};
 use flatwire_client::{Bytes, Rejection};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Mutex, MutexGuard, mpsc};
+use tokio::sync::{Mutex, MutexGuard, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
+use self::connection::DeviceConnection;
+use self::reset::register_listener;
 use self::segment::{Kind, Segment};
 use self::stream::{Stream, WINDOW_SEGMENTS};
 use crate::alarm::AlarmKind;
@@ -25,8 +31,10 @@ use crate::lan::LanStatus;
 use crate::service::Adapter;
 use crate::uplink::Uplink;
 
-/// Most connections of one service.
+/// Most connections of one listener in which neither direction has ended.
 const MAX_STREAM_COUNT: usize = 32;
+/// Most streams of one service, with those that are half-closed.
+const MAX_QUEUE_COUNT: usize = 4 * MAX_STREAM_COUNT;
 /// Capacity of a stream's queue: a window of data segments, and as many status segments.
 const STREAM_QUEUE_CAPACITY: usize = 2 * WINDOW_SEGMENTS as usize;
 /// The limit on connecting to a device, and on waiting for the flow to open or reset a stream.
@@ -36,11 +44,17 @@ const DEVICE_KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
+/// A segment, and the end of its bound.
+type QueuedSegment = (Segment, Instant);
+
 /// The outgoing flow of a TCP service.
 pub(crate) trait MessageSink: Send + Sync + 'static {
     fn wait_for_capacity(&self) -> impl Future<Output = ()> + Send;
     fn send_message(&self, payload: Bytes) -> Result<(), Rejection>;
+    /// Returns the limit of the open flow, which may be older than the configuration.
+    fn get_max_message_bytes(&self) -> usize;
     fn report_reset(&self, cause: anyhow::Error);
+    fn report_device_error(&self, device: SocketAddr, detail: impl Display);
 }
 
 impl MessageSink for Arc<Uplink> {
@@ -52,8 +66,16 @@ impl MessageSink for Arc<Uplink> {
         Uplink::send_message(self, payload, Duration::ZERO, self.get_device())
     }
 
+    fn get_max_message_bytes(&self) -> usize {
+        self.get_sender().map_or(0, |sender| sender.get_info().spec.max_message_bytes as usize)
+    }
+
     fn report_reset(&self, cause: anyhow::Error) {
         self.raise_alarm(AlarmKind::StreamReset, cause);
+    }
+
+    fn report_device_error(&self, device: SocketAddr, detail: impl Display) {
+        self.raise_device_alarm(AlarmKind::DeviceError, device, detail);
     }
 }
 
@@ -63,35 +85,37 @@ pub(crate) struct TcpInjector<F> {
     pub uplink: Arc<Uplink>,
 }
 
-impl<F: Fn(Bytes) -> bool + Send + Sync> Adapter for TcpInjector<F> {
+impl<F: Fn(Bytes, Instant) -> bool + Send + Sync> Adapter for TcpInjector<F> {
     /// Drops data for a LAN that is down, because the kernel would retransmit it long after its
-    /// bound. The gap resets the stream.
-    fn inject_message(&self, message: &Bytes, lan: &LanStatus) -> bool {
-        if Segment::decode(message).is_some_and(|segment| segment.kind == Kind::Data)
+    /// bound. The gap resets the stream. The devices of a wildcard listener share no interface.
+    fn inject_message(&self, message: &Bytes, expiry: std::time::Instant, lan: &LanStatus) -> bool {
+        if !lan.is_wildcard
+            && Segment::decode(message)
+                .is_some_and(|segment| matches!(segment.kind, Kind::Open | Kind::Data))
             && let Err(error) = lan.check_carrier()
         {
             self.uplink
                 .raise_alarm(AlarmKind::DeviceError, format_args!("cannot send data: {error}"));
             return false;
         }
-        (self.handle_message)(message.clone())
+        (self.handle_message)(message.clone(), expiry.into())
     }
 
-    fn check_socket(&self) -> bool {
+    fn check_socket(&self, _lan: &LanStatus) -> bool {
         true
     }
 }
 
 /// The side of the device connections that this gateway has.
 pub(crate) enum Role {
-    Listen(TcpListener),
+    Listen(Arc<TcpListener>),
     Connect(SocketAddr),
 }
 
 pub(crate) struct TcpAdapter<S> {
     role: Role,
     sink: S,
-    max_message_bytes: usize,
+    lan: LanStatus,
     /// Serves the streams in FIFO order when the flow's rate is the limit.
     send_lock: Mutex<()>,
 }
@@ -99,7 +123,7 @@ pub(crate) struct TcpAdapter<S> {
 /// The queues and tasks of a service's streams. Dropping it resets every connection.
 #[derive(Default)]
 struct Streams {
-    queues: BTreeMap<u32, mpsc::Sender<Segment>>,
+    queues: BTreeMap<u32, mpsc::Sender<QueuedSegment>>,
     tasks: JoinSet<()>,
 }
 
@@ -113,8 +137,8 @@ fn lock_streams(streams: &std::sync::Mutex<Streams>) -> std::sync::MutexGuard<'_
 }
 
 impl<S: MessageSink> TcpAdapter<S> {
-    pub(crate) fn new(role: Role, sink: S, max_message_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { role, sink, max_message_bytes, send_lock: Mutex::new(()) })
+    pub(crate) fn new(role: Role, sink: S, lan: LanStatus) -> Arc<Self> {
+        Arc::new(Self { role, sink, lan, send_lock: Mutex::new(()) })
     }
 
     /// Returns the handler of the peer's messages, and the future that accepts device connections.
@@ -123,11 +147,11 @@ impl<S: MessageSink> TcpAdapter<S> {
     /// took the message.
     pub(crate) fn start_service(
         self: Arc<Self>,
-    ) -> (impl Fn(Bytes) -> bool, impl Future<Output = ()>) {
+    ) -> (impl Fn(Bytes, Instant) -> bool, impl Future<Output = ()>) {
         let streams = Arc::new(std::sync::Mutex::default());
         let accept_streams = self.clone().accept_streams(streams.clone());
-        let handle_message = move |message| match Segment::decode(&message) {
-            Some(segment) => self.dispatch_segment(&mut lock_streams(&streams), segment),
+        let handle_message = move |message, expiry| match Segment::decode(&message) {
+            Some(segment) => self.dispatch_segment(&mut lock_streams(&streams), segment, expiry),
             None => {
                 self.sink.report_reset(anyhow!("the peer's service is not TCP"));
                 false
@@ -139,18 +163,28 @@ impl<S: MessageSink> TcpAdapter<S> {
     async fn accept_streams(self: Arc<Self>, streams: Arc<std::sync::Mutex<Streams>>) {
         // A random start keeps a restarted gateway's streams apart from those the peer still has.
         let mut id: u32 = rand::random();
+        let permits = Arc::new(Semaphore::new(MAX_STREAM_COUNT));
         loop {
-            let socket = self.clone().announce_stream(id, self.accept_connection().await);
-            self.start_stream(&mut lock_streams(&streams), id, socket);
+            let (socket, device) = self.accept_connection().await;
+            self.lan.record_device(device);
+            let Ok(permit) = permits.clone().try_acquire_owned() else {
+                self.sink.report_reset(anyhow!(
+                    "the service exceeds the limit of {MAX_STREAM_COUNT} connections"
+                ));
+                continue;
+            };
+            let socket = self.clone().announce_stream(id, socket);
+            self.start_stream(&mut lock_streams(&streams), id, device, socket, Some(permit));
             id = id.wrapping_add(1);
         }
     }
 
-    async fn accept_connection(&self) -> TcpStream {
+    async fn accept_connection(&self) -> (TcpStream, SocketAddr) {
         let Role::Listen(listener) = &self.role else { return std::future::pending().await };
         loop {
-            match listener.accept().await.and_then(|(socket, _)| configure_socket(socket)) {
-                Ok(socket) => return socket,
+            let result = listener.accept().await;
+            match result.and_then(|(socket, device)| Ok((configure_socket(socket)?, device))) {
+                Ok(connection) => return connection,
                 Err(error) => {
                     self.sink.report_reset(anyhow!(error).context("cannot accept a connection"))
                 }
@@ -167,15 +201,20 @@ impl<S: MessageSink> TcpAdapter<S> {
         self.send_signal(Kind::Open, id).await.map(|()| socket)
     }
 
-    fn dispatch_segment(self: &Arc<Self>, streams: &mut Streams, segment: Segment) -> bool {
+    fn dispatch_segment(
+        self: &Arc<Self>,
+        streams: &mut Streams,
+        segment: Segment,
+        expiry: Instant,
+    ) -> bool {
         let Segment { kind, stream_id: id, .. } = segment;
         if let Some(queue) = streams.queues.get(&id) {
-            if queue.try_send(segment).is_err() {
+            if queue.try_send((segment, expiry)).is_err() {
                 streams.queues.remove(&id);
             }
-        } else if let (Kind::Open, Role::Connect(address)) = (kind, &self.role) {
-            self.start_stream(streams, id, connect_device(*address));
-        } else if kind != Kind::Reset && streams.tasks.len() < 2 * MAX_STREAM_COUNT {
+        } else if let (Kind::Open, &Role::Connect(address)) = (kind, &self.role) {
+            self.start_stream(streams, id, address, connect_device(address), None);
+        } else if kind != Kind::Reset && streams.tasks.len() < 2 * MAX_QUEUE_COUNT {
             let adapter = self.clone();
             streams.tasks.spawn(async move { drop(adapter.send_signal(Kind::Reset, id).await) });
         }
@@ -186,26 +225,33 @@ impl<S: MessageSink> TcpAdapter<S> {
         self: &Arc<Self>,
         streams: &mut Streams,
         id: u32,
+        device: SocketAddr,
         socket: impl Future<Output = anyhow::Result<TcpStream>> + Send + 'static,
+        permit: Option<OwnedSemaphorePermit>,
     ) {
-        if streams.queues.len() >= MAX_STREAM_COUNT {
+        if streams.queues.len() >= MAX_QUEUE_COUNT {
             return self.sink.report_reset(anyhow!(
-                "the service exceeds the limit of {MAX_STREAM_COUNT} connections"
+                "the service exceeds the limit of {MAX_QUEUE_COUNT} open and half-closed connections"
             ));
         }
         let (queue, segments) = mpsc::channel(STREAM_QUEUE_CAPACITY);
         streams.queues.insert(id, queue);
         let adapter = self.clone();
         streams.tasks.spawn(async move {
-            let run_stream = async {
-                let socket = socket.await?;
-                let device = socket.peer_addr()?;
-                let result = Stream::new(&adapter, id, socket).run(segments).await;
-                result.with_context(|| format!("the connection with {device}"))
-            };
-            if let Err(error) = run_stream.await {
+            let reset_stream = async |error| {
                 adapter.sink.report_reset(error);
                 let _ = adapter.send_signal(Kind::Reset, id).await;
+            };
+            let connection = socket.await.and_then(|socket| {
+                Ok(DeviceConnection::new(socket, device, &adapter.sink, &adapter.lan)?)
+            });
+            let mut connection = match connection {
+                Ok(connection) => connection,
+                Err(error) => return reset_stream(error).await,
+            };
+            let result = Stream::new(&adapter, id, &mut connection, permit).run(segments).await;
+            if let Err(error) = result.with_context(|| format!("the connection with {device}")) {
+                tokio::join!(connection.drain_and_reset(), reset_stream(error));
             }
         });
     }
@@ -225,6 +271,14 @@ impl<S: MessageSink> TcpAdapter<S> {
     }
 }
 
+/// Urgent bytes stay in the stream from the handshake on.
+pub(crate) async fn open_listener(address: SocketAddr) -> std::io::Result<Arc<TcpListener>> {
+    let listener = Arc::new(TcpListener::bind(address).await?);
+    SockRef::from(&listener).set_out_of_band_inline(true)?;
+    register_listener(&listener);
+    Ok(listener)
+}
+
 async fn connect_device(address: SocketAddr) -> anyhow::Result<TcpStream> {
     let connect =
         async { configure_socket(timeout(SETUP_TIMEOUT, TcpStream::connect(address)).await??) };
@@ -235,6 +289,7 @@ async fn connect_device(address: SocketAddr) -> anyhow::Result<TcpStream> {
 fn configure_socket(socket: TcpStream) -> std::io::Result<TcpStream> {
     SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
     SockRef::from(&socket).set_tcp_keepalive(&DEVICE_KEEPALIVE)?;
+    SockRef::from(&socket).set_out_of_band_inline(true)?;
     socket.set_nodelay(true)?;
     Ok(socket)
 }

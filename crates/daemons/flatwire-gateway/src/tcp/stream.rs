@@ -1,99 +1,140 @@
 //! One TCP connection: flow control, gap detection and half-close.
 
-use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use flatwire_client::Bytes;
-use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
-use tokio::sync::{MutexGuard, mpsc};
+use tokio::sync::{MutexGuard, OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, sleep_until};
 
+use super::connection::{DRAIN_TIMEOUT, DeviceConnection, ignore_would_block};
 use super::segment::{HEADER_BYTES, Kind, Segment};
-use super::{MessageSink, TcpAdapter};
+use super::{MessageSink, QueuedSegment, TcpAdapter};
 
 /// Most data segments that the peer has not yet written to its device.
 pub(super) const WINDOW_SEGMENTS: u16 = 64;
 /// A keepalive carries the sequence number, so the loss of a last segment shows within this time.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const PEER_TIMEOUT: Duration = Duration::from_secs(8);
+/// The payload of a reset whose device closed its socket, with nothing lost in either direction.
+const CLOSED_PAYLOAD: Bytes = Bytes::from_static(b"closed");
 
-pub(super) struct Stream<'a, S> {
+pub(super) struct Stream<'a, 'b, S> {
     adapter: &'a TcpAdapter<S>,
     id: u32,
-    socket: TcpStream,
+    connection: &'b mut DeviceConnection<'a, S>,
+    /// Counts toward the listener's connections until either direction has ended.
+    permit: Option<OwnedSemaphorePermit>,
     sent_count: u16,
     /// How many of the sent segments the peer has consumed.
     acknowledged_count: u16,
     has_sent_end: bool,
-    /// Received payloads that the device has not yet taken.
-    unwritten: VecDeque<Bytes>,
-    consumed_count: u16,
     reported_count: u16,
-    has_written_end: bool,
+    is_peer_closed: bool,
     last_sent: Instant,
     last_received: Instant,
+    /// When `sent_count` or `acknowledged_count` last changed.
+    last_progress: Instant,
 }
 
-impl<'a, S: MessageSink> Stream<'a, S> {
-    pub(crate) fn new(adapter: &'a TcpAdapter<S>, id: u32, socket: TcpStream) -> Self {
+impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
+    pub(crate) fn new(
+        adapter: &'a TcpAdapter<S>,
+        id: u32,
+        connection: &'b mut DeviceConnection<'a, S>,
+        permit: Option<OwnedSemaphorePermit>,
+    ) -> Self {
         Self {
             adapter,
             id,
-            socket,
+            connection,
+            permit,
             sent_count: 0,
             acknowledged_count: 0,
             has_sent_end: false,
-            unwritten: VecDeque::new(),
-            consumed_count: 0,
             reported_count: 0,
-            has_written_end: false,
+            is_peer_closed: false,
             last_sent: Instant::now(),
             last_received: Instant::now(),
+            last_progress: Instant::now(),
         }
     }
 
     /// Carries both directions to their ends. Any other exit resets the device's connection, even
     /// a crash of this process, so that a truncated stream never looks complete.
-    pub(crate) async fn run(mut self, mut segments: mpsc::Receiver<Segment>) -> anyhow::Result<()> {
+    pub(crate) async fn run(
+        mut self,
+        mut segments: mpsc::Receiver<QueuedSegment>,
+    ) -> anyhow::Result<()> {
         // The future outlives each iteration so that the stream keeps its position in the queue.
         let mut capacity = std::pin::pin!(self.adapter.reserve_capacity());
         let mut is_send_due = false;
-        while !self.is_complete() || self.needs_report() {
-            is_send_due |= self.needs_report();
+        while !self.is_peer_closed && (!self.is_complete() || self.needs_report()) {
+            is_send_due |= self.needs_report() || self.is_device_closed();
             tokio::select! {
                 biased;
                 segment = segments.recv(), if !self.is_complete() => {
-                    self.handle_segment(segment.context("the segment queue overflowed")?)?;
+                    self.handle_segment(segment.context("the segment queue overflowed")?).await?;
                 }
-                result = self.socket.writable(), if !self.unwritten.is_empty() => {
-                    result?;
-                    self.write_payload().await?;
-                }
+                () = self.connection.wait_for_output() => self.connection.advance_output()?,
                 reservation = &mut capacity, if is_send_due => {
+                    if self.is_device_closed() {
+                        let reset = Segment { payload: CLOSED_PAYLOAD, ..self.create_segment(Kind::Reset) };
+                        self.adapter.sink.send_message(reset.encode())?;
+                        break;
+                    }
                     self.send_segment(reservation)?;
                     capacity.set(self.adapter.reserve_capacity());
                     is_send_due = false;
                 }
-                _ = self.socket.readable(), if !is_send_due && self.can_send_data() => is_send_due = true,
+                _ = self.connection.socket.readable(), if !is_send_due && self.can_send_data() => is_send_due = true,
                 () = sleep_until(self.last_sent + KEEPALIVE_INTERVAL), if !is_send_due => is_send_due = true,
                 () = sleep_until(self.last_received + PEER_TIMEOUT) => {
                     bail!("the peer gateway was silent for {PEER_TIMEOUT:?}");
                 }
             }
+            self.check_device_error()?;
+            if self.has_sent_end || self.connection.has_written_end {
+                self.permit = None;
+            }
         }
-        Ok(socket2::SockRef::from(&self.socket).set_linger(None)?)
+        Ok(self.connection.close_gracefully()?)
+    }
+
+    fn has_delivered_end(&self) -> bool {
+        self.connection.has_written_end && self.connection.unwritten.is_empty()
+    }
+
+    fn is_output_complete(&self) -> bool {
+        self.has_sent_end && self.acknowledged_count == self.sent_count
     }
 
     fn is_complete(&self) -> bool {
-        self.has_written_end && self.has_sent_end && self.acknowledged_count == self.sent_count
+        self.has_delivered_end() && self.is_output_complete()
+    }
+
+    /// Returns whether the device's socket is gone, and both devices have all data.
+    fn is_device_closed(&self) -> bool {
+        self.connection.error.is_some()
+            && self.is_output_complete()
+            && self.connection.count_undelivered_bytes() == 0
+    }
+
+    /// A socket's error ends the stream only behind the bytes that the device sent before it. After a
+    /// regular close with nothing left to deliver, the peer's device may take any time for them.
+    fn check_device_error(&self) -> anyhow::Result<()> {
+        let Some(error) = &self.connection.error else { return Ok(()) };
+        let is_lossless = (self.has_sent_end || error.kind() == ErrorKind::BrokenPipe)
+            && self.connection.count_undelivered_bytes() == 0;
+        let has_more_data = !self.has_sent_end && self.last_progress.elapsed() < DRAIN_TIMEOUT;
+        ensure!(is_lossless || has_more_data, "{error}");
+        Ok(())
     }
 
     fn needs_report(&self) -> bool {
-        let threshold = if self.has_written_end { 1 } else { WINDOW_SEGMENTS / 2 };
-        self.consumed_count.wrapping_sub(self.reported_count) >= threshold
+        let threshold = if self.connection.has_written_end { 1 } else { WINDOW_SEGMENTS / 2 };
+        self.connection.consumed_count.wrapping_sub(self.reported_count) >= threshold
     }
 
     fn can_send_data(&self) -> bool {
@@ -101,67 +142,78 @@ impl<'a, S: MessageSink> Stream<'a, S> {
             && self.sent_count.wrapping_sub(self.acknowledged_count) < WINDOW_SEGMENTS
     }
 
-    fn handle_segment(&mut self, segment: Segment) -> anyhow::Result<()> {
+    async fn handle_segment(&mut self, (segment, expiry): QueuedSegment) -> anyhow::Result<()> {
+        if segment.kind == Kind::Reset
+            && segment.payload == CLOSED_PAYLOAD
+            && self.has_delivered_end()
+            && self.sent_count.wrapping_sub(segment.consumed_count) <= self.has_sent_end.into()
+        {
+            self.is_peer_closed = true;
+            return Ok(());
+        }
         ensure!(
             matches!(segment.kind, Kind::Data | Kind::Status),
             "the peer gateway reset the stream"
         );
-        let expected_sequence = self.consumed_count.wrapping_add(self.unwritten.len() as u16);
+        let unwritten_count = self.connection.unwritten.len() as u16;
+        let expected_sequence = self.connection.consumed_count.wrapping_add(unwritten_count);
         ensure!(segment.sequence == expected_sequence, "a message of the stream was lost");
         self.last_received = Instant::now();
-        self.acknowledged_count = segment.consumed_count;
+        if self.acknowledged_count != segment.consumed_count {
+            (self.acknowledged_count, self.last_progress) =
+                (segment.consumed_count, Instant::now());
+        }
         if segment.kind == Kind::Data {
-            ensure!(
-                self.unwritten.len() < WINDOW_SEGMENTS.into(),
-                "the peer gateway exceeded the window"
-            );
-            self.unwritten.push_back(segment.payload);
+            ensure!(unwritten_count < WINDOW_SEGMENTS, "the peer gateway exceeded the window");
+            self.connection.queue_payload(segment.payload, expiry).await?;
         }
         Ok(())
     }
 
-    async fn write_payload(&mut self) -> std::io::Result<()> {
-        let payload = &mut self.unwritten[0];
-        if payload.is_empty() {
-            self.socket.shutdown().await?;
-            self.has_written_end = true;
-        } else if let Some(written_bytes) = ignore_would_block(self.socket.try_write(payload))? {
-            *payload = payload.slice(written_bytes..);
-        }
-        if self.unwritten.pop_front_if(|payload| payload.is_empty()).is_some() {
-            self.consumed_count = self.consumed_count.wrapping_add(1);
-        }
-        Ok(())
+    fn create_segment(&self, kind: Kind) -> Segment {
+        let (sequence, consumed_count) = (self.sent_count, self.connection.consumed_count);
+        Segment { sequence, consumed_count, ..Segment::new(kind, self.id) }
     }
 
     /// Reads only once there is capacity, so that a waiting device's writes share a message.
     fn send_segment(&mut self, _reservation: MutexGuard<'_, ()>) -> anyhow::Result<()> {
-        let mut segment = Segment {
-            sequence: self.sent_count,
-            consumed_count: self.consumed_count,
-            ..Segment::new(Kind::Status, self.id)
-        };
-        let mut buffer = vec![0; self.adapter.max_message_bytes - HEADER_BYTES];
-        if self.can_send_data()
-            && let Some(read_bytes) = ignore_would_block(self.socket.try_read(&mut buffer))?
-        {
-            buffer.truncate(read_bytes);
-            (segment.kind, segment.payload) = (Kind::Data, buffer.into());
-            self.sent_count = self.sent_count.wrapping_add(1);
-            self.has_sent_end = read_bytes == 0;
-        } else if let Some(error) = self.socket.take_error()? {
-            return Err(error.into());
-        } else if !self.needs_report() && self.last_sent.elapsed() < KEEPALIVE_INTERVAL {
-            return Ok(());
+        let mut segment = self.create_segment(Kind::Status);
+        if let Some(payload) = self.read_payload()? {
+            self.has_sent_end = payload.is_empty();
+            (segment.kind, segment.payload) = (Kind::Data, payload);
+            (self.sent_count, self.last_progress) =
+                (self.sent_count.wrapping_add(1), Instant::now());
+        } else {
+            self.connection.poll_error();
+            if !self.needs_report() && self.last_sent.elapsed() < KEEPALIVE_INTERVAL {
+                return Ok(());
+            }
         }
-        (self.reported_count, self.last_sent) = (self.consumed_count, Instant::now());
+        (self.reported_count, self.last_sent) = (self.connection.consumed_count, Instant::now());
         Ok(self.adapter.sink.send_message(segment.encode())?)
     }
-}
 
-fn ignore_would_block(result: std::io::Result<usize>) -> std::io::Result<Option<usize>> {
-    match result {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
-        result => result.map(Some),
+    /// Returns the device's next bytes, which are empty at a regular end of the direction.
+    fn read_payload(&mut self) -> anyhow::Result<Option<Bytes>> {
+        if !self.can_send_data() {
+            return Ok(None);
+        }
+        let message_bytes = self.adapter.sink.get_max_message_bytes();
+        let mut buffer = vec![0; message_bytes.saturating_sub(HEADER_BYTES).max(1)];
+        match ignore_would_block(self.connection.socket.try_read(&mut buffer)) {
+            Ok(None) => return Ok(None),
+            Ok(Some(read_bytes)) => buffer.truncate(read_bytes),
+            Err(error) => {
+                self.connection.record_error(error);
+                buffer.clear();
+            }
+        }
+        match &self.connection.error {
+            // Linux reports a reset that follows a FIN as `EPIPE`.
+            Some(error) if buffer.is_empty() && error.kind() != ErrorKind::BrokenPipe => {
+                bail!("{error}")
+            }
+            _ => Ok(Some(buffer.into())),
+        }
     }
 }

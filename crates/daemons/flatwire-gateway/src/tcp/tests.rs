@@ -9,6 +9,9 @@ use super::*;
 /// The payload of the segments that the link loses.
 const LOST_PAYLOAD: &[u8] = b"lost";
 
+/// Longer than any stall of the host.
+const LIFETIME: Duration = Duration::from_secs(600);
+
 struct MemorySink(mpsc::Sender<Bytes>);
 
 impl MessageSink for MemorySink {
@@ -21,6 +24,14 @@ impl MessageSink for MemorySink {
         Ok(())
     }
 
+    fn get_max_message_bytes(&self) -> usize {
+        256
+    }
+
+    fn report_device_error(&self, device: SocketAddr, detail: impl Display) {
+        println!("{device}: {detail}");
+    }
+
     fn report_reset(&self, cause: anyhow::Error) {
         println!("reset: {cause:#}");
     }
@@ -28,7 +39,7 @@ impl MessageSink for MemorySink {
 
 /// Returns the address for clients and the server's listener.
 async fn start_adapters() -> (SocketAddr, TcpListener) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listener = open_listener("127.0.0.1:0".parse().unwrap()).await.unwrap();
     let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     let [(forward, forward_queue), (reverse, reverse_queue)] =
@@ -38,11 +49,11 @@ async fn start_adapters() -> (SocketAddr, TcpListener) {
         (Role::Connect(server.local_addr().unwrap()), reverse, forward_queue),
     ] {
         let (handle_message, accept_streams) =
-            TcpAdapter::new(role, MemorySink(sink), 256).start_service();
+            TcpAdapter::new(role, MemorySink(sink), LanStatus::create_working()).start_service();
         tokio::spawn(accept_streams);
         tokio::spawn(async move {
             while let Some(message) = queue.recv().await {
-                handle_message(message);
+                handle_message(message, Instant::now() + LIFETIME);
             }
         });
     }
@@ -101,4 +112,66 @@ async fn reset_by_one_device_reaches_the_other() {
     let (mut client, server) = connect_pair(&start_adapters().await).await;
     drop(configure_socket(server));
     assert_eq!(client.read_u8().await.unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[tokio::test]
+async fn reset_follows_the_bytes_that_preceded_it() {
+    let (mut client, mut server) = connect_pair(&start_adapters().await).await;
+    let data = [7; 5_000];
+    client.write_all(&data).await.unwrap();
+    drop(configure_socket(client));
+    let mut received = Vec::new();
+    let error = server.read_to_end(&mut received).await.unwrap_err();
+    assert_eq!((received.len(), error.kind()), (data.len(), ErrorKind::ConnectionReset));
+}
+
+#[tokio::test]
+async fn slow_reader_gets_the_whole_stream_of_a_writer_whose_socket_is_gone() {
+    let adapters = start_adapters().await;
+    SockRef::from(&adapters.1).set_recv_buffer_size(1).unwrap();
+    let (mut client, mut server) = connect_pair(&adapters).await;
+    let data = [7; 30_000];
+    client.write_all(&data).await.unwrap();
+    client.shutdown().await.unwrap();
+    let count_pending_bytes =
+        || flatwire_sys::tcp::get_tcp_state(&SockRef::from(&client)).unwrap().unacknowledged_bytes;
+    while count_pending_bytes() > 0 {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    // The same RST answers a keepalive probe once the kernel has removed a closed socket.
+    drop(configure_socket(client));
+    tokio::time::sleep(Duration::from_millis(1_500)).await;
+    let mut received = Vec::new();
+    server.read_to_end(&mut received).await.unwrap();
+    assert!(received == data);
+}
+
+#[tokio::test]
+async fn urgent_byte_stays_in_the_stream() {
+    let (mut client, mut server) = connect_pair(&start_adapters().await).await;
+    SockRef::from(&client).send_out_of_band(b"ab").unwrap();
+    client.write_all(b"c").await.unwrap();
+    client.shutdown().await.unwrap();
+    let mut received = Vec::new();
+    server.read_to_end(&mut received).await.unwrap();
+    assert_eq!(received, b"abc");
+}
+
+#[tokio::test]
+async fn limit_counts_only_connections_in_which_no_direction_has_ended() {
+    let adapters = start_adapters().await;
+    let mut connections = Vec::new();
+    for index in 0..2 * MAX_STREAM_COUNT {
+        let mut client = TcpStream::connect(adapters.0).await.unwrap();
+        let mut server = tokio::select! {
+            result = adapters.1.accept() => result.unwrap().0,
+            result = client.read_u8() => panic!("connection {index} ended with {result:?}"),
+        };
+        if index < MAX_STREAM_COUNT {
+            transfer_data(&mut server, &mut client, b"reply").await;
+        }
+        connections.push((client, server));
+    }
+    let exchange = async { TcpStream::connect(adapters.0).await?.read_u8().await };
+    assert_eq!(exchange.await.unwrap_err().kind(), ErrorKind::ConnectionReset);
 }

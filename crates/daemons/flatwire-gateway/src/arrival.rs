@@ -1,0 +1,189 @@
+//! Computes a packet's age from its receive timestamp, which a step of the wall clock or a pause of
+//! the virtual machine makes too late.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use flatwire_model::NS_PER_MS;
+use flatwire_sys::clock::{read_unslewed_time_ns, read_wall_time_ns};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(5);
+/// A longer time between two samples is a stall of this thread or of the whole machine.
+const MIN_STALL_NS: i64 = 15 * NS_PER_MS as i64;
+/// After a pause, the kernel stamps the adapter's backlog at about the time when this thread
+/// resumes. That window extends this fraction of the stall to each side.
+const RESUME_WINDOW_DIVISOR: i64 = 8;
+const MAX_RESUME_WINDOW_NS: i64 = 250 * NS_PER_MS as i64;
+/// A smaller change of the wall clock's offset is not treated as a step.
+const MIN_STEP_NS: i64 = NS_PER_MS as i64;
+
+thread_local! {
+    static HISTORY: Cell<Option<ClockHistory>> = const { Cell::new(None) };
+}
+
+#[derive(Clone, Copy, Debug)]
+struct ClockSample {
+    time_ns: i64,
+    wall_time_ns: i64,
+}
+
+impl ClockSample {
+    fn read() -> Self {
+        Self { time_ns: read_unslewed_time_ns() as i64, wall_time_ns: read_wall_time_ns() as i64 }
+    }
+
+    /// Converts a timestamp with the wall clock's offset in this sample.
+    fn convert_timestamp(self, timestamp_ns: i64) -> i64 {
+        timestamp_ns - self.wall_time_ns + self.time_ns
+    }
+}
+
+/// A packet that was stamped within `window_ns` may have arrived at any time since `start_ns`.
+#[derive(Clone, Copy, Debug)]
+struct Stall {
+    start_ns: i64,
+    window_ns: (i64, i64),
+}
+
+#[derive(Clone, Copy, Debug)]
+struct ClockHistory {
+    latest: ClockSample,
+    /// The last two ticks. The runtime has polled the sockets between them.
+    ticks: [ClockSample; 2],
+    stall: Option<Stall>,
+}
+
+impl ClockHistory {
+    fn new(now: ClockSample) -> Self {
+        Self { latest: now, ticks: [now; 2], stall: None }
+    }
+
+    fn record_sample(&mut self, now: ClockSample) {
+        let start_ns = std::mem::replace(&mut self.latest, now).time_ns;
+        if now.time_ns - start_ns < MIN_STALL_NS {
+            return;
+        }
+        let margin_ns =
+            ((now.time_ns - start_ns) / RESUME_WINDOW_DIVISOR).min(MAX_RESUME_WINDOW_NS);
+        let window_ns = (now.time_ns - margin_ns, now.time_ns + margin_ns);
+        self.stall = Some(match self.stall {
+            Some(Stall { start_ns: earlier_ns, window_ns: (first_ns, last_ns) })
+                if start_ns <= last_ns =>
+            {
+                Stall {
+                    start_ns: earlier_ns,
+                    window_ns: (first_ns.min(window_ns.0), last_ns.max(window_ns.1)),
+                }
+            }
+            _ => Stall { start_ns, window_ns },
+        });
+    }
+
+    fn record_tick(&mut self) {
+        self.ticks = [self.ticks[1], self.latest];
+    }
+}
+
+/// Adds the present time to this thread's history, applies `change`, and returns the result.
+fn update_history(change: impl FnOnce(&mut ClockHistory)) -> ClockHistory {
+    let now = ClockSample::read();
+    let mut history = HISTORY.get().unwrap_or(ClockHistory::new(now));
+    history.record_sample(now);
+    change(&mut history);
+    HISTORY.set(Some(history));
+    history
+}
+
+/// Samples the clocks on the thread that reads the sockets. Never returns.
+pub(crate) async fn monitor_clocks() {
+    loop {
+        update_history(ClockHistory::record_tick);
+        tokio::time::sleep(TICK_INTERVAL).await;
+    }
+}
+
+/// The ages of one socket's packets.
+#[derive(Default)]
+pub(crate) struct ArrivalClock {
+    /// A sample from before the arrival of every waiting packet. `None` while none waits.
+    backlog_start: Option<ClockSample>,
+    /// The previous packet's earliest arrival.
+    last_arrival_ns: i64,
+}
+
+impl ArrivalClock {
+    pub(crate) fn record_empty_socket(&mut self) {
+        self.backlog_start = None;
+    }
+
+    /// Returns an upper limit of the time since the packet with the wall-clock `timestamp` arrived.
+    pub(crate) fn measure_age(&mut self, timestamp: Duration) -> Duration {
+        self.compute_age(update_history(|_| {}), timestamp.as_nanos() as i64)
+    }
+
+    fn compute_age(&mut self, history: ClockHistory, timestamp_ns: i64) -> Duration {
+        let (start, now) = (*self.backlog_start.get_or_insert(history.ticks[0]), history.latest);
+        let [earlier_ns, mut arrival_ns] =
+            [start, now].map(|sample| sample.convert_timestamp(timestamp_ns));
+        if (earlier_ns - arrival_ns).abs() >= MIN_STEP_NS {
+            // The packet was stamped either before or after the step.
+            let is_possible = |time_ns: &i64| (start.time_ns..=now.time_ns).contains(time_ns);
+            let candidates = [earlier_ns, arrival_ns].into_iter().filter(is_possible);
+            arrival_ns = candidates.min().unwrap_or(start.time_ns.min(arrival_ns));
+        }
+        if let Some(Stall { start_ns, window_ns: (first_ns, last_ns) }) = history.stall
+            && (first_ns..=last_ns).contains(&arrival_ns)
+        {
+            arrival_ns = arrival_ns.min(start_ns.max(self.last_arrival_ns));
+        }
+        self.last_arrival_ns = arrival_ns;
+        Duration::from_nanos((now.time_ns - arrival_ns).max(0) as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: i64 = NS_PER_MS as i64;
+    const WALL_OFFSET_MS: i64 = 1_000_000;
+
+    /// Ticks until 1,000 ms and again at `read_ms`, by when the wall clock was stepped by `step_ms`.
+    /// Returns the ages of packets with `timestamps_ms`, which are relative to the offset before the step.
+    fn compute_ages_ms(read_ms: i64, step_ms: i64, timestamps_ms: &[i64]) -> Vec<u128> {
+        let build_sample = |time_ms, step_ms| ClockSample {
+            time_ns: time_ms * MS,
+            wall_time_ns: (time_ms + WALL_OFFSET_MS + step_ms) * MS,
+        };
+        let mut history = ClockHistory::new(build_sample(995, 0));
+        for sample in [build_sample(1_000, 0), build_sample(read_ms, step_ms)] {
+            history.record_sample(sample);
+            history.record_tick();
+        }
+        let mut clock = ArrivalClock::default();
+        let compute_age = |time_ms| clock.compute_age(history, (time_ms + WALL_OFFSET_MS) * MS);
+        timestamps_ms.iter().map(compute_age).map(|age| age.as_millis()).collect()
+    }
+
+    #[test]
+    fn packets_stamped_at_the_end_of_a_pause_are_as_old_as_the_pause() {
+        assert_eq!(compute_ages_ms(4_000, 0, &[3_990, 3_999]), [3_000, 3_000]);
+    }
+
+    #[test]
+    fn packets_stamped_during_a_stall_limit_the_age_of_later_ones() {
+        assert_eq!(compute_ages_ms(1_080, 0, &[1_020, 1_060, 1_078]), [60, 20, 20]);
+    }
+
+    #[test]
+    fn a_step_during_a_stall_hides_no_age() {
+        assert_eq!(compute_ages_ms(4_000, -10_000, &[1_200, -7_000]), [2_800, 1_000]);
+        assert_eq!(compute_ages_ms(4_000, -1_000, &[1_200]), [2_800]);
+    }
+
+    #[test]
+    fn a_step_without_a_stall_adds_no_age() {
+        assert_eq!(compute_ages_ms(1_005, 10_000, &[1_002, 11_004]), [3, 1]);
+        assert_eq!(compute_ages_ms(1_005, -10_000, &[1_002, -8_996]), [3, 1]);
+    }
+}

@@ -1,0 +1,46 @@
+//! Address resolution before a send. The kernel queues packets for an unresolved neighbor, and
+//! sends them seconds later if it then answers, even after their socket was closed.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+
+use nix::libc;
+
+use crate::route::RouteSocket;
+
+/// RFC 863.
+const DISCARD_PORT: u16 = 9;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Resolution {
+    /// The kernel sends a packet at once, or fails the send call.
+    Complete,
+    /// No resolution has been attempted recently, and one has now started.
+    Started,
+    /// The next hop has not answered.
+    Unanswered,
+}
+
+/// Returns the state of the next hop from `source` to `device`, and starts its resolution if needed.
+pub(crate) fn resolve_neighbor(source: IpAddr, device: SocketAddr) -> Resolution {
+    let state = RouteSocket::open().and_then(|routes| routes.find_neighbor_state(source, device));
+    let resolution = match state {
+        Ok(Some(libc::NUD_INCOMPLETE)) => return Resolution::Unanswered,
+        Ok(Some(libc::NUD_FAILED)) => Resolution::Unanswered,
+        Ok(Some(libc::NUD_NONE)) => Resolution::Started,
+        _ => return Resolution::Complete,
+    };
+    let _ = send_empty_datagram(source, device);
+    resolution
+}
+
+/// Without `CAP_NET_ADMIN`, only a packet starts a resolution.
+fn send_empty_datagram(source: IpAddr, mut device: SocketAddr) -> io::Result<()> {
+    device.set_port(DISCARD_PORT);
+    let mut local = device;
+    local.set_ip(source);
+    local.set_port(0);
+    let socket = UdpSocket::bind(local)?;
+    socket.set_nonblocking(true)?;
+    socket.send_to(&[], device).map(drop)
+}

@@ -1,0 +1,161 @@
+//! Detects a device that has stopped acknowledging, before the kernel retransmits stale data.
+//!
+//! `TCP_USER_TIMEOUT` would also end a connection whose device only keeps its window closed.
+
+use std::time::Duration;
+
+use flatwire_sys::tcp::TcpState;
+use tokio::time::Instant;
+
+/// The longest delayed acknowledgement that RFC 1122 allows.
+const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(500);
+/// A device acknowledges a retransmission without that delay.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(100);
+/// Linux answers window probes at most twice a second, so it can ignore two in a row.
+const MAX_PROBE_COUNT: u8 = 4;
+const CHECK_INTERVAL: Duration = Duration::from_millis(10);
+const CLOSED_WINDOW_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Responsive,
+    /// The device acknowledged data that the kernel had retransmitted after its bound.
+    Late,
+    Unresponsive,
+}
+
+pub(super) struct AcknowledgementTimer {
+    written_bytes: u64,
+    acknowledged_bytes: u64,
+    /// What was left of the latest message's bound when it arrived.
+    pub lifetime: Duration,
+    /// The latest time at which the device had acknowledged data, or had nothing to acknowledge.
+    wait_start: Instant,
+    retransmission_count: u32,
+    /// When the first retransmission since `wait_start` was seen.
+    retransmission_time: Option<Instant>,
+    has_late_retransmission: bool,
+    next_check: Instant,
+}
+
+impl AcknowledgementTimer {
+    pub(crate) fn new(now: Instant, retransmission_count: u32) -> Self {
+        Self {
+            written_bytes: 0,
+            acknowledged_bytes: 0,
+            lifetime: Duration::ZERO,
+            wait_start: now,
+            retransmission_count,
+            retransmission_time: None,
+            has_late_retransmission: false,
+            next_check: now,
+        }
+    }
+
+    pub(crate) fn record_write(&mut self, now: Instant, written_bytes: usize) {
+        if self.count_pending_bytes() == 0 {
+            (self.wait_start, self.next_check) = (now, now + CHECK_INTERVAL);
+        }
+        self.written_bytes += written_bytes as u64;
+    }
+
+    pub(crate) fn get_acknowledged_bytes(&self) -> u64 {
+        self.acknowledged_bytes
+    }
+
+    /// Returns the written bytes that are not known to be acknowledged.
+    pub(crate) fn count_pending_bytes(&self) -> u64 {
+        self.written_bytes - self.acknowledged_bytes
+    }
+
+    pub(crate) fn get_next_check(&self) -> Instant {
+        self.next_check
+    }
+
+    pub(crate) fn check_state(&mut self, now: Instant, state: TcpState) -> Verdict {
+        let is_overdue = now >= self.wait_start + self.lifetime;
+        if state.retransmission_count != self.retransmission_count {
+            self.retransmission_count = state.retransmission_count;
+            self.retransmission_time.get_or_insert(now);
+            self.has_late_retransmission |= is_overdue && !state.is_window_closed;
+        }
+        self.next_check = now
+            + if state.is_window_closed { CLOSED_WINDOW_CHECK_INTERVAL } else { CHECK_INTERVAL };
+        let acknowledged_bytes = self.written_bytes.saturating_sub(state.unacknowledged_bytes);
+        let is_backpressure = state.is_window_closed && state.probe_count < MAX_PROBE_COUNT;
+        if acknowledged_bytes > self.acknowledged_bytes || is_backpressure {
+            self.acknowledged_bytes = self.acknowledged_bytes.max(acknowledged_bytes);
+            (self.wait_start, self.retransmission_time) = (now, None);
+            let is_late = std::mem::take(&mut self.has_late_retransmission);
+            return if is_late { Verdict::Late } else { Verdict::Responsive };
+        }
+        let delayed_time = self.wait_start + MAX_ACKNOWLEDGEMENT_DELAY;
+        let expected_time = self
+            .retransmission_time
+            .map_or(delayed_time, |time| delayed_time.min(time + RETRANSMISSION_TIMEOUT));
+        match is_overdue && now >= expected_time + state.round_trip_time {
+            true => Verdict::Unresponsive,
+            false => Verdict::Responsive,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Writes 10 bytes with `lifetime_ms`, and returns the first other verdict than `Responsive`
+    /// within a minute, with its time. `build_state` gets the time in milliseconds.
+    fn find_verdict(
+        lifetime_ms: u64,
+        build_state: impl Fn(u64) -> TcpState,
+    ) -> Option<(u64, Verdict)> {
+        let start = Instant::now();
+        let mut timer = AcknowledgementTimer::new(start, 0);
+        timer.lifetime = Duration::from_millis(lifetime_ms);
+        timer.record_write(start, 10);
+        (10..60_000).step_by(10).find_map(|time_ms| {
+            let now = start + Duration::from_millis(time_ms);
+            let verdict = (timer.count_pending_bytes() > 0)
+                .then(|| timer.check_state(now, build_state(time_ms)))?;
+            (verdict != Verdict::Responsive).then_some((time_ms, verdict))
+        })
+    }
+
+    fn build_open_state(time_ms: u64, retransmission_ms: u64, answer_ms: u64) -> TcpState {
+        TcpState {
+            unacknowledged_bytes: if time_ms < answer_ms { 10 } else { 0 },
+            retransmission_count: (time_ms >= retransmission_ms).into(),
+            ..TcpState::default()
+        }
+    }
+
+    #[test]
+    fn verdict_depends_on_the_bound_the_retransmission_and_the_answer() {
+        const NEVER: u64 = u64::MAX;
+        for (lifetime_ms, retransmission_ms, answer_ms, expected) in [
+            (100, NEVER, 490, None),
+            (100, NEVER, NEVER, Some((500, Verdict::Unresponsive))),
+            (100, 200, NEVER, Some((300, Verdict::Unresponsive))),
+            (100, 200, 210, Some((210, Verdict::Late))),
+            (1_000, 200, 900, None),
+            (1_000, 200, NEVER, Some((1_000, Verdict::Unresponsive))),
+        ] {
+            let build_state = |time_ms| build_open_state(time_ms, retransmission_ms, answer_ms);
+            assert_eq!(find_verdict(lifetime_ms, build_state), expected);
+        }
+    }
+
+    #[test]
+    fn closed_window_is_backpressure_while_probes_are_answered() {
+        let build_state = |probe_count| TcpState {
+            unacknowledged_bytes: 10,
+            is_window_closed: true,
+            probe_count,
+            ..TcpState::default()
+        };
+        assert_eq!(find_verdict(100, |_| build_state(2)), None);
+        let expected = Some((500, Verdict::Unresponsive));
+        assert_eq!(find_verdict(100, |_| build_state(MAX_PROBE_COUNT)), expected);
+    }
+}

@@ -1,0 +1,134 @@
+"""Data for a device that is cut off while the gateway's interface works, and lost resets."""
+
+import select
+import socket
+
+import pytest
+from conftest import SERVICE, StartGateway
+from device_host import DeviceHost
+from test_lan_faults import format_udp, wait_for_lan
+
+from testbed import PORTS, Gateway, format_table, run_ip, wait_until
+
+TCP_TABLE = (
+    format_table("[[tcp]]", name=SERVICE, profile="iec104")
+    + "flow.deadline_ms = 4000\n"
+)
+
+
+def connect_device(
+    start_gateway: StartGateway, host: DeviceHost, is_device_server: bool
+) -> tuple[Gateway, socket.socket, socket.socket]:
+    """Return the gateway on the LAN of `host`, and that device's and the other's end of a connection."""
+    device, remote = host.open_socket(socket.SOCK_STREAM), socket.socket()
+    remote.bind(("127.0.0.1", next(PORTS)))
+    remote.settimeout(20)
+    server, client = (device, remote) if is_device_server else (remote, device)
+    listen = ("127.0.0.1" if is_device_server else host.gateway_ip, next(PORTS))
+    server.listen()
+    connect = "{}:{}".format(*server.getsockname())
+    east = start_gateway(
+        "east", TCP_TABLE + format_table("", peer="west", connect=connect)
+    )
+    west = start_gateway(
+        "west",
+        TCP_TABLE + format_table("", peer="east", listen="{}:{}".format(*listen)),
+    )
+    east.wait_until_protected()
+    west.wait_until_protected()
+    client.connect(listen)
+    client.sendall(b"select")
+    connection = server.accept()[0]
+    connection.settimeout(20)
+    assert connection.recv(6, socket.MSG_WAITALL) == b"select"
+    return (
+        (east, connection, client) if is_device_server else (west, client, connection)
+    )
+
+
+def test_datagram_does_not_wait_for_address_resolution(
+    start_gateway: StartGateway, host: DeviceHost
+) -> None:
+    device, master = (
+        host.open_socket(socket.SOCK_DGRAM),
+        socket.socket(type=socket.SOCK_DGRAM),
+    )
+    listen = ("127.0.0.1", next(PORTS))
+    host.set_device_cable(False)
+    start_gateway(
+        "east", format_udp("west", connect="{}:{}".format(*device.getsockname()))
+    ).wait_until_protected()
+    west = start_gateway("west", format_udp("east", listen="{}:{}".format(*listen)))
+    west.wait_until_protected()
+    master.sendto(b"stale", listen)
+    west.read_alarm("message_failed", "not_delivered at east")
+    host.set_device_cable(True)
+    wait_until(
+        lambda: (
+            master.sendto(b"fresh", listen) and select.select([device], [], [], 0.1)[0]
+        )
+    )
+    assert device.recv(16) == b"fresh"
+
+
+@pytest.mark.parametrize(
+    ("is_device_server", "is_neighbor_known"),
+    [(True, True), (False, True), (True, False)],
+)
+def test_command_for_a_silent_device_is_discarded_and_both_ends_are_reset(
+    start_gateway: StartGateway,
+    host: DeviceHost,
+    is_device_server: bool,
+    is_neighbor_known: bool,
+) -> None:
+    gateway, device, remote = connect_device(start_gateway, host, is_device_server)
+    host.set_device_cable(False)
+    if not is_neighbor_known:
+        run_ip(f"neighbor flush dev {host.gateway_interface}")
+    remote.sendall(b"operate")
+    with pytest.raises(ConnectionResetError):
+        remote.recv(16)
+    gateway.read_alarm("stream_reset", host.device_ip)
+    host.set_device_cable(True)
+    with pytest.raises(ConnectionResetError):
+        device.recv(16)
+
+
+def test_reset_reaches_an_idle_device_after_a_lan_outage(
+    start_gateway: StartGateway, host: DeviceHost
+) -> None:
+    gateway, device, remote = connect_device(start_gateway, host, False)
+    host.set_gateway_cable(False)
+    wait_for_lan(gateway, False)
+    remote.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, (1).to_bytes(8, "little"))
+    remote.close()
+    gateway.read_alarm("stream_reset", host.device_ip)
+    # Discards the RST if it waits for address resolution, as a long outage does.
+    run_ip(
+        f"link set {host.gateway_interface} down",
+        f"link set {host.gateway_interface} up",
+    )
+    host.set_gateway_cable(True)
+    with pytest.raises(ConnectionResetError):
+        device.recv(16)
+
+
+def test_tcp_segments_fit_the_old_flow_while_a_larger_one_is_refused(
+    start_gateway: StartGateway,
+) -> None:
+    server = socket.create_server(("127.0.0.1", next(PORTS)))
+    server.settimeout(20)
+    listen, connect = ("127.0.0.1", next(PORTS)), "{}:{}".format(*server.getsockname())
+    table = TCP_TABLE + format_table("", peer="east", listen="{}:{}".format(*listen))
+    east = start_gateway(
+        "east", TCP_TABLE + format_table("", peer="west", connect=connect)
+    )
+    west = start_gateway("west", table)
+    east.wait_until_protected()
+    west.wait_until_protected()
+    west.close()
+    change = "flow.max_message_bytes = 1024\nflow.peak_messages_per_second = 200000\n"
+    start_gateway("west", table + change).read_alarm("flow_outdated")
+    client = socket.create_connection(listen, 20)
+    client.sendall(bytes(1_000))
+    assert server.accept()[0].makefile("rb").read(1_000) == bytes(1_000)

@@ -1,0 +1,52 @@
+//! The state of a TCP socket's transmission.
+
+use std::io;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use nix::errno::Errno;
+use socket2::Socket;
+
+/// A summary of `TCP_INFO` and `SIOCOUTQ`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TcpState {
+    /// Written bytes that the peer has not acknowledged, sent or not. A FIN counts as one.
+    pub unacknowledged_bytes: u64,
+    /// Whether the peer's receive window holds back the next segment.
+    pub is_window_closed: bool,
+    /// Window or keepalive probes since the peer's last answer.
+    pub probe_count: u8,
+    /// Segments retransmitted since the start.
+    pub retransmission_count: u32,
+    /// Segments received since the start.
+    pub received_count: u32,
+    /// The smoothed round-trip time.
+    pub round_trip_time: Duration,
+    /// The time since the peer's last acknowledgement.
+    pub idle_time: Duration,
+}
+
+/// Reads the state of `socket`, which must not be listening.
+pub fn get_tcp_state(socket: &Socket) -> io::Result<TcpState> {
+    let (descriptor, mut queued_bytes) = (socket.as_raw_fd(), 0 as libc::c_int);
+    // SAFETY: `TIOCOUTQ`, which is `SIOCOUTQ`, writes one `c_int`, which is valid during the call.
+    Errno::result(unsafe { libc::ioctl(descriptor, libc::TIOCOUTQ as _, &mut queued_bytes) })?;
+    // SAFETY: all zeros is a valid value of `tcp_info`.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (pointer, mut length) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: `pointer` is valid for `length` bytes during the call.
+    Errno::result(unsafe {
+        libc::getsockopt(descriptor, libc::SOL_TCP, libc::TCP_INFO, pointer, &mut length)
+    })?;
+    let next_bytes = info.tcpi_notsent_bytes.min(info.tcpi_snd_mss);
+    Ok(TcpState {
+        unacknowledged_bytes: queued_bytes.max(0) as u64,
+        is_window_closed: info.tcpi_snd_wnd == 0
+            || info.tcpi_unacked == 0 && info.tcpi_snd_wnd < next_bytes,
+        probe_count: info.tcpi_probes,
+        retransmission_count: info.tcpi_total_retrans,
+        received_count: info.tcpi_segs_in,
+        round_trip_time: Duration::from_micros(info.tcpi_rtt.into()),
+        idle_time: Duration::from_millis(info.tcpi_last_ack_recv.into()),
+    })
+}
