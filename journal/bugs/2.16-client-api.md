@@ -6,6 +6,7 @@
 |---|---|---|---|
 | A client with over 65,536 flows never reconnected | Its claims overflowed the request queue | The queue also holds the 131,072 claims that a relay accepts | `request_queue_takes_the_most_claims_of_a_reconnect` |
 | A half-close dropped a reply | The stream ended with the last request | It ends with the last reply | `operation_before_a_half_close_gets_its_reply` |
+| A default channel of gRPC's C library was reset | The HTTP/2 server refuses the `%` in its `:authority` | The Unix listener replaces that character | The unit test of `api/authority.rs` in the relay |
 | Paced sends were rejected | One sleep on a slewed clock | `wait_for_capacity` checks again | `wait_for_capacity_outlasts_a_fast_runtime_clock` |
 | A cancelled open fenced a later sender (C4) | The late grant still started a session | Dropping the future cancels that start | `cancelled_open_does_not_fence_a_later_sender` |
 | One home given twice showed `protected` (C5) | Homes were told apart by index | The second attachment to a relay is refused | `one_home_given_twice_does_not_protect_a_flow` |

@@ -9,3 +9,8 @@
 **Test.** `receiver_exits_if_its_terminal_stalls_inside_a_line` in `crates/tools/flatwire/tests/receiver_output.rs`.
 
 **Remaining.** A blocked write to a regular file, or to a terminal that the account may not open, still prints the line late.
+
+## An exit with a healthy output (F5)
+
+The same tester saw the command exit 2 after a stall, with lines above 4,096 bytes: the deadline passed between two writes of one line.
+A started line is now finished while the output is writable, and is `unconfirmed` if that ends late. The unit test in `receive.rs` shows it.

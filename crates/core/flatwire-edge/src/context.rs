@@ -143,10 +143,12 @@ impl Context {
             return true;
         }
         let relays = self.reachable_relays.take().unwrap_or_else(|| {
+            let context = &*self;
             let iter_neighbors = |&relay: &RelayId| {
+                let forwards = relay == self.relay || self.network.get_relay(relay).transit;
                 let ports = self.network.get_relay(relay).ports.iter();
                 ports
-                    .filter(|&&port| self.is_link_in_service(port))
+                    .filter(move |&&port| forwards && context.is_link_in_service(port))
                     .map(|&port| self.network.get_receiver(port))
             };
             pathfinding::prelude::bfs_reach(self.relay, iter_neighbors).collect()

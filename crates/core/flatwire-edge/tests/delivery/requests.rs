@@ -114,3 +114,16 @@ fn attach_does_not_wait_4_s_for_a_silent_home() {
     let is_result = |event: &&EndpointEvent| matches!(event, EndpointEvent::Opened { .. });
     assert_eq!(harness.iter_events(attacher).filter(is_result).count(), 2);
 }
+
+#[test]
+fn request_avoids_a_home_whose_only_neighbor_has_no_transit() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    let mut network = build_network();
+    network.relays[1].transit = false;
+    harness.relays[0].edge.handle_network(0, network.into());
+    harness.set_down_links(&[(0, 2), (0, 3), (0, 4)]);
+    harness.operations.clear();
+    harness.clients[SENDER].core.list_flows(0);
+    harness.run_ms(10);
+    assert!(harness.operations.iter().all(|(relay, _)| *relay == 1));
+}

@@ -1,6 +1,7 @@
 //! The gRPC server.
 
 pub(crate) mod access;
+mod authority;
 pub(crate) mod read_gate;
 mod tls;
 mod unix;

@@ -17,6 +17,8 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tonic::Request;
 use tonic::transport::server::{Connected, TlsConnectInfo};
 
+use super::authority::AuthorityRewriter;
+
 /// Most connections without trips that are woken between two steps of the event loop.
 const MAX_STEP_READ_COUNT: usize = 8;
 
@@ -111,6 +113,8 @@ impl ConnectionInfo {
 pub(crate) struct GatedStream<S> {
     stream: S,
     info: ConnectionInfo,
+    /// Set for a Unix socket.
+    authority_rewriter: Option<AuthorityRewriter>,
     /// Counts the connection against a limit until it closes.
     pub permit: Option<OwnedSemaphorePermit>,
 }
@@ -118,7 +122,8 @@ pub(crate) struct GatedStream<S> {
 impl<S> GatedStream<S> {
     pub(crate) fn new(stream: S, user_id: Option<u32>, scheduler: Arc<ReadScheduler>) -> Self {
         let gate = Arc::new(ReadGate { scheduler, ..ReadGate::default() });
-        Self { stream, info: ConnectionInfo { user_id, gate }, permit: None }
+        let authority_rewriter = user_id.map(|_| AuthorityRewriter::new());
+        Self { stream, info: ConnectionInfo { user_id, gate }, authority_rewriter, permit: None }
     }
 }
 
@@ -141,7 +146,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for GatedStream<S> {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
         let waker = Waker::from(self.info.gate.clone());
-        Pin::new(&mut self.stream).poll_read(&mut Context::from_waker(&waker), buffer)
+        let start_index = buffer.filled().len();
+        let result = Pin::new(&mut self.stream).poll_read(&mut Context::from_waker(&waker), buffer);
+        if let Some(rewriter) = &mut self.authority_rewriter {
+            rewriter.rewrite_bytes(&mut buffer.filled_mut()[start_index..]);
+        }
+        result
     }
 }
 

@@ -40,8 +40,9 @@ async fn print_messages(client: &Client, message_count: u64, json: bool) -> anyh
     let (output, mut printed_count) = (open_output()?, 0);
     while printed_count < message_count {
         // While the output is full, messages expire in the library, which tells their senders.
-        if !wait_until_writable(PollTimeout::ZERO)? {
-            tokio::task::spawn_blocking(|| wait_until_writable(PollTimeout::NONE)).await??;
+        if !wait_until_writable(io::stdout(), PollTimeout::ZERO)? {
+            tokio::task::spawn_blocking(|| wait_until_writable(io::stdout(), PollTimeout::NONE))
+                .await??;
         }
         let mut result = Ok(false);
         let print_delivery = |delivery: &Delivery| {
@@ -70,22 +71,26 @@ fn open_output() -> io::Result<File> {
     terminal.flatten().map_or_else(|| Ok(io::stdout().as_fd().try_clone_to_owned()?.into()), Ok)
 }
 
-/// Returns whether standard output has free space, which for a pipe is at least `PIPE_BUF` bytes.
-fn wait_until_writable(timeout: PollTimeout) -> io::Result<bool> {
-    Ok(poll(&mut [PollFd::new(io::stdout().as_fd(), PollFlags::POLLOUT)], timeout)? > 0)
+/// Returns whether `output` has free space, which for a pipe is at least `PIPE_BUF` bytes.
+fn wait_until_writable(output: impl AsFd, timeout: PollTimeout) -> io::Result<bool> {
+    Ok(poll(&mut [PollFd::new(output.as_fd(), PollFlags::POLLOUT)], timeout)? > 0)
 }
 
-/// Writes no byte of `line` after `deadline`. Returns false if it wrote none, and fails if it wrote a part.
+/// Neither starts `line` nor waits for `output` after `deadline`.
+/// Returns false if it wrote none, and fails if it wrote a part.
 fn write_line(mut output: &File, line: &[u8], deadline: Instant) -> io::Result<bool> {
     let mut written_bytes = 0;
-    while let Some(remaining) = deadline.checked_duration_since(Instant::now())
-        && wait_until_writable(remaining.try_into().unwrap_or(PollTimeout::MAX))?
-        && Instant::now() <= deadline
+    let get_timeout = || {
+        deadline.saturating_duration_since(Instant::now()).try_into().unwrap_or(PollTimeout::MAX)
+    };
+    while wait_until_writable(output, get_timeout())?
+        && (written_bytes > 0 || Instant::now() <= deadline)
     {
         let chunk = &line[written_bytes..line.len().min(written_bytes + PIPE_BUF)];
         written_bytes += match output.write(chunk) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
-            result => result?,
+            Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+            Err(_) if Instant::now() > deadline => break,
+            result => result.unwrap_or(0),
         };
         if written_bytes == line.len() {
             return Ok(true);
@@ -115,4 +120,18 @@ fn format_delivery(delivery: &Delivery, json: bool) -> Vec<u8> {
         "hex": hex::encode(&delivery.payload),
     });
     format!("{object}\n").into_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn started_line_is_finished_after_its_deadline_if_the_output_is_writable() {
+        let (output, line) = (tempfile::tempfile().unwrap(), vec![b'x'; 4 << 20]);
+        let deadline = Instant::now() + Duration::from_micros(200);
+        let is_written = write_line(&output, &line, deadline).unwrap();
+        let expected_bytes = if is_written { line.len() as u64 } else { 0 };
+        assert_eq!(output.metadata().unwrap().len(), expected_bytes);
+    }
 }
