@@ -83,8 +83,8 @@ fn run_action(
             println!("Created an empty ledger in {}.", state_directory.display());
         }
         Some(Action::Backup { file }) => {
-            let backup = Backup::fetch_from_planner(state_directory)?;
-            create_secret_file(&file, &backup.to_bytes())?;
+            let (backup, bytes) = Backup::fetch_from_planner(state_directory)?;
+            create_secret_file(&file, &bytes)?;
             println!("Wrote {} flows to {}.", backup.count_open_flows(), file.display());
         }
         Some(Action::Restore { file, empty: _ }) => {

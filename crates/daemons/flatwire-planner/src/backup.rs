@@ -52,8 +52,9 @@ impl Backup {
         Some(Self { term, image: build_image() })
     }
 
-    /// Obtains a backup from the running planner that owns `state_directory`.
-    pub fn fetch_from_planner(state_directory: &Path) -> Result<Self, PlannerError> {
+    /// Obtains a backup from the running planner that owns `state_directory`. Also returns the contents
+    /// of its file in the format of that planner's release, which may be an earlier one.
+    pub fn fetch_from_planner(state_directory: &Path) -> Result<(Self, Vec<u8>), PlannerError> {
         let directory = File::open(state_directory)?;
         let mut stream = UnixStream::connect(format_socket_path(&directory))
             .map_err(PlannerError::NotRunning)?;
@@ -62,7 +63,7 @@ impl Backup {
         if stream.read_to_end(&mut bytes)? == 0 {
             return Err(PlannerError::BackupRefused);
         }
-        Self::from_bytes(&bytes)
+        Ok((Self::from_bytes(&bytes)?, bytes))
     }
 
     /// Parses a backup file.

@@ -60,9 +60,7 @@ pub fn run_planner(
         });
         runtime.shutdown_background();
         if let Err(error @ PlannerError::DivergedLedger(_)) = &result {
-            storage.wait_until_unshared();
-            drop(storage);
-            storage = Storage::replace_file(&config.node.state_directory, error)?;
+            storage = storage.replace_diverged_file(&config.node.state_directory, error)?;
             continue;
         }
         let Ok(Some(next)) = result else {
@@ -112,6 +110,14 @@ async fn serve_version(
             Adoption::Restart => return Ok(sync.current),
             // The boot rule polls the planners of the version with which it started.
             Adoption::Apply if !status.is_trusted => return Ok(sync.current),
+            // A sole voter lacks a committed version only if it has lost entries. Those may have added voters.
+            Adoption::Apply
+                if planner.get_status().voters == [id]
+                    && planner.read_state(|state| state.get_network().version)
+                        < sync.current.get_network().version =>
+            {
+                return Ok(sync.current);
+            }
             // The proof permits `update_restored_voters`.
             Adoption::Apply | Adoption::Confirm
                 if storage.is_newly_restored()?

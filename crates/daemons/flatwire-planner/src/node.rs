@@ -24,7 +24,7 @@ use crate::clock::Clock;
 use crate::executor::Executor;
 use crate::raft::membership::reconcile_membership;
 use crate::raft::{
-    Failover, LogStore, PeerServer, Raft, Runtime, SharedReplica, StateMachine,
+    ElectionDelay, Failover, LogStore, PeerServer, Raft, Runtime, SharedReplica, StateMachine,
     compute_heartbeat_interval_ms, list_members, wait_for_changed_round_trip,
     wait_for_read_barrier, wait_for_slower_network,
 };
@@ -54,6 +54,8 @@ pub struct PlannerOptions {
     pub search_thread_count: Option<usize>,
     /// The virtual time that one route search takes if `search_thread_count` is `None`.
     pub simulated_search_time: Duration,
+    /// The virtual time that the write of a vote takes.
+    pub simulated_vote_write_time: Duration,
     /// Planners whose state the boot rule does not wait for. Entries that only they hold are lost.
     pub lost_planners: BTreeSet<PlannerId>,
     /// Where to find rotated keys.
@@ -75,6 +77,7 @@ impl PlannerOptions {
             seed,
             search_thread_count: None,
             simulated_search_time: Duration::ZERO,
+            simulated_vote_write_time: Duration::ZERO,
             lost_planners: BTreeSet::new(),
             node_config: None,
         }
@@ -163,6 +166,7 @@ pub fn start_planner(
         seed,
         search_thread_count,
         simulated_search_time,
+        simulated_vote_write_time,
         lost_planners,
         node_config,
     } = options;
@@ -189,10 +193,12 @@ pub fn start_planner(
         id,
         gate: gate.clone(),
         rpc: rpc.clone(),
+        election_delay: ElectionDelay::default(),
         last_silence: Arc::default(),
         reachability: Arc::default(),
     };
-    let reachability = failover.reachability.clone();
+    let (reachability, election_delay) =
+        (failover.reachability.clone(), failover.election_delay.clone());
     let (failure_hints, hint_receiver) = mpsc::channel(MAX_QUEUED_HINT_COUNT);
     tasks.spawn(Runtime::scope(rng.random(), async move {
         tokio::join!(
@@ -220,8 +226,15 @@ pub fn start_planner(
     tasks.spawn(Runtime::scope(rng.random(), Service::new(resources).run(relay_requests)));
 
     let poller = Poller { id, clock, network, rpc: rpc.clone(), lost_planners };
-    let consensus =
-        run_consensus(poller, gate.clone(), storage, replica.clone(), executor, recorder);
+    let consensus = run_consensus(
+        poller,
+        gate.clone(),
+        storage,
+        replica.clone(),
+        executor,
+        recorder,
+        (election_delay, simulated_vote_write_time),
+    );
     let mut consensus_task = JoinSet::new();
     let failed_replica = replica.clone();
     consensus_task.spawn(Runtime::scope(rng.random(), async move {
@@ -274,12 +287,14 @@ async fn run_consensus(
     replica: SharedReplica,
     executor: Executor,
     recorder: ActivityRecorder,
+    vote_timing: (ElectionDelay, Duration),
 ) -> Result<std::convert::Infallible, PlannerError> {
     let writer = match executor.has_threads() {
         true => Writer::spawn_thread(storage.clone(), recorder)?,
         false => Writer::Inline(storage.clone()),
     };
-    let log_store = LogStore::load(&storage, writer.clone())?;
+    let mut log_store = LogStore::load(&storage, writer.clone())?;
+    (log_store.election_delay, log_store.simulated_vote_write_time) = vote_timing;
     let mut state_machine = StateMachine::load(&storage, replica.clone(), writer, executor).await?;
     let mut successor = state_machine.create_successor();
     let mut raft =

@@ -357,7 +357,7 @@ async fn a_planner_with_a_flipped_bit_copies_the_ledger_from_the_others() {
     ring.restart_planner_at(1, "");
     wait_for_flows().await;
     assert!(directory.join("ledger.redb.damaged").exists());
-    let backup =
+    let (backup, _) =
         retry_until_ok(async || flatwire_planner::Backup::fetch_from_planner(&directory)).await;
     assert!(backup.to_bytes().windows(NAME.len()).any(|window| window == NAME.as_bytes()));
 }

@@ -7,6 +7,7 @@ mod model;
 mod poll;
 mod rule;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use openraft::storage::RaftLogStorage;
@@ -19,7 +20,7 @@ pub(crate) use poll::Poller;
 
 use crate::PlannerError;
 use crate::raft::{
-    LogStore, Raft, StateMachine, Vote, compute_heartbeat_interval_ms, create_config,
+    LogStore, Raft, StateMachine, Vote, compute_heartbeat_interval_ms, create_config, list_members,
 };
 use crate::storage::{Storage, tables};
 
@@ -39,12 +40,17 @@ pub(crate) async fn start_raft(
     // A crash between installing a snapshot and purging the log leaves the snapshot ahead.
     let last_log_id = last_purged_or_stored.max(state_machine.get_last_applied());
     let membership = StorageHelper::new(&mut log_store, &mut state_machine).get_membership().await;
-    let report =
-        create_report(vote, last_log_id, &membership.map_err(PlannerError::from_consensus)?);
+    let membership = membership.map_err(PlannerError::from_consensus)?;
+    let report = create_report(vote, last_log_id, &membership);
+    // A sole voter with an old disk may have committed entries that the group never had.
+    let mut unknown_planners = list_members(&poller.network);
+    unknown_planners.retain(|id| {
+        report.voters.iter().eq([&poller.id]) && membership.effective().get_node(id).is_none()
+    });
     let local = MemberReport { ledger_id: storage.read_value(tables::LEDGER_ID_KEY)?, report };
     gate.set_stage(Stage::Suspect(local.clone()));
 
-    let (ledger_id, clearance) = poller.obtain_clearance(local).await?;
+    let (ledger_id, clearance) = poller.obtain_clearance(local, &unknown_planners).await?;
     storage.write_transaction(|transaction| {
         tables::write_value(transaction, tables::LEDGER_ID_KEY, &ledger_id)
     })?;
@@ -106,7 +112,7 @@ async fn lower_floor(poller: &Poller, gate: &BootGate, raft: &Raft) -> Result<()
     loop {
         sleep(REPOLL_INTERVAL).await;
         let (ledger_id, clearance) =
-            poller.obtain_clearance(read_local_report(gate).await?).await?;
+            poller.obtain_clearance(read_local_report(gate).await?, &BTreeSet::new()).await?;
         if !gate.reaches_floor(Some(clearance.floor)) {
             gate.set_stage(Stage::Cleared {
                 raft: raft.clone(),

@@ -37,24 +37,33 @@ struct Round {
 }
 
 impl Poller {
-    /// Waits for a fence from a leader or for two rounds of reports from all voters.
+    /// Waits for a fence from a leader or for two rounds of reports from all members and voters. Fails
+    /// if one of `unknown_planners`, which the local log has never added to the group, has been a voter.
     pub(super) async fn obtain_clearance(
         &self,
         local: MemberReport,
+        unknown_planners: &BTreeSet<PlannerId>,
     ) -> Result<(LedgerId, Clearance<LeaderId, LogId>), PlannerError> {
-        let Round { ledger_id, mut clearance, reports } = self.run_round(local.clone()).await?;
+        let Round { ledger_id, mut clearance, reports } =
+            self.run_round(local.clone(), unknown_planners).await?;
         let Some(reports) = reports else { return Ok((ledger_id, clearance)) };
         if is_quorum_lost(&reports) || !self.lost_planners.iter().all(|id| reports.contains_key(id))
         {
             tracing::warn!("committed entries may be lost; relays will read their flows again");
             advance_epoch(&mut clearance, self.clock);
         }
-        let second = self.run_round(MemberReport { ledger_id: Some(ledger_id), ..local }).await?;
+        let second = self
+            .run_round(MemberReport { ledger_id: Some(ledger_id), ..local }, unknown_planners)
+            .await?;
         Ok((ledger_id, clearance.merge_round(second.clearance)))
     }
 
-    /// Waits for a fence or for one report from each voter, whichever comes first.
-    async fn run_round(&self, local: MemberReport) -> Result<Round, PlannerError> {
+    /// Waits for a fence or for one report from each member and voter, whichever comes first.
+    async fn run_round(
+        &self,
+        local: MemberReport,
+        unknown_planners: &BTreeSet<PlannerId>,
+    ) -> Result<Round, PlannerError> {
         let members = list_members(&self.network);
         let all_planners = (0..self.network.planners.len()).map(PlannerId::from_index);
         let mut excused: BTreeSet<_> = all_planners.filter(|id| !members.contains(id)).collect();
@@ -68,6 +77,8 @@ impl Poller {
         loop {
             if let (Some(ledger_id), Some(clearance)) =
                 (ledger_id, derive_clearance(&reports, &excused))
+                // The voters in an old or partly copied log can lack any member.
+                && members.difference(&excused).all(|member| reports.contains_key(member))
             {
                 return Ok(Round { ledger_id, clearance, reports: Some(reports) });
             }
@@ -82,6 +93,12 @@ impl Poller {
             ledger_id = ledger_id.or(reply.ledger_id);
             if reply.ledger_id.is_some() && reply.ledger_id != ledger_id {
                 return Err(PlannerError::ForeignLedger(self.get_name(peer).to_owned()));
+            }
+            if unknown_planners.contains(&peer) && reply.report.voters.contains(&peer) {
+                return Err(PlannerError::DivergedLedger(format!(
+                    "it has one voter, but planner {:?} has become another",
+                    self.get_name(peer)
+                )));
             }
             match (is_fence, ledger_id, reply.report.last_log_id) {
                 (true, Some(ledger_id), Some(floor)) => {

@@ -83,7 +83,12 @@ impl Leader {
     }
 
     /// A relay in an earlier epoch is not foreign, since the announcement makes it read its flows again.
-    fn is_foreign(&self, context: &Context, relay: RelayId, position: RelayPosition) -> bool {
+    pub(crate) fn is_foreign(
+        &self,
+        context: &Context,
+        relay: RelayId,
+        position: RelayPosition,
+    ) -> bool {
         let (applied, current) = (position.applied_version, context.version);
         let has_lost_entry = applied > current
             || applied.term < current.term

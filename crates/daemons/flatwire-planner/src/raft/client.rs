@@ -21,6 +21,8 @@ use super::{LogId, Snapshot, SnapshotData, SnapshotMeta, Types, Vote};
 use crate::rpc::RpcClient;
 
 const BASE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The voter answers once its vote is durable, and a later request would need another write.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Most unanswered replication requests to one follower.
 const PIPELINE_DEPTH: u32 = 16;
 const TRANSFER_CHUNK_BYTES: usize = 64 << 10;
@@ -120,8 +122,11 @@ impl PeerClient {
         &self,
         request: PeerRequest,
     ) -> Result<T, PeerError> {
-        let is_pipelined = matches!(request, PeerRequest::Append { is_pipelined: true, .. });
-        let base_timeout = if is_pipelined { BASE_TIMEOUT * PIPELINE_DEPTH } else { BASE_TIMEOUT };
+        let base_timeout = match request {
+            PeerRequest::Append { is_pipelined: true, .. } => BASE_TIMEOUT * PIPELINE_DEPTH,
+            PeerRequest::Vote(_) => VOTE_TIMEOUT,
+            _ => BASE_TIMEOUT,
+        };
         let is_election = matches!(request, PeerRequest::Vote(_) | PeerRequest::PreVote(_));
         let priority = if is_election { ControlPriority::Consensus } else { self.priority };
         let body = encode(&request);

@@ -14,7 +14,7 @@ use openraft::raft::TransferLeaderRequest;
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::{Instant, timeout};
 
-use super::{LogId, PeerClient, PeerRequest, Raft, Reachability, Vote};
+use super::{ElectionDelay, LogId, PeerClient, PeerRequest, Raft, Reachability, Vote};
 use crate::boot::{BootGate, MemberReport};
 use crate::rpc::RpcClient;
 
@@ -40,6 +40,7 @@ pub(crate) struct Failover {
     pub id: PlannerId,
     pub gate: BootGate,
     pub rpc: RpcClient,
+    pub election_delay: ElectionDelay,
     /// The leader and the end time of the latest unanswered probe. Locked during a probe.
     pub last_silence: Arc<Mutex<Option<(Vote, Instant)>>>,
     pub reachability: Arc<parking_lot::Mutex<Reachability>>,

@@ -5,12 +5,14 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use super::{Entry, LogId, Types, Vote};
+use super::{ElectionDelay, Entry, LogId, Types, Vote};
 use crate::PlannerError;
 use crate::storage::{Storage, Writer, tables};
 
@@ -31,6 +33,9 @@ struct Log {
 pub(crate) struct LogStore {
     log: Arc<Mutex<Log>>,
     writer: Writer,
+    pub election_delay: ElectionDelay,
+    /// See [`PlannerOptions`](crate::PlannerOptions).
+    pub simulated_vote_write_time: Duration,
 }
 
 impl LogStore {
@@ -42,7 +47,12 @@ impl LogStore {
             entries: entries.map(|entry| (entry.log_id.index, entry)).collect(),
             purged_entries: BTreeMap::new(),
         };
-        Ok(Self { log: Arc::new(Mutex::new(log)), writer })
+        Ok(Self {
+            log: Arc::new(Mutex::new(log)),
+            writer,
+            election_delay: ElectionDelay::default(),
+            simulated_vote_write_time: Duration::ZERO,
+        })
     }
 
     /// Waits until every appended entry is durable.
@@ -92,13 +102,17 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        let vote = *vote;
+        let (vote, start) = (*vote, Instant::now());
+        if !self.simulated_vote_write_time.is_zero() {
+            tokio::time::sleep(self.simulated_vote_write_time).await;
+        }
         self.writer
             .commit_write(move |transaction| {
                 tables::write_value(transaction, tables::VOTE_KEY, &vote)
             })
             .await?;
         self.log.lock().vote = Some(vote);
+        self.election_delay.record_vote_write(start);
         Ok(())
     }
 

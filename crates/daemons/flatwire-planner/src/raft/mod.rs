@@ -1,6 +1,7 @@
 //! The adapters between openraft and this crate's storage, ledger and transport.
 
 mod client;
+mod election_delay;
 mod failover;
 mod handover;
 mod log_store;
@@ -23,6 +24,7 @@ use openraft::{Config, SnapshotPolicy};
 use openraft_rt::deterministic_rng::DeterministicRng;
 
 pub(crate) use client::{PeerClient, PeerRequest};
+pub(crate) use election_delay::ElectionDelay;
 pub(crate) use failover::{Failover, HintKind};
 pub(crate) use handover::Reachability;
 pub(crate) use log_store::LogStore;

@@ -67,7 +67,9 @@ impl PeerServer {
                 encode(&raft.vote(request).await.ok())
             }
             (Some(PeerRequest::PreVote(request)), Some(raft)) if self.may_support(&request) => {
-                encode(&raft.pre_vote(request).await.ok())
+                // Raft answers only after the write of a vote that is in progress.
+                let response = raft.pre_vote(request).await.ok();
+                encode(&response.filter(|_| self.failover.election_delay.has_expired()))
             }
             (Some(PeerRequest::Snapshot(chunk)), Some(_)) => {
                 encode(&self.receive_chunk(chunk).await)

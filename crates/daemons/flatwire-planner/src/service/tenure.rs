@@ -200,11 +200,14 @@ impl Tenure {
     }
 
     /// Passes the report of `relay` to the leader, or requests another if the relay's network differs.
+    /// No epoch starts before the ledger has the relay's version, which may list further planners.
     fn verify_relay(&mut self, context: &Context, relay: RelayId) {
         let report = &self.reports[&relay];
         match &mut self.leader {
             Some(leader)
-                if context.has_registration(relay) || is_report_usable(context, report) =>
+                if is_report_usable(context, report)
+                    || context.has_registration(relay)
+                        && !leader.is_foreign(context, relay, report.position) =>
             {
                 leader.handle_position(context, relay, report.position)
             }

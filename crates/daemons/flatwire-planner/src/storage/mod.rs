@@ -21,9 +21,10 @@ use redb::{
 };
 use serde::de::DeserializeOwned;
 
-use crate::PlannerError;
+use crate::clock::Clock;
 use crate::ledger::{LedgerImage, LedgerState};
 use crate::raft::{LeaderId, LogId, Snapshot, SnapshotMeta, StoredMembership, Vote, list_members};
+use crate::{PlannerError, epoch};
 use tables::{LOG, METADATA, SNAPSHOT_CHUNKS, SnapshotHeader};
 pub(crate) use writer::Writer;
 
@@ -85,11 +86,31 @@ impl Storage {
         }
     }
 
-    /// Renames the database that has failed with `error`, and opens an empty one.
-    pub(crate) fn replace_file(
+    /// Replaces the ledger of a stopped planner by an empty one. Its vote moves the group to a new
+    /// epoch, so that relays drop what they have read from the diverged ledger.
+    pub(crate) fn replace_diverged_file(
+        self,
         state_directory: &Path,
         error: &PlannerError,
     ) -> Result<Self, PlannerError> {
+        self.wait_until_unshared();
+        let term = self.read_term()?;
+        drop(self);
+        let storage = Self::replace_file(state_directory, error)?;
+        let term = epoch::select_next_term(term, Clock::new(true).read_unix_time_ms());
+        let vote = Vote::new(term, epoch::NONEXISTENT_PLANNER);
+        storage.write_transaction(|transaction| {
+            tables::write_value(transaction, tables::VOTE_KEY, &vote)
+        })?;
+        Ok(storage)
+    }
+
+    fn read_term(&self) -> Result<u64, PlannerError> {
+        Ok(self.read_value::<Vote>(tables::VOTE_KEY)?.map_or(0, |vote| vote.leader_id.term))
+    }
+
+    /// Renames the database that has failed with `error`, and opens an empty one.
+    fn replace_file(state_directory: &Path, error: &PlannerError) -> Result<Self, PlannerError> {
         tracing::error!(%error, "keeping the file as {DAMAGED_FILE_NAME}, and copying the ledger from the other planners");
         std::fs::rename(
             state_directory.join(DATABASE_FILE_NAME),
@@ -179,10 +200,9 @@ impl Storage {
 
     /// Returns whether the ledger is past epoch 0 and has no log entry.
     pub(crate) fn is_newly_restored(&self) -> Result<bool, PlannerError> {
-        let term = self.read_value::<Vote>(tables::VOTE_KEY)?.map_or(0, |vote| vote.leader_id.term);
         let has_entries = self
             .read_transaction(|transaction| Ok(transaction.open_table(LOG)?.first()?.is_some()))?;
-        Ok(!has_entries && crate::epoch::from_term(term) > 0)
+        Ok(!has_entries && epoch::from_term(self.read_term()?) > 0)
     }
 
     /// Makes the planners of a later committed `network` the voters of a restored ledger that has no

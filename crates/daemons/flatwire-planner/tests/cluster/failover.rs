@@ -1,5 +1,7 @@
 //! Elections that a failure hint starts.
 
+use std::time::Duration;
+
 use flatwire_model::{NodeId, PlannerId};
 
 use crate::harness::Cluster;
@@ -122,5 +124,22 @@ async fn admission_continues_when_round_trips_exceed_the_heartbeat_interval() {
         let leader = cluster.find_leader().unwrap();
         cluster.crash_planner(leader);
         cluster.wait_until(1_000, |cluster| cluster.find_leader().is_some()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn election_ends_although_a_write_takes_longer_than_the_election_timeout() {
+    for (planner_count, write_ms) in [(3, 600), (5, 600), (3, 2_000)] {
+        let (mut cluster, _) = start_stable_cluster(planner_count, 6).await;
+        cluster.vote_write_time = Duration::from_millis(write_ms);
+        for id in cluster.list_planners() {
+            cluster.crash_planner(id);
+            cluster.start_planner(id);
+        }
+        cluster.advance_time(12 * write_ms).await;
+        cluster.crash_planner(cluster.find_leader().expect("a planner leads after the restart"));
+        cluster.advance_time(12 * write_ms).await;
+        let flow = cluster.open_flow("a").await;
+        cluster.assert_converged([flow]).await;
     }
 }

@@ -56,6 +56,8 @@ pub(crate) struct Cluster {
     pub lost_planners: BTreeSet<PlannerId>,
     /// Applies to the planners that start later.
     pub search_time: Duration,
+    /// Applies to the planners that start later.
+    pub vote_write_time: Duration,
     pub results: BTreeMap<OperationToken, OperationResult>,
     /// The time, destination and size of every datagram that a planner sent.
     pub trace: Vec<(u64, NodeId, usize)>,
@@ -86,6 +88,7 @@ impl Cluster {
             slow_line: None,
             lost_planners: BTreeSet::new(),
             search_time: Duration::ZERO,
+            vote_write_time: Duration::ZERO,
             results: BTreeMap::new(),
             trace: Vec::new(),
             records: Vec::new(),
@@ -117,6 +120,7 @@ impl Cluster {
         let key = derive_key(NodeId::Planner(id));
         let mut options = PlannerOptions::new(id, self.network.clone(), key, self.rng.random());
         options.simulated_search_time = self.search_time;
+        options.simulated_vote_write_time = self.vote_write_time;
         options.lost_planners = self.lost_planners.clone();
         let (inbound, inbound_receiver) = mpsc::channel(8_192);
         let (outbound_sender, outbound) = mpsc::channel(8_192);

@@ -1,13 +1,17 @@
 //! Restores and old disks, under relays that keep running.
 
-use flatwire_config::{SecretKey, SignedNetwork};
+use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{AdminState, FlowId, Leg, NS_PER_S, Network, NodeId, PlannerId, RelayId};
-use flatwire_planner::{Backup, Storage};
+use flatwire_planner::{Backup, PlannerError, Storage};
+use futures_util::FutureExt;
 
+use crate::disk::Disk;
 use crate::harness::Cluster;
 use crate::network::*;
 use crate::workload::*;
+
+const FIRST_PLANNER: PlannerId = PlannerId(0);
 
 fn create_backup(cluster: &Cluster) -> Vec<u8> {
     cluster.planners[&cluster.find_leader().unwrap()].handle.create_backup().unwrap().to_bytes()
@@ -164,4 +168,55 @@ async fn relay_whose_version_gives_identifiers_another_meaning_gets_no_flow() {
     cluster.advance_time(3_000).await;
     let flow = cluster.open_flow("b").await;
     cluster.assert_converged([flow]).await;
+}
+
+/// Also returns a copy of the first planner's disk.
+async fn start_with_planners(planner_count: usize) -> (Cluster, SecretKey, Disk) {
+    let key = SecretKey::generate(KeyKind::Authority);
+    let mut network = create_network(planner_count, 16);
+    (network.version, network.authority_keys) = (1, vec![key.to_public_key()]);
+    let cluster = Cluster::start(network, 1).await;
+    let old_disk = cluster.disks[&FIRST_PLANNER].copy_contents();
+    (cluster, key, old_disk)
+}
+
+/// Adds a planner on `relay`, removes `replaced`, and waits until the new one votes.
+async fn add_voter(cluster: &mut Cluster, key: &SecretKey, relay: u16, replaced: Option<usize>) {
+    publish_change(cluster, key, |network| {
+        replaced.into_iter().for_each(|index| network.planners[index].state = AdminState::Removed);
+        add_planner(network, RelayId(relay));
+    })
+    .await;
+    replaced.into_iter().for_each(|index| cluster.crash_planner(PlannerId::from_index(index)));
+    let added = cluster.list_planners().pop().unwrap();
+    cluster.start_planner(added);
+    cluster.advance_time(3_000).await;
+    assert!(cluster.planners[&added].handle.get_status().voters.contains(&added));
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_from_before_the_other_voters_joined_is_not_trusted_without_them() {
+    for is_replacement in [false, true] {
+        let (mut cluster, key, old_disk) =
+            start_with_planners(if is_replacement { 3 } else { 1 }).await;
+        add_voter(&mut cluster, &key, 2, is_replacement.then_some(1)).await;
+        add_voter(&mut cluster, &key, 4, is_replacement.then_some(2)).await;
+        let flow = cluster.open_flow("a").await;
+        cluster.crash_planner(FIRST_PLANNER);
+        cluster.disks.insert(FIRST_PLANNER, old_disk);
+        cluster.partitioned.insert(NodeId::Planner(FIRST_PLANNER));
+        cluster.start_planner(FIRST_PLANNER);
+        cluster.advance_time(5_000).await;
+        assert!(!cluster.planners[&FIRST_PLANNER].handle.get_status().is_trusted);
+        cluster.partitioned.clear();
+        if !is_replacement {
+            cluster.advance_time(3_000).await;
+            let handle = &mut cluster.planners.get_mut(&FIRST_PLANNER).unwrap().handle;
+            let failure = handle.wait_for_failure().now_or_never();
+            assert!(matches!(failure, Some(PlannerError::DivergedLedger(_))), "{failure:?}");
+            cluster.disks.remove(&FIRST_PLANNER);
+            cluster.start_planner(FIRST_PLANNER);
+        }
+        cluster.assert_converged([flow]).await;
+    }
 }
