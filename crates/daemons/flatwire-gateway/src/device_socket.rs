@@ -97,7 +97,7 @@ impl DeviceSocket {
         if let Ok(total_count) = get_drop_count(&self.get_socket()) {
             let count =
                 total_count.wrapping_sub(self.reported_drop_count.swap(total_count, Relaxed));
-            if count > 0 {
+            if count > 0 && !uplink.is_standby() {
                 let detail =
                     format_args!("the kernel dropped {count} incoming packets, as in a flood");
                 uplink.raise_counted_alarm(AlarmKind::MessageRejected, count.into(), detail);

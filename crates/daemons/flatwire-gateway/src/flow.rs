@@ -7,16 +7,21 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use flatwire_client::{Client, FlowOptions, OperationError, Refusal};
+use flatwire_client::{Client, FlowInfo, FlowOptions, FlowState, OperationError, Refusal};
 use flatwire_model::{FlowSpec, NS_PER_S};
 use tokio::time::sleep;
 
 use crate::alarm::AlarmKind;
+use crate::config::Service;
 use crate::uplink::Uplink;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The same while the old flow carries the traffic.
 const OUTDATED_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// How often the flows are listed while one of them is not a circuit.
+const CIRCUIT_POLL_INTERVAL: Duration = Duration::from_secs(10);
+/// How often the home relays are asked for a circuit while a flow is down.
+const DOWN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_PREFIX: &str = "~gateway-probe-";
 /// A closed flow's capacity is usually free after twice its deadline and this margin.
 const HOLD_MARGIN: Duration = Duration::from_millis(500);
@@ -55,6 +60,50 @@ pub(crate) async fn maintain_flow(uplink: Arc<Uplink>, client: Client, options: 
     }
 }
 
+/// Moves each service to its circuit once that is published. Never returns.
+pub(crate) async fn adopt_circuits(client: Client, uplinks: Vec<Arc<Uplink>>) {
+    loop {
+        sleep(CIRCUIT_POLL_INTERVAL).await;
+        let mut online_uplinks = uplinks.clone();
+        online_uplinks.retain(|uplink| get_online_state(uplink).is_some());
+        if online_uplinks.is_empty() {
+            continue;
+        }
+        let mut circuits = client.list_flows().await.unwrap_or_default();
+        circuits.retain(|info| info.flow.is_circuit());
+        for uplink in online_uplinks {
+            let Service { name, flow: Some(options), .. } = &uplink.service else { continue };
+            if circuits.iter().any(|info| info.name == *name && matches_spec(options, &info.spec))
+                && let Ok(sender) = client.open_flow(name, options.clone()).await
+            {
+                uplink.set_sender(sender);
+            }
+        }
+    }
+}
+
+/// Does the same without a planner, while the online flow of `uplink` is down. Never returns.
+pub(crate) async fn replace_down_flow(uplink: Arc<Uplink>, client: Client) {
+    loop {
+        sleep(DOWN_POLL_INTERVAL).await;
+        if get_online_state(&uplink) == Some(FlowState::Down)
+            && let Ok(sender) = client.attach_flow(&uplink.service.name).await
+            && sender.get_info().flow.is_circuit()
+        {
+            uplink.set_sender(sender);
+        }
+    }
+}
+
+/// Returns the state of the open flow of `uplink`, unless that is a circuit.
+fn get_online_state(uplink: &Uplink) -> Option<FlowState> {
+    uplink.get_sender().filter(|sender| !sender.get_info().flow.is_circuit())?.get_state()
+}
+
+fn matches_spec(options: &FlowOptions, spec: &FlowSpec<String>) -> bool {
+    options.clone().into_spec(&spec.source).as_ref() == Ok(spec)
+}
+
 /// Closes the probes of a gateway that stopped during a replacement.
 pub(crate) async fn close_abandoned_probes(client: Client) {
     let close_probes = async || {
@@ -72,7 +121,7 @@ pub(crate) async fn close_abandoned_probes(client: Client) {
 
 impl FlowManager {
     fn is_current(&self, spec: &FlowSpec<String>) -> bool {
-        self.options.clone().into_spec(&spec.source).as_ref() == Ok(spec)
+        matches_spec(&self.options, spec)
     }
 
     /// Resumes an installed flow at once, which needs no planner, and then replaces it if the
@@ -87,7 +136,7 @@ impl FlowManager {
         if result == Err(OperationError::Refused(Refusal::Conflict))
             && let Some(sender) = self.uplink.get_open_sender()
         {
-            result = self.replace_flow(&sender.get_info().spec).await;
+            result = self.replace_flow(sender.get_info()).await;
         }
         match &self.fallback_options {
             _ if result.is_ok() => self.fallback_options = None,
@@ -103,8 +152,8 @@ impl FlowManager {
         Ok(())
     }
 
-    async fn replace_flow(&mut self, old_spec: &FlowSpec<String>) -> Result<(), OperationError> {
-        let old_options = convert_spec(old_spec);
+    async fn replace_flow(&mut self, old_info: &FlowInfo) -> Result<(), OperationError> {
+        let old_options = convert_spec(&old_info.spec);
         if let Err(error) = self.probe_capacity(self.options.clone()).await {
             // The new flow may fit only without the old one. That is tried once, since a failure
             // interrupts the service.
@@ -115,7 +164,7 @@ impl FlowManager {
                         Refusal::Capacity { .. } | Refusal::RelayCapacity { .. }
                     )
                 )
-                && self.probe_increment(&old_options).await;
+                && self.probe_increment(&old_options, old_info).await;
             if !is_worth_trying {
                 return Err(error);
             }
@@ -133,9 +182,10 @@ impl FlowManager {
         }
     }
 
-    /// Returns whether the new flow's demand beyond that of `old` fits. That is known only if the
-    /// old routes would serve the new flow.
-    async fn probe_increment(&self, old: &FlowOptions) -> bool {
+    /// Returns whether the new flow's demand beyond that of `old` fits on the old routes, if those
+    /// would serve it. A flow that shrinks is probed too: trips may have taken the capacity that its
+    /// class must leave free, and then no flow of that class is admitted.
+    async fn probe_increment(&self, old: &FlowOptions, old_info: &FlowInfo) -> bool {
         let new = &self.options;
         let keeps_routes = new.destinations.iter().all(|peer| old.destinations.contains(peer))
             && new.class == old.class
@@ -149,12 +199,13 @@ impl FlowManager {
             peak_messages_per_second: rate.max(1.0),
             ..new.clone()
         };
-        keeps_routes
-            && (burst <= 0.0 && rate <= 0.0 || self.probe_capacity(increment).await.is_ok())
+        let uses_old_routes =
+            |probe: Arc<FlowInfo>| probe.routes.iter().all(|route| old_info.routes.contains(route));
+        keeps_routes && self.probe_capacity(increment).await.is_ok_and(uses_old_routes)
     }
 
     /// Reserves a flow with `options` beside the old one, and releases it again.
-    async fn probe_capacity(&self, options: FlowOptions) -> Result<(), OperationError> {
+    async fn probe_capacity(&self, options: FlowOptions) -> Result<Arc<FlowInfo>, OperationError> {
         let mut hasher = DefaultHasher::new();
         self.uplink.service.name.hash(&mut hasher);
         let name = format!("{PROBE_PREFIX}{:016x}", hasher.finish());
@@ -165,7 +216,7 @@ impl FlowManager {
             self.client.close_flow(&name).await?;
             sleep(hold_time).await;
         }
-        result.map(drop)
+        result
     }
 }
 
@@ -176,7 +227,25 @@ fn convert_spec(spec: &FlowSpec<String>) -> FlowOptions {
         deadline: Duration::from_nanos(spec.deadline_ns),
         max_message_bytes: spec.max_message_bytes,
         burst_messages: spec.burst_messages,
-        peak_messages_per_second: NS_PER_S as f64 / spec.message_interval_ns as f64,
+        // `into_spec` rounds the interval down.
+        peak_messages_per_second: NS_PER_S as f64 / (spec.message_interval_ns as f64 + 0.5),
         protection: spec.protection,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_client::FlowClass;
+
+    use super::*;
+
+    #[test]
+    fn converted_spec_requests_the_same_flow() {
+        for rate in 1..=25_600 {
+            let mut options = FlowOptions::new(FlowClass::Trip, ["east"]);
+            options.peak_messages_per_second = rate.into();
+            let spec = options.into_spec("west").unwrap();
+            assert!(matches_spec(&convert_spec(&spec), &spec), "rate {rate}");
+        }
     }
 }

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use crate::alarm::{AlarmKind, Alarms};
 use crate::arrival::monitor_clocks;
 use crate::config::{Device, GatewayConfig};
-use crate::flow::{close_abandoned_probes, maintain_flow};
+use crate::flow::{adopt_circuits, close_abandoned_probes, maintain_flow, replace_down_flow};
 use crate::lan::LanMonitor;
 use crate::monitor::serve_monitor;
 use crate::priority::maintain_priority;
@@ -42,6 +42,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     tokio::spawn(serve_monitor(config.monitor_address, alarms.clone()));
     let Some(redundancy) = config.redundancy else {
         let mut services = Services::start(&config, &lan, &alarms);
+        services.activate_services(&config, Duration::ZERO);
         services.serve(&connect_client(&config).await?).await;
         bail!(
             "another client took over endpoint {:?}; a redundant pair requires [redundancy]",
@@ -55,8 +56,9 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
             AlarmKind::Standby,
             if was_fenced { "the partner took over" } else { "started" },
         );
-        partner.wait_for_takeover(was_fenced).await;
         let mut services = Services::start(&config, &lan, &alarms);
+        let gap_duration = partner.wait_for_takeover(was_fenced).await;
+        services.activate_services(&config, gap_duration);
         let client = Client::start(build_connect_options(&config)?)?;
         tokio::select! {
             () = services.serve(&client) => was_fenced = true,
@@ -88,7 +90,7 @@ async fn send_active_heartbeats(partner: &mut Partner, client: &Client) {
     }
 }
 
-/// The services of an active gateway. Dropping it closes their sockets.
+/// The services of one period on standby, and of the active period after it. Dropping it closes their sockets.
 struct Services {
     services: HashMap<String, Arc<RunningService>>,
     tasks: JoinSet<()>,
@@ -96,14 +98,28 @@ struct Services {
 }
 
 impl Services {
+    /// Opens only the sockets that receive GOOSE frames, which both gateways of a pair can have.
     fn start(config: &Arc<GatewayConfig>, lan: &LanMonitor, alarms: &Arc<Alarms>) -> Self {
         let (mut services, mut tasks) = (HashMap::new(), JoinSet::new());
         for (service, status) in config.services.iter().zip(lan.iter_statuses()) {
             let running = RunningService::new(service.clone(), status, alarms);
-            tasks.spawn(running.clone().maintain_adapter(config.clone()));
+            if service.selects_frames() {
+                tasks.spawn(running.clone().maintain_adapter(config.clone()));
+            }
             services.insert(service.name.clone(), running);
         }
         Self { services, tasks, alarms: alarms.clone() }
+    }
+
+    /// Opens the other sockets. No gateway may have been active for `gap_duration`.
+    fn activate_services(&mut self, config: &Arc<GatewayConfig>, gap_duration: Duration) {
+        for running in self.services.values() {
+            running.uplink.end_standby(gap_duration);
+            self.tasks.spawn(running.clone().report_lan_losses());
+            if !running.uplink.service.selects_frames() {
+                self.tasks.spawn(running.clone().maintain_adapter(config.clone()));
+            }
+        }
     }
 
     /// Returns when another client has fenced this one.
@@ -114,8 +130,11 @@ impl Services {
         for service in self.services.values() {
             if let Some(options) = service.uplink.service.flow.clone() {
                 self.tasks.spawn(maintain_flow(service.uplink.clone(), client.clone(), options));
+                self.tasks.spawn(replace_down_flow(service.uplink.clone(), client.clone()));
             }
         }
+        let uplinks = self.services.values().map(|service| service.uplink.clone());
+        self.tasks.spawn(adopt_circuits(client.clone(), uplinks.collect()));
         loop {
             tokio::select! {
                 result = client.forward_message(|delivery| self.dispatch_delivery(delivery)) => {

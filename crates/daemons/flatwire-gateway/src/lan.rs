@@ -34,6 +34,8 @@ struct PortState {
     /// The interface that leads to the device, if it is known.
     interface: Option<String>,
     fault: Option<String>,
+    /// How often the port has failed.
+    fault_count: u64,
     /// The most specific route that has led to the device since the start.
     best_route: Option<DeviceRoute>,
 }
@@ -78,6 +80,10 @@ impl LanStatus {
 
     pub(crate) fn get_fault(&self) -> Option<String> {
         self.state.borrow().fault.clone()
+    }
+
+    pub(crate) fn get_fault_count(&self) -> u64 {
+        self.state.borrow().fault_count
     }
 
     /// Queries the kernel whether the port can send now. A send call on an interface without carrier
@@ -203,7 +209,9 @@ impl LanMonitor {
                 result => (None, result.map(drop)),
             };
             let fault = result.err().map(|error| format!("{error:#}"));
-            let state = PortState { interface, fault, best_route };
+            let fault_count =
+                old_state.fault_count + u64::from(fault.is_some() && old_state.fault.is_none());
+            let state = PortState { interface, fault, fault_count, best_route };
             if state != old_state {
                 port.state.send_replace(state.clone());
             }

@@ -15,6 +15,7 @@ mod lan;
 mod monitor;
 mod neighbor;
 mod priority;
+mod recent;
 mod redundancy;
 mod route;
 mod service;

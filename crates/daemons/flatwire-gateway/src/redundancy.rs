@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use socket2::{Domain, Socket, Type};
@@ -15,6 +15,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 use crate::alarm::{AlarmKind, Alarms};
 use crate::config::RedundancyConfig;
 use crate::lan::{LanMonitor, find_source_address};
+use crate::recent::HISTORY_DURATION;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// Heartbeat intervals without an active partner before a takeover. Intervals are counted, not
@@ -90,7 +91,9 @@ impl Partner {
     }
 
     /// Stays on standby until the partner is no longer active, or has lost more of its LAN.
-    pub(crate) async fn wait_for_takeover(&mut self, was_fenced: bool) {
+    /// Returns the time for which the partner may have lost frames.
+    pub(crate) async fn wait_for_takeover(&mut self, was_fenced: bool) -> Duration {
+        let mut serving_time = Instant::now();
         let (mut inactive_count, mut is_partner_unheard) =
             (0, was_fenced && self.silent_count > PARTNER_LOST_INTERVAL_COUNT);
         loop {
@@ -103,6 +106,9 @@ impl Partner {
                     && heartbeat.is_active
                     && heartbeat.fault_weight <= fault_weight
             });
+            if is_partner_serving {
+                serving_time = Instant::now();
+            }
             // A gateway that has lost its own LAN cannot determine whether a silent partner has failed.
             let is_isolated = heartbeat.is_none() && self.lan.is_isolated();
             inactive_count = if is_partner_serving || is_isolated { 0 } else { inactive_count + 1 };
@@ -117,7 +123,11 @@ impl Partner {
                 (false, false) => TAKEOVER_INTERVAL_COUNT,
             };
             if inactive_count >= limit {
-                return;
+                // A partner that still sends heartbeats may have detected its fault late.
+                return match self.silent_count < TAKEOVER_INTERVAL_COUNT {
+                    true => HISTORY_DURATION,
+                    false => serving_time.elapsed() + 2 * HEARTBEAT_INTERVAL,
+                };
             }
         }
     }

@@ -1,6 +1,6 @@
 //! The device side of a service, which is opened again until it works.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -13,6 +13,7 @@ use crate::alarm::{AlarmKind, Alarms};
 use crate::config::{Device, GatewayConfig, Service};
 use crate::goose::GooseAdapter;
 use crate::lan::LanStatus;
+use crate::recent::{HISTORY_DURATION, RecentMessages};
 use crate::tcp::{Role, TcpAdapter, TcpInjector, open_listener};
 use crate::udp::UdpAdapter;
 use crate::uplink::Uplink;
@@ -34,13 +35,21 @@ pub(crate) struct RunningService {
     /// `None` while the socket cannot be opened.
     adapter: watch::Sender<Option<Arc<dyn Adapter>>>,
     received_count: Counter,
+    /// The frames or datagrams that were confirmed last. A TCP connection detects its own losses.
+    injected_messages: Mutex<RecentMessages>,
 }
 
 impl RunningService {
     pub(crate) fn new(service: Service, lan: LanStatus, alarms: &Arc<Alarms>) -> Arc<Self> {
         let received_count = alarms.get_message_counter(&service.name, "received");
         let uplink = Uplink::new(service, alarms.clone());
-        Arc::new(Self { uplink, lan, adapter: watch::Sender::new(None), received_count })
+        Arc::new(Self {
+            uplink,
+            lan,
+            adapter: watch::Sender::new(None),
+            received_count,
+            injected_messages: Mutex::default(),
+        })
     }
 
     /// Returns whether `message` was passed to the LAN.
@@ -52,7 +61,31 @@ impl RunningService {
             self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
             return false;
         };
-        adapter.inject_message(message, expiry, &self.lan)
+        let is_injected = adapter.inject_message(message, expiry, &self.lan);
+        if is_injected
+            && matches!(self.uplink.service.device, Device::Goose { .. } | Device::Udp { .. })
+        {
+            self.lock_injected_messages().record_message(Instant::now(), message.clone());
+        }
+        is_injected
+    }
+
+    /// Names the messages that were confirmed just before each LAN fault. Never returns.
+    pub(crate) async fn report_lan_losses(self: Arc<Self>) {
+        let mut lan = self.lan.clone();
+        loop {
+            let fault_count = lan.get_fault_count();
+            while lan.get_fault_count() == fault_count {
+                lan.wait_for_change(Duration::MAX).await;
+            }
+            let ranges =
+                self.lock_injected_messages().take_ranges(Instant::now(), HISTORY_DURATION);
+            self.uplink.report_ranges(ranges, "the LAN fault");
+        }
+    }
+
+    fn lock_injected_messages(&self) -> MutexGuard<'_, RecentMessages> {
+        self.injected_messages.lock().expect("no holder of the lock panics")
     }
 
     /// Keeps the service's socket open. Never returns.

@@ -1,8 +1,8 @@
 //! A service's outgoing flow, and the alarms about it.
 
 use std::fmt::Display;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use flatwire_client::{Bytes, FlowSender, FlowState, Outcome, PendingMessage, Rejection};
 use flatwire_flow::goose::FrameIdentity;
@@ -12,6 +12,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::alarm::{AlarmKind, Alarms};
 use crate::config::Service;
+use crate::recent::{MessageRange, RecentMessages};
 
 pub(crate) struct Uplink {
     pub service: Service,
@@ -21,6 +22,8 @@ pub(crate) struct Uplink {
     sender: watch::Sender<Option<Arc<FlowSender>>>,
     flow_closed: Notify,
     sent_count: Counter,
+    /// The selected frames that the partner should be carrying. `None` once this gateway is active.
+    standby_frames: Mutex<Option<RecentMessages>>,
 }
 
 impl Uplink {
@@ -33,6 +36,7 @@ impl Uplink {
             sender: watch::Sender::new(None),
             flow_closed: Notify::new(),
             sent_count,
+            standby_frames: Mutex::new(Some(RecentMessages::default())),
         })
     }
 
@@ -51,6 +55,39 @@ impl Uplink {
 
     pub(crate) fn raise_counted_alarm(&self, kind: AlarmKind, count: u64, detail: impl Display) {
         self.alarms.raise_with_count(&self.service.name, kind, count, &self.device, detail);
+    }
+
+    /// Raises `message_failed` for messages that `cause` may have lost.
+    pub(crate) fn report_ranges(&self, ranges: Vec<MessageRange>, cause: &str) {
+        for MessageRange { publisher, message_count, description } in ranges {
+            let (name, kind) = (&self.service.name, AlarmKind::MessageFailed);
+            let device = publisher.as_deref().unwrap_or(&self.device);
+            let detail = format_args!("{cause} may have lost {description}");
+            self.alarms.raise_with_count(name, kind, message_count, device, detail);
+        }
+    }
+
+    pub(crate) fn is_standby(&self) -> bool {
+        self.lock_standby_frames().is_some()
+    }
+
+    /// Returns whether this gateway is on standby, and so has only recorded `frame`.
+    pub(crate) fn record_standby_frame(&self, frame: &[u8]) -> bool {
+        let mut frames = self.lock_standby_frames();
+        if let Some(frames) = frames.as_mut().filter(|_| FrameIdentity::parse(frame).is_some()) {
+            frames.record_message(Instant::now(), Bytes::copy_from_slice(frame));
+        }
+        frames.is_some()
+    }
+
+    /// Reports the frames of the last `gap_duration`, in which no gateway may have been active.
+    pub(crate) fn end_standby(&self, gap_duration: Duration) {
+        let mut frames = self.lock_standby_frames().take().unwrap_or_default();
+        self.report_ranges(frames.take_ranges(Instant::now(), gap_duration), "the takeover");
+    }
+
+    fn lock_standby_frames(&self) -> MutexGuard<'_, Option<RecentMessages>> {
+        self.standby_frames.lock().expect("no holder of the lock panics")
     }
 
     pub(crate) fn get_device(&self) -> Arc<str> {

@@ -48,6 +48,11 @@ impl fmt::Display for Device {
 }
 
 impl Service {
+    /// Returns whether GOOSE frames leave the LAN through this service.
+    pub(crate) fn selects_frames(&self) -> bool {
+        matches!(self.device, Device::Goose { .. }) && self.flow.is_some()
+    }
+
     fn new(
         name: String,
         peers: Vec<String>,

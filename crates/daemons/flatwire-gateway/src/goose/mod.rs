@@ -56,6 +56,11 @@ impl FrameFilter {
     }
 }
 
+/// Returns the control block of `message` as alarms name it, if that is a GOOSE frame.
+pub(crate) fn name_publisher(message: &[u8]) -> Option<String> {
+    parse_frame(message).map(|summary| summary.control_block.to_string())
+}
+
 pub(crate) struct GooseAdapter {
     socket: DeviceSocket,
     interface: String,
@@ -88,6 +93,9 @@ impl GooseAdapter {
             let info = self.socket.receive_packet(&mut buffer, &mut clock).await;
             let frame = &buffer[..info.length];
             if !self.filter.matches(frame) {
+                continue;
+            }
+            if self.uplink.record_standby_frame(frame) {
                 continue;
             }
             let Some(summary) = parse_frame(frame) else {

@@ -18,11 +18,9 @@ class InventoryCluster(Cluster):
 
     def __init__(self, directory: Path, flow_rows: list[str]) -> None:
         self.directory, self.processes = directory, []
-        inventory, key_file = directory / "inventory", directory / "authority.key"
-        run_flatwire("key", "generate", "--authority", key_file)
-        self.write_inventory(inventory, flow_rows)
-        options = [f"--authority-key={key_file}", f"--output-directory={directory}"]
-        run_flatwire("configure", inventory, *options)
+        run_flatwire("key", "generate", "--authority", directory / "authority.key")
+        self.write_inventory(directory / "inventory", flow_rows)
+        self.configure_network()
         for config_file in directory.glob("hosts/*/*.toml"):
             text = config_file.read_text()
             for system_directory in ["/var/lib/flatwire", "/run/flatwire"]:
@@ -30,6 +28,21 @@ class InventoryCluster(Cluster):
             config_file.write_text(text)
         sockets = {host: [f"{directory}/hosts/{host}/api.sock"] for host in HOSTS}
         self.summary = {"endpoints": sockets}
+
+    def configure_network(self) -> None:
+        """Sign the next network version."""
+        options = [
+            f"--authority-key={self.directory}/authority.key",
+            f"--output-directory={self.directory}",
+        ]
+        run_flatwire("configure", self.directory / "inventory", *options)
+
+    def publish_flows(self, flow_rows: list[str]) -> None:
+        """Replace the flows.csv of the running network."""
+        (self.directory / "inventory/flows.csv").write_text("\n".join(flow_rows) + "\n")
+        self.configure_network()
+        [relay] = self.summary["endpoints"]["west"]
+        run_flatwire("publish", self.directory / "network.toml", "--relay", relay)
 
     def write_inventory(self, inventory: Path, flow_rows: list[str]) -> None:
         """Write the tables, and each node's key."""

@@ -8,7 +8,7 @@ from pathlib import Path
 from conftest import SERVICE
 from inventory_cluster import InventoryCluster, run_flatwire
 
-from testbed import PORTS, Gateway, format_table
+from testbed import PORTS, Gateway, format_table, wait_until
 
 
 def format_service(peer: str, deadline_ms: int, **address: str) -> str:
@@ -86,3 +86,29 @@ def test_gateways_attach_to_their_circuits_and_keep_them_after_a_change() -> Non
         east.read_alarm("flow_outdated", "circuit")
         check_exchange(port, server)
         assert set(circuits) <= set(list_flows())
+
+
+def test_running_gateway_moves_to_its_published_circuit() -> None:
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        table = format_service("east", 2_000, listen=f"127.0.0.1:{next(PORTS)}")
+        rows = list_standing_rows(directory, "west", table)
+        cluster = InventoryCluster(
+            directory, [rows[0], rows[1].replace("true", "false")]
+        )
+        stack.callback(cluster.close)
+        cluster.start_nodes()
+        west = Gateway(cluster, "west", table)
+        stack.callback(west.close)
+        west.wait_until_protected()
+        [online_flow] = cluster.list_flows("west")
+        cluster.publish_flows(rows)
+        wait_until(
+            lambda: (
+                online_flow["flow"]
+                not in [flow["flow"] for flow in cluster.list_flows("west")]
+            ),
+            timeout_s=40,
+        )
+        west.wait_until_protected()
+        assert west.count_alarms("active") == 1

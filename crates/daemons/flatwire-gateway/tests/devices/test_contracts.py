@@ -222,6 +222,31 @@ def test_flow_that_fits_only_without_the_old_one_replaces_it(
             cluster.close_flow("west", name)
 
 
+def test_shrinking_flow_stays_open_on_links_that_trips_have_filled(
+    cluster: Cluster, start_gateway: StartGateway
+) -> None:
+    flow = 'flow = {{ class = "telemetry", peak_messages_per_second = {} }}'
+    link = GooseLink(start_gateway, flow.format(100))
+    link.west.close()
+    names = (f"filler-{index}" for index in range(200))
+    options = ["--burst-messages", "1", "--peak-messages-per-second", "100"]
+    fillers = list(
+        itertools.takewhile(lambda name: cluster.reserve_flow(name, *options), names)
+    )
+    try:
+        west = start_gateway("west", link.table + flow.format(99))
+        wait_until(
+            lambda: (
+                west.count_alarms("flow_outdated")
+                or west.count_alarms("flow_protected") > 1
+            )
+        )
+        assert SERVICE in [flow["name"] for flow in cluster.list_flows("west")]
+    finally:
+        for name in fillers:
+            cluster.close_flow("west", name)
+
+
 def test_abandoned_probe_is_closed(
     cluster: Cluster, start_gateway: StartGateway
 ) -> None:
