@@ -22,6 +22,8 @@ expired before a healthy route could have brought it.
 
 **Rejected.** Treating a marked age as unknown would stop an unprotected flow on a link whose floor is declared too low. Holding marked records at the
 egress leaves the case of an application that takes the copy just too late. Never letting a provisional copy end a gap stops a steady stream for good,
-because each dropped copy is the next gap.
+because each dropped copy is the next gap. The first fix made a copy final while the egress's link state showed no route in service. A model tester broke it with an egress
+behind a one-way link, whose link state stayed outdated. It now counts only for routes of which it reaches an end (`outdated_link_state_makes_no_imprecise_copy_final`).
+A route that works again but is still held down counts as failed.
 
 **Limit.** Only the round trip is measurable. A reverse direction that exceeds its floor by no more than the forward one is below its own stays unmarked.

@@ -39,7 +39,7 @@ impl EgressFlow {
     /// `is_provisional` could fail an owed message because of that copy's age.
     pub(crate) fn is_copy_unsafe(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         now_ns: u64,
         session_start_ns: i64,
         (destination, _, sequence): MessageKey,
@@ -68,12 +68,16 @@ impl EgressFlow {
 
 /// Returns whether a booked route to `destination` may still bring a copy with a precise age.
 pub(super) fn has_route_in_service(
-    context: &Context,
+    context: &mut Context,
     grant: &Grant,
     destination: EndpointId,
 ) -> bool {
     let legs = grant.legs.iter().filter(|leg| leg.destination == destination);
-    legs.flat_map(|leg| &leg.routes).any(|route| context.is_route_up(grant.flow, route))
+    legs.flat_map(|leg| &leg.routes).any(|route| {
+        // The link state of a route is outdated if this relay is cut off from both of its ends.
+        context.is_route_up(grant.flow, route)
+            || !context.can_reach_relay(route.ingress) && !context.can_reach_relay(route.egress)
+    })
 }
 
 /// Returns whether more than one booked path leads to `destination`.

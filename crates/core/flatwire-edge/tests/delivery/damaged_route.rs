@@ -1,5 +1,6 @@
 //! A damaged route never makes an outcome worse than its absence would.
 
+use flatwire_control::EdgeInput;
 use flatwire_flow::Outcome::{self, Confirmed};
 use flatwire_model::{Grant, NS_PER_MS};
 use rand::{RngExt, SeedableRng};
@@ -99,4 +100,22 @@ fn imprecise_message_is_delivered_once_its_lost_predecessor_has_certainly_expire
 fn imprecise_message_on_the_only_path_is_delivered_after_a_lost_one() {
     let grant = build_grant("source", vec![("sink", vec![build_route(&[&[0, 2]])])]);
     assert_eq!(send_after_lost_message(grant, 2, 20).get_payloads(RECEIVER), ["owed"]);
+}
+
+#[test]
+fn outdated_link_state_makes_no_imprecise_copy_final() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    let mut down_links =
+        [(0, 2), (0, 3), (1, 3), (2, 3), (4, 3)].map(|(a, b)| find_direction(a, b).to_link());
+    down_links.sort();
+    let down_links = down_links.into();
+    harness.queue_input(3, 0, RelayInput::Control(EdgeInput::LinkState { down_links }));
+    harness.conditions[0][2].delay_ms = 20;
+    harness.conditions[1][3].age_error_ms = BOUND_MS - 6;
+    harness.clients[RECEIVER].is_taking = false;
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_ms(10);
+    harness.clients[RECEIVER].is_taking = true;
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
 }
