@@ -10,7 +10,9 @@ use flatwire_model::{AdminState, DirectedLinkId, NS_PER_S, Network, Relay, Sched
 use super::PlanError;
 use super::link_model::LinkModel;
 use super::problem::Problem;
-use super::slots::{SlotRule, compute_slot_limit_bytes, create_schedule, size_schedule};
+use super::slots::{
+    SlotRule, compute_guaranteed_rate, compute_slot_limit_bytes, create_schedule, size_schedule,
+};
 
 /// Small hosts spend a large part of a core on waking more often than this.
 pub(super) const BASE_PERIOD_US: u32 = 1_000;
@@ -21,6 +23,8 @@ const MAX_PERIOD_US: u32 = 50_000;
 const PREFERRED_PERIOD_US: u32 = 2_000;
 /// The same for a link that is nearly full, where cell headers displace flows.
 const FULL_LINK_PERIOD_US: u32 = 8_000;
+/// A longer period with less capacity must still carry this multiple of the present rate.
+const RATE_HEADROOM_FACTOR: f64 = 1.5;
 /// The leased bytes that cost as much as one slot.
 const SLOT_PRICE_BYTES: f64 = 500.0;
 /// A period also coarsens the budgets, so it costs more than its mean wait explains.
@@ -77,6 +81,8 @@ struct Format {
     delay: Delay,
     /// The cells a second that the flows need, without what is kept for control traffic.
     needed_cell_rate: f64,
+    /// The guaranteed bytes a second of the largest slot.
+    max_rate: f64,
 }
 
 struct Direction {
@@ -140,7 +146,12 @@ fn create_format(
         wait_ns: wait_ns.next_multiple_of(BUDGET_GRID_NS[0]) as f64,
         serialization_ns: (schedule.slot_wire_bits() * NS_PER_S) as f64 / capacity_bps as f64,
     };
-    Format { schedule, delay, needed_cell_rate: needed.cells_per_second() }
+    Format {
+        schedule,
+        delay,
+        needed_cell_rate: needed.cells_per_second(),
+        max_rate: compute_guaranteed_rate(largest),
+    }
 }
 
 impl<'a> PeriodChooser<'a> {
@@ -278,7 +289,10 @@ impl<'a> PeriodChooser<'a> {
         let [old, new] = [0, 1].map(|step| direction.formats.get(direction.format_index + step));
         let is_full = direction.marginal_cost > 4.0 * self.links[index].weight;
         let max_period_us = if is_full { FULL_LINK_PERIOD_US } else { PREFERRED_PERIOD_US };
-        if new?.schedule.period_us > max_period_us {
+        // The limit of a slot's serialization can leave a longer period less capacity.
+        let needed_rate = RATE_HEADROOM_FACTOR * compute_guaranteed_rate(old?.schedule);
+        if new?.schedule.period_us > max_period_us || new?.max_rate < old?.max_rate.min(needed_rate)
+        {
             return None;
         }
         let [old_cost, new_cost] = [old?, new?].map(|&Format { schedule, .. }| {

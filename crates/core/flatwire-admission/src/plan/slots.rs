@@ -14,6 +14,9 @@ pub(super) const MAX_SLOT_BYTES: u64 = MAX_CELL_PAYLOAD_BYTES * LARGEST_CELL_COU
 pub(super) const MIN_SLOT_BYTES: u64 = MIN_CELL_BYTES as u64 - CELL_OVERHEAD_BYTES as u64;
 /// The part of a link's capacity that a schedule may take. The rest lets a pacer catch up.
 pub(super) const MAX_CAPACITY_PERCENT: u64 = 95;
+/// The longest time that a slot of several cells takes on its line. Behind the line, each cell must
+/// be within 1 ms of the slot time, and the pacer's delays take the other half of that range.
+const MAX_SERIALIZATION_US: u32 = 1_000;
 
 /// Returns the schedule with the fewest cells that carries `slot_bytes` of records in each slot.
 pub(super) fn create_schedule(period_us: u32, slot_bytes: u64) -> Schedule {
@@ -36,10 +39,16 @@ pub fn fit_schedule(period_us: u32, wire_bps: u64) -> Option<Schedule> {
     })
 }
 
-/// Returns the largest slot payload that a link of `capacity_bps` carries with `period_us`.
+/// Returns the largest slot payload that a link of `capacity_bps` carries with `period_us`, and whose
+/// cells all leave the line near their slot time.
 pub(super) fn compute_slot_limit_bytes(period_us: u32, capacity_bps: u64) -> Option<u64> {
-    let schedule = fit_schedule(period_us, capacity_bps / 100 * MAX_CAPACITY_PERCENT)?;
-    Some(schedule.slot_payload_bytes())
+    let fit_slot_bytes = |time_us| {
+        let schedule = fit_schedule(time_us, capacity_bps / 100 * MAX_CAPACITY_PERCENT)?;
+        Some(schedule.slot_payload_bytes())
+    };
+    let timely_bytes =
+        fit_slot_bytes(MAX_SERIALIZATION_US).unwrap_or(0).max(MAX_CELL_PAYLOAD_BYTES);
+    Some(fit_slot_bytes(period_us)?.min(timely_bytes))
 }
 
 /// Returns the record bytes a second that the ledger may reserve on `schedule`.

@@ -368,3 +368,27 @@ fn second_homes_keep_a_circuit_route_between_the_first_homes() {
     ends.sort_unstable();
     assert_eq!(ends, [(0, 2), (1, 3)]);
 }
+
+#[test]
+fn further_cells_of_a_slot_leave_a_full_line_within_one_millisecond() {
+    for capacity_bps in [4_096_000, 10_000_000, 34_000_000] {
+        let mut network = lease_all_links(create_network(&[(0, 1, 1_000)]));
+        network.links[0].capacity_bps = capacity_bps;
+        let mut forecast = create_forecast(FlowClass::Telemetry, capacity_bps as usize / 80_000);
+        for flow in &mut forecast {
+            flow.spec = FlowSpec {
+                deadline_ns: 1_000 * NS_PER_MS,
+                max_message_bytes: 1_000,
+                burst_messages: 1,
+                message_interval_ns: 100 * NS_PER_MS,
+                protection: Protection::None,
+                ..flow.spec.clone()
+            };
+        }
+        let plan = choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap();
+        assert!(count_admitted(&plan) > forecast.len() / 2);
+        let schedule = plan.network.get_schedule(DirectedLinkId(0));
+        let is_timely = schedule.slot_wire_bits() * 1_000 <= capacity_bps;
+        assert!(schedule.cells_per_slot == 1 || is_timely, "{schedule:?} at {capacity_bps} bit/s");
+    }
+}

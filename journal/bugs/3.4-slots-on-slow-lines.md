@@ -1,0 +1,15 @@
+# 3.4: planned slots took milliseconds on a slow line
+
+**Found by** a model tester, on release 0.5.0.
+
+**How it showed.** For a full line of 4 Mbit/s, the plan chose 3 cells every 8 ms. Behind the line they were 2.5 ms apart, and two thirds were over 1 ms from their slot.
+
+**Cause.** The plan lengthened periods to save cell headers, and nothing limited the time that a slot takes on its line.
+
+**Fix.** A slot of several cells takes at most 1 ms. A period is not lengthened if that limit would cost capacity that the link needs.
+
+**Test.** `further_cells_of_a_slot_leave_a_full_line_within_one_millisecond`.
+
+**Cost.** Full lines have shorter periods, and spend a few percent more on headers. With `--min-period-us` or a low cap of the cell rate, a line carries less.
+
+**Still open.** A schedule that the operator writes, or that replanning keeps, is not checked. The lab's token bucket passes a whole slot at once, so the lab does not show the spacing.
