@@ -8,10 +8,10 @@ use flatwire_sys::udp::{CellSocket, ReceiveBatch};
 use crate::RelayClock;
 use crate::clock::read_wall_time_ns;
 use crate::port_reader::{PortReader, ReadContext};
-use crate::window::MAX_RELEASE_DELAY_NS;
 
-/// How long after a slot is due its transmit timestamp may hold up the other links.
-const TRANSMIT_TIMEOUT_NS: u64 = SEND_JITTER_NS * 7 / 10;
+/// A wait for a transmit timestamp moves the plan of a window's last call to at most this long after
+/// its slot is due. The rest is for calls that exceed their estimates.
+const TRANSMIT_TIMEOUT_NS: u64 = SEND_JITTER_NS * 8 / 10;
 
 #[derive(Debug)]
 pub(crate) struct Port {
@@ -113,7 +113,7 @@ impl Port {
         batch: &mut ReceiveBatch,
         remaining_ns: u64,
     ) -> Option<u64> {
-        let timeout_ns = TRANSMIT_TIMEOUT_NS.min(MAX_RELEASE_DELAY_NS.saturating_sub(remaining_ns));
+        let timeout_ns = TRANSMIT_TIMEOUT_NS.saturating_sub(remaining_ns);
         let deadline_ns = if self.has_timestamps { self.prepare_ns + timeout_ns } else { 0 };
         let mut wall_time_ns = self.socket.read_transmit_time_ns(batch);
         while wall_time_ns.is_none() && clock.now_ns() < deadline_ns {

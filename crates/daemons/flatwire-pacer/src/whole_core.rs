@@ -11,7 +11,7 @@ use std::thread::{self, JoinHandle};
 
 use flatwire_model::NS_PER_US;
 use flatwire_sys::clock::sleep_for;
-use flatwire_sys::cpu_claim::CpuClaim;
+use flatwire_sys::cpu_claim::{CpuClaim, WHOLE_CORE_INDEX};
 use flatwire_sys::notifier::Notifier;
 use flatwire_sys::thread::{set_affinity, set_idle_priority};
 
@@ -58,11 +58,13 @@ pub(crate) struct WholeCore {
     policy: WholeCorePolicy,
     flags: Arc<Flags>,
     threads: Vec<JoinHandle<()>>,
-    _claim: Option<CpuClaim>,
+    /// The host's one right to a whole core, while the helpers are active.
+    claim: Option<CpuClaim>,
+    /// The index of that right.
+    claim_index: usize,
 }
 
 /// Starts the helpers if the calling pacer thread, in a process on `cpus`, may take a whole core.
-/// Only one pacer of a host may: with several cores that never halt, a hypervisor stalls all of them.
 pub(crate) fn start_whole_core(
     status: PacerStatus,
     policy: WholeCorePolicy,
@@ -71,8 +73,8 @@ pub(crate) fn start_whole_core(
 ) -> io::Result<Option<WholeCore>> {
     cpus.retain(|&cpu| Some(cpu) != status.cpu);
     let is_allowed = policy != WholeCorePolicy::Never && status.has_own_cpu && status.has_priority;
-    let claim = if is_allowed { CpuClaim::acquire_whole_core()? } else { None };
-    claim.map(|claim| WholeCore::start(policy, cpus, Arc::clone(notifier), Some(claim))).transpose()
+    let start_helpers = || WholeCore::start(policy, cpus, Arc::clone(notifier), WHOLE_CORE_INDEX);
+    is_allowed.then(start_helpers).transpose()
 }
 
 impl WholeCore {
@@ -81,10 +83,10 @@ impl WholeCore {
         policy: WholeCorePolicy,
         other_cpus: Vec<usize>,
         notifier: Arc<Notifier>,
-        claim: Option<CpuClaim>,
+        claim_index: usize,
     ) -> io::Result<Self> {
         let mut helpers =
-            Self { policy, flags: Arc::default(), threads: Vec::new(), _claim: claim };
+            Self { policy, flags: Arc::default(), threads: Vec::new(), claim: None, claim_index };
         // No `spin_loop` hint: a hypervisor answers a run of PAUSE instructions by descheduling.
         helpers.spawn_helper("pacer-spinner", set_idle_priority, |_| {})?;
         let poll_events = move |flags: &Flags| {
@@ -121,12 +123,21 @@ impl WholeCore {
     }
 
     /// Starts or parks the helpers by the policy. Returns whether a requested notification is left
-    /// to the caller.
-    pub(crate) fn set_busy(&self, is_busy: bool) -> bool {
-        let is_active = is_busy || self.policy == WholeCorePolicy::Always;
-        self.flags.is_active.store(is_active, Ordering::Relaxed);
+    /// to the caller. Only one pacer of a host starts them: with several cores that never halt, a
+    /// hypervisor stalls all of them.
+    pub(crate) fn set_busy(&mut self, is_busy: bool) -> bool {
+        if !is_busy && self.policy != WholeCorePolicy::Always {
+            self.claim = None;
+        } else if self.claim.is_none() {
+            self.claim = CpuClaim::acquire(self.claim_index).ok().flatten();
+        }
+        self.flags.is_active.store(self.is_active(), Ordering::Relaxed);
         self.threads.iter().for_each(|helper| helper.thread().unpark());
         self.flags.has_events.swap(false, Ordering::Relaxed)
+    }
+
+    pub(crate) fn is_active(&self) -> bool {
+        self.claim.is_some()
     }
 
     /// Makes the waker notify the event loop. Returns `false` if it is parked.
@@ -164,13 +175,34 @@ mod tests {
         assert_eq!(policies, [Never, Never, WhenBusy, Always]);
     }
 
+    /// Uses a claim that no pacer, other test or concurrent run has.
+    fn start_helpers(notifier: Arc<Notifier>, test_index: usize) -> WholeCore {
+        let claim_index = (1 << 30) + 2 * std::process::id() as usize + test_index;
+        WholeCore::start(WholeCorePolicy::WhenBusy, get_affinity().unwrap(), notifier, claim_index)
+            .unwrap()
+    }
+
+    #[test]
+    fn only_a_busy_pacer_holds_the_claim() {
+        let [mut first, mut second] =
+            [(); 2].map(|()| start_helpers(Arc::new(Notifier::new().unwrap()), 1));
+        for (busy_states, expected) in [
+            ([false, true], [false, true]),
+            ([true, true], [false, true]),
+            ([false, false], [false, false]),
+            ([true, false], [true, false]),
+        ] {
+            first.set_busy(busy_states[0]);
+            second.set_busy(busy_states[1]);
+            assert_eq!([first.is_active(), second.is_active()], expected);
+        }
+    }
+
     #[test]
     fn only_an_active_waker_accepts_requests_and_it_notifies() {
         let notifier = Arc::new(Notifier::new().unwrap());
         let mut file = std::fs::File::from(notifier.as_fd().try_clone_to_owned().unwrap());
-        let helpers =
-            WholeCore::start(WholeCorePolicy::WhenBusy, get_affinity().unwrap(), notifier, None)
-                .unwrap();
+        let mut helpers = start_helpers(notifier, 0);
         assert!(!helpers.request_notification());
         assert!(!helpers.set_busy(true));
         assert!(helpers.request_notification());

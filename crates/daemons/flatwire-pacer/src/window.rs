@@ -37,7 +37,7 @@ const GAP_RANGE_NS: u64 = 40 * NS_PER_US;
 /// The range of the white noise in the shared part. It hides a change in the spread of the wake-ups.
 const DITHER_RANGE_NS: u64 = 96 * NS_PER_US;
 /// The last send call is planned to start this long after the slot time at the latest.
-pub(crate) const MAX_RELEASE_DELAY_NS: u64 = 900 * NS_PER_US;
+const MAX_RELEASE_DELAY_NS: u64 = 900 * NS_PER_US;
 /// Windows take at most this fraction of the time. The rest is for catching up after a stall.
 const MAX_BUSY_FRACTION: f64 = 0.7;
 /// A window that is on time may take this fraction for [`MIN_GAP_RANGE_NS`] and its read.

@@ -180,7 +180,7 @@ impl Worker {
     /// Idles from `now_ns` for `idle_ns`, and returns the time then. A busy pacer with a whole core
     /// wakes earlier and reads, so that full cells do not overrun its shortened lead.
     fn sleep_until_lead(&mut self, now_ns: u64, idle_ns: u64) -> u64 {
-        let has_whole_core = self.channels.whole_core.is_some();
+        let has_whole_core = self.channels.whole_core.as_ref().is_some_and(WholeCore::is_active);
         let early_ns =
             if has_whole_core { self.planned_window.limit_early_read_ns(idle_ns) } else { 0 };
         self.reroute_copies(now_ns, idle_ns - early_ns);
@@ -366,7 +366,7 @@ impl Worker {
         self.reserve_send_buffers();
         self.lead_ns = self.planned_window.lead_ns;
         self.channels.load.set_busy_fraction(self.planned_window.busy_fraction);
-        if let Some(whole_core) = &self.channels.whole_core {
+        if let Some(whole_core) = &mut self.channels.whole_core {
             self.has_new_events |= whole_core.set_busy(self.planned_window.is_shortened);
         }
     }

@@ -13,7 +13,7 @@ use crate::thread::{get_affinity, list_thread_ids, move_threads};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The byte that stands for the right to take a whole core. No CPU has this number.
-const WHOLE_CORE_INDEX: usize = 1 << 19;
+pub const WHOLE_CORE_INDEX: usize = 1 << 19;
 
 /// Keeps other pacers, and the processes that called [`avoid_claimed_cpus`], off a CPU until dropped.
 #[derive(Debug)]
@@ -27,11 +27,6 @@ impl CpuClaim {
         let file = File::open("/")?;
         fcntl(&file, FcntlArg::F_OFD_SETLK(&describe_lock(libc::F_RDLCK, cpu)))?;
         Ok((!has_other_claim(&file, cpu)?).then_some(Self { _lock_file: file }))
-    }
-
-    /// Claims the right of one pacer on this host to take a whole core, unless another has it.
-    pub fn acquire_whole_core() -> io::Result<Option<Self>> {
-        Self::acquire(WHOLE_CORE_INDEX)
     }
 }
 

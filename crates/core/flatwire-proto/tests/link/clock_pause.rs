@@ -184,3 +184,13 @@ fn backlog_of_one_link_delays_no_record_of_another() {
     let bound_ns = harness.send_stream(&[2, 1], 0..100, MS);
     harness.assert_delivered(1, 100, bound_ns);
 }
+
+#[test]
+#[should_panic(expected = "known issue K12")]
+fn only_link_that_gets_faster_adds_no_age() {
+    let mut harness = Harness::connect_line(2);
+    harness.get_channel(0, 1).extra_latency_ns = -(MS as i64);
+    harness.send_stream(&[0, 1], 0..200, MS);
+    harness.assert_delivered(1, 200, u64::MAX);
+    assert_eq!(harness.nodes[1].clock_pauses.get_lost_ns(0), 0, "known issue K12");
+}
