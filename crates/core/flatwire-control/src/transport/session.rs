@@ -23,6 +23,8 @@ pub(crate) struct Session {
     pub local_key_id: u8,
     pub remote_key_id: u8,
     pub peer_boot_id: u64,
+    /// When a later session took over.
+    pub superseded_ns: Option<u64>,
     send_cipher: Cipher,
     receive_cipher: Cipher,
     message_send_key: SymmetricKey,
@@ -60,6 +62,7 @@ impl Session {
             local_key_id,
             remote_key_id: hello.key_id,
             peer_boot_id: u64::from_be_bytes(hello.boot_id),
+            superseded_ns: None,
             send_cipher: Cipher::new(&keys.send.derive_key(CONTROL_KEY_LABEL)),
             receive_cipher: Cipher::new(&keys.receive.derive_key(CONTROL_KEY_LABEL)),
             message_send_key: keys.send.derive_key(MESSAGE_KEY_LABEL),

@@ -14,8 +14,10 @@ use super::wire::Header;
 use super::{Context, find_public_key};
 use crate::messages::{decode, encode};
 
-/// Most established sessions, and most unconfirmed ones.
+/// Most unconfirmed sessions, and most established ones whose messages cannot be in flight.
 const MAX_SESSION_COUNT: usize = 3;
+/// Most established sessions in all. It exceeds the handshakes of [`SUPERSEDED_KEY_LIFETIME_NS`].
+const MAX_RECENT_SESSION_COUNT: usize = 32;
 const RESPONSE_INTERVAL_NS: u64 = 25 * NS_PER_MS;
 const RESPONSE_BURST_COUNT: u32 = 4;
 const REPLACED_KEY_LIFETIME_NS: u64 = 30 * NS_PER_S;
@@ -225,7 +227,15 @@ impl Sessions {
         if boot_id != Some(session.peer_boot_id) {
             self.remove_sessions(context, |other| Some(other.peer_boot_id) == boot_id);
         }
-        if self.established.len() == MAX_SESSION_COUNT {
+        if let Some(sending) = self.established.last_mut() {
+            sending.superseded_ns = Some(now_ns);
+        }
+        let is_unused = |session: &Session| {
+            session.superseded_ns.is_some_and(|ns| ns + SUPERSEDED_KEY_LIFETIME_NS <= now_ns)
+        };
+        while self.established.len() >= MAX_RECENT_SESSION_COUNT
+            || self.established.len() >= MAX_SESSION_COUNT && is_unused(&self.established[0])
+        {
             self.established.remove(0).report_removal(self.peer, context);
         }
         if let Some((expiry_ns, key_ids)) = &mut self.expiring

@@ -126,3 +126,22 @@ fn a_removed_relay_or_a_replaced_key_loses_its_sessions() {
         assert_eq!(grid.list_peer_messages(5), [b"first"]);
     }
 }
+
+#[test]
+fn repeated_handshakes_remove_no_key_whose_messages_may_be_queued() {
+    let mut grid = create_connected_grid();
+    let request_handshakes = |grid: &mut Grid, request_count| {
+        for _ in 0..request_count {
+            let now_ns = grid.now_ns;
+            grid.get_relay(5).handle_missing_key(now_ns, flatwire_model::RelayId(0));
+            grid.run_for_ms(100);
+        }
+        let is_removal = |input: &&EdgeInput| {
+            matches!(input, EdgeInput::Key(KeyEvent::ReceiveKeyRemoved { .. }))
+        };
+        grid.edge_inputs[5].iter().filter(is_removal).count()
+    };
+    assert_eq!(request_handshakes(&mut grid, 40), 0);
+    grid.run_for_ms(6_000);
+    assert!(request_handshakes(&mut grid, 1) >= 8);
+}
