@@ -2,7 +2,8 @@
 
 mod ring;
 
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork, write_deployment};
 use flatwire_model::{AdminState, DirectedLinkId, RelayId, Schedule};
@@ -222,4 +223,19 @@ async fn log_records_of_a_remote_relay_arrive_inside_cells() {
         }
     })
     .await;
+}
+
+/// The flow cannot leave the draining link, so the command waits.
+#[tokio::test]
+async fn publish_exits_1_if_its_relay_stops_after_the_commit() {
+    let mut ring = Ring::start().await;
+    let sender = ring.connect_sender("scada").await;
+    let _flow = open_flow(&sender, "trip", create_flow_options(&["breaker"])).await;
+    let next = write_next_version(&ring, |network| network.links[0].state = AdminState::Draining);
+    let mut command = ring.create_client_command(3, "publish --wait-s 2");
+    let mut process = Process(command.arg(next.await).stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(process.0.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap() == "version 2 is committed"));
+    ring.relays[3] = None;
+    assert_eq!(process.0.wait().unwrap().code(), Some(1));
 }

@@ -92,3 +92,14 @@ fn outdated_record_stays_spare_on_every_hop_until_its_ingress_has_caught_up() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue K21")]
+fn revision_that_no_version_has_demotes_no_stored_route() {
+    let mut harness = connect_old_relays(0);
+    harness.send_command(3, AnnounceRevision(u32::MAX));
+    harness.run_for(20 * MS);
+    let bound_ns = harness.send_stream(&RELEASED_ROUTE, 0..100, MS);
+    harness.assert_delivered(2, 100, bound_ns);
+    assert_eq!(harness.get_statistics(0, 1).spare_bytes, 0, "known issue K21");
+}

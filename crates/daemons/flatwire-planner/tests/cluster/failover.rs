@@ -143,3 +143,16 @@ async fn election_ends_although_a_write_takes_longer_than_the_election_timeout()
         cluster.assert_converged([flow]).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue K25")]
+async fn wrong_hint_during_a_stall_does_not_replace_the_leader() {
+    let (mut cluster, leader) = start_stable_cluster(3, 2).await;
+    cluster.partitioned.insert(NodeId::Planner(leader));
+    report_disconnect(&mut cluster, leader);
+    cluster.advance_time(200).await;
+    cluster.partitioned.clear();
+    let flow = cluster.open_flow("a").await;
+    cluster.assert_converged([flow]).await;
+    assert_eq!(cluster.find_leader(), Some(leader), "known issue K25");
+}

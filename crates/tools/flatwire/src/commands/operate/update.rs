@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use flatwire_client::ConnectError;
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
 use flatwire_model::{AdminState, Network};
 use flatwire_relay::{ManagementClient, UpdateProgress};
@@ -63,18 +64,17 @@ pub(crate) async fn publish_file(arguments: PublishArguments) -> anyhow::Result<
     let current = client.get_network().await?;
     let submit_network = async {
         review_changes(&current, &next)?;
-        let result = match arguments.update.dry_run {
-            true => client.check_network(&next, arguments.force).await,
-            false => client.publish_network(&next, arguments.force).await,
-        };
-        anyhow::Ok(result?)
+        match arguments.update.dry_run {
+            true => Ok(client.check_network(&next, arguments.force).await?),
+            false => commit_version(&client, &next, arguments.force).await,
+        }
     };
     if let Err(error) = submit_network.await {
         discard_version(&client, &arguments.network_file, &next).await;
         return Err(error);
     }
-    clear_refusal(&arguments.network_file)?;
     if arguments.update.dry_run {
+        clear_refusal(&arguments.network_file)?;
         // A circuit that is put back after this dry run must keep its identifier.
         let circuits = &next.get_network().circuits;
         if current
@@ -88,7 +88,34 @@ pub(crate) async fn publish_file(arguments: PublishArguments) -> anyhow::Result<
         writeln!(io::stdout(), "version {} passes the checks", next.get_network().version)?;
         return Ok(ExitCode::SUCCESS);
     }
-    wait_for_completion(&client, next.get_network().version, arguments.update.wait_s).await
+    let version = next.get_network().version;
+    let completion = async {
+        clear_refusal(&arguments.network_file)?;
+        wait_for_completion(&client, version, arguments.update.wait_s).await
+    };
+    Ok(report_completion(version, completion.await))
+}
+
+/// Has the leader commit `next`. The error says if the outcome is unknown.
+async fn commit_version(
+    client: &ManagementClient,
+    next: &SignedNetwork,
+    is_forced: bool,
+) -> anyhow::Result<()> {
+    match client.publish_network(next, is_forced).await {
+        result @ Err(ConnectError::Unreachable { .. }) => result.context(
+            "no planner leader answered; the command may still take effect and is safe to repeat",
+        ),
+        result => Ok(result?),
+    }
+}
+
+/// Gives an error after the commit of `version` exit status 1, since 2 means that nothing changed.
+fn report_completion(version: u64, result: anyhow::Result<ExitCode>) -> ExitCode {
+    result.unwrap_or_else(|error| {
+        eprintln!("error: version {version} is committed, but its progress is unknown: {error:#}");
+        ExitCode::FAILURE
+    })
 }
 
 /// Makes the next `configure` continue from the version in effect, and not from `unpublished`.
@@ -146,11 +173,15 @@ pub(crate) async fn drain_relay(arguments: DrainArguments) -> anyhow::Result<Exi
         return Ok(ExitCode::SUCCESS);
     }
     if **next.get_network() != current {
-        client.publish_network(&next, false).await?;
+        commit_version(&client, &next, false).await?;
     }
-    next.write(&network_file)?;
-    clear_refusal(&network_file)?;
-    wait_for_completion(&client, next.get_network().version, update.wait_s).await
+    let version = next.get_network().version;
+    let completion = async {
+        next.write(&network_file)?;
+        clear_refusal(&network_file)?;
+        wait_for_completion(&client, version, update.wait_s).await
+    };
+    Ok(report_completion(version, completion.await))
 }
 
 /// Returns the next version, or `None` if the relay is already in `state`.

@@ -1,0 +1,10 @@
+# K14: periodic stalls get most opens refused (open)
+
+- **Found** in the journal, and shown by a model tester (`recorder/known_k14_periodic_stalls`): with one home stalled for 150 ms of every 500 ms,
+  68 of 73 protected opens were refused.
+- **Cause.** Each stall exceeds the 100 ms after which a link is silent. The hold-down doubles until it exceeds the 350 ms between two stalls, so
+  the home stays out of service. `full` protection needs both homes.
+- **Not changed.** The refusal is the true answer, and names the home. A route through it fails for 30% of the time, so a grant would promise protection
+  that the flow lacks. A shorter hold-down would only move every flow of that home twice a second. An open with `protection` of `none` is granted.
+- **The slow return.** The relays that stayed out of service for 40 s were starved for all of those 40 s (see `independent-check.md`). The script starves
+  every relay for 15 s, and all links were in service 0.1 s later.

@@ -1,0 +1,21 @@
+# K21: what a node trusts about versions (partly open)
+
+Found by reading the journal. The fixes of `init`, `restore` and route reports are in `K6-restore-returns-to-dead-routes.md`.
+
+## One relay's false circuit revision demotes stored routes (open)
+
+- **Cause.** A link status states a revision with no proof, and each relay keeps the greatest.
+- **Rejected.** Forgetting a revision that no version backs within some time: a download can take minutes on a slow line, and released routes
+  would regain their priority meanwhile. Believing it only after the download has the same effect.
+- **Not built.** A signature of each revision by the authority and a planner, in the link status. It changes the signed file, the proof and
+  the link format, and puts a verification on the forwarder's thread.
+- **Test.** `revision_that_no_version_has_demotes_no_stored_route`, an expected failure.
+
+## One planner signs a commit proof
+
+A majority's signatures would add nothing. Raft tolerates no lying member: one false leader can make the others apply, and so sign, any version that an authority signed.
+
+## A neighbor gives a relay with an empty disk an earlier version
+
+A relay that reaches only that neighbor cannot tell it from a grid in which nothing later was committed. Its own file may be a refused
+version, so it cannot prefer that either. Any other neighbor, or a file from `flatwire fetch`, corrects it.
