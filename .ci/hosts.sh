@@ -35,6 +35,32 @@ wait_until() {
     cat attempt.log
 }
 
+# Succeeds if the RTU answers five IEC 104 test frames, which change nothing, on one connection.
+probe_rtu() {
+    nsenter --target "${host_pids[center-1]}" --net python - <<'PYTHON'
+import socket, time
+
+with socket.create_connection(("127.0.0.1", 2404), 2) as connection:
+    for _ in range(5):
+        connection.sendall(bytes.fromhex("680443000000"))
+        assert connection.makefile("rb").read(6) == bytes.fromhex("680483000000")
+        time.sleep(0.1)
+PYTHON
+}
+
+has_executed_commands() {
+    (($(grep -c "breaker opened" rtu.log) == $1))
+}
+
+# Waits until the gateways connect the RTU. The command then has one attempt, and must be executed once.
+send_command() {
+    local executed_count
+    executed_count=$(grep -c "breaker opened" rtu.log || true)
+    wait_until probe_rtu
+    nsenter --target "${host_pids[center-1]}" --net timeout -s KILL 10 python iec104/device.py master
+    wait_until has_executed_commands $((executed_count + 1))
+}
+
 configure_interface() {
     run_on "$1" ip address add "$2/30" dev "$3"
     run_on "$1" ip link set "$3" address "$4" up

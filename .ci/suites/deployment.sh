@@ -81,8 +81,7 @@ run_on center-1 flatwired gateway --config iec104/center-gateway.toml 2>center-g
 run_on north-1 python iec104/device.py rtu >rtu.log &
 wait_until grep listening rtu.log
 for site in center north; do wait_until grep -m 1 flow_protected "$site-gateway.log"; done
-wait_until run_on center-1 timeout -s KILL 10 python iec104/device.py master
-wait_until grep "breaker opened" rtu.log
+send_command
 wait_until run_on center-1 flatwire flow list
 
 echo "--- The policy denies what it does not list"
@@ -144,5 +143,5 @@ for date in 2090-01-01 1971-01-01; do
     stop_relay north-1
     start_relay north-1 faketime -m --exclude-monotonic "$date"
     wait_until grep -m 1 "^${date%%-*}.*relay started" north-1.log
-    wait_until run_on center-1 timeout -s KILL 10 python iec104/device.py master
+    send_command
 done

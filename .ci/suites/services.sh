@@ -60,10 +60,6 @@ create_host() {
     wait_until run_in_container "$1" systemctl is-active multi-user.target
 }
 
-send_command() {
-    wait_until run_in_network center-1 timeout -s KILL 10 python iec104/device.py master
-}
-
 mount -t tmpfs none /run
 mount -t cgroup2 none /sys/fs/cgroup
 create_hosts
