@@ -64,6 +64,18 @@ pub fn find_standing_legs(
     (legs != grant.legs).then_some(legs)
 }
 
+/// Returns whether the replacements for `failure` are needed. A draining relay counts as failed.
+pub(crate) fn is_failure_present(network: &Network, outages: &Outages, failure: &Failure) -> bool {
+    match *failure {
+        Failure::Relay(relay) => {
+            let entry = network.relays.get(relay.to_index());
+            outages.relays.contains(&relay)
+                || entry.is_some_and(|entry| entry.state != AdminState::Active)
+        }
+        Failure::Link(link) => outages.directions.contains(&link.to_directions()[0]),
+    }
+}
+
 /// Repairs legs of `grant` without a search: with the routes of `circuit`, which are always booked,
 /// or with a replacement that was planned for a present failure and passes the admission test.
 pub fn find_planned_repair(
@@ -73,14 +85,7 @@ pub fn find_planned_repair(
     circuit: &Circuit,
 ) -> Option<Repair> {
     let network = ledger.network();
-    let is_present = |failure: &Failure| match *failure {
-        Failure::Relay(relay) => {
-            let entry = network.relays.get(relay.to_index());
-            outages.relays.contains(&relay)
-                || entry.is_some_and(|entry| entry.state != AdminState::Active)
-        }
-        Failure::Link(link) => outages.directions.contains(&link.to_directions()[0]),
-    };
+    let is_present = |failure: &Failure| is_failure_present(network, outages, failure);
     let mut repair = Repair { legs: grant.legs.clone(), ..Repair::default() };
     for (leg_index, (leg, standing)) in repair.legs.iter_mut().zip(&circuit.legs).enumerate() {
         if is_leg_complete(network, outages, grant, leg) {
@@ -105,6 +110,7 @@ pub fn find_planned_repair(
                     .is_ok()
             {
                 repair.added.push(replacement.route.clone());
+                repair.removed.push(standing.routes[usize::from(replacement.route_index)].clone());
                 *leg = candidate;
                 break;
             }

@@ -11,6 +11,7 @@ use flatwire_model::{
 };
 
 use crate::demand::Traffic;
+use crate::repair::Repair;
 
 /// The time of a record that starts or ends at a relay with a `speed_percent` of 100. This and the
 /// next costs are from journal/relay-processing-time.md.
@@ -205,6 +206,35 @@ impl EdgeLoads {
         let full_ends = (ends.chunk_by(RelayId::eq))
             .find(|ends| !self.has_capacity(network, spec, ends[0], ends.len()));
         full_ends.map_or(Ok(()), |ends| Err(create_refusal(network, ends[0])))
+    }
+
+    /// Names a relay at which `repair` adds ends of routes beyond all of its time, the reserve included.
+    pub(crate) fn check_repair(
+        &self,
+        network: &Network,
+        spec: &FlowSpec,
+        repair: &Repair,
+    ) -> Result<(), Refusal> {
+        let count_ends = |routes: &[Route], relay| {
+            routes
+                .iter()
+                .flat_map(|route| [route.ingress, route.egress])
+                .filter(|&end| end == relay)
+                .count()
+        };
+        let is_overloaded = |&relay: &RelayId| {
+            let end_count =
+                count_ends(&repair.added, relay).saturating_sub(count_ends(&repair.removed, relay));
+            if end_count == 0 {
+                return false;
+            }
+            let mut load = RelayLoad::clone(&self.0[relay.to_index()]);
+            (0..end_count).for_each(|_| load.update_demand(spec, u64::strict_add));
+            load.compute_total_speed_percent()
+                > RESERVE_FACTOR * u64::from(network.get_relay(relay).speed_percent)
+        };
+        let mut ends = repair.added.iter().flat_map(|route| [route.ingress, route.egress]);
+        ends.find(is_overloaded).map_or(Ok(()), |relay| Err(create_refusal(network, relay)))
     }
 
     pub(crate) fn add_route(&mut self, spec: &FlowSpec, route: &Route) {

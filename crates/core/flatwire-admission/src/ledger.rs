@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flatwire_model::timing::HopTiming;
-use flatwire_model::{DirectedLinkId, FlowClass, FlowId, FlowSpec, Hop, Network, Refusal, Route};
+use flatwire_model::{
+    DirectedLinkId, FlowClass, FlowId, FlowSpec, Grant, Hop, Network, Refusal, Route,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::demand::{HopDemand, Traffic, iter_route_demands};
@@ -27,7 +29,8 @@ pub enum Purpose {
 impl Purpose {
     pub(crate) fn to_share(self, class: FlowClass) -> Share {
         match (self, class) {
-            (Self::Restoration, _) | (_, FlowClass::Trip) => Share::Whole,
+            (Self::Restoration, _) => Share::Whole,
+            (_, FlowClass::Trip) => Share::NewTrip,
             _ => Share::Unreserved,
         }
     }
@@ -108,8 +111,17 @@ impl Ledger {
         Ok(())
     }
 
-    /// Checks that the ends of `routes` can process them. A replacement route takes over an
-    /// existing load, so it is not refused for that.
+    /// Books the added routes of `repair` of `grant`, and holds the capacity of its deferred ones. They
+    /// may take the time that a relay keeps in reserve, but no more.
+    pub fn book_repair(&mut self, grant: &Grant, repair: &Repair) -> Result<(), Refusal> {
+        self.edge_loads.check_repair(self.network(), &grant.spec, repair)?;
+        self.book_routes(&grant.spec, &repair.added, Purpose::Restoration)?;
+        self.hold_capacity(grant.flow, &grant.spec, repair);
+        Ok(())
+    }
+
+    /// Checks that the ends of `routes` can process them. [`Self::book_repair`] has the test for
+    /// replacement routes, and stored grants have none.
     pub(crate) fn check_edge_loads(
         &self,
         spec: &FlowSpec,
@@ -183,7 +195,7 @@ impl Ledger {
 
     /// Keeps the capacity for `repair.deferred` from other flows until [`Self::release_hold`]. On the
     /// links of `repair.removed`, the booking of those routes does that.
-    pub fn hold_capacity(&mut self, flow: FlowId, spec: &FlowSpec, repair: &Repair) {
+    fn hold_capacity(&mut self, flow: FlowId, spec: &FlowSpec, repair: &Repair) {
         if repair.deferred.is_empty() {
             return;
         }
@@ -204,12 +216,12 @@ impl Ledger {
         Arc::make_mut(&mut self.holds).insert(flow, demands);
     }
 
-    /// Returns whether [`Self::hold_capacity`] is in effect for `flow`.
+    /// Returns whether [`Self::book_repair`] holds capacity for `flow`.
     pub fn has_hold(&self, flow: FlowId) -> bool {
         self.holds.contains_key(&flow)
     }
 
-    /// Ends [`Self::hold_capacity`] for `flow`, if it is in effect.
+    /// Frees the capacity that is held for `flow`, if any.
     pub fn release_hold(&mut self, flow: FlowId) {
         if self.has_hold(flow) {
             let demands = Arc::make_mut(&mut self.holds).remove(&flow);
@@ -217,7 +229,7 @@ impl Ledger {
         }
     }
 
-    /// Ends [`Self::hold_capacity`] for every flow.
+    /// Frees the capacity that is held for any flow.
     pub fn release_all_holds(&mut self) {
         self.holds.clone().keys().for_each(|&flow| self.release_hold(flow));
     }

@@ -5,6 +5,7 @@
 
 mod blocking;
 mod bound;
+mod cell_rate;
 mod circuits;
 mod demand;
 mod edge_load;
@@ -15,6 +16,7 @@ mod moves;
 mod plan;
 mod price;
 mod repair;
+mod reserve;
 mod search;
 mod standby;
 mod topology;
@@ -23,6 +25,7 @@ pub mod version_1;
 pub mod version_2;
 
 pub use bound::{PathDelay, check_bound, compute_delay_limit_ns, compute_hop_uncertainty_ns};
+pub use cell_rate::list_cell_rate_excesses;
 pub use circuits::{find_planned_repair, find_standing_legs};
 pub use demand::Traffic;
 pub use edge_load::compute_required_speeds;

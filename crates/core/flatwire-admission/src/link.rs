@@ -1,6 +1,6 @@
 //! The admission test of one link direction: demand against supply for every window length.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use flatwire_model::budget::{BUDGET_COUNT, BUDGET_GRID_NS};
 use flatwire_model::{MAX_BLOCKING_BYTES, NS_PER_S, Schedule};
@@ -8,6 +8,7 @@ use flatwire_model::{MAX_BLOCKING_BYTES, NS_PER_S, Schedule};
 use crate::blocking::RecordSizes;
 use crate::demand::{HopDemand, TAIL_INDEX, find_interval};
 use crate::price::Pricing;
+use crate::reserve::ReplacementReserve;
 
 /// The part of each link's supply that only trips and replacement routes may use.
 pub const RESERVED_PERCENT: u64 = 10;
@@ -18,19 +19,27 @@ pub const MAX_RATE_PERCENT: u64 = 90;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Share {
     /// Leaves [`RESERVED_PERCENT`], and capacity for a record of any size, to trips and replacements.
+    /// Also leaves the link's [`ReplacementReserve`], which may overlap with that.
     Unreserved,
     Whole,
     /// Leaves capacity for a record of any size, without which a later flow may fit with no budget.
     Extensible,
+    /// Leaves only the link's [`ReplacementReserve`].
+    NewTrip,
 }
 
 impl Share {
-    const ALL: [Self; 3] = [Self::Unreserved, Self::Whole, Self::Extensible];
+    const ALL: [Self; 4] = [Self::Unreserved, Self::Whole, Self::Extensible, Self::NewTrip];
+
+    /// Returns whether a booking may take the capacity that a later flow's record needs to block others.
+    pub(crate) fn may_fill_link(self) -> bool {
+        matches!(self, Self::Whole | Self::NewTrip)
+    }
 
     fn scale_supply(self, supply: u64) -> u64 {
         match self {
             Self::Unreserved => supply * (100 - RESERVED_PERCENT) / 100,
-            Self::Whole | Self::Extensible => supply,
+            Self::Whole | Self::Extensible | Self::NewTrip => supply,
         }
     }
 }
@@ -64,6 +73,7 @@ pub(crate) struct LinkLedger {
     demand_bytes: [u32; BUDGET_COUNT],
     record_sizes: RecordSizes,
     blocking_bytes: [u16; BUDGET_COUNT],
+    reserve: Option<Arc<ReplacementReserve>>,
     profile: OnceLock<Profile>,
 }
 
@@ -96,6 +106,7 @@ impl LinkLedger {
             demand_bytes: [0; BUDGET_COUNT],
             record_sizes: RecordSizes::default(),
             blocking_bytes: [0; BUDGET_COUNT],
+            reserve: None,
             profile: OnceLock::new(),
         }
     }
@@ -123,6 +134,7 @@ impl LinkLedger {
             demand_bytes: other.demand_bytes,
             record_sizes: other.record_sizes.clone(),
             blocking_bytes: other.blocking_bytes,
+            reserve: None,
             profile: OnceLock::new(),
             ..*self
         })
@@ -136,15 +148,35 @@ impl LinkLedger {
         share.scale_supply(self.supply_bytes_per_second * MAX_RATE_PERCENT / 100)
     }
 
+    pub(crate) fn has_reserve(&self) -> bool {
+        self.reserve.is_some()
+    }
+
+    pub(crate) fn set_reserve(&mut self, reserve: Option<Arc<ReplacementReserve>>) {
+        self.reserve = reserve;
+        self.profile.take();
+    }
+
+    fn find_reserve(&self, share: Share) -> Option<&ReplacementReserve> {
+        self.reserve.as_deref().filter(|_| matches!(share, Share::Unreserved | Share::NewTrip))
+    }
+
     pub(crate) fn has_free_rate(&self, bytes_per_second: u64, share: Share) -> bool {
-        self.demand_bytes_per_second + bytes_per_second <= self.compute_rate_limit(share)
+        let rate = self.demand_bytes_per_second + bytes_per_second;
+        rate <= self.compute_rate_limit(share)
+            && self.find_reserve(share).is_none_or(|reserve| {
+                rate + reserve.bytes_per_second <= self.compute_rate_limit(Share::Whole)
+            })
     }
 
     fn compute_free_bytes(&self, index: usize, share: Share) -> u64 {
         let supply_bytes = u64::from(self.supply_bytes[index]);
         let unblocked_bytes = supply_bytes.saturating_sub(self.blocking_bytes[index].into());
-        let reserved_bytes = if share == Share::Whole { 0 } else { MAX_BLOCKING_BYTES as u64 };
+        let reserved_bytes = if share.may_fill_link() { 0 } else { MAX_BLOCKING_BYTES as u64 };
+        let replacement_bytes =
+            self.find_reserve(share).map_or(0, |reserve| reserve.due_bytes[index]);
         (share.scale_supply(unblocked_bytes).min(supply_bytes.saturating_sub(reserved_bytes)))
+            .min(unblocked_bytes.saturating_sub(replacement_bytes))
             .saturating_sub(self.demand_bytes[index].into())
     }
 

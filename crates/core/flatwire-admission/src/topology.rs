@@ -11,6 +11,7 @@ use pathfinding::directed::dijkstra::dijkstra_all;
 
 use crate::bound::compute_hop_uncertainty_ns;
 use crate::link::LinkLedger;
+use crate::reserve::ReplacementReserves;
 
 /// Returns whether `direction` joins two sites. Only the cover of such links is paid for.
 pub fn is_leased(network: &Network, direction: DirectedLinkId) -> bool {
@@ -109,6 +110,8 @@ pub(crate) struct Topology {
     pub resource_count: usize,
     /// The links without demand.
     pub idle_links: Vec<Arc<LinkLedger>>,
+    /// Computed on first use.
+    pub reserves: OnceLock<ReplacementReserves>,
     distances: Vec<OnceLock<Vec<Distance>>>,
 }
 
@@ -144,6 +147,7 @@ impl Topology {
             edges,
             resource_count: first_group + groups.len(),
             idle_links,
+            reserves: OnceLock::new(),
             distances: vec![OnceLock::new(); network.relays.len()],
             network,
         }

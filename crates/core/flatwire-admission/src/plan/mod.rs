@@ -94,7 +94,7 @@ pub enum ScheduleOrigin {
 #[derive(Clone, Default)]
 pub struct PlanOptions {
     /// A cap on the cells a second that one relay emits on all its links. `None` means
-    /// [`DEFAULT_MAX_RELAY_CELL_RATE`].
+    /// [`DEFAULT_MAX_RELAY_CELL_RATE`], or proportionally less for a `speed_percent` below 100.
     pub max_relay_cells_per_second: Option<u64>,
     /// A lower limit on every period, for hosts that cannot wake more often.
     pub min_period_us: u32,

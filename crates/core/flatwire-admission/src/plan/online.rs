@@ -88,6 +88,7 @@ pub(super) fn replay_setups(
     indices: &[usize],
     report_progress: impl Fn(usize),
 ) -> Vec<(usize, Outcome)> {
+    ledger.reserve_replacements(&Outages::default());
     let mut outcomes = Vec::with_capacity(indices.len());
     let mut releases: BTreeMap<(u64, usize), Vec<Route>> = BTreeMap::new();
     let search = |ledger: &Ledger, index: usize| {

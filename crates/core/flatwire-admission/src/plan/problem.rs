@@ -19,6 +19,7 @@ use super::{
     DEFAULT_MAX_RELAY_CELL_RATE, FailureHeadroom, ForecastFlow, PlanOptions, Progress,
     ScheduleOrigin,
 };
+use crate::cell_rate::compute_max_cell_rate;
 use crate::demand::Traffic;
 use crate::link::{RESERVED_PERCENT, Share};
 use crate::topology::is_leased;
@@ -138,7 +139,8 @@ impl<'a> Problem<'a> {
         let origins = &self.options.schedule_origins;
         let is_fixed = |index: usize| origins.get(index) == Some(&ScheduleOrigin::Fixed);
         let has_default = !relay.ports.iter().any(|port| is_fixed(port.to_index()));
-        let default_rate = has_default.then_some(DEFAULT_MAX_RELAY_CELL_RATE);
+        let default_rate =
+            has_default.then(|| DEFAULT_MAX_RELAY_CELL_RATE.min(compute_max_cell_rate(relay)));
         self.options.max_relay_cells_per_second.or(default_rate)
     }
 

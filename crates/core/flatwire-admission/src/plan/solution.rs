@@ -15,6 +15,7 @@ use super::{Outcome, Plan, RestorationGap, is_link_limit};
 use crate::demand::Traffic;
 use crate::ledger::Ledger;
 use crate::price::Pricing;
+use crate::reserve::compute_reserves;
 use crate::search::Placement;
 use crate::topology::is_leased;
 
@@ -49,6 +50,14 @@ impl Solution {
         let is_circuit = |booking: &Booking| booking.role == Role::Standing && booking.legs.is_ok();
         let pricing = Pricing::new(&network, bookings.iter().any(is_circuit));
         let mut ledger = Ledger::with_pricing(Arc::new(network.clone()), pricing);
+        // The network does not list the new circuits yet.
+        let circuits =
+            bookings.iter().filter(|booking| is_circuit(booking) && !online_indices.is_empty());
+        ledger.topology.reserves.get_or_init(|| {
+            compute_reserves(circuits.map(|booking| {
+                (forecast[booking.forecast_index].spec.clone(), booking.replacements.clone())
+            }))
+        });
         let mut outcomes = BTreeMap::new();
         for booking in bookings.iter().filter(|booking| booking.role == Role::Standing) {
             let spec = &forecast[booking.forecast_index].spec;

@@ -122,7 +122,7 @@ impl BudgetProblem<'_> {
     fn fit_budgets(&self, spacing_ns: u64, budgets_ns: u64) -> Option<FittedPath> {
         let mut budgets = self.find_least_budgets(spacing_ns)?;
         let mut slack_ns = budgets_ns.checked_sub(sum_budgets_ns(&budgets))?;
-        if self.view.share == Share::Whole {
+        if self.view.share.may_fill_link() {
             slack_ns = self.keep_links_extensible(spacing_ns, &mut budgets, slack_ns);
         }
         self.distribute_slack(&mut budgets, slack_ns - self.compute_margin_ns(slack_ns));
@@ -145,6 +145,8 @@ impl BudgetProblem<'_> {
         for ((direction, demand), budget_index) in self.iter_demands(spacing_ns).zip(budgets) {
             let link = self.view.get_link(direction);
             let Some(index) = link.find_least_budget(&demand, Share::Extensible) else { continue };
+            // The link's room for replacements may already have raised the budget further.
+            let index = index.max(*budget_index);
             let added_ns = BUDGET_GRID_NS[index] - BUDGET_GRID_NS[*budget_index];
             if added_ns <= slack_ns {
                 (*budget_index, slack_ns) = (index, slack_ns - added_ns);
@@ -161,7 +163,7 @@ impl BudgetProblem<'_> {
         let pricing = self.directions.first().map(|&id| self.view.get_link(id).pricing);
         let margin_ns = match (pricing, self.view.share) {
             (Some(Pricing::Scarce | Pricing::Planned), Share::Unreserved) => 0,
-            (Some(Pricing::Growable), Share::Whole) => {
+            (Some(Pricing::Growable), Share::Whole | Share::NewTrip) => {
                 (slack_ns / 8).clamp(margin_ns, 2 * margin_ns)
             }
             _ => margin_ns,

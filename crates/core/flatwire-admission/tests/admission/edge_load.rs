@@ -1,6 +1,8 @@
 //! The limit on the records that start or end at one relay.
 
-use flatwire_admission::{Ledger, Purpose, compute_required_speeds};
+use flatwire_admission::{
+    Ledger, Purpose, Repair, compute_required_speeds, list_cell_rate_excesses,
+};
 use flatwire_model::*;
 
 use crate::support::*;
@@ -101,4 +103,32 @@ fn unprotected_flow_avoids_a_full_home_relay() {
     assert_eq!(admit_route(&mut ledger), RelayId(0));
     fill_relay(&mut ledger, &FlowSpec { burst_messages: 1, ..local });
     assert_eq!(admit_route(&mut ledger), RelayId(1));
+}
+
+#[test]
+fn replacement_routes_take_the_reserve_of_a_relay_and_no_more() {
+    let (network, alarm) = create_local_flow(2, 100);
+    let (mut ledger, trip) =
+        (create_ledger(&network), FlowSpec { class: FlowClass::Trip, ..alarm });
+    let grants = fill_relay(&mut ledger, &trip);
+    let mut repair = Repair { added: grants[0].legs[0].routes.clone(), ..Repair::default() };
+    let results = std::iter::from_fn(|| ledger.book_repair(&grants[0], &repair).ok());
+    let repair_count = results.take(3 * grants.len()).count();
+    assert!((grants.len()..grants.len() * 11 / 10).contains(&repair_count), "{repair_count}");
+    repair.removed = repair.added.clone();
+    assert_eq!(ledger.book_repair(&grants[0], &repair), Ok(()));
+}
+
+#[test]
+fn version_may_not_add_cells_beyond_the_speed_of_a_relay() {
+    let (current, _) = create_local_flow(2, 10);
+    let mut next = current.clone();
+    next.links[0].schedules[0] = Schedule { cell_bytes: 200, period_us: 1_000, cells_per_slot: 20 };
+    assert!(list_cell_rate_excesses(&current, &next).is_empty());
+    next.links[0].schedules[0].cells_per_slot += 1;
+    assert_eq!(
+        list_cell_rate_excesses(&current, &next),
+        ["relay \"r0\" would send 21000 cells a second, but its speed_percent of 10 carries 20000"]
+    );
+    assert!(list_cell_rate_excesses(&next, &next).is_empty());
 }

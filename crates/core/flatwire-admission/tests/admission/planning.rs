@@ -1,8 +1,9 @@
 //! The choice of schedules and upgrades.
 
 use flatwire_admission::{
-    FailureHeadroom, ForecastFlow, Plan, PlanError, PlanOptions, Purpose, ScheduleOrigin,
-    check_bound, choose_schedules, compute_least_cover_bps, find_upgrades,
+    FailureHeadroom, ForecastFlow, Outages, Plan, PlanError, PlanOptions, Purpose, ScheduleOrigin,
+    check_bound, choose_schedules, compute_least_cover_bps, find_planned_repair, find_upgrades,
+    needs_repair,
 };
 use flatwire_model::*;
 
@@ -391,4 +392,45 @@ fn further_cells_of_a_slot_leave_a_full_line_within_one_millisecond() {
         let is_timely = schedule.slot_wire_bits() * 1_000 <= capacity_bps;
         assert!(schedule.cells_per_slot == 1 || is_timely, "{schedule:?} at {capacity_bps} bit/s");
     }
+}
+
+#[test]
+fn online_flows_leave_room_for_the_planned_replacements_of_trips() {
+    let links = [(0, 2, 0), (2, 1, 0), (0, 3, 0), (3, 1, 0), (0, 4, 0), (4, 1, 0)];
+    let forecast = create_forecast(FlowClass::Trip, 20);
+    let plan =
+        choose_schedules(&create_network(&links), &forecast, &PlanOptions::default()).unwrap();
+    let mut ledger = create_ledger(&plan.network);
+    let circuits = Vec::from_iter(plan.network.circuits.iter_circuits());
+    for circuit in &circuits {
+        ledger.book_routes(&circuit.spec, circuit.iter_routes(), Purpose::Restoration).unwrap();
+    }
+    ledger.reserve_replacements(&Outages::default());
+    let spec = FlowSpec { protection: Protection::None, ..forecast[0].spec.clone() };
+    assert!(std::iter::from_fn(|| admit_flow(&mut ledger, &spec).ok()).count() > 0);
+    for relay in [2, 3, 4].map(RelayId) {
+        let (mut ledger, outages) =
+            (ledger.clone(), Outages { relays: [relay].into(), ..Outages::default() });
+        for circuit in &circuits {
+            let grant = circuit.clone().into_grant(FlowId(0));
+            if needs_repair(&plan.network, &outages, &grant) {
+                let repair = find_planned_repair(&ledger, &outages, &grant, circuit).unwrap();
+                ledger.book_routes(&circuit.spec, &repair.added, Purpose::Restoration).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn relay_cell_rate_follows_a_speed_below_100() {
+    let mut network = create_parallel_paths(8);
+    let forecast = create_forecast(FlowClass::Trip, 1);
+    let compute_rate = |network: &Network| {
+        let plan = choose_schedules(network, &forecast, &PlanOptions::default()).unwrap();
+        let ports = network.relays[0].ports.iter();
+        ports.map(|&port| plan.network.get_schedule(port).cells_per_second()).sum::<f64>()
+    };
+    assert!(compute_rate(&network) > 2_000.0);
+    network.relays[0].speed_percent = 1;
+    assert!(compute_rate(&network) <= 2_000.0);
 }

@@ -23,6 +23,8 @@ pub(crate) struct SearchJob {
     pub(super) ledger: Ledger,
     pub(super) released: Vec<Reservation>,
     pub(super) outages: Arc<Outages>,
+    /// Whether the ledger's room for planned replacements must be derived from `outages` again.
+    pub(super) updates_reserves: bool,
     /// Each list has its own time limit.
     pub(super) task_lists: [Vec<SearchTask>; 2],
     pub(super) move_task: Option<Box<MoveTask>>,
@@ -54,7 +56,10 @@ impl SearchJob {
     }
 
     fn run_searches(self, executor: &Executor, is_parallel: bool) -> SearchOutput {
-        let Self { mut ledger, released, outages, task_lists, move_task } = self;
+        let Self { mut ledger, released, outages, updates_reserves, task_lists, move_task } = self;
+        if updates_reserves {
+            ledger.reserve_replacements(&outages);
+        }
         for Reservation { grant, routes } in &released {
             ledger.release_routes(&grant.spec, routes);
             ledger.release_hold(grant.flow);

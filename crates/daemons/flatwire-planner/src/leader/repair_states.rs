@@ -16,7 +16,13 @@ const RECENT_NS: u64 = LINK_OUTAGE_TIMEOUT_NS + 2 * MAX_BACKOFF_NS;
 
 /// Sorts trips first.
 pub(super) type RepairKey = (FlowClass, FlowId);
-const LEAST_KEY: RepairKey = (FlowClass::Trip, FlowId(0));
+/// Within a class, circuits go first, since the plan has left the free capacity for their replacements.
+type QueueKey = (FlowClass, bool, FlowId);
+const LEAST_KEY: QueueKey = (FlowClass::Trip, false, FlowId(0));
+
+fn to_queue_key((class, flow): RepairKey) -> QueueKey {
+    (class, !flow.is_circuit(), flow)
+}
 
 /// What a flow that needs new routes waits for, in the order of the queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,7 +70,7 @@ struct Entry {
 pub(super) struct RepairStates {
     entries: BTreeMap<FlowId, Entry>,
     /// Holds each entry once, under its state.
-    queue: BTreeSet<(RepairState, RepairKey)>,
+    queue: BTreeSet<(RepairState, QueueKey)>,
     in_progress_count: usize,
     release_count: u64,
 }
@@ -72,7 +78,8 @@ pub(super) struct RepairStates {
 impl RepairStates {
     /// Returns the first flow whose state is `least` or later.
     pub(crate) fn find_first(&self, least: RepairState) -> Option<(RepairState, RepairKey)> {
-        self.queue.range((least, LEAST_KEY)..).next().copied()
+        let &(state, (class, _, flow)) = self.queue.range((least, LEAST_KEY)..).next()?;
+        Some((state, (class, flow)))
     }
 
     pub(crate) fn get_state(&self, flow: FlowId) -> Option<RepairState> {
@@ -181,7 +188,7 @@ impl RepairStates {
 
     fn take_entry(&mut self, flow: FlowId) -> Option<Entry> {
         let entry = self.entries.remove(&flow)?;
-        self.queue.remove(&(entry.state, (entry.class, flow)));
+        self.queue.remove(&(entry.state, to_queue_key((entry.class, flow))));
         self.in_progress_count -= usize::from(entry.state == RepairState::InProgress);
         Some(entry)
     }
@@ -193,7 +200,7 @@ impl RepairStates {
             failures: None,
             added: None,
         });
-        self.queue.insert((state, key));
+        self.queue.insert((state, to_queue_key(key)));
         self.in_progress_count += usize::from(state == RepairState::InProgress);
         self.entries.entry(key.1).or_insert(Entry { state, ..entry })
     }
@@ -215,6 +222,13 @@ mod tests {
         states.record_failure(0, TRIP, SearchConditions { live_route_count: 1, release_count: 0 });
         assert_eq!(states.find_first(Urgent), Some((Urgent, ALARM)));
         assert_eq!(states.get_state(TRIP.1), Some(Due));
+    }
+
+    #[test]
+    fn circuits_precede_the_online_flows_of_their_class() {
+        let (mut states, circuit) = (RepairStates::default(), (FlowClass::Trip, FlowId(u64::MAX)));
+        [TRIP, circuit].into_iter().for_each(|key| states.set_state(key, Urgent));
+        assert_eq!(states.find_first(Urgent), Some((Urgent, circuit)));
     }
 
     #[test]

@@ -162,11 +162,7 @@ impl SearchResult {
                 let routes = placement.legs.iter().flat_map(|leg| &leg.routes);
                 ledger.book_routes(&open.spec, routes, Purpose::Setup)
             }
-            Self::Repaired(grant, repair) => {
-                ledger.book_routes(&grant.spec, &repair.added, Purpose::Restoration)?;
-                ledger.hold_capacity(grant.flow, &grant.spec, repair);
-                Ok(())
-            }
+            Self::Repaired(grant, repair) => ledger.book_repair(grant, repair),
             Self::Refused(..) | Self::Unmovable(..) | Self::Unrepaired(..) => Ok(()),
         }
     }

@@ -2,8 +2,9 @@
 //! bookings that are proposed and not yet applied.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use flatwire_admission::{Ledger, MoveCandidates};
+use flatwire_admission::{Ledger, MoveCandidates, Outages};
 use flatwire_model::{FlowClass, FlowId, NS_PER_MS, NS_PER_S, Refusal};
 
 use super::Context;
@@ -36,6 +37,8 @@ pub(super) struct Sequencer {
     ledger: Option<Ledger>,
     /// Not yet subtracted from the speculative ledger.
     released: Vec<Reservation>,
+    /// The outages for which the speculative ledger leaves room for planned replacements.
+    reserved_outages: Option<Arc<Outages>>,
     queues: BTreeMap<FlowClass, VecDeque<QueuedOpen>>,
     /// By the time of their next search.
     postponed: BTreeMap<u64, Vec<QueuedOpen>>,
@@ -51,6 +54,7 @@ impl Sequencer {
         Self {
             ledger: Some(state.get_links().clone()),
             released: Vec::new(),
+            reserved_outages: None,
             queues: BTreeMap::new(),
             postponed: BTreeMap::new(),
             move_requests: VecDeque::new(),
@@ -215,10 +219,15 @@ impl Sequencer {
             return None;
         }
         let released = std::mem::take(&mut self.released);
+        // Only opens and moves need the room, and a first repair must not wait for its computation.
+        let updates_reserves = (move_task.is_some() || !task_lists[1].is_empty())
+            && (self.reserved_outages.replace(context.outages.clone()))
+                .is_none_or(|outages| !Arc::ptr_eq(&outages, context.outages));
         Some(SearchJob {
             ledger: self.ledger.take()?,
             released,
             outages: context.outages.clone(),
+            updates_reserves,
             move_task,
             task_lists,
         })

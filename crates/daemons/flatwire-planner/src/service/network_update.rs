@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use flatwire_admission::Outages;
+use flatwire_admission::{Outages, list_cell_rate_excesses};
 use flatwire_config::SignedNetwork;
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{PlannerReply, encode};
@@ -124,6 +124,9 @@ pub(super) fn check_archive(
         .network;
     if !is_forced {
         check_circuit_rows(state, &next).map_err(OperatorReply::Refused)?;
+        if let Some(excess) = list_cell_rate_excesses(state.get_network(), &next).pop() {
+            return Err(OperatorReply::Refused(excess));
+        }
     }
     let down_links = Vec::from_iter(outages.directions.iter().map(|direction| direction.to_link()));
     check_quorum_survives(raft, state.get_network(), &next, &down_links, is_forced)
