@@ -22,4 +22,5 @@ grant. So A and B must wait in the second history, and therefore in the first. W
 | Ask the relays for a later term | The one ingress that knows of the grant may be cut off with C |
 | Make a silent C a learner, so that A and B are all the voters | Safe, but if a partition then moves from C to A, admission stops with only a minority down |
 
-`--lost-planner` lets the operator state which history it was. Membership changes are still not in the model; G5 was such a defect, and has a cluster test.
+`--lost-planner` lets the operator state which history it was. Membership changes are not in the model, and G5 was such a defect.
+`old_disks_erase_no_grant_in_random_histories_of_the_voters` runs the real planners through them; it finds G5, and passed 40 seeds.

@@ -5,9 +5,12 @@ use flatwire_control::operator::{OperatorReply, OperatorRequest};
 use flatwire_model::{AdminState, FlowId, Leg, NS_PER_S, Network, NodeId, PlannerId, RelayId};
 use flatwire_planner::{Backup, PlannerError, Storage};
 use futures_util::FutureExt;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::disk::Disk;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, TestPlanner};
 use crate::network::*;
 use crate::workload::*;
 
@@ -218,5 +221,58 @@ async fn disk_from_before_the_other_voters_joined_is_not_trusted_without_them() 
             cluster.start_planner(FIRST_PLANNER);
         }
         cluster.assert_converged([flow]).await;
+    }
+}
+
+/// Restarts each diverged planner on an empty disk, as the daemon does, until all are trusted.
+async fn wait_until_all_trusted(cluster: &mut Cluster) {
+    for _ in 0..100 {
+        cluster.advance_time(200).await;
+        for id in Vec::from_iter(cluster.planners.keys().copied()) {
+            let handle = &mut cluster.planners.get_mut(&id).unwrap().handle;
+            if let Some(failure) = handle.wait_for_failure().now_or_never() {
+                assert!(matches!(failure, PlannerError::DivergedLedger(_)), "{failure:?}");
+                cluster.disks.remove(&id);
+                cluster.start_planner(id);
+            }
+        }
+        let is_trusted = |planner: &TestPlanner| planner.handle.get_status().is_trusted;
+        if cluster.planners.values().all(is_trusted) && cluster.find_leader().is_some() {
+            return;
+        }
+    }
+    panic!("a planner is not trusted after 20 s");
+}
+
+/// After each change of the voters, one misses a grant, and another returns to any earlier disk while
+/// the remaining ones are cut off.
+#[tokio::test(start_paused = true)]
+async fn old_disks_erase_no_grant_in_random_histories_of_the_voters() {
+    for seed in 0..8 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (mut cluster, key, old_disk) = start_with_planners(1).await;
+        let (mut old_disks, mut flows) = (vec![(FIRST_PLANNER, old_disk)], Vec::new());
+        add_voter(&mut cluster, &key, 2, None).await;
+        for relay in [4, 6, 3, 7] {
+            let voters = Vec::from_iter(cluster.planners.keys().copied());
+            let replaced = voters.choose(&mut rng).filter(|_| voters.len() > 2 && rng.random());
+            add_voter(&mut cluster, &key, relay, replaced.map(|id| id.to_index())).await;
+            let mut voters = Vec::from_iter(cluster.planners.keys().copied());
+            old_disks.extend(voters.iter().map(|id| (*id, cluster.disks[id].copy_contents())));
+            old_disks.extend(voters.iter().map(|id| (*id, Disk::default())));
+            voters.shuffle(&mut rng);
+            cluster.partitioned = [NodeId::Planner(voters[0])].into();
+            flows.push(cluster.open_flow(&relay.to_string()).await);
+
+            let copies = old_disks.iter().filter(|(id, _)| *id == voters[1]);
+            cluster.crash_planner(voters[1]);
+            cluster.disks.insert(voters[1], copies.choose(&mut rng).unwrap().1.copy_contents());
+            cluster.partitioned = voters[2..].iter().copied().map(NodeId::Planner).collect();
+            cluster.start_planner(voters[1]);
+            cluster.advance_time(2_000).await;
+            cluster.partitioned.clear();
+            wait_until_all_trusted(&mut cluster).await;
+            cluster.assert_converged(flows.clone()).await;
+        }
     }
 }
