@@ -13,11 +13,13 @@ use crate::event_queue::EventQueue;
 use crate::link::{Link, LinkConfig, RoutedRecord};
 use crate::pause_backlog::PauseBacklog;
 use crate::queue::{HopTimes, RecordClass};
+use crate::route_source::KnownRevision;
 use crate::session::PlaintextBuffer;
 use crate::slot_clock::has_slot_expired;
 use crate::wire::record::{CopyRoute, Record, Timing};
 use crate::{ForwarderCommand, ForwarderEvent, LinkStatistics, RouteSource, Slot};
 
+const REVISION_CHECK_INTERVAL_NS: u64 = 100 * flatwire_model::NS_PER_MS;
 const MIN_RESIDENT_RECORDS: usize = 256;
 /// Gives room for 40 ms of cells with three records each.
 const CELL_RATE_PER_RESIDENT_RECORD: usize = 8;
@@ -105,8 +107,12 @@ pub struct Forwarder {
     unreported_pause: Option<ClockPause>,
     /// The source of the routes that start here.
     route_source: RouteSource,
-    /// The highest revision of the circuit table that was announced here or at a connected relay.
-    known_revision: u32,
+    /// The highest revision of the circuit table that was announced here.
+    announced_revision: u32,
+    /// The highest of that and the neighbors' statements.
+    known_revision: KnownRevision,
+    /// The time at which `known_revision` is derived again, since a neighbor may have fallen silent.
+    revision_check_ns: u64,
 }
 
 impl Forwarder {
@@ -125,7 +131,9 @@ impl Forwarder {
             is_clock_verified: true,
             unreported_pause: None,
             route_source: RouteSource::Leader,
-            known_revision: 0,
+            announced_revision: 0,
+            known_revision: KnownRevision::default(),
+            revision_check_ns: 0,
         };
         forwarder.set_network(now_ns, network);
         forwarder
@@ -175,7 +183,8 @@ impl Forwarder {
             ForwarderCommand::SetNetwork(network) => self.set_network(now_ns, &network),
             ForwarderCommand::SetRouteSource(source) => self.route_source = source,
             ForwarderCommand::AnnounceRevision(revision) => {
-                self.known_revision = self.known_revision.max(revision);
+                self.announced_revision = self.announced_revision.max(revision);
+                self.revision_check_ns = 0;
             }
             ForwarderCommand::ReportStatistics => {
                 for port in (0..self.links.0.len()).map(PortIndex::from_index) {
@@ -226,6 +235,7 @@ impl Forwarder {
             }
         };
         let received_count = link.statistics.received_cells;
+        let stated_revision = link.find_stated_revision();
         link.handle_cell(arrival_ns, cell, &mut self.plaintext, &mut self.events, route_record);
         let increment = if link.statistics.received_cells > received_count { 1 } else { -1 };
         link.valid_cell_surplus = link.valid_cell_surplus.saturating_add(increment);
@@ -234,7 +244,9 @@ impl Forwarder {
             self.clock_pause_ns = self.clock_pause_ns.max(arrival_ns + PAUSE_BACKLOG_NS);
         }
         self.clock_pause_ns = self.clock_pause_ns.max(link.clock_pause_ns);
-        self.known_revision = self.known_revision.max(link.get_stated_revision());
+        if link.find_stated_revision() != stated_revision {
+            self.revision_check_ns = 0;
+        }
         link.statistics.dropped_records += dropped_count;
         link.statistics.unroutable_records += unroutable_count;
         let fall_ns = link.get_offset_fall_ns(arrival_ns).unwrap_or(0);
@@ -342,6 +354,12 @@ impl Forwarder {
     ) -> Option<Slot> {
         let prepare_ns = self.get_next_slot(port)?.prepare_ns;
         self.copies.detect_blockages(&mut self.links, prepare_ns);
+        if prepare_ns >= self.revision_check_ns {
+            let statements =
+                self.links.0.iter().flatten().filter_map(|link| link.find_stated_revision());
+            self.known_revision = KnownRevision::select(self.announced_revision, statements);
+            self.revision_check_ns = prepare_ns + REVISION_CHECK_INTERVAL_NS;
+        }
         let link = self.links.get_link_mut(port)?;
         link.queue.clock_pause_ns = self.clock_pause_ns;
         link.queue.are_ages_unverified = !self.is_clock_verified;

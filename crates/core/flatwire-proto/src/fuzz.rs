@@ -102,7 +102,7 @@ fn create_first_cell(sessions: &SessionTable) -> [u8; CELL_BYTES] {
     writer.write_timeline(&Timeline::new(Schedule::default(), 0, 1_000 * NS_PER_S));
     let mut queue = crate::queue::SendQueue::default();
     let status = Status {
-        known_revision: 0,
+        known_revision: Default::default(),
         is_receiving: true,
         is_delayed: false,
         is_interrupted: false,

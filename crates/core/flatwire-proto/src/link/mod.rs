@@ -21,6 +21,7 @@ use crate::event_queue::EventQueue;
 use crate::health::LinkHealth;
 use crate::queue::SendQueue;
 use crate::reassembly::Reassembler;
+use crate::route_source::KnownRevision;
 use crate::session::SessionTable;
 use crate::slot_clock::SlotClock;
 use crate::wire::cell::Stream;
@@ -105,9 +106,9 @@ impl Link {
         statistics
     }
 
-    /// Returns the highest revision of the circuit table that the neighbor has stated.
-    pub(crate) fn get_stated_revision(&self) -> u32 {
-        self.peer.as_ref().map_or(0, |peer| peer.stated_revision.revision)
+    /// Returns the revision of the circuit table that the neighbor has stated, unless it is silent.
+    pub(crate) fn find_stated_revision(&self) -> Option<KnownRevision> {
+        self.peer.as_ref().filter(|_| !self.is_silent()).map(|peer| peer.stated_revision.revision)
     }
 
     /// Returns by how much the inbound offset has just fallen, or `None` if the link shows no time.

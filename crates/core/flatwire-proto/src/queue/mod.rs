@@ -18,6 +18,7 @@ pub(crate) use pool::{CopyClass, HopTimes, RecordClass};
 use pool::{RecordHandle, RecordPool};
 use scheduler::Scheduler;
 
+use crate::route_source::KnownRevision;
 use crate::wire::cell::{CellWriter, SEGMENT_HEADER_BYTES, Stream};
 use crate::wire::link_message::LinkMessage;
 use crate::wire::record::{OUTDATED_SLACK_NS, Record, Timing};
@@ -90,12 +91,12 @@ impl SendQueue {
         self.push_record(&Record::Link { body: &message.encode() }, RecordClass::Link);
     }
 
-    pub(crate) fn get_known_revision(&self) -> u32 {
+    pub(crate) fn get_known_revision(&self) -> KnownRevision {
         self.scheduler.known_revision
     }
 
     /// Outdates the records, queued ones included, of stored circuit tables before `revision`.
-    pub(crate) fn set_known_revision(&mut self, revision: u32) {
+    pub(crate) fn set_known_revision(&mut self, revision: KnownRevision) {
         self.scheduler.known_revision = revision;
     }
 

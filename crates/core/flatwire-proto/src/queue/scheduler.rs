@@ -7,6 +7,7 @@ use super::control::ControlQueue;
 use super::copies::CopyQueue;
 use super::deadline::DeadlineQueue;
 use super::pool::{RecordClass, RecordHandle, RecordPool};
+use crate::route_source::KnownRevision;
 use crate::wire::cell::Stream;
 use crate::{LinkStatistics, RouteSource};
 
@@ -19,8 +20,8 @@ const OVERDUE_KEY_OFFSET: u64 = 1 << 63;
 
 #[derive(Debug, Default)]
 pub(crate) struct Scheduler {
-    /// The highest revision of the circuit table that this relay has seen.
-    pub known_revision: u32,
+    /// The highest revision of the circuit table that this relay knows of.
+    pub known_revision: KnownRevision,
     guaranteed: DeadlineQueue<MIN_GUARANTEED_LIMIT>,
     spare: DeadlineQueue<SPARE_LIMIT>,
     control: ControlQueue,
@@ -158,7 +159,7 @@ impl Scheduler {
                 Stream::Copy => self.copies.pop_record(pool),
             }?;
             if let RecordClass::Guaranteed(times) = &mut pool[handle].class {
-                times.source = times.source.check_revision(self.known_revision);
+                times.source = times.source.check_revision(self.known_revision.number);
                 if stream == Stream::Guaranteed && times.source == RouteSource::Outdated {
                     self.push_record(handle, false, pool);
                     continue;

@@ -6,6 +6,7 @@ use arrayvec::ArrayVec;
 
 use super::{MAX_WIRE_VALUE, Malformed, read_array, read_bounded_u64};
 use crate::key_exchange::{HANDSHAKE_MESSAGE_BYTES, HandshakeMessage};
+use crate::route_source::KnownRevision;
 
 const TYPE_STATUS: u8 = 0;
 const TYPE_RETRANSMIT: u8 = 1;
@@ -13,6 +14,8 @@ const TYPE_HANDSHAKE: u8 = 2;
 const FLAG_RECEIVING: u8 = 1;
 const FLAG_DELAYED: u8 = 2;
 const FLAG_INTERRUPTED: u8 = 4;
+/// The bits of the flags from this one up hold the hop count of the known revision.
+const HOP_COUNT_SHIFT: u32 = 3;
 
 /// A relay's feedback on the cells that it receives from the neighbor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,8 +30,8 @@ pub(crate) struct Status {
     pub offset_ns: i64,
     /// No cell below this index will be requested again.
     pub acknowledged_cell_index: u64,
-    /// The highest revision of the circuit table that the relay has seen.
-    pub known_revision: u32,
+    /// The highest revision of the circuit table that the relay knows of.
+    pub known_revision: KnownRevision,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,11 +49,12 @@ impl LinkMessage {
             Self::Status(status) => {
                 let flags = (u8::from(status.is_receiving) * FLAG_RECEIVING)
                     | (u8::from(status.is_delayed) * FLAG_DELAYED)
-                    | (u8::from(status.is_interrupted) * FLAG_INTERRUPTED);
+                    | (u8::from(status.is_interrupted) * FLAG_INTERRUPTED)
+                    | (status.known_revision.hop_count << HOP_COUNT_SHIFT);
                 output.extend([TYPE_STATUS, flags]);
                 output.extend(status.offset_ns.to_be_bytes());
                 output.extend(status.acknowledged_cell_index.to_be_bytes());
-                output.extend(status.known_revision.to_be_bytes());
+                output.extend(status.known_revision.number.to_be_bytes());
             }
             Self::Retransmit(cells) => {
                 // Only the newest cells of a longer range can still be in the neighbor's history.
@@ -73,7 +77,8 @@ impl LinkMessage {
             [TYPE_STATUS] => {
                 let [flags] = read_array(input)?;
                 let offset_ns = i64::from_be_bytes(read_array(input)?);
-                if flags > FLAG_RECEIVING | FLAG_DELAYED | FLAG_INTERRUPTED
+                let hop_count = flags >> HOP_COUNT_SHIFT;
+                if usize::from(hop_count) > flatwire_model::MAX_HOP_COUNT
                     || offset_ns.unsigned_abs() > MAX_WIRE_VALUE
                 {
                     return Err(Malformed);
@@ -85,7 +90,10 @@ impl LinkMessage {
                     is_interrupted: flags & FLAG_INTERRUPTED != 0,
                     offset_ns,
                     acknowledged_cell_index,
-                    known_revision: u32::from_be_bytes(read_array(input)?),
+                    known_revision: KnownRevision {
+                        number: u32::from_be_bytes(read_array(input)?),
+                        hop_count,
+                    },
                 })
             }
             [TYPE_RETRANSMIT] => {

@@ -103,3 +103,22 @@ fn revision_that_no_version_has_demotes_no_stored_route() {
     harness.assert_delivered(2, 100, bound_ns);
     assert_eq!(harness.get_statistics(0, 1).spare_bytes, 0, "known issue K21");
 }
+
+#[test]
+fn false_revision_ends_with_its_origin() {
+    for is_restarted in [false, true] {
+        let mut harness = connect_old_relays(0);
+        harness.send_command(3, AnnounceRevision(u32::MAX));
+        harness.run_for(20 * MS);
+        match is_restarted {
+            true => harness.restart_relay(3),
+            false => harness.get_channel(3, 0).loss_rate = 1.0,
+        }
+        harness.run_for(500 * MS);
+        let bound_ns = harness.send_stream(&RELEASED_ROUTE, 0..100, MS);
+        harness.assert_delivered(2, 100, bound_ns);
+        for statistics in [harness.get_statistics(0, 1), harness.get_statistics(1, 2)] {
+            assert_eq!(statistics.spare_bytes, 0);
+        }
+    }
+}

@@ -1,0 +1,19 @@
+# K21: one relay's false circuit revision outlived that relay
+
+**Found by** reading the code.
+
+**How it showed.** In the link harness, one relay stated a revision that no version has. Every relay kept it, and gave circuits that restarted
+without a planner only spare capacity, until all relays were stopped together.
+
+**Cause.** Each relay stated the highest revision that it had ever heard of, so its neighbors taught it again after a restart.
+
+**Fix.** A statement carries its distance from the origin, and reaches 16 links, as far as a route. A relay derives its own from the present
+statements of its neighbors that are not silent. Without its origin, a revision counts up to 16 and disappears.
+
+**Test.** `false_revision_ends_with_its_origin`.
+
+**Cost.** Five bits of the status. For one status interval after a lost status, a record may count as current although its sender has forgotten the revision. The model in `outdated_rule.rs` does not cover that.
+
+**Still open.** The statement has no proof, so it holds while its origin is connected; `revision_that_no_version_has_demotes_no_stored_route` shows that.
+A proof would have to fit in the link status and be checked in the pacer, by relays whose old disks may not know the signer. A connected relay
+can also fill any link with records of its own. This was not reproduced on real processes.
