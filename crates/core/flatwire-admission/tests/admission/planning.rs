@@ -434,3 +434,28 @@ fn relay_cell_rate_follows_a_speed_below_100() {
     network.relays[0].speed_percent = 1;
     assert!(compute_rate(&network) <= 2_000.0);
 }
+
+#[test]
+#[should_panic(expected = "known issue K24")]
+fn every_circuit_can_leave_a_draining_transit_relay() {
+    let forecast = create_forecast(FlowClass::Alarm, 200);
+    let mut network =
+        choose_schedules(&create_parallel_paths(3), &forecast, &PlanOptions::default())
+            .unwrap()
+            .network;
+    let circuits = Vec::from_iter(network.circuits.iter_circuits());
+    assert_eq!(circuits.len(), 200);
+    let transit = network.get_receiver(circuits[0].legs[0].routes[0].paths[0].hops[0].direction);
+    network.relays[transit.to_index()].state = AdminState::Draining;
+    let (mut ledger, outages) = (create_ledger(&network), Outages::default());
+    for circuit in &circuits {
+        ledger.book_routes(&circuit.spec, circuit.iter_routes(), Purpose::Restoration).unwrap();
+    }
+    let grants = circuits.into_iter().map(|circuit| circuit.into_grant(FlowId(0)));
+    let unmoved = grants.filter(|grant| {
+        needs_repair(&network, &outages, grant)
+            && flatwire_admission::find_repair(&ledger, &outages, grant)
+                .is_none_or(|repair| ledger.book_repair(grant, &repair).is_err())
+    });
+    assert_eq!(unmoved.count(), 0, "known issue K24");
+}
