@@ -13,7 +13,7 @@ a circuit's identifier for one that a restarted egress knows, also after a versi
 ingress keeps both sets of routes, and uses the version's for each destination whose state they improve. Only a listed circuit counts as
 deliverable by a starting egress.
 
-**Tests.** The four simulations in `circuit_restarts.rs`, which all failed before.
+**Tests.** The simulations in `circuit_restarts.rs`. The first fix missed an ingress that registers while the circuit is repaired.
 
 **Cost.** A home at which no route of a circuit ends holds it too, and counts it in `egress_flows`. A replaced circuit is `down` until its
 restarted egress reaches a leader.

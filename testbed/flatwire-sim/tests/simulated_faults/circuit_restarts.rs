@@ -64,6 +64,25 @@ fn repaired_circuit_uses_its_own_routes_again_without_a_planner() {
 }
 
 #[test]
+fn ingress_that_registered_during_a_repair_returns_to_the_own_routes() {
+    let mut grid = Grid::create_ring(MEDIUM, 5.0);
+    grid.add_flow("d", "f", 20);
+    add_circuits(&mut grid);
+    let home = grid.get_relay("f0");
+    grid.add_fault(100, CrashRelay(home));
+    for ingress in ["d0", "d1"].map(|name| grid.get_relay(name)) {
+        grid.add_fault(1_000, CrashRelay(ingress));
+        grid.add_fault(1_200, RestartRelay(ingress));
+    }
+    grid.add_fault(3_000, CrashPlanner(PlannerTarget::All));
+    grid.add_fault(3_500, RestartRelay(home));
+    let mut simulation = grid.start_simulation();
+    simulation.replay_until(2_900 * MS);
+    assert!(find_grant(&simulation, "flow0").iter_routes().all(|route| route.egress != home));
+    assert_eq!(get_states(&finish_checked(simulation), 0, [3_400, 4_500]), [Degraded, Protected]);
+}
+
+#[test]
 fn replaced_circuit_is_down_while_its_restarted_egress_has_no_planner() {
     let mut grid = Grid::create_ring(MEDIUM, 5.0);
     grid.add_flow("d0", "e0", 20);

@@ -46,7 +46,10 @@ impl Fallback {
     /// In any other leg, a standing route is a standby route for a home relay that the leg has left.
     pub(crate) fn select_grant(&self, context: &Context) -> Arc<Grant> {
         let Grant { flow, spec, legs, .. } = &self.standing;
-        let is_up = |route: &Route| context.is_route_up(*flow, route);
+        let is_up = |route: &Route| {
+            context.is_route_up(*flow, route)
+                && (route.ingress != context.relay || context.has_key(route.egress))
+        };
         let assess = |leg: &Leg| {
             assess_leg(&context.network, spec.source, spec.protection, leg, is_up).state
         };

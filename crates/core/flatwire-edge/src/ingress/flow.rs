@@ -78,6 +78,12 @@ impl IngressFlow {
         self.update_state(context);
     }
 
+    pub(crate) fn handle_registration(&mut self, context: &Context) {
+        if self.fallback.is_none() {
+            self.fallback = Fallback::new(context, &self.grant).map(Box::new);
+        }
+    }
+
     /// Applies a new network description.
     pub(crate) fn handle_network(&mut self, context: &Context) {
         let outdated = self.fallback.take_if(|fallback| !fallback.is_current(context));

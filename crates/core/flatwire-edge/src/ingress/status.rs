@@ -43,6 +43,10 @@ impl Ingress {
         for key in keys.collect::<Vec<_>>() {
             self.report_status(context, now_ns, key);
         }
+        // The leader's grants precede the registration, and only now may a circuit fall back.
+        for flow in self.flows.values_mut().filter(|flow| flow.grant.flow.is_circuit()) {
+            flow.handle_registration(context);
+        }
         self.report_all_statuses(context, now_ns);
     }
 
