@@ -148,20 +148,26 @@ fn search_repair(mut view: View, grant: &Grant) -> Option<Repair> {
         leg.routes = old_leg.routes.iter().filter_map(replace_route).collect();
         leg.routes.extend(replacements);
         repair.added.extend(added);
-        append_standby_routes(&view, grant, old_leg, leg, &mut repair.removed);
+        for route in append_standby_routes(&view, grant, old_leg, leg, &mut repair.removed) {
+            view.add_routes(spec, &repair.added[viewed_count..]);
+            viewed_count = repair.added.len();
+            repair.added.extend(append_refitted_route(&view, grant, route, leg));
+        }
     }
     (!repair.added.is_empty() || !repair.removed.is_empty()).then_some(repair)
 }
 
 /// Moves the standby routes of `old_leg` from `removed` to the end of `leg`, if the bound holds for
-/// all routes together. Any other failed route stays dropped, also without a replacement.
-fn append_standby_routes(
+/// all routes together. Any other failed route stays dropped, also without a replacement. Returns
+/// the standby routes for which the bound does not hold.
+fn append_standby_routes<'a>(
     view: &View,
     grant: &Grant,
-    old_leg: &Leg,
+    old_leg: &'a Leg,
     leg: &mut Leg,
     removed: &mut Vec<Route>,
-) {
+) -> Vec<&'a Route> {
+    let mut slow_routes = Vec::new();
     let (network, working) = (&view.topology.network, Vec::from_iter(&leg.routes));
     for route in select_standby_routes(network, view.outages, grant, old_leg, &working) {
         // The first two routes of a leg always protect each other.
@@ -171,14 +177,38 @@ fn append_standby_routes(
         {
             continue;
         }
-        let mut extended = leg.clone();
-        extended.routes.push(route.clone());
-        if let Some(index) = removed.iter().rposition(|removed| removed == route)
-            && check_bound(network, &Grant { legs: vec![extended], ..grant.clone() }).is_ok()
-        {
+        let Some(index) = removed.iter().rposition(|removed| removed == route) else { continue };
+        if keeps_bound_with_route(network, grant, leg, route) {
             leg.routes.push(removed.remove(index));
+        } else if leg.routes.len() >= 2 && route.paths.len() == 1 {
+            slow_routes.push(route);
         }
     }
+    slow_routes
+}
+
+fn keeps_bound_with_route(network: &Network, grant: &Grant, leg: &Leg, route: &Route) -> bool {
+    let mut extended = leg.clone();
+    extended.routes.push(route.clone());
+    check_bound(network, &Grant { legs: vec![extended], ..grant.clone() }).is_ok()
+}
+
+/// Appends the standby `route` to `leg` with budgets that allow for the age uncertainty of the other
+/// routes, if they fit, and returns it.
+fn append_refitted_route(
+    view: &View,
+    grant: &Grant,
+    route: &Route,
+    leg: &mut Leg,
+) -> Option<Route> {
+    let network = &view.topology.network;
+    let mut request = RouteRequest::new(view, &grant.spec, leg.destination);
+    leg.routes.iter().for_each(|other| request.allow_for_route(view, other));
+    let refitted = request.refit_routes(view, [route])?.pop()?;
+    keeps_bound_with_route(network, grant, leg, &refitted).then(|| {
+        leg.routes.push(refitted.clone());
+        refitted
+    })
 }
 
 /// Returns the routes of `leg` that stay, and those to add.

@@ -1,7 +1,8 @@
-//! The failed routes that a repair of a trip flow keeps beside their replacements.
+//! The failed routes that a repair keeps beside their replacements.
 //!
 //! While a home relay is out of service, both working routes use the endpoint's other one. If the
 //! first has only stalled, its standby route delivers as soon as it resumes, without the planner.
+//! Only a trip flow keeps one after a stall has become unlikely, since it holds capacity.
 
 use flatwire_model::{
     AdminState, FlowClass, Grant, Leg, Network, Protection, Route, is_route_intact,
@@ -20,7 +21,7 @@ pub(crate) fn select_standby_routes<'a>(
     working: &[&Route],
 ) -> Vec<&'a Route> {
     let spec = &grant.spec;
-    if spec.class != FlowClass::Trip
+    if spec.class != FlowClass::Trip && outages.recent_relays.is_empty()
         || spec.protection == Protection::None
         || grant.flow.is_circuit()
     {
@@ -33,6 +34,9 @@ pub(crate) fn select_standby_routes<'a>(
             && !is_route_draining(network, route)
             && is_active(route.ingress)
             && is_active(route.egress)
+            && (spec.class == FlowClass::Trip
+                || outages.recent_relays.contains(&route.ingress)
+                || outages.recent_relays.contains(&route.egress))
     }));
     // A route that shares no home relay with the first working route can become its partner.
     candidates.sort_by_key(|route| {

@@ -26,6 +26,8 @@ pub struct Outages {
     pub relays: BTreeSet<RelayId>,
     /// The directions that carry nothing.
     pub directions: BTreeSet<DirectedLinkId>,
+    /// The relays that left service so recently that they may only have stalled.
+    pub recent_relays: BTreeSet<RelayId>,
 }
 
 impl Outages {

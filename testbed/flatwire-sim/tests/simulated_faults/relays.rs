@@ -112,6 +112,34 @@ fn stalls_of_both_homes_in_turn_cost_no_trip() {
     }
 }
 
+fn add_alarm(grid: &mut Grid) {
+    let spec = &mut grid.add_flow("d", "f", 5).spec;
+    (spec.class, spec.deadline_ns) = (FlowClass::Alarm, 100 * MS);
+}
+
+#[test]
+fn stalls_of_both_homes_in_turn_cost_no_alarm() {
+    for homes in [["d0", "d1"], ["f1", "f0"]] {
+        let mut grid = Grid::create_ring(MEDIUM, 1.5);
+        add_alarm(&mut grid);
+        grid.add_fault(200, PauseRelayMs(grid.get_relay(homes[0]), 400.0));
+        grid.add_fault(640, PauseRelayMs(grid.get_relay(homes[1]), 400.0));
+        assert_eq!(grid.run_checked().history.get_class("alarm").missed_count, 0, "{homes:?}");
+    }
+}
+
+#[test]
+fn alarm_keeps_its_standby_route_only_while_the_home_may_have_stalled() {
+    let mut grid = Grid::create_ring(MEDIUM, 3.5);
+    add_alarm(&mut grid);
+    grid.add_fault(200, CrashRelay(grid.get_relay("f0")));
+    let mut simulation = grid.start_simulation();
+    for (time_ms, expected_count) in [(1_500, 3), (3_000, 2)] {
+        simulation.replay_until(time_ms * MS);
+        assert_eq!(simulation.list_grants()[0].legs[0].routes.len(), expected_count);
+    }
+}
+
 #[test]
 fn site_loss_reroutes_flows_that_crossed_it_twice() {
     let mut grid = Grid::create_ring(MEDIUM, 2.5);

@@ -50,7 +50,11 @@ fn routes_avoid_failed_draining_and_stub_elements() {
     network.relays[3].state = AdminState::Draining;
     network.links[4].state = AdminState::Draining;
     let direction = network.find_direction(RelayId(6), RelayId(1)).unwrap();
-    let outages = Outages { relays: [RelayId(5)].into(), directions: [direction].into() };
+    let outages = Outages {
+        relays: [RelayId(5)].into(),
+        directions: [direction].into(),
+        ..Outages::default()
+    };
     let spec = create_spec(0, 1, Protection::Full);
     let placement = find_placement(&create_ledger(&network), &outages, &spec).unwrap();
     assert_eq!(list_paths(&network, placement.iter_routes()), [[0, 7, 1], [0, 8, 1]]);

@@ -151,6 +151,7 @@ impl Service {
         self.update_role(now_ns, replica);
         let mut requests: Vec<_> =
             requests.filter_map(|request| self.serve_locally(now_ns, request)).collect();
+        self.link_state.expire_recent_outages(now_ns);
         let outages = self.link_state.outages.clone();
         let context = Context {
             now_ns,

@@ -1,10 +1,14 @@
 //! The link state that the local relay reports.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flatwire_admission::Outages;
 use flatwire_control::monitor::Connectivity;
-use flatwire_model::{LinkId, Network, RelayId};
+use flatwire_model::{LinkId, NS_PER_S, Network, RelayId};
+
+/// How long a relay that has left service is in [`Outages::recent_relays`].
+const RECENT_OUTAGE_NS: u64 = 2 * NS_PER_S;
 
 #[derive(Default)]
 pub(super) struct LinkState {
@@ -14,6 +18,8 @@ pub(super) struct LinkState {
     /// Replaced on each change of the report or of the network, which makes the leader scan its flows.
     pub outages: Arc<Outages>,
     pub change_ns: u64,
+    /// When each of [`Outages::recent_relays`] left service.
+    failure_times_ns: BTreeMap<RelayId, u64>,
 }
 
 impl LinkState {
@@ -50,7 +56,19 @@ impl LinkState {
             outages.relays.extend(relays.filter(|relay| !connectivity.is_reachable(*relay)));
         }
         tracing::debug!(now_ns, ?self.down_links, ?outages.relays, "link state changed");
+        let failed_relays = outages.relays.difference(&self.outages.relays);
+        self.failure_times_ns.extend(failed_relays.map(|&relay| (relay, now_ns)));
+        outages.recent_relays.extend(self.failure_times_ns.keys());
         self.outages = Arc::new(outages);
         self.change_ns = now_ns;
+    }
+
+    /// Removes the relays from [`Outages::recent_relays`] whose time has passed.
+    pub(crate) fn expire_recent_outages(&mut self, now_ns: u64) {
+        self.failure_times_ns.retain(|_, failed_ns| now_ns < *failed_ns + RECENT_OUTAGE_NS);
+        if self.failure_times_ns.len() < self.outages.recent_relays.len() {
+            let recent_relays = self.failure_times_ns.keys().copied().collect();
+            self.outages = Arc::new(Outages { recent_relays, ..Outages::clone(&self.outages) });
+        }
     }
 }
