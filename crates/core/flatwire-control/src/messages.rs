@@ -62,6 +62,8 @@ pub enum Operation {
         closed_flow: Option<FlowId>,
         /// The client's request epoch, which it increments when it abandons an attempt.
         epoch: u64,
+        /// The same in every attempt of one open.
+        open_id: Option<u64>,
     },
     /// Closes the flow `name` of `source`.
     Close {
@@ -72,11 +74,26 @@ pub enum Operation {
         epoch: u64,
         /// The same in every attempt of one close.
         close_id: u64,
+        /// Closes the name, but only if `flow` is its open generation. Otherwise the result is
+        /// `StaleGeneration` with that one, so a delayed copy cannot close a later generation.
+        confirms_generation: bool,
     },
     /// Lists flows in increasing order of identifier, starting past `after`.
     List { source: Option<EndpointId>, after: Option<FlowId> },
     /// A client has attached to this circuit, so the earlier flows with its name are closed.
     AdoptCircuit(FlowId),
+}
+
+/// Returns a `close_id` for a client that sends none. The upper half advances with its `epoch`.
+pub fn derive_close_id(request_hash: u32, epoch: u64, nonce: u32) -> u64 {
+    u64::from(request_hash.wrapping_add(epoch as u32)) << 32 | u64::from(nonce)
+}
+
+/// Returns whether [`derive_close_id`] gave both identifiers to one request, which was abandoned in between.
+pub fn is_retried_close(earlier_id: u64, later_id: u64) -> bool {
+    const MAX_RETRY_COUNT: u32 = 64;
+    (1..=MAX_RETRY_COUNT)
+        .contains(&((later_id >> 32) as u32).wrapping_sub((earlier_id >> 32) as u32))
 }
 
 /// The outcome of an [`Operation`].
@@ -90,7 +107,7 @@ pub enum OperationResult {
     /// A generation later than the open's `closed_flow` was closed recently, so the open may be a
     /// delayed duplicate. A client that still needs the flow repeats the open with this value.
     StaleGeneration { closed_flow: FlowId },
-    /// The flow is closed, or was not open.
+    /// The flow is closed, or was not open. For an open: it took effect, and its flow is closed.
     Closed { was_open: bool },
     /// One page of flows.
     Listed { grants: Vec<Arc<Grant>>, has_more: bool },

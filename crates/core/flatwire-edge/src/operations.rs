@@ -58,7 +58,10 @@ impl Operations {
                 .and_then(|(spec, refusal)| match refusal {
                     Some(refusal) if epoch == 0 => Err(refusal),
                     // An abandoned attempt may be valid at the other home. Only a planner cancels it.
-                    _ => Ok((Operation::Open { name, spec, closed_flow, epoch }, refusal)),
+                    _ => Ok((
+                        Operation::Open { name, spec, closed_flow, epoch, open_id: None },
+                        refusal,
+                    )),
                 }),
             FlowOperation::Close { name, flow, epoch, close_id } => {
                 // The generation identifies the close of an older client. With neither,
@@ -66,8 +69,19 @@ impl Operations {
                 let close_id = close_id.or(flow.map(|flow| flow.0)).unwrap_or_else(|| {
                     FxBuildHasher.hash_one((context.relay, context.boot_ns, self.token_count))
                 });
-                check_name(&name)
-                    .map(|()| (Operation::Close { source, name, flow, epoch, close_id }, None))
+                check_name(&name).map(|()| {
+                    (
+                        Operation::Close {
+                            source,
+                            name,
+                            flow,
+                            epoch,
+                            close_id,
+                            confirms_generation: false,
+                        },
+                        None,
+                    )
+                })
             }
             FlowOperation::List { after } => {
                 Ok((Operation::List { source: Some(source), after }, None))
@@ -149,6 +163,7 @@ impl Operations {
                 OperationReply::StaleGeneration { closed_flow }
             }
             (OperationResult::StaleEpoch { epoch }, _) => OperationReply::StaleEpoch { epoch },
+            (OperationResult::Closed { .. }, Operation::Open { .. }) => OperationReply::NotFound,
             (OperationResult::Closed { was_open }, _) => OperationReply::Closed { was_open },
             (OperationResult::Listed { grants, has_more }, _) => {
                 let flows = grants.iter().map(|grant| describe_flow(context, grant)).collect();

@@ -1,8 +1,11 @@
-//! The first request of a process for a name, and a close that finds no flow, cancel every earlier
-//! request for that name, from any process.
+//! The first request of a process for a name, an open that finds the flow open, and a close that
+//! finds no flow cancel every earlier request for that name, from any process.
 //!
 //! The ledger does so by advancing the endpoint's request epoch, which makes all of the endpoint's
 //! requests stale. The leader exempts the other names, so a stream of cancellations starves no open.
+//!
+//! Those epochs are multiples of [`EPOCH_INCREMENT`]. Any other shows that a client has abandoned an
+//! attempt, and also cancels the endpoint's opens in progress. Clients repeat those that they await.
 
 use std::collections::HashMap;
 
@@ -26,22 +29,25 @@ pub(super) fn is_known_source(context: &Context, key: &FlowKey) -> bool {
     key.0.to_index() < context.state.get_network().endpoints.len()
 }
 
-/// The maps are never iterated. Clearing them only makes more requests stale.
+/// The maps are never iterated. Clearing the first three only makes more requests stale.
 #[derive(Default)]
 pub(super) struct Cancellations {
     /// The epoch that each endpoint would have without this leader's cancellations.
     endpoint_epochs: HashMap<EndpointId, u64>,
     name_epochs: HashMap<FlowKey, u64>,
     proposed_epochs: HashMap<EndpointId, u64>,
+    /// The highest epoch that has followed an abandoned attempt.
+    retry_epochs: HashMap<EndpointId, u64>,
 }
 
 impl Cancellations {
     /// Returns the request epoch whose commit cancels the requests for `key`.
     fn cancel_name(&mut self, key: &FlowKey, ledger_epoch: u64) -> u64 {
         if self.name_epochs.len() >= MAX_NAME_COUNT {
-            *self = Self::default();
+            *self =
+                Self { retry_epochs: std::mem::take(&mut self.retry_epochs), ..Self::default() };
         }
-        let epoch = ledger_epoch.saturating_add(EPOCH_INCREMENT);
+        let epoch = (ledger_epoch / EPOCH_INCREMENT + 1).saturating_mul(EPOCH_INCREMENT);
         self.endpoint_epochs.entry(key.0).or_insert(ledger_epoch);
         self.name_epochs.insert(key.clone(), epoch);
         epoch
@@ -54,6 +60,11 @@ impl Cancellations {
         };
         *highest = epoch.max(*highest);
         epoch == *highest
+    }
+
+    /// Returns whether a request with `epoch` may be an abandoned attempt.
+    pub(crate) fn is_abandoned(&self, source: EndpointId, epoch: u64) -> bool {
+        self.retry_epochs.get(&source).is_some_and(|retry_epoch| epoch < *retry_epoch)
     }
 
     fn is_cancelled(&self, key: &FlowKey, epoch: u64) -> bool {
@@ -72,6 +83,9 @@ impl Leader {
     ) -> Option<Submission> {
         let (requester, source) = (submission.requester, key.0);
         let ledger_epoch = context.state.get_request_epoch(source);
+        if !epoch.is_multiple_of(EPOCH_INCREMENT) && is_known_source(context, key) {
+            self.cancel_opens_in_progress(context, source, epoch);
+        }
         if self.cancellations.observe_epoch(source, epoch, ledger_epoch) {
             if epoch > ledger_epoch && is_known_source(context, key) {
                 // Once this commits, an abandoned attempt is either in progress or can never start.
@@ -93,6 +107,27 @@ impl Leader {
             self.send_stale_epoch(context, requester, source);
         }
         None
+    }
+
+    /// Cancels the opens of `source` that have started, if no request has had `retry_epoch` before.
+    fn cancel_opens_in_progress(
+        &mut self,
+        context: &Context,
+        source: EndpointId,
+        retry_epoch: u64,
+    ) {
+        let highest = self.cancellations.retry_epochs.entry(source).or_default();
+        if retry_epoch <= *highest {
+            return;
+        }
+        *highest = retry_epoch;
+        for (key, change) in &mut self.pending_changes {
+            change.is_cancelled |= key.0 == source;
+        }
+        let records = self.outbox.new_flows.iter().filter_map(|&flow| context.state.get_flow(flow));
+        for record in records.filter(|record| record.grant.spec.source == source) {
+            self.installer.set_cancelled(record.grant.flow, true);
+        }
     }
 
     /// Cancels the requests for `key` that are not in progress, from the next commit on.

@@ -51,6 +51,15 @@ impl Installer {
         }
     }
 
+    /// See [`Progress::set_cancelled`].
+    pub(crate) fn set_cancelled(&mut self, flow: FlowId, is_cancelled: bool) {
+        self.flows.entry(flow).and_modify(|progress| progress.set_cancelled(is_cancelled));
+    }
+
+    pub(crate) fn is_cancelled(&self, flow: FlowId) -> bool {
+        self.flows.get(&flow).is_some_and(|progress| progress.is_cancelled)
+    }
+
     pub(crate) fn take_waiters(&mut self, flow: FlowId) -> Vec<Requester> {
         self.flows
             .get_mut(&flow)

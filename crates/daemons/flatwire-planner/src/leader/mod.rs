@@ -93,7 +93,7 @@ pub(crate) enum Output {
 
 pub(crate) struct Leader {
     proposals: Proposals,
-    /// The names with an open or close in progress. The map is never iterated.
+    /// The names with an open or close in progress. No result depends on the map's order.
     pending_changes: HashMap<crate::ledger::FlowKey, PendingChange>,
     cancellations: Cancellations,
     recent_results: RecentResults,
@@ -179,6 +179,9 @@ impl Leader {
                 Continuation::Refuse { key, spec, refusal } => {
                     self.finish_refusal(context, &key, &spec, refusal);
                 }
+                Continuation::Regrant { requester, source, flow } => {
+                    self.finish_regrant(context, requester, source, flow)
+                }
                 Continuation::Close { key, flow } => self.finish_close(context, &key, flow),
                 Continuation::Page(request) => self.send_page(context, request),
                 Continuation::Verify { relay, position } => {
@@ -200,7 +203,9 @@ impl Leader {
         result: Result<(), Rejection>,
     ) {
         let flow = match (command, result) {
-            (Command::Book(grant), result) => return self.finish_booking(context, grant, result),
+            (Command::BookRequest { grant, .. }, result) => {
+                return self.finish_booking(context, grant, result);
+            }
             (Command::Reroute { flow, .. }, result) => {
                 let added = self.repairs.finish_reroute(*flow);
                 self.sequencer.release_reservations(added.filter(|_| result.is_err()));
@@ -213,7 +218,7 @@ impl Leader {
             }
             (Command::Close { flow, .. }, Ok(())) => {
                 for requester in self.installer.take_waiters(*flow) {
-                    let result = OperationResult::StaleGeneration { closed_flow: *flow };
+                    let result = OperationResult::Closed { was_open: true };
                     self.outbox.queue_result(requester, result, None);
                 }
                 *flow
@@ -249,8 +254,7 @@ impl Leader {
                 SearchResult::Placed(open, placement) => {
                     let flow = self.sequencer.allocate_flow(context);
                     let grant = placement.into_grant(flow, open.name, open.spec);
-                    self.proposals.push_command(Command::Book(Arc::new(grant)));
-                    self.activate_flow(flow);
+                    self.start_booking(context, Arc::new(grant));
                 }
                 SearchResult::Refused(open, mut refusal) => {
                     if matches!(refusal, Refusal::NoRoute { .. }) {

@@ -26,7 +26,16 @@ pub(crate) struct Submission {
 /// An open or close in progress, and the operations on the same name that wait for it.
 pub(super) struct PendingChange {
     requester: Requester,
+    open_id: Option<u64>,
+    /// Whether a client of the source has abandoned an attempt since this change started.
+    pub is_cancelled: bool,
     deferred: Vec<Submission>,
+}
+
+impl PendingChange {
+    fn new(requester: Requester, open_id: Option<u64>) -> Self {
+        Self { requester, open_id, is_cancelled: false, deferred: Vec::new() }
+    }
 }
 
 impl Leader {
@@ -69,6 +78,13 @@ impl Leader {
             };
         }
         let Some(submission) = self.dispatch_to_circuit(context, submission, &key) else { return };
+        // A new epoch would change this identifier, so the check precedes that of the epoch.
+        if let Operation::Close { close_id, flow: None, .. } = submission.operation
+            && let flow @ Some(_) = context.state.find_retried_close(&key, close_id)
+        {
+            let result = OperationResult::Closed { was_open: true };
+            return self.send_result(context, requester, result, flow);
+        }
         let Some(submission) = self.check_epoch(context, submission, &key, epoch) else { return };
         if let Operation::Close { close_id, flow, .. } = submission.operation
             && let flow @ Some(_) = context.state.find_close_request(&key, close_id).or_else(|| {
@@ -79,10 +95,20 @@ impl Leader {
             let result = OperationResult::Closed { was_open: true };
             return self.send_result(context, requester, result, flow);
         }
+        let created_flow = match submission.operation {
+            Operation::Open { open_id: Some(open_id), .. } => {
+                context.state.find_open_request(open_id)
+            }
+            _ => None,
+        };
+        if created_flow.is_some_and(|flow| !is_open(context.state, flow)) {
+            let result = OperationResult::Closed { was_open: true };
+            return self.send_result(context, requester, result, created_flow);
+        }
         let is_new_client = is_initial_epoch(epoch) && is_known_source(context, &key);
         let record = select_open_flow(context.state, &key, &submission.operation);
         match (submission.operation, record) {
-            (Operation::Open { spec, closed_flow: known_flow, .. }, None) => {
+            (Operation::Open { spec, closed_flow: known_flow, open_id, .. }, None) => {
                 let closed_flow = context.state.find_closed_flow(&key);
                 if let Some(closed_flow) = closed_flow.filter(|_| closed_flow > known_flow) {
                     let result = OperationResult::StaleGeneration { closed_flow };
@@ -91,15 +117,29 @@ impl Leader {
                 if is_new_client {
                     self.cancel_requests(context, &key);
                 }
-                self.start_open(context, requester, key, spec);
+                self.start_open(context, PendingChange::new(requester, open_id), key, spec);
             }
-            (Operation::Close { flow, close_id, .. }, Some(record))
+            (Operation::Open { spec, .. }, Some(record))
+                if spec == record.grant.spec && created_flow != Some(record.grant.flow) =>
+            {
+                // No close that another process has left behind may end the flow after this grant.
+                self.cancel_requests(context, &key);
+                let (source, flow) = (key.0, record.grant.flow);
+                self.proposals.push_continuation(Continuation::Regrant { requester, source, flow });
+            }
+            (Operation::Close { flow, confirms_generation: true, .. }, Some(record))
+                if flow != Some(record.grant.flow) =>
+            {
+                let result = OperationResult::StaleGeneration { closed_flow: record.grant.flow };
+                self.outbox.queue_result(requester, result, None);
+            }
+            (Operation::Close { flow, close_id, confirms_generation, .. }, Some(record))
                 if flow.is_none_or(|flow| flow == record.grant.flow) =>
             {
                 if is_new_client {
                     self.cancel_requests(context, &key);
                 }
-                if flow.is_none() {
+                if flow.is_none() || confirms_generation {
                     self.close_predecessors(context, &key, Some(record.grant.flow));
                 }
                 self.proposals.push_command(Command::Close {
@@ -108,7 +148,11 @@ impl Leader {
                 });
                 self.start_close(requester, key, Some(record.grant.flow));
             }
-            (Operation::Close { flow: None, .. }, None) if is_known_source(context, &key) => {
+            (
+                Operation::Close { flow: None, .. }
+                | Operation::Close { confirms_generation: true, .. },
+                None,
+            ) if is_known_source(context, &key) => {
                 self.cancel_requests(context, &key);
                 self.start_close(requester, key, None);
             }
@@ -117,7 +161,7 @@ impl Leader {
                 if spec == record.grant.spec
                     && (is_confirmed || self.outbox.new_flows.contains(&record.grant.flow)) =>
             {
-                self.installer.add_waiter(record.grant.flow, requester, &mut self.outbox);
+                self.join_flow(record.grant.flow, requester);
             }
             (operation, _) if !is_confirmed => {
                 self.proposals
@@ -151,12 +195,12 @@ impl Leader {
     fn start_open(
         &mut self,
         context: &Context,
-        requester: Requester,
+        change: PendingChange,
         key: FlowKey,
         spec: FlowSpec,
     ) {
-        let name = key.1.clone();
-        self.pending_changes.insert(key, PendingChange { requester, deferred: Vec::new() });
+        let (name, requester) = (key.1.clone(), change.requester);
+        self.pending_changes.insert(key, change);
         let verdict = check_request(context.state, &name, &spec)
             .and_then(|()| self.sequencer.check_queue_length(spec.class))
             .and_then(|()| self.check_congestion(context, &spec))
@@ -173,13 +217,57 @@ impl Leader {
     }
 
     fn start_close(&mut self, requester: Requester, key: FlowKey, flow: Option<FlowId>) {
-        self.pending_changes.insert(key.clone(), PendingChange { requester, deferred: Vec::new() });
+        self.pending_changes.insert(key.clone(), PendingChange::new(requester, None));
         self.proposals.push_continuation(Continuation::Close { key, flow });
     }
 
     pub(super) fn start_refusal(&mut self, name: String, spec: FlowSpec, refusal: Refusal) {
         let key = (spec.source, name);
         self.proposals.push_continuation(Continuation::Refuse { key, spec, refusal });
+    }
+
+    /// Answers an open of the existing `flow` once that is usable.
+    fn join_flow(&mut self, flow: FlowId, requester: Requester) {
+        self.installer.set_cancelled(flow, false);
+        self.installer.add_waiter(flow, requester, &mut self.outbox);
+    }
+
+    pub(super) fn finish_regrant(
+        &mut self,
+        context: &Context,
+        requester: Requester,
+        source: EndpointId,
+        flow: FlowId,
+    ) {
+        if is_open(context.state, flow) {
+            self.join_flow(flow, requester);
+        } else {
+            self.send_stale_epoch(context, requester, source);
+        }
+    }
+
+    /// Proposes `grant`, unless its open is cancelled and no later attempt waits for it.
+    pub(super) fn start_booking(&mut self, context: &Context, grant: Arc<Grant>) {
+        let (key, flow) = (create_flow_key(&grant), grant.flow);
+        let mut change = self.pending_changes.remove(&key).expect("a placed open is pending");
+        for submission in &change.deferred {
+            if let Operation::Open { spec, epoch, open_id, .. } = &submission.operation
+                && change.is_cancelled
+                && *spec == grant.spec
+                && !self.cancellations.is_abandoned(key.0, *epoch)
+            {
+                (change.open_id, change.is_cancelled) = (*open_id, false);
+            }
+        }
+        if change.is_cancelled {
+            let routes = grant.iter_routes().cloned().collect();
+            self.sequencer.release_reservations([Reservation { grant, routes }]);
+            self.send_stale_epoch(context, change.requester, key.0);
+            return self.dispatch_deferred(context, change.deferred);
+        }
+        self.proposals.push_command(Command::BookRequest { grant, open_id: change.open_id });
+        self.pending_changes.insert(key, change);
+        self.activate_flow(flow);
     }
 
     pub(super) fn finish_booking(
@@ -208,6 +296,7 @@ impl Leader {
             return self.start_refusal(grant.name.clone(), grant.spec.clone(), refusal);
         }
         if let Some(change) = self.pending_changes.remove(&key) {
+            self.installer.set_cancelled(grant.flow, change.is_cancelled);
             self.installer.add_waiter(grant.flow, change.requester, &mut self.outbox);
             self.dispatch_deferred(context, change.deferred);
         }
@@ -231,17 +320,15 @@ impl Leader {
         self.dispatch_deferred(context, change.deferred);
     }
 
-    /// Searches again if the egress `relay` has failed, since the destination may have another home
-    /// relay. Refuses the opens if it is in service and silent.
+    /// Has the opens repeated if they were cancelled, or if the egress `relay` has failed, since the
+    /// destination may have another home relay. Refuses them if it is in service and silent.
     pub(super) fn finish_abort(&mut self, context: &Context, flow: FlowId, relay: RelayId) {
-        let record =
-            context.state.get_flow(flow).filter(|_| context.outages.relays.contains(&relay));
+        let is_repeated =
+            context.outages.relays.contains(&relay) || self.installer.is_cancelled(flow);
+        let record = context.state.get_flow(flow).filter(|_| is_repeated);
         for requester in self.installer.take_waiters(flow) {
             if let Some(record) = record {
-                let (name, spec) = (record.grant.name.clone(), record.grant.spec.clone());
-                let epoch = context.state.get_request_epoch(spec.source);
-                let operation = Operation::Open { name, spec, closed_flow: Some(flow), epoch };
-                self.handle_submission(context, Submission { requester, operation });
+                self.send_stale_epoch(context, requester, record.grant.spec.source);
             } else {
                 let relay = context.state.get_network().get_relay(relay).name.clone();
                 self.send_refusal(context, requester, Refusal::Installation { relay });
@@ -296,6 +383,10 @@ fn select_open_flow<'a>(
         _ => false,
     });
     named.last().or_else(|| state.find_open_flow(key))
+}
+
+fn is_open(state: &LedgerState, flow: FlowId) -> bool {
+    state.get_flow(flow).is_some_and(|record| record.phase != FlowPhase::Stopping)
 }
 
 /// Applies the checks that need no route search.

@@ -133,6 +133,8 @@ impl Outbox {
         // This refusal overtakes the instructions that may have caused it.
         let priority = match result {
             OperationResult::Refused(Refusal::Overloaded) => ControlPriority::Restoration,
+            // A page can occupy a slow link for seconds.
+            OperationResult::Listed { .. } => ControlPriority::Telemetry,
             _ => ControlPriority::Setup,
         };
         let results = &mut self.select_queue((requester.relay, priority)).results;

@@ -52,6 +52,7 @@ pub(super) struct Progress {
     retired_routes: RetiredRoutes,
     /// The opens that are answered once the flow is usable.
     pub waiters: Vec<Requester>,
+    pub is_cancelled: bool,
     pub timer_ns: Option<u64>,
 }
 
@@ -67,6 +68,7 @@ impl Progress {
             revision: record.revision,
             stage_start_ns: context.now_ns,
             waiters: previous.waiters,
+            is_cancelled: previous.is_cancelled,
             timer_ns: previous.timer_ns,
             retired_routes: previous.retired_routes.start_revision(record),
             ..Self::default()
@@ -111,6 +113,13 @@ impl Progress {
     pub(crate) fn abort_flow(&mut self, flow: FlowId, relay: RelayId, proposals: &mut Proposals) {
         self.admission = Admission::Aborting;
         proposals.push_command(Command::Abort { flow, relay });
+    }
+
+    /// A new flow that `is_cancelled` when its egresses have answered is aborted.
+    pub(crate) fn set_cancelled(&mut self, is_cancelled: bool) {
+        if self.admission == Admission::Installing {
+            self.is_cancelled = is_cancelled;
+        }
     }
 
     pub(crate) fn is_awaited(&self, relay: RelayId) -> bool {
@@ -193,6 +202,12 @@ impl Progress {
             // A change of the outages advances only the flows that have a timer.
             self.check_deadline(context, context.now_ns + SILENCE_TIMEOUT_NS);
             return;
+        }
+        if self.is_cancelled
+            && outbox.new_flows.contains(&flow)
+            && let Some(relay) = iter_egresses(&record.grant).next()
+        {
+            return self.abort_flow(flow, relay, proposals);
         }
         outbox.new_flows.remove(&flow);
         (self.admission, self.stage_start_ns) = (Admission::Installed, context.now_ns);

@@ -29,6 +29,7 @@ pub(super) enum Continuation {
     Dispatch(Submission),
     AssignEpoch { requester: Requester, source: EndpointId },
     Refuse { key: FlowKey, spec: FlowSpec, refusal: Refusal },
+    Regrant { requester: Requester, source: EndpointId, flow: FlowId },
     Close { key: FlowKey, flow: Option<FlowId> },
     Page(PageRequest),
     Verify { relay: RelayId, position: RelayPosition },
@@ -68,7 +69,7 @@ impl Proposals {
     pub(crate) fn push_command(&mut self, command: Command) {
         // Lost protection and new trips get an entry of their own.
         let is_urgent = match &command {
-            Command::Book(grant) => grant.spec.class == FlowClass::Trip,
+            Command::BookRequest { grant, .. } => grant.spec.class == FlowClass::Trip,
             command => matches!(command, Command::Reroute { .. }),
         };
         self.commands.push_back(command);

@@ -40,10 +40,10 @@ impl LedgerState {
     /// Applies `batch`, which a leader of `epoch` proposed.
     pub(crate) fn apply_batch(&mut self, batch: Arc<Batch>, epoch: u32) -> AppliedBatch {
         self.clock_ms = self.clock_ms.max(batch.clock_ms);
-        self.tombstones.remove_expired(self.clock_ms);
+        self.tombstones.remove_expired(self.clock_ms, |flow| self.open_requests.remove(flow));
         let mut released = Vec::new();
         let apply_command = |command: &Command| match command {
-            Command::Book(_) | Command::Reroute { .. }
+            Command::Book(_) | Command::BookRequest { .. } | Command::Reroute { .. }
                 if batch.network_version < self.network_update.version =>
             {
                 Err(Rejection::Obsolete)
@@ -81,6 +81,11 @@ impl LedgerState {
                 Ok(())
             }
             Command::Book(grant) => self.book_flow(grant),
+            Command::BookRequest { grant, open_id } => {
+                self.book_flow(grant)?;
+                self.open_requests.insert(grant.flow, *open_id);
+                Ok(())
+            }
             Command::Activate(flow) => self.activate_flow(*flow),
             Command::Abort { flow, .. } => self.abort_flow(*flow, &mut released),
             Command::Close { flow, close_id } => self.close_flow(*flow, *close_id, &mut released),
@@ -170,7 +175,10 @@ impl LedgerState {
         close_id: Option<u64>,
         released: &mut Vec<Reservation>,
     ) -> Result<(), Rejection> {
+        let open_id = self.open_requests.get_open_id(flow);
         self.stop_flow(flow, released)?;
+        // The entry lasts as long as the tombstone.
+        self.open_requests.insert(flow, open_id);
         let key =
             create_flow_key(&self.get_flow(flow).expect("a stopping flow has a record").grant);
         self.tombstones.insert(Tombstone { key, flow, clock_ms: self.clock_ms, close_id });
@@ -200,6 +208,7 @@ impl LedgerState {
         }
         record.start_revision(relays);
         self.unindex_open_flow(&grant);
+        self.open_requests.remove(flow);
         Ok(())
     }
 

@@ -55,6 +55,8 @@ pub(crate) enum Command {
     /// Frees retired routes whose ingress has left them in a revision before `revision`, and whose
     /// hold time has elapsed since.
     ReleaseRoutes { flow: FlowId, revision: u32, routes: Vec<Route> },
+    /// Like `Book`, and records the client's request, so that no retry of it reopens the name.
+    BookRequest { grant: Arc<Grant>, open_id: Option<u64> },
 }
 
 /// The commands of one log entry. An empty batch serves as a read barrier.

@@ -28,6 +28,7 @@ pub(crate) struct LedgerImage {
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ImageExtension {
     pub(super) adoption: AdoptionState,
+    pub(super) open_requests: Vec<(FlowId, u64)>,
 }
 
 impl LedgerImage {
@@ -62,10 +63,15 @@ impl LedgerState {
             tombstones: request_epochs.collect(),
             flows: Vec::new(),
             network_update: self.network_update.clone(),
-            extension: ImageExtension { adoption: self.adoption.clone() },
+            extension: ImageExtension {
+                adoption: self.adoption.clone(),
+                open_requests: Vec::new(),
+            },
         };
         let (tombstones, flows) = (self.tombstones.queue.clone(), self.flows.clone());
+        let open_requests = self.open_requests.entries.clone();
         move || {
+            image.extension.open_requests.extend(open_requests.iter_from(0));
             image.tombstones.extend(tombstones.iter_from(0).cloned());
             image.flows.extend(flows.iter_from(0).cloned());
             image
@@ -82,6 +88,9 @@ impl LedgerState {
             adoption: image.extension.adoption,
             ..Self::new(image.network)
         };
+        for (flow, open_id) in image.extension.open_requests {
+            state.open_requests.insert(flow, Some(open_id));
+        }
         for tombstone in image.tombstones {
             let (source, name) = &tombstone.key;
             if name.is_empty() {

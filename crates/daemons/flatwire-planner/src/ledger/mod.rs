@@ -7,6 +7,7 @@ mod command;
 pub(crate) mod divergence;
 mod image;
 pub(crate) mod network_update;
+mod open_requests;
 mod paged_map;
 mod record;
 mod standing;
@@ -57,6 +58,7 @@ pub struct LedgerState {
     clock_ms: u64,
     registrations: BTreeMap<RelayId, Registration>,
     tombstones: Tombstones,
+    open_requests: open_requests::OpenRequests,
     request_epochs: BTreeMap<EndpointId, u64>,
     network_update: NetworkUpdate,
     pub(crate) adoption: adoption::AdoptionState,
@@ -82,6 +84,7 @@ impl LedgerState {
             clock_ms: 0,
             registrations: BTreeMap::new(),
             tombstones: Tombstones::default(),
+            open_requests: Default::default(),
             request_epochs: BTreeMap::new(),
             network_update: NetworkUpdate::default(),
             adoption: Default::default(),
@@ -189,6 +192,19 @@ impl LedgerState {
     /// Returns the latest generation of `key` that was closed recently.
     pub(crate) fn find_closed_flow(&self, key: &FlowKey) -> Option<FlowId> {
         self.tombstones.get(key)
+    }
+
+    /// Returns the generation of the closed name `key` that an earlier attempt of `close_id` closed,
+    /// for a client whose attempts have different identifiers.
+    pub(crate) fn find_retried_close(&self, key: &FlowKey, close_id: u64) -> Option<FlowId> {
+        self.tombstones
+            .find_retried_request(key, close_id)
+            .filter(|_| self.find_open_flow(key).is_none())
+    }
+
+    /// Returns the open or recently closed flow that the request `open_id` created.
+    pub(crate) fn find_open_request(&self, open_id: u64) -> Option<FlowId> {
+        self.open_requests.find_flow(open_id)
     }
 
     /// Returns the generation of `key` that the request `close_id` closed recently.

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
+use flatwire_control::messages::is_retried_close;
 use flatwire_model::FlowId;
 use serde::{Deserialize, Serialize};
 
@@ -53,19 +54,27 @@ impl Tombstones {
         (tombstone.close_id == Some(UNKNOWN_CLOSE_ID)).then_some(tombstone.flow)
     }
 
+    /// Returns the latest generation of `key` if [`is_retried_close`] links its close to `close_id`.
+    pub(crate) fn find_retried_request(&self, key: &FlowKey, close_id: u64) -> Option<FlowId> {
+        let tombstone = self.queue.get(*self.latest.get(key)?)?;
+        let earlier_id = tombstone.close_id.filter(|&id| id != UNKNOWN_CLOSE_ID)?;
+        is_retried_close(earlier_id, close_id).then_some(tombstone.flow)
+    }
+
     /// Returns the generation of `key` that the request `close_id` closed.
     pub(crate) fn find_request(&self, key: &FlowKey, close_id: u64) -> Option<FlowId> {
         let tombstone = self.queue.get(*self.requests.get(&close_id)?)?;
         (tombstone.key == *key).then_some(tombstone.flow)
     }
 
-    pub(crate) fn remove_expired(&mut self, clock_ms: u64) {
+    pub(crate) fn remove_expired(&mut self, clock_ms: u64, mut report_expiry: impl FnMut(FlowId)) {
         while let Some(oldest) = self.queue.get(self.indices.start)
             && (oldest.clock_ms + RETENTION_MS <= clock_ms
                 || self.indices.end - self.indices.start > MAX_TOMBSTONE_COUNT)
             && let Some(tombstone) = self.queue.remove(self.indices.start)
         {
             self.indices.start += 1;
+            report_expiry(tombstone.flow);
             if let Some(close_id) = tombstone.close_id {
                 self.requests.remove(&close_id);
             }

@@ -44,8 +44,13 @@ async fn delayed_open_does_not_reopen_a_closed_flow() {
     let result = cluster.run_operation(INGRESS, create_close("a")).await;
     assert_eq!(result, OperationResult::Closed { was_open: false });
     let spec = create_spec(FlowClass::Trip);
-    let reopen =
-        Operation::Open { name: "a".into(), spec, closed_flow: Some(closed_flow), epoch: 0 };
+    let reopen = Operation::Open {
+        name: "a".into(),
+        spec,
+        closed_flow: Some(closed_flow),
+        epoch: 0,
+        open_id: None,
+    };
     let flow = expect_grant(cluster.run_operation(INGRESS, reopen).await);
     assert!(flow > closed_flow);
     cluster.assert_converged([flow]).await;

@@ -79,7 +79,14 @@ async fn close_that_a_version_1_database_has_committed_is_recognized_when_repeat
         let mut cluster = start_cluster(2).await;
         restart_from_fixture(&mut cluster, DATABASE_FIXTURE);
         let source = EndpointId(INGRESS.0.into());
-        let close = Operation::Close { source, name: name.into(), flow, epoch, close_id: 7 };
+        let close = Operation::Close {
+            source,
+            name: name.into(),
+            flow,
+            epoch,
+            close_id: 7,
+            confirms_generation: false,
+        };
         let result = cluster.run_operation(INGRESS, close).await;
         assert_eq!(result, OperationResult::Closed { was_open }, "{name}, {flow:?}, {epoch}");
     }

@@ -70,7 +70,7 @@ pub(crate) fn create_spec(class: FlowClass) -> FlowSpec {
 }
 
 pub(crate) fn create_open_with_spec(name: &str, spec: FlowSpec) -> Operation {
-    Operation::Open { name: name.into(), spec, closed_flow: None, epoch: 0 }
+    Operation::Open { name: name.into(), spec, closed_flow: None, epoch: 0, open_id: None }
 }
 
 pub(crate) fn create_open(name: &str) -> Operation {
@@ -84,6 +84,7 @@ pub(crate) fn create_close(name: &str) -> Operation {
         flow: None,
         epoch: 0,
         close_id: NEXT_CLOSE_ID.fetch_add(1, Ordering::Relaxed),
+        confirms_generation: false,
     }
 }
 
