@@ -1,5 +1,7 @@
 //! What a relay reports to the console.
 
+use std::ops::RangeInclusive;
+
 use flatwire_model::{EndpointId, Grant, NS_PER_S};
 use flatwire_node::RelayStatus;
 use serde::{Deserialize, Serialize};
@@ -22,6 +24,8 @@ pub struct RelayReport {
     pub trips: TripCounters,
     /// The flows with the latest failed trips.
     pub failed_flows: Vec<FailedFlow>,
+    /// Whether further flows have failed trips.
+    pub omits_failed_flows: bool,
 }
 
 /// The trips of one flow that failed within [`RECENT_FAILURE_WINDOW_NS`], as one relay recorded them.
@@ -31,12 +35,16 @@ pub struct FailedFlow {
     pub source: EndpointId,
     /// The flow's name.
     pub name: String,
-    /// Trips that the sender rejected, or that were not delivered at a destination.
+    /// Trips that failed, each counted once.
     pub failed_count: u32,
-    /// Trips that this ingress rejected or got no receipt for. The source's other home relay may
-    /// have delivered them.
+    /// The sequence numbers of the latest of them, by which reports of several relays are merged.
+    pub failed_sequences: Vec<RangeInclusive<u64>>,
+    /// Further trips, which the sender rejected before it gave them a sequence number.
+    pub unsent_count: u32,
+    /// Trips that this ingress rejected or got no receipt for, and whose sender reported no outcome.
+    /// The source's other home relay may have delivered them.
     pub local_failure_count: u32,
-    /// The time since the last of either.
+    /// The time since the last of these.
     pub idle_ns: u64,
 }
 

@@ -7,6 +7,8 @@ use bytes::Bytes;
 use flatwire_model::{FlowClass, FlowHealth, FlowId, FlowSpec, Refusal};
 use serde::{Deserialize, Serialize};
 
+use crate::endpoint::Outcome;
+
 /// The version of this protocol.
 pub const PROTOCOL_VERSION: u32 = 1;
 /// Most ranges in one [`ClientRequest::Acknowledge`].
@@ -87,6 +89,23 @@ pub enum ClientRequest {
     Acknowledge(Vec<Acknowledgement>),
     /// Reports to the event log a trip that the sender rejected itself. It has no answer.
     ReportRejection { flow: FlowId, origin_ns: u64, payload: Bytes, rejection: Rejection },
+    /// Reports to the event log what became of a trip that was sent. It has no answer.
+    ReportOutcome(OutcomeReport),
+}
+
+/// The result that a sender got for a trip, from all its homes together.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutcomeReport {
+    /// The flow of the trip.
+    pub flow: FlowId,
+    /// Its name, for a relay that lacks the grant.
+    pub name: String,
+    /// The sequence number of the trip.
+    pub sequence: u64,
+    /// The index of the destination. A rejection covers all of them, and has 0.
+    pub leg_index: u8,
+    /// `Err` if every home rejected the trip.
+    pub result: Result<Outcome, Rejection>,
 }
 
 /// What a home relay sends to a client.

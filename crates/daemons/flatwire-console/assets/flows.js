@@ -8,7 +8,15 @@ import {
 /** These queries cross the overlay under a rate limit. */
 const QUERY_TIMEOUT_MS = 20000;
 
-export async function renderFlows(_model, parameters) {
+/** A flow's state describes its routes, so its failed trips are shown beside it. */
+function renderFailedTrips({ failed_flows: failedFlows }, { source, name }) {
+  const failures = failedFlows.find((entry) => entry.source === source && entry.name === name);
+  if (!failures) return false;
+  const text = failures.trip_count ? `failed trips: ${formatCount(failures.trip_count)}` : "trips with an unknown outcome";
+  return createCaption(createElement("span", { class: `badge ${failures.trip_count ? "down" : "unknown"}` }, text));
+}
+
+export async function renderFlows({ overview }, parameters) {
   const { rows, match_count: matchCount } = await fetchJson(`flows?${formatQuery(parameters)}`, QUERY_TIMEOUT_MS);
   const [last, offset] = [rows.at(-1), Number(parameters.offset ?? 0) + rows.length];
   const nextPage = last && { ...parameters, offset, after_state: last.state, after_class: last.class, after_flow: last.flow };
@@ -17,7 +25,8 @@ export async function renderFlows(_model, parameters) {
     createTable(["Flow", "Class", "State"], rows.map((row) => [
       [createFlowLink(row), createCaption(`${row.source} → ${row.destinations.join(", ")}`)],
       createValue(row.class),
-      [createBadge(row.state), row.state === "partly_protected" && createCaption(`survives ${row.survives}`)],
+      [createBadge(row.state), row.state === "partly_protected" && createCaption(`survives ${row.survives}`),
+        renderFailedTrips(overview, row)],
     ])),
     nextPage && offset < matchCount && createNote(createLink(nextPage, "Next page")),
   ];
@@ -40,11 +49,12 @@ async function fetchFlow({ source, name }) {
   return fetchJson(`flows/${lastFlow.flow}`, QUERY_TIMEOUT_MS);
 }
 
-export async function renderFlow({ topology }, parameters) {
+export async function renderFlow({ topology, overview }, parameters) {
   const flow = await fetchFlow(parameters);
   const { spec, routes } = flow;
   const content = [
     createTitle(flow.name, flow.state),
+    renderFailedTrips(overview, flow),
     createProperties({
       Source: flow.source,
       Class: spec.class,

@@ -101,7 +101,7 @@ export function renderFailures({ topology, overview }, parameters) {
   const headings = ["Flow", `Failed in ${formatDuration(overview.failure_window_s)}`, "Last", "Event log"];
   const { content } = renderPage(items, parameters, headings, (flow) => [
     [createFlowLink(flow), createCaption(`from ${flow.source}`)],
-    formatCount(flow.trip_count),
+    [formatCount(flow.trip_count), flow.unknown_count > 0 && createCaption(`${formatCount(flow.unknown_count)} unknown`)],
     createValue(`${formatDuration(flow.idle_s)} ago`),
     flow.relays.map((relay) => createCaption(createRelayLink(topology, relay))),
   ]);

@@ -66,17 +66,20 @@ function summarizeTripFlows({ flow_counts: flowCounts, failed_flows: failedFlows
 }
 
 /** A relay without a report may have further failures, so a count of zero is then not healthy. */
-function summarizeFailures({ is_connected: isConnected, failed_flows: flows, relay_states: states }) {
+function summarizeFailures({ is_connected: isConnected, failed_flows: flows, omits_failed_flows: omitsFlows, relay_states: states }) {
   if (!isConnected) return NO_DATA;
   const silentCount = states.filter((state) => ["unknown", "stale", "unreachable"].includes(state)).length;
+  const [failedCount, unknownCount] = ["trip_count", "unknown_count"].map((key) => flows.reduce((sum, flow) => sum + flow[key], 0));
   const details = [
     flows.length && `on ${formatQuantity(flows.length, "flow")}, last ${formatDuration(flows[0].idle_s)} ago`,
+    unknownCount && `${formatCount(unknownCount)} more with an unknown outcome`,
+    omitsFlows && "further flows are not counted",
     silentCount && `no report from ${formatQuantity(silentCount, "relay")}`,
   ];
   return {
-    value: formatCount(flows.reduce((sum, flow) => sum + flow.trip_count, 0)),
+    value: `${omitsFlows || unknownCount ? "≥ " : ""}${formatCount(failedCount)}`,
     detail: details.filter(Boolean).join("; ") || "every relay reports",
-    tone: (flows.length && "down") || (silentCount && "unknown") || "up",
+    tone: (failedCount && "down") || (unknownCount + silentCount && "unknown") || "up",
   };
 }
 

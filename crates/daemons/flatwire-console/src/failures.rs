@@ -1,6 +1,7 @@
 //! Merges the relays' reports of recently failed trips, so that a trip is counted once.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use flatwire_management::FailedFlow;
 use flatwire_model::{EndpointId, NS_PER_S, RelayId};
@@ -14,6 +15,8 @@ pub(crate) struct FlowFailures<'a> {
     pub source: &'a str,
     pub name: &'a str,
     pub trip_count: u32,
+    /// Further trips that failed at one of two home relays, and whose sender reported no outcome.
+    pub unknown_count: u32,
     /// The time since the last failure.
     pub idle_s: u64,
     /// The relays whose event logs have the rows.
@@ -49,21 +52,38 @@ impl Store {
             flow.idle_ns + report_age.as_nanos() as u64
         });
         let idle_ns = idle_times.min()?;
-        // A local failure counts only if every home that ran at the time has one.
-        let local_counts = source.home_relays.iter().filter_map(|&home| {
-            match reports.iter().find(|(relay, _)| *relay == home) {
-                Some((_, flow)) => Some(flow.local_failure_count),
-                None => (self.get_report(home)?.status.uptime_ns > idle_ns).then_some(0),
-            }
-        });
-        let failed_count = reports.iter().map(|(_, flow)| flow.failed_count).max()?;
-        let trip_count = failed_count + local_counts.min().unwrap_or(0);
-        (trip_count > 0).then(|| FlowFailures {
+        let find_max = |get_count: fn(&FailedFlow) -> u32| {
+            reports.iter().map(|(_, flow)| get_count(flow)).max().unwrap_or(0)
+        };
+        // Both are lower limits, since a report lists only the latest sequence numbers.
+        let failed_count = find_max(|flow| flow.failed_count)
+            .max(count_sequences(reports.iter().flat_map(|(_, flow)| &flow.failed_sequences)));
+        Some(FlowFailures {
             source: &source.name,
             name,
-            trip_count,
+            trip_count: failed_count + find_max(|flow| flow.unsent_count),
+            unknown_count: find_max(|flow| flow.local_failure_count),
             idle_s: idle_ns / NS_PER_S,
             relays: reports.iter().map(|&(relay, _)| relay).collect(),
         })
     }
+
+    /// Returns whether a relay has more flows with failed trips than it reports.
+    pub(crate) fn omits_flow_failures(&self) -> bool {
+        let relays = (0..self.relays.len()).map(RelayId::from_index);
+        relays.filter_map(|relay| self.get_report(relay)).any(|report| report.omits_failed_flows)
+    }
+}
+
+/// Returns the size of the union of `ranges`.
+fn count_sequences<'a>(ranges: impl Iterator<Item = &'a RangeInclusive<u64>>) -> u32 {
+    let mut ranges = Vec::from_iter(ranges);
+    ranges.sort_by_key(|range| range.start());
+    let (mut count, mut next_sequence) = (0, 0);
+    for range in ranges {
+        let end = u128::from(*range.end()) + 1;
+        count += end.saturating_sub(u128::from(*range.start()).max(next_sequence));
+        next_sequence = next_sequence.max(end);
+    }
+    count.try_into().unwrap_or(u32::MAX)
 }

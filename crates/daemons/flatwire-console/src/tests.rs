@@ -188,24 +188,31 @@ async fn failed_trip_is_counted_once_and_only_if_no_home_delivered_it() {
     let index = network.endpoints.iter().position(|endpoint| endpoint.home_relays.len() == 2);
     let source = EndpointId::from_index(index.unwrap());
     start_collector(&context);
-    // Each home's `failed_count` and `local_failure_count`, if it reports the flow.
-    for (reports, expected_count) in [
-        ([Some((3, 0)), Some((3, 0))], 3),
-        ([Some((0, 5)), None], 0),
-        ([Some((1, 5)), Some((0, 2))], 3),
+    // Each home's failed sequence numbers and `local_failure_count`, if it reports the flow.
+    for (reports, expected_counts) in [
+        ([Some((1..=3, 0)), Some((1..=3, 0))], [(3, 0)]),
+        ([Some((1..=1, 5)), None], [(1, 5)]),
+        ([Some((1..=8, 0)), Some((8..=9, 0))], [(9, 0)]),
     ] {
-        for (&home, report) in network.get_endpoint(source).home_relays.iter().zip(reports) {
-            let flows = report.map(|(failed_count, local_failure_count)| {
-                let name = "trip".into();
-                FailedFlow { source, name, failed_count, local_failure_count, idle_ns: 0 }
+        for (&home, report) in network.get_endpoint(source).home_relays.iter().zip(reports.clone())
+        {
+            let flows = report.map(|(sequences, local_failure_count)| FailedFlow {
+                source,
+                name: "trip".into(),
+                failed_count: sequences.clone().count() as u32,
+                failed_sequences: vec![sequences],
+                unsent_count: 0,
+                local_failure_count,
+                idle_ns: 0,
             });
             let name = network.get_relay(home).name.clone();
             context.overlay.state.lock().failed_flows.insert(name, Vec::from_iter(flows));
         }
         advance_seconds(20).await;
         let store = context.store.read();
-        let count: u32 = store.list_flow_failures().iter().map(|flow| flow.trip_count).sum();
-        assert_eq!(count, expected_count, "{reports:?}");
+        let flows = store.list_flow_failures();
+        let counts = Vec::from_iter(flows.iter().map(|flow| (flow.trip_count, flow.unknown_count)));
+        assert_eq!(counts, expected_counts, "{reports:?}");
     }
 }
 

@@ -1,6 +1,9 @@
 //! Conversion of what a client sends.
 
-use flatwire_flow::api::{Acknowledgement, ClientRequest, FlowOperation, RequestId, SessionRank};
+use flatwire_flow::Outcome;
+use flatwire_flow::api::{
+    Acknowledgement, ClientRequest, FlowOperation, OutcomeReport, RequestId, SessionRank,
+};
 use flatwire_model::FlowId;
 
 use super::flow::decode_spec;
@@ -37,7 +40,11 @@ impl From<ClientRequest> for proto::Request {
                 Kind::Subscribe(Subscribe { session, started_ns, rank })
             }
             ClientRequest::Acknowledge(ranges) => {
-                Kind::Acknowledge(Acknowledge { ranges: encode_all(ranges) })
+                Kind::Acknowledge(Acknowledge { ranges: encode_all(ranges), outcome_report: None })
+            }
+            ClientRequest::ReportOutcome(report) => {
+                let outcome_report = Some(report.into());
+                Kind::Acknowledge(Acknowledge { ranges: Vec::new(), outcome_report })
             }
         };
         Self { kind: Some(kind) }
@@ -72,10 +79,45 @@ impl TryFrom<proto::Request> for ClientRequest {
             Kind::Subscribe(Subscribe { session, started_ns, rank }) => {
                 Self::Subscribe { rank: decode_rank(session, started_ns, rank) }
             }
-            Kind::Acknowledge(Acknowledge { ranges }) => {
+            Kind::Acknowledge(Acknowledge { ranges, outcome_report: Some(report) })
+                if ranges.is_empty() =>
+            {
+                Self::ReportOutcome(report.try_into()?)
+            }
+            Kind::Acknowledge(Acknowledge { ranges, .. }) => {
                 Self::Acknowledge(ranges.into_iter().map(Into::into).collect())
             }
         })
+    }
+}
+
+impl From<OutcomeReport> for request::OutcomeReport {
+    fn from(OutcomeReport { flow, name, sequence, leg_index, result }: OutcomeReport) -> Self {
+        use request::outcome_report::Result::{IsDelivered, Rejection};
+        let result = match result {
+            Ok(Outcome::Unconfirmed) => None,
+            Ok(outcome) => Some(IsDelivered(outcome == Outcome::Confirmed)),
+            Err(rejection) => Some(Rejection(rejection.to_wire())),
+        };
+        Self { flow: flow.0, name, sequence, leg_index: leg_index.into(), result }
+    }
+}
+
+impl TryFrom<request::OutcomeReport> for OutcomeReport {
+    type Error = DecodeError;
+
+    fn try_from(report: request::OutcomeReport) -> Result<Self, DecodeError> {
+        use request::outcome_report::Result::{IsDelivered, Rejection};
+        let request::OutcomeReport { flow, name, sequence, leg_index, result } = report;
+        let result = match result {
+            None => Ok(Outcome::Unconfirmed),
+            Some(IsDelivered(true)) => Ok(Outcome::Confirmed),
+            Some(IsDelivered(false)) => Ok(Outcome::NotDelivered),
+            Some(Rejection(rejection)) => Err(WireEnum::from_wire(rejection)?),
+        };
+        // No flow has that many destinations, so the report then matches no trip.
+        let leg_index = leg_index.try_into().unwrap_or(u8::MAX);
+        Ok(Self { flow: FlowId(flow), name, sequence, leg_index, result })
     }
 }
 

@@ -20,9 +20,11 @@ impl Edge {
         use ClientRequest::*;
         match *request {
             Attach { .. } | Ping { .. } | Subscribe { .. } => WaitLimit::ZERO,
-            Operation { .. } | Acknowledge(_) | ConfirmPause { .. } | ReportRejection { .. } => {
-                WaitLimit::MAX
-            }
+            Operation { .. }
+            | Acknowledge(_)
+            | ConfirmPause { .. }
+            | ReportRejection { .. }
+            | ReportOutcome(_) => WaitLimit::MAX,
             // A flow that is not installed yet may turn out to be a trip flow.
             Claim { flow, .. } | Release { flow } | Send(Message { flow, .. }) => {
                 self.ingress.get_wait_limit(flow).unwrap_or(WaitLimit::ZERO)

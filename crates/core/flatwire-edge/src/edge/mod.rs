@@ -290,7 +290,7 @@ impl Edge {
                 ingress.handle_claim(context, now_ns, client, flow, rank, &names)?
             }
             // Only the relay's event log reads it.
-            ClientRequest::ReportRejection { .. } => {}
+            ClientRequest::ReportRejection { .. } | ClientRequest::ReportOutcome(_) => {}
             ClientRequest::Release { flow } => ingress.handle_release(client, flow),
             ClientRequest::ConfirmPause { length_ns } => {
                 if let Some(pause_ns) = unconfirmed_pauses_ns.get_mut(&client.connection) {

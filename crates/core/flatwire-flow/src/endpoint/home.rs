@@ -108,6 +108,7 @@ impl Context {
             ClientRequest::Operation { .. }
             | ClientRequest::Acknowledge(_)
             | ClientRequest::ConfirmPause { .. }
+            | ClientRequest::ReportOutcome(_)
             | ClientRequest::ReportRejection { .. } => Priority::Normal,
             _ => Priority::Urgent,
         };

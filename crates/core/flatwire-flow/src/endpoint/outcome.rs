@@ -8,7 +8,7 @@ use flatwire_model::{FlowClass, FlowId, NS_PER_MS};
 
 use super::home::Context;
 use super::{EndpointEvent, MAX_HOME_COUNT, Outcome};
-use crate::api::{ClientRequest, FlowInfo, Message, Rejection, Verdict};
+use crate::api::{ClientRequest, FlowInfo, Message, OutcomeReport, Rejection, Verdict};
 use crate::clock::ClockOffset;
 
 /// How long past its bound a message waits for receipts. The rest of the promised second is for
@@ -51,6 +51,8 @@ struct Outstanding {
     /// Its origin is on the client's clock.
     message: Message,
     class: FlowClass,
+    /// The flow's name if it carries trips, whose results the homes record.
+    trip_name: Option<String>,
     expiry_ns: u64,
     unresolved_leg_mask: u32,
     attempts: [Attempt; MAX_HOME_COUNT],
@@ -82,6 +84,24 @@ impl Outstanding {
             let leg_index = (self.unresolved_leg_mask & leg_mask).trailing_zeros() as usize;
             self.unresolved_leg_mask &= !(1 << leg_index);
             context.events.push_back(EndpointEvent::Outcome { flow, sequence, leg_index, outcome });
+            self.report_result(context, leg_index as u8, Ok(outcome));
+        }
+    }
+
+    /// Tells the homes the result of a trip, which none of them can know alone.
+    fn report_result(
+        &self,
+        context: &mut Context,
+        leg_index: u8,
+        result: Result<Outcome, Rejection>,
+    ) {
+        let (Some(name), Message { flow, sequence, .. }) = (&self.trip_name, &self.message) else {
+            return;
+        };
+        for (home_index, _) in context.iter_attached() {
+            let (flow, sequence, name) = (*flow, *sequence, name.clone());
+            let report = OutcomeReport { flow, name, sequence, leg_index, result };
+            context.send_request(home_index, ClientRequest::ReportOutcome(report));
         }
     }
 }
@@ -122,6 +142,7 @@ impl Outcomes {
                 payload,
             },
             class: info.spec.class,
+            trip_name: (info.spec.class == FlowClass::Trip).then(|| info.name.clone()),
             expiry_ns: now_ns + info.bound_ns,
             unresolved_leg_mask: (1 << info.spec.destinations.len()) - 1,
             attempts: Default::default(),
@@ -173,6 +194,7 @@ impl Outcomes {
             Err(rejection) if outstanding.get_excluded_leg_mask() == u32::MAX => {
                 outstanding.unresolved_leg_mask = 0;
                 context.events.push_back(EndpointEvent::Rejected { flow, sequence, rejection });
+                outstanding.report_result(context, 0, Err(rejection));
             }
             Err(_) => {}
         }

@@ -126,7 +126,15 @@ impl Overlay for SyntheticOverlay {
     async fn fetch_report(&self, relay: &str) -> Result<RelayReport> {
         let status = self.create_status(self.network.find_relay(relay).expect("a known relay"))?;
         let failed_flows = self.state.lock().failed_flows.get(relay).cloned().unwrap_or_default();
-        self.send_reply(relay, RelayReport { status, trips: Default::default(), failed_flows })
+        self.send_reply(
+            relay,
+            RelayReport {
+                status,
+                trips: Default::default(),
+                failed_flows,
+                omits_failed_flows: false,
+            },
+        )
     }
 
     async fn fetch_planner_status(&self, planner: &str) -> Result<PlannerStatus> {

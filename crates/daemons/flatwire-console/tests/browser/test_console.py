@@ -71,6 +71,7 @@ def check_failed_trip(page: Page, cluster: Cluster) -> None:
     expect(get_rows(page)).to_have_text([re.compile("line-7from protection[1-9]")])
     save_screenshot(page, "cluster-failed-trip")
     page.get_by_role("link", name="line-7").click()
+    expect(page.locator("#panel .badge.down")).to_contain_text("failed trips: ")
 
 
 def check_healthy_cluster(page: Page, prometheus: Prometheus) -> None:

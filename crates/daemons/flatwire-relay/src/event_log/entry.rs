@@ -34,16 +34,21 @@ pub(super) struct Fields {
     pub detail: String,
 }
 
+impl Fields {
+    /// Returns the source and name of the flow.
+    pub(super) fn find_flow(&self) -> Option<(EndpointId, String)> {
+        let flow = self.grant.as_ref().map(|grant| (grant.spec.source, grant.name.clone()));
+        flow.or_else(|| self.request.clone())
+    }
+}
+
 impl Entry {
     pub(crate) fn to_row(&self) -> EventRow {
         let Self { time, network, event, fields } = self;
         let (time, event) = (*time, *event);
         let get_name = |id: EndpointId| Some(network.endpoints.get(id.to_index())?.name.clone());
         let grant = fields.grant.as_deref();
-        let (source, flow) = grant
-            .map(|grant| (grant.spec.source, grant.name.clone()))
-            .or_else(|| fields.request.clone())
-            .unzip();
+        let (source, flow) = fields.find_flow().unzip();
         let destination = fields.destination.and_then(get_name);
         let frame = fields.trip.as_ref().and_then(|trip| trip.frame.as_ref());
         EventRow {
@@ -66,6 +71,7 @@ impl Entry {
                 (Some(grant), Some(cause)) => {
                     format!("{cause}{}", format_down_links(network, grant, fields))
                 }
+                (None, Some(cause)) => cause.to_string(),
                 (Some(grant), _) if event == EventKind::Installed => format_grant(network, grant),
                 _ => fields.detail.clone(),
             },

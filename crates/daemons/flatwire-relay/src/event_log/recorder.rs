@@ -17,9 +17,10 @@ use flatwire_node::ConnectionId;
 use jiff::Timestamp;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::ingress::{SentKey, SentTrip};
 use super::early_acknowledgements::EarlyAcknowledgements;
 use super::entry::{Entry, EventKind, EventStream, Fields};
-use super::recent_failures::RecentFailures;
+use super::recent_failures::{Failure, RecentFailures};
 use super::trip::{FailureCause, Trip};
 use super::writer::EntryQueue;
 
@@ -52,12 +53,13 @@ pub(crate) struct Recorder {
     /// Spares the messages of other classes a lookup in `grants`.
     trip_flows: FxHashSet<FlowId>,
     clients: FxHashMap<ConnectionId, Client>,
-    sent_trips: BTreeMap<TripKey, PendingTrip>,
+    sent_trips: BTreeMap<SentKey, SentTrip>,
     received_trips: BTreeMap<TripKey, PendingTrip>,
     /// Includes the flows in `received_trips`.
     received_trip_flows: FxHashSet<FlowId>,
     early_acknowledgements: EarlyAcknowledgements,
-    rejection_counts: FxHashMap<FlowId, u32>,
+    /// Keyed by source and name.
+    rejection_counts: FxHashMap<(EndpointId, String), u32>,
     /// The trips that the core has not answered yet, with their sequence numbers.
     submitted_trips: BTreeMap<(FlowId, u64), Arc<Trip>>,
     recent_failures: RecentFailures,
@@ -147,8 +149,12 @@ impl Recorder {
                 if let Some(grant) = self.find_outgoing_grant(endpoint, *flow) {
                     let trip = Trip::new(now_ns, grant, *origin_ns, payload);
                     let cause = FailureCause::RejectedBySender(*rejection);
-                    self.record_rejection(now_ns, trip, None, cause);
+                    let fields = Fields { cause: Some(cause), ..describe_trip(trip, None) };
+                    self.record_rejection(now_ns, fields, Failure::Unsent);
                 }
+            }
+            (ClientRequest::ReportOutcome(report), Some(&mut Client { endpoint, .. })) => {
+                self.handle_outcome_report(now_ns, endpoint, report);
             }
             (ClientRequest::Acknowledge(ranges), Some(&mut Client { endpoint, .. })) => {
                 for range in ranges {
@@ -175,13 +181,10 @@ impl Recorder {
     ) {
         match *event {
             RelayEvent::Accepted { flow, sequence } => {
-                self.handle_acceptance(now_ns, flow, sequence)
+                self.handle_answer(now_ns, flow, sequence, Ok(()))
             }
             RelayEvent::Rejected { flow, sequence, rejection } => {
-                if let Some(trip) = self.take_submitted_trip(now_ns, flow, sequence) {
-                    let cause = FailureCause::RejectedByIngress(rejection);
-                    self.record_rejection(now_ns, trip, Some(sequence), cause);
-                }
+                self.handle_answer(now_ns, flow, sequence, Err(rejection))
             }
             RelayEvent::Receipt { .. } => self.handle_receipt(now_ns, event),
             RelayEvent::Deliver(ref message) => {
@@ -207,16 +210,14 @@ impl Recorder {
             trip.origin_ns + trip.arrival_age_ns + trip.grant.bound_ns + OUTCOME_TIMEOUT_NS < now_ns
         };
         let is_overdue = |_: &TripKey, pending: &mut PendingTrip| has_timed_out(&pending.trip);
-        for (key, pending) in Vec::from_iter(self.sent_trips.extract_if(.., is_overdue)) {
-            self.count_failure(now_ns, &pending.trip, true);
-            let fields = describe_failure(key, pending.trip, pending.timeout_cause);
-            let fields = Fields { down_links: Some(down_links.clone()), ..fields };
-            self.record_outcome(EventKind::Unconfirmed, fields);
+        let overdue = self.sent_trips.extract_if(.., |_, sent| has_timed_out(&sent.trip));
+        for (key, sent) in Vec::from_iter(overdue) {
+            self.record_timeout(now_ns, key, sent, down_links);
         }
-        // These are no failures yet, since the receiver may have answered only its other home.
+        // These count as no failure, since the receiver may have answered only its other home.
         for (key, pending) in Vec::from_iter(self.received_trips.extract_if(.., is_overdue)) {
             let fields = describe_failure(key, pending.trip, pending.timeout_cause);
-            self.record_outcome(EventKind::Unconfirmed, fields);
+            self.push_entry(EventStream::Trips, EventKind::Unconfirmed, fields);
         }
         self.submitted_trips.retain(|_, trip| !has_timed_out(trip));
         self.recent_failures.remove_expired(now_ns);
@@ -228,7 +229,7 @@ impl Recorder {
                 self.push_entry(
                     EventStream::Trips,
                     EventKind::Rejected,
-                    Fields { grant: self.find_trip_grant(flow), detail, ..Fields::default() },
+                    Fields { request: Some(flow), detail, ..Fields::default() },
                 );
             }
         }
@@ -236,6 +237,10 @@ impl Recorder {
 
     pub(crate) fn list_failed_flows(&self, now_ns: u64) -> Vec<FailedFlow> {
         self.recent_failures.list_flows(now_ns)
+    }
+
+    pub(crate) fn omits_failed_flows(&self) -> bool {
+        self.recent_failures.omits_flows()
     }
 
     fn handle_reply(
@@ -262,13 +267,14 @@ impl Recorder {
     }
 
     fn record_failure(&mut self, now_ns: u64, key: TripKey, trip: Arc<Trip>, cause: FailureCause) {
-        self.count_failure(now_ns, &trip, false);
+        self.count_failure(now_ns, &trip, Failure::Certain(key.2));
         self.record_outcome(EventKind::NotDelivered, describe_failure(key, trip, cause));
     }
 
-    fn count_failure(&mut self, now_ns: u64, trip: &Trip, is_local: bool) {
+    fn count_failure(&mut self, now_ns: u64, trip: &Trip, failure: Failure) {
         if !trip.has_failed.swap(true, Ordering::Relaxed) {
-            self.recent_failures.count_failure(now_ns, &trip.grant, is_local);
+            let flow = (trip.grant.spec.source, trip.grant.name.clone());
+            self.recent_failures.count_failure(now_ns, flow, failure);
         }
     }
 

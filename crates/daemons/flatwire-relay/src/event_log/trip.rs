@@ -38,6 +38,7 @@ pub(super) enum FailureCause {
     RejectedBySender(Rejection),
     RejectedByIngress(Rejection),
     ReportedByReceiver,
+    ReportedBySender,
     Discarded,
     NoReceipt,
     RefusedByReceiver,
@@ -56,6 +57,7 @@ impl fmt::Display for FailureCause {
             Self::ReportedByReceiver => {
                 "the receiver reported that it did not take the message; the egress's log has the cause"
             }
+            Self::ReportedBySender => "the sender learned through its other home relay that the message was not delivered",
             Self::Discarded => {
                 "no copy from this ingress reached a receiver: no route was usable, or no receiver was attached within the bound"
             }

@@ -110,6 +110,7 @@ async fn answer_peer_request(driver: &SharedDriver, request: Option<PeerRequest>
                 status: driver.get_status(),
                 trips: driver.recorder.trip_counters,
                 failed_flows: driver.recorder.list_failed_flows(driver.clock.now_ns()),
+                omits_failed_flows: driver.recorder.omits_failed_flows(),
             })
         }
         Some(PeerRequest::FlowLatency(flow)) => {

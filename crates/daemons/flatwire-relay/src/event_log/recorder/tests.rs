@@ -1,4 +1,7 @@
-use flatwire_flow::api::{Acknowledgement, Message, PROTOCOL_VERSION, Rejection};
+use flatwire_flow::Outcome;
+use flatwire_flow::api::{
+    Acknowledgement, Message, OutcomeReport, PROTOCOL_VERSION, Rejection, Verdict,
+};
 use flatwire_management::RECENT_FAILURE_WINDOW_NS;
 use flatwire_model::{FlowSpec, Leg, NS_PER_MS, Protection, Site};
 
@@ -6,9 +9,10 @@ use super::*;
 
 const FLOW: FlowId = FlowId(1);
 const RECEIVER: ConnectionId = ConnectionId(0);
+const SENDER: ConnectionId = ConnectionId(1);
 const BOUND_NS: u64 = 40 * NS_PER_MS;
 
-/// Returns the recorder of a relay that has one trip flow, whose receiver is attached.
+/// Returns the recorder of a relay that has one trip flow, whose sender and receiver are attached.
 fn create_recorder() -> Recorder {
     let mut network = Network::default();
     let site = Site { name: "site".into(), is_control_center: true, x_km: 0.0, y_km: 0.0 };
@@ -32,10 +36,16 @@ fn create_recorder() -> Recorder {
     let mut recorder = Recorder::new(EntryQueue::default(), Arc::new(network));
     recorder
         .handle_instruction(Instruction::Install { grant: grant.into(), is_ingress_enabled: true });
-    let (protocol_version, endpoint) = (PROTOCOL_VERSION, "breaker".into());
-    let attach =
-        ClientRequest::Attach { protocol_version, endpoint, client_ns: 0, confirms_pauses: false };
-    recorder.handle_request(0, RECEIVER, &attach);
+    for (connection, endpoint) in [(RECEIVER, "breaker"), (SENDER, "scada")] {
+        let (protocol_version, endpoint) = (PROTOCOL_VERSION, endpoint.into());
+        let attach = ClientRequest::Attach {
+            protocol_version,
+            endpoint,
+            client_ns: 0,
+            confirms_pauses: false,
+        };
+        recorder.handle_request(0, connection, &attach);
+    }
     recorder
 }
 
@@ -62,19 +72,14 @@ fn acknowledgement_before_the_slower_copy_is_its_outcome() {
     }
     recorder.expire_trips(2 * OUTCOME_TIMEOUT_NS, &Arc::default());
     let trips = recorder.trip_counters;
-    // Only the messages 9 and 12 were never acknowledged.
+    // The messages 9 and 12 were never acknowledged here, which is no evidence of a failure.
     assert_eq!([trips.delivered_count, trips.not_delivered_count], [2, 1]);
-    assert_eq!([trips.unconfirmed_count, trips.slow_count], [2, 2]);
+    assert_eq!([trips.unconfirmed_count, trips.slow_count], [0, 2]);
 }
 
 #[test]
 fn failed_trips_are_counted_until_the_window_ends() {
-    const SENDER: ConnectionId = ConnectionId(1);
     let mut recorder = create_recorder();
-    let (protocol_version, endpoint) = (PROTOCOL_VERSION, "scada".into());
-    let attach =
-        ClientRequest::Attach { protocol_version, endpoint, client_ns: 0, confirms_pauses: false };
-    recorder.handle_request(0, SENDER, &attach);
     let (flow, payload, rejection) = (FLOW, Default::default(), Rejection::Expired);
     let report = ClientRequest::ReportRejection { flow, origin_ns: 0, payload, rejection };
     // Only the flow's source can report a rejection.
@@ -86,10 +91,64 @@ fn failed_trips_are_counted_until_the_window_ends() {
     let mut count_failures = |now_ns| {
         recorder.expire_trips(now_ns, &Arc::default());
         let flows = recorder.list_failed_flows(now_ns);
-        flows.first().map(|flow| (flow.failed_count, flow.local_failure_count))
+        flows.first().map(|flow| (flow.unsent_count, flow.failed_count))
     };
-    assert_eq!(count_failures(BOUND_NS), Some((1, 1)));
+    assert_eq!(count_failures(BOUND_NS), Some((1, 0)));
     assert_eq!(count_failures(60 * NS_PER_S), Some((1, 2)));
-    assert_eq!(count_failures(RECENT_FAILURE_WINDOW_NS), Some((0, 1)));
+    assert_eq!(count_failures(RECENT_FAILURE_WINDOW_NS), Some((0, 2)));
     assert_eq!(count_failures(RECENT_FAILURE_WINDOW_NS + 60 * NS_PER_S), None);
+}
+
+fn report_result(recorder: &mut Recorder, sequence: u64, result: Result<Outcome, Rejection>) {
+    let report = OutcomeReport { flow: FLOW, name: "trip".into(), sequence, leg_index: 0, result };
+    recorder.handle_request(0, SENDER, &ClientRequest::ReportOutcome(report));
+}
+
+/// Returns the counts of confirmed, rejected, undelivered and unconfirmed trips once all have timed
+/// out, and the failures for the console.
+fn count_outcomes(recorder: &mut Recorder) -> ([u64; 4], u32) {
+    recorder.expire_trips(2 * OUTCOME_TIMEOUT_NS, &Arc::default());
+    let trips = recorder.trip_counters;
+    (
+        [
+            trips.confirmed_count,
+            trips.rejected_count,
+            trips.not_delivered_count,
+            trips.unconfirmed_count,
+        ],
+        recorder.list_failed_flows(0).iter().map(|flow| flow.failed_count).sum(),
+    )
+}
+
+#[test]
+fn result_of_the_sender_replaces_the_view_of_one_home() {
+    let (flow, sequence, rejection) = (FLOW, 1, Rejection::NoRoute);
+    for answer in [
+        RelayEvent::Rejected { flow, sequence, rejection },
+        RelayEvent::Accepted { flow, sequence },
+    ] {
+        for (result, expected) in [
+            (Ok(Outcome::Confirmed), ([1, 0, 0, 0], 0)),
+            (Err(rejection), ([0, 1, 0, 0], 1)),
+            (Ok(Outcome::NotDelivered), ([0, 0, 1, 0], 1)),
+            (Ok(Outcome::Unconfirmed), ([0, 0, 0, 1], 1)),
+        ] {
+            let mut recorder = create_recorder();
+            recorder.handle_event(0, SENDER, &answer);
+            report_result(&mut recorder, sequence, result);
+            assert_eq!(count_outcomes(&mut recorder), expected, "{answer:?}, {result:?}");
+        }
+    }
+}
+
+#[test]
+fn trips_are_recorded_without_their_grant() {
+    let mut recorder = create_recorder();
+    recorder.handle_event(0, SENDER, &RelayEvent::Accepted { flow: FLOW, sequence: 1 });
+    recorder.handle_instruction(Instruction::Remove(FLOW));
+    let receipt =
+        RelayEvent::Receipt { flow: FLOW, sequence: 1, leg_index: 0, verdict: Verdict::Delivered };
+    recorder.handle_event(0, SENDER, &receipt);
+    report_result(&mut recorder, 2, Err(Rejection::AwaitingPlanner));
+    assert_eq!(count_outcomes(&mut recorder), ([1, 1, 0, 0], 1));
 }
