@@ -287,3 +287,12 @@ fn memory_of_new_links_is_reserved_in_a_sleep_and_not_in_a_window() {
     worker.sleep_until_lead(worker.clock.now_ns(), NS_PER_MS / 2);
     assert!(!worker.forwarder.advance_reservation());
 }
+
+#[test]
+#[should_panic(expected = "known issue K19")]
+fn send_times_of_a_busy_relay_are_the_same_for_cells_that_exceed_its_guard() {
+    let [empty, full] =
+        [EMPTY_CELL_NS, FULL_CELL_NS].map(|cell_ns| simulate_relay(SHORT_SLOTS, cell_ns, &[0]));
+    assert!(empty.len() > 1_000);
+    assert!(empty == full, "known issue K19");
+}
