@@ -120,7 +120,7 @@ fn links_of_a_returning_relay_stay_down_until_it_has_the_current_network() {
 fn cut_off_relay_learns_of_a_restart_before_its_links_are_up() {
     // The database takes several packets, and the restarted relay is the last in it.
     let mut grid = Grid::new(10, 10, 200_000);
-    let (ingress, egress) = (9, RelayId(99));
+    let (ingress, egress) = (90, RelayId(99));
     grid.send_to_relay(ingress, egress.to_index(), b"first");
     grid.run_for_ms(2_000);
     let set_links = |grid: &mut Grid, is_in_service| {
