@@ -171,6 +171,11 @@ impl Client {
         self.get_shared().lock_state().core.is_attached()
     }
 
+    /// Returns whether at least one home relay is attached, and has not been silent for 0.4 s.
+    pub fn is_responsive(&self) -> bool {
+        self.get_shared().lock_state().core.is_responsive()
+    }
+
     /// Returns the endpoint's name.
     pub fn get_endpoint(&self) -> &str {
         &self.0.endpoint

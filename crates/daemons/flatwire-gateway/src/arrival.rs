@@ -102,6 +102,13 @@ pub(crate) async fn monitor_clocks() {
     }
 }
 
+/// Returns the time since the start of a stall that has just ended.
+pub(crate) fn measure_recent_stall() -> Option<Duration> {
+    let ClockHistory { latest, stall, .. } = update_history(|_| {});
+    let stall = stall.filter(|stall| latest.time_ns <= stall.window_ns.1)?;
+    Some(Duration::from_nanos((latest.time_ns - stall.start_ns) as u64))
+}
+
 /// The ages of one socket's packets.
 #[derive(Default)]
 pub(crate) struct ArrivalClock {

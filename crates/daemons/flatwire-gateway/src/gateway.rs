@@ -18,7 +18,7 @@ use crate::flow::{adopt_circuits, close_abandoned_probes, maintain_flow, replace
 use crate::lan::LanMonitor;
 use crate::monitor::serve_monitor;
 use crate::priority::maintain_priority;
-use crate::redundancy::Partner;
+use crate::redundancy::{Partner, StandbyCause};
 use crate::service::RunningService;
 use crate::uplink::Uplink;
 
@@ -40,7 +40,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     tokio::spawn(maintain_priority());
     tokio::spawn(monitor_clocks());
     tokio::spawn(serve_monitor(config.monitor_address, alarms.clone()));
-    let Some(redundancy) = config.redundancy else {
+    let Some(redundancy) = config.redundancy.clone() else {
         let mut services = Services::start(&config, &lan, &alarms);
         services.activate_services(&config, Duration::ZERO);
         services.serve(&connect_client(&config).await?).await;
@@ -50,20 +50,18 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         );
     };
     let mut partner = Partner::open(redundancy, lan.clone(), alarms.clone())?;
-    let mut was_fenced = false;
+    let mut cause = StandbyCause::Started;
     loop {
-        alarms.raise(
-            AlarmKind::Standby,
-            if was_fenced { "the partner took over" } else { "started" },
-        );
+        alarms.raise(AlarmKind::Standby, cause);
         let mut services = Services::start(&config, &lan, &alarms);
-        let gap_duration = partner.wait_for_takeover(was_fenced).await;
+        let gap_duration = partner.wait_for_takeover(cause).await;
         services.activate_services(&config, gap_duration);
-        let client = Client::start(build_connect_options(&config)?)?;
-        tokio::select! {
-            () = services.serve(&client) => was_fenced = true,
-            () = send_active_heartbeats(&mut partner, &client) => {}
-        }
+        let (client, start) = (Client::start(build_connect_options(&config)?)?, Instant::now());
+        let has_relay = || client.is_responsive() || start.elapsed() < ATTACH_TIMEOUT;
+        cause = tokio::select! {
+            () = services.serve(&client) => StandbyCause::Replaced,
+            cause = partner.send_active_heartbeats(has_relay) => cause,
+        };
     }
 }
 
@@ -79,14 +77,6 @@ async fn connect_client(config: &GatewayConfig) -> Result<Client, ConnectError> 
             Client::start(build_connect_options(config)?)
         }
         result => result,
-    }
-}
-
-/// A gateway that has lost its relays stops claiming to be active, so that its partner tries.
-async fn send_active_heartbeats(partner: &mut Partner, client: &Client) {
-    let start = Instant::now();
-    loop {
-        partner.exchange_heartbeats(client.is_attached() || start.elapsed() < ATTACH_TIMEOUT).await;
     }
 }
 

@@ -130,7 +130,7 @@ impl LanMonitor {
             let fault_weight = if service.carries_trips { TRIP_FAULT_WEIGHT } else { 1 };
             (service.name.clone(), service.device.clone(), fault_weight)
         });
-        let heartbeats = config.redundancy.map(|pair| {
+        let heartbeats = config.redundancy.as_ref().map(|pair| {
             (
                 String::new(),
                 Device::Udp { listen: Some(pair.listen), connect: Some(pair.partner) },

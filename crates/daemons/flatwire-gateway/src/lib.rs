@@ -6,6 +6,7 @@ extern crate anstream;
 
 mod alarm;
 mod arrival;
+mod authentication;
 mod config;
 mod device_socket;
 mod flow;

@@ -7,12 +7,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use socket2::{Domain, Socket, Type};
 use tokio::net::UdpSocket;
 use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::alarm::{AlarmKind, Alarms};
+use crate::authentication::{Authenticator, read_key};
 use crate::config::RedundancyConfig;
 use crate::lan::{LanMonitor, find_source_address};
 use crate::recent::HISTORY_DURATION;
@@ -21,9 +21,12 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// Heartbeat intervals without an active partner before a takeover. Intervals are counted, not
 /// timed, so that a stall of the standby itself causes none.
 const TAKEOVER_INTERVAL_COUNT: u32 = 6;
-/// The same for a gateway that was fenced by a partner whose heartbeats it does not receive, which limits flapping.
+/// The same while the partner may be active although its heartbeats do not arrive. It limits flapping.
 const FENCED_INTERVAL_COUNT: u32 = 1_500;
 const PARTNER_LOST_INTERVAL_COUNT: u32 = 50;
+/// Intervals for which a partner claims to be active before a gateway without relays yields. That
+/// is longer than a partner claims it without having attached.
+const REPLACED_INTERVAL_COUNT: u32 = 75;
 const HEARTBEAT_PREFIX: &str = "flatwire-gateway 1 ";
 
 /// After the prefix come `active` or `standby` and, unless it is zero, the fault weight.
@@ -51,8 +54,20 @@ impl Heartbeat {
     }
 }
 
+/// Why a gateway is on standby. It displays as the alarm's detail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+pub(crate) enum StandbyCause {
+    #[strum(to_string = "started")]
+    Started,
+    #[strum(to_string = "the partner took over")]
+    Replaced,
+}
+
 pub(crate) struct Partner {
-    socket: UdpSocket,
+    /// `None` while `listen` cannot be bound.
+    socket: Option<UdpSocket>,
+    listen: SocketAddr,
+    authenticator: Option<Authenticator>,
     address: SocketAddr,
     interval: Interval,
     /// Whether this gateway goes first when both are on standby with equal faults.
@@ -70,16 +85,20 @@ impl Partner {
         lan: Arc<LanMonitor>,
         alarms: Arc<Alarms>,
     ) -> anyhow::Result<Self> {
-        let RedundancyConfig { listen, partner } = config;
-        let socket = bind_socket(listen)
-            .with_context(|| format!("cannot bind redundancy address {listen}"))?;
+        let RedundancyConfig { listen, partner, key_file } = config;
+        let key = key_file.as_deref().map(read_key).transpose()?;
+        if key.is_none() {
+            eprintln!("[redundancy] has no key_file, so any host on its LAN can forge heartbeats");
+        }
         let mut interval = tokio::time::interval(HEARTBEAT_INTERVAL);
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // The source address of the heartbeats replaces an unspecified one, if there is a route.
         let source = find_source_address(partner).ok().filter(|_| listen.ip().is_unspecified());
         let own_address = source.map_or(listen, |source| SocketAddr::new(source, listen.port()));
         Ok(Self {
-            socket,
+            socket: None,
+            listen,
+            authenticator: key.map(|key| Authenticator::new(key, rand::random())),
             address: partner,
             interval,
             is_preferred: own_address < partner,
@@ -92,15 +111,13 @@ impl Partner {
 
     /// Stays on standby until the partner is no longer active, or has lost more of its LAN.
     /// Returns the time for which the partner may have lost frames.
-    pub(crate) async fn wait_for_takeover(&mut self, was_fenced: bool) -> Duration {
-        let mut serving_time = Instant::now();
-        let (mut inactive_count, mut is_partner_unheard) =
-            (0, was_fenced && self.silent_count > PARTNER_LOST_INTERVAL_COUNT);
+    pub(crate) async fn wait_for_takeover(&mut self, cause: StandbyCause) -> Duration {
+        let mut is_partner_unheard = cause == StandbyCause::Replaced && self.is_partner_lost();
+        let (mut inactive_count, mut serving_time) = (0, Instant::now());
         loop {
             self.exchange_heartbeats(false).await;
             let fault_weight = self.lan.get_fault_weight();
-            let heartbeat =
-                self.last_heartbeat.filter(|_| self.silent_count < TAKEOVER_INTERVAL_COUNT);
+            let heartbeat = self.get_recent_heartbeat();
             let is_partner_serving = heartbeat.is_some_and(|heartbeat| {
                 self.silent_count == 0
                     && heartbeat.is_active
@@ -124,31 +141,78 @@ impl Partner {
             };
             if inactive_count >= limit {
                 // A partner that still sends heartbeats may have detected its fault late.
-                return match self.silent_count < TAKEOVER_INTERVAL_COUNT {
-                    true => HISTORY_DURATION,
-                    false => serving_time.elapsed() + 2 * HEARTBEAT_INTERVAL,
+                return match heartbeat {
+                    Some(_) => HISTORY_DURATION,
+                    None => serving_time.elapsed() + 2 * HEARTBEAT_INTERVAL,
                 };
             }
         }
     }
 
+    /// Claims the active role while `has_relay` holds, and otherwise lets the partner try. Returns
+    /// when this gateway must leave the role although no relay has fenced it.
+    pub(crate) async fn send_active_heartbeats(
+        &mut self,
+        has_relay: impl Fn() -> bool,
+    ) -> StandbyCause {
+        let mut replaced_count = 0;
+        loop {
+            let is_active = has_relay();
+            self.exchange_heartbeats(is_active).await;
+            let is_partner_active =
+                self.get_recent_heartbeat().is_some_and(|heartbeat| heartbeat.is_active);
+            replaced_count = if is_partner_active && !is_active { replaced_count + 1 } else { 0 };
+            if replaced_count >= REPLACED_INTERVAL_COUNT {
+                return StandbyCause::Replaced;
+            }
+        }
+    }
+
+    fn get_recent_heartbeat(&self) -> Option<Heartbeat> {
+        self.last_heartbeat.filter(|_| self.silent_count < TAKEOVER_INTERVAL_COUNT)
+    }
+
+    fn is_partner_lost(&self) -> bool {
+        self.silent_count >= PARTNER_LOST_INTERVAL_COUNT
+    }
+
     /// Sends a heartbeat, waits one interval and reads the partner's.
-    pub(crate) async fn exchange_heartbeats(&mut self, is_active: bool) {
+    async fn exchange_heartbeats(&mut self, is_active: bool) {
+        if self.socket.is_none() {
+            let raise_alarm = |error| {
+                let detail =
+                    format_args!("cannot bind redundancy address {}: {error}", self.listen);
+                self.alarms.raise_for_device("", AlarmKind::DeviceError, self.listen, detail);
+            };
+            self.socket = bind_socket(self.listen).map_err(raise_alarm).ok();
+        }
         let heartbeat = Heartbeat { is_active, fault_weight: self.lan.get_fault_weight() };
-        let _ = self.socket.try_send_to(heartbeat.encode().as_bytes(), self.address);
+        let mut datagram = heartbeat.encode().into_bytes();
+        if let Some(authenticator) = &mut self.authenticator {
+            datagram = authenticator.seal_datagram(&datagram);
+        }
+        if let Some(socket) = &self.socket {
+            let _ = socket.try_send_to(&datagram, self.address);
+        }
         self.interval.tick().await;
-        let mut buffer = [0; 64];
-        let was_lost = self.silent_count >= PARTNER_LOST_INTERVAL_COUNT;
+        let mut buffer = [0; 128];
+        let was_lost = self.is_partner_lost();
         self.silent_count = self.silent_count.saturating_add(1);
-        while let Ok((length, source)) = self.socket.try_recv_from(&mut buffer) {
+        while let Some(socket) = &self.socket
+            && let Ok((length, source)) = socket.try_recv_from(&mut buffer)
+        {
             if (source.ip().to_canonical(), source.port())
                 == (self.address.ip(), self.address.port())
-                && let Some(heartbeat) = Heartbeat::decode(&buffer[..length])
+                && let Some(payload) = match &mut self.authenticator {
+                    Some(authenticator) => authenticator.open_datagram(&buffer[..length]),
+                    None => Some(&buffer[..length]),
+                }
+                && let Some(heartbeat) = Heartbeat::decode(payload)
             {
                 (self.silent_count, self.last_heartbeat) = (0, Some(heartbeat));
             }
         }
-        match (was_lost, self.silent_count >= PARTNER_LOST_INTERVAL_COUNT) {
+        match (was_lost, self.is_partner_lost()) {
             (false, true) => {
                 self.alarms.raise(AlarmKind::PartnerLost, "no heartbeat arrived for 1 s")
             }

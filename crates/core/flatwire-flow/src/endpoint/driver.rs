@@ -158,6 +158,11 @@ impl EndpointCore {
         self.context.outputs.pop_front()
     }
 
+    /// Returns whether at least one home relay is attached and answers in time.
+    pub fn is_responsive(&self) -> bool {
+        self.context.iter_attached().any(|(home_index, _)| self.context.is_responsive(home_index))
+    }
+
     fn handle_attached(&mut self, now_ns: u64, home_index: usize, home_count: usize) {
         let context = &mut self.context;
         let Some(offset) = context.get_offset(home_index) else { return };

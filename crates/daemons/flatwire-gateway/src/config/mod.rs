@@ -40,11 +40,13 @@ struct ConfigFile {
 }
 
 /// The UDP addresses between which a redundant pair exchanges heartbeats.
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct RedundancyConfig {
     pub listen: SocketAddr,
     pub partner: SocketAddr,
+    /// Holds the secret that authenticates the heartbeats.
+    pub key_file: Option<PathBuf>,
 }
 
 /// A validated configuration. It displays as one line for each service.
@@ -91,7 +93,8 @@ impl GatewayConfig {
                 &mut tls.private_key_file,
             ],
         });
-        paths.for_each(|path| *path = directory.join(&path));
+        let key_file = config.redundancy.as_mut().and_then(|pair| pair.key_file.as_mut());
+        paths.chain(key_file).for_each(|path| *path = directory.join(&path));
         config.add_services(file.goose)?;
         config.add_services(file.udp)?;
         config.add_services(file.tcp)?;

@@ -27,6 +27,7 @@ use self::reset::register_listener;
 use self::segment::{Kind, Segment};
 use self::stream::{Stream, WINDOW_SEGMENTS};
 use crate::alarm::AlarmKind;
+use crate::arrival::measure_recent_stall;
 use crate::lan::LanStatus;
 use crate::service::Adapter;
 use crate::uplink::Uplink;
@@ -53,6 +54,8 @@ pub(crate) trait MessageSink: Send + Sync + 'static {
     fn send_message(&self, payload: Bytes) -> Result<(), Rejection>;
     /// Returns the limit of the open flow, which may be older than the configuration.
     fn get_max_message_bytes(&self) -> usize;
+    /// Returns whether this thread has just resumed from a stall that outlasted the flow's bound.
+    fn has_stalled(&self) -> bool;
     fn report_reset(&self, cause: anyhow::Error);
     fn report_device_error(&self, device: SocketAddr, detail: impl Display);
 }
@@ -68,6 +71,14 @@ impl MessageSink for Arc<Uplink> {
 
     fn get_max_message_bytes(&self) -> usize {
         self.get_sender().map_or(0, |sender| sender.get_info().spec.max_message_bytes as usize)
+    }
+
+    fn has_stalled(&self) -> bool {
+        let is_over_bound = |stall| {
+            self.get_sender()
+                .is_some_and(|sender| stall >= Duration::from_nanos(sender.get_info().bound_ns))
+        };
+        measure_recent_stall().is_some_and(is_over_bound)
     }
 
     fn report_reset(&self, cause: anyhow::Error) {

@@ -30,6 +30,8 @@ pub(super) struct Stream<'a, 'b, S> {
     /// How many of the sent segments the peer has consumed.
     acknowledged_count: u16,
     has_sent_end: bool,
+    /// Whether the last read filled its buffer, so that the device is writing ahead of the flow.
+    has_backlog: bool,
     reported_count: u16,
     is_peer_closed: bool,
     last_sent: Instant,
@@ -53,6 +55,7 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
             sent_count: 0,
             acknowledged_count: 0,
             has_sent_end: false,
+            has_backlog: false,
             reported_count: 0,
             is_peer_closed: false,
             last_sent: Instant::now(),
@@ -200,9 +203,17 @@ impl<'a, 'b, S: MessageSink> Stream<'a, 'b, S> {
         }
         let message_bytes = self.adapter.sink.get_max_message_bytes();
         let mut buffer = vec![0; message_bytes.saturating_sub(HEADER_BYTES).max(1)];
+        let had_backlog = std::mem::take(&mut self.has_backlog);
         match ignore_would_block(self.connection.socket.try_read(&mut buffer)) {
             Ok(None) => return Ok(None),
-            Ok(Some(read_bytes)) => buffer.truncate(read_bytes),
+            Ok(Some(read_bytes)) => {
+                ensure!(
+                    read_bytes == 0 || had_backlog || !self.adapter.sink.has_stalled(),
+                    "data arrived during a stall of this gateway that outlasted the bound"
+                );
+                self.has_backlog = read_bytes == buffer.len();
+                buffer.truncate(read_bytes)
+            }
             Err(error) => {
                 self.connection.record_error(error);
                 buffer.clear();

@@ -28,6 +28,10 @@ impl MessageSink for MemorySink {
         256
     }
 
+    fn has_stalled(&self) -> bool {
+        false
+    }
+
     fn report_device_error(&self, device: SocketAddr, detail: impl Display) {
         println!("{device}: {detail}");
     }

@@ -1,7 +1,10 @@
 """Data for a device that is cut off while the gateway's interface works, and lost resets."""
 
+import os
 import select
+import signal
 import socket
+import time
 
 import pytest
 from conftest import SERVICE, StartGateway
@@ -92,6 +95,19 @@ def test_command_for_a_silent_device_is_discarded_and_both_ends_are_reset(
     host.set_device_cable(True)
     with pytest.raises(ConnectionResetError):
         device.recv(16)
+
+
+def test_command_that_waits_in_a_paused_gateway_is_discarded(
+    start_gateway: StartGateway, host: DeviceHost
+) -> None:
+    gateway, device, remote = connect_device(start_gateway, host, False)
+    gateway.process.send_signal(signal.SIGSTOP)
+    os.waitpid(gateway.process.pid, os.WUNTRACED)
+    device.sendall(b"operate")
+    time.sleep(4.1)
+    gateway.process.send_signal(signal.SIGCONT)
+    with pytest.raises(ConnectionResetError):
+        remote.recv(16)
 
 
 def test_reset_reaches_an_idle_device_after_a_lan_outage(

@@ -1,0 +1,15 @@
+# 2.14, K4, C7, K21: a gateway pair takes over late or wrongly
+
+Found by model testers (`gateway/*`), and K21 by reading. Tests: `test_pairs.py`, `authentication.rs`, `config/service.rs`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A takeover took 4.5 s after the relays fell silent | The gateway claimed its role until the connections ended | It claims it only while a home answers |
+| Both gateways listened | Only a relay's fence ended the role | A gateway without relays yields once its partner has claimed the role for 1.5 s |
+| A used heartbeat port ended the process | It was bound once | It is retried in every interval |
+| A receive-only trip service had no weight | The class was read from the outgoing flow | The service keeps it |
+| Any host could forge heartbeats (K21) | They had no key | With `key_file`, an HMAC covers each one and an echo of the receiver's nonce |
+
+- **Cost.** A relay stall of 0.4 s at both homes now causes a takeover.
+- **Rejected.** Sending the heartbeats through the relays would authenticate them with no key, but a switch port that fails with its carrier up would then cause no takeover.
+- **Remains.** `key_file` is optional, so that existing files keep working. Without heartbeats the roles change every 30 s (K4), and a dead partner is replaced only then (C7).
