@@ -4,7 +4,7 @@ Found by reading the journal. The fixes of `init`, `restore` and route reports a
 
 ## One relay's false circuit revision demotes stored routes (open)
 
-- **Cause.** A link status states a revision with no proof, and each relay keeps the greatest.
+- **Cause.** A link status states a revision with no proof. It counts while its origin is connected (`K21-false-circuit-revision.md`).
 - **Rejected.** Forgetting a revision that no version backs within some time: a download can take minutes on a slow line, and released routes
   would regain their priority meanwhile. Believing it only after the download has the same effect.
 - **Not built.** A signature of each revision by the authority and a planner, in the link status. It changes the signed file, the proof and

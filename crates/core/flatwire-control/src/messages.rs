@@ -291,6 +291,13 @@ pub enum RelayRequest {
         /// The term of the requesting leader.
         term: u64,
     },
+    /// Answered with [`RelayReply::MayBeGranted`], once no leader before `term` can instruct the relay.
+    CheckGrant {
+        /// The term of the requesting leader.
+        term: u64,
+        /// A flow that an earlier leader has booked.
+        flow: FlowId,
+    },
 }
 
 /// A relay's answer to a [`RelayRequest`].
@@ -310,6 +317,8 @@ pub enum RelayReply {
     CircuitRevision(CircuitRevision),
     /// Answers [`RelayRequest::ReroutedGrants`].
     ReroutedGrants(EarlierFlows),
+    /// Whether a leader may have enabled the flow's ingress on this relay, in this boot or an earlier one.
+    MayBeGranted(bool),
 }
 
 /// The flows that a relay holds from earlier epochs.

@@ -120,6 +120,22 @@ impl Agent {
         })
     }
 
+    /// Answers [`RelayRequest::CheckGrant`](crate::messages::RelayRequest::CheckGrant). The registration
+    /// has enabled each flow that an earlier boot may have granted.
+    pub(crate) fn check_grant(
+        &mut self,
+        planner: PlannerId,
+        term: u64,
+        flow: FlowId,
+    ) -> RelayReply {
+        self.observe_leader(planner, term);
+        let is_enabled = matches!(
+            self.fence.find_installation(flow),
+            Some(Instruction::Install { is_ingress_enabled: true, .. })
+        );
+        RelayReply::MayBeGranted(is_enabled || !self.is_registered())
+    }
+
     pub(crate) fn is_registered(&self) -> bool {
         self.registration.incarnation.is_some()
     }

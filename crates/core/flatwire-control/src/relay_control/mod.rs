@@ -304,6 +304,10 @@ impl RelayControl {
                 let reply = self.agent.list_rerouted_grants(term);
                 self.agent.transport.send_reply(now_ns, handle, encode(&reply));
             }
+            (Some(RelayRequest::CheckGrant { term, flow }), NodeId::Planner(planner)) => {
+                let reply = self.agent.check_grant(planner, term, flow);
+                self.agent.transport.send_reply(now_ns, handle, encode(&reply));
+            }
             (Some(RelayRequest::Management(body)), _) => {
                 self.agent.outputs.push_back(ControlOutput::ManagementRequest { handle, body });
             }

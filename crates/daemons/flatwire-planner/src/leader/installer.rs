@@ -39,6 +39,16 @@ impl Installer {
         }
     }
 
+    /// Lets this leader abort `flow`, which no earlier leader has granted, unless it has used it since.
+    pub(crate) fn permit_abort(&mut self, flow: FlowId, outbox: &mut Outbox) {
+        if outbox.inherited_flows.remove(&flow)
+            && self.flows.get(&flow).is_some_and(Progress::is_installing)
+        {
+            outbox.new_flows.insert(flow);
+            self.changed.push(flow);
+        }
+    }
+
     /// Answers `requester` with a grant once the open `flow` is usable.
     pub(crate) fn add_waiter(&mut self, flow: FlowId, requester: Requester, outbox: &mut Outbox) {
         match self.flows.get_mut(&flow) {

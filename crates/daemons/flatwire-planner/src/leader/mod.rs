@@ -29,7 +29,7 @@ use std::sync::Arc;
 use flatwire_admission::Outages;
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{LedgerVersion, OperationResult, PlannerReply};
-use flatwire_model::{AdminState, FlowId, FlowSpec, Refusal, Route};
+use flatwire_model::{AdminState, FlowId, FlowSpec, Refusal, RelayId, Route};
 
 use cancellations::Cancellations;
 use installer::Installer;
@@ -45,7 +45,10 @@ use repair::RepairQueue;
 use search::{SearchResult, SearchTask};
 use sequencer::Sequencer;
 
-use crate::ledger::{AppliedBatch, Batch, Command, FlowPhase, LedgerState, Rejection, Reservation};
+use crate::ledger::{
+    AppliedBatch, Batch, Command, FlowPhase, FlowRecord, LedgerState, Rejection, Reservation,
+    collect_relays, iter_source_relays,
+};
 
 /// What the leader may read while it handles an input.
 pub(crate) struct Context<'a> {
@@ -85,6 +88,11 @@ pub(crate) enum Output {
     Search(SearchJob),
     Send(OutgoingRequest),
     Reply(ReplyHandle, PlannerReply),
+    /// Queries `relays` whether they have granted `flow`. See [`Leader::handle_ungranted_flow`].
+    CheckGrant {
+        flow: FlowId,
+        relays: Vec<RelayId>,
+    },
     /// Ends the tenure with an election in the epoch that starts at `term`.
     StartEpoch {
         term: u64,
@@ -136,6 +144,8 @@ impl Leader {
         {
             if record.phase == FlowPhase::Booked {
                 leader.activate_flow(record.grant.flow);
+            } else if record.is_first_revision() {
+                leader.outbox.inherited_flows.insert(record.grant.flow);
             }
             leader.installer.start_revision(context, record.grant.flow, &mut leader.outbox);
         }
@@ -289,6 +299,11 @@ impl Leader {
         }
     }
 
+    /// Takes the answer of all relays of an [`Output::CheckGrant`] that they have not granted `flow`.
+    pub(crate) fn handle_ungranted_flow(&mut self, flow: FlowId) {
+        self.installer.permit_abort(flow, &mut self.outbox);
+    }
+
     /// Processes the outcome of an [`Output::Send`].
     pub(crate) fn handle_delivery(
         &mut self,
@@ -316,6 +331,11 @@ impl Leader {
     /// Processes due timers and returns everything that can be done now.
     pub(crate) fn poll_outputs(&mut self, context: &Context) -> Vec<Output> {
         self.installer.advance_flows(context, &mut self.outbox, &mut self.proposals);
+        let flows = self.outbox.due_grant_checks.drain(..);
+        for FlowRecord { grant, .. } in flows.filter_map(|flow| context.state.get_flow(flow)) {
+            let relays = collect_relays(iter_source_relays(context.state.get_network(), grant));
+            self.outputs.push(Output::CheckGrant { flow: grant.flow, relays });
+        }
         self.repairs.update_queue(context);
         self.return_circuits(context);
         self.sequencer.resume_opens(context.now_ns);

@@ -60,11 +60,13 @@ impl Leader {
             Operation::Close { source, name, epoch, .. } => ((*source, name.clone()), *epoch),
             &Operation::AdoptCircuit(flow) => return self.adopt_circuit(context, requester, flow),
             &Operation::List { source, after } if is_confirmed => {
-                return self.outbox.queue_result(
-                    requester,
-                    list_flows(context.state, &self.outbox.new_flows, source, after),
-                    None,
-                );
+                let result = list_flows(context.state, &self.outbox.new_flows, source, after);
+                if let OperationResult::Listed { grants, .. } = &result {
+                    grants
+                        .iter()
+                        .for_each(|grant| _ = self.outbox.inherited_flows.remove(&grant.flow));
+                }
+                return self.outbox.queue_result(requester, result, None);
             }
             Operation::List { .. } => {
                 return self.proposals.push_continuation(Continuation::Dispatch(submission));

@@ -77,6 +77,10 @@ pub(super) struct Outbox {
     pub backlog: Backlog,
     /// The flows that this leader may still abort, because it has enabled none of their ingresses.
     pub new_flows: BTreeSet<FlowId>,
+    /// The new flows of earlier leaders, until this one shows them to a client or a registering relay.
+    pub inherited_flows: BTreeSet<FlowId>,
+    /// The inherited flows with a silent egress, for which the source's homes are to be queried.
+    pub due_grant_checks: Vec<FlowId>,
     queues: BTreeMap<QueueKey, Queue>,
     /// The queues to examine at the next flush.
     ready: BTreeSet<QueueKey>,

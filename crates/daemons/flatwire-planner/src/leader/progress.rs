@@ -41,6 +41,7 @@ pub(super) struct Progress {
     pub revision: u32,
     stage_start_ns: u64,
     admission: Admission,
+    has_grant_check: bool,
     /// Ingresses that have not answered the preparation, or egresses that lack a new flow.
     preparing: Vec<RelayId>,
     /// The relays of later stages.
@@ -122,6 +123,10 @@ impl Progress {
         }
     }
 
+    pub(crate) fn is_installing(&self) -> bool {
+        self.admission == Admission::Installing
+    }
+
     pub(crate) fn is_awaited(&self, relay: RelayId) -> bool {
         self.instructed.contains(&relay) || self.preparing.contains(&relay)
     }
@@ -184,7 +189,7 @@ impl Progress {
     }
 
     /// Enables the ingresses of a new flow once its egresses have answered, or aborts it. A flow
-    /// that an earlier leader has booked is never aborted, because that leader may have granted it.
+    /// that an earlier leader has booked is aborted only if the source's homes show that it was not granted.
     fn await_egresses(
         &mut self,
         context: &Context,
@@ -199,6 +204,13 @@ impl Progress {
             return self.abort_flow(flow, relay, proposals);
         }
         if self.iter_stragglers(context).next().is_some() {
+            if outbox.inherited_flows.contains(&flow)
+                && !self.has_grant_check
+                && self.find_failed_egress(context, outbox).is_some()
+            {
+                self.has_grant_check = true;
+                outbox.due_grant_checks.push(flow);
+            }
             // A change of the outages advances only the flows that have a timer.
             self.check_deadline(context, context.now_ns + SILENCE_TIMEOUT_NS);
             return;
@@ -210,6 +222,7 @@ impl Progress {
             return self.abort_flow(flow, relay, proposals);
         }
         outbox.new_flows.remove(&flow);
+        outbox.inherited_flows.remove(&flow);
         (self.admission, self.stage_start_ns) = (Admission::Installed, context.now_ns);
         self.instructed = std::mem::take(&mut self.preparing);
         let network = context.state.get_network();

@@ -38,8 +38,11 @@ impl Leader {
     }
 
     pub(super) fn send_page(&mut self, context: &Context, request: PageRequest) {
-        let reply = read_page(context, &request, &self.outbox.new_flows)
-            .map_or(PlannerReply::Unavailable, PlannerReply::Registered);
+        let page = read_page(context, &request, &self.outbox.new_flows);
+        for instruction in page.iter().flat_map(|page| &page.batch.instructions) {
+            self.outbox.inherited_flows.remove(&instruction.get_flow());
+        }
+        let reply = page.map_or(PlannerReply::Unavailable, PlannerReply::Registered);
         self.outputs.push(Output::Reply(request.handle, reply));
     }
 }

@@ -3,6 +3,7 @@
 
 mod announcement;
 mod circuit_rows;
+mod grant_check;
 mod monitor;
 mod network_update;
 mod operator;

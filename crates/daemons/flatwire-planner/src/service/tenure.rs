@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use flatwire_control::activity::Activity;
 use flatwire_control::messages::{RelayReply, decode, encode};
-use flatwire_model::{AdminState, Network, NodeId, RelayId};
+use flatwire_model::{AdminState, FlowId, Network, NodeId, RelayId};
 use openraft::type_config::TypeConfigExt;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::announcement::{MIN_RETRY_INTERVAL, RelayReport, announce_term, campaign_after_term};
+use super::grant_check::check_grant;
 use super::network_update::PendingUpdate;
 use super::proposer::propose_batches;
 use super::recovery::{Reports, is_report_missing, is_report_usable, plan_recovery};
@@ -38,6 +39,8 @@ pub(super) enum TenureEvent {
         is_applied: bool,
     },
     Announced(RelayId, RelayReport),
+    /// No home relay of its source has granted the flow.
+    Ungranted(FlowId),
     /// The wait for the reports of all relays has ended.
     ReportTimeout,
     /// A batch was rejected or may be lost, so the speculative state is invalid.
@@ -240,6 +243,7 @@ impl Tenure {
             (TenureEvent::Delivered { delivery, is_applied }, Some(leader)) => {
                 leader.handle_delivery(context, delivery, is_applied);
             }
+            (TenureEvent::Ungranted(flow), Some(leader)) => leader.handle_ungranted_flow(flow),
             (TenureEvent::Announced(relay, report), _) => {
                 return self.handle_report(context, relay, report);
             }
@@ -288,6 +292,15 @@ impl Tenure {
                 Output::Search(job) => self.spawn_search(job),
                 Output::Send(request) => self.send_request(request),
                 Output::Reply(handle, reply) => self.rpc.send_reply(handle, encode(&reply)),
+                Output::CheckGrant { flow, relays } => {
+                    let check = check_grant(self.rpc.clone(), self.leader_id.term, flow, relays);
+                    let events = self.event_sender.clone();
+                    self.tasks.spawn(async move {
+                        if !check.await {
+                            let _ = events.send(TenureEvent::Ungranted(flow));
+                        }
+                    });
+                }
                 // The task outlives this tenure, which its vote ends.
                 Output::StartEpoch { term } => {
                     drop(Types::spawn(campaign_after_term(self.raft.clone(), self.leader_id, term)))

@@ -29,7 +29,7 @@ async fn new_leader_grants_a_committed_flow_only_once_the_egress_has_it() {
     let token = commit_without_egress(&mut cluster, INGRESS).await;
     let flow = cluster.read_leader_records()[0].grant.flow;
     cluster.crash_planner(cluster.find_leader().unwrap());
-    cluster.advance_time(4_300).await;
+    cluster.advance_time(3_000).await;
     assert!(cluster.results.is_empty() && cluster.relays[&INGRESS].flows.is_empty());
     cluster.partitioned.clear();
     cluster.wait_until(2_000, |cluster| cluster.relays[&INGRESS].flows.contains_key(&flow)).await;
@@ -70,4 +70,34 @@ async fn flow_that_can_be_aborted_is_neither_listed_nor_enabled_by_a_registratio
     assert_eq!(cluster.wait_for_result(token).await, OperationResult::Refused(refusal));
     cluster.partitioned.clear();
     cluster.assert_converged([]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_leader_refuses_an_ungranted_flow_whose_egress_stays_silent() {
+    let mut cluster = start_cluster(1).await;
+    let token = commit_without_egress(&mut cluster, INGRESS).await;
+    cluster.crash_planner(cluster.find_leader().unwrap());
+    let refusal = Refusal::Installation { relay: "r5".into() };
+    assert_eq!(cluster.wait_for_result(token).await, OperationResult::Refused(refusal));
+    assert!(cluster.relays[&INGRESS].flows.is_empty());
+    cluster.partitioned.clear();
+    cluster.assert_converged([]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_leader_keeps_a_granted_flow_whose_egress_falls_silent() {
+    for restarts_ingress in [false, true] {
+        let mut cluster = start_cluster(1).await;
+        let flow = cluster.open_flow("a").await;
+        // The confirmation of the egress is not committed yet.
+        cluster.crash_planner(cluster.find_leader().unwrap());
+        cluster.partitioned.insert(NodeId::Relay(EGRESS));
+        if restarts_ingress {
+            cluster.start_relay(INGRESS);
+        }
+        cluster.advance_time(10_000).await;
+        cluster.partitioned.clear();
+        cluster.advance_time(3_000).await;
+        cluster.assert_converged([flow]).await;
+    }
 }
