@@ -3,7 +3,7 @@
 source "$(dirname "$0")/../suite.sh"
 
 prepare_suite() {
-    create_environment response-time-analysis==0.1.1 mypy ruff
+    create_environment response-time-analysis==0.1.1 mypy==2.5.0 ruff==0.17.9
     # With --workspace the dependencies have the features of `cargo test`, which has built them.
     cargo build --quiet --workspace --example oracle_cases
 }

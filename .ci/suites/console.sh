@@ -5,7 +5,7 @@ source "$(dirname "$0")/../suite.sh"
 
 prepare_suite() {
     install_packages chromium prometheus
-    create_environment pytest playwright==1.66.1
+    create_environment pytest==9.2.0 playwright==1.66.1
     cargo build --quiet --workspace --example synthetic_grid
 }
 

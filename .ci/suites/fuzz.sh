@@ -14,7 +14,7 @@ prepare_suite() {
 
 run_suite() {
     cargo fuzz list | xargs -P "$(nproc)" -I TARGET cargo fuzz run "${options[@]}" TARGET -- \
-        -max_total_time="${FUZZ_SECONDS:-5}" -verbosity=0 -print_funcs=0 -print_final_stats=1
+        -seed="${FUZZ_SEED:-1}" -max_total_time="${FUZZ_SECONDS:-5}" -verbosity=0 -print_funcs=0 -print_final_stats=1
 }
 
 dispatch_suite "$@"

@@ -6,7 +6,7 @@ package=crates/api/flatwire-python
 
 prepare_suite() {
     # pip selects other features than `cargo build --release`, which would then rebuild.
-    CARGO_TARGET_DIR=$PWD/target/python-client create_environment pytest mypy ./$package
+    CARGO_TARGET_DIR=$PWD/target/python-client create_environment pytest==9.2.0 mypy==2.5.0 ./$package
 }
 
 run_suite() {

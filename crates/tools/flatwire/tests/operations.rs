@@ -72,6 +72,25 @@ async fn a_forced_publish_records_each_flow_that_it_closes() {
 }
 
 #[tokio::test]
+async fn a_repeated_forced_publish_records_a_closed_flow_once() {
+    let ring = Ring::start().await;
+    open_flow(&ring.connect_sender("scada").await, "trip", create_flow_options(&["breaker"])).await;
+    let file = write_next_version(&ring, |network| network.policy.rules.clear()).await;
+    for _ in 0..2 {
+        let mut command = ring.create_client_command(2, "publish --force");
+        command.arg(&file);
+        assert_eq!(run_in_background(command).await.exit_code, 0);
+    }
+    let rows = retry_until_ok(async || {
+        let rows = run_in_background(ring.create_client_command(2, "events changes")).await.stdout;
+        let is_complete = rows.matches(": done").count() >= 2 && rows.contains(",forced_close,");
+        if is_complete { Ok(rows) } else { Err(rows) }
+    })
+    .await;
+    assert_eq!(rows.matches(",forced_close,").count(), 1, "{rows}");
+}
+
+#[tokio::test]
 async fn a_schedule_changes_under_traffic_unless_a_bound_would_break() {
     let mut ring = Ring::start().await;
     let traffic = Traffic::start(&ring).await;

@@ -1,14 +1,17 @@
 //! The operator's commands for a network update.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use flatwire_config::SignedNetwork;
 use flatwire_control::operator::{
     OperatorReply, OperatorRequest, compress_network, list_isolated_relays,
 };
 use flatwire_management::UpdateProgress;
 use flatwire_model::{AdminState, NS_PER_S, Network, PlannerId, RelayId};
 use futures_util::future::try_join_all;
+use tokio::sync::watch;
 use tokio::time::Instant;
 use tonic::Status;
 
@@ -36,12 +39,18 @@ pub(crate) async fn publish_network(
     let operator = format!("{operator} at {}", driver.lock().updates.config.node.name);
     let request =
         OperatorRequest::StageNetwork { signed_network, operator: operator.clone(), is_forced };
+    if is_forced {
+        let committed = driver.lock().updates.subscribe_to_committed();
+        tokio::spawn(record_forced_version(
+            driver.clone(),
+            committed,
+            network.clone(),
+            operator.clone(),
+        ));
+    }
     let result = submit_network(driver, &network, is_forced, &request).await;
     let outcome = result.as_ref().map_or_else(Status::message, |()| "committed");
     tracing::info!(operator, version = network.version, is_forced, outcome, "publish command");
-    if is_forced && result.is_ok() {
-        record_closed_flows(driver, network.version, &operator).await;
-    }
     result
 }
 
@@ -131,6 +140,30 @@ async fn check_planner_keys(driver: &SharedDriver, next: &Network) -> Result<(),
         }
     });
     try_join_all(Vec::from_iter(checks)).await.map(drop)
+}
+
+/// Records the flows that `network` closes, once it is committed. That can be after the command has
+/// timed out, and happens once however often the command is given.
+async fn record_forced_version(
+    driver: SharedDriver,
+    mut committed: watch::Receiver<Option<SignedNetwork>>,
+    network: Arc<Network>,
+    operator: String,
+) {
+    static RECORDED_VERSION: AtomicU64 = AtomicU64::new(0);
+    let version = network.version;
+    let is_reached = |signed: &Option<SignedNetwork>| {
+        signed.as_ref().is_some_and(|signed| signed.get_network().version >= version)
+    };
+    if is_reached(&committed.borrow()) {
+        return;
+    }
+    let signed = committed.wait_for(is_reached).await.ok().and_then(|signed| signed.clone());
+    if signed.is_some_and(|signed| *signed.get_network() == network)
+        && RECORDED_VERSION.swap(version, Ordering::Relaxed) != version
+    {
+        record_closed_flows(&driver, version, &operator).await;
+    }
 }
 
 async fn record_closed_flows(driver: &SharedDriver, version: u64, operator: &str) {
