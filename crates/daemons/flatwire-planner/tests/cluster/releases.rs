@@ -23,8 +23,8 @@ async fn start_grid(links: &[[u16; 2]], egresses: &[u16]) -> Cluster {
     }
     let schedule = Schedule { cell_bytes: 1_400, period_us: 4_000, cells_per_slot: 1 };
     for relays in links {
-        let link = Link::new(relays.map(RelayId), NS_PER_MS, 1_000_000_000);
-        network.add_link(Link { schedules: [schedule; 2], ..link }).unwrap();
+        let link = Link::new(relays.map(RelayId), 8 * NS_PER_MS, 1_000_000_000);
+        network.add_link(Link { schedules: [schedule; 2], min_latency_ns: 0, ..link }).unwrap();
     }
     network.endpoints[EGRESS.to_index()].home_relays =
         egresses.iter().copied().map(RelayId).collect();
@@ -65,8 +65,10 @@ async fn long_partner_is_found_although_the_survivor_does_not_fit_twice() {
     let mut cluster = start_grid(&links, &[5]).await;
     let flow = open_flow(&mut cluster, create_large_spec()).await;
     cluster.crash_relay(RelayId(3));
+    // The partner's age uncertainty needs smaller budgets on the survivor, which must be booked anew.
+    cluster.wait_until(3_000, |cluster| list_paths(cluster, flow) == [[0, 4, 6, 7, 5]]).await;
     let expected = [vec![0, 4, 6, 7, 5], vec![2, 5]];
-    cluster.wait_until(4_000, |cluster| list_paths(cluster, flow) == expected).await;
+    cluster.wait_until(1_000, |cluster| list_paths(cluster, flow) == expected).await;
     cluster.assert_converged([flow]).await;
 }
 
