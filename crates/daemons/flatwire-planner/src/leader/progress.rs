@@ -1,7 +1,9 @@
 //! The delivery of one revision of one flow to its relays.
 
 use flatwire_control::messages::OperationResult;
-use flatwire_model::{AdminState, FlowId, NS_PER_S, Protection, RelayId, Route};
+use flatwire_model::{
+    AdminState, FlowId, FlowState, NS_PER_S, Protection, RelayId, Route, assess_flow,
+};
 
 use super::outbox::Outbox;
 use super::proposals::Proposals;
@@ -42,7 +44,9 @@ pub(super) struct Progress {
     stage_start_ns: u64,
     admission: Admission,
     has_grant_check: bool,
-    /// Ingresses that have not answered the preparation, or egresses that lack a new flow.
+    /// Whether the ingresses of a new flow have been added to `preparing`.
+    has_ingress_check: bool,
+    /// Ingresses that have not answered the preparation, or the ends of a new flow's routes that lack it.
     preparing: Vec<RelayId>,
     /// The relays of later stages.
     withheld: Vec<RelayId>,
@@ -197,7 +201,11 @@ impl Progress {
         outbox: &mut Outbox,
         proposals: &mut Proposals,
     ) {
-        let flow = record.grant.flow;
+        let (flow, network) = (record.grant.flow, context.state.get_network());
+        if outbox.new_flows.contains(&flow) && !std::mem::replace(&mut self.has_ingress_check, true)
+        {
+            self.prepare_other_ingresses(record, outbox);
+        }
         if outbox.new_flows.contains(&flow)
             && let Some(relay) = self.find_failed_egress(context, outbox)
         {
@@ -215,17 +223,19 @@ impl Progress {
             self.check_deadline(context, context.now_ns + SILENCE_TIMEOUT_NS);
             return;
         }
-        if self.is_cancelled
+        let health = assess_flow(network, &record.grant, |route| context.is_in_service(route));
+        if (self.is_cancelled || health.state != FlowState::Protected)
             && outbox.new_flows.contains(&flow)
             && let Some(relay) = iter_egresses(&record.grant).next()
         {
+            // The open is repeated, and gets routes that are in service or a refusal.
+            self.is_cancelled = true;
             return self.abort_flow(flow, relay, proposals);
         }
         outbox.new_flows.remove(&flow);
         outbox.inherited_flows.remove(&flow);
         (self.admission, self.stage_start_ns) = (Admission::Installed, context.now_ns);
         self.instructed = std::mem::take(&mut self.preparing);
-        let network = context.state.get_network();
         for &relay in &record.unconfirmed_relays {
             if self.instructed.contains(&relay) {
                 continue;
@@ -242,7 +252,20 @@ impl Progress {
         }
     }
 
-    /// Returns an egress that lacks the flow and is out of service or silent.
+    /// Makes a new flow wait for each ingress that has not just submitted its open. The link state
+    /// shows the crash of such a relay only after the flow would have been granted.
+    fn prepare_other_ingresses(&mut self, record: &FlowRecord, outbox: &mut Outbox) {
+        for relay in record.grant.iter_routes().map(|route| route.ingress) {
+            if !self.preparing.contains(&relay)
+                && self.waiters.iter().all(|waiter| waiter.relay != relay)
+            {
+                self.preparing.push(relay);
+                outbox.queue_instruction(relay, record);
+            }
+        }
+    }
+
+    /// Returns a relay that lacks the new flow and is out of service or silent.
     fn find_failed_egress(&mut self, context: &Context, outbox: &Outbox) -> Option<RelayId> {
         let egresses = self.preparing.iter().copied();
         if let Some(relay) = egresses.clone().find(|relay| context.outages.relays.contains(relay)) {

@@ -1,7 +1,7 @@
 //! The time between a flow's commit and its installation at the egress.
 
 use flatwire_control::messages::{Operation, OperationResult, OperationToken};
-use flatwire_model::{NodeId, Refusal, RelayId};
+use flatwire_model::{NodeId, Protection, Refusal, RelayId};
 
 use crate::harness::Cluster;
 use crate::workload::*;
@@ -100,4 +100,34 @@ async fn new_leader_keeps_a_granted_flow_whose_egress_falls_silent() {
         cluster.advance_time(3_000).await;
         cluster.assert_converged([flow]).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_is_refused_if_the_other_home_crashed_before_the_link_state_showed_it() {
+    let (mut network, second_home) = (create_network(3, 64), RelayId(3));
+    network.endpoints[INGRESS.to_index()].home_relays.push(second_home);
+    let mut cluster = Cluster::start(network, 4).await;
+    cluster.partitioned.insert(NodeId::Relay(second_home));
+    let token = cluster.submit_operation(INGRESS, create_open("a"));
+    cluster.advance_time(100).await;
+    cluster.crash_relay(second_home);
+    let refusal = Refusal::HomeUnavailable { relay: "r3".into(), protection: Protection::Full };
+    assert_eq!(cluster.wait_for_result(token).await, OperationResult::Refused(refusal));
+}
+
+#[tokio::test(start_paused = true)]
+async fn flow_whose_route_fails_during_the_installation_is_not_granted_on_it() {
+    let mut cluster = start_cluster(5).await;
+    let token = commit_without_egress(&mut cluster, INGRESS).await;
+    // Only one link of the ingress remains, so no repair can protect the flow.
+    let network = cluster.network.clone();
+    for &port in &network.get_relay(INGRESS).ports[1..] {
+        let now_ns = cluster.get_now_ns();
+        let control = &mut cluster.relays.get_mut(&INGRESS).unwrap().control;
+        control.handle_link_state(now_ns, network.get_port(port), false);
+    }
+    cluster.advance_time(200).await;
+    cluster.partitioned.clear();
+    let refusal = Refusal::NoRoute { protection: Protection::Full };
+    assert_eq!(cluster.wait_for_result(token).await, OperationResult::Refused(refusal));
 }

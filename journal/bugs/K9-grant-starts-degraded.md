@@ -1,0 +1,22 @@
+# K9: a protected open was granted already `degraded` (partly fixed)
+
+**Found by** the project's independent check; a model tester reproduced it on release 0.5.0.
+
+**How it showed.** One home of the source crashed during a series of opens, 10 ms apart. 11 of them returned a `degraded` flow. A flow inside the
+other home was granted `full` (see 4.7).
+
+**Cause.** The leader waited only for the egresses, and the link state shows a crash after 100 ms. It also granted a flow whose route had failed
+between the search and the installation.
+
+**Fix.** A new flow waits for each ingress that did not submit the open, at the same time as for the egresses. If it is not `protected` in the
+leader's link state once they have answered, it is aborted and the open is repeated.
+
+**Tests.** `open_is_refused_if_the_other_home_crashed_before_the_link_state_showed_it`, `flow_whose_route_fails_during_the_installation_is_not_granted_on_it`.
+
+**Cost.** One more instruction for each setup of a dual-homed source. A home that is silent but in service gets the open refused after 3 s.
+
+**Still open.** In four runs, 1 or 2 of the opens still returned `degraded`. We infer from their number that the home crashed after it had answered
+the leader and before it answered the client, so that the flow had its protection when it was granted.
+
+**Rejected.** The client could close such a flow and open it again. It cannot tell a flow that its open created from one that it regained, and a
+close that arrives late would end a running flow.
