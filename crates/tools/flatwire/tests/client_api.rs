@@ -5,14 +5,19 @@ mod ring;
 use std::time::Duration;
 
 use flatwire_client::{
-    ConnectOptions, FlowOptions, FlowState, OperationError, REQUEST_QUEUE_CAPACITY, Refusal,
-    Rejection, RelayChannel,
+    ConnectOptions, FlowClass, FlowOptions, FlowState, OperationError, Outcome, Protection,
+    REQUEST_QUEUE_CAPACITY, Refusal, Rejection, RelayChannel,
 };
 use flatwire_flow::api::{
     ClientRequest, FlowOperation, PROTOCOL_VERSION, Priority, RelayEvent, RequestId,
 };
 use flatwire_model::FlowId;
-use ring::{Ring, connect_client, create_flow_options, open_flow, run_with_timeout};
+use ring::{
+    Ring, collect_deliveries, connect_client, create_flow_options, open_flow, run_with_timeout,
+    send_until_confirmed,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
 
 #[tokio::test]
 async fn operation_before_a_half_close_gets_its_reply() {
@@ -111,4 +116,57 @@ async fn cancelled_open_does_not_fence_a_later_sender() {
     open_flow(&first, "barrier", options).await;
     tokio::time::sleep(Duration::from_millis(100)).await;
     assert!(flow.get_state().is_some(), "the cancelled attach has fenced the sender");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue C9")]
+async fn unprotected_flow_starts_at_the_only_home_that_its_sender_reaches() {
+    let ring = Ring::start().await;
+    let mut ingresses = Vec::new();
+    for index in [0, 1] {
+        let options = ConnectOptions::new("dual-source", [ring.get_socket(index)]).unwrap();
+        let sender = connect_client(options).await;
+        let options =
+            FlowOptions { protection: Protection::None, ..create_flow_options(&["scada"]) };
+        let flow = open_flow(&sender, &format!("line-{index}"), options).await;
+        ingresses.push(flow.get_info().routes[0].paths[0][0].clone());
+    }
+    assert_eq!(ingresses, ["r0", "r1"], "known issue C9");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue C3")]
+async fn trip_overtakes_a_burst_on_a_slow_connection() {
+    let ring = Ring::start().await;
+    let (socket, target) = (ring.directory.path().join("slow"), ring.get_socket(2));
+    let listener = UnixListener::bind(&socket).unwrap();
+    // Requests pass at up to 50 kB/s.
+    tokio::spawn(async move {
+        let (mut requests, mut client) = listener.accept().await?.0.into_split();
+        let (mut events, mut relay) = UnixStream::connect(target).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut events, &mut client).await });
+        while tokio::io::copy(&mut (&mut requests).take(1), &mut relay).await? > 0 {
+            let mut buffer = [0; 500];
+            let byte_count = requests.try_read(&mut buffer).unwrap_or(0);
+            relay.write_all(&buffer[..byte_count]).await?;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        std::io::Result::Ok(())
+    });
+    collect_deliveries(&ring.connect_receiver("meter").await);
+    let sender = connect_client(ConnectOptions::new("breaker", [socket]).unwrap()).await;
+    let trip = open_flow(&sender, "trip", create_flow_options(&["meter"])).await;
+    let options = FlowOptions {
+        protection: Protection::None,
+        deadline: Duration::from_secs(4),
+        max_message_bytes: 16_384,
+        burst_messages: 10,
+        peak_messages_per_second: 0.1,
+        ..FlowOptions::new(FlowClass::Telemetry, ["meter"])
+    };
+    let records = open_flow(&sender, "records", options).await;
+    send_until_confirmed(&trip).await;
+    (0..10).for_each(|_| _ = records.send(vec![0; 16_384]));
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert_eq!(trip.send_and_wait("OPEN").await, Ok(vec![Outcome::Confirmed]), "known issue C3");
 }

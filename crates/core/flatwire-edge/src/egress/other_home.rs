@@ -70,7 +70,9 @@ impl Egress {
             if context.can_reach_relay(peer) {
                 queries.entry(peer).or_default().push((endpoint, subscription.rank.session));
             } else if self.home_checks.notified_endpoints.insert(endpoint) {
-                self.finish_check(context, now_ns, endpoint, None);
+                // A relay without links, as after a pause, is no evidence that the other has failed.
+                let is_isolated = !context.has_link_in_service(context.relay);
+                self.finish_check(context, now_ns, endpoint, is_isolated.then_some(now_ns));
             }
         }
         for (peer, sessions) in queries {

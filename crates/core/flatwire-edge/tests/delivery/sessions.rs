@@ -171,3 +171,19 @@ fn receivers_at_homes_without_a_path_between_them_take_each_trip_once() {
     assert!(!harness.get_payloads(successor).is_empty());
     assert_eq!(count_duplicates(&harness, [RECEIVER, successor]), 0, "known issue K2");
 }
+
+#[test]
+fn receiver_at_an_isolated_home_waits_for_the_exchange_with_the_other() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.restart_relay(3);
+    harness.disconnect(RECEIVER, 1);
+    harness.run_ms(2_000);
+    harness.set_down_links(&[(0, 3), (1, 3), (2, 3), (3, 4)]);
+    let successor = harness.start_receiver();
+    harness.disconnect(successor, 0);
+    harness.run_ms(50);
+    harness.set_down_links(&[]);
+    send_trips(&mut harness, 150);
+    assert!(!is_receiving(&harness, RECEIVER) && !harness.get_payloads(successor).is_empty());
+    assert_eq!(count_duplicates(&harness, [RECEIVER, successor]), 0);
+}
