@@ -4,10 +4,10 @@
 
 **Cause.** The answer meant for a lost majority of planners was also given by a relay that had only lost its links.
 
-**Fix.** A home gives that answer only with a path to the other home, through which any close must pass, or to the relays of a majority of planners. An attach asks the other home if the first reports the flow down.
+**Fix.** Any close passes through one of the source's homes, which removes the flow before it answers. A home therefore asks the other one whether it still has the flow. Without a path to it, the home needs one to the relays of a majority of planners. An attach asks the other home if the first reports the flow down.
 
-**Test.** `isolated_home_grants_no_flow_that_was_closed_through_the_other` in `crates/core/flatwire-edge/tests/delivery/requests.rs`.
+**Test.** `isolated_home_grants_no_flow_that_was_closed_through_the_other` and `home_that_missed_a_close_grants_nothing_after_it_rejoins_the_other` in `crates/core/flatwire-edge/tests/delivery/requests.rs`.
 
-**Cost.** An open ends `pending` while both homes are cut off from each other and from the majority. An attach to a down flow takes 50 ms longer.
+**Cost.** Without planners, an open ends `pending` while both homes are cut off from each other and from the majority, or if the other home has missed the open. An attach to a down flow takes 50 ms longer.
 
-**Remaining.** A home that missed a close, and rejoins the other home while no leader is in reach, still grants its copy. A client that compared both homes' tables would exclude that.
+**Remaining.** A home that missed a close still grants its copy if no leader is in reach and the other home has failed or restarted. An attach can find that copy until the home reaches a leader.

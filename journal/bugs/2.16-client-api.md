@@ -5,6 +5,7 @@
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | A client with over 65,536 flows never reconnected | Its claims overflowed the request queue | The queue also holds the 131,072 claims that a relay accepts | `request_queue_takes_the_most_claims_of_a_reconnect` |
+| Lists delayed another endpoint's trip open | Pages shared one queue with grants, without a limit | Pages have the lowest priority, and an endpoint has at most 4 lists at the planners | `one_endpoint_has_at_most_4_lists_at_the_planner` |
 | A half-close dropped a reply | The stream ended with the last request | It ends with the last reply | `operation_before_a_half_close_gets_its_reply` |
 | A default channel of gRPC's C library was reset | The HTTP/2 server refuses the `%` in its `:authority` | The Unix listener replaces that character | The unit test of `api/authority.rs` in the relay |
 | Paced sends were rejected | One sleep on a slewed clock | `wait_for_capacity` checks again | `wait_for_capacity_outlasts_a_fast_runtime_clock` |

@@ -9,5 +9,3 @@
 **Test.** `refusal_of_an_abandoned_attempt_does_not_answer_a_later_one` in `crates/core/flatwire-edge/tests/delivery/requests.rs`.
 
 **Cost.** None.
-
-**Remaining.** A retried open can still reopen a closed name, because the ledger does not record which open created a generation. An open in progress survives a higher request epoch.

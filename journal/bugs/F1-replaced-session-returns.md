@@ -17,3 +17,8 @@
 They ignore `is_provisional`, and the fix of 1.9 had removed the egress's rules that protected them from overstated spare copies; found by reading.
 A receiver without a rank again gets such a copy only if its age can decide nothing. A withheld copy is not offered again.
 The test is `receiver_without_a_rank_gets_no_spare_copy_behind_a_gap` in `copies.rs`.
+
+## The highest generation (F8)
+
+A model tester locked out all later receivers with one `subscribe` of generation 2⁶⁴ − 1, which nobody can exceed. Start times now decide against that generation, as they do against 0.
+The test is `later_session_outranks_the_highest_generation` in `crates/core/flatwire-flow/src/endpoint/rank.rs`.

@@ -1,13 +1,16 @@
 //! Translates clients' flow operations for the planner, and its results for the clients.
 
-use std::collections::BTreeMap;
+mod installed_grant;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
-use flatwire_control::messages::{Operation, OperationResult, OperationToken};
+use flatwire_control::messages::{Operation, OperationResult, OperationToken, derive_close_id};
 use flatwire_flow::api::{FlowInfo, FlowOperation, OperationReply, RelayEvent, RequestId};
 use flatwire_model::{EndpointId, FlowSpec, Grant, MAX_DESTINATION_COUNT, Refusal, validate_name};
 use rustc_hash::FxBuildHasher;
 
+pub(crate) use self::installed_grant::handle_flow_query;
 use crate::EdgeOutput;
 use crate::context::{Client, Context};
 use crate::describe::{describe_grant, resolve_spec};
@@ -15,6 +18,8 @@ use crate::ingress::Ingress;
 
 /// Most operations of one endpoint that await a planner, whether or not their connections remain.
 const MAX_PENDING_OPERATION_COUNT: usize = 16_384;
+/// Most lists of one endpoint that await a planner. Further ones are `Pending` at once.
+const MAX_PENDING_LIST_COUNT: usize = 4;
 
 struct PendingOperation {
     client: Client,
@@ -22,12 +27,20 @@ struct PendingOperation {
     operation: Operation,
     /// Set for an open with a destination that this relay's network version lacks.
     local_refusal: Option<Refusal>,
+    submitted_ns: u64,
+    /// Whether no planner will answer, so that the operation awaits only the other home.
+    has_expired: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Operations {
     pending: BTreeMap<OperationToken, PendingOperation>,
     pending_counts: BTreeMap<EndpointId, usize>,
+    pending_list_counts: BTreeMap<EndpointId, usize>,
+    /// The times at which opens of installed flows stop waiting, for a planner or the other home.
+    timeouts: BTreeSet<(u64, OperationToken)>,
+    /// The time of the latest result from a planner.
+    last_result_ns: u64,
     token_count: u64,
 }
 
@@ -36,6 +49,7 @@ impl Operations {
         &mut self,
         context: &mut Context,
         ingress: &Ingress,
+        now_ns: u64,
         client: Client,
         request: RequestId,
         operation: FlowOperation,
@@ -44,6 +58,8 @@ impl Operations {
         if let Some(reply) = self.attach_circuit(context, ingress, source, &operation) {
             return context.send_event(client.connection, RelayEvent::Reply { request, reply });
         }
+        // With no identifier from the client, only this relay's resubmissions are recognized.
+        let local_id = FxBuildHasher.hash_one((context.relay, context.boot_ns, self.token_count));
         let operation = match operation {
             FlowOperation::Find { name } => {
                 let reply = match ingress.find_open_grant(source, &name) {
@@ -53,21 +69,23 @@ impl Operations {
                 };
                 return context.send_event(client.connection, RelayEvent::Reply { request, reply });
             }
-            FlowOperation::Open { name, spec, closed_flow, epoch } => check_name(&name)
+            FlowOperation::Open { name, spec, closed_flow, epoch, open_id } => check_name(&name)
                 .and_then(|()| check_spec(context, source, &spec))
                 .and_then(|(spec, refusal)| match refusal {
                     Some(refusal) if epoch == 0 => Err(refusal),
                     // An abandoned attempt may be valid at the other home. Only a planner cancels it.
-                    _ => Ok((
-                        Operation::Open { name, spec, closed_flow, epoch, open_id: None },
-                        refusal,
-                    )),
+                    _ => {
+                        let open_id = open_id.or(Some(local_id));
+                        Ok((Operation::Open { name, spec, closed_flow, epoch, open_id }, refusal))
+                    }
                 }),
-            FlowOperation::Close { name, flow, epoch, close_id } => {
-                // The generation identifies the close of an older client. With neither,
-                // only this relay's resubmissions are recognized.
+            FlowOperation::Close { name, flow, epoch, close_id, confirms_generation } => {
+                // The generation identifies the close of an older client.
                 let close_id = close_id.or(flow.map(|flow| flow.0)).unwrap_or_else(|| {
-                    FxBuildHasher.hash_one((context.relay, context.boot_ns, self.token_count))
+                    // Such a client keeps `request` in all attempts, at both homes.
+                    let request_hash =
+                        FxBuildHasher.hash_one((source, &name, request.0, epoch >> 32));
+                    derive_close_id(request_hash as u32, epoch, local_id as u32)
                 });
                 check_name(&name).map(|()| {
                     (
@@ -77,13 +95,18 @@ impl Operations {
                             flow,
                             epoch,
                             close_id,
-                            confirms_generation: false,
+                            confirms_generation,
                         },
                         None,
                     )
                 })
             }
             FlowOperation::List { after } => {
+                if self.pending_list_counts.get(&source) >= Some(&MAX_PENDING_LIST_COUNT) {
+                    let reply = OperationReply::Pending;
+                    return context
+                        .send_event(client.connection, RelayEvent::Reply { request, reply });
+                }
                 Ok((Operation::List { source: Some(source), after }, None))
             }
         };
@@ -91,7 +114,14 @@ impl Operations {
             self.submit(
                 context,
                 ingress,
-                PendingOperation { client, request, operation, local_refusal },
+                PendingOperation {
+                    client,
+                    request,
+                    operation,
+                    local_refusal,
+                    submitted_ns: now_ns,
+                    has_expired: false,
+                },
             )
         }) {
             context.send_event(
@@ -137,21 +167,22 @@ impl Operations {
         &mut self,
         context: &mut Context,
         ingress: &Ingress,
+        now_ns: u64,
         token: OperationToken,
         result: OperationResult,
     ) {
-        let Some(PendingOperation { client, request, operation, local_refusal }) =
-            self.pending.remove(&token)
-        else {
-            return;
-        };
-        self.pending_counts.entry(client.endpoint).and_modify(|count| *count -= 1);
-        let is_table_current = !context.may_miss_closes(client.endpoint);
-        let reply_with_grant = |grant: Option<&Grant>| {
-            grant.map_or(OperationReply::Pending, |grant| build_granted_reply(context, grant))
-        };
-        let reply = match (result, operation) {
-            (OperationResult::Granted(flow), _) => reply_with_grant(ingress.get_grant(flow)),
+        if result != OperationResult::Pending {
+            self.last_result_ns = now_ns;
+        }
+        let Some(pending) = self.pending.get_mut(&token) else { return };
+        let local_refusal = pending.local_refusal.clone();
+        let reply = match (result, &pending.operation) {
+            // After the reuse of an identifier, this relay may still hold the earlier flow.
+            (OperationResult::Granted(flow), operation) => ingress
+                .get_grant(flow)
+                .filter(|grant| matches_open(grant, operation))
+                .map_or(OperationReply::Pending, |grant| build_granted_reply(context, grant)),
+            (OperationResult::Closed { .. }, Operation::Open { .. }) => OperationReply::NotFound,
             // The abandoned attempt may have opened the flow, which a later network version shows.
             (OperationResult::Refused(Refusal::Conflict), _) if local_refusal.is_some() => {
                 OperationReply::Pending
@@ -163,20 +194,28 @@ impl Operations {
                 OperationReply::StaleGeneration { closed_flow }
             }
             (OperationResult::StaleEpoch { epoch }, _) => OperationReply::StaleEpoch { epoch },
-            (OperationResult::Closed { .. }, Operation::Open { .. }) => OperationReply::NotFound,
             (OperationResult::Closed { was_open }, _) => OperationReply::Closed { was_open },
             (OperationResult::Listed { grants, has_more }, _) => {
                 let flows = grants.iter().map(|grant| describe_flow(context, grant)).collect();
                 OperationReply::Listed { flows, has_more }
             }
-            // A sender that restarts while no planner is reachable gets its installed flow back.
-            (OperationResult::Pending, Operation::Open { name, spec, .. }) if is_table_current => {
-                reply_with_grant(
-                    ingress.find_open_grant(spec.source, &name).filter(|grant| grant.spec == spec),
-                )
+            (OperationResult::Pending, _) => {
+                pending.has_expired = true;
+                return self.answer_without_planner(context, ingress, now_ns, token);
             }
-            (OperationResult::Pending, _) => OperationReply::Pending,
         };
+        self.send_reply(context, token, reply);
+    }
+
+    fn send_reply(&mut self, context: &mut Context, token: OperationToken, reply: OperationReply) {
+        let Some(PendingOperation { client, request, operation, .. }) = self.pending.remove(&token)
+        else {
+            return;
+        };
+        self.pending_counts.entry(client.endpoint).and_modify(|count| *count -= 1);
+        if matches!(operation, Operation::List { .. }) {
+            self.pending_list_counts.entry(client.endpoint).and_modify(|count| *count -= 1);
+        }
         context.send_event(client.connection, RelayEvent::Reply { request, reply });
     }
 
@@ -192,16 +231,24 @@ impl Operations {
         }
         *count += 1;
         let token = self.create_token();
-        let operation = pending.operation.clone();
+        let (operation, now_ns) = (pending.operation.clone(), pending.submitted_ns);
+        if matches!(operation, Operation::List { .. }) {
+            *self.pending_list_counts.entry(pending.client.endpoint).or_default() += 1;
+        }
         self.pending.insert(token, pending);
         if context.can_reach_planner() {
+            self.start_timeout(ingress, now_ns, token, &operation);
             context.outputs.push_back(EdgeOutput::Operation { token, operation });
         } else {
             // Nothing is submitted, so the client can safely try its other home at once.
-            self.handle_result(context, ingress, token, OperationResult::Pending);
+            self.handle_result(context, ingress, now_ns, token, OperationResult::Pending);
         }
         Ok(())
     }
+}
+
+fn matches_open(grant: &Grant, operation: &Operation) -> bool {
+    matches!(operation, Operation::Open { name, spec, .. } if grant.name == *name && grant.spec == *spec)
 }
 
 fn build_granted_reply(context: &Context, grant: &Grant) -> OperationReply {

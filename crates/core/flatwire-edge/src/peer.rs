@@ -1,8 +1,8 @@
 //! The messages between two edges, which the control transport carries.
 
-use flatwire_control::messages::encode;
+use flatwire_control::messages::{OperationToken, encode};
 use flatwire_flow::api::SessionRank;
-use flatwire_model::{EndpointId, RelayId};
+use flatwire_model::{EndpointId, FlowId, RelayId};
 use serde::{Deserialize, Serialize};
 
 use crate::EdgeOutput;
@@ -20,6 +20,17 @@ pub(crate) enum PeerMessage {
     ReceiverReports {
         sent_ns: u64,
         reports: Vec<ReceiverReport>,
+    },
+    /// Asks the source's other home about the flow that would answer the open `token`.
+    FlowQuery {
+        token: OperationToken,
+        flow: FlowId,
+    },
+    /// Answers `FlowQuery`.
+    FlowReport {
+        token: OperationToken,
+        flow: FlowId,
+        is_closed: bool,
     },
 }
 

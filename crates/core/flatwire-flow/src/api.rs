@@ -30,10 +30,10 @@ pub struct SessionRank {
 }
 
 impl SessionRank {
-    /// Returns whether this session wins against `other`. Unless a generation is 0, the result
+    /// Returns whether this session wins against `other`. Unless a generation is 0 or the maximum, the result
     /// depends on no clock, so all homes agree on it.
     pub fn outranks(self, other: Self) -> bool {
-        if self.generation == 0 || other.generation == 0 {
+        if !(self.can_raise_generation() && other.can_raise_generation()) {
             return self.started_ns > other.started_ns;
         }
         (self.generation, self.session) > (other.generation, other.session)
@@ -41,7 +41,11 @@ impl SessionRank {
 
     /// Returns this rank if `loser` can outrank it with a higher generation.
     pub fn to_rival(self, loser: Self) -> Option<Self> {
-        (self.generation > 0 && loser.generation > 0).then_some(self)
+        (self.can_raise_generation() && loser.can_raise_generation()).then_some(self)
+    }
+
+    fn can_raise_generation(self) -> bool {
+        (1..u64::MAX).contains(&self.generation)
     }
 }
 
@@ -205,12 +209,26 @@ pub enum Verdict {
 #[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum FlowOperation {
     /// `closed_flow` is the latest closed generation of `name` that the client has seen.
-    Open { name: String, spec: FlowSpec<String>, closed_flow: Option<FlowId>, epoch: u64 },
+    /// `open_id` is random and the same in every attempt, so that only one of them takes effect.
+    Open {
+        name: String,
+        spec: FlowSpec<String>,
+        closed_flow: Option<FlowId>,
+        epoch: u64,
+        open_id: Option<u64>,
+    },
     /// Looks `name` up among the flows installed on the relay, without a planner.
     Find { name: String },
     /// Closes generation `flow`, or whichever is open. `close_id` is random and the same in every
     /// attempt, so that a retry learns that an earlier attempt closed the flow.
-    Close { name: String, flow: Option<FlowId>, epoch: u64, close_id: Option<u64> },
+    /// With `confirms_generation`, an open generation other than `flow` gives `StaleGeneration`.
+    Close {
+        name: String,
+        flow: Option<FlowId>,
+        epoch: u64,
+        close_id: Option<u64>,
+        confirms_generation: bool,
+    },
     /// Lists one page of flows with identifiers past `after`.
     List { after: Option<FlowId> },
 }
@@ -223,11 +241,11 @@ pub enum OperationReply {
     Granted(Box<FlowInfo>),
     /// The operation changed nothing.
     Refused(Refusal),
-    /// The client repeats `Open` with this `closed_flow`.
+    /// The client repeats `Open` with this `closed_flow`, or `Close` with it as `flow`.
     StaleGeneration { closed_flow: FlowId },
     /// The client repeats `Open` or `Close` with at least this `epoch`.
     StaleEpoch { epoch: u64 },
-    /// Answers `Find` for a name that is not installed.
+    /// Answers `Find` for a name that is not installed, and an `Open` whose flow was closed since.
     NotFound,
     /// Answers `Close`.
     Closed { was_open: bool },

@@ -147,15 +147,22 @@ impl From<FlowOperation> for operation::Kind {
     fn from(operation: FlowOperation) -> Self {
         let encode_id = |flow: Option<FlowId>| flow.map(|flow| flow.0);
         match operation {
-            FlowOperation::Open { name, spec, closed_flow, epoch } => Self::Open(Open {
+            FlowOperation::Open { name, spec, closed_flow, epoch, open_id } => Self::Open(Open {
                 name,
                 spec: Some(spec.into()),
                 closed_flow: encode_id(closed_flow),
                 epoch,
+                open_id,
             }),
             FlowOperation::Find { name } => Self::Find(name),
-            FlowOperation::Close { name, flow, epoch, close_id } => {
-                Self::Close(Close { name, flow: encode_id(flow), epoch, close_id })
+            FlowOperation::Close { name, flow, epoch, close_id, confirms_generation } => {
+                Self::Close(Close {
+                    name,
+                    flow: encode_id(flow),
+                    epoch,
+                    close_id,
+                    confirms_generation,
+                })
             }
             FlowOperation::List { after } => Self::List(List { after: encode_id(after) }),
         }
@@ -168,15 +175,16 @@ impl TryFrom<operation::Kind> for FlowOperation {
     fn try_from(kind: operation::Kind) -> Result<Self, DecodeError> {
         use operation::Kind;
         Ok(match kind {
-            Kind::Open(Open { name, spec, closed_flow, epoch }) => Self::Open {
+            Kind::Open(Open { name, spec, closed_flow, epoch, open_id }) => Self::Open {
                 name,
                 spec: decode_spec(spec)?,
                 closed_flow: closed_flow.map(FlowId),
                 epoch,
+                open_id,
             },
             Kind::Find(name) => Self::Find { name },
-            Kind::Close(Close { name, flow, epoch, close_id }) => {
-                Self::Close { name, flow: flow.map(FlowId), epoch, close_id }
+            Kind::Close(Close { name, flow, epoch, close_id, confirms_generation }) => {
+                Self::Close { name, flow: flow.map(FlowId), epoch, close_id, confirms_generation }
             }
             Kind::List(List { after }) => Self::List { after: after.map(FlowId) },
         })

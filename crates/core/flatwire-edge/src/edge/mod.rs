@@ -15,7 +15,7 @@ use crate::context::{Client, Context};
 use crate::egress::{Arrival, Egress};
 use crate::ingress::{Ingress, LocalFragment};
 use crate::keys::RecordKind;
-use crate::operations::Operations;
+use crate::operations::{Operations, handle_flow_query};
 use crate::peer::PeerMessage;
 use crate::receipt::decode_batch;
 use crate::{ConnectionId, EdgeOutput, EdgeStatus, FlowLatency};
@@ -125,7 +125,7 @@ impl Edge {
                 ingress.handle_registration(context, now_ns);
             }
             EdgeInput::OperationResult { token, result } => {
-                self.operations.handle_result(context, ingress, token, result)
+                self.operations.handle_result(context, ingress, now_ns, token, result)
             }
             EdgeInput::StartingRelays(relays) => self.handle_starting_relays(now_ns, relays),
             EdgeInput::LinkState { down_links } => {
@@ -146,6 +146,12 @@ impl Edge {
                     for report in reports {
                         egress.handle_receiver_report(context, now_ns, peer, sent_ns, report);
                     }
+                }
+                Some(PeerMessage::FlowQuery { token, flow }) => {
+                    handle_flow_query(context, ingress, peer, token, flow)
+                }
+                Some(PeerMessage::FlowReport { token, flow, is_closed }) => {
+                    self.operations.handle_flow_report(context, ingress, token, flow, is_closed)
                 }
                 None => {}
             },
@@ -207,12 +213,13 @@ impl Edge {
         self.next_step_ns = now_ns + STEP_INTERVAL_NS;
         self.ingress.handle_timeout(&mut self.context, now_ns);
         self.egress.handle_timeout(&mut self.context, now_ns);
+        self.operations.handle_timeout(&mut self.context, &self.ingress, now_ns);
     }
 
     /// Returns the time of the next call to `handle_timeout`.
     pub fn poll_timeout(&self) -> Option<u64> {
         let timeouts = self.ingress.poll_timeout().into_iter().chain(self.egress.poll_timeout());
-        Some(timeouts.min()?.max(self.next_step_ns))
+        Some(timeouts.chain(self.operations.poll_timeout()).min()?.max(self.next_step_ns))
     }
 
     /// Returns the next output. An event may name a connection that has since ended.
@@ -284,7 +291,7 @@ impl Edge {
             ClientRequest::Ping { client_ns } => context
                 .send_event(client.connection, RelayEvent::Pong { client_ns, relay_ns: now_ns }),
             ClientRequest::Operation { request, operation } => {
-                self.operations.handle_request(context, ingress, client, request, operation)
+                self.operations.handle_request(context, ingress, now_ns, client, request, operation)
             }
             ClientRequest::Claim { flow, rank, names } => {
                 ingress.handle_claim(context, now_ns, client, flow, rank, &names)?

@@ -1,6 +1,6 @@
 //! The methods of [`Ingress`] that attach a client to a circuit without a planner.
 
-use flatwire_model::{EndpointId, FlowId, Grant};
+use flatwire_model::{EndpointId, FlowId, FlowSpec, Grant};
 
 use super::Ingress;
 use crate::context::Context;
@@ -21,6 +21,20 @@ impl Ingress {
     ) -> impl Iterator<Item = FlowId> {
         let create_key = |flow| (source, name.to_owned(), FlowId(flow));
         self.names.range(create_key(0)..=create_key(u64::MAX)).rev().map(|&(_, _, flow)| flow)
+    }
+
+    /// Finds the oldest open flow with this `name` and `spec`, which a circuit may have replaced.
+    pub(crate) fn find_matching_grant(&self, name: &str, spec: &FlowSpec) -> Option<&Grant> {
+        let flows = self.iter_named_flows(spec.source, name).filter_map(|id| self.flows.get(&id));
+        let circuits = flows.filter(|flow| flow.is_open() && flow.grant.flow.is_circuit());
+        let online = self.iter_named_flows(spec.source, name).find(|id| !id.is_circuit());
+        let online = online.and_then(|id| self.flows.get(&id)).filter(|flow| flow.is_open());
+        circuits.chain(online).map(|flow| &*flow.grant).filter(|grant| grant.spec == *spec).last()
+    }
+
+    /// Returns whether `id` is installed and not removed.
+    pub(crate) fn has_flow(&self, id: FlowId) -> bool {
+        self.flows.get(&id).is_some_and(|flow| flow.deletion_ns.is_none())
     }
 
     /// Finds the circuit of `source` with this `name`, unless it awaits its activation by a leader.

@@ -118,7 +118,13 @@ fn unknown_or_foreign_endpoint_is_detached_with_the_cause() {
 fn close_without_an_identifier_is_recognizable_after_a_restart_of_the_relay() {
     let mut harness = Harness::start(build_single_homed_grant());
     let name = harness.grant.name.clone();
-    let operation = FlowOperation::Close { name, flow: Some(FLOW), epoch: 0, close_id: None };
+    let operation = FlowOperation::Close {
+        name,
+        flow: Some(FLOW),
+        epoch: 0,
+        close_id: None,
+        confirms_generation: false,
+    };
     for _ in 0..2 {
         let request =
             ClientRequest::Operation { request: RequestId(0), operation: operation.clone() };

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use flatwire_control::EdgeInput;
 use flatwire_control::messages::{Instruction, Operation, OperationResult};
-use flatwire_flow::api::Rejection;
+use flatwire_edge::describe_grant;
+use flatwire_flow::api::{OperationReply, Rejection, RelayEvent, RequestId};
 use flatwire_flow::{EndpointEvent, OperationError};
 use flatwire_model::Refusal;
 
@@ -39,6 +40,19 @@ fn grant_of_another_flow_is_not_accepted() {
     Arc::make_mut(&mut harness.grant).name = "other".into();
     let sender = harness.start_sender();
     harness.run_ms(100);
+    assert!(
+        !harness.iter_events(sender).any(|event| matches!(event, EndpointEvent::Opened { .. }))
+    );
+
+    // A relay of an earlier release passes that grant on.
+    harness.is_planner_silent = true;
+    let sender = harness.start_sender();
+    harness.run_ms(10);
+    let info = describe_grant(&build_network(), &build_single_homed_grant(), |_| true);
+    let (first_attempt, reply) = (RequestId(1 << 48), OperationReply::Granted(info.into()));
+    let event = RelayEvent::Reply { request: first_attempt, reply };
+    harness.clients[sender].core.handle_relay_event(10_000_000, 0, event);
+    harness.run_ms(1);
     assert_eq!(find_open_error(&harness, sender), Some(OperationError::Refused(Refusal::Conflict)));
 }
 
@@ -126,4 +140,38 @@ fn request_avoids_a_home_whose_only_neighbor_has_no_transit() {
     harness.clients[SENDER].core.list_flows(0);
     harness.run_ms(10);
     assert!(harness.operations.iter().all(|(relay, _)| *relay == 1));
+}
+
+#[test]
+fn restarted_sender_regains_its_flow_after_1_s_without_a_planner() {
+    for grant in [build_single_homed_grant(), build_dual_homed_grant()] {
+        let mut harness = Harness::start(grant);
+        harness.is_planner_silent = true;
+        let sender = harness.start_sender();
+        harness.run_ms(1_300);
+        assert!(harness.send(sender, "trip").is_ok());
+    }
+}
+
+#[test]
+fn home_that_missed_a_close_grants_nothing_after_it_rejoins_the_other() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.queue_input(1, 0, RelayInput::Control(REMOVAL));
+    harness.scripted_results = vec![OperationResult::Pending; 100];
+    let sender = harness.start_sender();
+    harness.run_ms(2_000);
+    assert!(
+        !harness.iter_events(sender).any(|event| matches!(event, EndpointEvent::Opened { .. }))
+    );
+}
+
+#[test]
+fn one_endpoint_has_at_most_4_lists_at_the_planner() {
+    let mut harness = Harness::start(build_single_homed_grant());
+    (harness.is_planner_silent, harness.operations) = (true, Vec::new());
+    for _ in 0..100 {
+        harness.clients[SENDER].core.list_flows(0);
+    }
+    harness.run_ms(200);
+    assert_eq!(harness.operations.len(), 4);
 }

@@ -78,7 +78,7 @@ pub enum OperationError {
     /// The planner or the relay refused the operation.
     #[error("refused: {0}")]
     Refused(Refusal),
-    /// The endpoint has no open flow of that name.
+    /// The endpoint has no open flow of that name. For an open: a close has overtaken its answer.
     #[error("the endpoint has no open flow of that name")]
     NotFound,
     /// No answer arrived within the timeout. The operation may still take effect.

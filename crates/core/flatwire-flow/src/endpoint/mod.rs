@@ -68,13 +68,15 @@ impl EndpointCore {
 
     /// Opens a flow, idempotently, and starts a sender session on it.
     pub fn open_flow(&mut self, now_ns: u64, name: String, spec: FlowSpec<String>) -> RequestId {
-        let open = FlowOperation::Open { name, spec, closed_flow: None, epoch: 0 };
+        let open_id = Some(self.rng.next_u64());
+        let open = FlowOperation::Open { name, spec, closed_flow: None, epoch: 0, open_id };
         self.submit_operation(now_ns, open, true)
     }
 
     /// Opens a flow without starting a sender session, so a running sender is not fenced.
     pub fn reserve_flow(&mut self, now_ns: u64, name: String, spec: FlowSpec<String>) -> RequestId {
-        let open = FlowOperation::Open { name, spec, closed_flow: None, epoch: 0 };
+        let open_id = Some(self.rng.next_u64());
+        let open = FlowOperation::Open { name, spec, closed_flow: None, epoch: 0, open_id };
         self.submit_operation(now_ns, open, false)
     }
 
@@ -97,7 +99,13 @@ impl EndpointCore {
     pub fn close_flow(&mut self, now_ns: u64, name: String) -> RequestId {
         let flow = self.sender.find_flow(&name);
         let close_id = Some(self.rng.next_u64());
-        let close = FlowOperation::Close { name, flow, epoch: 0, close_id };
+        let close = FlowOperation::Close {
+            name,
+            flow,
+            epoch: 0,
+            close_id,
+            confirms_generation: flow.is_none(),
+        };
         let request = self.submit_operation(now_ns, close, false);
         if let Some(flow) = flow {
             self.sender.start_close(request, flow);

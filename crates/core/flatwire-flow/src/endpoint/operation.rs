@@ -83,6 +83,8 @@ pub(super) struct Operations {
     request_count: u64,
     /// The request epoch of the next attempt.
     epoch: u64,
+    /// The request epoch of the latest attempt.
+    sent_epoch: u64,
     /// The home that gets the next attempt if it is attached.
     preferred_home_index: usize,
     /// The closes that have just ended, and whether the planners have confirmed each.
@@ -194,14 +196,23 @@ impl Operations {
                 self.fail(context, request, OperationError::Refused(refusal))
             }
             OperationReply::StaleGeneration { closed_flow: latest } => {
-                if let FlowOperation::Open { closed_flow, .. } = &mut operation.operation {
-                    *closed_flow = Some(latest);
+                if let FlowOperation::Open { closed_flow: flow, .. }
+                | FlowOperation::Close { flow, .. } = &mut operation.operation
+                {
+                    *flow = Some(latest);
                 }
                 self.send_attempt(context, request);
             }
             OperationReply::StaleEpoch { epoch } => {
-                self.epoch = self.epoch.max(epoch);
+                // An increment that no request has carried yet must still reach the planners.
+                let increment = u64::from(self.epoch > self.sent_epoch);
+                self.epoch = self.epoch.max(epoch.saturating_add(increment));
                 self.send_attempt(context, request);
+            }
+            OperationReply::NotFound
+                if matches!(operation.operation, FlowOperation::Open { .. }) =>
+            {
+                self.fail(context, request, OperationError::NotFound)
             }
             OperationReply::NotFound => {
                 operation.not_found_mask |= 1 << home_index;
@@ -215,9 +226,12 @@ impl Operations {
             }
             OperationReply::Closed { was_open } => {
                 // The session's generation was closed earlier, and the name may be open again.
-                if let FlowOperation::Close { flow, .. } = &mut operation.operation
-                    && flow.take_if(|_| !was_open).is_some()
+                if let FlowOperation::Close { flow, confirms_generation, .. } =
+                    &mut operation.operation
+                    && !was_open
+                    && !*confirms_generation
                 {
+                    (*flow, *confirms_generation) = (None, true);
                     self.send_attempt(context, request);
                     return None;
                 }
@@ -254,8 +268,11 @@ impl Operations {
                 }
                 Some(operation) if operation.was_sent => {
                     if let Some(home_index) = operation.home_index {
-                        operation.abandon_attempt(&mut self.epoch);
                         self.preferred_home_index = 1 - home_index;
+                    }
+                    // The next open or close cancels whatever attempt is still in progress.
+                    if operation.get_epoch_mut().is_some() {
+                        self.epoch = self.epoch.max(self.sent_epoch.saturating_add(1));
                     }
                     self.fail(context, request, OperationError::Pending)
                 }
@@ -285,7 +302,7 @@ impl Operations {
             operation.home_index = Some(home_index);
             operation.was_sent = true;
             if let Some(epoch) = operation.get_epoch_mut() {
-                *epoch = self.epoch;
+                (*epoch, self.sent_epoch) = (self.epoch, self.epoch);
             }
             operation.attempt = operation.attempt.wrapping_add(1);
             let request = RequestId(request.0 | u64::from(operation.attempt) << ATTEMPT_SHIFT);

@@ -87,6 +87,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn later_session_outranks_the_highest_generation() {
+        let earlier = SessionRank { generation: u64::MAX, session: 2, started_ns: 1 };
+        let later = SessionRank { generation: 1, session: 1, started_ns: 2 };
+        assert!(later.outranks(earlier) && !earlier.outranks(later));
+    }
+
+    #[test]
     fn later_session_wins_when_both_started_before_the_zero_of_the_relay_clock() {
         let offset = ClockOffset::measure(9_000 * NS_PER_S, NS_PER_S, 9_000 * NS_PER_S + 1_000);
         let create_rank = |start_ns, session| {

@@ -72,6 +72,11 @@ impl TestEndpoint {
     }
 
     pub(crate) async fn open_flow(&mut self, name: &str) -> Result<FlowId, OperationError> {
+        self.start_open(name);
+        self.wait_for_open().await
+    }
+
+    pub(crate) fn start_open(&mut self, name: &str) {
         let spec = FlowSpec {
             source: format!("e{}", INGRESS.0),
             destinations: vec![self.destination.clone()],
@@ -83,6 +88,9 @@ impl TestEndpoint {
             protection: Protection::Full,
         };
         self.core.reserve_flow(self.cluster.get_now_ns(), name.into(), spec);
+    }
+
+    pub(crate) async fn wait_for_open(&mut self) -> Result<FlowId, OperationError> {
         loop {
             if let EndpointEvent::Opened { result, .. } = self.wait_for_event().await {
                 return result.map(|info| info.flow);

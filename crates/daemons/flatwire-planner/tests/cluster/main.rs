@@ -18,6 +18,7 @@ mod outdated_rule;
 mod overload;
 mod releases;
 mod replicas;
+mod request_order;
 mod reroutes;
 mod restores;
 mod retries;

@@ -89,6 +89,8 @@ pub(crate) struct Harness {
     pub operations: Vec<(usize, Operation)>,
     /// The planner's next results, last first.
     pub scripted_results: Vec<OperationResult>,
+    /// Whether operations get no result at all.
+    pub is_planner_silent: bool,
     /// Events for connections that belong to no client.
     pub unrouted_events: Vec<RelayEvent>,
     /// Whether the clients that start from now on have a correct wall clock.
@@ -118,6 +120,7 @@ impl Harness {
             copies: Vec::new(),
             operations: Vec::new(),
             scripted_results: Vec::new(),
+            is_planner_silent: false,
             unrouted_events: Vec::new(),
             has_wall_clock: false,
             rng: ChaCha8Rng::seed_from_u64(seed),

@@ -111,6 +111,9 @@ impl Harness {
                 }
                 self.unrouted_events.push(event);
             }
+            EdgeOutput::Operation { operation, .. } if self.is_planner_silent => {
+                self.operations.push((index, operation))
+            }
             EdgeOutput::Operation { token, operation } => {
                 let result = self.scripted_results.pop().unwrap_or(match operation {
                     Operation::Open { .. } => OperationResult::Granted(FLOW),

@@ -1,0 +1,113 @@
+//! Gives a restarted sender its installed flow back while no planner answers.
+//!
+//! A close is confirmed only after the home that submitted it has removed the flow. A home therefore
+//! asks the other one whether it still has the flow.
+
+use flatwire_control::messages::{Operation, OperationToken};
+use flatwire_flow::api::OperationReply;
+use flatwire_model::{FlowId, Grant, NS_PER_MS, RelayId};
+
+use super::{Operations, build_granted_reply};
+use crate::context::{Context, MAX_STEP_ITEM_COUNT};
+use crate::ingress::Ingress;
+use crate::peer::PeerMessage;
+
+/// The planners count as silent once an operation has waited this long, and no other got a result.
+const PLANNER_TIMEOUT_NS: u64 = 1_000 * NS_PER_MS;
+/// The interval at which a waiting open checks for that silence, and queries the other home.
+const CHECK_INTERVAL_NS: u64 = 250 * NS_PER_MS;
+
+fn find_installed_grant<'a>(ingress: &'a Ingress, operation: &Operation) -> Option<&'a Grant> {
+    let Operation::Open { name, spec, .. } = operation else { return None };
+    ingress.find_matching_grant(name, spec)
+}
+
+/// Answers the other home's [`PeerMessage::FlowQuery`]. A relay that has restarted knows of no close.
+pub(crate) fn handle_flow_query(
+    context: &mut Context,
+    ingress: &Ingress,
+    peer: RelayId,
+    token: OperationToken,
+    flow: FlowId,
+) {
+    let is_closed = context.is_registered && !ingress.has_flow(flow);
+    context.outputs.push_back(PeerMessage::FlowReport { token, flow, is_closed }.to_output(peer));
+}
+
+impl Operations {
+    pub(crate) fn handle_flow_report(
+        &mut self,
+        context: &mut Context,
+        ingress: &Ingress,
+        token: OperationToken,
+        flow: FlowId,
+        is_closed: bool,
+    ) {
+        let Some(pending) = self.pending.get(&token) else { return };
+        match find_installed_grant(ingress, &pending.operation) {
+            Some(grant) if grant.flow == flow && !is_closed => {
+                self.send_reply(context, token, build_granted_reply(context, grant))
+            }
+            _ if pending.has_expired => self.send_reply(context, token, OperationReply::Pending),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context, ingress: &Ingress, now_ns: u64) {
+        let due = self.timeouts.extract_if(..=(now_ns, OperationToken(u64::MAX)), |_| true);
+        for (_, token) in due.take(MAX_STEP_ITEM_COUNT).collect::<Vec<_>>() {
+            let Some(pending) = self.pending.get(&token) else { continue };
+            let oldest_ns = self.pending.values().next().map_or(now_ns, |first| first.submitted_ns);
+            if pending.has_expired {
+                self.send_reply(context, token, OperationReply::Pending);
+            } else if oldest_ns.max(self.last_result_ns) + PLANNER_TIMEOUT_NS <= now_ns {
+                self.answer_without_planner(context, ingress, now_ns, token);
+            } else {
+                self.timeouts.insert((now_ns + CHECK_INTERVAL_NS, token));
+            }
+        }
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
+        self.timeouts.first().map(|(timeout_ns, _)| *timeout_ns)
+    }
+
+    /// Limits the wait for a planner if `operation` opens an installed flow.
+    pub(super) fn start_timeout(
+        &mut self,
+        ingress: &Ingress,
+        now_ns: u64,
+        token: OperationToken,
+        operation: &Operation,
+    ) {
+        if find_installed_grant(ingress, operation).is_some() {
+            self.timeouts.insert((now_ns + CHECK_INTERVAL_NS, token));
+        }
+    }
+
+    pub(super) fn answer_without_planner(
+        &mut self,
+        context: &mut Context,
+        ingress: &Ingress,
+        now_ns: u64,
+        token: OperationToken,
+    ) {
+        let pending = &self.pending[&token];
+        let source = pending.client.endpoint;
+        let peer = context.find_other_home(source).filter(|&peer| context.can_reach_relay(peer));
+        match (find_installed_grant(ingress, &pending.operation), peer) {
+            (Some(grant), Some(peer)) => {
+                let query = PeerMessage::FlowQuery { token, flow: grant.flow };
+                context.outputs.push_back(query.to_output(peer));
+            }
+            (Some(grant), None) if !context.may_miss_closes(source) => {
+                return self.send_reply(context, token, build_granted_reply(context, grant));
+            }
+            _ if pending.has_expired => {
+                return self.send_reply(context, token, OperationReply::Pending);
+            }
+            _ => {}
+        }
+        self.timeouts.insert((now_ns + CHECK_INTERVAL_NS, token));
+    }
+}

@@ -1,0 +1,131 @@
+//! An open or close takes effect at most once, and not after an answer that has cancelled it.
+
+use flatwire_control::messages::{Operation, OperationResult};
+use flatwire_flow::OperationError;
+use flatwire_flow::api::{ClientRequest, FlowOperation, RequestId};
+use flatwire_model::{FlowClass, FlowSpec, NS_PER_MS};
+
+use crate::endpoint::TestEndpoint;
+use crate::harness::Cluster;
+use crate::workload::*;
+
+fn set_epoch(mut operation: Operation, value: u64) -> Operation {
+    if let Operation::Open { epoch, .. } | Operation::Close { epoch, .. } = &mut operation {
+        *epoch = value;
+    }
+    operation
+}
+
+/// Returns the request epoch that a running process has learned.
+async fn learn_epoch(cluster: &mut Cluster) -> u64 {
+    loop {
+        let token = cluster.submit_attempt(INGRESS, create_close("unused"));
+        if let OperationResult::StaleEpoch { epoch } = cluster.wait_for_result(token).await {
+            return epoch;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_does_not_undo_a_close_that_found_its_flow() {
+    let mut closed_count = 0;
+    for delay_ms in 0..40 {
+        let mut endpoint = TestEndpoint::start(1).await;
+        endpoint.start_open("a");
+        endpoint.advance_time(delay_ms).await;
+        // The first home's answer is lost, so the client repeats the open at the second.
+        endpoint.homes[0].is_paused = true;
+        let result = endpoint.cluster.run_operation(INGRESS, create_close("a")).await;
+        if result == (OperationResult::Closed { was_open: true }) {
+            closed_count += 1;
+            let result = endpoint.wait_for_open().await;
+            assert!(matches!(result, Ok(_) | Err(OperationError::NotFound)), "{result:?}");
+            endpoint.cluster.assert_converged([]).await;
+        }
+    }
+    assert!(closed_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_open_takes_no_effect_after_the_next_answer() {
+    // After the longer delay, the open waits for a route, and not for its egress.
+    for (is_crashed, delay_ms) in [(false, 50), (true, 200)] {
+        let mut cluster = start_cluster(2).await;
+        let epoch = learn_epoch(&mut cluster).await;
+        let egress = flatwire_model::NodeId::Relay(EGRESS);
+        if is_crashed {
+            cluster.crash_relay(EGRESS);
+            cluster.advance_time(delay_ms).await;
+        } else {
+            cluster.partitioned.insert(egress);
+        }
+        cluster.submit_attempt(INGRESS, set_epoch(create_open("abandoned"), epoch));
+        cluster.advance_time(delay_ms).await;
+        cluster.run_operation(INGRESS, set_epoch(create_close("next"), epoch + 1)).await;
+        if is_crashed {
+            cluster.start_relay(EGRESS);
+        } else {
+            cluster.partitioned.remove(&egress);
+        }
+        cluster.advance_time(4_000).await;
+        cluster.assert_converged([]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn grant_to_a_running_process_cancels_the_pending_close_of_another() {
+    for is_open in [true, false] {
+        let mut endpoint = TestEndpoint::start(3).await;
+        if is_open {
+            endpoint.open_flow("a").await.unwrap();
+        }
+        for _ in 0..2 {
+            assert_eq!(endpoint.close_flow("unused").await, Ok(false));
+        }
+        endpoint.homes.iter_mut().for_each(|home| home.is_paused = true);
+        assert_eq!(endpoint.close_flow("a").await, Err(OperationError::Pending));
+        let epoch =
+            endpoint.homes.iter().flat_map(|home| &home.requests).find_map(
+                |request| match request {
+                    ClientRequest::Operation {
+                        operation: FlowOperation::Close { epoch, .. },
+                        ..
+                    } => Some(*epoch),
+                    _ => None,
+                },
+            );
+        let spec = FlowSpec {
+            deadline_ns: 200 * NS_PER_MS,
+            max_message_bytes: 64,
+            ..create_spec(FlowClass::Trip)
+        };
+        let open = set_epoch(create_open_with_spec("a", spec), epoch.unwrap());
+        let flow = expect_grant(endpoint.cluster.run_operation(INGRESS, open).await);
+        endpoint.resume_homes().await;
+        endpoint.cluster.assert_converged([flow]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn close_without_an_identifier_that_is_retried_at_the_other_home_reports_the_flow_as_open() {
+    let mut endpoint = TestEndpoint::start(4).await;
+    endpoint.open_flow("a").await.unwrap();
+    let epoch = learn_epoch(&mut endpoint.cluster).await;
+    // The attempt, its retry, and the close of another request.
+    for (home_index, request, epoch, was_open) in
+        [(0, 7, epoch, true), (1, 7, epoch + 1, true), (1, 8, epoch + 1, false)]
+    {
+        let (name, request) = ("a".into(), RequestId(request));
+        let operation = FlowOperation::Close {
+            name,
+            flow: None,
+            epoch,
+            close_id: None,
+            confirms_generation: false,
+        };
+        endpoint.homes[home_index].requests.push(ClientRequest::Operation { request, operation });
+        endpoint.advance_time(200).await;
+        let result = endpoint.cluster.results.values().last();
+        assert_eq!(result, Some(&OperationResult::Closed { was_open }));
+    }
+}
