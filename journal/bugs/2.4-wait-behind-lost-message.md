@@ -10,7 +10,8 @@
 bit, and a longer one would change every booking. So the five bits of the predecessor distance now hold either a distance up to 16, or the gap as a power of two.
 
 A reviewer found a related regression of [1.9](1.9-overstated-age.md): where all routes had imprecise ages, the trip behind a lost one was dropped. The gap now shows
-when the lost one has certainly expired, and the records of a leg's only path are never provisional.
+when the lost one has certainly expired, and the records of a leg's only path are never provisional. That fix forgot the copies behind a second gap at each decision, which sweep seed 973 showed;
+each copy now keeps its own time (`imprecise_messages_are_delivered_after_each_of_two_gaps`).
 
 **Tests.** `message_waits_for_a_lost_one_only_until_that_has_expired`, `imprecise_message_is_delivered_once_its_lost_predecessor_has_certainly_expired` and
 `imprecise_message_on_the_only_path_is_delivered_after_a_lost_one`.

@@ -182,8 +182,7 @@ impl Resequencer {
             session.exclusive_sequence = session.exclusive_sequence.min(sequence);
         }
         if arrival.is_provisional {
-            let is_in_order = session.is_in_order(&arrival);
-            return Some(session.provisional.insert_copy(now_ns, arrival, is_in_order));
+            return Some(session.provisional.insert_copy(now_ns, arrival));
         }
         if session.is_in_order(&arrival) && session.waiting.is_empty() {
             session.release(arrival, &mut emit);
@@ -210,7 +209,7 @@ impl Resequencer {
     ) {
         let Some(index) = self.find_session(sequence) else { return };
         let session = &mut self.sessions[index];
-        if let Some(arrival) = session.provisional.expire_copy(now_ns, sequence) {
+        if let Some(arrival) = session.expire_copy(now_ns, sequence) {
             session.waiting.entry(sequence).or_insert(arrival);
         }
         let arrival = session.waiting.get(&sequence);

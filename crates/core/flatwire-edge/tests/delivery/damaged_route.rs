@@ -119,3 +119,17 @@ fn outdated_link_state_makes_no_imprecise_copy_final() {
     harness.run_until_outcomes();
     assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
 }
+
+#[test]
+fn imprecise_messages_are_delivered_after_each_of_two_gaps() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    for index in 0..6 {
+        let loss_percent = if [1, 3].contains(&index) { 100 } else { 0 };
+        let condition = Condition { delay_ms: 1, jitter_ms: 0, age_error_ms: 6, loss_percent };
+        harness.conditions = [[condition; RELAY_COUNT]; RELAY_COUNT];
+        harness.send(SENDER, vec![index]).unwrap();
+        harness.run_ms(11);
+    }
+    harness.run_until_outcomes();
+    assert_eq!(harness.get_payloads(RECEIVER).concat(), [0, 2, 4, 5]);
+}

@@ -13,25 +13,23 @@ use super::{Arrival, Resequencer, Session};
 /// The provisional copies of one sender session's undecided messages.
 #[derive(Debug, Default)]
 pub(super) struct ProvisionalCopies {
-    copies: BTreeMap<u64, Arrival>,
-    /// By this time a healthy route has supplied the first message that is undecided now.
+    /// Each with the time by which a healthy route has supplied its message.
+    copies: BTreeMap<u64, (Arrival, u64)>,
+    /// By this time a healthy route has supplied an undecided message, according to the expired copies.
     decision_due_ns: Option<u64>,
 }
 
 impl ProvisionalCopies {
-    /// Keeps the better of `arrival` and an earlier copy. Returns the time for [`Self::expire_copy`].
-    pub(super) fn insert_copy(&mut self, now_ns: u64, arrival: Arrival, is_in_order: bool) -> u64 {
+    /// Keeps the better of `arrival` and an earlier copy. Returns the time for [`Session::expire_copy`].
+    pub(super) fn insert_copy(&mut self, now_ns: u64, arrival: Arrival) -> u64 {
         let bound_ns = arrival.expiry_ns.saturating_sub(*arrival.origin_ns.start());
         // The message was sent before `now_ns`, whatever its age says.
-        let gap_ns = if is_in_order { 0 } else { arrival.predecessor_gap_ns };
-        let lead_ns = EGRESS_ALLOWANCE_NS.saturating_add(gap_ns);
-        let due_ns = (now_ns + bound_ns).saturating_sub(lead_ns);
-        self.decision_due_ns =
-            Some(self.decision_due_ns.map_or(due_ns, |time_ns| time_ns.min(due_ns)));
+        let due_ns = (now_ns + bound_ns).saturating_sub(EGRESS_ALLOWANCE_NS);
         let release_ns = arrival.get_release_ns();
-        if self.copies.get(&arrival.sequence).is_none_or(|copy| copy.expiry_ns < arrival.expiry_ns)
-        {
-            self.copies.insert(arrival.sequence, arrival);
+        match self.copies.get_mut(&arrival.sequence) {
+            Some((copy, _)) if copy.expiry_ns < arrival.expiry_ns => *copy = arrival,
+            Some(_) => {}
+            None => drop(self.copies.insert(arrival.sequence, (arrival, due_ns))),
         }
         release_ns
     }
@@ -41,21 +39,25 @@ impl ProvisionalCopies {
         self.decision_due_ns = None;
         self.copies.extract_if(..=sequence, |_, _| true).for_each(drop);
     }
-
-    /// Removes the copy of `sequence` if it can wait no longer. Returns it if no route is healthy:
-    /// it must then end its gap, or one lost message would stop a steady stream for good.
-    pub(super) fn expire_copy(&mut self, now_ns: u64, sequence: u64) -> Option<Arrival> {
-        self.copies.get(&sequence).filter(|copy| copy.get_release_ns() <= now_ns)?;
-        let is_overdue = self.decision_due_ns.is_some_and(|due_ns| due_ns <= now_ns);
-        self.copies.remove(&sequence).filter(|_| is_overdue)
-    }
 }
 
 impl Session {
+    /// Removes the copy of `sequence` if it can wait no longer. Returns it if no route is healthy:
+    /// it must then end its gap, or one lost message would stop a steady stream for good.
+    pub(super) fn expire_copy(&mut self, now_ns: u64, sequence: u64) -> Option<Arrival> {
+        let copies = &mut self.provisional.copies;
+        copies.get(&sequence).filter(|(copy, _)| copy.get_release_ns() <= now_ns)?;
+        let (copy, due_ns) = copies.remove(&sequence)?;
+        let gap_ns = if self.is_in_order(&copy) { 0 } else { copy.predecessor_gap_ns };
+        let decision_due_ns = self.provisional.decision_due_ns.get_or_insert(u64::MAX);
+        *decision_due_ns = due_ns.saturating_sub(gap_ns).min(*decision_due_ns);
+        (*decision_due_ns <= now_ns).then_some(copy)
+    }
+
     /// Returns the provisional copy of the next message in order.
     fn get_next_provisional(&self) -> Option<&Arrival> {
         let mut copies = self.provisional.copies.range(self.exclusive_sequence..);
-        let (&sequence, copy) = copies.next()?;
+        let (&sequence, (copy, _)) = copies.next()?;
         let is_first = self.waiting.keys().next().is_none_or(|&first| sequence <= first);
         (is_first && self.is_in_order(copy)).then_some(copy)
     }
