@@ -1,9 +1,9 @@
 //! Whether the planners admit flows, derived from the status that each reports.
 
-use flatwire_model::{AdminState, Network, PlannerId, RelayId};
+use flatwire_model::{AdminState, NS_PER_S, Network, PlannerId, RelayId};
 use serde::Serialize;
 
-use crate::messages::PlannerStatus;
+use crate::messages::{COMMIT_STALL_NS, PlannerStatus};
 
 /// Why no flow can be opened or rerouted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -78,6 +78,10 @@ impl<'a> PlannerGroup<'a> {
         let (silent_names, recovering_names) = (silent.join(", "), recovering.join(", "));
         let version = self.network.version;
         let (cause, remedy) = match (self.find_leader(), silent.is_empty(), recovering.is_empty()) {
+            (Some((id, leader)), ..) if leader.is_stalled => (
+                format!("the leader {} has waited for a commit for over {} s", self.network.planners[id.to_index()].name, COMMIT_STALL_NS / NS_PER_S),
+                "check the disks of the planners, and the links between them".into(),
+            ),
             (Some((_, leader)), ..) if leader.network_version >= version => return None,
             (Some((_, leader)), ..) => (
                 format!("the ledger has network version {}, and this relay has version {version}", leader.network_version),

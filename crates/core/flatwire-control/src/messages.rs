@@ -27,6 +27,9 @@ pub const MAX_PAGE_FLOW_COUNT: usize = 1_024;
 /// committed entries.
 pub const EPOCH_SHIFT: u32 = 32;
 
+/// A wait for a commit that takes this long means that admission has stopped.
+pub const COMMIT_STALL_NS: u64 = crate::OPERATION_TIMEOUT_NS;
+
 /// Serializes a message body.
 pub fn encode<T: Serialize>(message: &T) -> Vec<u8> {
     postcard::to_vec(message).expect("control messages contain only serializable types")
@@ -256,6 +259,8 @@ pub struct PlannerStatus {
     pub degraded_flow_count: u64,
     /// The network version in its ledger.
     pub network_version: u64,
+    /// Whether the planner leads, and has waited for a commit for [`COMMIT_STALL_NS`].
+    pub is_stalled: bool,
 }
 
 /// A one-way message from the leader to a relay.

@@ -28,5 +28,5 @@ pub use creation::{RestoredFlows, initialize_ledger, restore_ledger};
 pub use daemon::{RoleStatus, STATUS_FILE_NAME, run_planner};
 pub use error::PlannerError;
 pub use ledger::{FlowPhase, FlowRecord, LedgerState};
-pub use node::{PlannerHandle, PlannerOptions, start_planner};
+pub use node::{PlannerHandle, PlannerOptions, SimulatedWriteTimes, start_planner};
 pub use storage::Storage;

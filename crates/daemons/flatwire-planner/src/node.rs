@@ -39,6 +39,15 @@ const MAX_CONCURRENT_PEER_REQUEST_COUNT: usize = 1_024;
 const MAX_QUEUED_HINT_COUNT: usize = 16;
 const BACKUP_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The durations of a simulated disk's writes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SimulatedWriteTimes {
+    /// For a vote.
+    pub vote: Duration,
+    /// For log entries.
+    pub append: Duration,
+}
+
 /// The identity and settings of a planner.
 pub struct PlannerOptions {
     /// Its position in the network's planners.
@@ -54,8 +63,8 @@ pub struct PlannerOptions {
     pub search_thread_count: Option<usize>,
     /// The virtual time that one route search takes if `search_thread_count` is `None`.
     pub simulated_search_time: Duration,
-    /// The virtual time that the write of a vote takes.
-    pub simulated_vote_write_time: Duration,
+    /// The virtual times that disk writes take.
+    pub simulated_write_times: SimulatedWriteTimes,
     /// Planners whose state the boot rule does not wait for. Entries that only they hold are lost.
     pub lost_planners: BTreeSet<PlannerId>,
     /// Where to find rotated keys.
@@ -77,7 +86,7 @@ impl PlannerOptions {
             seed,
             search_thread_count: None,
             simulated_search_time: Duration::ZERO,
-            simulated_vote_write_time: Duration::ZERO,
+            simulated_write_times: SimulatedWriteTimes::default(),
             lost_planners: BTreeSet::new(),
             node_config: None,
         }
@@ -166,7 +175,7 @@ pub fn start_planner(
         seed,
         search_thread_count,
         simulated_search_time,
-        simulated_vote_write_time,
+        simulated_write_times,
         lost_planners,
         node_config,
     } = options;
@@ -233,7 +242,7 @@ pub fn start_planner(
         replica.clone(),
         executor,
         recorder,
-        (election_delay, simulated_vote_write_time),
+        (election_delay, simulated_write_times),
     );
     let mut consensus_task = JoinSet::new();
     let failed_replica = replica.clone();
@@ -287,14 +296,14 @@ async fn run_consensus(
     replica: SharedReplica,
     executor: Executor,
     recorder: ActivityRecorder,
-    vote_timing: (ElectionDelay, Duration),
+    write_timing: (ElectionDelay, SimulatedWriteTimes),
 ) -> Result<std::convert::Infallible, PlannerError> {
     let writer = match executor.has_threads() {
         true => Writer::spawn_thread(storage.clone(), recorder)?,
         false => Writer::Inline(storage.clone()),
     };
     let mut log_store = LogStore::load(&storage, writer.clone())?;
-    (log_store.election_delay, log_store.simulated_vote_write_time) = vote_timing;
+    (log_store.election_delay, log_store.simulated_write_times) = write_timing;
     let mut state_machine = StateMachine::load(&storage, replica.clone(), writer, executor).await?;
     let mut successor = state_machine.create_successor();
     let mut raft =

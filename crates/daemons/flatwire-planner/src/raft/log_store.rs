@@ -5,7 +5,6 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
-use std::time::Duration;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
@@ -13,8 +12,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{ElectionDelay, Entry, LogId, Types, Vote};
-use crate::PlannerError;
 use crate::storage::{Storage, Writer, tables};
+use crate::{PlannerError, SimulatedWriteTimes};
 
 /// A replication request takes no further entry once it has this many commands.
 const MAX_REQUEST_COMMAND_COUNT: usize = 2_048;
@@ -34,8 +33,7 @@ pub(crate) struct LogStore {
     log: Arc<Mutex<Log>>,
     writer: Writer,
     pub election_delay: ElectionDelay,
-    /// See [`PlannerOptions`](crate::PlannerOptions).
-    pub simulated_vote_write_time: Duration,
+    pub simulated_write_times: SimulatedWriteTimes,
 }
 
 impl LogStore {
@@ -51,7 +49,7 @@ impl LogStore {
             log: Arc::new(Mutex::new(log)),
             writer,
             election_delay: ElectionDelay::default(),
-            simulated_vote_write_time: Duration::ZERO,
+            simulated_write_times: SimulatedWriteTimes::default(),
         })
     }
 
@@ -103,8 +101,8 @@ impl RaftLogStorage<Types> for LogStore {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let (vote, start) = (*vote, Instant::now());
-        if !self.simulated_vote_write_time.is_zero() {
-            tokio::time::sleep(self.simulated_vote_write_time).await;
+        if !self.simulated_write_times.vote.is_zero() {
+            tokio::time::sleep(self.simulated_write_times.vote).await;
         }
         self.writer
             .commit_write(move |transaction| {
@@ -128,6 +126,7 @@ impl RaftLogStorage<Types> for LogStore {
         let purged_entries = std::iter::from_fn(|| log.purged_entries.pop_first());
         let deleted_entries: Vec<_> = purged_entries.take(MAX_DELETED_ENTRY_COUNT).collect();
         drop(log);
+        let delay = self.simulated_write_times.append;
         self.writer.submit_write(
             move |transaction| {
                 if let Some((_, entry)) = deleted_entries.last() {
@@ -135,7 +134,13 @@ impl RaftLogStorage<Types> for LogStore {
                 }
                 tables::append_entries(transaction, &entries)
             },
-            |result| callback.io_completed(result),
+            move |result| match delay.is_zero() {
+                true => callback.io_completed(result),
+                false => drop(tokio::spawn(async move {
+                    tokio::time::sleep(delay).await;
+                    callback.io_completed(result)
+                })),
+            },
         );
         Ok(())
     }

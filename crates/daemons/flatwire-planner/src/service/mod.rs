@@ -334,6 +334,8 @@ impl Service {
             self.status.leader = Some(self.resources.id);
             self.status.degraded_flow_count = leader.count_degraded_flows() as u64;
         }
+        self.status.is_stalled =
+            self.tenure.as_mut().is_some_and(|tenure| tenure.check_stall(context.now_ns));
         self.status.flow_count = context.state.count_open_flows() as u64;
         self.status.network_version = context.state.get_network().version;
         let (network, unreachable) = (context.state.get_network(), &context.outages.relays);

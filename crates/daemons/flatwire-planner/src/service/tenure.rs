@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flatwire_control::activity::Activity;
-use flatwire_control::messages::{RelayReply, decode, encode};
+use flatwire_control::messages::{COMMIT_STALL_NS, RelayReply, decode, encode};
 use flatwire_model::{AdminState, FlowId, Network, NodeId, RelayId};
 use openraft::type_config::TypeConfigExt;
 use tokio::sync::mpsc;
@@ -77,6 +77,8 @@ pub(super) struct Tenure {
     pub next_sequence: u64,
     /// The sequence number of the next batch to be applied.
     expected_sequence: u64,
+    /// The time since which batches are in flight and none was applied.
+    commit_wait_start_ns: Option<u64>,
     pub events: mpsc::UnboundedReceiver<TenureEvent>,
     event_sender: mpsc::UnboundedSender<TenureEvent>,
     batches: mpsc::UnboundedSender<Batch>,
@@ -123,6 +125,7 @@ impl Tenure {
             adopted_version: None,
             next_sequence,
             expected_sequence,
+            commit_wait_start_ns: None,
             events,
             event_sender,
             batches,
@@ -146,6 +149,7 @@ impl Tenure {
             return self.leader.is_none();
         }
         self.expected_sequence += 1;
+        self.commit_wait_start_ns = None;
         match &mut self.leader {
             Some(leader) => {
                 if let Some(update) = &mut self.network_update
@@ -163,6 +167,12 @@ impl Tenure {
             None => {}
         }
         true
+    }
+
+    /// Returns whether no batch has been applied for [`COMMIT_STALL_NS`] although one is in flight.
+    pub(crate) fn check_stall(&mut self, now_ns: u64) -> bool {
+        self.expected_sequence < self.next_sequence
+            && now_ns >= *self.commit_wait_start_ns.get_or_insert(now_ns) + COMMIT_STALL_NS
     }
 
     /// Takes the leader of the last applied entry, after the batches up to it were processed.

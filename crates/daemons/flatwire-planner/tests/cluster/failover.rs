@@ -131,7 +131,7 @@ async fn admission_continues_when_round_trips_exceed_the_heartbeat_interval() {
 async fn election_ends_although_a_write_takes_longer_than_the_election_timeout() {
     for (planner_count, write_ms) in [(3, 600), (5, 600), (3, 2_000)] {
         let (mut cluster, _) = start_stable_cluster(planner_count, 6).await;
-        cluster.vote_write_time = Duration::from_millis(write_ms);
+        cluster.write_times.vote = Duration::from_millis(write_ms);
         for id in cluster.list_planners() {
             cluster.crash_planner(id);
             cluster.start_planner(id);

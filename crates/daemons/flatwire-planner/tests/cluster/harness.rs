@@ -12,7 +12,9 @@ use flatwire_crypto::PrivateKey;
 use flatwire_model::{
     ControlDatagram, FlowId, Grant, NS_PER_MS, Network, NodeId, OutboundRecord, PlannerId, RelayId,
 };
-use flatwire_planner::{PlannerHandle, PlannerOptions, Storage, start_planner};
+use flatwire_planner::{
+    PlannerHandle, PlannerOptions, SimulatedWriteTimes, Storage, start_planner,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::mpsc;
@@ -57,7 +59,7 @@ pub(crate) struct Cluster {
     /// Applies to the planners that start later.
     pub search_time: Duration,
     /// Applies to the planners that start later.
-    pub vote_write_time: Duration,
+    pub write_times: SimulatedWriteTimes,
     pub results: BTreeMap<OperationToken, OperationResult>,
     /// The time, destination and size of every datagram that a planner sent.
     pub trace: Vec<(u64, NodeId, usize)>,
@@ -88,7 +90,7 @@ impl Cluster {
             slow_line: None,
             lost_planners: BTreeSet::new(),
             search_time: Duration::ZERO,
-            vote_write_time: Duration::ZERO,
+            write_times: SimulatedWriteTimes::default(),
             results: BTreeMap::new(),
             trace: Vec::new(),
             records: Vec::new(),
@@ -120,7 +122,7 @@ impl Cluster {
         let key = derive_key(NodeId::Planner(id));
         let mut options = PlannerOptions::new(id, self.network.clone(), key, self.rng.random());
         options.simulated_search_time = self.search_time;
-        options.simulated_vote_write_time = self.vote_write_time;
+        options.simulated_write_times = self.write_times;
         options.lost_planners = self.lost_planners.clone();
         let (inbound, inbound_receiver) = mpsc::channel(8_192);
         let (outbound_sender, outbound) = mpsc::channel(8_192);

@@ -1,7 +1,7 @@
 //! The time between a flow's commit and its installation at the egress.
 
 use flatwire_control::messages::{Operation, OperationResult, OperationToken};
-use flatwire_model::{NodeId, Protection, Refusal, RelayId};
+use flatwire_model::{FlowClass, FlowSpec, NodeId, Protection, Refusal, RelayId};
 
 use crate::harness::Cluster;
 use crate::workload::*;
@@ -130,4 +130,20 @@ async fn flow_whose_route_fails_during_the_installation_is_not_granted_on_it() {
     cluster.partitioned.clear();
     let refusal = Refusal::NoRoute { protection: Protection::Full };
     assert_eq!(cluster.wait_for_result(token).await, OperationResult::Refused(refusal));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue E8")]
+async fn closed_flow_leaves_the_ledger_while_a_home_without_a_route_is_down() {
+    let (mut network, second_home) = (create_network(3, 64), RelayId(3));
+    network.endpoints[INGRESS.to_index()].home_relays.push(second_home);
+    let mut cluster = Cluster::start(network, 4).await;
+    cluster.crash_relay(second_home);
+    cluster.advance_time(3_000).await;
+    let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) };
+    expect_grant(cluster.run_operation(INGRESS, create_open_with_spec("a", spec)).await);
+    let result = cluster.run_operation(INGRESS, create_close("a")).await;
+    assert_eq!(result, OperationResult::Closed { was_open: true });
+    cluster.advance_time(10_000).await;
+    assert!(cluster.read_leader_records().is_empty(), "known issue E8");
 }

@@ -1,5 +1,8 @@
 //! A replica that lags behind the leader's ledger, or differs from it.
 
+use std::time::Duration;
+
+use flatwire_control::admission_state::PlannerGroup;
 use flatwire_control::messages::PlannerReply;
 use flatwire_control::operator::OperatorRequest;
 use flatwire_model::{NodeId, Policy};
@@ -7,7 +10,7 @@ use flatwire_planner::{Backup, PlannerError, Storage};
 use futures_util::FutureExt;
 
 use crate::disk::Disk;
-use crate::harness::SlowLine;
+use crate::harness::{Cluster, SlowLine};
 use crate::network::{call_leader, send_request};
 use crate::stored_format::{read_metadata, write_metadata};
 use crate::workload::*;
@@ -76,4 +79,26 @@ async fn planner_with_an_empty_disk_catches_up_over_a_line_of_6_kb_per_second() 
         .wait_until(60_000, |cluster| cluster.planners[&follower].handle.get_status().is_trusted)
         .await;
     assert_eq!(cluster.read_records(follower).len(), 150);
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_shows_that_the_disks_of_the_followers_stop_admission() {
+    let find_stop_cause = |cluster: &Cluster| {
+        let planners = cluster.planners.values();
+        let statuses = Vec::from_iter(planners.map(|planner| planner.handle.get_status()));
+        let group = PlannerGroup::new(&cluster.network, |id| statuses.get(id.to_index()));
+        group.diagnose_stop().map(|stop| stop.cause)
+    };
+    let mut cluster = start_cluster(1).await;
+    cluster.write_times.append = Duration::from_secs(20);
+    for id in cluster.list_followers() {
+        cluster.crash_planner(id);
+        cluster.start_planner(id);
+        cluster.advance_time(45_000).await;
+    }
+    assert_eq!(find_stop_cause(&cluster), None);
+    cluster.submit_attempt(INGRESS, create_open("a"));
+    cluster.advance_time(6_000).await;
+    assert!(find_stop_cause(&cluster).is_some_and(|cause| cause.contains("waited for a commit")));
+    cluster.wait_until(20_000, |cluster| find_stop_cause(cluster).is_none()).await;
 }
