@@ -176,6 +176,12 @@ impl Client {
         self.get_shared().lock_state().core.is_responsive()
     }
 
+    /// Returns whether the endpoint had a live receiver, this client or another, at the latest
+    /// pings. Returns `None` if the home relays that answer cannot tell.
+    pub fn has_receiver(&self) -> Option<bool> {
+        self.get_shared().lock_state().core.has_receiver()
+    }
+
     /// Returns the endpoint's name.
     pub fn get_endpoint(&self) -> &str {
         &self.0.endpoint

@@ -120,8 +120,9 @@ pub enum RelayEvent {
     Attached { relay: String, home_count: u8, client_ns: u64, relay_ns: u64 },
     /// The relay ends the connection, and a retry would fail again.
     Detached { reason: String },
-    /// Answers `Ping`.
-    Pong { client_ns: u64, relay_ns: u64 },
+    /// Answers `Ping`. `has_receiver` is whether a receiver of the endpoint is connected to this
+    /// relay and has pinged it within a second. Relays before release 0.6.0 omit it.
+    Pong { client_ns: u64, relay_ns: u64, has_receiver: Option<bool> },
     /// The relay's clock was stopped for `length_ns`. No earlier `Deliver` allows for that.
     ClockPaused { length_ns: u64 },
     /// Answers `Operation`.

@@ -188,6 +188,11 @@ impl LanMonitor {
                 || self.iter_faulty_ports().any(|port| port.service.is_empty()))
     }
 
+    /// Returns whether the services with a fault outweigh the others.
+    pub(crate) fn has_lost_majority(&self) -> bool {
+        2 * self.get_fault_weight() > self.ports.iter().map(|port| port.fault_weight).sum()
+    }
+
     fn iter_faulty_ports(&self) -> impl Iterator<Item = &Port> {
         self.ports.iter().filter(|port| port.state.borrow().fault.is_some())
     }

@@ -21,9 +21,12 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// Heartbeat intervals without an active partner before a takeover. Intervals are counted, not
 /// timed, so that a stall of the standby itself causes none.
 const TAKEOVER_INTERVAL_COUNT: u32 = 6;
-/// The same while the partner may be active although its heartbeats do not arrive. It limits flapping.
+/// The same while the partner may be active although its heartbeats do not arrive, and the relays
+/// do not show otherwise. It limits flapping.
 const FENCED_INTERVAL_COUNT: u32 = 1_500;
 const PARTNER_LOST_INTERVAL_COUNT: u32 = 50;
+/// The same after a resignation, which gives the partner time to learn of it from the relays.
+const RESIGNED_INTERVAL_COUNT: u32 = 100;
 /// Intervals for which a partner claims to be active before a gateway without relays yields. That
 /// is longer than a partner claims it without having attached.
 const REPLACED_INTERVAL_COUNT: u32 = 75;
@@ -61,6 +64,75 @@ pub(crate) enum StandbyCause {
     Started,
     #[strum(to_string = "the partner took over")]
     Replaced,
+    #[strum(to_string = "most of the LAN is down, and no heartbeat can tell the partner")]
+    Resigned,
+}
+
+/// What a standby knows after one heartbeat interval.
+#[derive(Clone, Copy, Debug, Default)]
+struct Observation {
+    is_heard: bool,
+    is_partner_serving: bool,
+    /// Whether the partner is silent, and this gateway has lost its own LAN.
+    is_isolated: bool,
+    /// Whether the heartbeats' port is in use.
+    is_unbound: bool,
+    /// Whether the partner goes first.
+    defers: bool,
+    /// Whether the relays serve a receiver of the endpoint, if they can tell.
+    has_receiver: Option<bool>,
+}
+
+/// Why the absence of heartbeats does not show that the partner has failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Silence {
+    /// The partner took over without a heartbeat arriving, so it receives none either.
+    PathFailure,
+    /// This gateway's LAN was down, and its switch port may not forward yet.
+    LanRecovery,
+    Resignation,
+}
+
+#[derive(Default)]
+struct TakeoverTimer {
+    silence: Option<Silence>,
+    inactive_count: u32,
+    was_unbound: bool,
+}
+
+impl TakeoverTimer {
+    /// Counts one interval, and returns whether the takeover is due.
+    fn advance_interval(&mut self, observation: Observation) -> bool {
+        let Observation { is_isolated, has_receiver, .. } = observation;
+        self.silence = match self.silence {
+            _ if observation.is_heard => None,
+            Some(Silence::Resignation) if has_receiver != Some(true) => self.silence,
+            _ if is_isolated => Some(Silence::LanRecovery),
+            Some(Silence::Resignation) => Some(Silence::PathFailure),
+            silence => silence,
+        };
+        let silence = self.silence.or(observation.is_unbound.then_some(Silence::PathFailure));
+        if std::mem::replace(&mut self.was_unbound, observation.is_unbound)
+            != observation.is_unbound
+        {
+            self.inactive_count = 0;
+        }
+        let is_waiting = match silence {
+            Some(Silence::PathFailure) => has_receiver == Some(true),
+            // A gateway that has lost its own LAN cannot replace a partner.
+            Some(Silence::LanRecovery) => is_isolated,
+            Some(Silence::Resignation) => false,
+            None => observation.is_partner_serving,
+        };
+        self.inactive_count = if is_waiting { 0 } else { self.inactive_count + 1 };
+        let limit = match silence {
+            Some(Silence::Resignation) => RESIGNED_INTERVAL_COUNT,
+            Some(_) if has_receiver != Some(false) => FENCED_INTERVAL_COUNT,
+            _ if observation.defers => 3 * TAKEOVER_INTERVAL_COUNT,
+            _ => TAKEOVER_INTERVAL_COUNT,
+        };
+        self.inactive_count >= limit
+    }
 }
 
 pub(crate) struct Partner {
@@ -75,6 +147,8 @@ pub(crate) struct Partner {
     last_heartbeat: Option<Heartbeat>,
     /// Intervals since the last heartbeat.
     silent_count: u32,
+    /// Whether this gateway has resigned since it lost most of its LAN.
+    has_resigned: bool,
     lan: Arc<LanMonitor>,
     alarms: Arc<Alarms>,
 }
@@ -104,6 +178,7 @@ impl Partner {
             is_preferred: own_address < partner,
             last_heartbeat: None,
             silent_count: 0,
+            has_resigned: false,
             lan,
             alarms,
         })
@@ -111,9 +186,18 @@ impl Partner {
 
     /// Stays on standby until the partner is no longer active, or has lost more of its LAN.
     /// Returns the time for which the partner may have lost frames.
-    pub(crate) async fn wait_for_takeover(&mut self, cause: StandbyCause) -> Duration {
-        let mut is_partner_unheard = cause == StandbyCause::Replaced && self.is_partner_lost();
-        let (mut inactive_count, mut serving_time) = (0, Instant::now());
+    pub(crate) async fn wait_for_takeover(
+        &mut self,
+        cause: StandbyCause,
+        mut has_receiver: impl FnMut() -> Option<bool>,
+    ) -> Duration {
+        let silence = match cause {
+            StandbyCause::Replaced if self.is_partner_lost() => Some(Silence::PathFailure),
+            StandbyCause::Resigned => Some(Silence::Resignation),
+            _ => None,
+        };
+        let (mut timer, mut serving_time) =
+            (TakeoverTimer { silence, ..TakeoverTimer::default() }, Instant::now());
         loop {
             self.exchange_heartbeats(false).await;
             let fault_weight = self.lan.get_fault_weight();
@@ -126,20 +210,17 @@ impl Partner {
             if is_partner_serving {
                 serving_time = Instant::now();
             }
-            // A gateway that has lost its own LAN cannot determine whether a silent partner has failed.
-            let is_isolated = heartbeat.is_none() && self.lan.is_isolated();
-            inactive_count = if is_partner_serving || is_isolated { 0 } else { inactive_count + 1 };
-            is_partner_unheard |= is_isolated;
-            is_partner_unheard &= self.silent_count > 0;
-            let defers = heartbeat.is_some_and(|heartbeat| {
-                (heartbeat.fault_weight, self.is_preferred) < (fault_weight, true)
-            });
-            let limit = match (is_partner_unheard, defers) {
-                (true, _) => FENCED_INTERVAL_COUNT,
-                (false, true) => 3 * TAKEOVER_INTERVAL_COUNT,
-                (false, false) => TAKEOVER_INTERVAL_COUNT,
+            let observation = Observation {
+                is_heard: self.silent_count == 0,
+                is_partner_serving,
+                is_isolated: heartbeat.is_none() && self.lan.is_isolated(),
+                is_unbound: self.socket.is_none(),
+                defers: heartbeat.is_some_and(|heartbeat| {
+                    (heartbeat.fault_weight, self.is_preferred) < (fault_weight, true)
+                }),
+                has_receiver: has_receiver(),
             };
-            if inactive_count >= limit {
+            if timer.advance_interval(observation) {
                 // A partner that still sends heartbeats may have detected its fault late.
                 return match heartbeat {
                     Some(_) => HISTORY_DURATION,
@@ -164,6 +245,11 @@ impl Partner {
             replaced_count = if is_partner_active && !is_active { replaced_count + 1 } else { 0 };
             if replaced_count >= REPLACED_INTERVAL_COUNT {
                 return StandbyCause::Replaced;
+            }
+            if !self.lan.has_lost_majority() {
+                self.has_resigned = false;
+            } else if self.is_partner_lost() && !std::mem::replace(&mut self.has_resigned, true) {
+                return StandbyCause::Resigned;
             }
         }
     }
@@ -228,4 +314,47 @@ fn bind_socket(address: SocketAddr) -> std::io::Result<UdpSocket> {
     socket.set_freebind_v4(true)?;
     socket.bind(&address.into())?;
     UdpSocket::from_std(socket.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the intervals until a takeover, if that comes within ten minutes.
+    fn count_intervals(timer: &mut TakeoverTimer, observation: Observation) -> Option<u32> {
+        (1..30_000).find(|_| timer.advance_interval(observation))
+    }
+
+    #[test]
+    fn relays_decide_while_heartbeats_cannot() {
+        for (silence, has_receiver, expected) in [
+            (None, Some(true), Some(TAKEOVER_INTERVAL_COUNT)),
+            (Some(Silence::PathFailure), Some(true), None),
+            (Some(Silence::PathFailure), Some(false), Some(TAKEOVER_INTERVAL_COUNT)),
+            (Some(Silence::PathFailure), None, Some(FENCED_INTERVAL_COUNT)),
+            (Some(Silence::LanRecovery), Some(true), Some(FENCED_INTERVAL_COUNT)),
+            (Some(Silence::LanRecovery), Some(false), Some(TAKEOVER_INTERVAL_COUNT)),
+            (Some(Silence::Resignation), Some(true), None),
+            (Some(Silence::Resignation), Some(false), Some(RESIGNED_INTERVAL_COUNT)),
+        ] {
+            let mut timer = TakeoverTimer { silence, ..TakeoverTimer::default() };
+            let observation = Observation { has_receiver, ..Observation::default() };
+            assert_eq!(count_intervals(&mut timer, observation), expected, "{silence:?}");
+        }
+    }
+
+    #[test]
+    fn isolated_standby_waits_unless_it_resigned_for_a_dead_partner() {
+        let isolated =
+            Observation { is_isolated: true, has_receiver: Some(false), ..Observation::default() };
+        let mut timer = TakeoverTimer::default();
+        assert_eq!(count_intervals(&mut timer, isolated), None);
+        assert_eq!(
+            count_intervals(&mut timer, Observation::default()),
+            Some(FENCED_INTERVAL_COUNT)
+        );
+        let mut timer =
+            TakeoverTimer { silence: Some(Silence::Resignation), ..TakeoverTimer::default() };
+        assert_eq!(count_intervals(&mut timer, isolated), Some(RESIGNED_INTERVAL_COUNT));
+    }
 }

@@ -25,7 +25,9 @@ impl From<RelayEvent> for proto::Event {
             }
             RelayEvent::Detached { reason } => Kind::Detached(reason),
             RelayEvent::ClockPaused { length_ns } => Kind::ClockPaused(length_ns),
-            RelayEvent::Pong { client_ns, relay_ns } => Kind::Pong(Pong { client_ns, relay_ns }),
+            RelayEvent::Pong { client_ns, relay_ns, has_receiver } => {
+                Kind::Pong(Pong { client_ns, relay_ns, has_receiver })
+            }
             RelayEvent::Reply { request, reply } => {
                 Kind::Reply(proto::Reply { request: request.0, kind: Some(reply.into()) })
             }
@@ -83,7 +85,9 @@ impl TryFrom<proto::Event> for RelayEvent {
             },
             Kind::Detached(reason) => Self::Detached { reason },
             Kind::ClockPaused(length_ns) => Self::ClockPaused { length_ns },
-            Kind::Pong(Pong { client_ns, relay_ns }) => Self::Pong { client_ns, relay_ns },
+            Kind::Pong(Pong { client_ns, relay_ns, has_receiver }) => {
+                Self::Pong { client_ns, relay_ns, has_receiver }
+            }
             Kind::Reply(reply) => Self::Reply {
                 request: RequestId(reply.request),
                 reply: require_field(reply.kind, "Reply.kind")?.try_into()?,

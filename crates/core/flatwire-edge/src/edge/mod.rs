@@ -288,8 +288,11 @@ impl Edge {
             ClientRequest::Attach { .. } => {
                 return Err("the connection is already attached".to_owned());
             }
-            ClientRequest::Ping { client_ns } => context
-                .send_event(client.connection, RelayEvent::Pong { client_ns, relay_ns: now_ns }),
+            ClientRequest::Ping { client_ns } => {
+                let has_receiver = Some(egress.handle_ping(now_ns, client));
+                let pong = RelayEvent::Pong { client_ns, relay_ns: now_ns, has_receiver };
+                context.send_event(client.connection, pong)
+            }
             ClientRequest::Operation { request, operation } => {
                 self.operations.handle_request(context, ingress, now_ns, client, request, operation)
             }

@@ -3,7 +3,7 @@
 use flatwire_flow::api::{
     Acknowledgement, IncomingFlow, Message, RelayEvent, SessionRank, Verdict,
 };
-use flatwire_model::{EndpointId, FlowClass, FlowId};
+use flatwire_model::{EndpointId, FlowClass, FlowId, NS_PER_S};
 
 use super::copies::has_route_in_service;
 use super::message::Content;
@@ -14,6 +14,9 @@ use crate::context::{Client, Context};
 use crate::describe::get_endpoint_name;
 use crate::receipt::Receipt;
 
+/// A receiver that has sent no ping for this long has stalled, or its host has failed.
+const RECEIVER_SILENCE_NS: u64 = NS_PER_S;
+
 pub(super) struct Subscription {
     pub rank: SessionRank,
     /// The last time at which another session was connected.
@@ -22,6 +25,7 @@ pub(super) struct Subscription {
     /// The latest connection of the session, which may have ended.
     latest_connection: ConnectionId,
     pub disconnected_ns: u64,
+    last_ping_ns: u64,
     /// The endpoint's other home has reported another session. Messages are held until that has ended.
     pub has_rival: bool,
     /// Only a query from this time on can show that the other home serves no rival.
@@ -105,6 +109,7 @@ impl Egress {
             connection: Some(client.connection),
             latest_connection: client.connection,
             disconnected_ns: now_ns,
+            last_ping_ns: now_ns,
             has_rival,
             check_start_ns: now_ns,
             generation: self.last_generation,
@@ -153,6 +158,17 @@ impl Egress {
         });
         keys.sort_unstable();
         keys
+    }
+
+    /// Returns whether the endpoint of `client` has a live receiver at this relay.
+    pub(crate) fn handle_ping(&mut self, now_ns: u64, client: Client) -> bool {
+        self.subscriptions.get_mut(&client.endpoint).is_some_and(|subscription| {
+            if subscription.connection == Some(client.connection) {
+                subscription.last_ping_ns = now_ns;
+            }
+            subscription.connection.is_some()
+                && now_ns < subscription.last_ping_ns + RECEIVER_SILENCE_NS
+        })
     }
 
     pub(crate) fn handle_disconnect(&mut self, now_ns: u64, client: Client) {

@@ -41,6 +41,10 @@ pub(super) struct Connection {
     reply_timeout_ns: Option<u64>,
     /// Reply timeouts since the last event.
     timeout_count: u8,
+    /// The latest `Pong`'s statement about the endpoint's receiver.
+    has_receiver: Option<bool>,
+    /// Whether any `Pong` of this connection has reported a receiver.
+    had_receiver: bool,
 }
 
 impl Connection {
@@ -136,6 +140,8 @@ impl Context {
             ping_interval_ns: MIN_PING_INTERVAL_NS,
             ping_phase_ns: 0,
             timeout_count: 0,
+            has_receiver: None,
+            had_receiver: false,
         });
     }
 
@@ -228,6 +234,31 @@ impl Context {
     /// Returns whether a home is connected and does not answer in time.
     pub(crate) fn is_silent(&self, home_index: usize) -> bool {
         matches!(self.homes[home_index], Home::Connected(_)) && !self.is_responsive(home_index)
+    }
+
+    pub(crate) fn record_receiver(&mut self, home_index: usize, has_receiver: Option<bool>) {
+        if let Home::Connected(connection) = &mut self.homes[home_index] {
+            connection.has_receiver = has_receiver;
+            connection.had_receiver |= has_receiver == Some(true);
+        }
+    }
+
+    /// Combines the statements of the responsive homes. Without one from each home, the receiver
+    /// counts as absent only if it has left a home that reported it before.
+    pub(crate) fn has_receiver(&self) -> Option<bool> {
+        let (mut absent_count, mut has_left) = (0, false);
+        for (home_index, home) in self.homes.iter().enumerate() {
+            let Home::Connected(connection) = home else { continue };
+            match connection.has_receiver.filter(|_| self.is_responsive(home_index)) {
+                Some(true) => return Some(true),
+                Some(false) => {
+                    absent_count += 1;
+                    has_left |= connection.had_receiver;
+                }
+                None => {}
+            }
+        }
+        (has_left || absent_count == self.homes.len()).then_some(false)
     }
 
     /// Starts the reply timeout of each connection on which it is not running.

@@ -161,6 +161,11 @@ impl EndpointCore {
         self.context.iter_attached().next().is_some()
     }
 
+    /// Returns whether the endpoint has a live receiver, or `None` if the home relays cannot tell.
+    pub fn has_receiver(&self) -> Option<bool> {
+        self.context.has_receiver()
+    }
+
     /// Returns whether `take_delivery` may return a message.
     pub fn has_delivery(&self) -> bool {
         self.receiver.as_ref().is_some_and(Receiver::has_message)

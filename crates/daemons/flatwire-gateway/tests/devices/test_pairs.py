@@ -78,6 +78,18 @@ def test_gateway_whose_relays_fall_silent_yields_to_its_partner(
         wait_until(lambda: first.read_metric("active") == 0)
 
 
+def test_gateway_without_heartbeats_replaces_a_dead_partner_before_30_s(
+    start_gateway: StartGateway,
+) -> None:
+    first = start_gateway("west", format_member(next(PORTS), next(PORTS)))
+    first.wait_until_protected()
+    first.read_alarm("partner_lost")
+    second = start_gateway("west", format_member(next(PORTS), next(PORTS)))
+    first.read_alarm("standby", "the partner took over")
+    second.close()
+    wait_until(lambda: first.read_metric("active"))
+
+
 def test_used_heartbeat_port_is_retried(start_gateway: StartGateway) -> None:
     ports = [next(PORTS), next(PORTS)]
     holder, partner = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
