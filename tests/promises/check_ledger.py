@@ -209,9 +209,6 @@ def check_failed_homes(events: list[Event]) -> Iterator[str]:
         for request, grant in pairwise(history):
             if grant["kind"] != "grant" or grant["protection"] == "none":
                 continue
-            # The route inside that endpoint's only home survives all that a second route would.
-            if grant["spec"]["destinations"] == ["local-receiver"]:
-                continue
             endpoints = [name.split("/")[0], *grant["spec"]["destinations"]]
             for relay, start, end in outages:
                 is_home = any(relay in HOMES[endpoint] for endpoint in endpoints)

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use flatwire_admission::{Outages, find_repair};
-use flatwire_planner::{FlowPhase, LedgerState};
+use flatwire_admission::{Ledger, Outages, find_placement, find_repair};
+use flatwire_model::{FlowState, assess_flow};
+use flatwire_planner::{FlowPhase, FlowRecord, LedgerState};
 use flatwire_replay::{Observation, ObservationKind};
 use flatwire_scenario::Scenario;
 
@@ -25,7 +26,8 @@ pub(crate) fn find_recovery_errors(
     }
     let unrepaired = ledger.iter_flows().filter(|record| {
         record.phase == FlowPhase::Active
-            && find_repair(ledger.get_links(), &Outages::default(), &record.grant).is_some()
+            && (has_repair(ledger.get_links(), record)
+                || has_protected_placement(ledger.get_links(), record))
     });
     (unanswered.into_iter().map(|index| &scenario.flows[index as usize].name))
         .filter(|name| !affected_flows.contains(*name))
@@ -34,4 +36,20 @@ pub(crate) fn find_recovery_errors(
             format!("flow {} is not repaired although a route fits", record.grant.name)
         }))
         .collect()
+}
+
+fn has_repair(links: &Ledger, record: &FlowRecord) -> bool {
+    let repair = find_repair(links, &Outages::default(), &record.grant);
+    repair.is_some_and(|repair| links.clone().book_repair(&record.grant, &repair).is_ok())
+}
+
+/// Returns whether an online flow lacks the protection that it would get if it were closed and opened again.
+fn has_protected_placement(links: &Ledger, record: &FlowRecord) -> bool {
+    let grant = &record.grant;
+    let state = assess_flow(links.network(), grant, |_| true).state;
+    state != FlowState::Protected && !grant.flow.is_circuit() && {
+        let mut vacated = links.clone();
+        vacated.release_routes(&grant.spec, record.iter_booked_routes());
+        find_placement(&vacated, &Outages::default(), &grant.spec).is_ok()
+    }
 }

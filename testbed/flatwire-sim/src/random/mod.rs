@@ -9,7 +9,7 @@ mod workload;
 
 use std::ops::Range;
 
-use flatwire_model::NS_PER_MS;
+use flatwire_model::{DEFAULT_SPEED_PERCENT, MAX_SPEED_PERCENT, NS_PER_MS};
 use flatwire_scenario::{Flow, Manifest, Scenario};
 use rand::{RngExt, SeedableRng};
 
@@ -111,13 +111,27 @@ pub fn generate_random_scenario(seed: u64) -> (Scenario, OperatorPlan) {
             add_probes(&mut scenario, random);
         }
     }
-    // One block of profiles in four has standing flows.
+    // In one block of profiles in four, relays are no faster than their flows need.
+    if seed / 32 % 4 == 3 {
+        set_required_speeds(&mut scenario);
+    }
+    // Another block has standing flows.
     if seed / 32 % 4 == 2 {
         let end_ns = scenario.manifest.duration_ns() - RECOVERY_NS;
         circuits::add_circuits(&mut scenario, &mut plan, end_ns, random);
     }
     scenario.messages.sort_by_key(|message| message.time_ns);
     (scenario, plan)
+}
+
+/// Gives each relay the default speed, or the least above it that admits all flows of `scenario` together.
+pub fn set_required_speeds(scenario: &mut Scenario) {
+    let specs = scenario.flows.iter().map(|flow| &flow.spec);
+    let speeds = flatwire_admission::compute_required_speeds(&scenario.network, specs);
+    for (relay, speed_percent) in scenario.network.relays.iter_mut().zip(speeds) {
+        let least_percent = DEFAULT_SPEED_PERCENT.into();
+        relay.speed_percent = speed_percent.clamp(least_percent, MAX_SPEED_PERCENT.into()) as u16;
+    }
 }
 
 fn add_faults(scenario: &mut Scenario, profile: Profile, random: &mut Random) {

@@ -3,7 +3,7 @@
 use flatwire_audit::Quantiles;
 use flatwire_flow::api::Rejection;
 use flatwire_model::FlowState::{Degraded, Down, Protected};
-use flatwire_model::{FlowClass, MAX_SPEED_PERCENT, Protection, Schedule, SiteId};
+use flatwire_model::{FlowClass, Protection, Schedule, SiteId};
 use flatwire_scenario::FaultAction::*;
 use flatwire_scenario::PlannerTarget;
 use flatwire_sim::HostTiming;
@@ -17,15 +17,13 @@ use crate::results::{
 /// Returns the restoration times of trips and of alarms.
 fn crash_two_transit_relays(flow_count: usize, schedule: Schedule) -> [Quantiles; 2] {
     let mut grid = Grid::create_ring(schedule, 2.0);
-    // A host of the default speed admits only about 2,000 of these flows.
-    for relay in &mut grid.scenario.network.relays {
-        relay.speed_percent = MAX_SPEED_PERCENT;
-    }
     for index in 0..flow_count {
         let (source, destination) = [("d", "f"), ("f", "d"), ("d0", "f1")][index % 3];
         grid.add_flow(source, destination, 200).spec.class =
             if index % 10 == 9 { FlowClass::Trip } else { FlowClass::Alarm };
     }
+    // A host of the default speed admits only about 2,000 of these flows.
+    flatwire_sim::random::set_required_speeds(&mut grid.scenario);
     let relays = ["e0", "e1"].map(|name| grid.get_relay(name));
     grid.add_fault(100, CrashRelay(relays[0]));
     grid.add_fault(1_300, CrashRelay(relays[1]));

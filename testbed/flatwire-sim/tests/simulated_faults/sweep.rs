@@ -49,3 +49,9 @@ fn seed_determines_the_history_on_any_number_of_threads() {
 fn fast_clock_costs_no_trip_and_keeps_no_link_out_of_service() {
     assert_eq!(simulate_seed(31_144, None).unwrap().list_failures(), []);
 }
+
+/// In this seed, a flow left a link after the backup, and the link was removed before the restore.
+#[test]
+fn restore_moves_no_flow_onto_a_removed_link() {
+    assert_eq!(simulate_seed(477, None).unwrap().list_failures(), []);
+}

@@ -459,3 +459,22 @@ fn every_circuit_can_leave_a_draining_transit_relay() {
     });
     assert_eq!(unmoved.count(), 0, "known issue K24");
 }
+
+#[test]
+fn cover_includes_the_replacement_routes() {
+    let network = lease_all_links(create_parallel_paths(3));
+    let forecast = create_forecast(FlowClass::Alarm, 150);
+    let plan = choose_schedules(&network, &forecast, &with_headroom(FailureHeadroom::All)).unwrap();
+    assert_eq!(count_admitted(&plan), forecast.len());
+    // Two paths suffice without failures. With them, each of the three must carry every flow.
+    let path_bps = compute_least_cover_bps(&plan, &forecast) / 2;
+    for transit in [2, 3, 4].map(RelayId) {
+        let directions = [(RelayId(0), transit), (transit, RelayId(1))]
+            .map(|(sender, receiver)| plan.network.find_direction(sender, receiver).unwrap());
+        let cover_bps: u64 =
+            directions.iter().map(|&id| plan.network.get_schedule(id).wire_bps()).sum();
+        assert!(cover_bps >= path_bps, "{cover_bps} against {path_bps}");
+    }
+    let mut circuits = plan.network.circuits.iter_circuits();
+    assert!(circuits.all(|circuit| circuit.replacements.len() == 2));
+}

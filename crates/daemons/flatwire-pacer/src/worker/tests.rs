@@ -296,3 +296,17 @@ fn send_times_of_a_busy_relay_are_the_same_for_cells_that_exceed_its_guard() {
     assert!(empty.len() > 1_000);
     assert!(empty == full, "known issue K19");
 }
+
+#[test]
+fn masking_delays_are_bounded_and_differ_between_links() {
+    let calls = simulate_relay(SLOW_SLOTS, EMPTY_CELL_NS, &[0; 100]);
+    let compute_range_ns =
+        |values: &[u64]| values.iter().max().unwrap() - values.iter().min().unwrap();
+    let delays_ns = Vec::from_iter(calls.iter().map(|call| call.start_ns - call.slot_time_ns));
+    assert!(delays_ns.iter().all(|&delay_ns| delay_ns <= SEND_JITTER_NS));
+    let slots = || delays_ns.chunks_exact(LINK_COUNT);
+    let first_delays_ns = Vec::from_iter(slots().map(|slot| slot[0]));
+    let spans_ns = Vec::from_iter(slots().map(|slot| slot[LINK_COUNT - 1] - slot[0]));
+    let ranges_ns = [compute_range_ns(&first_delays_ns), compute_range_ns(&spans_ns)];
+    assert!(ranges_ns.iter().all(|&range_ns| range_ns > 100 * NS_PER_US), "{ranges_ns:?}");
+}
