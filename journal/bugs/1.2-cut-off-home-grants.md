@@ -4,10 +4,12 @@
 
 **Cause.** The answer meant for a lost majority of planners was also given by a relay that had only lost its links.
 
-**Fix.** Any close passes through one of the source's homes, which removes the flow before it answers. A home therefore asks the other one whether it still has the flow. Without a path to it, the home needs one to the relays of a majority of planners. An attach asks the other home if the first reports the flow down.
+**Fix.** Any close passes through one of the source's homes, which removes the flow before it answers. A home therefore asks the other one whether it still has the flow. Without a path to it, the home grants only if it has not been cut off from the majority of planners since a leader last brought it up to date. An attach asks the other home if the first reports the flow down.
 
 **Test.** `isolated_home_grants_no_flow_that_was_closed_through_the_other` and `home_that_missed_a_close_grants_nothing_after_it_rejoins_the_other` in `crates/core/flatwire-edge/tests/delivery/requests.rs`.
 
-**Cost.** Without planners, an open ends `pending` while both homes are cut off from each other and from the majority, or if the other home has missed the open. An attach to a down flow takes 50 ms longer.
+**Cost.** Without planners, an open ends `pending` at a home that was cut off and cannot reach the other, or if the other home has missed the open. An attach to a down flow takes 50 ms longer.
 
-**Remaining.** A home that missed a close still grants its copy if no leader is in reach and the other home has failed or restarted. An attach can find that copy until the home reaches a leader.
+**Failed attempt.** A present path to the majority was not enough. A tester's checker of random faults caught a home that had just rejoined, while the other was cut off and the planner paused.
+
+**Remaining.** A home that missed a close still grants its copy if no leader is in reach and the other home has restarted, or if the leader and the other home fail just after the close. An attach can find that copy until the home reaches a leader.

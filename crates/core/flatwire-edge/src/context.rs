@@ -156,14 +156,12 @@ impl Context {
         self.reachable_relays.insert(relays).contains(&peer)
     }
 
-    /// Returns whether `source` may have closed flows through its other home, in a partition that
-    /// lacks this relay.
-    pub(crate) fn may_miss_closes(&mut self, source: EndpointId) -> bool {
+    /// Returns whether links in service lead to the relays of a majority of planners.
+    pub(crate) fn can_reach_majority(&mut self) -> bool {
         let network = self.network.clone();
         let reached_count =
             network.planners.iter().filter(|planner| self.can_reach_relay(planner.relay)).count();
-        2 * reached_count <= network.planners.len()
-            && self.find_other_home(source).is_some_and(|peer| !self.can_reach_relay(peer))
+        2 * reached_count > network.planners.len()
     }
 
     pub(crate) fn find_other_home(&self, endpoint: EndpointId) -> Option<RelayId> {

@@ -41,6 +41,9 @@ pub(crate) struct Operations {
     timeouts: BTreeSet<(u64, OperationToken)>,
     /// The time of the latest result from a planner.
     last_result_ns: u64,
+    /// Set while this relay may have missed a close: the time from which an input from the leader
+    /// shows that it has caught up.
+    catch_up_ns: Option<u64>,
     token_count: u64,
 }
 
@@ -173,6 +176,7 @@ impl Operations {
     ) {
         if result != OperationResult::Pending {
             self.last_result_ns = now_ns;
+            self.record_leader_input(now_ns);
         }
         let Some(pending) = self.pending.get_mut(&token) else { return };
         let local_refusal = pending.local_refusal.clone();

@@ -108,6 +108,10 @@ impl Edge {
     /// Applies an output of the control layer.
     pub fn handle_control(&mut self, now_ns: u64, input: EdgeInput) {
         let Self { context, ingress, egress, .. } = self;
+        if matches!(&input, EdgeInput::Instruction(instruction) if !instruction.get_flow().is_circuit())
+        {
+            self.operations.record_leader_input(now_ns);
+        }
         match input {
             EdgeInput::Instruction(Instruction::Install { grant, is_ingress_enabled }) => {
                 if context.request_keys(&grant) {
@@ -122,6 +126,7 @@ impl Edge {
             }
             EdgeInput::Registered { .. } => {
                 context.is_registered = true;
+                self.operations.handle_registration();
                 ingress.handle_registration(context, now_ns);
             }
             EdgeInput::OperationResult { token, result } => {
@@ -131,6 +136,7 @@ impl Edge {
             EdgeInput::LinkState { down_links } => {
                 context.down_links = down_links;
                 context.reachable_relays = None;
+                self.operations.handle_link_state(context, now_ns);
                 egress.handle_link_state(now_ns);
                 ingress.report_all_statuses(context, now_ns);
             }

@@ -1,7 +1,8 @@
 //! Gives a restarted sender its installed flow back while no planner answers.
 //!
 //! A close is confirmed only after the home that submitted it has removed the flow. A home therefore
-//! asks the other one whether it still has the flow.
+//! asks the other one whether it still has the flow. Without a path to that one, it relies on its own
+//! table, unless it has been cut off from the planners and has not heard from a leader since.
 
 use flatwire_control::messages::{Operation, OperationToken};
 use flatwire_flow::api::OperationReply;
@@ -16,6 +17,8 @@ use crate::peer::PeerMessage;
 const PLANNER_TIMEOUT_NS: u64 = 1_000 * NS_PER_MS;
 /// The interval at which a waiting open checks for that silence, and queries the other home.
 const CHECK_INTERVAL_NS: u64 = 250 * NS_PER_MS;
+/// The time within which a leader repeats the instructions that a returning relay has missed.
+const CATCH_UP_NS: u64 = 5_000 * NS_PER_MS;
 
 fn find_installed_grant<'a>(ingress: &'a Ingress, operation: &Operation) -> Option<&'a Grant> {
     let Operation::Open { name, spec, .. } = operation else { return None };
@@ -35,6 +38,23 @@ pub(crate) fn handle_flow_query(
 }
 
 impl Operations {
+    pub(crate) fn handle_link_state(&mut self, context: &mut Context, now_ns: u64) {
+        if !context.can_reach_majority() {
+            self.catch_up_ns = Some(u64::MAX);
+        } else if self.catch_up_ns == Some(u64::MAX) {
+            self.catch_up_ns = Some(now_ns + CATCH_UP_NS);
+        }
+    }
+
+    pub(crate) fn record_leader_input(&mut self, now_ns: u64) {
+        self.catch_up_ns.take_if(|time_ns| *time_ns <= now_ns);
+    }
+
+    /// The relay has read all its flows from the leader.
+    pub(crate) fn handle_registration(&mut self) {
+        self.catch_up_ns.take_if(|time_ns| *time_ns != u64::MAX);
+    }
+
     pub(crate) fn handle_flow_report(
         &mut self,
         context: &mut Context,
@@ -93,14 +113,14 @@ impl Operations {
         token: OperationToken,
     ) {
         let pending = &self.pending[&token];
-        let source = pending.client.endpoint;
-        let peer = context.find_other_home(source).filter(|&peer| context.can_reach_relay(peer));
+        let other_home = context.find_other_home(pending.client.endpoint);
+        let peer = other_home.filter(|&peer| context.can_reach_relay(peer));
         match (find_installed_grant(ingress, &pending.operation), peer) {
             (Some(grant), Some(peer)) => {
                 let query = PeerMessage::FlowQuery { token, flow: grant.flow };
                 context.outputs.push_back(query.to_output(peer));
             }
-            (Some(grant), None) if !context.may_miss_closes(source) => {
+            (Some(grant), None) if other_home.is_none() || self.catch_up_ns.is_none() => {
                 return self.send_reply(context, token, build_granted_reply(context, grant));
             }
             _ if pending.has_expired => {

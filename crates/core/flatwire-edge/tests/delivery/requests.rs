@@ -175,3 +175,19 @@ fn one_endpoint_has_at_most_4_lists_at_the_planner() {
     harness.run_ms(200);
     assert_eq!(harness.operations.len(), 4);
 }
+
+#[test]
+fn home_grants_a_flow_without_the_other_only_if_it_was_never_cut_off() {
+    for was_cut_off in [false, true] {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        if was_cut_off {
+            harness.set_down_links(&[(0, 1), (0, 2), (0, 3), (0, 4)]);
+        }
+        harness.set_down_links(&[(0, 1), (1, 2), (1, 3), (1, 4)]);
+        harness.crash_relay(1);
+        harness.is_planner_silent = true;
+        let sender = harness.start_sender();
+        harness.run_ms(2_000);
+        assert_eq!(harness.send(sender, "trip").is_ok(), !was_cut_off);
+    }
+}
