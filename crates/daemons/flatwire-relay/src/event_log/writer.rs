@@ -73,7 +73,7 @@ impl EntryQueue {
         }
     }
 
-    fn take_entries(&self, stream: EventStream) -> Vec<Entry> {
+    pub(super) fn take_entries(&self, stream: EventStream) -> Vec<Entry> {
         let batch = std::mem::take(&mut *self.lock_batch(stream));
         batch.into_entries()
     }

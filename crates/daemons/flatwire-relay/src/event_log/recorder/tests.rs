@@ -75,6 +75,9 @@ fn acknowledgement_before_the_slower_copy_is_its_outcome() {
     // The messages 9 and 12 were never acknowledged here, which is no evidence of a failure.
     assert_eq!([trips.delivered_count, trips.not_delivered_count], [2, 1]);
     assert_eq!([trips.unconfirmed_count, trips.slow_count], [0, 2]);
+    let entries = recorder.queue.take_entries(EventStream::Trips);
+    let unconfirmed = entries.iter().filter(|entry| entry.event == EventKind::Unconfirmed);
+    assert_eq!(Vec::from_iter(unconfirmed.flat_map(|entry| entry.fields.sequence)), [9, 12]);
 }
 
 #[test]
