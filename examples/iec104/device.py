@@ -32,19 +32,27 @@ def run_rtu() -> None:
         print("breaker closed" if commands.get() else "breaker opened", flush=True)
 
 
+def wait_for_state(connection: c104.Connection, state: c104.ConnectionState) -> None:
+    """Exits unless `connection` reaches `state` in time."""
+    deadline = time.monotonic() + TIMEOUT_S
+    while connection.state != state:
+        if time.monotonic() > deadline:
+            sys.exit(f"no connection within {TIMEOUT_S} s")
+        time.sleep(0.1)
+
+
 def run_master() -> None:
     """Commands the breaker to open, and waits for the confirmation."""
     client = c104.Client()
-    connection = client.add_connection(ip=HOST, init=c104.Init.NONE)
+    connection = client.add_connection(ip=HOST, init=c104.Init.MUTED)
     station = connection.add_station(common_address=1)
     breaker = station.add_point(BREAKER_ADDRESS, c104.Type.C_SC_NA_1)
     breaker.value = False
     client.start()
-    deadline = time.monotonic() + TIMEOUT_S
-    while connection.state != c104.ConnectionState.OPEN:
-        if time.monotonic() > deadline:
-            sys.exit(f"no connection within {TIMEOUT_S} s")
-        time.sleep(0.1)
+    # Left to itself, c104 2.2.1 sometimes never sends STARTDT.
+    wait_for_state(connection, c104.ConnectionState.OPEN_MUTED)
+    connection.unmute()
+    wait_for_state(connection, c104.ConnectionState.OPEN)
     if not breaker.transmit(cause=c104.Cot.ACTIVATION):
         sys.exit("the RTU did not confirm the command")
     client.stop()

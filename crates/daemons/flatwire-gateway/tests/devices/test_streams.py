@@ -68,7 +68,7 @@ def test_iec104_commands_are_each_executed_once(
     ).on_receive(execute_command)
     client = c104.Client()
     connection = client.add_connection(
-        ip=HOST, port=tunnel.client_port, init=c104.Init.NONE
+        ip=HOST, port=tunnel.client_port, init=c104.Init.MUTED
     )
     breaker = connection.add_station(common_address=1).add_point(
         io_address=7, type=c104.Type.C_SC_NA_1
@@ -77,6 +77,9 @@ def test_iec104_commands_are_each_executed_once(
     server.start()
     client.start()
     try:
+        # Left to itself, c104 2.2.1 sometimes never sends STARTDT.
+        wait_until(lambda: connection.state == c104.ConnectionState.OPEN_MUTED)
+        connection.unmute()
         wait_until(lambda: connection.state == c104.ConnectionState.OPEN)
         for index, command in enumerate(commands):
             if index == 10:
