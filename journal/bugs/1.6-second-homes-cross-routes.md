@@ -15,4 +15,12 @@ the only pair of homes in use.
 
 **Cost.** Such a circuit may get longer routes. An online flow stays `degraded` if only a crossed pair exists.
 
-**Limit.** If only a crossed pair keeps the bound, the plan still takes it.
+**Second round (H1).** A model tester showed that the next drain or transit restart still crossed the routes: the first fix held only while all working
+routes had the same ends. Now every replanning and every replacement of both routes prefers the same homes, and a leg with two working routes accepts no
+others, so `drain` names the flow. After a failure a crossed pair may be the only protection, and the leader does not know where clients are attached. So
+an ingress whose egress discards messages sends spare copies to the other egress, for every class. The tests are
+`drain_does_not_cross_the_routes_between_dual_homed_endpoints`, `both_routes_move_between_the_same_homes_or_to_new_ones` and
+`other_classes_have_a_copy_while_their_egress_has_no_receiver`.
+
+**Limit.** On crossed routes, clients that are each attached to one home lose the messages of about one bound, and then depend on spare copies. The plan
+still takes a crossed pair if no other keeps the bound.

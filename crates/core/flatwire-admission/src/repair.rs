@@ -1,12 +1,15 @@
 //! Replaces the routes of an admitted flow that failed or must be vacated, within its bound.
 
-use flatwire_model::{AdminState, Grant, Leg, Network, Protection, Route, compute_pair_protection};
+use flatwire_model::{
+    AdminState, Grant, Leg, Network, Protection, RelayId, Route, compute_pair_protection,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::bound::{check_bound, compute_route_uncertainty_ns};
 use crate::ledger::Ledger;
 use crate::link::Share;
 use crate::search::routes::RouteRequest;
+use crate::search::terminals::Terminals;
 use crate::search::view::View;
 use crate::standby::select_standby_routes;
 use crate::topology::Outages;
@@ -256,17 +259,39 @@ fn find_new_routes<'a>(
         }
         // A split pair would almost never fit here, and doubles the cost of a failure.
         let pair = request.find_unsplit_routes(view)?.routes;
-        // After both endpoints have gained a home relay, their clients may still use only the first.
-        let has_same_ends =
-            |route: &Route| (route.ingress, route.egress) == (kept.ingress, kept.egress);
-        let may_disconnect = health.live.len() > 1
-            && health.live.iter().copied().all(has_same_ends)
-            && !pair.iter().any(has_same_ends);
-        return (!may_disconnect).then_some((Vec::new(), pair));
+        return Some((Vec::new(), keep_ends(view, request, health, pair)?));
     }
     let accepts_single = health.live.is_empty() && request.route_count > 1;
     let routes = request
         .find_routes(view)
         .or_else(|| accepts_single.then(|| single.find_routes(view))?)?;
-    Some((Vec::new(), routes))
+    Some((Vec::new(), keep_ends(view, request, health, routes)?))
+}
+
+/// Returns `routes`, which replace all those of a leg, or else a pair that joins two home relays as a
+/// working route does, since clients may be attached only there. Only a leg that has lost a route
+/// accepts other ends.
+fn keep_ends(
+    view: &View,
+    request: &RouteRequest,
+    health: &LegHealth,
+    routes: Vec<Route>,
+) -> Option<Vec<Route>> {
+    let Terminals { sources, targets, .. } = &request.terminals;
+    let get_ends = |route: &Route| (route.ingress, route.egress);
+    let ends = health.live.iter().copied().map(get_ends);
+    let ends = Vec::from_iter(ends.filter(|(a, b)| sources.contains(a) && targets.contains(b)));
+    if routes.len() < 2
+        || ends.is_empty()
+        || routes.iter().any(|route| ends.contains(&get_ends(route)))
+    {
+        return Some(routes);
+    }
+    let find_pair = |&(ingress, egress): &(RelayId, RelayId)| {
+        let mut partner = RouteRequest { route_count: 1, ..request.clone() };
+        let first = request.with_ends(ingress, egress).find_unsplit_routes(view)?.routes;
+        partner.exclude_route(view, &first[0]);
+        request.refit_routes(view, first.iter().chain(&partner.find_unsplit_routes(view)?.routes))
+    };
+    ends.iter().find_map(find_pair).or((health.live.len() < 2).then_some(routes))
 }

@@ -156,15 +156,7 @@ impl RouteFinder {
         let bound_ns = Traffic::new(spec, 1).bound_ns;
         self.search_routes(spec, destination, None, |request, view| {
             let single = RouteRequest { route_count: 1, ..request.clone() };
-            let mut first = single.clone();
-            first.terminals.sources = vec![previous.ingress];
-            first.terminals.targets = vec![previous.egress];
-            if request.route_count > 1 {
-                // The partner needs the other home relays.
-                let homes = request.terminals.sources.iter().chain(&request.terminals.targets);
-                let others = homes.filter(|&&id| id != previous.ingress && id != previous.egress);
-                first.excluded.extend(others.map(|id| id.to_index()));
-            }
+            let first = request.with_ends(previous.ingress, previous.egress);
             let shortest = first.find_unsplit_routes(view).map(|priced| priced.routes);
             shortest.into_iter().chain([vec![previous.clone()]]).find_map(|mut routes| {
                 if request.route_count > 1 {

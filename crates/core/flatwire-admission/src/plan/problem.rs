@@ -213,19 +213,18 @@ impl<'a> Problem<'a> {
         Some(&self.previous[*self.previous_indices.get(&forecast_index)?].circuit)
     }
 
-    /// If an endpoint has gained a home relay, limits `leg` to the choices that still join the ends
-    /// of a route of `previous`, since running clients may be attached only there.
+    /// Limits `leg` to the choices that still join the ends of a route of `previous`, since running
+    /// clients may be attached only there.
     fn keep_homes(&self, spec: &FlowSpec, leg: &mut LegState, previous: &Leg) {
         let [sources, targets] = [spec.source, leg.destination]
             .map(|endpoint| Vec::from_iter(iter_home_relays(self.network, endpoint)));
         let routes = || previous.routes.iter();
-        let has_new_home = sources.iter().any(|&id| routes().all(|route| route.ingress != id))
-            || targets.iter().any(|&id| routes().all(|route| route.egress != id));
+        // With one home at either end, the routes of a protected leg join every pair of homes.
+        let may_cross = sources.len() > 1 && targets.len() > 1;
         let mut pairs = sources.iter().flat_map(|&a| targets.iter().map(move |&b| (a, b)));
         let kept =
             pairs.find_map(|ends| routes().find(|route| (route.ingress, route.egress) == ends));
-        let Some(kept) = kept.filter(|_| has_new_home && spec.protection != Protection::None)
-        else {
+        let Some(kept) = kept.filter(|_| may_cross && spec.protection != Protection::None) else {
             return;
         };
         let mut choices = leg.choices.clone();

@@ -1,6 +1,6 @@
 //! Finds the routes of one leg: the fastest that fit, or cheaper ones where links are congested.
 
-use flatwire_model::{EndpointId, FlowClass, FlowSpec, Protection, Route};
+use flatwire_model::{EndpointId, FlowClass, FlowSpec, Protection, RelayId, Route};
 
 use super::budgets::{BudgetProblem, FittedPath};
 use super::disjoint::{Branch, Rejection, find_disjoint_paths};
@@ -58,6 +58,18 @@ impl RouteRequest {
             other_uncertainty_ns: 0,
             max_uncertainty_ns: u64::MAX,
         }
+    }
+
+    /// Requests only the route from `ingress` to `egress`, which leaves the other home relays to its partner.
+    pub(crate) fn with_ends(&self, ingress: RelayId, egress: RelayId) -> Self {
+        let mut request = Self { route_count: 1, ..self.clone() };
+        (request.terminals.sources, request.terminals.targets) = (vec![ingress], vec![egress]);
+        if self.route_count > 1 {
+            let homes = self.terminals.sources.iter().chain(&self.terminals.targets);
+            let others = homes.filter(|&&id| id != ingress && id != egress);
+            request.excluded.extend(others.map(|id| id.to_index()));
+        }
+        request
     }
 
     /// Finds the requested routes. They are split only if no single paths have capacity.

@@ -193,3 +193,40 @@ fn only_an_unprotected_flow_leaves_a_draining_home() {
         assert_eq!(repair.is_some(), protection == Protection::None);
     }
 }
+
+#[test]
+fn drain_does_not_cross_the_routes_between_dual_homed_endpoints() {
+    let links = [(0, 2, 0), (1, 4, 0), (4, 3, 0), (0, 3, 2_000), (1, 2, 2_000)];
+    let mut network = create_network(&links);
+    network.endpoints[0].home_relays.push(RelayId(1));
+    network.endpoints[2].home_relays.push(RelayId(3));
+    network.links[3].state = AdminState::Draining;
+    let spec = create_spec(0, 2, Protection::Full);
+    let grant = admit_flow(&mut create_ledger(&network), &spec).unwrap();
+    assert_eq!(list_paths(&network, grant.iter_routes()), [vec![0, 2], vec![1, 4, 3]]);
+    network.links[3].state = AdminState::Active;
+    // After a failure, the crossed pair is the only protection.
+    let outages = Outages { relays: [RelayId(4)].into(), ..Outages::default() };
+    assert!(find_repair(&create_ledger(&network), &outages, &grant).is_some());
+    network.relays[4].state = AdminState::Draining;
+    assert_eq!(find_repair(&create_ledger(&network), &Outages::default(), &grant), None);
+}
+
+#[test]
+fn both_routes_move_between_the_same_homes_or_to_new_ones() {
+    let straight = [(0, 2, 0), (1, 3, 0), (0, 4, 900), (4, 2, 900), (1, 5, 900), (5, 3, 900)];
+    let mut network = create_network(&[&straight[..], &[(0, 3, 500), (1, 2, 500)]].concat());
+    network.endpoints[0].home_relays.push(RelayId(1));
+    network.endpoints[2].home_relays.push(RelayId(3));
+    let grant =
+        admit_flow(&mut create_ledger(&network), &create_spec(0, 2, Protection::Full)).unwrap();
+    let list_repaired_paths = |network: &Network| {
+        let repair = find_repair(&create_ledger(network), &Outages::default(), &grant).unwrap();
+        list_paths(network, &repair.legs[0].routes)
+    };
+    let mut drained = network.clone();
+    drained.links[..2].iter_mut().for_each(|link| link.state = AdminState::Draining);
+    assert_eq!(list_repaired_paths(&drained), [[0, 4, 2], [1, 5, 3]]);
+    network.endpoints[2].home_relays = vec![RelayId(4), RelayId(5)];
+    assert_eq!(list_repaired_paths(&network), [[0, 4], [1, 5]]);
+}

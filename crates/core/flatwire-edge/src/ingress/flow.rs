@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use flatwire_flow::api::{IngressStatus, Message, Rejection, RouteHealth};
+use flatwire_flow::api::{IngressStatus, Message, Rejection, RouteHealth, Verdict};
 use flatwire_flow::{prefetch_shared, prefetch_value};
 use flatwire_model::envelope::compute_policed_interval_ns;
 use flatwire_model::timing::{INGRESS_ALLOWANCE_NS, POLICING_TOLERANCE_NS};
 use flatwire_model::{
-    FlowState, Grant, NS_PER_MS, NS_PER_US, Route, TokenBucket, assess_flow, is_route_intact,
+    FlowState, Grant, NS_PER_MS, NS_PER_US, RelayId, Route, TokenBucket, assess_flow,
+    is_route_intact,
 };
 
 use super::ClaimKey;
@@ -17,6 +18,7 @@ use super::route::{LocalFragment, LocalRoute};
 use super::summary::GrantSummary;
 use crate::context::Context;
 use crate::identity::FlowIdentity;
+use crate::receipt::Receipt;
 
 /// Allowance for a record to reach the pacer.
 const HANDOFF_NS: u64 = 250 * NS_PER_US;
@@ -44,6 +46,8 @@ pub(super) struct IngressFlow {
     shaper: TokenBucket,
     pub routes: Vec<LocalRoute>,
     copies: SpareCopies,
+    /// The legs with two egresses whose latest receipt on a route from here was `Discarded`.
+    discarding_leg_mask: u64,
     /// Set while the leader has moved a circuit off its own routes.
     fallback: Option<Box<Fallback>>,
 }
@@ -65,6 +69,7 @@ impl IngressFlow {
             shaper: build_bucket(POLICING_TOLERANCE_NS),
             routes: Vec::new(),
             copies: SpareCopies::new(),
+            discarding_leg_mask: 0,
             fallback: None,
             summary: Arc::new(GrantSummary::new(context, &grant)),
             claim_key: (grant.flow, grant.spec.source),
@@ -118,7 +123,35 @@ impl IngressFlow {
             self.replace_routes(context, grant);
         }
         self.state = context.assess_flow(&self.grant).state;
-        self.copies = select_copies(context, &self.grant, self.state);
+        self.copies = select_copies(context, &self.grant, self.state, self.discarding_leg_mask);
+    }
+
+    /// Starts or stops spare copies to the leg's other egress. A route's egress discards messages if
+    /// the receiver is attached only to the other one, whose route may start at a home without the sender.
+    pub(crate) fn handle_receipt(
+        &mut self,
+        context: &mut Context,
+        egress: RelayId,
+        receipt: Receipt,
+    ) {
+        let (leg_index, is_discarded) =
+            (usize::from(receipt.leg_index), receipt.verdict == Verdict::Discarded);
+        let has_local_route = |egress| {
+            self.routes.iter().any(|route| (route.leg_index, route.egress) == (leg_index, egress))
+        };
+        if !is_discarded && self.discarding_leg_mask == 0 || !has_local_route(egress) {
+            return;
+        }
+        let mut routes = self.grant.legs[leg_index].routes.iter();
+        let other = routes.find(|route| is_discarded && !has_local_route(route.egress));
+        let mask =
+            self.discarding_leg_mask & !(1 << leg_index) | u64::from(other.is_some()) << leg_index;
+        if let Some(route) = other {
+            context.request_key(route.egress);
+        }
+        if std::mem::replace(&mut self.discarding_leg_mask, mask) != mask {
+            self.copies = select_copies(context, &self.grant, self.state, mask);
+        }
     }
 
     /// A sender that states no `identity` accepts any.

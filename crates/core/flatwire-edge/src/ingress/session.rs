@@ -124,10 +124,11 @@ impl Ingress {
         for batch in receipts.chunks(PREFETCH_BATCH_SIZE) {
             self.prefetch_flows(batch.iter().map(|receipt| receipt.flow));
             for &receipt in batch {
-                if let Some(flow) = self.flows.get(&receipt.flow)
+                if let Some(flow) = self.flows.get_mut(&receipt.flow)
                     && let Some(claim) = self.claims.get_mut(&flow.claim_key)
                 {
                     claim.handle_receipt(context, now_ns, egress, receipt);
+                    flow.handle_receipt(context, egress, receipt);
                 }
             }
         }

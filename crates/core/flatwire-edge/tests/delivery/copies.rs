@@ -206,3 +206,28 @@ fn receiver_without_a_rank_gets_no_spare_copy_behind_a_gap() {
     harness.run_ms(25);
     assert!(list_payloads(&harness).ends_with(&["second".into(), "third".into()]));
 }
+
+/// The sender reaches only ingress 0, whose route ends at 2, and the receiver only egress 3.
+#[test]
+fn other_classes_have_a_copy_while_their_egress_has_no_receiver() {
+    let mut grant = build_dual_homed_grant();
+    grant.spec.class = FlowClass::Control;
+    let mut harness = start_with_copies(grant);
+    harness.disconnect(SENDER, 1);
+    harness.disconnect(RECEIVER, 0);
+    let send_series = |harness: &mut Harness| {
+        for index in 0..30 {
+            harness.send(SENDER, vec![index]).unwrap();
+            harness.run_ms(11);
+        }
+        harness.run_until_outcomes();
+    };
+    send_series(&mut harness);
+    assert_eq!(harness.get_outcomes(SENDER)[15..], [Confirmed; 15]);
+
+    harness.reconnect(RECEIVER, 0);
+    send_series(&mut harness);
+    harness.copies.clear();
+    send_series(&mut harness);
+    assert!(harness.copies.is_empty());
+}
