@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use flatwire_admission::{Ledger, Outages, find_placement, find_repair};
-use flatwire_model::{FlowState, assess_flow};
+use flatwire_model::{FlowState, Refusal, assess_flow};
 use flatwire_planner::{FlowPhase, FlowRecord, LedgerState};
 use flatwire_replay::{Observation, ObservationKind};
 use flatwire_scenario::Scenario;
@@ -38,9 +38,13 @@ pub(crate) fn find_recovery_errors(
         .collect()
 }
 
+/// Returns whether the search finds a repair for which the relays have the processing time.
 fn has_repair(links: &Ledger, record: &FlowRecord) -> bool {
     let repair = find_repair(links, &Outages::default(), &record.grant);
-    repair.is_some_and(|repair| links.clone().book_repair(&record.grant, &repair).is_ok())
+    repair.is_some_and(|repair| {
+        let result = links.clone().book_repair(&record.grant, &repair);
+        !matches!(result, Err(Refusal::RelayCapacity { .. }))
+    })
 }
 
 /// Returns whether an online flow lacks the protection that it would get if it were closed and opened again.

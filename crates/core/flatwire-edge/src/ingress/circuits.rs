@@ -1,9 +1,10 @@
 //! The methods of [`Ingress`] that attach a client to a circuit without a planner.
 
+use flatwire_flow::api::{RelayEvent, SessionRank};
 use flatwire_model::{EndpointId, FlowId, FlowSpec, Grant};
 
 use super::Ingress;
-use crate::context::Context;
+use crate::context::{Client, Context};
 
 /// A circuit of the network version in effect, as a client's request finds it.
 pub(crate) struct NamedCircuit {
@@ -30,6 +31,43 @@ impl Ingress {
         let online = self.iter_named_flows(spec.source, name).find(|id| !id.is_circuit());
         let online = online.and_then(|id| self.flows.get(&id)).filter(|flow| flow.is_open());
         circuits.chain(online).map(|flow| &*flow.grant).filter(|grant| grant.spec == *spec).last()
+    }
+
+    /// Makes the session of `rank` on `flow` replace those of other connections on the other open flows
+    /// with its name, which a leader may not be there to close. Returns a rank that outranks it instead.
+    pub(super) fn fence_named_sessions(
+        &mut self,
+        context: &mut Context,
+        client: Client,
+        flow: FlowId,
+        rank: SessionRank,
+    ) -> Option<SessionRank> {
+        let name =
+            &self.get_owned_flow((flow, client.endpoint)).filter(|flow| flow.is_open())?.grant.name;
+        let others = self.iter_named_flows(client.endpoint, name).filter(|&id| {
+            id != flow && (id.is_circuit() || flow.is_circuit()) && self.has_flow(id)
+        });
+        let rivals = Vec::from_iter(others.filter_map(|id| {
+            let claim = self.claims.get(&(id, client.endpoint))?;
+            let is_rival =
+                claim.rank.session != rank.session && claim.latest_connection != client.connection;
+            is_rival.then_some((id, claim.rank))
+        }));
+        if let Some(&(_, rival)) = rivals.iter().find(|(_, rival)| rival.outranks(rank)) {
+            return Some(rival);
+        }
+        for (flow, rival) in rivals {
+            let mut claim = self.take_claim((flow, client.endpoint))?;
+            if let Some(previous) = claim.connection {
+                context.send_event(
+                    previous,
+                    RelayEvent::SenderFenced { flow, rival: rank.to_rival(rival) },
+                );
+            }
+            claim.replace_session(rank, client.connection);
+            self.claims.insert((flow, client.endpoint), claim);
+        }
+        None
     }
 
     /// Returns whether `id` is installed and not removed.

@@ -51,6 +51,13 @@ impl Ingress {
                 return Ok(());
             }
         }
+        if let Some(rival) = self.fence_named_sessions(context, client, flow, rank) {
+            context.send_event(
+                connection,
+                RelayEvent::SenderFenced { flow, rival: rival.to_rival(rank) },
+            );
+            return Ok(());
+        }
         let mut claim =
             self.take_claim(key).unwrap_or_else(|| Box::new(Claim::new(rank, connection, 0)));
         if claim.rank.session != rank.session {

@@ -1,7 +1,7 @@
-//! A receiver that is replaced while it is stalled.
+//! A receiver that is replaced while it is stalled, and a sender that is replaced on another flow.
 
 use flatwire_control::EdgeInput;
-use flatwire_control::messages::Instruction;
+use flatwire_control::messages::{Instruction, OperationResult};
 use flatwire_flow::EndpointEvent;
 use flatwire_flow::Outcome::{Confirmed, Unconfirmed};
 use flatwire_model::NS_PER_MS;
@@ -175,4 +175,22 @@ fn fence_that_is_lost_in_a_restart_of_both_homes_causes_no_reordering_or_wrong_f
     harness.run_ms(4_000);
     assert_eq!(harness.get_payloads(RECEIVER), ["third"]);
     assert_eq!(harness.get_outcomes(SENDER), [Unconfirmed, Unconfirmed, Confirmed]);
+}
+
+#[test]
+fn sender_of_a_circuit_fences_that_of_its_predecessor_without_a_leader() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    let mut circuit = build_dual_homed_grant();
+    (circuit.flow, circuit.spec.burst_messages) = (flatwire_model::FlowId(u64::MAX), 5);
+    harness.grant = circuit.into();
+    let grant = harness.grant.clone();
+    harness.broadcast_control(EdgeInput::Instruction(Instruction::Install {
+        grant,
+        is_ingress_enabled: true,
+    }));
+    harness.scripted_results.push(OperationResult::Granted(harness.grant.flow));
+    let successor = harness.start_sender();
+    harness.run_ms(200);
+    assert_eq!(harness.send(SENDER, "old"), Err(flatwire_flow::api::Rejection::Fenced));
+    assert!(harness.clients[successor].core.get_flow_state(harness.grant.flow).is_some());
 }
