@@ -16,3 +16,7 @@ route at all: such a flow has no margin for the age uncertainty of a longer repl
 gap early by the difference of their age uncertainties. After a home's crash, an online flow of another class needs a second repair, and frees its failed route 2 s later.
 
 **Limit.** After a stall of over 2 s, or if the smaller budgets do not fit, such a flow has no standby route.
+
+**Outdated check.** `check_disjoint_routes` in `tests/promises` still allowed standby routes only to trips, and failed CI. Its message starts with the one
+standby route, which we first misread as a protected flow with a single route. It now allows them to protected online flows, and to no circuit.
+`check_standby_expiry` limits their time for other classes than trips.

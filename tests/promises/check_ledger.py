@@ -14,6 +14,8 @@ from record import Event, get_schedule_factor, list_route_relays, select_events
 ANSWER_TIMEOUT_S = 15
 # The time in which the leader learns of a crashed relay.
 DETECTION_TIME_S = 0.5
+# A leader keeps the standby route of a flow other than a trip for 2 s. Its successor restarts that timer.
+MAX_STANDBY_TIME_S = 4
 
 
 def format_flow_name(flow: Event) -> str:
@@ -129,15 +131,20 @@ def has_own_home(route: Event, others: list[Event]) -> bool:
     )
 
 
+def list_legs(flow: Event) -> list[list[Event]]:
+    """Return the routes of `flow` for each destination."""
+    legs: dict[str, list[Event]] = defaultdict(list)
+    for route in flow["routes"]:
+        legs[route["destination"]].append(route)
+    return list(legs.values())
+
+
 def check_disjoint_routes(events: list[Event]) -> Iterator[str]:
-    """Only a trip has standby routes after its two disjoint ones, each for one more home relay."""
+    """Only a protected online flow has standby routes after its two disjoint ones, each for one more home relay."""
     for ledger in select_events(events, "ledger"):
         for flow in ledger["flows"]:
             protection = flow["spec"]["protection"]
-            legs: dict[str, list[Event]] = defaultdict(list)
-            for route in flow["routes"]:
-                legs[route["destination"]].append(route)
-            for routes in legs.values():
+            for routes in list_legs(flow):
                 for first, second in combinations(routes[:2], 2):
                     if collect_risks(first, protection) & collect_risks(
                         second, protection
@@ -146,9 +153,27 @@ def check_disjoint_routes(events: list[Event]) -> Iterator[str]:
                 for index, route in enumerate(routes[2:], 2):
                     if not (
                         has_own_home(route, routes[:index])
-                        and flow["spec"]["class"] == "trip"
+                        and protection != "none"
+                        and not flow["name"].startswith("circuit-")
                     ):
                         yield f"{route} of {flow} is no standby route"
+
+
+def check_standby_expiry(events: list[Event]) -> Iterator[str]:
+    """Only a trip keeps a standby route for longer than MAX_STANDBY_TIME_S."""
+    start_times: dict[str, float] = {}
+    for ledger in select_events(events, "ledger"):
+        listed = [
+            f"{route} of {format_flow_name(flow)}"
+            for flow in ledger["flows"]
+            if flow["spec"]["class"] != "trip"
+            for routes in list_legs(flow)
+            for route in routes[2:]
+        ]
+        start_times = {key: start_times.get(key, ledger["time"]) for key in listed}
+        for key, start in start_times.items():
+            if ledger["start"] - start > MAX_STANDBY_TIME_S + TOLERANCE_S:
+                yield f"standby route {key} is listed from {start:.3f} to {ledger['start']:.3f}"
 
 
 def check_booked_rate(events: list[Event]) -> Iterator[str]:

@@ -47,6 +47,7 @@ TIMING_CHECKS = [
     check_ledger.check_failed_homes,
     check_ledger.check_failover_delay,
     check_ledger.check_restored_routes,
+    check_ledger.check_standby_expiry,
     check_messages.check_result_delay,
     check_messages.check_owed_delivery,
     check_messages.check_flow_states,

@@ -44,6 +44,13 @@ def create_listed_flow(other_paths: str = "a2 t3 b2", **fields: object) -> Event
     }
 
 
+def create_standby_flow(name: str = "control", **spec_fields: str) -> Event:
+    """Return a listed alarm flow with two routes from a1 and a standby route from a2."""
+    flow = create_listed_flow("a1 t3 b2,a2 t3 b2", name=name)
+    flow["spec"] |= {"class": "alarm", **spec_fields}
+    return flow
+
+
 def create_record() -> dict[str, Event]:
     """Return a valid record. The part of each key before a colon is the event's kind."""
     link = {"a": "a1", "b": "t1", "cell_bytes": 512, "cells_per_second": 1000}
@@ -164,6 +171,13 @@ PLANTED_FAULTS: list[tuple[str, str, Event | None]] = [
         "ledger:5",
         {"flows": [create_listed_flow("a2 t3 b2,a2 t1 b1")]},
     ),
+    ("disjoint_routes", "ledger:5", {"flows": [create_standby_flow("circuit-a")]}),
+    (
+        "disjoint_routes",
+        "ledger:5",
+        {"flows": [create_standby_flow(protection="none")]},
+    ),
+    ("standby_expiry", "ledger:5", {"flows": [create_standby_flow()], "start": 10}),
     ("booked_rate", "schedule:a1", {"cells_per_second": 39}),
     ("minority", "fault", {"applied": 0}),
     ("admission_delay", "fault", {"has_quorum": True, "time": 27}),
@@ -205,3 +219,19 @@ def test_check_reports_planted_fault(name: str, key: str, fields: Event | None) 
     else:
         record.setdefault(key, {}).update(fields)
     assert list(CHECKS[name](list_events(record)))
+
+
+@pytest.mark.parametrize(
+    ("flow_class", "duration_s", "is_valid"),
+    [("alarm", 2, True), ("alarm", 5, False), ("trip", 60, True)],
+)
+def test_standby_route_expires_except_for_trips(
+    flow_class: str, duration_s: int, is_valid: bool
+) -> None:
+    flows = [create_standby_flow(**{"class": flow_class})]
+    events = [
+        {"kind": "ledger", "start": time, "time": time, "flows": flows}
+        for time in [0, duration_s]
+    ]
+    assert not list(CHECKS["disjoint_routes"](events))
+    assert (not list(CHECKS["standby_expiry"](events))) == is_valid
