@@ -5,4 +5,4 @@
 - **Fix.** The assumed rate is halved after each timeout, for each peer and priority, and doubled again after a fast transfer.
 - **Rejected.** A constant low rate: a lost request would then delay every follower's replication for up to a minute.
 - **Test.** `planner_with_an_empty_disk_catches_up_over_a_line_of_6_kb_per_second`.
-- **Cost.** After a partition, the first lost request to that follower is repeated later.
+- **Cost.** The first version also took an outage for a slow line; see H4.

@@ -88,6 +88,7 @@ pub(crate) struct RpcDriver {
     clock: Clock,
     actions: mpsc::UnboundedReceiver<Action>,
     callbacks: BTreeMap<RequestId, ReplyCallback>,
+    transfer_timeouts: TransferTimeouts,
 }
 
 impl RpcDriver {
@@ -97,10 +98,9 @@ impl RpcDriver {
         clock: Clock,
     ) -> (Self, RpcClient) {
         let (sender, actions) = mpsc::unbounded_channel();
-        (
-            Self { transport, network_version, clock, actions, callbacks: BTreeMap::new() },
-            RpcClient { actions: sender, transfer_timeouts: TransferTimeouts::default() },
-        )
+        let (callbacks, transfer_timeouts) = (BTreeMap::new(), TransferTimeouts::default());
+        let client = RpcClient { actions: sender, transfer_timeouts: transfer_timeouts.clone() };
+        (Self { transport, network_version, clock, actions, callbacks, transfer_timeouts }, client)
     }
 
     /// Exchanges datagrams, and passes each incoming request to `handle_request`.
@@ -120,9 +120,12 @@ impl RpcDriver {
             }
             let now_ns = self.clock.read_ns();
             actions.extend(std::iter::from_fn(|| self.actions.try_recv().ok()));
-            datagrams
-                .drain(..)
-                .for_each(|datagram| self.transport.handle_datagram(now_ns, datagram));
+            for datagram in datagrams.drain(..) {
+                if let NodeId::Planner(peer) = datagram.source {
+                    self.transfer_timeouts.record_datagram(peer);
+                }
+                self.transport.handle_datagram(now_ns, datagram);
+            }
             actions.drain(..).for_each(|action| self.handle_action(now_ns, action));
             if self.transport.poll_timeout().is_some_and(|deadline_ns| deadline_ns <= now_ns) {
                 self.transport.handle_timeout(now_ns);

@@ -130,11 +130,12 @@ impl PeerClient {
         let is_election = matches!(request, PeerRequest::Vote(_) | PeerRequest::PreVote(_));
         let priority = if is_election { ControlPriority::Consensus } else { self.priority };
         let body = encode(&request);
-        let transfer = self.rpc.transfer_timeouts.start_transfer(self.peer, priority, body.len());
-        let timeout = base_timeout + transfer.timeout;
-        let reply = self.rpc.call_node(NodeId::Planner(self.peer), priority, body, timeout).await;
-        transfer.record_result(&reply);
-        let reply: Option<T> = decode(&reply?).ok_or(RequestError::MalformedReply)?;
+        let (node, byte_count) = (NodeId::Planner(self.peer), body.len());
+        let send_request =
+            |timeout| self.rpc.call_node(node, priority, body, base_timeout + timeout);
+        let timeouts = &self.rpc.transfer_timeouts;
+        let reply = timeouts.run_transfer((self.peer, priority), byte_count, send_request).await?;
+        let reply: Option<T> = decode(&reply).ok_or(RequestError::MalformedReply)?;
         reply.ok_or(PeerError::Unavailable)
     }
 

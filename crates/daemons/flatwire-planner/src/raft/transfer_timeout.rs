@@ -7,6 +7,7 @@ use std::time::Duration;
 use flatwire_control::RequestError;
 use flatwire_model::{ControlPriority, PlannerId};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::rpc::RpcResult;
@@ -15,46 +16,64 @@ use crate::rpc::RpcResult;
 const MIN_TIMEOUT_PER_BYTE: Duration = Duration::from_micros(100);
 /// Corresponds to about 150 B/s.
 const MAX_DOUBLING_COUNT: u32 = 6;
+/// Between a leader and a follower, such a gap means an outage. It is shorter than the time for which
+/// a peer retransmits a reply.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 
-/// How often [`MIN_TIMEOUT_PER_BYTE`] is doubled for each peer and priority. Clones share the counts.
-#[derive(Clone, Default)]
-pub(crate) struct TransferTimeouts(Arc<Mutex<BTreeMap<(PlannerId, ControlPriority), u32>>>);
-
-/// A request in flight.
-pub(super) struct Transfer<'a> {
-    pub timeout: Duration,
-    timeouts: &'a TransferTimeouts,
-    key: (PlannerId, ControlPriority),
-    doubling_count: u32,
-    start: Instant,
+#[derive(Default)]
+struct PeerState {
+    /// How often [`MIN_TIMEOUT_PER_BYTE`] is doubled.
+    doubling_counts: BTreeMap<ControlPriority, u32>,
+    last_datagram_time: Option<Instant>,
+    outage_end: Arc<Notify>,
 }
+
+/// Clones share their state.
+#[derive(Clone, Default)]
+pub(crate) struct TransferTimeouts(Arc<Mutex<BTreeMap<PlannerId, PeerState>>>);
 
 impl TransferTimeouts {
-    pub(super) fn start_transfer(
-        &self,
-        peer: PlannerId,
-        priority: ControlPriority,
-        byte_count: usize,
-    ) -> Transfer<'_> {
-        let key = (peer, priority);
-        let doubling_count = self.0.lock().get(&key).copied().unwrap_or(0);
-        let timeout = MIN_TIMEOUT_PER_BYTE * byte_count as u32 * (1 << doubling_count);
-        Transfer { timeout, timeouts: self, key, doubling_count, start: Instant::now() }
+    /// Notes a datagram from `peer`. The timeouts during an outage show nothing about the rate, and
+    /// its replies may be lost, so its end cancels the requests that wait longer than the least time.
+    pub(crate) fn record_datagram(&self, peer: PlannerId) {
+        let mut peers = self.0.lock();
+        let state = peers.entry(peer).or_default();
+        let previous = state.last_datagram_time.replace(Instant::now());
+        if previous.is_some_and(|time| time.elapsed() >= MIN_OUTAGE_DURATION) {
+            state.doubling_counts.clear();
+            state.outage_end.notify_waiters();
+        }
     }
-}
 
-impl Transfer<'_> {
-    /// Doubles the timeout of later transfers if this one has timed out, since its retry has the same
-    /// size. Halves it if a quarter would have sufficed. Heartbeats and votes keep the least timeout.
-    pub(super) fn record_result(self, result: &RpcResult) {
-        let doubling_count = match result {
-            _ if self.key.1 == ControlPriority::Consensus => return,
-            Err(RequestError::Timeout) => MAX_DOUBLING_COUNT.min(self.doubling_count + 1),
-            Ok(_) if 4 * self.start.elapsed() < self.timeout => {
-                self.doubling_count.saturating_sub(1)
-            }
-            _ => return,
+    /// Awaits `send_request`, which takes the time allowed for the transfer of `byte_count` bytes.
+    ///
+    /// A timeout doubles that time for later transfers, since the retry has the same size. It is halved
+    /// if a quarter would have sufficed. Heartbeats and votes keep the least time.
+    pub(super) async fn run_transfer<F: Future<Output = RpcResult>>(
+        &self,
+        (peer, priority): (PlannerId, ControlPriority),
+        byte_count: usize,
+        send_request: impl FnOnce(Duration) -> F,
+    ) -> RpcResult {
+        let (doubling_count, outage_end) = {
+            let mut peers = self.0.lock();
+            let state = peers.entry(peer).or_default();
+            (state.doubling_counts.get(&priority).copied().unwrap_or(0), state.outage_end.clone())
         };
-        self.timeouts.0.lock().insert(self.key, doubling_count);
+        let timeout = MIN_TIMEOUT_PER_BYTE * byte_count as u32 * (1 << doubling_count);
+        let start = Instant::now();
+        let result = tokio::select! {
+            biased;
+            result = send_request(timeout) => result,
+            () = outage_end.notified(), if doubling_count > 0 => return Err(RequestError::Timeout),
+        };
+        let doubling_count = match result {
+            _ if priority == ControlPriority::Consensus => return result,
+            Err(RequestError::Timeout) => MAX_DOUBLING_COUNT.min(doubling_count + 1),
+            Ok(_) if 4 * start.elapsed() < timeout => doubling_count.saturating_sub(1),
+            _ => return result,
+        };
+        self.0.lock().entry(peer).or_default().doubling_counts.insert(priority, doubling_count);
+        result
     }
 }

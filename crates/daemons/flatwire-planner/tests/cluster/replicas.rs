@@ -102,3 +102,21 @@ async fn status_shows_that_the_disks_of_the_followers_stop_admission() {
     assert!(find_stop_cause(&cluster).is_some_and(|cause| cause.contains("waited for a commit")));
     cluster.wait_until(20_000, |cluster| find_stop_cause(cluster).is_none()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn follower_catches_up_soon_after_its_replies_were_lost() {
+    for outage_s in [15, 20, 25, 30, 35] {
+        let mut cluster = start_cluster(outage_s).await;
+        let follower = cluster.list_followers()[0];
+        cluster.planner_delays_ms.insert(follower, u64::MAX / 2);
+        for index in 0..5 * outage_s {
+            cluster.submit_operation(INGRESS, create_open(&index.to_string()));
+            cluster.advance_time(200).await;
+        }
+        cluster.planner_delays_ms.clear();
+        cluster.open_flow("last").await;
+        let is_current =
+            |cluster: &Cluster| cluster.read_records(follower) == cluster.read_leader_records();
+        cluster.wait_until(4_000, is_current).await;
+    }
+}
