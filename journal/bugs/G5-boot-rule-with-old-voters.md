@@ -9,5 +9,5 @@
   added, it has diverged. It then copies the ledger, and its vote moves the group to a new epoch.
 - **Rejected.** Waiting for the relay's version at every start: the relay's disk may be as old as the planner's.
 - **Test.** `disk_from_before_the_other_voters_joined_is_not_trusted_without_them`, for growth and for replacement.
-- **Cost.** A restart of all voters waits for a listed planner that has not joined yet, unless `--lost-planner` names it.
+- **Cost.** A restart of all voters waits for a listed planner that has not joined yet, unless `--lost-planner` names it. H2 narrows that.
 - **Remains.** A rolled-back sole planner on a cut-off host serves that host until it reconnects. It cannot tell that from a restart.

@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
 use super::MemberReport;
-use super::rule::{Clearance, Report, derive_clearance, is_quorum_lost};
+use super::rule::{Clearance, Report, covers_later_voters, derive_clearance, is_quorum_lost};
 use crate::clock::Clock;
 use crate::raft::{LeaderId, LogId, PeerClient, PeerRequest, list_members};
 use crate::rpc::RpcClient;
@@ -37,7 +37,7 @@ struct Round {
 }
 
 impl Poller {
-    /// Waits for a fence from a leader or for two rounds of reports from all members and voters. Fails
+    /// Waits for a fence from a leader or for two rounds of reports from all voters. Fails
     /// if one of `unknown_planners`, which the local log has never added to the group, has been a voter.
     pub(super) async fn obtain_clearance(
         &self,
@@ -58,7 +58,7 @@ impl Poller {
         Ok((ledger_id, clearance.merge_round(second.clearance)))
     }
 
-    /// Waits for a fence or for one report from each member and voter, whichever comes first.
+    /// Waits for a fence or for one report from each possible voter, whichever comes first.
     async fn run_round(
         &self,
         local: MemberReport,
@@ -77,8 +77,7 @@ impl Poller {
         loop {
             if let (Some(ledger_id), Some(clearance)) =
                 (ledger_id, derive_clearance(&reports, &excused))
-                // The voters in an old or partly copied log can lack any member.
-                && members.difference(&excused).all(|member| reports.contains_key(member))
+                && covers_later_voters(&reports, &members, &excused)
             {
                 return Ok(Round { ledger_id, clearance, reports: Some(reports) });
             }

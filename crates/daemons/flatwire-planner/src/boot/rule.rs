@@ -48,6 +48,26 @@ pub(crate) fn derive_clearance<V: Copy + Ord, L: Copy + Ord>(
     Some(Clearance { vote, floor: most_advanced.last_log_id? })
 }
 
+/// Returns whether `reports` would show a change of the voters that the most advanced log lacks, as an
+/// old or partly copied one may. Each of `members` can have become a voter in such a change.
+///
+/// A majority of that log's voters has stored the change. Unless all members have reported, that
+/// majority must therefore outnumber the silent voters and the disks that may be old.
+pub(crate) fn covers_later_voters<V, L: Copy + Ord>(
+    reports: &BTreeMap<PlannerId, Report<V, L>>,
+    members: &BTreeSet<PlannerId>,
+    excused: &BTreeSet<PlannerId>,
+) -> bool {
+    let old_disk_count = (members.len().saturating_sub(1) / 2).max(1);
+    let last_log_id = reports.values().filter_map(|report| report.last_log_id).max();
+    let mut most_advanced = reports.values().filter(|report| report.last_log_id == last_log_id);
+    members.difference(excused).all(|member| reports.contains_key(member))
+        || most_advanced.any(|Report { voters, .. }| {
+            let silent_count = voters.iter().filter(|voter| !reports.contains_key(voter)).count();
+            voters.len() / 2 + 1 > silent_count + old_disk_count
+        })
+}
+
 /// Returns whether the voters that have no log or did not report could have formed a quorum, in
 /// which case even the most advanced log may lack committed entries.
 pub(crate) fn is_quorum_lost<V, L: Copy + Ord>(

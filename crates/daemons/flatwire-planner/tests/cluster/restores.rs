@@ -276,3 +276,19 @@ async fn old_disks_erase_no_grant_in_random_histories_of_the_voters() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn restart_does_not_wait_for_a_successor_that_has_never_run() {
+    let (mut cluster, key, _) = start_with_planners(3).await;
+    cluster.crash_planner(PlannerId(2));
+    let first = cluster.open_flow("a").await;
+    publish_change(&mut cluster, &key, |network| {
+        network.planners[2].state = AdminState::Removed;
+        add_planner(network, RelayId(6));
+    })
+    .await;
+    cluster.crash_planner(FIRST_PLANNER);
+    cluster.start_planner(FIRST_PLANNER);
+    let second = cluster.open_flow("b").await;
+    cluster.assert_converged([first, second]).await;
+}
