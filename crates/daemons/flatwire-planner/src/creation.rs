@@ -9,7 +9,7 @@ use flatwire_model::PublicKey;
 use crate::clock::Clock;
 use crate::ledger::network_update::format_flow;
 use crate::network_sync::load_planner_key;
-use crate::{Backup, PlannerError, Storage, epoch};
+use crate::{Backup, LedgerState, PlannerError, Storage, epoch};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -44,16 +44,13 @@ pub fn restore_ledger(
     let latest = find_latest_network(config, authority_keys)?;
     let backup = backup.map_or_else(|| Backup::create_empty(latest.get_network().clone()), Ok)?;
     let committed = Some(latest).filter(|network| network.get_commit_proof().is_some());
-    let unix_time_ms = Clock::new(true).read_unix_time_ms();
-    let replacement =
-        certify_planner_replacement(config, &backup, committed.as_ref(), unix_time_ms)?;
-
-    let term = epoch::select_next_term(backup.term, unix_time_ms);
+    let term = epoch::select_next_term(backup.term, Clock::new(true).read_unix_time_ms());
     let mut state = backup.into_state()?;
     let mut closed_flows = Vec::new();
     if let Some(network) = &committed {
         closed_flows = state.adopt_later_network(network)?;
     }
+    let replacement = certify_planner_replacement(config, &state)?;
     if let Some(network) = &replacement {
         let untested_count = state.adoption.untested_flows.len();
         if !state.adopt_later_network(network)?.is_empty()
@@ -95,17 +92,15 @@ fn find_latest_network(
 
 /// Signs a commit proof for a later `network_file` that changes the planners, which is how a lost
 /// majority is replaced. Any other file without a proof may have been refused, and is ignored.
+///
+/// The proof keeps the rank of `state`. The file may be one that was published long ago, and must then
+/// not replace the versions that followed it.
 fn certify_planner_replacement(
     config: &PlannerConfig,
-    backup: &Backup,
-    committed: Option<&SignedNetwork>,
-    unix_time_ms: u64,
+    state: &LedgerState,
 ) -> Result<Option<SignedNetwork>, PlannerError> {
     let installed = config.node.read_installed_network()?;
-    let later = committed
-        .map(SignedNetwork::get_network)
-        .filter(|network| network.version >= backup.get_network().version);
-    let (known, proposed) = (later.unwrap_or(backup.get_network()), installed.get_network());
+    let (known, proposed) = (state.get_committed_network(), installed.get_network());
     if installed.get_commit_proof().is_some()
         || proposed.version <= known.version
         || proposed.planners == known.planners
@@ -116,9 +111,6 @@ fn certify_planner_replacement(
     let name = &config.node.name;
     let id =
         proposed.find_planner(name).ok_or_else(|| PlannerError::UnknownPlanner(name.clone()))?;
-    let epoch = epoch::from_term(epoch::select_next_term(backup.term, unix_time_ms));
-    let known_rank =
-        committed.and_then(SignedNetwork::get_commit_order).map_or(0, |order| order.rank);
     let key = load_planner_key(&config.node, proposed, id)?;
-    Ok(Some(installed.certify_commit(known_rank.max(epoch.into()), &key)?))
+    Ok(Some(installed.certify_commit(state.adoption.network_rank, &key)?))
 }

@@ -175,3 +175,23 @@ async fn nodes_that_missed_an_authority_rotation_catch_up() {
     ring.restart_relay(3);
     wait_for_version(&ring, 3, 3).await;
 }
+
+#[tokio::test]
+async fn restore_with_an_old_file_that_changes_the_planners_keeps_the_later_versions() {
+    let mut ring = Ring::start().await;
+    run_planner_command(&ring, "backup backup").await;
+    let key = create_key(&ring.deployment.planners[0].config.node);
+    let rotate_key = |network: &mut Network| network.planners[0].public_key = key;
+    let old_file = fs::read(write_next_version(&ring, rotate_key).await).unwrap();
+    publish_change(&ring, rotate_key).await;
+    publish_change(&ring, add_endpoint("later")).await;
+    wait_for_version(&ring, 0, 3).await;
+    wipe_planner(&mut ring, 0);
+    ring.relays[0] = None;
+    fs::write(&ring.deployment.network_file, old_file).unwrap();
+    run_planner_command(&ring, "restore backup").await;
+    ring.restart_relay(0);
+    ring.restart_planner();
+    wait_for_ledger_version(&ring, 3).await;
+    wait_for_network(&ring, 2, |network| network.find_endpoint("later").is_some()).await;
+}
