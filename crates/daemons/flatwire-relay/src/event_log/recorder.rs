@@ -58,6 +58,9 @@ pub(crate) struct Recorder {
     /// Includes the flows in `received_trips`.
     received_trip_flows: FxHashSet<FlowId>,
     early_acknowledgements: EarlyAcknowledgements,
+    /// The received trips that have an outcome, with the time until which the edge may pass on a
+    /// further copy.
+    acknowledged_trips: FxHashMap<TripKey, u64>,
     /// Keyed by source and name.
     rejection_counts: FxHashMap<(EndpointId, String), u32>,
     /// The trips that the core has not answered yet, with their sequence numbers.
@@ -78,6 +81,7 @@ impl Recorder {
             received_trips: BTreeMap::new(),
             received_trip_flows: FxHashSet::default(),
             early_acknowledgements: EarlyAcknowledgements::default(),
+            acknowledged_trips: FxHashMap::default(),
             rejection_counts: FxHashMap::default(),
             submitted_trips: BTreeMap::new(),
             recent_failures: RecentFailures::default(),
@@ -222,6 +226,7 @@ impl Recorder {
         self.submitted_trips.retain(|_, trip| !has_timed_out(trip));
         self.recent_failures.remove_expired(now_ns);
         self.early_acknowledgements.remove_expired(now_ns);
+        self.acknowledged_trips.retain(|_, expiry_ns| now_ns <= *expiry_ns);
         self.received_trip_flows = self.received_trips.keys().map(|&(flow, ..)| flow).collect();
         for (flow, count) in std::mem::take(&mut self.rejection_counts) {
             if count > MAX_REJECTION_COUNT {

@@ -11,6 +11,10 @@ use crate::event_log::trip::{FailureCause, Trip};
 
 impl Recorder {
     pub(super) fn handle_delivery(&mut self, key: TripKey, trip: Arc<Trip>) {
+        // The edge replaces a provisional copy until it gets the acknowledgement, which may be deferred.
+        if self.acknowledged_trips.contains_key(&key) {
+            return;
+        }
         if let Some(range) = self.early_acknowledgements.find_range(key) {
             return self.record_acknowledgement(range.arrival_ns, key, trip, range.is_delivered);
         }
@@ -51,6 +55,7 @@ impl Recorder {
         is_delivered: bool,
     ) {
         let (age_ns, bound_ns) = (arrival_ns.saturating_sub(trip.origin_ns), trip.grant.bound_ns);
+        self.acknowledged_trips.insert(key, arrival_ns + bound_ns + OUTCOME_TIMEOUT_NS);
         if is_delivered {
             // The application took the message before its acknowledgement arrived, and within the bound.
             let fields = describe_outcome(key, trip, Some(age_ns.min(bound_ns)));

@@ -155,3 +155,33 @@ fn trips_are_recorded_without_their_grant() {
     report_result(&mut recorder, 2, Err(Rejection::AwaitingPlanner));
     assert_eq!(count_outcomes(&mut recorder), ([1, 1, 0, 0], 1));
 }
+
+#[test]
+fn copy_that_follows_the_acknowledgement_adds_no_outcome() {
+    // The acknowledgement precedes the provisional copy, or lies between the two copies.
+    for acknowledgement_index in [0, 1] {
+        let mut recorder = create_recorder();
+        for (index, is_provisional) in [true, false].into_iter().enumerate() {
+            if index == acknowledgement_index {
+                let range =
+                    Acknowledgement { flow: FLOW, first_sequence: 1, count: 1, is_delivered: true };
+                let request = ClientRequest::Acknowledge(vec![range]);
+                recorder.handle_request(NS_PER_MS, RECEIVER, &request);
+                recorder.expire_trips(NS_PER_MS, &Arc::default());
+            }
+            let message = Message {
+                flow: FLOW,
+                sequence: 1,
+                predecessor_distance: 0,
+                predecessor_gap_ns: 0,
+                origin_ns: 0,
+                is_provisional,
+                payload: Default::default(),
+            };
+            recorder.handle_event(NS_PER_MS, RECEIVER, &RelayEvent::Deliver(message));
+        }
+        assert_eq!((recorder.trip_counters.delivered_count, recorder.received_trips.len()), (1, 0));
+        recorder.expire_trips(2 * OUTCOME_TIMEOUT_NS, &Arc::default());
+        assert!(recorder.acknowledged_trips.is_empty());
+    }
+}
