@@ -29,6 +29,8 @@ const RESIDENT_RECORDS_PER_EVENT: usize = 8;
 const CONTROL_EXPIRY_NS: u64 = 2 * NS_PER_S;
 /// The offsets of all links also fall by this much when their hosts get faster.
 const MIN_PAUSE_NS: u64 = 2 * HOST_LATENCY_NS;
+/// A link's socket holds the cells of at least this time.
+const MIN_SOCKET_BUFFER_NS: u64 = 10 * flatwire_model::NS_PER_MS;
 
 /// The links of a relay, indexed by port. Removed links leave `None`.
 #[derive(Debug, Default)]
@@ -103,6 +105,8 @@ pub struct Forwarder {
     pause_backlog: PauseBacklog,
     /// False while a backlog may hide a pause. No record with an age then leaves the forwarder.
     is_clock_verified: bool,
+    /// The time of the latest [`Self::finish_read`].
+    last_read_ns: u64,
     /// The next event, which precedes the queued ones.
     unreported_pause: Option<ClockPause>,
     /// The source of the routes that start here.
@@ -129,6 +133,7 @@ impl Forwarder {
             reported_until_ns: 0,
             pause_backlog: PauseBacklog::default(),
             is_clock_verified: true,
+            last_read_ns: now_ns,
             unreported_pause: None,
             route_source: RouteSource::Leader,
             announced_revision: 0,
@@ -301,11 +306,16 @@ impl Forwarder {
         now_ns: u64,
         backlog_ports: impl Iterator<Item = PortIndex> + Clone,
     ) {
+        let has_stalled = now_ns > self.last_read_ns + MIN_SOCKET_BUFFER_NS;
+        self.last_read_ns = now_ns;
         let (mut has_backlog, mut may_hide_pause) = (false, false);
         let (mut has_current_cell, mut has_current_fall) = (false, false);
         for (index, link) in self.links.0.iter_mut().enumerate() {
             let Some(link) = link else { continue };
-            link.finish_read(backlog_ports.clone().any(|port| port.to_index() == index));
+            link.finish_read(
+                backlog_ports.clone().any(|port| port.to_index() == index),
+                has_stalled,
+            );
             has_backlog |= link.has_unread_cells();
             may_hide_pause |= link.may_hide_pause();
             if link.has_current_cell(now_ns) {
@@ -401,6 +411,12 @@ impl Forwarder {
     /// Returns how many cells the neighbor on `port` sends during one local slot, rounded up.
     pub fn count_inbound_cells_per_slot(&self, port: PortIndex) -> u64 {
         self.links.get_link(port).map_or(0, Link::count_inbound_cells_per_slot)
+    }
+
+    /// Returns the most cells that can become readable on `port` during one local slot while both
+    /// relays and the link keep their timing limits.
+    pub fn count_inbound_burst_cells(&self, port: PortIndex) -> u64 {
+        self.links.get_link(port).map_or(0, Link::count_inbound_burst_cells)
     }
 
     /// Returns the next event. First pass the waiting cells of all ports to [`Self::handle_cell`]:

@@ -80,12 +80,21 @@ impl Port {
             release_ns > slot.prepare_ns + slot.schedule.period_ns() + SEND_JITTER_NS
         });
         let inbound_count = slot_count * forwarder.count_inbound_cells_per_slot(self.index);
-        self.reader.start_slot(inbound_count, is_behind);
+        if is_behind {
+            self.reader.limit_budget(inbound_count);
+        } else {
+            self.reader.start_slot(inbound_count, forwarder.count_inbound_burst_cells(self.index));
+        }
     }
 
     /// Lets the reads before the next fill take only the cells of one slot.
     pub(crate) fn limit_read(&mut self, forwarder: &Forwarder) {
-        self.reader.start_slot(forwarder.count_inbound_cells_per_slot(self.index), true);
+        self.reader.limit_budget(forwarder.count_inbound_cells_per_slot(self.index));
+    }
+
+    /// Keeps the reads before the next fill from using the budget that earlier slots have saved.
+    pub(crate) fn discard_saved_budget(&mut self) {
+        self.reader.discard_saved_budget();
     }
 
     /// Sends the filled slots in one call and returns the first, unless they have expired.

@@ -26,6 +26,8 @@ pub(crate) struct ReadContext<'a> {
 pub(crate) struct PortReader {
     /// Cells that may still be read before the next slot is filled.
     cell_budget: u64,
+    /// What the latest slot added to `cell_budget`. The rest is saved from earlier slots.
+    slot_budget: u64,
     /// How many cells GRO merged into the latest datagram.
     cells_per_datagram: u64,
     /// Relay time less wall time when the socket was last empty.
@@ -37,15 +39,24 @@ pub(crate) struct PortReader {
 }
 
 impl PortReader {
-    /// Sets the budget of a slot during which the neighbor sends `expected_count` cells.
-    pub(crate) fn start_slot(&mut self, expected_count: u64, is_behind: bool) {
-        // A pacer that lacks CPU time reads about as much as it sends. Reading ahead would move the
-        // backlog into the record pool, whose cache misses and page faults slow it down further.
-        self.cell_budget = if is_behind {
-            expected_count.max(1)
-        } else {
-            RECEIVE_LIMIT_FACTOR * expected_count + RECEIVE_LIMIT_MARGIN
-        };
+    /// Adds the budget of a slot during which the neighbor sends `expected_count` cells on average.
+    ///
+    /// Unused budget is saved for `burst_count` cells and the call that finds the socket empty. A link
+    /// that keeps its timing limits thus never has a backlog, which would delay messages.
+    pub(crate) fn start_slot(&mut self, expected_count: u64, burst_count: u64) {
+        self.slot_budget = RECEIVE_LIMIT_FACTOR * expected_count + RECEIVE_LIMIT_MARGIN;
+        self.cell_budget =
+            (self.cell_budget + self.slot_budget).min(self.slot_budget.max(burst_count + 1));
+    }
+
+    /// Sets the budget to `expected_count` cells, for a pacer that lacks CPU time. Reading ahead would
+    /// move the backlog into the record pool, whose cache misses and page faults slow it down further.
+    pub(crate) fn limit_budget(&mut self, expected_count: u64) {
+        self.cell_budget = expected_count.max(1);
+    }
+
+    pub(crate) fn discard_saved_budget(&mut self) {
+        self.cell_budget = self.cell_budget.min(self.slot_budget);
     }
 
     /// Passes the cells that wait in `socket` to the forwarder.

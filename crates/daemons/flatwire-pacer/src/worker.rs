@@ -148,9 +148,13 @@ impl Worker {
         let idle_ns = planned_ns.saturating_sub(now_ns + self.lead_ns);
         let sleep_count = idle_ns.div_ceil(MAX_READ_INTERVAL_NS).max(1);
         let wake_ns = self.sleep_until_lead(now_ns, idle_ns / sleep_count);
-        if wake_ns > planned_ns + SEND_JITTER_NS && self.planned_window.max_extra_slot_count == 0 {
-            // The backlog of large slots would overrun the read, by a time that depends on the load.
-            self.ports.iter_mut().for_each(|port| port.limit_read(&self.forwarder));
+        if wake_ns > planned_ns + SEND_JITTER_NS {
+            // The backlog of a stall would overrun the read, by a time that depends on the load.
+            if self.planned_window.max_extra_slot_count == 0 {
+                self.ports.iter_mut().for_each(|port| port.limit_read(&self.forwarder));
+            } else {
+                self.ports.iter_mut().for_each(Port::discard_saved_budget);
+            }
         }
         self.read_input(wake_ns);
         if sleep_count > 1 {

@@ -14,29 +14,39 @@ pub(super) enum Backlog {
     Unread,
     /// The socket has been read to its end, and no cell has arrived since.
     Drained,
+    /// The current read has found a cell after [`Self::Drained`].
+    Refilled,
+    /// Cells wait that arrived after [`Self::Drained`], with no stall in which the socket could overflow.
+    UnreadWithoutStall,
 }
 
 impl Backlog {
     pub(super) fn record_cell(&mut self) {
         if *self == Self::Drained {
-            *self = Self::None;
+            *self = Self::Refilled;
         }
     }
 }
 
 impl Link {
-    /// Records the end of a read of the link's socket.
-    pub(crate) fn finish_read(&mut self, has_backlog: bool) {
+    /// Records the end of a read of the link's socket. `has_stalled` is whether the socket may have
+    /// overflowed since the previous read.
+    pub(crate) fn finish_read(&mut self, has_backlog: bool, has_stalled: bool) {
         // A flood of invalid datagrams need not end, and must not affect the other links.
-        if has_backlog && self.valid_cell_surplus > 0 {
-            self.backlog = Backlog::Unread;
-        } else if self.has_unread_cells() {
-            self.backlog = Backlog::Drained;
-        }
+        let has_backlog = has_backlog && self.valid_cell_surplus > 0;
+        self.backlog = match (self.backlog, has_backlog) {
+            (Backlog::Refilled | Backlog::UnreadWithoutStall, true) if !has_stalled => {
+                Backlog::UnreadWithoutStall
+            }
+            (_, true) => Backlog::Unread,
+            (Backlog::UnreadWithoutStall, false) if !has_stalled => Backlog::None,
+            (Backlog::None | Backlog::Refilled, false) => Backlog::None,
+            (_, false) => Backlog::Drained,
+        };
     }
 
     pub(crate) fn has_unread_cells(&self) -> bool {
-        self.backlog == Backlog::Unread
+        matches!(self.backlog, Backlog::Unread | Backlog::UnreadWithoutStall)
     }
 
     /// Returns whether the latest cell may have waited through a pause that it does not show.
@@ -53,6 +63,8 @@ impl Link {
 
     /// Stops waiting for a cell after a backlog, since another link has verified the clock.
     pub(crate) fn confirm_clock(&mut self) {
-        self.backlog.record_cell();
+        if self.backlog == Backlog::Drained {
+            self.backlog = Backlog::None;
+        }
     }
 }

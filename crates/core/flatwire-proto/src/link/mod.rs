@@ -11,6 +11,7 @@ mod send;
 
 use backlog::Backlog;
 pub(crate) use config::LinkConfig;
+use flatwire_model::timing::SEND_JITTER_NS;
 use flatwire_model::{PortIndex, Schedule};
 use handshake_replay::HandshakeReplayFilter;
 use keys::HandshakeState;
@@ -125,15 +126,29 @@ impl Link {
     }
 
     pub(crate) fn count_inbound_cells_per_slot(&self) -> u64 {
-        let schedule =
-            self.peer.as_ref().map_or(self.config.inbound_schedule, |peer| peer.schedule);
-        let period_ns = self.config.schedule.period_ns();
-        let cell_count =
-            (period_ns * u64::from(schedule.cells_per_slot)).div_ceil(schedule.period_ns().max(1));
+        self.count_inbound_cells(self.config.schedule.period_ns())
+    }
+
+    pub(crate) fn count_inbound_burst_cells(&self) -> u64 {
+        // The neighbor's send and the local read each have the send jitter.
+        let jitter_ns = 2 * SEND_JITTER_NS + self.config.latency.jitter_ns();
+        self.count_inbound_cells(self.config.schedule.period_ns() + jitter_ns)
+            + u64::from(self.get_inbound_schedule().cells_per_slot)
+    }
+
+    fn get_inbound_schedule(&self) -> Schedule {
+        self.peer.as_ref().map_or(self.config.inbound_schedule, |peer| peer.schedule)
+    }
+
+    /// Returns how many cells the neighbor sends in `duration_ns` on average, rounded up.
+    fn count_inbound_cells(&self, duration_ns: u64) -> u64 {
+        let schedule = self.get_inbound_schedule();
+        let cell_count = (duration_ns * u64::from(schedule.cells_per_slot))
+            .div_ceil(schedule.period_ns().max(1));
         // An announced schedule cannot raise the limit above the link's capacity.
         let cell_ns =
             self.config.compute_serialization_ns(Schedule { cells_per_slot: 1, ..schedule });
-        cell_count.min(period_ns.div_ceil(cell_ns))
+        cell_count.min(duration_ns.div_ceil(cell_ns))
     }
 
     fn is_silent(&self) -> bool {

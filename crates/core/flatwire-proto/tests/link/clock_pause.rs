@@ -185,6 +185,79 @@ fn backlog_of_one_link_delays_no_record_of_another() {
     harness.assert_delivered(1, 100, bound_ns);
 }
 
+/// Connects two relays. Relay 0 sends 40 cells every 10 ms, and relay 1 reads 34 each millisecond.
+fn connect_with_recurring_backlog() -> Harness {
+    let mut network = create_line(2, Schedule::default(), 10_000_000_000);
+    network.links[0].schedules[0] =
+        Schedule { period_us: 10_000, cells_per_slot: 40, ..Schedule::default() };
+    let mut harness = Harness::connect_network(network);
+    harness.run_for(1_000 * MS);
+    harness.nodes[1].cell_budget = Some(34);
+    harness.nodes[1].reads_only_at_slots = true;
+    harness
+}
+
+#[test]
+fn backlog_in_every_inbound_slot_holds_records_for_a_bounded_time() {
+    // A fall of the latency is a false pause.
+    for (route, fall_ns) in [([0, 1], 0), ([1, 0], 0), ([0, 1], 2 * MS), ([1, 0], 2 * MS)] {
+        let mut harness = connect_with_recurring_backlog();
+        harness.get_channel(0, 1).extra_latency_ns = -(fall_ns as i64);
+        harness.send_stream(&route, 0..100, 3 * MS);
+        harness.run_for(50 * MS);
+        let deliveries = &harness.nodes[route[1]].deliveries;
+        assert!(deliveries.iter().all(|delivery| delivery.true_age_ns <= 32 * MS), "{route:?}");
+        harness.assert_delivered(route[1], 100, 50 * MS);
+    }
+}
+
+#[test]
+fn overflow_right_after_a_backlog_hides_no_age() {
+    // The pause starts in each state of the backlog.
+    for delay_ms in 0..20 {
+        let mut harness = connect_with_recurring_backlog();
+        harness.run_for((20 + delay_ms) * MS);
+        harness.pause_with_clock(1, 200 * MS);
+        harness.nodes[1].paused_until_ns += 200 * MS;
+        harness.send_stream(&[0, 1], 0..79, 5 * MS);
+        harness.run_for(5 * MS - 1);
+        harness.nodes[1].backlog.truncate(80);
+        harness.run_for(500 * MS);
+        assert!(!harness.nodes[1].deliveries.is_empty(), "delay_ms = {delay_ms}");
+    }
+}
+
+#[test]
+fn link_that_fails_after_its_backlog_holds_no_record_of_another() {
+    for fall_ns in [0, 2 * MS] {
+        let mut harness = connect_with_cell_budget(3, 2);
+        harness.nodes[1].paused_until_ns = harness.now_ns + 20 * MS;
+        harness.run_for(15 * MS);
+        harness.get_channel(0, 1).loss_rate = 1.0;
+        harness.get_channel(2, 1).extra_latency_ns = -(fall_ns as i64);
+        harness.run_for(100 * MS);
+        let bound_ns = harness.send_stream(&[2, 1], 0..100, MS);
+        harness.assert_delivered(1, 100, bound_ns + 2 * fall_ns);
+    }
+}
+
+#[test]
+fn false_pause_in_an_endless_backlog_holds_no_record_of_another_link() {
+    let mut harness = connect_with_cell_budget(3, 1);
+    // Relay 1 reads as fast as relay 0 sends, so these 20 cells never drain.
+    harness.nodes[1].reads_only_at_slots = true;
+    harness.nodes[0].paused_until_ns = harness.now_ns + 20 * MS;
+    harness.run_for(100 * MS);
+    for neighbor in [0, 2] {
+        harness.get_channel(neighbor, 1).extra_latency_ns = -2 * MS as i64;
+    }
+    harness.send_stream(&[2, 1], 0..200, MS);
+    assert!(!harness.nodes[1].backlog.is_empty());
+    let ages_ns = harness.nodes[1].deliveries.iter().map(|delivery| delivery.true_age_ns);
+    assert!(ages_ns.clone().max() <= Some(32 * MS), "{:?}", ages_ns.max());
+    harness.assert_delivered(1, 200, 50 * MS);
+}
+
 #[test]
 #[should_panic(expected = "known issue K12")]
 fn only_link_that_gets_faster_adds_no_age() {

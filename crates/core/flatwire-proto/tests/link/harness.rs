@@ -71,6 +71,8 @@ pub(crate) struct Node {
     pub lateness_ns: u64,
     /// If set, the cells that waited through a stall are read at this count for each slot.
     pub cell_budget: Option<usize>,
+    /// Whether `cell_budget` applies to all cells, and not only after a stall.
+    pub reads_only_at_slots: bool,
     pub backlog: Vec<(PortIndex, Vec<u8>)>,
     pub clock_offset_ns: u64,
     pub drift_ppm: i64,
@@ -299,6 +301,7 @@ impl Harness {
             paused_until_ns: 0,
             lateness_ns: 0,
             cell_budget: None,
+            reads_only_at_slots: false,
             backlog: Vec::new(),
             clock_offset_ns,
             drift_ppm: 0,
@@ -325,6 +328,7 @@ impl Harness {
         let node = &mut self.nodes[relay];
         if node.cell_budget.is_some()
             && (node.paused_until_ns > self.now_ns
+                || node.reads_only_at_slots
                 || node.backlog.iter().any(|cell| cell.0 == port))
         {
             return node.backlog.push((port, cell));

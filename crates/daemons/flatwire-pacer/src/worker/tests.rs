@@ -310,3 +310,41 @@ fn masking_delays_are_bounded_and_differ_between_links() {
     let ranges_ns = [compute_range_ns(&first_delays_ns), compute_range_ns(&spans_ns)];
     assert!(ranges_ns.iter().all(|&range_ns| range_ns > 100 * NS_PER_US), "{ranges_ns:?}");
 }
+
+#[test]
+fn link_that_keeps_its_timing_limits_has_no_backlog() {
+    // The jitter of a link bunches `burst_slot_count` slots.
+    for (outbound_period_us, period_us, cells_per_slot, burst_slot_count) in [
+        (1_000, 10_000, 40, 1),
+        (2_000, 16_000, 48, 1),
+        (250, 2_000, 64, 1),
+        (10_000, 1_000, 8, 1),
+        (1_000, 1_000, 10, 11),
+        (1_000, 10_000, 40, 2),
+    ] {
+        advance_time(NS_PER_S);
+        let inbound = Schedule { cell_bytes: 512, period_us, cells_per_slot };
+        let outbound = Schedule { period_us: outbound_period_us, ..SLOW_SLOTS };
+        let mut network = create_network(outbound, 1);
+        network.links[0].schedules[1] = inbound;
+        network.links[0].latency_ns += (burst_slot_count - 1) * inbound.period_ns();
+        let neighbor = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (mut worker, socket) = (create_worker(outbound, &neighbor), bind_socket(&neighbor));
+        neighbor.connect(socket.local_address().unwrap()).unwrap();
+        worker.ports = vec![Port::new(PortIndex(0), socket)];
+        worker.forwarder = Forwarder::new(worker.clock.now_ns(), &network, RelayId(0));
+        worker.handle_link_change();
+        (0..20).for_each(|_| worker.run_step());
+        for _ in 0..10 {
+            let end_ns = worker.clock.now_ns() + burst_slot_count * inbound.period_ns();
+            while worker.clock.now_ns() < end_ns {
+                worker.run_step();
+                assert!(!worker.ports[0].has_backlog(), "{inbound:?}, {outbound:?}");
+            }
+            for _ in 0..burst_slot_count * u64::from(cells_per_slot) {
+                neighbor.send(&[0; 16]).unwrap();
+            }
+        }
+        assert!(worker.forwarder.get_statistics(PortIndex(0)).unwrap().rejected_cells > 0);
+    }
+}
