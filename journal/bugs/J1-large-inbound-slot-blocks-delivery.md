@@ -11,8 +11,9 @@ found a further cell and left none, which never came. A link whose jitter bunche
 Beyond those limits, a backlog that starts in a drained socket ends the hold when it is drained in turn, unless a stall of over 10 ms could have made the socket overflow.
 
 **Tests.** `link_that_keeps_its_timing_limits_has_no_backlog`, `backlog_in_every_inbound_slot_holds_records_for_a_bounded_time`, `overflow_right_after_a_backlog_hides_no_age`,
-`link_that_fails_after_its_backlog_holds_no_record_of_another` and `false_pause_in_an_endless_backlog_holds_no_record_of_another_link`. The K1 fix had deleted the only test of the hold's length.
+`link_that_fails_after_its_backlog_holds_no_record_of_another` and `false_pause_in_an_endless_backlog_holds_another_link_for_a_bounded_time`. The K1 fix had deleted the only test of the hold's length.
 
 **Cost.** A burst within the limits is read at once, which can outlast the padded read. The leak test was not repeated. After a stall the saved budget is discarded, so those reads are as before.
+If one link has an endless backlog and another gets faster, records wait for up to 50 ms, in which the first may show the same fall.
 
 **Rejected.** A limit on the number of held reads is the cause of K1: a backlog that never ends can hide a pause of any length. If every live link has one, the relay still carries no message.

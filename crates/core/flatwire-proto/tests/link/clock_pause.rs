@@ -1,5 +1,6 @@
 //! Relays whose clock stops or runs wrong. The harness checks every reported age.
 
+use flatwire_model::timing::PAUSE_BACKLOG_NS;
 use flatwire_model::{PortIndex, Schedule};
 
 use crate::harness::{Harness, MS, create_line};
@@ -242,20 +243,25 @@ fn link_that_fails_after_its_backlog_holds_no_record_of_another() {
 }
 
 #[test]
-fn false_pause_in_an_endless_backlog_holds_no_record_of_another_link() {
-    let mut harness = connect_with_cell_budget(3, 1);
-    // Relay 1 reads as fast as relay 0 sends, so these 20 cells never drain.
+fn false_pause_in_an_endless_backlog_holds_another_link_for_a_bounded_time() {
+    let mut network = create_line(3, Schedule::default(), 100_000_000);
+    network.links[0].schedules[0].cells_per_slot = 2;
+    let mut harness = Harness::connect_network(network);
+    // Relay 1 reads as fast as relay 0 sends, so these 40 cells never drain.
+    harness.nodes[1].cell_budget = Some(2);
     harness.nodes[1].reads_only_at_slots = true;
     harness.nodes[0].paused_until_ns = harness.now_ns + 20 * MS;
-    harness.run_for(100 * MS);
+    harness.run_for(50 * MS);
+    harness.nodes[1].reads_only_at_slots = false;
+    harness.run_for(50 * MS);
     for neighbor in [0, 2] {
         harness.get_channel(neighbor, 1).extra_latency_ns = -2 * MS as i64;
     }
-    harness.send_stream(&[2, 1], 0..200, MS);
+    let bound_ns = harness.send_stream(&[2, 1], 0..200, MS);
     assert!(!harness.nodes[1].backlog.is_empty());
     let ages_ns = harness.nodes[1].deliveries.iter().map(|delivery| delivery.true_age_ns);
-    assert!(ages_ns.clone().max() <= Some(32 * MS), "{:?}", ages_ns.max());
-    harness.assert_delivered(1, 200, 50 * MS);
+    assert!(ages_ns.clone().max() <= Some(PAUSE_BACKLOG_NS + bound_ns), "{:?}", ages_ns.max());
+    harness.assert_delivered(1, 200, PAUSE_BACKLOG_NS + bound_ns);
 }
 
 #[test]
