@@ -116,5 +116,6 @@ pub fn find_planned_repair(
             }
         }
     }
+    ledger.edge_loads.check_repair(network, &grant.spec, &repair).ok()?;
     (repair.legs != grant.legs).then_some(repair)
 }

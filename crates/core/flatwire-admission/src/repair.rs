@@ -115,11 +115,12 @@ pub fn has_idle_repair(ledger: &Ledger, outages: &Outages, grant: &Grant) -> boo
 
 fn search_repair(mut view: View, grant: &Grant) -> Option<Repair> {
     let spec = &grant.spec;
-    let mut repair = Repair { legs: grant.legs.clone(), ..Repair::default() };
+    let mut repair = Repair::default();
     let mut viewed_count = 0;
-    for (old_leg, leg) in grant.legs.iter().zip(&mut repair.legs) {
-        let health = LegHealth::new(&view.topology.network, view.outages, grant, old_leg);
+    for leg in &grant.legs {
+        let health = LegHealth::new(&view.topology.network, view.outages, grant, leg);
         if health.is_complete() {
+            repair.legs.push(leg.clone());
             continue;
         }
         view.add_routes(spec, &repair.added[viewed_count..]);
@@ -129,35 +130,75 @@ fn search_repair(mut view: View, grant: &Grant) -> Option<Repair> {
             compares_prices: false,
             ..RouteRequest::new(&view, spec, leg.destination)
         };
-        let found = if health.kept.len() >= health.required_count {
-            Some((health.kept.clone(), Vec::new()))
-        } else {
-            find_replacements(&view, request, old_leg, &health, &mut repair.settle_ns)
-        };
-        // A resumed standby route that has no partner may hold the capacity that one needs.
-        let drop_standby_routes = || {
-            let pair = Vec::from_iter(old_leg.routes.iter().take(2));
-            (health.live.len() > 2 && health.live.starts_with(&pair)).then_some((pair, Vec::new()))
-        };
-        let Some((mut kept, added)) = found.or_else(drop_standby_routes) else { continue };
-        let mut replacements = added.iter().cloned();
-        let replace_route = |route: &Route| match kept.iter().position(|kept| *kept == route) {
-            Some(index) => Some(kept.remove(index).clone()),
-            None => {
-                repair.removed.push(route.clone());
-                replacements.next()
+        let search = |request| append_repaired_leg(&view, request, grant, leg, &health, &repair);
+        let has_relay_time = |repair: &Repair| view.has_relay_time(spec, repair);
+        let extended = match search(request.clone()) {
+            Some(extended) if has_relay_time(&extended) => Some(extended),
+            // One route may still fit between other home relays.
+            Some(_) if health.live.is_empty() || request.route_count == 1 => {
+                iter_single_requests(&request).filter_map(search).find(has_relay_time)
             }
+            _ => None,
         };
-        leg.routes = old_leg.routes.iter().filter_map(replace_route).collect();
-        leg.routes.extend(replacements);
-        repair.added.extend(added);
-        for route in append_standby_routes(&view, grant, old_leg, leg, &mut repair.removed) {
-            view.add_routes(spec, &repair.added[viewed_count..]);
-            viewed_count = repair.added.len();
-            repair.added.extend(append_refitted_route(&view, grant, route, leg));
+        match extended {
+            Some(extended) => repair = extended,
+            None => repair.legs.push(leg.clone()),
         }
     }
     (!repair.added.is_empty() || !repair.removed.is_empty()).then_some(repair)
+}
+
+/// Iterates over requests for one route between each pair of the home relays of `request`.
+fn iter_single_requests(request: &RouteRequest) -> impl Iterator<Item = RouteRequest> {
+    let Terminals { sources, targets, .. } = &request.terminals;
+    let single = RouteRequest { route_count: 1, ..request.clone() };
+    let ends =
+        sources.iter().flat_map(|&source| targets.iter().map(move |&target| (source, target)));
+    ends.map(move |(ingress, egress)| single.with_ends(ingress, egress))
+}
+
+/// Returns `earlier`, the repair of the preceding legs, with the repair of `old_leg`. `view` has the
+/// routes that `earlier` adds.
+fn append_repaired_leg<'a>(
+    view: &View,
+    request: RouteRequest,
+    grant: &Grant,
+    old_leg: &'a Leg,
+    health: &LegHealth<'a>,
+    earlier: &Repair,
+) -> Option<Repair> {
+    let mut settle_ns = earlier.settle_ns;
+    let found = if health.kept.len() >= health.required_count {
+        Some((health.kept.clone(), Vec::new()))
+    } else {
+        find_replacements(view, request, old_leg, health, &mut settle_ns)
+    };
+    // A resumed standby route that has no partner may hold the capacity that one needs.
+    let drop_standby_routes = || {
+        let pair = Vec::from_iter(old_leg.routes.iter().take(2));
+        (health.live.len() > 2 && health.live.starts_with(&pair)).then_some((pair, Vec::new()))
+    };
+    let (mut kept, added) = found.or_else(drop_standby_routes)?;
+    let mut repair = Repair { settle_ns, ..earlier.clone() };
+    let mut replacements = added.iter().cloned();
+    let replace_route = |route: &Route| match kept.iter().position(|kept| *kept == route) {
+        Some(index) => Some(kept.remove(index).clone()),
+        None => {
+            repair.removed.push(route.clone());
+            replacements.next()
+        }
+    };
+    let routes = old_leg.routes.iter().filter_map(replace_route).collect();
+    let mut leg = Leg { destination: old_leg.destination, routes };
+    leg.routes.extend(replacements);
+    repair.added.extend(added);
+    for route in append_standby_routes(view, grant, old_leg, &mut leg, &mut repair.removed) {
+        let mut view = view.clone();
+        view.add_routes(&grant.spec, &repair.added[earlier.added.len()..]);
+        repair.added.extend(append_refitted_route(&view, grant, route, &mut leg));
+    }
+    repair.legs.push(leg);
+    Some(repair)
 }
 
 /// Moves the standby routes of `old_leg` from `removed` to the end of `leg`, if the bound holds for

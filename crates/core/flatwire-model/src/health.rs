@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::flow::{FlowState, Protection};
 use crate::grant::{Grant, Leg, Route};
-use crate::ids::{EndpointId, RelayId};
-use crate::network::{AdminState, Link, Network};
+use crate::ids::{DirectedLinkId, EndpointId, RelayId};
+use crate::network::{AdminState, Network};
 
 /// The single failures after which every destination still has a route in service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,12 +159,16 @@ pub fn assess_leg(
         .iter()
         .filter(|route| is_route_intact(network, endpoints, route) && is_up(route));
     let Some(first) = routes.next() else { return FlowHealth::DOWN };
-    let pair = [first, routes.next().unwrap_or(first)];
-    let is_common =
-        |relay| pair.iter().all(|route| iter_relays(network, route).any(|id| id == relay));
+    let second = routes.next().unwrap_or(first);
+    // This allocates only while a standby route is in service.
+    let standby_routes = Vec::from_iter(routes);
+    let others = [second].into_iter().chain(standby_routes.iter().copied());
+    let is_common = |relay| {
+        others.clone().chain([first]).all(|route| iter_relays(network, route).any(|id| id == relay))
+    };
     let [survives_source_home, survives_destination_home] =
         endpoints.map(|endpoint| !iter_home_relays(network, endpoint).any(is_common));
-    let protection = compute_pair_protection(network, endpoints, pair);
+    let protection = compute_joint_protection(network, endpoints, first, others.clone());
 
     // No choice of routes avoids an endpoint's only home relay.
     let is_only_home =
@@ -199,20 +203,31 @@ pub fn compute_pair_protection(
     endpoints: [EndpointId; 2],
     [first, second]: [&Route; 2],
 ) -> Protection {
+    compute_joint_protection(network, endpoints, first, [second].into_iter())
+}
+
+/// Returns the protection against the elements of `first` that all of `others` use too.
+fn compute_joint_protection<'a>(
+    network: &Network,
+    endpoints: [EndpointId; 2],
+    first: &Route,
+    others: impl Iterator<Item = &'a Route> + Clone,
+) -> Protection {
     let is_home =
         |relay| endpoints.iter().any(|&id| network.get_endpoint(id).home_relays.contains(&relay));
-    let shares_group = |left: &Link, right: &Link| {
-        left.shared_risk_groups.iter().any(|group| right.shared_risk_groups.contains(group))
+    let is_common = |is_used: &dyn Fn(DirectedLinkId) -> bool| {
+        others.clone().all(|route| route.iter_hops().any(|hop| is_used(hop.direction)))
     };
     let mut protection = Protection::Full;
     for left in first.iter_hops().map(|hop| hop.direction) {
-        let (receiver, link) = (network.get_receiver(left), network.get_link(left));
-        for right in second.iter_hops().map(|hop| hop.direction) {
-            if left.to_link() == right.to_link()
-                || receiver == network.get_receiver(right) && !is_home(receiver)
-            {
-                return Protection::None;
-            } else if shares_group(link, network.get_link(right)) {
+        let receiver = network.get_receiver(left);
+        if is_common(&|right| right.to_link() == left.to_link())
+            || is_common(&|right| network.get_receiver(right) == receiver) && !is_home(receiver)
+        {
+            return Protection::None;
+        }
+        for group in &network.get_link(left).shared_risk_groups {
+            if is_common(&|right| network.get_link(right).shared_risk_groups.contains(group)) {
                 protection = Protection::Relay;
             }
         }

@@ -122,3 +122,17 @@ fn tolerance_names_the_survived_failures() {
     let health = assess_flow(&case.network, &case.grant, |_| true);
     assert_eq!((health.to_label(), health.tolerance), (Unprotected, FaultTolerance::NONE));
 }
+
+#[test]
+fn standby_route_in_service_counts_in_any_position() {
+    let mut routes: [&[u16]; 3] = [&[0, 2, 4], &[0, 3, 5], &[1, 3, 5]];
+    for _ in 0..routes.len() {
+        assert_eq!(
+            create_case(Protection::Full, [&[0, 1], &[4, 5]], &routes).get_label(),
+            Protected
+        );
+        routes.rotate_left(1);
+    }
+    let routes: [&[u16]; 3] = [&[0, 2, 4], &[0, 3, 4], &[1, 3, 4]];
+    assert_eq!(create_case(Protection::Full, [&[0, 1], &[4, 5]], &routes).get_label(), Degraded);
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use flatwire_admission::{Ledger, Outages, find_placement, find_repair};
-use flatwire_model::{FlowState, Refusal, assess_flow};
+use flatwire_model::{FlowState, assess_flow};
 use flatwire_planner::{FlowPhase, FlowRecord, LedgerState};
 use flatwire_replay::{Observation, ObservationKind};
 use flatwire_scenario::Scenario;
@@ -25,9 +25,7 @@ pub(crate) fn find_recovery_errors(
         };
     }
     let unrepaired = ledger.iter_flows().filter(|record| {
-        record.phase == FlowPhase::Active
-            && (has_repair(ledger.get_links(), record)
-                || has_protected_placement(ledger.get_links(), record))
+        record.phase == FlowPhase::Active && has_repair(ledger.get_links(), record)
     });
     (unanswered.into_iter().map(|index| &scenario.flows[index as usize].name))
         .filter(|name| !affected_flows.contains(*name))
@@ -38,22 +36,17 @@ pub(crate) fn find_recovery_errors(
         .collect()
 }
 
-/// Returns whether the search finds a repair for which the relays have the processing time.
+/// Returns whether the flow has a repair, or lacks what it would get if it were closed and opened again.
 fn has_repair(links: &Ledger, record: &FlowRecord) -> bool {
-    let repair = find_repair(links, &Outages::default(), &record.grant);
-    repair.is_some_and(|repair| {
-        let result = links.clone().book_repair(&record.grant, &repair);
-        !matches!(result, Err(Refusal::RelayCapacity { .. }))
-    })
-}
-
-/// Returns whether an online flow lacks the protection that it would get if it were closed and opened again.
-fn has_protected_placement(links: &Ledger, record: &FlowRecord) -> bool {
     let grant = &record.grant;
     let state = assess_flow(links.network(), grant, |_| true).state;
-    state != FlowState::Protected && !grant.flow.is_circuit() && {
-        let mut vacated = links.clone();
-        vacated.release_routes(&grant.spec, record.iter_booked_routes());
-        find_placement(&vacated, &Outages::default(), &grant.spec).is_ok()
-    }
+    find_repair(links, &Outages::default(), grant).is_some()
+        || state != FlowState::Protected && {
+            let mut vacated = links.clone();
+            // A circuit's own routes stay booked.
+            if !grant.flow.is_circuit() {
+                vacated.release_routes(&grant.spec, record.iter_booked_routes());
+            }
+            find_placement(&vacated, &Outages::default(), &grant.spec).is_ok()
+        }
 }

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use flatwire_model::{DirectedLinkId, FlowSpec, Path, Route};
 
 use crate::demand::Traffic;
+use crate::edge_load::EdgeLoads;
 use crate::ledger::Ledger;
 use crate::link::{LinkLedger, Share};
+use crate::repair::Repair;
 use crate::topology::{Outages, Topology};
 
 /// What a search reads. Later paths of a request see the demand of its earlier paths.
@@ -18,17 +20,37 @@ pub(crate) struct View<'a> {
     pub share: Share,
     links: &'a [Arc<LinkLedger>],
     changed_links: BTreeMap<DirectedLinkId, Arc<LinkLedger>>,
+    /// `None` in an idle view.
+    edge_loads: Option<&'a EdgeLoads>,
 }
 
 impl<'a> View<'a> {
     pub(crate) fn new(ledger: &'a Ledger, outages: &'a Outages, share: Share) -> Self {
-        let Ledger { topology, links, .. } = ledger;
-        Self { topology, outages, share, links, changed_links: BTreeMap::new() }
+        let Ledger { topology, links, edge_loads, .. } = ledger;
+        Self {
+            topology,
+            outages,
+            share,
+            links,
+            changed_links: BTreeMap::new(),
+            edge_loads: Some(edge_loads),
+        }
     }
 
     /// Returns the same view without any demand.
     pub(crate) fn to_idle(&self) -> Self {
-        Self { links: &self.topology.idle_links, changed_links: BTreeMap::new(), ..*self }
+        Self {
+            links: &self.topology.idle_links,
+            changed_links: BTreeMap::new(),
+            edge_loads: None,
+            ..*self
+        }
+    }
+
+    /// Returns whether the relays have the processing time for `repair` of a flow of `spec`.
+    pub(crate) fn has_relay_time(&self, spec: &FlowSpec, repair: &Repair) -> bool {
+        self.edge_loads
+            .is_none_or(|loads| loads.check_repair(&self.topology.network, spec, repair).is_ok())
     }
 
     pub(crate) fn get_link(&self, direction: DirectedLinkId) -> &LinkLedger {

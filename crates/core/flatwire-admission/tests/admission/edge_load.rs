@@ -1,7 +1,7 @@
 //! The limit on the records that start or end at one relay.
 
 use flatwire_admission::{
-    Ledger, Purpose, Repair, compute_required_speeds, list_cell_rate_excesses,
+    Ledger, Outages, Purpose, Repair, compute_required_speeds, find_repair, list_cell_rate_excesses,
 };
 use flatwire_model::*;
 
@@ -117,6 +117,58 @@ fn replacement_routes_take_the_reserve_of_a_relay_and_no_more() {
     assert!((grants.len()..grants.len() * 11 / 10).contains(&repair_count), "{repair_count}");
     repair.removed = repair.added.clone();
     assert_eq!(ledger.book_repair(&grants[0], &repair), Ok(()));
+}
+
+/// Books trips inside relay 0 until it has no time for one more end of a route, the reserve included.
+fn exhaust_reserve(ledger: &mut Ledger, spec: &FlowSpec) {
+    let local =
+        FlowSpec { source: EndpointId(0), destinations: vec![EndpointId(0)], ..spec.clone() };
+    ledger.overbook_routes(&local, &vec![create_chain_route(0, &[], 0); 10_000]).unwrap();
+}
+
+/// Relay 2 has links to relays 0 and 1, and a slower path to each through relay 3. Only relay 0 is slow.
+fn create_detour_network() -> Network {
+    let mut network =
+        create_network(&[(2, 1, 0), (2, 0, 100), (2, 3, 100), (3, 1, 100), (3, 0, 100)]);
+    network.relays[0].speed_percent = 100;
+    network.relays[0].transit = false;
+    network
+}
+
+/// Admits `spec`, exhausts relay 0, fails `failed_links`, and returns the repaired paths.
+fn list_repaired_paths(
+    network: &Network,
+    spec: &FlowSpec,
+    failed_links: &[LinkId],
+) -> Vec<Vec<u16>> {
+    let mut ledger = create_ledger(network);
+    let grant = admit_flow(&mut ledger, spec).unwrap();
+    exhaust_reserve(&mut ledger, spec);
+    let directions = failed_links.iter().flat_map(|link| link.to_directions()).collect();
+    let repair =
+        find_repair(&ledger, &Outages { directions, ..Outages::default() }, &grant).unwrap();
+    assert_eq!(ledger.book_repair(&grant, &repair), Ok(()));
+    list_paths(network, repair.legs.iter().flat_map(|leg| &leg.routes))
+}
+
+#[test]
+fn repair_avoids_a_nearer_home_relay_that_has_no_time() {
+    let mut network = create_detour_network();
+    let destination = network.add_endpoint("dual", &[RelayId(0), RelayId(1)]).unwrap();
+    let spec = create_spec(2, destination.0, Protection::None);
+    assert_eq!(list_repaired_paths(&network, &spec, &[LinkId(0)]), [[2, 3, 1]]);
+}
+
+#[test]
+fn destination_whose_home_has_no_time_prevents_no_repair_of_another() {
+    let mut network = create_detour_network();
+    let stub = network.add_relay("stub", SiteId(0)).unwrap();
+    let link = network.add_link(Link::new([RelayId(2), stub], 0, 100_000_000)).unwrap();
+    let destinations =
+        vec![network.add_endpoint("dual", &[stub, RelayId(0)]).unwrap(), EndpointId(1)];
+    let spec = FlowSpec { destinations, ..create_spec(2, 1, Protection::None) };
+    let paths = list_repaired_paths(&network, &spec, &[LinkId(0), link]);
+    assert_eq!(paths, [vec![2, 3, 1], vec![2, stub.0]]);
 }
 
 #[test]
