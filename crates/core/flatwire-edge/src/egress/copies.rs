@@ -22,6 +22,13 @@ pub(super) struct CopyState {
     pub has_copies: bool,
     /// The sequence number of the latest fragment from a booked route.
     pub booked_sequence: u64,
+    /// The number of sources with a booked route at the latest count.
+    booked_source_count: usize,
+    /// The latest message that was acknowledged before a booked route supplied it.
+    early_sequence: Option<u64>,
+    /// The value of `early_sequence` when a source last got a booked route. That source may lack
+    /// the receipts up to it.
+    transition_sequence: Option<u64>,
 }
 
 /// Returns whether `sequence` is `reference` or an earlier message of the same session.
@@ -30,6 +37,14 @@ fn is_at_or_before(sequence: u64, reference: u64) -> bool {
 }
 
 impl EgressFlow {
+    /// Sets `transition_sequence` if a repair has given a booked route to a source since the last call.
+    fn update_booked_sources(&mut self) {
+        let count = self.sources.iter().filter(|source| source.is_booked).count();
+        if std::mem::replace(&mut self.copy_state.booked_source_count, count) < count {
+            self.copy_state.transition_sequence = self.copy_state.early_sequence;
+        }
+    }
+
     /// Returns whether a copy with this origin leaves the receiver as much time as a booked record.
     pub(crate) fn is_copy_fresh(&self, now_ns: u64, origin_ns: u64) -> bool {
         origin_ns + self.bound_ns > now_ns + EGRESS_ALLOWANCE_NS
@@ -101,6 +116,8 @@ impl Egress {
         if flow.copy_state.has_copies
             && !is_at_or_before(last_sequence, flow.copy_state.booked_sequence)
         {
+            flow.update_booked_sources();
+            flow.copy_state.early_sequence = Some(last_sequence);
             let timer = Timer::ConfirmCopies { first_key, count, verdict };
             self.timers.set_timer(now_ns + BOOKED_WAIT_NS, timer);
         }
@@ -118,8 +135,11 @@ impl Egress {
     ) {
         let last_sequence = sequence.saturating_add(u64::from(count) - 1);
         let Some(flow) = self.flows.get_flow_mut(id) else { return };
-        if !is_at_or_before(last_sequence, flow.copy_state.booked_sequence) {
-            let key = (destination, id, sequence);
+        let key = (destination, id, sequence);
+        flow.update_booked_sources();
+        if flow.copy_state.transition_sequence.is_some_and(|last| is_at_or_before(sequence, last)) {
+            self.send_receipt(context, now_ns, key, count, verdict, |_| true);
+        } else if !is_at_or_before(last_sequence, flow.copy_state.booked_sequence) {
             self.send_receipt(context, now_ns, key, count, verdict, |source| !source.is_booked);
         }
     }

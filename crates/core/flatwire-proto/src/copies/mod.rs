@@ -221,7 +221,13 @@ impl CopyRouter {
             if !self.paths.prepare_tree(&avoided) {
                 return self.blocked.push_front(copy);
             }
-            let StoredCopy { header, origin_ns, expiry_ns, ref body, .. } = copy;
+            let StoredCopy { mut header, origin_ns, expiry_ns, ref body, .. } = copy;
+            let leads_to_egress =
+                |link: &&AvoidedLink| self.paths.get_receiver(**link) == Some(header.egress);
+            // This egress has probably failed, so its copies must not displace those for another.
+            if avoided.iter().filter(leads_to_egress).count() > 1 {
+                header.priority = CopyPriority::Other;
+            }
             let Some(path) = self.paths.find_path(header.egress, &avoided) else { continue };
             let avoided: ArrayVec<_, MAX_AVOIDED_COUNT> =
                 avoided.iter().map(|link| link.encode()).collect();
@@ -237,12 +243,7 @@ impl CopyRouter {
     /// Returns the links that the next path of `copy` avoids, or `None` if it gets no further path.
     fn extend_avoided_links(&self, copy: &StoredCopy) -> Option<AvoidedLinks> {
         let link = AvoidedLink { sender: self.relay, port: copy.port };
-        let leads_to_egress =
-            |link: &AvoidedLink| self.paths.get_receiver(*link) == Some(copy.header.egress);
-        // An egress behind two blocked links has failed or stalls, and a third would be no better.
-        if copy.avoided.contains(&link)
-            || leads_to_egress(&link) && copy.avoided.iter().any(leads_to_egress)
-        {
+        if copy.avoided.contains(&link) {
             return None;
         }
         let mut avoided = copy.avoided.clone();

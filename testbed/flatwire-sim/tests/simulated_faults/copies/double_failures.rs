@@ -1,4 +1,4 @@
-//! Simultaneous failures of one element of each route of a trip flow, on a generated grid.
+//! Simultaneous failures of one element of each route of a trip flow.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +16,8 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use super::{print_summary, read_parameter};
-use crate::grid::MS;
+use crate::grid::{Grid, MEDIUM, MS, finish_checked};
+use crate::results::{assert_no_missed_trip, list_unconfirmed_times_ms};
 
 /// A trial has trips from 50 ms before its failures until 350 ms after, which covers the trips in
 /// flight, detection and repair. The rest of it is for recovery.
@@ -191,4 +192,27 @@ fn double_failures_that_leave_an_admissible_path_cost_no_trip() {
     );
     assert!(failed_count * 100 <= trial_count);
     assert!(booked_failed_count as u64 > TRIALS_PER_RUN / 2);
+}
+
+#[test]
+fn cuts_of_two_links_to_the_only_egress_cost_no_trip_while_a_third_remains() {
+    let mut grid = Grid::create_ring(MEDIUM, 0.5);
+    grid.add_flow("d", "f0", 5);
+    let failures = ["e0", "f1"].map(|name| Failure::Link(grid.get_direction(name, "f0").to_link()));
+    let mut simulation = grid.start_simulation();
+    simulation.replay_until(100 * MS);
+    apply_failures(&mut simulation, &failures, true);
+    assert_no_missed_trip(&finish_checked(simulation));
+}
+
+#[test]
+fn trips_that_only_copies_deliver_are_confirmed_during_the_repair() {
+    let mut grid = Grid::create_ring(MEDIUM, 0.5);
+    grid.add_flow("d", "f", 5);
+    for name in ["d0", "f1"] {
+        grid.add_fault(100, FaultAction::CrashRelay(grid.get_relay(name)));
+    }
+    // The crashes lose both receipts of earlier trips.
+    let times_ms = list_unconfirmed_times_ms(&grid.run_checked(), 0);
+    assert!(times_ms.iter().all(|&time_ms| time_ms < 100), "{times_ms:?}");
 }
