@@ -10,6 +10,7 @@ use flatwire_model::{
 };
 use rustc_hash::FxHashSet;
 
+use crate::advertised_receivers::AdvertisedReceivers;
 use crate::keys::MessageKeys;
 use crate::{ConnectionId, EdgeCounters, EdgeOutput};
 
@@ -38,6 +39,7 @@ pub(crate) struct Context {
     pub starting_relays: Arc<[RelayId]>,
     /// Cached; `None` after a change of `down_links` or `network`.
     pub reachable_relays: Option<FxHashSet<RelayId>>,
+    pub advertised_receivers: AdvertisedReceivers,
     pub keys: MessageKeys,
     pub counters: EdgeCounters,
     pub outputs: VecDeque<EdgeOutput>,

@@ -1,5 +1,6 @@
 //! The ingress and egress of a relay, without I/O.
 
+mod advertised_receivers;
 mod context;
 mod describe;
 mod edge;

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::EdgeOutput;
 use crate::receipt::WireReceipt;
 
+/// Most endpoints in one `ReceiverQuery` or `Receivers`.
+pub(crate) const MAX_MESSAGE_SESSION_COUNT: usize = 256;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerMessage {
     Receipts(Vec<WireReceipt>),
@@ -32,12 +35,23 @@ pub(crate) enum PeerMessage {
         flow: FlowId,
         is_closed: bool,
     },
+    /// Tells an ingress the receiver of each endpoint whose other home the sending one cannot reach.
+    /// `None` withdraws that statement.
+    Receivers(Vec<(EndpointId, Option<AdvertisedSession>)>),
 }
 
 impl PeerMessage {
     pub(crate) fn to_output(&self, peer: RelayId) -> EdgeOutput {
         EdgeOutput::PeerMessage { peer, body: encode(self) }
     }
+}
+
+/// The state of a receiver, and the fields of its [`SessionRank`] that depend on no clock.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AdvertisedSession {
+    pub is_live: bool,
+    pub generation: u64,
+    pub session: u64,
 }
 
 /// What a home knows about the receivers of `endpoint` other than `session`.

@@ -4,7 +4,7 @@
 //! offset between the clocks from round trips, and converts in the direction that is safe.
 
 use bytes::Bytes;
-use flatwire_model::{FlowClass, FlowHealth, FlowId, FlowSpec, Refusal};
+use flatwire_model::{FlowClass, FlowHealth, FlowId, FlowSpec, Refusal, RelayId};
 use serde::{Deserialize, Serialize};
 
 use crate::endpoint::Outcome;
@@ -146,7 +146,7 @@ pub enum RelayEvent {
     /// Answers `Subscribe`. No other session got a message from this relay after `exclusive_ns`.
     Subscribed { exclusive_ns: u64 },
     /// Follows `Subscribed`: the endpoint's other home has served no other session after
-    /// `exclusive_ns`. The value is 0 if this relay has no path to that home.
+    /// `exclusive_ns`. Without a path to that home, the value is the present time.
     OtherHomeChecked { exclusive_ns: u64 },
     /// Another receiver session owns the endpoint. `rival` is as in `SenderFenced`.
     ReceiverFenced { rival: Option<SessionRank> },
@@ -174,8 +174,38 @@ pub struct Message {
     /// Set only in `Deliver`: `origin_ns` may be far too early, and a better copy may follow. The
     /// receiver may take this copy, but fails no message because of its age.
     pub is_provisional: bool,
+    /// Set only in `Send`: the one receiver that may take the message, for each destination that has
+    /// an advertised one.
+    pub receivers: Box<[AdvertisedReceiver]>,
     /// The application's bytes.
     pub payload: Bytes,
+}
+
+/// A receiver whose home cannot reach the destination's other home, which may thus serve another.
+/// Of two with the same `leg_index`, the greater is preferred.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AdvertisedReceiver {
+    /// The index of the destination.
+    pub leg_index: u8,
+    /// Whether it is connected, and has pinged its home within a second.
+    pub is_live: bool,
+    /// Whether a booked route in service leads to `egress`, and not only spare copies.
+    pub has_route: bool,
+    /// As in its [`SessionRank`].
+    pub generation: u64,
+    /// As in its [`SessionRank`].
+    pub session: u64,
+    /// The home that serves it.
+    pub egress: RelayId,
+}
+
+impl AdvertisedReceiver {
+    /// Groups `receivers` by destination, with the preferred one first in each group.
+    pub fn sort_by_preference(receivers: impl Iterator<Item = Self>) -> Box<[Self]> {
+        let mut receivers: Box<[Self]> = receivers.collect();
+        receivers.sort_unstable_by(|first, second| second.cmp(first));
+        receivers
+    }
 }
 
 /// The receiver's final statement on `count` consecutive messages.
@@ -323,6 +353,8 @@ pub struct RouteHealth {
     pub local_route_counts: Vec<u8>,
     /// Routes that start at the other home relay.
     pub remote_route_counts: Vec<u8>,
+    /// The advertised receivers that this relay's routes and spare copies reach.
+    pub receivers: Box<[AdvertisedReceiver]>,
 }
 
 /// The reason why a message was certainly not sent.

@@ -126,6 +126,7 @@ async fn ingress_polices_a_sender_that_bypasses_the_library() {
             predecessor_distance: 0,
             predecessor_gap_ns: 0,
             is_provisional: false,
+            receivers: Box::default(),
             origin_ns: client.get_relay_ns(),
             payload: Bytes::new(),
         };

@@ -191,6 +191,7 @@ impl From<IngressStatus> for ingress_status::Kind {
                 local_health: Some(health.local_health.into()),
                 local_route_counts: encode_all(health.local_route_counts),
                 remote_route_counts: encode_all(health.remote_route_counts),
+                receivers: encode_all(health.receivers.into_vec()),
             }),
         }
     }
@@ -213,6 +214,7 @@ impl TryFrom<ingress_status::Kind> for IngressStatus {
                 local_health: decode_health(health.local_health)?,
                 local_route_counts: decode_counts(health.local_route_counts)?,
                 remote_route_counts: decode_counts(health.remote_route_counts)?,
+                receivers: decode_all(health.receivers)?.into(),
             }),
         })
     }

@@ -1,10 +1,12 @@
 //! Conversion of messages, flow descriptions and refusals.
 
-use flatwire_flow::api::{FlowInfo, Message, RouteInfo};
-use flatwire_model::{FaultTolerance, FlowHealth, FlowId, FlowSpec, Refusal};
+use flatwire_flow::api::{AdvertisedReceiver, FlowInfo, Message, RouteInfo};
+use flatwire_model::{
+    FaultTolerance, FlowHealth, FlowId, FlowSpec, MAX_DESTINATION_COUNT, Refusal, RelayId,
+};
 
 use super::proto::{self, Empty, flow_info, refusal};
-use super::{DecodeError, WireEnum, convert_field, require_field};
+use super::{DecodeError, WireEnum, convert_field, decode_all, encode_all, require_field};
 
 impl From<Message> for proto::Message {
     fn from(message: Message) -> Self {
@@ -15,6 +17,7 @@ impl From<Message> for proto::Message {
             predecessor_gap_ns: message.predecessor_gap_ns,
             origin_ns: message.origin_ns,
             is_provisional: message.is_provisional,
+            receivers: encode_all(message.receivers.into_vec()),
             payload: message.payload,
         }
     }
@@ -24,6 +27,9 @@ impl TryFrom<proto::Message> for Message {
     type Error = DecodeError;
 
     fn try_from(message: proto::Message) -> Result<Self, DecodeError> {
+        if message.receivers.len() > MAX_DESTINATION_COUNT {
+            return Err(DecodeError::Field("receivers"));
+        }
         Ok(Self {
             flow: FlowId(message.flow),
             sequence: message.sequence,
@@ -34,8 +40,39 @@ impl TryFrom<proto::Message> for Message {
             predecessor_gap_ns: message.predecessor_gap_ns,
             origin_ns: message.origin_ns,
             is_provisional: message.is_provisional,
+            receivers: decode_all(message.receivers)?.into(),
             // A slice would keep the stream's whole receive buffer allocated.
             payload: flatwire_flow::Bytes::copy_from_slice(&message.payload),
+        })
+    }
+}
+
+impl From<AdvertisedReceiver> for proto::AdvertisedReceiver {
+    fn from(receiver: AdvertisedReceiver) -> Self {
+        let AdvertisedReceiver { leg_index, is_live, has_route, generation, session, egress } =
+            receiver;
+        Self {
+            leg_index: leg_index.into(),
+            is_live,
+            has_route,
+            generation,
+            session,
+            egress: egress.0.into(),
+        }
+    }
+}
+
+impl TryFrom<proto::AdvertisedReceiver> for AdvertisedReceiver {
+    type Error = DecodeError;
+
+    fn try_from(receiver: proto::AdvertisedReceiver) -> Result<Self, DecodeError> {
+        Ok(Self {
+            leg_index: convert_field(receiver.leg_index, "leg_index")?,
+            is_live: receiver.is_live,
+            has_route: receiver.has_route,
+            generation: receiver.generation,
+            session: receiver.session,
+            egress: RelayId(convert_field(receiver.egress, "egress")?),
         })
     }
 }

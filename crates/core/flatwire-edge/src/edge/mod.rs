@@ -51,6 +51,7 @@ impl Edge {
             down_links: Arc::default(),
             starting_relays: Arc::default(),
             reachable_relays: None,
+            advertised_receivers: Default::default(),
             keys: Default::default(),
             counters: Default::default(),
             outputs: VecDeque::new(),
@@ -117,7 +118,7 @@ impl Edge {
                 if context.request_keys(&grant) {
                     ingress.schedule_key_retry(now_ns);
                 }
-                egress.install_flow(context, &grant);
+                egress.install_flow(context, now_ns, &grant);
                 ingress.install_flow(context, now_ns, grant, is_ingress_enabled);
             }
             EdgeInput::Instruction(Instruction::Remove(flow)) => {
@@ -158,6 +159,12 @@ impl Edge {
                 }
                 Some(PeerMessage::FlowReport { token, flow, is_closed }) => {
                     self.operations.handle_flow_report(context, ingress, token, flow, is_closed)
+                }
+                Some(PeerMessage::Receivers(mut sessions)) => {
+                    sessions.retain(|&(endpoint, _)| context.is_home(endpoint, peer));
+                    if context.advertised_receivers.update_sessions(now_ns, peer, sessions) {
+                        ingress.report_all_statuses(context, now_ns);
+                    }
                 }
                 None => {}
             },
@@ -217,6 +224,10 @@ impl Edge {
     /// Runs a bounded number of the timers that are due. `poll_timeout` then reports the others.
     pub fn handle_timeout(&mut self, now_ns: u64) {
         self.next_step_ns = now_ns + STEP_INTERVAL_NS;
+        let has_expired = self.context.advertised_receivers.remove_expired(now_ns);
+        if self.egress.send_due_advertisements(&mut self.context, now_ns) || has_expired {
+            self.ingress.report_all_statuses(&mut self.context, now_ns);
+        }
         self.ingress.handle_timeout(&mut self.context, now_ns);
         self.egress.handle_timeout(&mut self.context, now_ns);
         self.operations.handle_timeout(&mut self.context, &self.ingress, now_ns);
@@ -225,6 +236,7 @@ impl Edge {
     /// Returns the time of the next call to `handle_timeout`.
     pub fn poll_timeout(&self) -> Option<u64> {
         let timeouts = self.ingress.poll_timeout().into_iter().chain(self.egress.poll_timeout());
+        let timeouts = timeouts.chain(self.context.advertised_receivers.poll_timeout());
         Some(timeouts.chain(self.operations.poll_timeout()).min()?.max(self.next_step_ns))
     }
 

@@ -1,5 +1,6 @@
 //! The flows that end at this relay: opening, reassembly, duplicate elimination and receipts.
 
+mod advertisements;
 mod copies;
 mod finished;
 mod inline_map;
@@ -16,6 +17,8 @@ use flatwire_model::{EndpointId, FlowId, Grant, RecordBody, RelayId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use self::advertisements::Advertisements;
+pub(crate) use self::advertisements::REFRESH_INTERVAL_NS;
 use self::copies::has_several_paths;
 pub(crate) use self::message::Content;
 use self::message::{EgressMessage, PayloadArena};
@@ -49,12 +52,13 @@ pub(crate) struct Egress {
     /// One for each destination, so that a stalled receiver keeps only its own payloads allocated.
     arenas: FxHashMap<EndpointId, PayloadArena>,
     home_checks: HomeChecks,
+    advertisements: Advertisements,
     receipts: ReceiptBatcher,
     timers: Timers,
 }
 
 impl Egress {
-    pub(crate) fn install_flow(&mut self, context: &mut Context, grant: &Arc<Grant>) {
+    pub(crate) fn install_flow(&mut self, context: &mut Context, now_ns: u64, grant: &Arc<Grant>) {
         let (relay, is_listed) = (context.relay, context.is_listed_circuit(grant.flow));
         for (leg_index, leg) in grant.legs.iter().enumerate() {
             let ends_here = leg.routes.iter().any(|route| route.egress == relay);
@@ -75,6 +79,7 @@ impl Egress {
                     source,
                     WaitLimit::new(grant, |route| route.egress == relay),
                 );
+                self.advertisements.add_ingress(now_ns, destination, ingress);
                 self.announce_flow(context, leg.destination, grant.flow);
             }
         }
@@ -92,6 +97,12 @@ impl Egress {
         self.flows.update_identities(&context.network);
         // An endpoint may have a new home.
         self.subscriptions.keys().for_each(|&id| self.home_checks.schedule_check(now_ns, id));
+        self.advertisements.schedule_update(now_ns);
+    }
+
+    pub(crate) fn handle_link_state(&mut self, now_ns: u64) {
+        self.home_checks.schedule_queries(now_ns);
+        self.advertisements.schedule_update(now_ns);
     }
 
     pub(crate) fn set_backlog(&mut self, peer: RelayId, has_backlog: bool) {
@@ -233,6 +244,7 @@ impl Egress {
             self.timers.poll_timeout(),
             self.receipts.poll_timeout(),
             self.home_checks.poll_timeout(),
+            self.advertisements.poll_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }

@@ -11,15 +11,13 @@ use flatwire_model::{EndpointId, NS_PER_MS, RelayId};
 
 use super::Egress;
 use crate::context::Context;
-use crate::peer::{OtherReceiver, PeerMessage, ReceiverReport};
+use crate::peer::{MAX_MESSAGE_SESSION_COUNT, OtherReceiver, PeerMessage, ReceiverReport};
 
 /// How long a query waits for those of other endpoints.
 const QUERY_DELAY_NS: u64 = 5 * NS_PER_MS;
 const QUERY_INTERVAL_NS: u64 = 200 * NS_PER_MS;
 /// A slower report of a rival is ignored, because its delay makes the rival look more recent.
 const MAX_ROUND_TRIP_NS: u64 = 1_000 * NS_PER_MS;
-/// Most endpoints in one query.
-const MAX_QUERY_SESSION_COUNT: usize = 256;
 
 /// The endpoints whose other home may serve another receiver.
 #[derive(Default)]
@@ -50,10 +48,6 @@ impl HomeChecks {
 }
 
 impl Egress {
-    pub(crate) fn handle_link_state(&mut self, now_ns: u64) {
-        self.home_checks.schedule_queries(now_ns);
-    }
-
     pub(super) fn send_due_queries(&mut self, context: &mut Context, now_ns: u64) {
         if self.home_checks.query_ns.take_if(|query_ns| *query_ns <= now_ns).is_none() {
             return;
@@ -70,14 +64,13 @@ impl Egress {
             if context.can_reach_relay(peer) {
                 queries.entry(peer).or_default().push((endpoint, subscription.rank.session));
             } else if self.home_checks.notified_endpoints.insert(endpoint) {
-                // A relay without links, as after a pause, is no evidence that the other has failed.
-                let is_isolated = !context.has_link_in_service(context.relay);
-                self.finish_check(context, now_ns, endpoint, is_isolated.then_some(now_ns));
+                // The other home may serve a rival until the senders know of this receiver.
+                self.finish_check(context, now_ns, endpoint, now_ns);
             }
         }
         for (peer, sessions) in queries {
             self.home_checks.query_ns = Some(now_ns + QUERY_INTERVAL_NS);
-            for sessions in sessions.chunks(MAX_QUERY_SESSION_COUNT).map(<[_]>::to_vec) {
+            for sessions in sessions.chunks(MAX_MESSAGE_SESSION_COUNT).map(<[_]>::to_vec) {
                 let query = PeerMessage::ReceiverQuery { sent_ns: now_ns, sessions };
                 context.outputs.push_back(query.to_output(peer));
             }
@@ -124,7 +117,7 @@ impl Egress {
             OtherReceiver::Absent { .. } if sent_ns < subscription.check_start_ns => {}
             OtherReceiver::Absent { idle_ns } => {
                 self.home_checks.endpoints.remove(&endpoint);
-                self.finish_check(context, now_ns, endpoint, Some(now_ns.saturating_sub(idle_ns)));
+                self.finish_check(context, now_ns, endpoint, now_ns.saturating_sub(idle_ns));
             }
             OtherReceiver::Connected(mut rival) => {
                 // Where start times decide, only a rival that is certainly later may win.
@@ -172,17 +165,16 @@ impl Egress {
         context: &mut Context,
         now_ns: u64,
         endpoint: EndpointId,
-        exclusive_ns: Option<u64>,
+        exclusive_ns: u64,
     ) {
         let Some(subscription) = self.subscriptions.get_mut(&endpoint) else { return };
         let Some(connection) = subscription.connection else { return };
         if subscription.rank.generation > 0 {
-            let exclusive_ns = exclusive_ns.unwrap_or(0);
             context.send_event(connection, RelayEvent::OtherHomeChecked { exclusive_ns });
         }
         if std::mem::take(&mut subscription.has_rival) {
             // The receiver must neither take nor fail what the rival may have got.
-            let exclusive_ns = subscription.exclusive_ns.max(exclusive_ns.unwrap_or(now_ns));
+            let exclusive_ns = subscription.exclusive_ns.max(exclusive_ns);
             subscription.exclusive_ns = exclusive_ns;
             context.send_event(connection, RelayEvent::Subscribed { exclusive_ns });
             self.repeat_messages(context, now_ns, endpoint);

@@ -35,6 +35,11 @@ pub(super) struct Subscription {
 }
 
 impl Subscription {
+    /// Returns whether the receiver is connected and sends its pings.
+    pub(crate) fn is_live(&self, now_ns: u64) -> bool {
+        self.connection.is_some() && now_ns < self.last_ping_ns + RECEIVER_SILENCE_NS
+    }
+
     /// Stops serving the session, in favor of `winner`.
     pub(crate) fn fence_receiver(
         &mut self,
@@ -121,6 +126,7 @@ impl Egress {
         }
         context.send_event(client.connection, RelayEvent::Subscribed { exclusive_ns });
         self.home_checks.schedule_check(now_ns, client.endpoint);
+        self.advertisements.schedule_update(now_ns);
         self.repeat_messages(context, now_ns, client.endpoint);
         let (destination, generation) = (client.endpoint, self.last_generation);
         self.timers.set_timer(
@@ -166,8 +172,7 @@ impl Egress {
             if subscription.connection == Some(client.connection) {
                 subscription.last_ping_ns = now_ns;
             }
-            subscription.connection.is_some()
-                && now_ns < subscription.last_ping_ns + RECEIVER_SILENCE_NS
+            subscription.is_live(now_ns)
         })
     }
 
@@ -293,6 +298,7 @@ impl Egress {
             predecessor_gap_ns: message.predecessor.get_gap_ns(),
             origin_ns,
             is_provisional,
+            receivers: Box::default(),
             payload: payload.clone(),
         };
         context.counters.delivered_message_count += u64::from(!message.was_forwarded);

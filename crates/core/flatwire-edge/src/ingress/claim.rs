@@ -23,6 +23,8 @@ struct SentMessage {
     grant: Arc<GrantSummary>,
     /// The local routes and spare copies of `grant` whose egress has not discarded the message.
     route_mask: u64,
+    /// Those that were omitted because they lead to another receiver, whose verdict does not count.
+    rival_mask: u64,
     verdicts: [Option<Verdict>; MAX_DESTINATION_COUNT],
 }
 
@@ -30,7 +32,7 @@ impl SentMessage {
     /// Returns whether the leg's verdict changes.
     fn apply_verdict(&mut self, egress: RelayId, leg_index: usize, verdict: Verdict) -> bool {
         let egress_mask = self.grant.compute_route_mask(leg_index, Some(egress));
-        if egress_mask == 0
+        if egress_mask & !self.rival_mask == 0
             || self.verdicts[leg_index].is_some_and(|known| known != Verdict::Discarded)
         {
             return false;
@@ -144,6 +146,7 @@ impl Claim {
         grant: &Arc<GrantSummary>,
         sequence: u64,
         route_mask: u64,
+        rival_mask: u64,
     ) {
         let is_outdated = |message: &SentMessage| message.expiry_ns + RETENTION_NS < now_ns;
         while self.messages.pop_front_if(|message| is_outdated(message)).is_some() {}
@@ -153,6 +156,7 @@ impl Claim {
             expiry_ns: now_ns + grant.bound_ns,
             grant: grant.clone(),
             route_mask,
+            rival_mask,
             verdicts: Default::default(),
         };
         for leg_index in 0..grant.leg_count {

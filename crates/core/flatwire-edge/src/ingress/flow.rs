@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use flatwire_flow::api::{IngressStatus, Message, Rejection, RouteHealth, Verdict};
+use flatwire_flow::api::{
+    AdvertisedReceiver, IngressStatus, Message, Rejection, RouteHealth, Verdict,
+};
 use flatwire_flow::{prefetch_shared, prefetch_value};
 use flatwire_model::envelope::compute_policed_interval_ns;
 use flatwire_model::timing::{INGRESS_ALLOWANCE_NS, POLICING_TOLERANCE_NS};
@@ -18,6 +20,7 @@ use super::route::{LocalFragment, LocalRoute};
 use super::summary::GrantSummary;
 use crate::context::Context;
 use crate::identity::FlowIdentity;
+use crate::peer::AdvertisedSession;
 use crate::receipt::Receipt;
 
 /// Allowance for a record to reach the pacer.
@@ -46,6 +49,8 @@ pub(super) struct IngressFlow {
     shaper: TokenBucket,
     pub routes: Vec<LocalRoute>,
     copies: SpareCopies,
+    /// The advertised receivers that `routes` and `copies` reach, in order of preference.
+    receivers: Box<[AdvertisedReceiver]>,
     /// The legs with two egresses whose latest receipt on a route from here was `Discarded`.
     discarding_leg_mask: u64,
     /// Set while the leader has moved a circuit off its own routes.
@@ -69,6 +74,7 @@ impl IngressFlow {
             shaper: build_bucket(POLICING_TOLERANCE_NS),
             routes: Vec::new(),
             copies: SpareCopies::new(),
+            receivers: Box::default(),
             discarding_leg_mask: 0,
             fallback: None,
             summary: Arc::new(GrantSummary::new(context, &grant)),
@@ -124,6 +130,31 @@ impl IngressFlow {
         }
         self.state = context.assess_flow(&self.grant).state;
         self.copies = select_copies(context, &self.grant, self.state, self.discarding_leg_mask);
+        self.receivers = self.list_receivers(context);
+    }
+
+    fn list_receivers(&self, context: &Context) -> Box<[AdvertisedReceiver]> {
+        let grant = &*self.grant;
+        let routes = self.routes.iter().map(|route| (route.leg_index, route.egress, Some(route)));
+        let copies = self.copies.iter().map(|copy| (copy.leg_index, copy.header.egress, None));
+        AdvertisedReceiver::sort_by_preference(routes.chain(copies).filter_map(
+            |(leg_index, egress, route)| {
+                let AdvertisedSession { is_live, generation, session } = context
+                    .advertised_receivers
+                    .get_session(grant.legs[leg_index].destination, egress)?;
+                let (leg_index, has_route) = (leg_index as u8, route.is_some());
+                route
+                    .is_none_or(|route| context.is_route_up(grant.flow, route.get_route(grant)))
+                    .then_some(AdvertisedReceiver {
+                        leg_index,
+                        is_live,
+                        has_route,
+                        generation,
+                        session,
+                        egress,
+                    })
+            },
+        ))
     }
 
     /// Starts or stops spare copies to the leg's other egress. A route's egress discards messages if
@@ -168,13 +199,27 @@ impl IngressFlow {
         prefetch_value(&self.routes[..]);
     }
 
-    /// Polices `message` and sends it on every local route, then as spare copies. Returns those that
-    /// carry it, as a mask of `GrantSummary::compute_route_mask`.
+    /// Returns the routes and copies that lead to another receiver than the one that may take `message`,
+    /// as a mask of `GrantSummary::compute_route_mask`. This relay selects one where the sender has not.
+    pub(crate) fn compute_rival_mask(&self, context: &Context, message: &Message) -> u64 {
+        let is_rival = |leg_index: u8, egress| {
+            let mut receivers = message.receivers.iter().chain(&self.receivers);
+            receivers.find(|receiver| receiver.leg_index == leg_index).is_some_and(|receiver| {
+                let destination = self.grant.legs[usize::from(leg_index)].destination;
+                context.advertised_receivers.has_rival(destination, egress, receiver)
+            })
+        };
+        self.summary.select_routes(is_rival)
+    }
+
+    /// Polices `message` and sends it on every local route, then as spare copies, except those in
+    /// `rival_mask`. Returns the mask of those that carry it.
     pub(crate) fn send_message(
         &mut self,
         context: &mut Context,
         now_ns: u64,
         message: &Message,
+        rival_mask: u64,
         local_fragments: &mut Vec<LocalFragment>,
     ) -> Result<u64, Rejection> {
         self.check_readiness(context, now_ns)?;
@@ -191,6 +236,7 @@ impl IngressFlow {
         let mut route_mask = 0;
         for (index, route) in self.routes.iter_mut().enumerate() {
             if is_carried
+                && rival_mask & 1 << index == 0
                 && route
                     .send_message(context, &self.summary, message, arrival_ns, local_fragments)
                     .is_some()
@@ -203,9 +249,9 @@ impl IngressFlow {
             return Err(Rejection::NoRoute);
         }
         for copy in &self.copies {
-            if copy.send_message(context, &self.summary, message) {
-                route_mask |=
-                    self.summary.compute_route_mask(copy.leg_index, Some(copy.header.egress));
+            let mask = self.summary.compute_route_mask(copy.leg_index, Some(copy.header.egress));
+            if mask & rival_mask == 0 && copy.send_message(context, &self.summary, message) {
+                route_mask |= mask;
             }
         }
         Ok(route_mask)
@@ -231,6 +277,7 @@ impl IngressFlow {
             local_health: assess_flow(network, grant, |route| is_local(route) && is_usable(route)),
             local_route_counts: vec![0; grant.legs.len()],
             remote_route_counts: vec![0; grant.legs.len()],
+            receivers: self.receivers.clone(),
         };
         for (leg_index, leg) in grant.legs.iter().enumerate() {
             let endpoints = [grant.spec.source, leg.destination];

@@ -180,10 +180,12 @@ impl Ingress {
         {
             message.predecessor_distance = claim.compute_predecessor_distance(now_ns, sequence);
         }
-        let route_mask = flow.send_message(context, now_ns, &message, &mut self.local_fragments)?;
+        let rival_mask = flow.compute_rival_mask(context, &message);
+        let route_mask =
+            flow.send_message(context, now_ns, &message, rival_mask, &mut self.local_fragments)?;
         context.counters.accepted_message_count += 1;
         context.send_event(client.connection, accepted);
-        claim.add_message(context, now_ns, &flow.summary, sequence, route_mask);
+        claim.add_message(context, now_ns, &flow.summary, sequence, route_mask, rival_mask);
         Ok(())
     }
 }

@@ -44,9 +44,15 @@ impl GrantSummary {
 
     /// Returns the local routes and copies of a leg, or those of them that end at `egress`.
     pub(crate) fn compute_route_mask(&self, leg_index: usize, egress: Option<RelayId>) -> u64 {
-        let routes = self.routes.iter().enumerate().filter(|&(_, &(index, relay))| {
+        self.select_routes(|index, relay| {
             usize::from(index) == leg_index && egress.is_none_or(|egress| relay == egress)
-        });
+        })
+    }
+
+    /// Returns the mask of the local routes and copies whose leg index and egress satisfy `is_match`.
+    pub(crate) fn select_routes(&self, is_match: impl Fn(u8, RelayId) -> bool) -> u64 {
+        let routes =
+            self.routes.iter().enumerate().filter(|&(_, &(index, relay))| is_match(index, relay));
         routes.fold(0, |mask, (index, _)| mask | 1 << index)
     }
 }

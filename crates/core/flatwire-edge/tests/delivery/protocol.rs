@@ -34,6 +34,7 @@ fn build_requests(origins_ns: impl Iterator<Item = u64>) -> impl Iterator<Item =
         predecessor_distance: 1,
         predecessor_gap_ns: 0,
         is_provisional: false,
+        receivers: Box::default(),
         origin_ns,
         payload: "raw".into(),
     });

@@ -3,6 +3,7 @@
 use flatwire_edge::ConnectionId;
 use flatwire_flow::EndpointEvent;
 use flatwire_flow::Outcome::Confirmed;
+use flatwire_model::FlowState;
 use rand::RngExt;
 
 use crate::harness::*;
@@ -159,17 +160,112 @@ fn replaced_sender_still_gets_its_receipts() {
     assert_eq!(harness.get_outcomes(SENDER), [Confirmed]);
 }
 
-#[test]
-#[should_panic(expected = "known issue K2")]
-fn receivers_at_homes_without_a_path_between_them_take_each_trip_once() {
-    let mut harness = Harness::start(build_dual_homed_grant());
-    harness.set_down_links(&[(0, 1), (0, 3), (0, 4), (1, 2), (2, 3), (2, 4)]);
+/// Separates relays 0 and 2 from the others.
+const PARTITION_LINKS: [(u16, u16); 6] = [(0, 1), (0, 3), (0, 4), (1, 2), (2, 3), (2, 4)];
+
+/// Leaves [`RECEIVER`] at relay 2, and returns a new receiver at relay 3.
+fn start_rival_receiver(harness: &mut Harness) -> usize {
     harness.disconnect(RECEIVER, 1);
     let successor = harness.start_receiver();
     harness.disconnect(successor, 0);
+    successor
+}
+
+#[test]
+fn receivers_at_homes_without_a_path_between_them_take_each_trip_once() {
+    // Without a wall clock, either receiver may have the higher rank.
+    for seed in 0..8 {
+        let mut harness = Harness::start_with_seed(build_dual_homed_grant(), seed);
+        harness.has_wall_clock = seed % 2 == 0;
+        harness.set_down_links(&PARTITION_LINKS);
+        let successor = start_rival_receiver(&mut harness);
+        send_trips(&mut harness, 900);
+        harness.run_until_outcomes();
+        assert!(!harness.has_wall_clock || !harness.get_payloads(successor).is_empty());
+        assert_eq!(count_duplicates(&harness, [RECEIVER, successor]), 0, "seed {seed}");
+        let outcomes = harness.get_outcomes(SENDER);
+        let taken_count = [RECEIVER, successor].map(|index| harness.get_payloads(index).len());
+        let confirmed_count = outcomes.iter().filter(|&&outcome| outcome == Confirmed).count();
+        assert_eq!(confirmed_count, taken_count.iter().sum(), "seed {seed}");
+        assert_eq!(outcomes[90..], [Confirmed; 810], "seed {seed}");
+        assert_eq!(harness.get_states(SENDER), [FlowState::Degraded], "seed {seed}");
+    }
+}
+
+#[test]
+fn trips_return_to_the_other_receiver_when_the_named_one_stalls() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.has_wall_clock = true;
+    harness.set_down_links(&PARTITION_LINKS);
+    let successor = start_rival_receiver(&mut harness);
     send_trips(&mut harness, 150);
-    assert!(!harness.get_payloads(successor).is_empty());
-    assert_eq!(count_duplicates(&harness, [RECEIVER, successor]), 0, "known issue K2");
+    harness.pause_client(successor, 2_000);
+    send_trips(&mut harness, 300);
+    harness.run_until_outcomes();
+    assert_eq!(count_duplicates(&harness, [RECEIVER, successor]), 0);
+    assert_eq!(harness.get_outcomes(SENDER)[280..], [Confirmed; 170]);
+}
+
+#[test]
+#[should_panic(expected = "known issue K2")]
+fn route_that_returns_during_a_partition_duplicates_no_trip() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.set_down_links(&[&PARTITION_LINKS[..], &[(1, 3), (3, 4)]].concat());
+    let successor = start_rival_receiver(&mut harness);
+    harness.run_ms(1_500);
+    harness.set_down_links(&PARTITION_LINKS);
+    send_trips(&mut harness, 50);
+    let duplicate_count = count_duplicates(&harness, [RECEIVER, successor]);
+    assert!(duplicate_count <= 2, "duplicate_count = {duplicate_count}");
+    assert_eq!(duplicate_count, 0, "known issue K2");
+}
+
+#[test]
+fn sole_ingress_between_two_receivers_reports_only_the_named_one() {
+    let routes = vec![build_route(&[&[0, 2]]), build_route(&[&[0, 3]])];
+    let mut harness = Harness::start(build_grant("source", vec![("dual_sink", routes)]));
+    harness.has_wall_clock = true;
+    let mut network = build_network();
+    network.relays[0].transit = false;
+    for relay in &mut harness.relays {
+        relay.edge.handle_network(harness.now_ns + relay.offset_ns, network.clone().into());
+    }
+    harness.set_down_links(&[(1, 2), (2, 3), (2, 4)]);
+    let successor = start_rival_receiver(&mut harness);
+    send_trips(&mut harness, 150);
+    // The first receiver then fails the gap of the trips that its successor has taken.
+    harness.crash_client(successor);
+    send_trips(&mut harness, 50);
+    harness.run_until_outcomes();
+    assert_eq!(count_duplicates(&harness, [RECEIVER, successor]), 0);
+    let outcomes = harness.get_outcomes(SENDER);
+    assert_eq!([&outcomes[100..150], &outcomes[175..]].concat(), [Confirmed; 75]);
+}
+
+#[test]
+fn one_receiver_at_homes_without_a_path_between_them_keeps_both_routes() {
+    for (ingress, egress) in [(0, 2), (1, 3)] {
+        let mut harness = Harness::start(build_dual_homed_grant());
+        harness.set_down_links(&PARTITION_LINKS);
+        harness.run_ms(1_000);
+        harness.conditions[ingress][egress].loss_percent = 100;
+        send_trips(&mut harness, 10);
+        harness.run_until_outcomes();
+        assert_eq!(harness.get_outcomes(SENDER), [Confirmed; 10]);
+        assert_eq!(harness.get_states(SENDER), []);
+    }
+}
+
+#[test]
+fn advertisement_that_is_never_withdrawn_expires() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.set_down_links(&PARTITION_LINKS);
+    let successor = start_rival_receiver(&mut harness);
+    harness.run_ms(1_000);
+    harness.crash_client(successor);
+    harness.restart_relay(3);
+    harness.run_ms(8_000);
+    assert_eq!(harness.get_states(SENDER), [FlowState::Degraded, FlowState::Protected]);
 }
 
 #[test]

@@ -8,7 +8,9 @@ use flatwire_model::{FlowClass, FlowId, NS_PER_MS};
 
 use super::home::Context;
 use super::{EndpointEvent, MAX_HOME_COUNT, Outcome};
-use crate::api::{ClientRequest, FlowInfo, Message, OutcomeReport, Rejection, Verdict};
+use crate::api::{
+    AdvertisedReceiver, ClientRequest, FlowInfo, Message, OutcomeReport, Rejection, Verdict,
+};
 use crate::clock::ClockOffset;
 
 /// How long past its bound a message waits for receipts. The rest of the promised second is for
@@ -121,6 +123,7 @@ impl Outcomes {
         now_ns: u64,
         info: &FlowInfo,
         earlier_sequences: Range<u64>,
+        receivers: Box<[AdvertisedReceiver]>,
         payload: Bytes,
     ) {
         let (flow, sequence) = (info.flow, earlier_sequences.end);
@@ -139,6 +142,7 @@ impl Outcomes {
                 predecessor_gap_ns,
                 origin_ns: now_ns,
                 is_provisional: false,
+                receivers,
                 payload,
             },
             class: info.spec.class,

@@ -231,6 +231,7 @@ impl Receiver {
             origin_ns,
             is_provisional,
             payload,
+            ..
         } = message;
         let mut flows = self.flows.get_mut(&id).into_iter().flatten();
         let flow = flows.find(|flow| flow.home_mask & (1 << home_index) != 0);

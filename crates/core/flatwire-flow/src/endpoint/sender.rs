@@ -156,6 +156,7 @@ impl Sender {
             now_ns,
             &session.info,
             session.first_sequence..sequence,
+            session.select_receivers(context),
             payload,
         );
         Ok(sequence)

@@ -8,7 +8,9 @@ use flatwire_model::{FlowHealth, FlowState, NS_PER_MS, NS_PER_S, TokenBucket};
 use super::home::Context;
 use super::rank::LocalRank;
 use super::{MAX_HOME_COUNT, SESSION_MARGIN_NS};
-use crate::api::{ClientRequest, FlowInfo, IngressStatus, RequestId, RouteHealth};
+use crate::api::{
+    AdvertisedReceiver, ClientRequest, FlowInfo, IngressStatus, RequestId, RouteHealth,
+};
 use crate::clock::ClockOffset;
 
 /// How long the start of a session waits for granted routes that an ingress reports out of service.
@@ -155,11 +157,32 @@ impl Session {
         let mut views = (0..MAX_HOME_COUNT)
             .filter_map(|home_index| self.get_health(context, home_index))
             .filter(|health| health.local_route_counts.iter().any(|&count| count > 0));
-        match (views.next(), views.next()) {
+        let health = match (views.next(), views.next()) {
             (Some(first), Some(second)) => first.flow_health.combine_worst(second.flow_health),
             (Some(only), None) => only.local_health,
             (None, _) => FlowHealth::DOWN,
-        }
+        };
+        // The routes to all but one receiver of a destination carry nothing.
+        let has_rivals = self.list_receivers(context).array_windows().any(|[first, second]| {
+            first.leg_index == second.leg_index
+                && second.is_live
+                && first.egress != second.egress
+                && first.session != second.session
+        });
+        let degraded = FlowHealth { state: FlowState::Degraded, ..FlowHealth::DOWN };
+        if has_rivals { health.combine_worst(degraded) } else { health }
+    }
+
+    /// Returns the preferred one of each destination's advertised receivers.
+    pub(crate) fn select_receivers(&self, context: &Context) -> Box<[AdvertisedReceiver]> {
+        let mut receivers = self.list_receivers(context).into_vec();
+        receivers.dedup_by_key(|receiver| receiver.leg_index);
+        receivers.into()
+    }
+
+    fn list_receivers(&self, context: &Context) -> Box<[AdvertisedReceiver]> {
+        let views = (0..MAX_HOME_COUNT).filter_map(|index| self.get_health(context, index));
+        AdvertisedReceiver::sort_by_preference(views.flat_map(|health| &health.receivers).copied())
     }
 
     /// Returns whether every home has the first version of the grant, which the planner routed over

@@ -66,6 +66,7 @@ fn acknowledgement_before_the_slower_copy_is_its_outcome() {
             predecessor_gap_ns: 0,
             origin_ns: 0,
             is_provisional: false,
+            receivers: Box::default(),
             payload,
         };
         recorder.handle_event(BOUND_NS - 1, RECEIVER, &RelayEvent::Deliver(message));
@@ -176,6 +177,7 @@ fn copy_that_follows_the_acknowledgement_adds_no_outcome() {
                 predecessor_gap_ns: 0,
                 origin_ns: 0,
                 is_provisional,
+                receivers: Box::default(),
                 payload: Default::default(),
             };
             recorder.handle_event(NS_PER_MS, RECEIVER, &RelayEvent::Deliver(message));

@@ -1,0 +1,73 @@
+//! An ingress's table of the receivers at homes that cannot reach their endpoint's other home.
+
+use std::collections::BTreeMap;
+
+use flatwire_flow::api::AdvertisedReceiver;
+use flatwire_model::{EndpointId, RelayId};
+
+use crate::egress::REFRESH_INTERVAL_NS;
+use crate::peer::AdvertisedSession;
+
+/// Removes the advertisements that their egress could not withdraw.
+const LIFETIME_NS: u64 = 3 * REFRESH_INTERVAL_NS;
+
+#[derive(Default)]
+pub(crate) struct AdvertisedReceivers {
+    /// By endpoint and egress, each with its expiry.
+    sessions: BTreeMap<(EndpointId, RelayId), (AdvertisedSession, u64)>,
+    expiry_check_ns: u64,
+}
+
+impl AdvertisedReceivers {
+    /// Applies the advertisements and withdrawals of `egress`. Returns whether a session has changed.
+    pub(crate) fn update_sessions(
+        &mut self,
+        now_ns: u64,
+        egress: RelayId,
+        sessions: Vec<(EndpointId, Option<AdvertisedSession>)>,
+    ) -> bool {
+        let mut has_changed = false;
+        for (endpoint, session) in sessions {
+            let previous = match session {
+                Some(session) => {
+                    self.sessions.insert((endpoint, egress), (session, now_ns + LIFETIME_NS))
+                }
+                None => self.sessions.remove(&(endpoint, egress)),
+            };
+            has_changed |= previous.map(|(previous, _)| previous) != session;
+        }
+        has_changed
+    }
+
+    pub(crate) fn get_session(
+        &self,
+        endpoint: EndpointId,
+        egress: RelayId,
+    ) -> Option<AdvertisedSession> {
+        self.sessions.get(&(endpoint, egress)).map(|&(session, _)| session)
+    }
+
+    /// Returns whether `egress` is not the home of `receiver`, and serves another session of `endpoint`.
+    pub(crate) fn has_rival(
+        &self,
+        endpoint: EndpointId,
+        egress: RelayId,
+        receiver: &AdvertisedReceiver,
+    ) -> bool {
+        egress != receiver.egress
+            && self.get_session(endpoint, egress).is_some_and(|own| own.session != receiver.session)
+    }
+
+    /// Returns whether an advertisement has expired.
+    pub(crate) fn remove_expired(&mut self, now_ns: u64) -> bool {
+        if now_ns < self.expiry_check_ns {
+            return false;
+        }
+        self.expiry_check_ns = now_ns + REFRESH_INTERVAL_NS;
+        self.sessions.extract_if(.., |_, (_, expiry_ns)| *expiry_ns <= now_ns).count() > 0
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
+        (!self.sessions.is_empty()).then_some(self.expiry_check_ns)
+    }
+}

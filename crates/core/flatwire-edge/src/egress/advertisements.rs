@@ -1,0 +1,95 @@
+//! Tells the ingresses about each receiver whose other home this relay cannot reach.
+//!
+//! The homes cannot fence each other's receivers then, but a sender may reach both. It learns both
+//! receivers from its ingresses, and names one of them in each message.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flatwire_model::{EndpointId, NS_PER_MS, NS_PER_S, RelayId};
+
+use super::Egress;
+use crate::context::Context;
+use crate::peer::{AdvertisedSession, MAX_MESSAGE_SESSION_COUNT, PeerMessage};
+
+/// The interval of the updates during a partition. The first is this late too, so that it does not
+/// compete with the repairs after a crash.
+const UPDATE_INTERVAL_NS: u64 = 200 * NS_PER_MS;
+/// How long a change during a partition waits for others.
+const UPDATE_DELAY_NS: u64 = 5 * NS_PER_MS;
+/// The interval at which unchanged advertisements are repeated.
+pub(crate) const REFRESH_INTERVAL_NS: u64 = 2 * NS_PER_S;
+
+#[derive(Default)]
+pub(super) struct Advertisements {
+    /// For each destination, the ingresses of all its flows so far.
+    ingresses: BTreeMap<EndpointId, BTreeSet<RelayId>>,
+    /// What each reachable ingress has been told.
+    sessions: BTreeMap<(RelayId, EndpointId), AdvertisedSession>,
+    /// Whether the latest update found a destination whose other home is unreachable.
+    is_partitioned: bool,
+    update_ns: Option<u64>,
+    refresh_ns: u64,
+}
+
+impl Advertisements {
+    pub(crate) fn add_ingress(&mut self, now_ns: u64, destination: EndpointId, ingress: RelayId) {
+        if self.ingresses.entry(destination).or_default().insert(ingress) {
+            self.schedule_update(now_ns);
+        }
+    }
+
+    pub(crate) fn schedule_update(&mut self, now_ns: u64) {
+        let delay_ns = if self.is_partitioned { UPDATE_DELAY_NS } else { UPDATE_INTERVAL_NS };
+        self.update_ns = Some(self.update_ns.unwrap_or(u64::MAX).min(now_ns + delay_ns));
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<u64> {
+        self.update_ns
+    }
+}
+
+impl Egress {
+    /// Returns whether the advertisements to this relay's own ingress have changed.
+    pub(crate) fn send_due_advertisements(&mut self, context: &mut Context, now_ns: u64) -> bool {
+        let state = &mut self.advertisements;
+        if state.update_ns.take_if(|update_ns| *update_ns <= now_ns).is_none() {
+            return false;
+        }
+        let mut previous = std::mem::take(&mut state.sessions);
+        let is_refresh_due = state.refresh_ns <= now_ns;
+        if is_refresh_due {
+            state.refresh_ns = now_ns + REFRESH_INTERVAL_NS;
+        }
+        let mut changes = BTreeMap::<_, Vec<_>>::new();
+        state.is_partitioned = false;
+        for (&endpoint, ingresses) in &state.ingresses {
+            if context.find_other_home(endpoint).is_none_or(|peer| context.can_reach_relay(peer)) {
+                continue;
+            }
+            state.is_partitioned = true;
+            // A session that is not live may still resume, and then takes what has arrived for it.
+            let Some(subscription) = self.subscriptions.get(&endpoint) else { continue };
+            let (rank, is_live) = (subscription.rank, subscription.is_live(now_ns));
+            let session =
+                AdvertisedSession { is_live, generation: rank.generation, session: rank.session };
+            for &ingress in ingresses.iter().filter(|&&ingress| context.can_reach_relay(ingress)) {
+                state.sessions.insert((ingress, endpoint), session);
+                if previous.remove(&(ingress, endpoint)) != Some(session) || is_refresh_due {
+                    changes.entry(ingress).or_default().push((endpoint, Some(session)));
+                }
+            }
+        }
+        for (ingress, endpoint) in previous.into_keys().filter(|key| context.can_reach_relay(key.0))
+        {
+            changes.entry(ingress).or_default().push((endpoint, None));
+        }
+        state.update_ns = state.is_partitioned.then_some(now_ns + UPDATE_INTERVAL_NS);
+        let local_changes = changes.remove(&context.relay).unwrap_or_default();
+        for (ingress, sessions) in changes {
+            for chunk in sessions.chunks(MAX_MESSAGE_SESSION_COUNT).map(<[_]>::to_vec) {
+                context.outputs.push_back(PeerMessage::Receivers(chunk).to_output(ingress));
+            }
+        }
+        context.advertised_receivers.update_sessions(now_ns, context.relay, local_changes)
+    }
+}
