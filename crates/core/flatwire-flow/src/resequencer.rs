@@ -189,13 +189,16 @@ impl Resequencer {
             return None;
         }
         // Each copy's expiry is a lower limit of the true one, so the latest is the best estimate.
-        if session
-            .waiting
-            .get(&sequence)
-            .is_none_or(|waiting| waiting.expiry_ns < arrival.expiry_ns)
-        {
-            session.waiting.insert(sequence, arrival);
+        let mut best = arrival;
+        if let Some(other) = session.waiting.remove(&sequence) {
+            // Only one home may know that the predecessor precedes this receiver session.
+            let is_in_order = session.is_in_order(&best) || session.is_in_order(&other);
+            best = std::cmp::max_by_key(best, other, |copy| copy.expiry_ns);
+            if is_in_order {
+                best.predecessor_distance = 0;
+            }
         }
+        session.waiting.insert(sequence, best);
         session.release_waiting(0, &mut emit);
         session.waiting.get(&sequence).map(Arrival::compute_gap_timeout_ns)
     }

@@ -71,4 +71,45 @@ impl Resequencer {
             .filter_map(Session::get_next_provisional)
             .find(|copy| !self.order.may_be_older(copy))
     }
+
+    /// Removes and returns the result of [`Self::get_next_provisional`].
+    pub(crate) fn pop_next_provisional(&mut self) -> Option<Arrival> {
+        let sequence = self.get_next_provisional()?.sequence;
+        let mut sessions = self.sessions.iter_mut();
+        sessions
+            .find_map(|session| session.provisional.copies.remove(&sequence))
+            .map(|(copy, _)| copy)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_model::NS_PER_MS;
+
+    use super::*;
+    use crate::resequencer::Release;
+
+    #[test]
+    fn copy_without_a_predecessor_releases_the_waiting_copy_from_the_other_home() {
+        let create_copy = |predecessor_distance, expiry_ms, is_provisional| Arrival {
+            sequence: 7,
+            predecessor_distance,
+            predecessor_gap_ns: 0,
+            origin_ns: 0..=0,
+            expiry_ns: expiry_ms * NS_PER_MS,
+            is_exclusive: true,
+            is_provisional,
+            payload: Default::default(),
+        };
+        let (mut resequencer, mut releases) = (Resequencer::default(), Vec::new());
+        for copy in
+            [create_copy(0, 39u64, true), create_copy(1, 40, false), create_copy(0, 39, false)]
+        {
+            resequencer.insert(0, u64::MAX, copy, |release| releases.push(release));
+        }
+        assert!(resequencer.get_next_provisional().is_none());
+        assert!(
+            matches!(&releases[..], [Release::Message(copy)] if copy.expiry_ns == 40 * NS_PER_MS)
+        );
+    }
 }

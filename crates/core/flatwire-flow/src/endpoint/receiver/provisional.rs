@@ -55,7 +55,7 @@ impl Receiver {
             self.timers.push(Reverse((take_ns, timer)));
             return None;
         }
-        let arrival = Arrival { is_provisional: false, ..copy.clone() };
+        let arrival = Arrival { is_provisional: false, ..flow.resequencer.pop_next_provisional()? };
         let emit = |release| self.inbox.push(now_ns, &flow.info, release);
         flow.resequencer.insert(now_ns, flow.retention_ns, arrival, emit);
         flow.list_provisional(&mut self.provisional_flows);
