@@ -133,3 +133,14 @@ fn imprecise_messages_are_delivered_after_each_of_two_gaps() {
     harness.run_until_outcomes();
     assert_eq!(harness.get_payloads(RECEIVER).concat(), [0, 2, 4, 5]);
 }
+
+#[test]
+fn provisional_copy_without_time_to_forward_it_yields_to_the_healthy_route() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    harness.conditions[0][2].delay_ms = 20;
+    harness.conditions[1][3].age_error_ms = BOUND_MS - 4;
+    harness.clients[RECEIVER].timer_delay_ns = 3 * NS_PER_MS;
+    harness.send(SENDER, "trip").unwrap();
+    harness.run_until_outcomes();
+    assert_eq!(harness.clients[RECEIVER].deliveries[0].1.age_ns / NS_PER_MS, 20);
+}

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use flatwire_model::{ClockPauses, FlowClass, FlowId};
 
 use super::Delivery;
@@ -123,7 +124,8 @@ impl Inbox {
         !self.queues[queue_index].is_empty()
     }
 
-    /// Returns the first time from `now_ns` on at which the application could take `arrival`.
+    /// Returns the first time from `now_ns` on at which the application could take the provisional
+    /// `arrival`, and still pass it on before it looks expired.
     pub(crate) fn compute_take_ns(
         &self,
         now_ns: u64,
@@ -131,7 +133,8 @@ impl Inbox {
         arrival: &Arrival,
     ) -> Option<u64> {
         let take_ns = self.compute_release_ns(flow, arrival)?.max(now_ns);
-        (take_ns < compute_expiry_ns(&self.clock_pauses, arrival)).then_some(take_ns)
+        (take_ns + EGRESS_ALLOWANCE_NS < compute_expiry_ns(&self.clock_pauses, arrival))
+            .then_some(take_ns)
     }
 
     /// Returns the time until which `arrival` is held, or `None` if it precedes the fence.

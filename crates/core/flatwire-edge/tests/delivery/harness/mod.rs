@@ -47,6 +47,8 @@ pub(crate) struct Client {
     pub core: EndpointCore,
     pub resume_ns: u64,
     pub is_taking: bool,
+    /// How late the timeouts run.
+    pub timer_delay_ns: u64,
     /// Most events that the client reads before its application gets a turn.
     pub max_tick_event_count: usize,
     /// The home whose events stay in the socket.
@@ -160,6 +162,7 @@ impl Harness {
             core,
             resume_ns: 0,
             is_taking: true,
+            timer_delay_ns: 0,
             max_tick_event_count: usize::MAX,
             unread_home_index: None,
             events,

@@ -31,7 +31,11 @@ impl Harness {
         for (home_index, event, _) in events.take(client.max_tick_event_count) {
             client.core.handle_relay_event(now_ns, home_index, event);
         }
-        if client.core.poll_timeout().is_some_and(|timeout_ns| timeout_ns <= now_ns) {
+        if client
+            .core
+            .poll_timeout()
+            .is_some_and(|timeout_ns| timeout_ns.saturating_add(client.timer_delay_ns) <= now_ns)
+        {
             client.core.handle_timeout(now_ns);
         }
         while client.is_taking
