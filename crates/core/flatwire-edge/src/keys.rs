@@ -146,11 +146,11 @@ impl MessageKeys {
     }
 
     /// Records the nonce of an opened fragment and returns whether it is new.
-    pub(crate) fn record_nonce(&mut self, header: &Header) -> bool {
+    pub(crate) fn record_nonce(&mut self, now_ns: u64, header: &Header) -> bool {
         let kind = RecordKind::from_header(header);
-        self.receive_keys
-            .get_mut(&(header.ingress, header.key_id))
-            .is_some_and(|key| key.nonces[kind as usize].insert(header.nonce & !COPY_NONCE_FLAG))
+        self.receive_keys.get_mut(&(header.ingress, header.key_id)).is_some_and(|key| {
+            key.nonces[kind as usize].insert(now_ns, header.nonce & !COPY_NONCE_FLAG)
+        })
     }
 }
 

@@ -151,7 +151,7 @@ impl Egress {
         {
             return;
         }
-        if context.keys.record_nonce(&header) {
+        if context.keys.record_nonce(now_ns, &header) {
             let Header { ingress, fragment, .. } = header;
             let arrival =
                 Arrival { flow: id, ingress, kind, origin_ns, is_age_imprecise, fragment };
