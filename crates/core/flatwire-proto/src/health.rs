@@ -34,6 +34,8 @@ pub(crate) struct LinkHealth {
     state: LinkState,
     state_changed_ns: u64,
     active_ns: u64,
+    /// The latest increase of `active_ns`, which advances only at this relay's own slots.
+    step_ns: u64,
     last_cell_ns: u64,
     /// For how long cells have arrived since the latest timely one. Silence does not count.
     delayed_ns: u64,
@@ -48,6 +50,7 @@ pub(crate) struct LinkHealth {
 
 impl LinkHealth {
     pub(crate) fn advance_time(&mut self, elapsed_ns: u64) {
+        self.step_ns = elapsed_ns;
         self.active_ns += elapsed_ns;
     }
 
@@ -87,7 +90,9 @@ impl LinkHealth {
 
     /// Returns whether a neighbor that sends every `period_ns` has exceeded the silence timeout.
     pub(crate) fn is_silent(&self, period_ns: u64) -> bool {
-        self.active_ns - self.last_cell_ns > compute_silence_timeout_ns(period_ns)
+        // A cell counts as received at the start of its step, although it may have come at the end.
+        let timeout_ns = compute_silence_timeout_ns(period_ns).max(self.step_ns);
+        self.active_ns - self.last_cell_ns > timeout_ns
     }
 
     /// Returns whether no cell has kept the latency limit, either ever or for the timeout.

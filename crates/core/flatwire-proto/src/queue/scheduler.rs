@@ -13,6 +13,9 @@ use crate::{LinkStatistics, RouteSource};
 
 const MIN_GUARANTEED_LIMIT: usize = 32_768;
 const SPARE_LIMIT: usize = 16_384;
+/// A slot drops at most this many expired records of one stream for each of its cells, so that the
+/// backlog of an outage does not delay it.
+const MAX_DROPS_PER_CELL: usize = 64;
 /// A spare record that is due within this time is urgent.
 const URGENT_NS: u64 = 100 * NS_PER_MS;
 /// Added to the deadline of each spare record other than an urgent retransmission.
@@ -28,6 +31,8 @@ pub(crate) struct Scheduler {
     copies: CopyQueue,
     /// Slots up to this time are filled or were lost in a stall.
     served_until_ns: u64,
+    /// How many more expired records of each stream the current slot may drop.
+    drop_quotas: [usize; Stream::ALL.len()],
     overdue_count: u64,
     retransmitted_count: u64,
     dropped_count: u64,
@@ -145,13 +150,13 @@ impl Scheduler {
         pool.free_record(handle);
     }
 
-    /// Removes the next record of `stream` that has not expired.
+    /// Removes the next record of `stream` that has not expired, unless the slot's drop quota ends first.
     pub(crate) fn pop_record(
         &mut self,
         stream: Stream,
         pool: &mut RecordPool,
     ) -> Option<RecordHandle> {
-        loop {
+        while self.drop_quotas[stream as usize] > 0 {
             let handle = match stream {
                 Stream::Control => self.control.pop_record(pool),
                 Stream::Guaranteed => self.guaranteed.pop_record(pool),
@@ -175,12 +180,15 @@ impl Scheduler {
                 return Some(handle);
             }
             self.drop_record(handle, pool);
+            self.drop_quotas[stream as usize] -= 1;
         }
+        None
     }
 
     /// Notes that the slot at `slot_time_ns` is being filled.
     pub(crate) fn start_slot(&mut self, slot_time_ns: u64, schedule: Schedule) {
         self.copies.start_slot(schedule);
+        self.drop_quotas.fill(MAX_DROPS_PER_CELL * usize::from(schedule.cells_per_slot));
         self.served_until_ns = self.served_until_ns.max(slot_time_ns);
     }
 

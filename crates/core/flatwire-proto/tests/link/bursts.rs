@@ -50,3 +50,16 @@ fn feeder_keeps_the_link_busy_and_its_queue_short_and_delays_no_trip() {
     harness.assert_delivered(1, RECORD_COUNT + 800, 1_610 * MS);
     assert_eq!(harness.get_statistics(0, 1).overdue_records, 0);
 }
+
+#[test]
+fn one_slot_drops_a_limited_number_of_expired_records() {
+    let mut harness = Harness::connect_line(2);
+    (0..16_000).for_each(|tag| _ = harness.send_record(&[0, 1], 4 * MS, tag, BODY_BYTES));
+    harness.nodes[0].paused_until_ns = harness.now_ns + 5_000 * MS;
+    harness.run_for(5_000 * MS - 1);
+    let now_ns = harness.nodes[0].to_local_ns(harness.now_ns);
+    harness.nodes[0].forwarder.fill_slot(now_ns, PortIndex(0), &mut Vec::new()).unwrap();
+    assert_eq!(harness.get_statistics(0, 1).dropped_records, 64);
+    harness.run_for(500 * MS);
+    assert_eq!(harness.get_statistics(0, 1).dropped_records, 16_000);
+}

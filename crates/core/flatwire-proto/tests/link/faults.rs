@@ -182,3 +182,19 @@ fn a_restarted_neighbor_connects_while_guaranteed_traffic_never_pauses() {
         harness.assert_in_service(0, 1);
     }
 }
+
+#[test]
+fn link_with_a_long_period_stays_in_service() {
+    for periods_us in [[200_000, 1_000], [101_000, 10_000], [200_000, 200_000], [1_000_000, 1_000]]
+    {
+        let mut network = create_line(2, Schedule::default(), 100_000_000);
+        network.links[0].schedules =
+            periods_us.map(|period_us| Schedule { period_us, ..Schedule::default() });
+        let mut harness = Harness::new(network);
+        harness.run_for(30_000 * MS);
+        harness.assert_in_service(0, 1);
+        harness.nodes.iter_mut().for_each(|node| node.state_changes.clear());
+        harness.run_for(10_000 * MS);
+        assert!(harness.nodes.iter().all(|node| node.state_changes.is_empty()), "{periods_us:?}");
+    }
+}
