@@ -42,13 +42,14 @@ impl FlowSender {
         payload: impl Into<Bytes>,
         age: Duration,
     ) -> Result<PendingMessage, Rejection> {
+        // The wait for the client's lock is part of the age.
+        let origin_ns = read_unslewed_time_ns().saturating_sub(age.as_nanos() as u64);
         let payload = payload.into();
         if age >= Duration::from_nanos(self.info.bound_ns) {
             self.report_rejection(&payload, age, Rejection::Expired);
             return Err(Rejection::Expired);
         }
-        self.client.get_shared().update_state(|state, now_ns| {
-            let origin_ns = now_ns.saturating_sub(age.as_nanos() as u64);
+        self.client.get_shared().update_state(|state, _| {
             let sequence = self.submit_message(state, origin_ns, payload)?;
             let (collector, pending) =
                 OutcomeCollector::new(sequence, self.info.spec.destinations.len());
@@ -60,12 +61,12 @@ impl FlowSender {
     /// Sends a message without blocking, and returns its sequence number. The ingress's answer and
     /// the outcomes come from [`Client::next_event`], which the application must keep calling.
     pub fn send(&self, payload: impl Into<Bytes>) -> Result<u64, SendError> {
-        let payload = payload.into();
-        self.client.get_shared().update_state(|state, now_ns| {
+        let (origin_ns, payload) = (read_unslewed_time_ns(), payload.into());
+        self.client.get_shared().update_state(|state, _| {
             if state.events.len() >= EVENT_QUEUE_CAPACITY {
                 return Err(SendError::EventQueueFull);
             }
-            Ok(self.submit_message(state, now_ns, payload)?)
+            Ok(self.submit_message(state, origin_ns, payload)?)
         })
     }
 
