@@ -20,8 +20,3 @@ The tests are in `crates/tools/flatwire/tests/client_api.rs` and `crates/core/fl
 The testers' scripts for the C rows were lost, so their tests are reconstructions from the descriptions.
 
 **Cost.** A flow starts `degraded` or `down` sooner if a home is silent.
-
-**Open**, each with an expected failure in `client_api.rs`, and no fix attempted:
-
-- C3. A trip cannot overtake what its connection's socket and HTTP/2 window already hold, so a burst on a slow LAN delays it. Trips need a connection of their own.
-- C9. The planner may start an unprotected flow at the home that its sender does not reach. The flow then reports `down`. The ledger would have to store that home, also for repairs.

@@ -39,6 +39,8 @@ pub use plan::{
     find_upgrades, fit_schedule,
 };
 pub use repair::{Repair, find_repair, find_unreserved_repair, has_idle_repair, needs_repair};
-pub use search::{Placement, find_best_protection, find_placement, refit_routes};
+pub use search::{
+    Placement, find_best_protection, find_placement, find_placement_from, refit_routes,
+};
 pub use topology::{Outages, is_leased};
 pub use validation::{MAX_BURST_MESSAGES, MAX_MESSAGES_PER_SECOND, MAX_PATH_COUNT, validate_spec};

@@ -132,7 +132,8 @@ fn search_repair(mut view: View, grant: &Grant) -> Option<Repair> {
         };
         let search = |request| append_repaired_leg(&view, request, grant, leg, &health, &repair);
         let has_relay_time = |repair: &Repair| view.has_relay_time(spec, repair);
-        let extended = match search(request.clone()) {
+        let unmoved = keep_sole_ingress(&request, leg).and_then(search);
+        let extended = match unmoved.or_else(|| search(request.clone())) {
             Some(extended) if has_relay_time(&extended) => Some(extended),
             // One route may still fit between other home relays.
             Some(_) if health.live.is_empty() || request.route_count == 1 => {
@@ -146,6 +147,20 @@ fn search_repair(mut view: View, grant: &Grant) -> Option<Repair> {
         }
     }
     (!repair.added.is_empty() || !repair.removed.is_empty()).then_some(repair)
+}
+
+/// Limits `request` to the ingress of the unprotected `leg`, since its sender may reach only that home.
+/// Returns `None` if there is no such choice.
+fn keep_sole_ingress(request: &RouteRequest, leg: &Leg) -> Option<RouteRequest> {
+    let Terminals { sources, protection, .. } = &request.terminals;
+    let ingress = leg.routes.first()?.ingress;
+    (*protection == Protection::None && sources.len() > 1 && sources.contains(&ingress)).then(
+        || {
+            let mut request = request.clone();
+            request.terminals.sources = vec![ingress];
+            request
+        },
+    )
 }
 
 /// Iterates over requests for one route between each pair of the home relays of `request`.

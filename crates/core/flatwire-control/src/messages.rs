@@ -67,6 +67,8 @@ pub enum Operation {
         epoch: u64,
         /// The same in every attempt of one open.
         open_id: Option<u64>,
+        /// Whether the client reaches no other home than the submitting relay.
+        is_sole_home: bool,
     },
     /// Closes the flow `name` of `source`.
     Close {

@@ -72,16 +72,28 @@ impl Operations {
                 };
                 return context.send_event(client.connection, RelayEvent::Reply { request, reply });
             }
-            FlowOperation::Open { name, spec, closed_flow, epoch, open_id } => check_name(&name)
-                .and_then(|()| check_spec(context, source, &spec))
-                .and_then(|(spec, refusal)| match refusal {
-                    Some(refusal) if epoch == 0 => Err(refusal),
-                    // An abandoned attempt may be valid at the other home. Only a planner cancels it.
-                    _ => {
-                        let open_id = open_id.or(Some(local_id));
-                        Ok((Operation::Open { name, spec, closed_flow, epoch, open_id }, refusal))
-                    }
-                }),
+            FlowOperation::Open { name, spec, closed_flow, epoch, open_id, is_sole_home } => {
+                check_name(&name).and_then(|()| check_spec(context, source, &spec)).and_then(
+                    |(spec, refusal)| match refusal {
+                        Some(refusal) if epoch == 0 => Err(refusal),
+                        // An abandoned attempt may be valid at the other home. Only a planner cancels it.
+                        _ => {
+                            let open_id = open_id.or(Some(local_id));
+                            Ok((
+                                Operation::Open {
+                                    name,
+                                    spec,
+                                    closed_flow,
+                                    epoch,
+                                    open_id,
+                                    is_sole_home,
+                                },
+                                refusal,
+                            ))
+                        }
+                    },
+                )
+            }
             FlowOperation::Close { name, flow, epoch, close_id, confirms_generation } => {
                 // The generation identifies the close of an older client.
                 let close_id = close_id.or(flow.map(|flow| flow.0)).unwrap_or_else(|| {

@@ -241,12 +241,15 @@ pub enum Verdict {
 pub enum FlowOperation {
     /// `closed_flow` is the latest closed generation of `name` that the client has seen.
     /// `open_id` is random and the same in every attempt, so that only one of them takes effect.
+    /// With `is_sole_home`, the client does not reach its other home, and a flow without protection
+    /// starts at this one.
     Open {
         name: String,
         spec: FlowSpec<String>,
         closed_flow: Option<FlowId>,
         epoch: u64,
         open_id: Option<u64>,
+        is_sole_home: bool,
     },
     /// Looks `name` up among the flows installed on the relay, without a planner.
     Find { name: String },

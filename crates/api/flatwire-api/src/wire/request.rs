@@ -147,13 +147,16 @@ impl From<FlowOperation> for operation::Kind {
     fn from(operation: FlowOperation) -> Self {
         let encode_id = |flow: Option<FlowId>| flow.map(|flow| flow.0);
         match operation {
-            FlowOperation::Open { name, spec, closed_flow, epoch, open_id } => Self::Open(Open {
-                name,
-                spec: Some(spec.into()),
-                closed_flow: encode_id(closed_flow),
-                epoch,
-                open_id,
-            }),
+            FlowOperation::Open { name, spec, closed_flow, epoch, open_id, is_sole_home } => {
+                Self::Open(Open {
+                    name,
+                    spec: Some(spec.into()),
+                    closed_flow: encode_id(closed_flow),
+                    epoch,
+                    open_id,
+                    is_sole_home,
+                })
+            }
             FlowOperation::Find { name } => Self::Find(name),
             FlowOperation::Close { name, flow, epoch, close_id, confirms_generation } => {
                 Self::Close(Close {
@@ -175,13 +178,16 @@ impl TryFrom<operation::Kind> for FlowOperation {
     fn try_from(kind: operation::Kind) -> Result<Self, DecodeError> {
         use operation::Kind;
         Ok(match kind {
-            Kind::Open(Open { name, spec, closed_flow, epoch, open_id }) => Self::Open {
-                name,
-                spec: decode_spec(spec)?,
-                closed_flow: closed_flow.map(FlowId),
-                epoch,
-                open_id,
-            },
+            Kind::Open(Open { name, spec, closed_flow, epoch, open_id, is_sole_home }) => {
+                Self::Open {
+                    name,
+                    spec: decode_spec(spec)?,
+                    closed_flow: closed_flow.map(FlowId),
+                    epoch,
+                    open_id,
+                    is_sole_home,
+                }
+            }
             Kind::Find(name) => Self::Find { name },
             Kind::Close(Close { name, flow, epoch, close_id, confirms_generation }) => {
                 Self::Close { name, flow: flow.map(FlowId), epoch, close_id, confirms_generation }

@@ -55,9 +55,29 @@ pub fn find_placement(
     outages: &Outages,
     spec: &FlowSpec,
 ) -> Result<Placement, Refusal> {
+    find_placement_from(ledger, outages, spec, None)
+}
+
+/// Like [`find_placement`], for a sender that reaches only `sole_home` if that is set.
+pub fn find_placement_from(
+    ledger: &Ledger,
+    outages: &Outages,
+    spec: &FlowSpec,
+    sole_home: Option<RelayId>,
+) -> Result<Placement, Refusal> {
     validate_spec(ledger.network(), spec)?;
     check_homes(ledger.network(), outages, spec)?;
-    let placement = search_legs(ledger, outages, spec, RouteRequest::explain_refusal)?;
+    // A protected flow starts at both homes.
+    let ingress = sole_home.filter(|_| spec.protection == Protection::None);
+    if let Some(home) = ingress
+        && !outages
+            .select_home_relays(ledger.network(), spec.source, spec.protection)
+            .contains(&home)
+    {
+        let relay = ledger.network().get_relay(home).name.clone();
+        return Err(Refusal::HomeUnavailable { relay, protection: spec.protection });
+    }
+    let placement = search_legs(ledger, outages, spec, ingress, RouteRequest::explain_refusal)?;
     check_protection(ledger.network(), spec, &placement)?;
     check_edge_loads(ledger, spec, placement)
 }
@@ -101,7 +121,7 @@ pub(crate) fn search_placement(
     spec: &FlowSpec,
 ) -> Option<Placement> {
     validate_spec(ledger.network(), spec).ok()?;
-    check_edge_loads(ledger, spec, search_legs(ledger, outages, spec, |_, _| ()).ok()?).ok()
+    check_edge_loads(ledger, spec, search_legs(ledger, outages, spec, None, |_, _| ()).ok()?).ok()
 }
 
 fn check_edge_loads(
@@ -128,6 +148,7 @@ fn search_legs<E>(
     ledger: &Ledger,
     outages: &Outages,
     spec: &FlowSpec,
+    ingress: Option<RelayId>,
     explain: impl Fn(&RouteRequest, &View) -> E,
 ) -> Result<Placement, E> {
     let mut view = View::new(ledger, outages, Purpose::Setup.to_share(spec.class));
@@ -138,6 +159,7 @@ fn search_legs<E>(
         }
         let mut request = RouteRequest::new(&view, spec, destination);
         if request.route_count == 1 {
+            request.terminals.sources.retain(|&home| ingress.is_none_or(|ingress| home == ingress));
             avoid_full_homes(ledger, spec, &mut request.terminals);
         }
         let routes = request.find_routes(&view).ok_or_else(|| explain(&request, &view))?;

@@ -1,7 +1,7 @@
 //! Replacement routes.
 
 use flatwire_admission::{
-    Ledger, Outages, Purpose, Repair, check_bound, find_repair, needs_repair,
+    Ledger, Outages, Purpose, Repair, check_bound, find_placement_from, find_repair, needs_repair,
 };
 use flatwire_model::*;
 
@@ -229,4 +229,33 @@ fn both_routes_move_between_the_same_homes_or_to_new_ones() {
     assert_eq!(list_repaired_paths(&drained), [[0, 4, 2], [1, 5, 3]]);
     network.endpoints[2].home_relays = vec![RelayId(4), RelayId(5)];
     assert_eq!(list_repaired_paths(&network), [[0, 4], [1, 5]]);
+}
+
+/// Endpoint 0 has the homes 0 and 4. Relay 4 is next to the destination, and relay 0 has two paths to it.
+fn create_unequal_homes() -> Network {
+    let mut network = create_network(&[(0, 2, 0), (2, 1, 0), (0, 3, 0), (3, 1, 0), (4, 1, 0)]);
+    network.endpoints[0].home_relays.push(RelayId(4));
+    network
+}
+
+#[test]
+fn unprotected_flow_keeps_its_ingress_while_that_has_a_route() {
+    let (network, spec) = (create_unequal_homes(), create_spec(0, 1, Protection::None));
+    let mut ledger = create_ledger(&network);
+    let placement = find_placement_from(&ledger, &Outages::default(), &spec, Some(RelayId(0)));
+    let mut grant = placement.unwrap().into_grant(FlowId(1), "flow".into(), spec);
+    assert_eq!(list_paths(&network, grant.iter_routes()), [[0, 2, 1]]);
+    apply_repair(&mut ledger, &[2], &mut grant).unwrap();
+    assert_eq!(list_paths(&network, grant.iter_routes()), [[0, 3, 1]]);
+    apply_repair(&mut ledger, &[0], &mut grant).unwrap();
+    assert_eq!(list_paths(&network, grant.iter_routes()), [[4, 1]]);
+}
+
+#[test]
+fn unprotected_flow_is_refused_if_its_sender_reaches_only_a_draining_home() {
+    let (mut network, spec) = (create_unequal_homes(), create_spec(0, 1, Protection::None));
+    network.relays[0].state = AdminState::Draining;
+    let ledger = create_ledger(&network);
+    let result = find_placement_from(&ledger, &Outages::default(), &spec, Some(RelayId(0)));
+    assert!(matches!(result, Err(Refusal::HomeUnavailable { .. })), "{result:?}");
 }

@@ -236,6 +236,14 @@ impl Context {
         matches!(self.homes[home_index], Home::Connected(_)) && !self.is_responsive(home_index)
     }
 
+    /// Returns whether the endpoint has another home, which is unreachable or silent.
+    pub(crate) fn is_sole_home(&self, home_index: usize) -> bool {
+        let mut others = (0..self.homes.len()).filter(|&index| index != home_index);
+        others.any(|index| {
+            self.is_unreachable(index) || self.is_silent(index) && self.is_responsive(home_index)
+        })
+    }
+
     pub(crate) fn record_receiver(&mut self, home_index: usize, has_receiver: Option<bool>) {
         if let Home::Connected(connection) = &mut self.homes[home_index] {
             connection.has_receiver = has_receiver;

@@ -69,14 +69,28 @@ impl EndpointCore {
     /// Opens a flow, idempotently, and starts a sender session on it.
     pub fn open_flow(&mut self, now_ns: u64, name: String, spec: FlowSpec<String>) -> RequestId {
         let open_id = Some(self.rng.next_u64());
-        let open = FlowOperation::Open { name, spec, closed_flow: None, epoch: 0, open_id };
+        let open = FlowOperation::Open {
+            name,
+            spec,
+            closed_flow: None,
+            epoch: 0,
+            open_id,
+            is_sole_home: false,
+        };
         self.submit_operation(now_ns, open, true)
     }
 
     /// Opens a flow without starting a sender session, so a running sender is not fenced.
     pub fn reserve_flow(&mut self, now_ns: u64, name: String, spec: FlowSpec<String>) -> RequestId {
         let open_id = Some(self.rng.next_u64());
-        let open = FlowOperation::Open { name, spec, closed_flow: None, epoch: 0, open_id };
+        let open = FlowOperation::Open {
+            name,
+            spec,
+            closed_flow: None,
+            epoch: 0,
+            open_id,
+            is_sole_home: false,
+        };
         self.submit_operation(now_ns, open, false)
     }
 

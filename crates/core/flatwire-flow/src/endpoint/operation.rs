@@ -304,6 +304,9 @@ impl Operations {
             if let Some(epoch) = operation.get_epoch_mut() {
                 (*epoch, self.sent_epoch) = (self.epoch, self.epoch);
             }
+            if let FlowOperation::Open { is_sole_home, .. } = &mut operation.operation {
+                *is_sole_home = context.is_sole_home(home_index);
+            }
             operation.attempt = operation.attempt.wrapping_add(1);
             let request = RequestId(request.0 | u64::from(operation.attempt) << ATTEMPT_SHIFT);
             let operation = operation.operation.clone();

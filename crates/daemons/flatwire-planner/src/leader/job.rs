@@ -143,6 +143,7 @@ pub(super) mod tests {
         let open = QueuedOpen {
             name: String::new(),
             spec: spec.clone(),
+            sole_home: None,
             arrival_ns: 0,
             has_moved_flows: false,
         };

@@ -110,7 +110,10 @@ impl Leader {
         let is_new_client = is_initial_epoch(epoch) && is_known_source(context, &key);
         let record = select_open_flow(context.state, &key, &submission.operation);
         match (submission.operation, record) {
-            (Operation::Open { spec, closed_flow: known_flow, open_id, .. }, None) => {
+            (
+                Operation::Open { spec, closed_flow: known_flow, open_id, is_sole_home, .. },
+                None,
+            ) => {
                 let closed_flow = context.state.find_closed_flow(&key);
                 if let Some(closed_flow) = closed_flow.filter(|_| closed_flow > known_flow) {
                     let result = OperationResult::StaleGeneration { closed_flow };
@@ -119,7 +122,13 @@ impl Leader {
                 if is_new_client {
                     self.cancel_requests(context, &key);
                 }
-                self.start_open(context, PendingChange::new(requester, open_id), key, spec);
+                self.start_open(
+                    context,
+                    PendingChange::new(requester, open_id),
+                    key,
+                    spec,
+                    is_sole_home,
+                );
             }
             (Operation::Open { spec, .. }, Some(record))
                 if spec == record.grant.spec && created_flow != Some(record.grant.flow) =>
@@ -200,6 +209,7 @@ impl Leader {
         change: PendingChange,
         key: FlowKey,
         spec: FlowSpec,
+        is_sole_home: bool,
     ) {
         let (name, requester) = (key.1.clone(), change.requester);
         self.pending_changes.insert(key, change);
@@ -211,6 +221,7 @@ impl Leader {
             Ok(()) => self.sequencer.push_open(QueuedOpen {
                 name,
                 spec,
+                sole_home: is_sole_home.then_some(requester.relay),
                 arrival_ns: context.now_ns,
                 has_moved_flows: false,
             }),

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use flatwire_admission::{
-    Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, find_moves, find_placement,
+    Ledger, MoveCandidates, Outages, Placement, Purpose, Repair, find_moves, find_placement_from,
     find_planned_repair, find_repair, find_unreserved_repair, has_idle_repair,
 };
-use flatwire_model::{Circuit, FlowClass, FlowSpec, Grant, Refusal};
+use flatwire_model::{Circuit, FlowClass, FlowSpec, Grant, Refusal, RelayId};
 
 use super::release::find_release;
 use crate::ledger::Standing;
@@ -16,6 +16,8 @@ use crate::ledger::Standing;
 pub(super) struct QueuedOpen {
     pub name: String,
     pub spec: FlowSpec,
+    /// Set if the client reaches only this one of its two homes.
+    pub sole_home: Option<RelayId>,
     pub arrival_ns: u64,
     /// Whether other flows were rerouted for it, so that it waits for their old routes' release.
     pub has_moved_flows: bool,
@@ -113,10 +115,12 @@ impl RepairTask {
 impl SearchTask {
     pub(crate) fn search_routes(&self, ledger: &Ledger, outages: &Outages) -> SearchResult {
         match self {
-            Self::Open(open) => match find_placement(ledger, outages, &open.spec) {
-                Ok(placement) => SearchResult::Placed(open.clone(), placement),
-                Err(refusal) => self.create_failure(refusal),
-            },
+            Self::Open(open) => {
+                match find_placement_from(ledger, outages, &open.spec, open.sole_home) {
+                    Ok(placement) => SearchResult::Placed(open.clone(), placement),
+                    Err(refusal) => self.create_failure(refusal),
+                }
+            }
             Self::Repair(task) => task.search_routes(ledger, outages),
         }
     }

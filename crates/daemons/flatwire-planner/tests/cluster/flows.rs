@@ -50,6 +50,7 @@ async fn delayed_open_does_not_reopen_a_closed_flow() {
         closed_flow: Some(closed_flow),
         epoch: 0,
         open_id: None,
+        is_sole_home: false,
     };
     let flow = expect_grant(cluster.run_operation(INGRESS, reopen).await);
     assert!(flow > closed_flow);

@@ -70,7 +70,14 @@ pub(crate) fn create_spec(class: FlowClass) -> FlowSpec {
 }
 
 pub(crate) fn create_open_with_spec(name: &str, spec: FlowSpec) -> Operation {
-    Operation::Open { name: name.into(), spec, closed_flow: None, epoch: 0, open_id: None }
+    Operation::Open {
+        name: name.into(),
+        spec,
+        closed_flow: None,
+        epoch: 0,
+        open_id: None,
+        is_sole_home: false,
+    }
 }
 
 pub(crate) fn create_open(name: &str) -> Operation {
