@@ -289,7 +289,9 @@ impl Egress {
         let is_precise =
             message.is_booked && context.clock_pauses.get_lost_ns(message.origin_ns) == 0;
         let is_provisional = !is_precise && has_route_in_service(context, &flow.grant, destination);
-        message.provisional_origin_ns = is_provisional.then_some(message.origin_ns);
+        // A receiver without a rank may have no duplicate filter.
+        let may_repeat = is_provisional && subscription.rank.generation > 0;
+        message.provisional_origin_ns = may_repeat.then_some(message.origin_ns);
         let predecessor_distance = message.predecessor.get_distance();
         let mut delivery = Message {
             flow: id,

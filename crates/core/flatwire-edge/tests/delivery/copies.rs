@@ -204,7 +204,7 @@ fn receiver_without_a_rank_gets_no_spare_copy_behind_a_gap() {
     harness.run_ms(10);
     assert_eq!(list_payloads(&harness), ["first"]);
     harness.run_ms(25);
-    assert!(list_payloads(&harness).ends_with(&["second".into(), "third".into()]));
+    assert_eq!(list_payloads(&harness), ["first", "second", "third"]);
 }
 
 /// The sender reaches only ingress 0, whose route ends at 2, and the receiver only egress 3.
