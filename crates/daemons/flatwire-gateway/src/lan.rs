@@ -47,14 +47,22 @@ struct DeviceRoute {
     interface: String,
 }
 
+/// The devices that use a wildcard `listen` address.
+#[derive(Clone, Default, PartialEq, Eq)]
+struct KnownDevices {
+    /// Those with an open TCP connection.
+    connected: Vec<SocketAddr>,
+    /// The last sender of a datagram, or a device that stopped answering after the last accept.
+    latest: Option<SocketAddr>,
+}
+
 /// The LAN side of a service, or of the heartbeats, whose name is empty and whose weight is zero.
 struct Port {
     service: String,
     device: Device,
     fault_weight: u32,
     state: watch::Sender<PortState>,
-    /// The device that last used a wildcard `listen` address, with port 0.
-    last_device: watch::Sender<Option<SocketAddr>>,
+    devices: watch::Sender<KnownDevices>,
 }
 
 /// A service's view of its port.
@@ -63,7 +71,7 @@ pub(crate) struct LanStatus {
     state: watch::Receiver<PortState>,
     /// Whether the devices can be on any interface.
     pub is_wildcard: bool,
-    last_device: watch::Sender<Option<SocketAddr>>,
+    devices: watch::Sender<KnownDevices>,
     socket: Arc<Socket>,
 }
 
@@ -73,7 +81,7 @@ impl LanStatus {
         Self {
             state: watch::channel(PortState::default()).1,
             is_wildcard: false,
-            last_device: Default::default(),
+            devices: Default::default(),
             socket: Arc::new(Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap()),
         }
     }
@@ -97,9 +105,25 @@ impl LanStatus {
     }
 
     /// Makes a port with a wildcard `listen` address watch the interface that leads to `device`.
-    pub(crate) fn record_device(&self, mut device: SocketAddr) {
-        device.set_port(0);
-        if self.is_wildcard && self.last_device.send_replace(Some(device)) != Some(device) {
+    pub(crate) fn record_device(&self, device: SocketAddr) {
+        self.update_devices(|devices| devices.latest = Some(device));
+    }
+
+    /// Does the same until [`Self::record_disconnection`].
+    pub(crate) fn record_connection(&self, device: SocketAddr) {
+        self.update_devices(|devices| {
+            devices.connected.push(device);
+            devices.latest = None;
+        });
+    }
+
+    pub(crate) fn record_disconnection(&self, device: SocketAddr) {
+        self.update_devices(|devices| devices.connected.retain(|other| *other != device));
+    }
+
+    fn update_devices(&self, change: impl FnOnce(&mut KnownDevices)) {
+        if self.is_wildcard {
+            self.devices.send_modify(change);
             // The kernel's acknowledgement wakes the monitor's thread.
             let request = build_message(libc::NLMSG_NOOP as u16, libc::NLM_F_ACK, &[]);
             let _ = self.socket.send_with_flags(&request, libc::MSG_DONTWAIT);
@@ -142,7 +166,7 @@ impl LanMonitor {
             device,
             fault_weight,
             state: Default::default(),
-            last_device: Default::default(),
+            devices: Default::default(),
         };
         let ports = services.chain(heartbeats).map(create_port).collect();
         let routes = RouteSocket::open()?;
@@ -170,9 +194,17 @@ impl LanMonitor {
                 Device::Udp { listen: Some(address), connect: None } | Device::TcpListen(address)
                     if address.ip().is_unspecified()
             ),
-            last_device: port.last_device.clone(),
+            devices: port.devices.clone(),
             socket: self.socket.clone(),
         })
+    }
+
+    /// A standby has no listener, so nothing else would replace the devices that last used one.
+    pub(crate) fn forget_devices(&self) {
+        for status in self.iter_statuses().filter(|status| status.devices.borrow().latest.is_some())
+        {
+            status.update_devices(|devices| devices.latest = None);
+        }
     }
 
     /// Returns the sum of the weights of the services whose port has a fault.
@@ -252,9 +284,31 @@ impl LanMonitor {
             UdpSocket::bind(address)
                 .with_context(|| format!("no interface has address {}", address.ip()))?;
         }
-        let Some(destination) = connect.or(*port.last_device.borrow()) else {
+        let Some(destination) = connect.or_else(|| self.select_device(port, addresses)) else {
             return Ok(listen.and_then(|address| find_owner(address.ip(), addresses)));
         };
+        self.find_route_interface(destination, addresses, best_route)
+    }
+
+    /// Returns a known device of `port`, if possible one whose interface works.
+    fn select_device(&self, port: &Port, addresses: &[InterfaceAddress]) -> Option<SocketAddr> {
+        let KnownDevices { connected: mut devices, latest } = port.devices.borrow().clone();
+        devices.extend(latest);
+        let is_reachable = |device: &&SocketAddr| {
+            let mut best_route = port.state.borrow().best_route.clone();
+            self.find_route_interface(**device, addresses, &mut best_route).is_ok_and(|interface| {
+                interface.is_none_or(|name| check_interface(&self.socket, name).is_ok())
+            })
+        };
+        devices.iter().find(is_reachable).or(devices.first()).copied()
+    }
+
+    fn find_route_interface<'a>(
+        &self,
+        destination: SocketAddr,
+        addresses: &'a [InterfaceAddress],
+        best_route: &mut Option<DeviceRoute>,
+    ) -> anyhow::Result<Option<&'a str>> {
         let device = destination.ip();
         let (source, prefix_length) = find_source_address(destination)
             .and_then(|source| Ok((source, self.routes.find_prefix_length(destination)?)))

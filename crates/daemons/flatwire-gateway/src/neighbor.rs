@@ -19,6 +19,8 @@ pub(crate) enum Resolution {
     Started,
     /// The next hop has not answered.
     Unanswered,
+    /// The host's firewall refuses the empty datagram, so only the data can start a resolution.
+    Blocked,
 }
 
 /// Returns the state of the next hop from `source` to `device`, and starts its resolution if needed.
@@ -30,8 +32,7 @@ pub(crate) fn resolve_neighbor(source: IpAddr, device: SocketAddr) -> Resolution
         Ok(Some(libc::NUD_NONE)) => Resolution::Started,
         _ => return Resolution::Complete,
     };
-    let _ = send_empty_datagram(source, device);
-    resolution
+    send_empty_datagram(source, device).map_or(Resolution::Blocked, |()| resolution)
 }
 
 /// Without `CAP_NET_ADMIN`, only a packet starts a resolution.

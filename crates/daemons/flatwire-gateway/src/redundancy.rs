@@ -200,6 +200,7 @@ impl Partner {
             (TakeoverTimer { silence, ..TakeoverTimer::default() }, Instant::now());
         loop {
             self.exchange_heartbeats(false).await;
+            self.lan.forget_devices();
             let fault_weight = self.lan.get_fault_weight();
             let heartbeat = self.get_recent_heartbeat();
             let is_partner_serving = heartbeat.is_some_and(|heartbeat| {

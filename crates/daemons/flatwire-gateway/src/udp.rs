@@ -61,7 +61,8 @@ impl UdpAdapter {
     pub(crate) async fn forward_datagrams(self: Arc<Self>, lan: LanStatus) {
         let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
         loop {
-            let info = self.socket.receive_packet(&mut buffer, &mut clock).await;
+            let mut info = self.socket.receive_packet(&mut buffer, &mut clock).await;
+            info.age += self.uplink.wait_for_previous_flow().await;
             let Some(source) = info.source else { continue };
             if self.connect.is_none() {
                 let previous = self.last_source.send_replace(Some(source));
@@ -90,21 +91,38 @@ impl UdpAdapter {
         self.connect.or(*self.last_source.borrow())
     }
 
-    /// Fails unless the kernel would send a datagram to `device` at once, and before `expiry`.
-    fn check_neighbor(&self, device: SocketAddr, expiry: Instant) -> anyhow::Result<()> {
-        let mut resolution = resolve_neighbor(self.local_address, device);
-        if resolution == Resolution::Started {
-            let deadline = expiry.min(Instant::now() + RESOLUTION_TIMEOUT);
-            while resolution != Resolution::Complete && Instant::now() < deadline {
-                std::thread::sleep(RESOLUTION_POLL_INTERVAL);
-                resolution = resolve_neighbor(self.local_address, device);
+    /// Returns whether the address of `device` is resolved within a short time.
+    fn wait_for_resolution(&self, device: SocketAddr, expiry: Instant) -> bool {
+        let deadline = expiry.min(Instant::now() + RESOLUTION_TIMEOUT);
+        while resolve_neighbor(self.local_address, device) != Resolution::Complete {
+            if Instant::now() >= deadline {
+                return false;
             }
+            std::thread::sleep(RESOLUTION_POLL_INTERVAL);
         }
-        ensure!(
-            resolution == Resolution::Complete,
-            "the device does not answer address resolution"
-        );
+        true
+    }
+
+    /// Fails if the kernel would hold `payload`, or `expiry` has passed.
+    fn send_datagram(
+        &self,
+        payload: &[u8],
+        device: SocketAddr,
+        expiry: Instant,
+    ) -> anyhow::Result<()> {
+        let resolution = resolve_neighbor(self.local_address, device);
+        let can_send = match resolution {
+            Resolution::Complete | Resolution::Blocked => true,
+            Resolution::Started => self.wait_for_resolution(device, expiry),
+            Resolution::Unanswered => false,
+        };
+        ensure!(can_send, "the device does not answer address resolution");
         ensure!(Instant::now() < expiry, "its bound has ended");
+        self.socket.send_packet(payload, Some(device))?;
+        if resolution == Resolution::Blocked && !self.wait_for_resolution(device, expiry) {
+            let detail = "a datagram waits for address resolution, and may reach the device late; permit UDP port 9 in this host's firewall";
+            self.uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail);
+        }
         Ok(())
     }
 }
@@ -117,10 +135,7 @@ impl Adapter for UdpAdapter {
             self.uplink.raise_alarm(AlarmKind::DeviceError, detail);
             return false;
         };
-        let result = lan
-            .check_carrier()
-            .and_then(|()| self.check_neighbor(device, expiry))
-            .and_then(|()| Ok(self.socket.send_packet(payload, Some(device))?));
+        let result = lan.check_carrier().and_then(|()| self.send_datagram(payload, device, expiry));
         let raise_alarm = |error: anyhow::Error| {
             let detail = format_args!("cannot send a datagram: {error}");
             self.uplink.raise_device_alarm(AlarmKind::DeviceError, device, detail)

@@ -20,6 +20,12 @@ pub(crate) struct Uplink {
     device: Arc<str>,
     alarms: Arc<Alarms>,
     sender: watch::Sender<Option<Arc<FlowSender>>>,
+    /// The messages that have no outcome yet.
+    outstanding_count: watch::Sender<usize>,
+    /// When the bound of the latest message ends.
+    latest_expiry: watch::Sender<Option<Instant>>,
+    /// The same for the previous flow, until a message has waited for it.
+    drain_deadline: watch::Sender<Option<Instant>>,
     flow_closed: Notify,
     sent_count: Counter,
     /// The selected frames that the partner should be carrying. `None` once this gateway is active.
@@ -34,6 +40,9 @@ impl Uplink {
             service,
             alarms,
             sender: watch::Sender::new(None),
+            outstanding_count: watch::Sender::new(0),
+            latest_expiry: watch::Sender::new(None),
+            drain_deadline: watch::Sender::new(None),
             flow_closed: Notify::new(),
             sent_count,
             standby_frames: Mutex::new(Some(RecentMessages::default())),
@@ -117,6 +126,9 @@ impl Uplink {
             self.raise_device_alarm(AlarmKind::MessageRejected, &device, detail)
         })?;
         self.sent_count.inc();
+        self.outstanding_count.send_modify(|count| *count += 1);
+        let lifetime = Duration::from_nanos(sender.get_info().bound_ns).saturating_sub(age);
+        self.latest_expiry.send_replace(Some(Instant::now() + lifetime));
         tokio::spawn(self.clone().report_failure(sender, pending, payload, device));
         Ok(())
     }
@@ -127,6 +139,18 @@ impl Uplink {
         if let Some(sender) = self.get_sender() {
             sender.wait_for_capacity().await;
         }
+        self.wait_for_previous_flow().await;
+    }
+
+    /// Waits until no message of a replaced flow can arrive any more, because a receiver orders
+    /// only the messages of one flow. Returns the time that this took.
+    pub(crate) async fn wait_for_previous_flow(&self) -> Duration {
+        let Some(deadline) = *self.drain_deadline.borrow() else { return Duration::ZERO };
+        let (start, mut counts) = (Instant::now(), self.outstanding_count.subscribe());
+        let _ =
+            tokio::time::timeout_at(deadline.into(), counts.wait_for(|count| *count == 0)).await;
+        self.drain_deadline.send_replace(None);
+        start.elapsed()
     }
 
     pub(crate) fn report_state(&self, state: FlowState) {
@@ -166,6 +190,7 @@ impl Uplink {
         if self.get_open_sender().is_none_or(|current| current.get_info().flow != flow) {
             let state = sender.get_state().unwrap_or(FlowState::Down);
             self.sender.send_replace(Some(Arc::new(sender)));
+            self.drain_deadline.send_replace(*self.latest_expiry.borrow());
             self.report_state(state);
         }
     }
@@ -177,7 +202,9 @@ impl Uplink {
         payload: Bytes,
         device: impl Display,
     ) {
-        match pending.await {
+        let result = pending.await;
+        self.outstanding_count.send_modify(|count| *count -= 1);
+        match result {
             Err(rejection) => {
                 let detail = append_frame_identity(rejection, &payload);
                 self.raise_device_alarm(AlarmKind::MessageRejected, device, detail)
@@ -202,5 +229,26 @@ pub(crate) fn append_frame_identity(detail: impl Display, payload: &[u8]) -> Str
     match FrameIdentity::parse(payload) {
         Some(frame) => format!("{detail}; {frame}"),
         None => detail.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Device;
+
+    #[tokio::test]
+    async fn messages_wait_for_the_outcomes_of_the_previous_flow() {
+        let device = Device::Udp { listen: None, connect: None };
+        let service =
+            Service { name: "trip".into(), peers: vec![], flow: None, carries_trips: true, device };
+        let uplink = Uplink::new(service, Alarms::new());
+        uplink.outstanding_count.send_replace(1);
+        assert_eq!(uplink.wait_for_previous_flow().await, Duration::ZERO);
+        uplink.drain_deadline.send_replace(Some(Instant::now() + Duration::from_secs(3_600)));
+        let mut wait = std::pin::pin!(uplink.wait_for_previous_flow());
+        assert!(tokio::time::timeout(Duration::ZERO, &mut wait).await.is_err());
+        uplink.outstanding_count.send_replace(0);
+        wait.await;
     }
 }

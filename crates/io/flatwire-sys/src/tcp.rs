@@ -24,6 +24,8 @@ pub struct TcpState {
     pub round_trip_time: Duration,
     /// The time since the peer's last acknowledgement.
     pub idle_time: Duration,
+    /// Whether data was sent or retransmitted after that acknowledgement.
+    pub is_answer_due: bool,
 }
 
 /// Reads the state of `socket`, which must not be listening.
@@ -48,5 +50,6 @@ pub fn get_tcp_state(socket: &Socket) -> io::Result<TcpState> {
         received_count: info.tcpi_segs_in,
         round_trip_time: Duration::from_micros(info.tcpi_rtt.into()),
         idle_time: Duration::from_millis(info.tcpi_last_ack_recv.into()),
+        is_answer_due: info.tcpi_last_data_sent < info.tcpi_last_ack_recv,
     })
 }

@@ -90,7 +90,8 @@ impl GooseAdapter {
         let (mut buffer, mut clock) = (vec![0; PACKET_BUFFER_BYTES], ArrivalClock::default());
         let (mut scheduler, start) = (Scheduler::new(self.filter.count_devices()), Instant::now());
         loop {
-            let info = self.socket.receive_packet(&mut buffer, &mut clock).await;
+            let mut info = self.socket.receive_packet(&mut buffer, &mut clock).await;
+            info.age += self.uplink.wait_for_previous_flow().await;
             let frame = &buffer[..info.length];
             if !self.filter.matches(frame) {
                 continue;

@@ -54,8 +54,10 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
         lan: &'a LanStatus,
     ) -> io::Result<Self> {
         let TcpState { retransmission_count, .. } = get_tcp_state(&SockRef::from(&socket))?;
+        let local = socket.local_addr()?;
+        lan.record_connection(device);
         Ok(Self {
-            local: socket.local_addr()?,
+            local,
             socket,
             device,
             sink,
@@ -78,7 +80,10 @@ impl<'a, S: MessageSink> DeviceConnection<'a, S> {
     ) -> anyhow::Result<()> {
         if !payload.is_empty() {
             while self.timer.count_pending_bytes() == 0
-                && resolve_neighbor(self.local.ip(), self.device) != Resolution::Complete
+                && matches!(
+                    resolve_neighbor(self.local.ip(), self.device),
+                    Resolution::Started | Resolution::Unanswered
+                )
             {
                 self.is_unresponsive = Instant::now() >= expiry;
                 ensure!(!self.is_unresponsive, "the device does not answer address resolution");
@@ -238,7 +243,9 @@ impl<S> Drop for DeviceConnection<'_, S> {
     fn drop(&mut self) {
         if !self.is_closed && (self.is_unresponsive || self.lan.check_carrier().is_err()) {
             start_reset_repeats(self.local, self.device, self.lan.clone());
+            self.lan.record_device(self.device);
         }
+        self.lan.record_disconnection(self.device);
     }
 }
 

@@ -177,7 +177,6 @@ impl<S: MessageSink> TcpAdapter<S> {
         let permits = Arc::new(Semaphore::new(MAX_STREAM_COUNT));
         loop {
             let (socket, device) = self.accept_connection().await;
-            self.lan.record_device(device);
             let Ok(permit) = permits.clone().try_acquire_owned() else {
                 self.sink.report_reset(anyhow!(
                     "the service exceeds the limit of {MAX_STREAM_COUNT} connections"

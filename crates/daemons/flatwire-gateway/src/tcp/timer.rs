@@ -13,6 +13,9 @@ const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(500);
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(100);
 /// Linux answers window probes at most twice a second, so it can ignore two in a row.
 const MAX_PROBE_COUNT: u8 = 4;
+/// For this long after backpressure, a device also gets this long to acknowledge. It may drop
+/// segments for lack of memory, and the data is a backlog, to which the bound does not apply.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(8);
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const CLOSED_WINDOW_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -35,6 +38,8 @@ pub(super) struct AcknowledgementTimer {
     /// When the first retransmission since `wait_start` was seen.
     retransmission_time: Option<Instant>,
     has_late_retransmission: bool,
+    /// The latest time at which backpressure held data.
+    backpressure_time: Option<Instant>,
     next_check: Instant,
 }
 
@@ -48,6 +53,7 @@ impl AcknowledgementTimer {
             retransmission_count,
             retransmission_time: None,
             has_late_retransmission: false,
+            backpressure_time: None,
             next_check: now,
         }
     }
@@ -73,7 +79,10 @@ impl AcknowledgementTimer {
     }
 
     pub(crate) fn check_state(&mut self, now: Instant, state: TcpState) -> Verdict {
-        let is_overdue = now >= self.wait_start + self.lifetime;
+        let has_backlog =
+            self.backpressure_time.is_some_and(|time| self.wait_start < time + BACKLOG_TIMEOUT);
+        let lifetime = if has_backlog { self.lifetime.max(BACKLOG_TIMEOUT) } else { self.lifetime };
+        let is_overdue = now >= self.wait_start + lifetime;
         if state.retransmission_count != self.retransmission_count {
             self.retransmission_count = state.retransmission_count;
             self.retransmission_time.get_or_insert(now);
@@ -82,8 +91,15 @@ impl AcknowledgementTimer {
         self.next_check = now
             + if state.is_window_closed { CLOSED_WINDOW_CHECK_INTERVAL } else { CHECK_INTERVAL };
         let acknowledged_bytes = self.written_bytes.saturating_sub(state.unacknowledged_bytes);
-        let is_backpressure = state.is_window_closed && state.probe_count < MAX_PROBE_COUNT;
-        if acknowledged_bytes > self.acknowledged_bytes || is_backpressure {
+        let has_progress = acknowledged_bytes > self.acknowledged_bytes;
+        // After a dropped segment, the kernel waits for its backoff although the window is open again.
+        let is_in_backoff = has_backlog && !has_progress && !state.is_answer_due;
+        let is_backpressure =
+            (state.is_window_closed || is_in_backoff) && state.probe_count < MAX_PROBE_COUNT;
+        if is_backpressure {
+            self.backpressure_time = Some(now);
+        }
+        if has_progress || is_backpressure {
             self.acknowledged_bytes = self.acknowledged_bytes.max(acknowledged_bytes);
             (self.wait_start, self.retransmission_time) = (now, None);
             let is_late = std::mem::take(&mut self.has_late_retransmission);
@@ -144,6 +160,16 @@ mod tests {
             let build_state = |time_ms| build_open_state(time_ms, retransmission_ms, answer_ms);
             assert_eq!(find_verdict(lifetime_ms, build_state), expected);
         }
+    }
+
+    #[test]
+    fn wait_after_backpressure_starts_with_the_next_transmission() {
+        let build_state = |time_ms| TcpState {
+            is_window_closed: time_ms < 1_000,
+            is_answer_due: time_ms >= 20_000,
+            ..build_open_state(time_ms, 20_000, u64::MAX)
+        };
+        assert_eq!(find_verdict(100, build_state), Some((27_990, Verdict::Unresponsive)));
     }
 
     #[test]

@@ -4,6 +4,7 @@ import os
 import select
 import signal
 import socket
+import subprocess
 import time
 
 import pytest
@@ -148,3 +149,45 @@ def test_tcp_segments_fit_the_old_flow_while_a_larger_one_is_refused(
     client = socket.create_connection(listen, 20)
     client.sendall(bytes(1_000))
     assert server.accept()[0].makefile("rb").read(1_000) == bytes(1_000)
+
+
+def test_firewall_that_refuses_the_discard_port_stops_no_datagram(
+    start_gateway: StartGateway, host: DeviceHost
+) -> None:
+    device, listen = host.open_socket(socket.SOCK_DGRAM), ("127.0.0.1", next(PORTS))
+    rule = f"ip daddr {host.device_ip} udp dport 9 drop"
+    table = f"table ip lan {{ chain output {{ type filter hook output priority 0; {rule}; }}; }}"
+    subprocess.run(["nft", table], check=True)
+    connect = "{}:{}".format(*device.getsockname())
+    start_gateway("east", format_udp("west", connect=connect))
+    start_gateway("west", format_udp("east", listen="{}:{}".format(*listen)))
+    master = socket.socket(type=socket.SOCK_DGRAM)
+    wait_until(
+        lambda: (
+            master.sendto(b"poll", listen) and select.select([device], [], [], 0.1)[0]
+        )
+    )
+
+
+def test_departed_client_of_a_wildcard_listener_is_not_watched(
+    start_gateway: StartGateway, host: DeviceHost
+) -> None:
+    server, port = socket.create_server(("127.0.0.1", next(PORTS))), next(PORTS)
+    server.settimeout(20)
+    connect = "{}:{}".format(*server.getsockname())
+    east = start_gateway(
+        "east", TCP_TABLE + format_table("", peer="west", connect=connect)
+    )
+    west = start_gateway(
+        "west", TCP_TABLE + format_table("", peer="east", listen=f"0.0.0.0:{port}")
+    )
+    east.wait_until_protected()
+    west.wait_until_protected()
+    laptop = host.open_socket(socket.SOCK_STREAM)
+    laptop.connect((host.gateway_ip, port))
+    laptop_end = server.accept()[0]
+    host.set_gateway_cable(False)
+    wait_for_lan(west, False)
+    with laptop_end, socket.create_connection(("127.0.0.1", port), 20):
+        wait_for_lan(west, True)
+        host.set_gateway_cable(True)
