@@ -12,10 +12,13 @@ check_diverted_routes() {
         run_on north-1 ip route $change
         wait_until has_direct_route
     done
-    run_on north-1 sh -c 'ip route add default dev wan1 table 7 && ip rule add from 10.1.0.2 table 7'
-    expect_link_fault 'routing rule diverts the cells from wan0'
-    run_on north-1 ip rule delete table 7
-    expect_recovery
+    run_on north-1 ip route add default dev wan1 table 7
+    for change in 'from 10.1.0.2' 'from 10.1.0.2 ipproto 17 sport 7460 dport 7460'; do
+        run_on north-1 ip rule add $change table 7
+        expect_link_fault 'routing rule diverts the cells from wan0'
+        run_on north-1 ip rule delete table 7
+        expect_recovery
+    done
 }
 
 check_shared_firewall() {

@@ -158,7 +158,7 @@ impl InterfaceMonitor {
             let result = interfaces.check_link(interface, link.address.local.ip());
             let result = result.and_then(|()| match neighbor {
                 Some(neighbor) => {
-                    let check_route = || route::check_route(link.address.local.ip(), neighbor, &interfaces);
+                    let check_route = || route::check_route(link.address.local, link.address.peer.port(), neighbor, &interfaces);
                     let mac = entries.find_permanent_mac(neighbor.address, &neighbor.interface);
                     if check_route().is_err() {
                         neighbors::remove_host_routes(neighbor, &mut self.runner)?;

@@ -1,12 +1,12 @@
 //! Asks the kernel which route a link's cells take, after all routing rules and tables.
 
-use std::net::IpAddr;
+use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 
 use anyhow::{Context, bail, ensure};
 use netlink_packet_core::{Emitable, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
-use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
+use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage};
 use nix::sys::socket::{self, MsgFlags, SockFlag, SockProtocol, SockType};
 
 use super::StaticNeighbor;
@@ -14,14 +14,16 @@ use super::kernel::InterfaceTable;
 
 const MAX_REPLY_BYTES: usize = 4096;
 
-/// Checks that packets from `source` to `neighbor` leave through its interface, with no gateway.
+/// Checks that datagrams from `source` to `port` of `neighbor` leave through its interface, with no gateway.
 pub(crate) fn check_route(
-    source: IpAddr,
+    source: SocketAddr,
+    port: u16,
     neighbor: &StaticNeighbor,
     interfaces: &InterfaceTable,
 ) -> anyhow::Result<()> {
     let StaticNeighbor { address, interface, .. } = neighbor;
-    let route = query_route(source, *address).with_context(|| format!("no route to {address}"))?;
+    let route = query_route(source, SocketAddr::new(*address, port))
+        .with_context(|| format!("no route to {address}"))?;
     let expected_interface = interfaces.find_index(interface).map(RouteAttribute::Oif);
     let is_direct = expected_interface.is_some_and(|expected| route.attributes.contains(&expected))
         && !route.attributes.iter().any(|attribute| {
@@ -29,17 +31,22 @@ pub(crate) fn check_route(
         });
     ensure!(
         is_direct || route.header.kind == RouteType::Local,
-        "another route or routing rule diverts the cells from {interface}; see `ip route get {address} from {source}`"
+        "another route or routing rule diverts the cells from {interface}; see `ip route get {address} from {} ipproto udp sport {} dport {port}`",
+        source.ip(),
+        source.port()
     );
     Ok(())
 }
 
-fn query_route(source: IpAddr, destination: IpAddr) -> anyhow::Result<RouteMessage> {
+fn query_route(source: SocketAddr, destination: SocketAddr) -> anyhow::Result<RouteMessage> {
     let mut query = RouteMessage::default();
     query.header.address_family = AddressFamily::Inet;
     query.attributes = vec![
-        RouteAttribute::Source(source.into()),
-        RouteAttribute::Destination(destination.into()),
+        RouteAttribute::Source(source.ip().into()),
+        RouteAttribute::Destination(destination.ip().into()),
+        RouteAttribute::IpProtocol(IpProtocol::Udp),
+        RouteAttribute::Sport(source.port()),
+        RouteAttribute::Dport(destination.port()),
     ];
     let mut request = NetlinkMessage::from(RouteNetlinkMessage::GetRoute(query));
     request.header.flags = NLM_F_REQUEST;

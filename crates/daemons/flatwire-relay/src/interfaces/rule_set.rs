@@ -9,6 +9,9 @@ use flatwire_model::RelayId;
 
 const TABLE: &str = "netdev flatwire";
 const OWNER_PREFIX: &str = " comment \"relay ";
+/// Claims the chain of an interface that has no link yet.
+const CLAIM_RULE: &str = "continue";
+const ARP_RULE: &str = "meta protocol arp accept";
 const FINAL_RULE: &str = "counter comment \"dropped\"";
 
 /// Lets the cells of one link pass.
@@ -60,8 +63,7 @@ impl RuleSet {
                     format!(
                         "type filter hook {hook} device \"{interface}\" priority filter; policy drop;"
                     ),
-                    // Claims the chain of an interface that has no link yet.
-                    format!("continue{owner_comment}"),
+                    format!("{CLAIM_RULE}{owner_comment}"),
                 ];
                 for rule in rules.iter().filter(|rule| rule.interface == *interface) {
                     let statement = match hook {
@@ -69,9 +71,7 @@ impl RuleSet {
                         _ => format_rule(rule.peer, rule.local),
                     };
                     lines.push(statement + &owner_comment);
-                    lines.extend(
-                        rule.needs_arp.then(|| format!("meta protocol arp accept{owner_comment}")),
-                    );
+                    lines.extend(rule.needs_arp.then(|| format!("{ARP_RULE}{owner_comment}")));
                 }
                 chains.insert(format!("{hook}_{interface}"), lines);
             }
@@ -109,7 +109,7 @@ impl RuleSet {
             self.chains.get(name).map_or(actual.get(..1).unwrap_or_default(), Vec::as_slice);
         let other_rules = actual
             .iter()
-            .filter(|line| line.contains(OWNER_PREFIX) && !line.ends_with(&self.owner_comment));
+            .filter(|line| is_relay_rule(line) && !line.ends_with(&self.owner_comment));
         let lines: Vec<_> = own_lines.iter().chain(other_rules).cloned().collect();
         if lines.len() > 1 { [lines, vec![FINAL_RULE.to_owned()]].concat() } else { Vec::new() }
     }
@@ -123,6 +123,19 @@ fn format_rule(source: SocketAddr, destination: SocketAddr) -> String {
         source.port(),
         destination.port()
     )
+}
+
+/// Returns whether a relay can have written `line`. Another program's comment may resemble an owner's.
+fn is_relay_rule(line: &str) -> bool {
+    let Some((statement, owner)) = line.split_once(OWNER_PREFIX) else { return false };
+    let words: Vec<_> = statement.split(' ').collect();
+    let parse_address = |ip_index: usize, port_index: usize| {
+        format!("{}:{}", words.get(ip_index)?, words.get(port_index)?).parse().ok()
+    };
+    let cell_rule = Option::zip(parse_address(2, 8), parse_address(5, 11))
+        .map(|(source, destination)| format_rule(source, destination));
+    owner.trim_end_matches('"').parse::<u16>().is_ok()
+        && [Some(CLAIM_RULE), Some(ARP_RULE), cell_rule.as_deref()].contains(&Some(statement))
 }
 
 /// Returns `None` if the table has anything but chains, such as the flag `dormant`.
@@ -194,6 +207,8 @@ mod tests {
             ("\"wan0\"", "\"wan1\""),
             ("sport 7460", "sport 7461"),
             ("counter", "accept\ncounter"),
+            ("counter", "tcp dport 22 accept comment \"relay 7\"\ncounter"),
+            ("counter", "meta protocol arp accept comment \"relay maintenance\"\ncounter"),
             ("flatwire {", "flatwire {\nflags dormant"),
             ("flatwire {", "site {"),
         ] {
