@@ -28,6 +28,6 @@ impl RunMarker {
     }
 
     pub(super) fn clear(&self) -> io::Result<()> {
-        fs::remove_file(self.directory.join(FILE_NAME))
+        if self.is_set() { fs::remove_file(self.directory.join(FILE_NAME)) } else { Ok(()) }
     }
 }

@@ -130,7 +130,9 @@ pub(crate) fn start_writer(
             let causes: Vec<_> = errors.map(|error| describe_error(&error)).collect();
             unanswered_check_count.store(0, Ordering::Relaxed);
             marker_result = match is_running || !causes.is_empty() {
-                true => marker_result.or_else(|_| marker.set()),
+                // An operator may have moved or deleted the directory.
+                true if marker_result.is_ok() && marker.is_set() => Ok(()),
+                true => marker.set(),
                 false => marker.clear(),
             };
             let marker_cause = marker_result.as_ref().err().map(describe_error);

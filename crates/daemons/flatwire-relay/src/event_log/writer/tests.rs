@@ -23,6 +23,12 @@ fn run_writer(directory: &TempDir) {
     queue.push_entry(EventStream::Trips, create_entry(Timestamp::now()));
 }
 
+fn wait_for_marker(directory: &TempDir) {
+    let marker = RunMarker::new(directory.path());
+    let mut attempts = (0..6_000).inspect(|_| thread::sleep(Duration::from_millis(10)));
+    assert!(attempts.any(|_| marker.is_set()), "the run marker is missing after 60 s");
+}
+
 /// The fault belongs to the process, so one test covers all that set it.
 #[test]
 fn unstored_rows_leave_a_gap_and_a_hung_write_is_a_fault() {
@@ -40,6 +46,12 @@ fn unstored_rows_leave_a_gap_and_a_hung_write_is_a_fault() {
     fs::rename(&moved_path, &stream_path).unwrap();
     run_writer(&directory);
     assert_eq!(read_events(&directory, None), [Accepted, Accepted, Gap, Accepted]);
+
+    let (_, guard) = start_writer(directory.path(), &Arc::default()).unwrap();
+    wait_for_marker(&directory);
+    fs::rename(directory.path().join("events"), &moved_path).unwrap();
+    wait_for_marker(&directory);
+    drop(guard);
 
     let has_fault = || list_faults().iter().any(|fault| fault.resource == FAULT_RESOURCE);
     let queue = EntryQueue::default();
