@@ -59,9 +59,7 @@ fn check_header(header: &Row<'_>) -> Result<(), FileError> {
     };
     match columns.iter().find(is_similar) {
         Some(column) if !columns.iter().any(|column| column == COLUMN) => {
-            Err(header.create_error(format!(
-                "the header lacks column {COLUMN} but has {column}; rename that, or add an empty {COLUMN}"
-            )))
+            Err(header.create_similar_column_error(COLUMN, column))
         }
         _ => Ok(()),
     }

@@ -1,5 +1,6 @@
 //! CSV tables as people save them, with columns found by name.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::ops::RangeInclusive;
@@ -17,6 +18,8 @@ use crate::quoting::validate_quoting;
 pub const MAX_FILE_BYTES: u64 = 4 << 30;
 /// The header must be among this many first rows.
 const MAX_HEADER_ROW_COUNT: usize = 50;
+/// Shorter column names, such as `state` or `x_km`, are one edit away from unrelated ones.
+const MIN_DISTINCTIVE_NAME_LENGTH: usize = 7;
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
 /// Reads a text file in Unicode normal form C, so that equal names compare equal.
@@ -47,6 +50,8 @@ struct Table<'a> {
     header: &'a StringRecord,
     columns: Vec<String>,
     decimal_mark: Option<char>,
+    /// The optional columns that were requested, and that the header lacks.
+    absent_columns: RefCell<BTreeSet<String>>,
 }
 
 /// One data row of a table.
@@ -62,6 +67,13 @@ impl Row<'_> {
         FileError::at_line(self.table.path, find_row_line(self.table.text, offset), cause)
     }
 
+    /// Creates the error for a header that has `similar` and lacks `absent`.
+    pub(crate) fn create_similar_column_error(&self, absent: &str, similar: &str) -> FileError {
+        self.create_error(format!(
+            "the header lacks column {absent} but has {similar}; rename that, or add an empty {absent}"
+        ))
+    }
+
     /// Returns the header row of this row's table.
     pub fn to_header(&self) -> Row<'_> {
         Row { table: self.table, record: self.table.header }
@@ -74,8 +86,11 @@ impl Row<'_> {
 
     /// Returns the trimmed field, unless it is empty or the table lacks `column`.
     pub fn get_optional_text(&self, column: &str) -> Option<&str> {
-        let index = self.table.columns.iter().position(|name| name == column)?;
-        self.record.get(index).map(str::trim).filter(|field| !field.is_empty())
+        let index = self.table.columns.iter().position(|name| name == column);
+        if index.is_none() && !self.table.absent_columns.borrow().contains(column) {
+            self.table.absent_columns.borrow_mut().insert(column.to_owned());
+        }
+        self.record.get(index?).map(str::trim).filter(|field| !field.is_empty())
     }
 
     /// Returns the trimmed field, which must not be empty.
@@ -183,12 +198,19 @@ pub fn parse_table<T>(
 ) -> Result<Vec<T>, FileError> {
     let (delimiter, header_index, header) = find_header(text, required_columns).unwrap_or_default();
     let columns = header.iter().map(normalize_keyword).collect();
-    let mut table = Table { path, text, header: &header, columns, decimal_mark: None };
+    let mut table = Table {
+        path,
+        text,
+        header: &header,
+        columns,
+        decimal_mark: None,
+        absent_columns: RefCell::default(),
+    };
     table.decimal_mark = scan_records(&table, delimiter, header_index, required_columns)?;
     validate_header(&Row { table: &table, record: &header }, required_columns)?;
 
     let is_blank = |field: &str| field.trim().is_empty();
-    iter_records(text, delimiter)
+    let rows = iter_records(text, delimiter)
         .skip(header_index + 1)
         .filter(|record| !record.iter().all(is_blank) && *record != header)
         .map(|record| {
@@ -203,7 +225,25 @@ pub fn parse_table<T>(
             }
             parse_row(&row)
         })
-        .collect()
+        .collect::<Result<_, _>>()?;
+    check_spelling(&Row { table: &table, record: &header })?;
+    Ok(rows)
+}
+
+/// Other columns are ignored, so a misspelled optional one would give every row its default.
+fn check_spelling(header: &Row<'_>) -> Result<(), FileError> {
+    for absent in header.table.absent_columns.borrow().iter() {
+        let is_other_end =
+            |column: &str| absent.get(1..2) == Some("_") && column.get(1..) == absent.get(1..);
+        let is_similar =
+            |column: &&String| strsim::osa_distance(column, absent) == 1 && !is_other_end(column);
+        if absent.len() >= MIN_DISTINCTIVE_NAME_LENGTH
+            && let Some(column) = header.get_columns().iter().find(is_similar)
+        {
+            return Err(header.create_similar_column_error(absent, column));
+        }
+    }
+    Ok(())
 }
 
 /// Validates the quoting of the header and the rows, and returns the table's decimal mark. There is

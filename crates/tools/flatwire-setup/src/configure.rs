@@ -10,8 +10,9 @@ use flatwire_model::{Network, PublicKey, RelayId};
 
 use crate::DeploymentInventory;
 use crate::host_files::{NETWORK_FILE_NAME, escape_file_name, write_host_files};
+use crate::inventory::check_optional_tables;
 use crate::merge::merge_network;
-use crate::planning::plan_network;
+use crate::planning::plan_version;
 use crate::reachability::check_planner_paths;
 use crate::refusal::{clear_refusal, read_accepted_version};
 use crate::schedules::keep_schedules;
@@ -50,22 +51,12 @@ pub fn configure_network(
     let mut inventory = DeploymentInventory::read(inventory_directory)?;
     let network_file = output_directory.join(NETWORK_FILE_NAME);
     let previous = read_previous_version(&network_file, &options.authority_key)?;
+    check_optional_tables(inventory_directory, &previous)?;
     let mut warnings = inventory.list_warnings();
     keep_schedules(&mut inventory, &previous)?;
     inventory.keep_drains(&previous);
     let mut network = merge_network(&previous, &inventory.network, &inventory.planners)?;
-    let mut plan_warnings = plan_network(&mut network, &previous, &inventory, &options.plan)?;
-    // A plan that builds on this one may admit more, and would then change an unedited network. No
-    // running circuit constrains these rounds, and each admits at least one further row.
-    while previous.circuits.iter_circuits().next().is_none() {
-        let planned = network.clone();
-        let later_warnings = plan_network(&mut network, &planned, &inventory, &options.plan)?;
-        if network == planned {
-            break;
-        }
-        plan_warnings = later_warnings;
-    }
-    warnings.extend(plan_warnings);
+    warnings.extend(plan_version(&mut network, &previous, &inventory, &options.plan)?);
     // This is no error here, because revoking one relay may have to cut off another.
     warnings.extend(check_planner_paths(&network).err().map(|error| error.to_string()));
     warnings.extend(list_cell_rate_excesses(&previous, &network));

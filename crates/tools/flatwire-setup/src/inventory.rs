@@ -4,7 +4,8 @@ use std::fmt::Display;
 use std::path::Path;
 use std::str::FromStr;
 
-use flatwire_inventory::table::Row;
+use anyhow::Context;
+use flatwire_inventory::table::{Row, read_table};
 use flatwire_inventory::{FileError, Flow, Inventory, read_flows};
 use flatwire_model::{AdminState, Network, Planner};
 
@@ -69,6 +70,21 @@ impl DeploymentInventory {
         }
         warnings
     }
+}
+
+/// Fails if an optional table or column is absent although `previous` has elements from it. Only an
+/// edit of their rows removes those.
+pub(crate) fn check_optional_tables(directory: &Path, previous: &Network) -> anyhow::Result<()> {
+    let uses = [
+        ("flows.csv", "standing", "circuits", previous.circuits.get_entries().len()),
+        ("users.csv", "certificate_file", "certificates", previous.policy.credentials.len()),
+    ];
+    for (file, column, kind, count) in uses.into_iter().filter(|(.., count)| *count > 0) {
+        read_table(&directory.join(file), &["name", column], |_| Ok(())).with_context(|| {
+            format!("the previous version has {count} {kind}, which require {file} with column {column}; to remove them, delete only their rows")
+        })?;
+    }
+    Ok(())
 }
 
 /// Parses the field of `column`, which must not be empty.

@@ -20,7 +20,35 @@ fn find_circuit<'a>(circuits: &'a Circuits, flow: &Flow) -> Option<&'a Circuit> 
 
 /// Completes `network`, which is `previous` merged with `inventory`. Returns a warning for each flow
 /// that does not get what its row states.
-pub(crate) fn plan_network(
+///
+/// A plan that builds on another may admit more, and would then change an unedited network. Planning
+/// therefore repeats until a round admits no further row.
+pub(crate) fn plan_version(
+    network: &mut Network,
+    previous: &Network,
+    inventory: &DeploymentInventory,
+    options: &PlanOptions,
+) -> anyhow::Result<Vec<String>> {
+    let mut warnings = plan_network(network, previous, inventory, options)?;
+    while network != previous {
+        let mut next = network.clone();
+        let next_warnings = plan_network(&mut next, network, inventory, options)?;
+        if next == *network {
+            break;
+        }
+        // That round has not left capacity for the routes that this version vacates.
+        let mut entries = previous.circuits.get_entries().iter();
+        if entries.any(|entry| network.circuits.find_entry(entry.flow) != Some(entry)) {
+            warnings.push("flows.csv: a refused row fits in the next version, once this one has vacated routes; publish this version, and run configure again".to_owned());
+            break;
+        }
+        (*network, warnings) = (next, next_warnings);
+    }
+    Ok(warnings)
+}
+
+/// Runs one round of [`plan_version`].
+fn plan_network(
     network: &mut Network,
     previous: &Network,
     inventory: &DeploymentInventory,

@@ -163,6 +163,8 @@ fn errors_name_the_file_line_and_cause() {
         ("policy", "north-gateway,center", "nroth-gateway,center", "line 3: sources"),
         ("policy", "control", "contrl", "line 2: class"),
         ("flows", ",control,", ",controls,", "line 2: class \"controls\" is not"),
+        ("flows", "second", "second,standng", "line 1: the header lacks column standing"),
+        ("relays", "public_key", "public_key,tarnsit", "line 1: the header lacks column transit"),
         ("policy", ",4", ",-1", "line 2: max_flows"),
         ("users", "alice.crt", "alice.pem", "line 2: "),
         ("users", "operator", "admin", "line 2: role"),
@@ -349,4 +351,21 @@ fn row_past_max_flows_gets_no_circuit_and_displaces_none() {
     for warnings in [second.warnings, check_path(workspace.directory.path()).unwrap().warnings] {
         assert_eq!(warnings.iter().filter(|text| text.contains("max_flows = 1")).count(), 1);
     }
+}
+
+#[test]
+fn absent_table_or_column_removes_no_circuit_or_certificate() {
+    let workspace = Workspace::create();
+    workspace.configure_circuits(&[("a", 1)]);
+    let expect_refusal = |expected: &str| {
+        let message = workspace.configure_network().err().unwrap().to_string();
+        assert!(message.contains(expected), "{message}");
+    };
+    workspace.edit_table("flows", |text| text.replace("standing", "permanent"));
+    expect_refusal("1 circuits");
+    fs::remove_file(workspace.directory.path().join("flows.csv")).unwrap();
+    expect_refusal("1 circuits");
+    assert_eq!(list_circuits(&workspace.configure_circuits(&[])), []);
+    fs::remove_file(workspace.directory.path().join("users.csv")).unwrap();
+    expect_refusal("1 certificates");
 }
