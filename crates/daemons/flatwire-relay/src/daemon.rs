@@ -71,11 +71,13 @@ fn run_version(
         tasks.spawn(monitor_speed(driver.clone()));
         tasks.spawn(schedule_event_loop(driver.clone()));
         start_updates(&driver, network, &mut tasks);
-        tokio::select! {
-            Some(result) = tasks.join_next() => return result?,
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
+        let result = tokio::select! {
+            Some(result) = tasks.join_next() => result?,
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+        };
+        driver.update(|driver| driver.recorder.record_stop());
+        result?;
         tracing::info!("relay stopped");
         Ok(())
     })

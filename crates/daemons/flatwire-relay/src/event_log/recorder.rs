@@ -228,6 +228,23 @@ impl Recorder {
         self.early_acknowledgements.remove_expired(now_ns);
         self.acknowledged_trips.retain(|_, expiry_ns| now_ns <= *expiry_ns);
         self.received_trip_flows = self.received_trips.keys().map(|&(flow, ..)| flow).collect();
+        self.record_counted_rejections();
+    }
+
+    /// Records what a stop of the relay would otherwise omit without a trace.
+    pub(crate) fn record_stop(&mut self) {
+        self.record_counted_rejections();
+        if let pending_count @ 1.. = self.sent_trips.len() + self.received_trips.len() {
+            let detail = format!("the relay stopped before it knew {pending_count} outcomes");
+            self.push_entry(
+                EventStream::Trips,
+                EventKind::Gap,
+                Fields { detail, ..Fields::default() },
+            );
+        }
+    }
+
+    fn record_counted_rejections(&mut self) {
         for (flow, count) in std::mem::take(&mut self.rejection_counts) {
             if count > MAX_REJECTION_COUNT {
                 let detail = format!("{} more messages", count - MAX_REJECTION_COUNT);

@@ -103,6 +103,17 @@ fn failed_trips_are_counted_until_the_window_ends() {
     assert_eq!(count_failures(RECENT_FAILURE_WINDOW_NS + 60 * NS_PER_S), None);
 }
 
+#[test]
+fn stop_leaves_a_gap_only_while_an_outcome_is_pending() {
+    let mut recorder = create_recorder();
+    recorder.record_stop();
+    recorder.handle_event(0, SENDER, &RelayEvent::Accepted { flow: FLOW, sequence: 1 });
+    recorder.record_stop();
+    let entries = recorder.queue.take_entries(EventStream::Trips);
+    let events = Vec::from_iter(entries.iter().map(|entry| entry.event));
+    assert_eq!(events, [EventKind::Accepted, EventKind::Gap]);
+}
+
 fn report_result(recorder: &mut Recorder, sequence: u64, result: Result<Outcome, Rejection>) {
     let report = OutcomeReport { flow: FLOW, name: "trip".into(), sequence, leg_index: 0, result };
     recorder.handle_request(0, SENDER, &ClientRequest::ReportOutcome(report));
