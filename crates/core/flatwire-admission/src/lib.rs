@@ -36,7 +36,7 @@ pub use moves::{MoveCandidates, find_moves};
 pub use plan::{
     DEFAULT_MAX_RELAY_CELL_RATE, FailureHeadroom, ForecastFlow, Plan, PlanError, PlanOptions,
     Progress, RestorationGap, ScheduleOrigin, Upgrades, choose_schedules, compute_least_cover_bps,
-    find_upgrades, fit_schedule,
+    find_upgrades, fit_schedule, keeps_circuit_bound,
 };
 pub use repair::{Repair, find_repair, find_unreserved_repair, has_idle_repair, needs_repair};
 pub use search::{

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::Context;
-use flatwire_admission::{PlanOptions, ScheduleOrigin, choose_schedules};
+use flatwire_admission::{PlanOptions, ScheduleOrigin, choose_schedules, keeps_circuit_bound};
 use flatwire_inventory::{Flow, create_forecast, resolve_protection};
 use flatwire_model::{AdminState, Circuit, EndpointId, Network, Protection, Relay};
 
@@ -43,6 +43,11 @@ pub(crate) fn plan_version(
             break;
         }
         (*network, warnings) = (next, next_warnings);
+    }
+    for circuit in
+        previous.circuits.iter_circuits().filter(|old| !keeps_circuit_bound(network, old))
+    {
+        warnings.push(format!("flows.csv: the running routes of flow {:?} exceed its bound on this version's links, so publish requires --force", circuit.name));
     }
     Ok(warnings)
 }

@@ -369,3 +369,16 @@ fn absent_table_or_column_removes_no_circuit_or_certificate() {
     fs::remove_file(workspace.directory.path().join("users.csv")).unwrap();
     expect_refusal("1 certificates");
 }
+
+#[test]
+#[should_panic(expected = "known issue O6")]
+fn added_row_keeps_running_bounds_without_another_route() {
+    for burst_messages in [2, 4, 12] {
+        let (workspace, flows) =
+            (Workspace::create(), [("a", burst_messages), ("b", 12), ("c", 12)]);
+        for flow_count in 1..=flows.len() {
+            let warnings = workspace.configure_circuits(&flows[..flow_count]).warnings;
+            assert!(!warnings.iter().any(|text| text.contains("--force")), "known issue O6");
+        }
+    }
+}

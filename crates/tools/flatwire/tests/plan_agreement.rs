@@ -150,6 +150,18 @@ fn repeated_run_changes_a_later_version_only_as_announced() {
     assert_ne!(first.contains("run configure again"), second.contains("unchanged"), "{first}");
 }
 
+#[test]
+fn added_rows_keep_the_bounds_of_running_routes() {
+    let workspace = Workspace::create(2);
+    let flows = workspace.read_file("flows.csv");
+    for flow_count in 10..=25 {
+        workspace.write_file("flows.csv", &flows);
+        workspace.edit_rows("flows.csv", |rows| rows.truncate(1 + flow_count));
+        let output = workspace.run_flatwire(CONFIGURE, 0);
+        assert!(!output.contains("--force") && !output.contains("refused"), "{output}");
+    }
+}
+
 /// Returns a workspace whose only flows are `rows`.
 fn create_with_flows(rows: &str) -> Workspace {
     let workspace = Workspace::create(1);

@@ -26,6 +26,8 @@ const SMALL_FLOW_COUNT: usize = 100;
 const TRIP_WAIT_SHARES: [f64; 3] = [MAX_WAIT_SHARE, 0.4, 0.15];
 /// How far slots may grow toward their limits around kept circuits, in the order of the tries.
 const GROWTHS: [f64; 3] = [1.0, 0.5, 0.2];
+/// The most tries for a plan whose slots keep the bounds of the previous circuits' routes.
+const MAX_SEAMLESS_TRY_COUNT: usize = 3;
 
 /// The settings of one run of the optimizer.
 #[derive(Clone, Copy)]
@@ -106,8 +108,37 @@ impl<'a> Problem<'a> {
         {
             return self.solve_trips_first(flows, attempt);
         }
+        let mut rules = self.list_rules(|from| SlotRule::Grow { from, growth: 1.0 });
+        let best = self.extend_previous(flows.clone(), &rules, attempt)?;
+        // A larger slot takes longer on its line. Other links may have the room that a running route lacks.
+        let mut directions = self.list_delaying_directions(&best.network);
+        for _ in 0..MAX_SEAMLESS_TRY_COUNT {
+            let can_keep =
+                |id: &DirectedLinkId| matches!(rules[id.to_index()], SlotRule::Grow { .. });
+            if directions.is_empty() || !directions.iter().all(can_keep) {
+                break;
+            }
+            for id in directions {
+                rules[id.to_index()] = SlotRule::Fixed(self.network.get_schedule(id));
+            }
+            let next = self.extend_previous(flows.clone(), &rules, attempt).ok();
+            let Some(next) = next.filter(|next| next.admissions >= best.admissions) else { break };
+            directions = self.list_delaying_directions(&next.network);
+            if directions.is_empty() {
+                return Ok(next);
+            }
+        }
+        Ok(best)
+    }
+
+    /// Plans on the previous schedules, and under `growing_rules` if those do not suffice.
+    fn extend_previous(
+        &'a self,
+        flows: Vec<FlowState<'a>>,
+        growing_rules: &[SlotRule],
+        attempt: Attempt,
+    ) -> Result<Solution, PlanError> {
         let fixed_rules = self.list_rules(SlotRule::Fixed);
-        let growing_rules = self.list_rules(|from| SlotRule::Grow { from, growth: 1.0 });
         // Previous schedules include room for the online flows. A replay shows whether it suffices.
         let has_capacity = !fixed_rules.contains(&SlotRule::Free);
         let placed = Vec::from_iter(
@@ -116,12 +147,12 @@ impl<'a> Problem<'a> {
         let brief = Attempt { is_thorough: false, ..attempt };
         let mut best = self.solve(placed.clone(), fixed_rules, brief)?;
         if !best.is_complete() {
-            best = best.select_better(self.solve(placed, growing_rules.clone(), brief)?);
+            best = best.select_better(self.solve(placed, growing_rules.to_vec(), brief)?);
         }
         if best.admits_all() {
             return Ok(best);
         }
-        self.solve_around_kept(flows, &growing_rules, best, attempt)
+        self.solve_around_kept(flows, growing_rules, best, attempt)
     }
 
     /// If a trip is refused, plans the trips alone, and then the other flows around them.

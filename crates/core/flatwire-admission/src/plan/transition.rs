@@ -1,11 +1,12 @@
 //! Capacity for the switch from the previous plan. A circuit changes make-before-break, so the old
 //! routes of a changed or removed circuit stay booked beside all new ones.
 
-use flatwire_model::{Circuit, Route};
+use flatwire_model::{Circuit, DirectedLinkId, Network, Route};
 
 use super::flows::{FlowState, Role};
 use super::load::list_hop_loads;
 use super::optimizer::{Optimizer, keeps_bound};
+use super::problem::Problem;
 use crate::ledger::Ledger;
 
 /// A circuit of the previous plan.
@@ -15,13 +16,43 @@ pub(super) struct PreviousCircuit {
     pub forecast_index: Option<usize>,
 }
 
+/// Returns whether the routes of `circuit` keep its bound on the links of `network`.
+pub fn keeps_circuit_bound(network: &Network, circuit: &Circuit) -> bool {
+    circuit.legs.iter().all(|leg| keeps_bound(network, &circuit.spec, leg))
+}
+
+impl Problem<'_> {
+    /// Returns directions whose previous schedules restore the bounds that `planned` takes from the
+    /// previous circuits. Their old routes carry messages until the switch.
+    pub(crate) fn list_delaying_directions(&self, planned: &Network) -> Vec<DirectedLinkId> {
+        let circuits = self.previous.iter().map(|previous| &previous.circuit);
+        let delayed = Vec::from_iter(circuits.filter(|circuit| {
+            !keeps_circuit_bound(planned, circuit) && keeps_circuit_bound(self.network, circuit)
+        }));
+        if delayed.is_empty() {
+            return Vec::new();
+        }
+        let mut trial = self.network.clone();
+        let is_delaying = |&id: &DirectedLinkId| {
+            trial.set_schedule(id, planned.get_schedule(id));
+            let is_delaying = planned.get_schedule(id) != self.network.get_schedule(id)
+                && !delayed.iter().all(|circuit| keeps_circuit_bound(&trial, circuit));
+            if is_delaying {
+                trial.set_schedule(id, self.network.get_schedule(id));
+            }
+            is_delaying
+        };
+        self.network.iter_directions().filter(is_delaying).collect()
+    }
+}
+
 impl Optimizer<'_> {
     /// Returns whether `flow` still has the routes of its previous circuit, and they keep its bound.
     fn is_unchanged(&self, flow: &FlowState) -> bool {
         let circuit = self.problem.find_circuit(flow.forecast_index);
         circuit.filter(|_| flow.role == Role::Standing).is_some_and(|circuit| {
             flow.legs.iter().map(|leg| &leg.routes).eq(circuit.legs.iter().map(|leg| &leg.routes))
-                && circuit.legs.iter().all(|leg| keeps_bound(&self.network, flow.spec, leg))
+                && keeps_circuit_bound(&self.network, circuit)
         })
     }
 
