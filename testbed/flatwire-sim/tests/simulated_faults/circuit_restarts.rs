@@ -116,3 +116,23 @@ fn stalls_of_both_homes_in_turn_cost_a_circuit_no_trip() {
         assert_eq!(result.history.get_class("trip").missed_count, 0, "{names:?}");
     }
 }
+
+#[test]
+fn own_ingress_resumes_when_that_of_the_repair_restarts_without_a_planner() {
+    let mut grid = Grid::create_ring(MEDIUM, 5.0);
+    grid.add_flow("d", "e", 20).spec.protection = Protection::None;
+    add_circuits(&mut grid);
+    let ingress = grid.get_relay("d1");
+    grid.add_fault(100, CutGroup("d0".into()));
+    grid.add_fault(2_000, CrashPlanner(PlannerTarget::All));
+    grid.add_fault(2_100, RestoreGroup("d0".into()));
+    grid.add_fault(3_000, CrashRelay(ingress));
+    grid.add_fault(3_200, RestartRelay(ingress));
+    let mut simulation = grid.start_simulation();
+    assert_ne!(find_grant(&simulation, "flow0").legs[0].routes[0].ingress, ingress);
+    simulation.replay_until(1_900 * MS);
+    assert_eq!(find_grant(&simulation, "flow0").legs[0].routes[0].ingress, ingress);
+    let result = finish_checked(simulation);
+    assert!(list_unconfirmed_times_ms(&result, 0).last() < Some(&4_200));
+    assert_eq!(get_states(&result, 0, [4_200]), [Protected]);
+}

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use flatwire_model::{
     Circuit, FlowClass, FlowSpec, Leg, Network, Protection, Relay, RelayId, Replacement, Schedule,
-    iter_home_relays,
+    is_route_intact, iter_home_relays,
 };
 
 use super::candidates::{Choice, RouteFinder};
 use super::control::estimate_control_rates;
 use super::flows::{FlowState, LegState, Role};
 use super::online::{Group, find_group, select_margin_flows, select_peak_flows};
+use super::optimizer::keeps_bound;
 use super::periods::{PERIOD_STEP_US, list_live_ports};
 use super::slots::{MAX_CAPACITY_PERCENT, SlotRule};
 use super::transition::PreviousCircuit;
@@ -22,6 +23,7 @@ use super::{
 use crate::cell_rate::compute_max_cell_rate;
 use crate::demand::Traffic;
 use crate::link::{RESERVED_PERCENT, Share};
+use crate::repair::is_route_draining;
 use crate::topology::is_leased;
 
 /// The cost of cover inside a site, relative to leased cover. It takes only processing time.
@@ -95,7 +97,16 @@ impl<'a> Problem<'a> {
         };
         problem.report_progress("finding routes", 0, 1);
         let specs = Vec::from_iter(forecast.iter().map(|flow| &flow.spec));
-        problem.choices = Arc::new(problem.finder.list_choices(&specs, &problem.weights));
+        let mut choices = problem.finder.list_choices(&specs, &problem.weights);
+        for (index, choices) in choices.iter_mut().enumerate() {
+            if problem
+                .find_circuit(index)
+                .is_some_and(|circuit| problem.abandons_first_homes(circuit, choices))
+            {
+                choices.clear();
+            }
+        }
+        problem.choices = Arc::new(choices);
         let setups = problem.iter_routable(false).map(|index| &forecast[index]);
         problem.setup_groups = (setups.filter(|flow| flow.open_ns > 0))
             .map(|flow| find_group(network, &flow.spec))
@@ -176,8 +187,14 @@ impl<'a> Problem<'a> {
                 Some(circuit) if self.can_keep_circuit(circuit) => {
                     flow.pin_routes(&circuit.legs, &circuit.replacements)
                 }
-                Some(circuit) => (flow.legs.iter_mut().zip(&circuit.legs))
-                    .for_each(|(leg, previous)| self.keep_homes(&circuit.spec, leg, previous)),
+                Some(circuit) => {
+                    for (leg, previous) in flow.legs.iter_mut().zip(&circuit.legs) {
+                        let choices = self.keep_homes(&circuit.spec, &leg.choices, previous);
+                        if let Some(choices) = choices.filter(|choices| !choices.is_empty()) {
+                            (leg.choices, leg.has_fixed_homes) = (choices, true);
+                        }
+                    }
+                }
                 None => {}
             }
             flow
@@ -213,10 +230,32 @@ impl<'a> Problem<'a> {
         Some(&self.previous[*self.previous_indices.get(&forecast_index)?].circuit)
     }
 
-    /// Limits `leg` to the choices that still join the ends of a route of `previous`, since running
-    /// clients may be attached only there.
-    fn keep_homes(&self, spec: &FlowSpec, leg: &mut LegState, previous: &Leg) {
-        let [sources, targets] = [spec.source, leg.destination]
+    /// Returns whether `circuit` still works, and its `choices` could use a second home relay only by
+    /// leaving no route between the first ones.
+    fn abandons_first_homes(&self, circuit: &Circuit, choices: &[Vec<Choice>]) -> bool {
+        let (network, spec) = (self.network, &circuit.spec);
+        let is_abandoned = |(leg, choices): (&Leg, &Vec<Choice>)| {
+            matches!(&leg.routes[..], [a, b] if a.ingress == b.ingress || a.egress == b.egress)
+                && self.keep_homes(spec, choices, leg).is_some_and(|choices| choices.is_empty())
+        };
+        let is_working = |leg: &Leg| {
+            leg.routes.iter().all(|route| {
+                is_route_intact(network, [spec.source, leg.destination], route)
+                    && !is_route_draining(network, route)
+            }) && keeps_bound(network, spec, leg)
+        };
+        circuit.legs.iter().zip(choices).any(is_abandoned) && circuit.legs.iter().all(is_working)
+    }
+
+    /// Returns the choices that still join the ends of a route of `previous`, since running clients
+    /// may be attached only there. Returns `None` if no choice can lose those ends.
+    fn keep_homes(
+        &self,
+        spec: &FlowSpec,
+        choices: &[Choice],
+        previous: &Leg,
+    ) -> Option<Vec<Choice>> {
+        let [sources, targets] = [spec.source, previous.destination]
             .map(|endpoint| Vec::from_iter(iter_home_relays(self.network, endpoint)));
         let routes = || previous.routes.iter();
         // With one home at either end, the routes of a protected leg join every pair of homes.
@@ -224,19 +263,15 @@ impl<'a> Problem<'a> {
         let mut pairs = sources.iter().flat_map(|&a| targets.iter().map(move |&b| (a, b)));
         let kept =
             pairs.find_map(|ends| routes().find(|route| (route.ingress, route.egress) == ends));
-        let Some(kept) = kept.filter(|_| may_cross && spec.protection != Protection::None) else {
-            return;
-        };
-        let mut choices = leg.choices.clone();
+        let kept = kept.filter(|_| may_cross && spec.protection != Protection::None)?;
+        let mut choices = choices.to_vec();
         choices.retain(|choice| {
             choice.iter().any(|path| (path.ingress, path.egress) == (kept.ingress, kept.egress))
         });
         if choices.is_empty() {
-            choices.extend(self.finder.find_choice_between(spec, leg.destination, kept));
+            choices.extend(self.finder.find_choice_between(spec, previous.destination, kept));
         }
-        if !choices.is_empty() {
-            (leg.choices, leg.has_fixed_homes) = (choices, true);
-        }
+        Some(choices)
     }
 
     fn can_keep_circuit(&self, circuit: &Circuit) -> bool {

@@ -5,6 +5,7 @@ mod counterexamples;
 mod edge_load;
 mod exhaustive;
 mod hold;
+mod home_changes;
 mod ladder;
 mod moves;
 mod oracle;

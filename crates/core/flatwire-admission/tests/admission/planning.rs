@@ -371,6 +371,20 @@ fn second_homes_keep_a_circuit_route_between_the_first_homes() {
 }
 
 #[test]
+fn second_homes_get_no_circuit_that_leaves_the_first_homes_without_a_route() {
+    let ring = Vec::from_iter((0..6).map(|relay| (relay, (relay + 1) % 6, 0)));
+    let forecast = create_flows(FlowClass::Alarm, [0, 3], 1);
+    let network = lease_all_links(create_network(&ring));
+    let mut network =
+        choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap().network;
+    network.endpoints[0].home_relays.push(RelayId(1));
+    network.endpoints[3].home_relays.push(RelayId(4));
+    // The only disjoint pair is r1-r2-r3 and r0-r5-r4. `configure` keeps a refused row's circuit.
+    let refusal = Refusal::NoRoute { protection: Protection::Full };
+    assert_eq!(replan(&network, &forecast).outcomes, [Err(refusal)]);
+}
+
+#[test]
 fn further_cells_of_a_slot_leave_a_full_line_within_one_millisecond() {
     for capacity_bps in [4_096_000, 10_000_000, 34_000_000] {
         let mut network = lease_all_links(create_network(&[(0, 1, 1_000)]));

@@ -54,8 +54,17 @@ impl Fallback {
             assess_leg(&context.network, spec.source, spec.protection, leg, is_up).state
         };
         let mut grant = self.instructed.clone();
+        let is_restarted = |route: &&Route| {
+            route.ingress != context.relay && context.starting_relays.contains(&route.ingress)
+        };
         for (index, (standing, instructed)) in legs.iter().zip(&self.instructed.legs).enumerate() {
-            if assess(standing) < assess(instructed) {
+            // The other home uses the standing routes from its restart until it reaches a leader.
+            if standing.routes.iter().chain(&instructed.routes).any(|route| is_restarted(&route)) {
+                let routes = instructed.routes.iter().filter(|route| !is_restarted(route));
+                Arc::make_mut(&mut grant).legs[index].routes =
+                    routes.chain(standing.routes.iter().filter(is_restarted)).cloned().collect();
+            }
+            if assess(standing) < assess(&grant.legs[index]) {
                 Arc::make_mut(&mut grant).legs[index].clone_from(standing);
                 continue;
             }
