@@ -6,6 +6,11 @@ use flatwire_model::*;
 use crate::repair::apply_repair;
 use crate::support::*;
 
+/// Creates a ring of the relays 0 to 5.
+pub(crate) fn create_ring() -> Network {
+    create_network(&Vec::from_iter((0..6).map(|relay| (relay, (relay + 1) % 6, 0))))
+}
+
 #[test]
 fn routes_that_meet_at_a_home_of_both_endpoints_are_no_pair() {
     let mut network = create_network(&[(0, 1, 0), (1, 2, 0), (0, 2, 0)]);
@@ -23,8 +28,7 @@ fn routes_that_meet_at_a_home_of_both_endpoints_are_no_pair() {
 
 #[test]
 fn flow_gets_a_new_pair_after_a_home_is_replaced() {
-    let ring = Vec::from_iter((0..6).map(|relay| (relay, (relay + 1) % 6, 0)));
-    let mut network = create_network(&ring);
+    let mut network = create_ring();
     network.endpoints[0].home_relays.push(RelayId(1));
     network.endpoints[3].home_relays.push(RelayId(4));
     let mut ledger = create_ledger(&network);
@@ -33,4 +37,20 @@ fn flow_gets_a_new_pair_after_a_home_is_replaced() {
     let mut ledger = ledger.with_network(network.clone().into()).unwrap();
     apply_repair(&mut ledger, &[], &mut grant).unwrap();
     assert_eq!(list_paths(&network, grant.iter_routes()), [vec![0, 5, 4, 3], vec![1, 2]]);
+}
+
+#[test]
+#[should_panic(expected = "known issue O2")]
+fn second_homes_on_a_ring_give_protection_and_keep_a_route_between_the_first_homes() {
+    let mut network = create_ring();
+    let mut ledger = create_ledger(&network);
+    let mut grant = admit_flow(&mut ledger, &create_spec(0, 3, Protection::Full)).unwrap();
+    for (endpoint, home) in [(0, 1), (3, 4)] {
+        network.endpoints[endpoint].home_relays.push(RelayId(home));
+        ledger = ledger.with_network(network.clone().into()).unwrap();
+        apply_repair(&mut ledger, &[], &mut grant).unwrap();
+        assert_eq!(assess_flow(&network, &grant, |_| true).state, FlowState::Protected);
+    }
+    let mut ends = grant.iter_routes().map(|route| (route.ingress.0, route.egress.0));
+    assert!(ends.any(|ends| ends == (0, 3)), "known issue O2");
 }

@@ -7,6 +7,7 @@ use flatwire_admission::{
 };
 use flatwire_model::*;
 
+use crate::home_changes::create_ring;
 use crate::repair::apply_repair;
 use crate::routes::create_parallel_paths;
 use crate::support::*;
@@ -372,9 +373,8 @@ fn second_homes_keep_a_circuit_route_between_the_first_homes() {
 
 #[test]
 fn second_homes_get_no_circuit_that_leaves_the_first_homes_without_a_route() {
-    let ring = Vec::from_iter((0..6).map(|relay| (relay, (relay + 1) % 6, 0)));
     let forecast = create_flows(FlowClass::Alarm, [0, 3], 1);
-    let network = lease_all_links(create_network(&ring));
+    let network = lease_all_links(create_ring());
     let mut network =
         choose_schedules(&network, &forecast, &PlanOptions::default()).unwrap().network;
     network.endpoints[0].home_relays.push(RelayId(1));
@@ -472,6 +472,23 @@ fn every_circuit_can_leave_a_draining_transit_relay() {
                 .is_none_or(|repair| ledger.book_repair(grant, &repair).is_err())
     });
     assert_eq!(unmoved.count(), 0, "known issue K24");
+}
+
+#[test]
+fn replanning_moves_every_circuit_off_the_draining_links_of_a_relay() {
+    let forecast = create_forecast(FlowClass::Alarm, 200);
+    let plan = choose_schedules(&create_parallel_paths(3), &forecast, &PlanOptions::default());
+    let mut network = plan.unwrap().network;
+    let circuit = network.circuits.iter_circuits().next().unwrap();
+    let transit = RelayId(list_paths(&network, circuit.iter_routes())[0][1]);
+    for link in network.links.iter_mut().filter(|link| link.relays.contains(&transit)) {
+        link.state = AdminState::Draining;
+    }
+    let plan = replan(&network, &forecast);
+    assert_eq!(count_admitted(&plan), forecast.len());
+    for circuit in plan.network.circuits.iter_circuits() {
+        assert!(!list_paths(&network, circuit.iter_routes()).concat().contains(&transit.0));
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use flatwire_admission::{compute_delay_limit_ns, compute_hop_uncertainty_ns};
 use flatwire_model::timing::HopTiming;
-use flatwire_model::{Failure, FlowClass, Grant, Network, RelayId, Route};
+use flatwire_model::{Failure, FlowClass, Grant, Network, RelayId, Route, Schedule};
 use flatwire_replay::ObservationKind;
 use flatwire_scenario::generate::{GenerateOptions, generate_scenario};
 use flatwire_scenario::{FaultAction, Message, Scenario, plan_schedules};
@@ -215,4 +215,24 @@ fn trips_that_only_copies_deliver_are_confirmed_during_the_repair() {
     // The crashes lose both receipts of earlier trips.
     let times_ms = list_unconfirmed_times_ms(&grid.run_checked(), 0);
     assert!(times_ms.iter().all(|&time_ms| time_ms < 100), "{times_ms:?}");
+}
+
+/// The remaining links have the padding for one flow's copies, but not for those of all flows.
+#[test]
+#[should_panic(expected = "known issue K26")]
+fn double_failure_costs_no_trip_on_a_remaining_path_of_slow_links() {
+    let mut grid = Grid::create_ring(MEDIUM, 0.5);
+    let slow_schedule = Schedule { cell_bytes: 256, period_us: 1_000, cells_per_slot: 1 };
+    for (sender, receiver) in [("d0", "c0"), ("d1", "c1")] {
+        let direction = grid.get_direction(sender, receiver);
+        grid.scenario.network.set_schedule(direction, slow_schedule);
+    }
+    (0..24).for_each(|_| _ = grid.add_flow("d", "f", 5));
+    let failures = ["e0", "e1"].map(|name| Failure::Relay(grid.get_relay(name)));
+    let mut simulation = grid.start_simulation();
+    assert!(has_admissible_path(&grid.scenario.network, &simulation.list_grants()[0], &failures));
+    simulation.replay_until(100 * MS);
+    apply_failures(&mut simulation, &failures, true);
+    let result = finish_checked(simulation);
+    assert_eq!(result.history.get_class("trip").missed_count, 0, "known issue K26");
 }
