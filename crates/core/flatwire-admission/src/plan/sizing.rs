@@ -1,5 +1,6 @@
 //! Sizes each direction's slot to its load, within the link's capacity and the relay's cell rate.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use flatwire_model::budget::BUDGET_GRID_NS;
@@ -21,6 +22,7 @@ use super::slots::{
 use crate::bound::compute_hop_uncertainty_ns;
 use crate::ledger::Ledger;
 use crate::link::{LinkLedger, RESERVED_PERCENT, Share};
+use crate::topology::is_leased;
 
 /// Every direction has this many bytes a second for control traffic and unforecast flows.
 const IDLE_RATE: f64 = 225_000.0;
@@ -29,6 +31,10 @@ const REVERSE_RATE_FRACTION: f64 = 1.0 / 16.0;
 /// Traffic without a booking gets at most this part of a slow line, since a larger slot takes
 /// longer to serialize.
 const MAX_UNBOOKED_FRACTION: f64 = 0.7;
+
+/// Setups are planned for each pair of sites at its peak, and a single relay has its own peak at another
+/// time. A link inside such a site gets this multiple of its rate, up to one full cell in each slot.
+const SITE_SETUP_FACTOR: f64 = 2.0;
 
 /// The bytes a second that circuits leave to trips that were not forecast, and to repairs.
 const SPARE_RATE: f64 = 60_000.0;
@@ -229,13 +235,25 @@ impl Optimizer<'_> {
                 divide_cell_rate(network, relay, max_cell_rate, &needs, &mut self.links);
             }
         }
+        let setup_sites =
+            BTreeSet::from_iter(self.problem.setup_groups.iter().flat_map(|&(sites, _)| sites));
         for (id, link) in network.iter_directions().zip(&mut self.links) {
             let rule = self.rules[id.to_index()];
             let largest = create_schedule(link.schedule.period_us, link.max_slot_bytes);
             link.max_rate = compute_guaranteed_rate(rule.constrain_schedule(largest));
             let paid_rate = rule.get_least_schedule().map_or(0.0, compute_guaranteed_rate);
-            link.min_rate =
-                compute_unbooked_rate(id).max(paid_rate).min(link.max_rate * MAX_UNBOOKED_FRACTION);
+            let site = network.get_relay(network.get_sender(id)).site;
+            let setup_rate = if is_leased(network, id) || !setup_sites.contains(&site) {
+                0.0
+            } else {
+                let one_cell = create_schedule(link.schedule.period_us, MAX_CELL_PAYLOAD_BYTES);
+                (SITE_SETUP_FACTOR * needed_rates[id.to_index()].max(IDLE_RATE))
+                    .min(compute_guaranteed_rate(one_cell))
+            };
+            link.min_rate = compute_unbooked_rate(id)
+                .max(paid_rate)
+                .max(setup_rate)
+                .min(link.max_rate * MAX_UNBOOKED_FRACTION);
         }
     }
 
