@@ -2,6 +2,7 @@
 
 use flatwire_model::{
     AdminState, Grant, Leg, Network, Protection, RelayId, Route, compute_pair_protection,
+    is_route_intact, iter_route_relays,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,8 +50,9 @@ impl<'a> LegHealth<'a> {
         let sources = outages.select_home_relays(network, spec.source, spec.protection);
         let targets = outages.select_home_relays(network, leg.destination, spec.protection);
         let endpoints = [spec.source, leg.destination];
-        let live: Vec<_> =
-            leg.routes.iter().filter(|route| outages.is_route_live(network, route)).collect();
+        let live = Vec::from_iter(leg.routes.iter().filter(|route| {
+            outages.is_route_live(network, route) && is_route_intact(network, endpoints, route)
+        }));
         let usable = live.iter().copied().filter(|route| {
             sources.contains(&route.ingress)
                 && targets.contains(&route.egress)
@@ -58,7 +60,15 @@ impl<'a> LegHealth<'a> {
         });
         // Routes share a home relay only while the endpoint's other one is out of service.
         let shares_risk = |first: &Route, second: &Route| {
-            (sources.len() > 1 && first.ingress == second.ingress)
+            let is_shared_home = |&home: &RelayId| {
+                sources != [home]
+                    && targets != [home]
+                    && [first, second]
+                        .iter()
+                        .all(|route| iter_route_relays(network, route).any(|id| id == home))
+            };
+            sources.iter().chain(&targets).any(is_shared_home)
+                || (sources.len() > 1 && first.ingress == second.ingress)
                 || (targets.len() > 1 && first.egress == second.egress)
                 || compute_pair_protection(network, endpoints, [first, second]) < spec.protection
         };

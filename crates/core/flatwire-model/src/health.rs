@@ -164,7 +164,10 @@ pub fn assess_leg(
     let standby_routes = Vec::from_iter(routes);
     let others = [second].into_iter().chain(standby_routes.iter().copied());
     let is_common = |relay| {
-        others.clone().chain([first]).all(|route| iter_relays(network, route).any(|id| id == relay))
+        others
+            .clone()
+            .chain([first])
+            .all(|route| iter_route_relays(network, route).any(|id| id == relay))
     };
     let [survives_source_home, survives_destination_home] =
         endpoints.map(|endpoint| !iter_home_relays(network, endpoint).any(is_common));
@@ -242,7 +245,8 @@ pub fn iter_home_relays(network: &Network, endpoint: EndpointId) -> impl Iterato
     homes.filter(|&home| network.get_relay(home).state != AdminState::Removed)
 }
 
-fn iter_relays(network: &Network, route: &Route) -> impl Iterator<Item = RelayId> {
+/// Iterates over the ingress of `route` and the receiver of each of its hops.
+pub fn iter_route_relays(network: &Network, route: &Route) -> impl Iterator<Item = RelayId> {
     let receivers = route.iter_hops().map(|hop| network.get_receiver(hop.direction));
     std::iter::once(route.ingress).chain(receivers)
 }
