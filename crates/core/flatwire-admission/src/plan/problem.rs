@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use flatwire_model::{
     Circuit, FlowClass, FlowSpec, Leg, Network, Protection, Relay, RelayId, Replacement, Schedule,
-    is_route_intact, iter_home_relays,
+    SiteId, is_route_intact, iter_home_relays,
 };
 
 use super::candidates::{Choice, RouteFinder};
@@ -54,6 +54,8 @@ pub(super) struct Problem<'a> {
     pub choices: Arc<Vec<Vec<Vec<Choice>>>>,
     /// The groups with online flows that are requested after time 0.
     pub setup_groups: BTreeSet<Group>,
+    /// The end sites of those groups whose setups join several pairs of endpoints.
+    pub mixed_setup_sites: BTreeSet<SiteId>,
 }
 
 impl<'a> Problem<'a> {
@@ -94,6 +96,7 @@ impl<'a> Problem<'a> {
             weights,
             choices: Arc::default(),
             setup_groups: BTreeSet::new(),
+            mixed_setup_sites: BTreeSet::new(),
         };
         problem.report_progress("finding routes", 0, 1);
         let specs = Vec::from_iter(forecast.iter().map(|flow| &flow.spec));
@@ -108,9 +111,15 @@ impl<'a> Problem<'a> {
         }
         problem.choices = Arc::new(choices);
         let setups = problem.iter_routable(false).map(|index| &forecast[index]);
-        problem.setup_groups = (setups.filter(|flow| flow.open_ns > 0))
-            .map(|flow| find_group(network, &flow.spec))
-            .collect();
+        let (mut first_ends, mut mixed_setup_sites) = (BTreeMap::new(), BTreeSet::new());
+        for ForecastFlow { spec, .. } in setups.filter(|flow| flow.open_ns > 0) {
+            let (group, ends) = (find_group(network, spec), (spec.source, &spec.destinations));
+            if *first_ends.entry(group).or_insert(ends) != ends {
+                mixed_setup_sites.extend(group.0);
+            }
+        }
+        problem.setup_groups = first_ends.into_keys().collect();
+        problem.mixed_setup_sites = mixed_setup_sites;
         problem
     }
 

@@ -1,6 +1,5 @@
 //! Sizes each direction's slot to its load, within the link's capacity and the relay's cell rate.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use flatwire_model::budget::BUDGET_GRID_NS;
@@ -235,21 +234,20 @@ impl Optimizer<'_> {
                 divide_cell_rate(network, relay, max_cell_rate, &needs, &mut self.links);
             }
         }
-        let setup_sites =
-            BTreeSet::from_iter(self.problem.setup_groups.iter().flat_map(|&(sites, _)| sites));
         for (id, link) in network.iter_directions().zip(&mut self.links) {
             let rule = self.rules[id.to_index()];
             let largest = create_schedule(link.schedule.period_us, link.max_slot_bytes);
             link.max_rate = compute_guaranteed_rate(rule.constrain_schedule(largest));
             let paid_rate = rule.get_least_schedule().map_or(0.0, compute_guaranteed_rate);
             let site = network.get_relay(network.get_sender(id)).site;
-            let setup_rate = if is_leased(network, id) || !setup_sites.contains(&site) {
-                0.0
-            } else {
-                let one_cell = create_schedule(link.schedule.period_us, MAX_CELL_PAYLOAD_BYTES);
-                (SITE_SETUP_FACTOR * needed_rates[id.to_index()].max(IDLE_RATE))
-                    .min(compute_guaranteed_rate(one_cell))
-            };
+            let setup_rate =
+                if is_leased(network, id) || !self.problem.mixed_setup_sites.contains(&site) {
+                    0.0
+                } else {
+                    let one_cell = create_schedule(link.schedule.period_us, MAX_CELL_PAYLOAD_BYTES);
+                    (SITE_SETUP_FACTOR * needed_rates[id.to_index()].max(IDLE_RATE))
+                        .min(compute_guaranteed_rate(one_cell))
+                };
             link.min_rate = compute_unbooked_rate(id)
                 .max(paid_rate)
                 .max(setup_rate)

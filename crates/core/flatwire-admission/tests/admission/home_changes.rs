@@ -20,6 +20,7 @@ fn routes_that_meet_at_a_home_of_both_endpoints_are_no_pair() {
     let mut grant = admit_flow(&mut create_ledger(&network), &spec).unwrap();
     grant.legs[0].routes =
         [0, 1].map(|relay| create_chain_route(relay, &[4 * NS_PER_MS], 0)).into();
+    grant.legs[0].routes.push(create_chain_route(1, &[], 0));
     let mut ledger = create_ledger(&network);
     ledger.book_routes(&spec, grant.iter_routes(), Purpose::Restoration).unwrap();
     apply_repair(&mut ledger, &[], &mut grant).unwrap();
