@@ -9,6 +9,8 @@ Found by reading the journal. The fixes of `init`, `restore` and route reports a
   would regain their priority meanwhile. Believing it only after the download has the same effect.
 - **Not built.** A signature of each revision by the authority and a planner, in the link status. It changes the signed file, the proof and
   the link format, and puts a verification on the forwarder's thread.
+- **Rejected.** A hash chain, with one element in each signed version, would fit in the status and be cheap to verify. But it proves only that a revision was signed, not that it
+  was committed, so a refused version would still demote circuits. It also needs one secret that all authority keys share, and that outlives their rotation.
 - **Test.** `revision_that_no_version_has_demotes_no_stored_route`, an expected failure.
 
 ## One planner signs a commit proof

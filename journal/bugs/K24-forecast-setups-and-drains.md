@@ -1,4 +1,4 @@
-# K24: forecast setups are refused, and `drain` cannot move some circuits (open)
+# K24: forecast setups are refused, and `drain` cannot move some circuits (partly open)
 
 **Found by** the project's simulations.
 
@@ -14,4 +14,12 @@ Which fix helped was not measured.
 **Not fixed.** A larger margin only lowers the rate, and one of three seeds is within half a point of the target for cover. Room for every circuit is
 what `--full-failure-headroom` buys, at 1.7 to 2.1 times the cover. Neither was made the default. Both refusals name their cause, and no flow is harmed.
 
-**Test.** `every_circuit_can_leave_a_draining_transit_relay`, expected to fail. The refused setups need a grid too large for a test.
+**Second attempt.** Six storms on 60 relays (seeds 1 to 6) refused 48 of 14,400 setups for capacity, 31 of them on links inside a site. The plan takes the flows of each
+site pair's busiest moment, so the links of a relay whose own peak comes at another time get almost no room. Such links now get twice their rate, up to one full cell a slot.
+The same storms then refused 10, of which 8 were on leased links. The cover inside sites grew by 60% to 94%, and that between sites fell by 1% to 5%. Planning each relay's own peak
+would remove the cause, but would also add all those peaks on the leased links; it was not built.
+
+`drain` cannot raise schedules, since it has no inventory and so does not know which are fixed. Marking the relay's links `draining` makes `configure` move every circuit.
+
+**Tests.** `setups_of_one_relay_outside_the_peak_of_its_site_outlast_a_relay_failure` and `replanning_moves_every_circuit_off_the_draining_links_of_a_relay`. The expected failures are
+`setups_of_one_relay_beyond_the_margin_of_its_links_outlast_a_relay_failure` and `every_circuit_can_leave_a_draining_transit_relay`.

@@ -15,8 +15,11 @@ leader's link state once they have answered, it is aborted and the open is repea
 
 **Cost.** One more instruction for each setup of a dual-homed source. A home that is silent but in service gets the open refused after 3 s.
 
-**Still open.** In four runs, 1 or 2 of the opens still returned `degraded`. We infer from their number that the home crashed after it had answered
-the leader and before it answered the client, so that the flow had its protection when it was granted.
+**Still open.** In four runs, 1 or 2 of the opens still returned `degraded`. Three later runs timed each open. An open took 22 to 43 ms, and the two
+degraded ones had started 22 and 31 ms before the crash. They returned 250 ms later, after the wait for the dead home. Every later open was refused.
+So the home crashes between its answers to the leader and to the client, and the flow had its protection when it was granted.
 
 **Rejected.** The client could close such a flow and open it again. It cannot tell a flow that its open created from one that it regained, and a
 close that arrives late would end a running flow.
+An open's identifier could now tell the two apart, but another process may have been granted the same flow meanwhile, and closing it would drop an admitted flow.
+A further round of confirmations only moves the window: some message is the last that the home sends.

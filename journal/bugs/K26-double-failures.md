@@ -1,0 +1,18 @@
+# K26: double failures cost trips although a path remains (partly open)
+
+**Found by** the experiments in [spare-copies](../spare-copies.md). We then simulated every pair of failures on the two routes of five flows on a ring.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Cuts of both booked links to a single-homed destination cost every trip for 140 ms, although a third link remained | A copy that had met two blocked links to its egress was dropped | It continues with the lowest priority, so it still displaces no copy for another home |
+| After crashes of one ingress and the other egress, the last 50 ms of trips before the repair were delivered but `unconfirmed` | The receipt for a copy waits 50 ms, and was omitted once a booked record had arrived, also one of the new route | Those receipts go to every ingress if one has gained a booked route meanwhile |
+
+The first version of the second fix used a time window, and missed two trips because timers are rounded to 20 ms.
+
+**Tests.** `cuts_of_two_links_to_the_only_egress_cost_no_trip_while_a_third_remains` and `trips_that_only_copies_deliver_are_confirmed_during_the_repair`.
+
+**Cost.** A copy for a failed egress tries up to four of its links, in the padding, until the link state shows the failure.
+
+**Still open.** On five generated grids of 40 relays (seeds 4010 to 4050), 3 of 280 trials still cost one trip each. In one, the copies' delay had grown to 35 ms on
+the remaining path. In two, the trip was sent up to 3 ms before its repair and never arrived; we did not find where its copy was dropped. A path without a reservation carries only what
+its padding holds, which `double_failure_costs_no_trip_on_a_remaining_path_of_slow_links` shows as an expected failure. The misses on small hosts need those hosts.
