@@ -123,9 +123,8 @@ fn own_ingress_resumes_when_that_of_the_repair_restarts_without_a_planner() {
     grid.add_flow("d", "e", 20).spec.protection = Protection::None;
     add_circuits(&mut grid);
     let ingress = grid.get_relay("d1");
-    grid.add_fault(100, CutGroup("d0".into()));
+    grid.add_fault(100, PauseRelayMs(grid.get_relay("d0"), 600.0));
     grid.add_fault(2_000, CrashPlanner(PlannerTarget::All));
-    grid.add_fault(2_100, RestoreGroup("d0".into()));
     grid.add_fault(3_000, CrashRelay(ingress));
     grid.add_fault(3_200, RestartRelay(ingress));
     let mut simulation = grid.start_simulation();
