@@ -10,7 +10,19 @@
 
 ## A flow with a long bound returns late
 
-A restarted ingress accepts nothing for one bound. This is not fixed. The previous boot may have sent a full burst just before its crash, and those records hold their
-booking for up to the bound. The new boot cannot know that, and a second burst on top would exceed the booking and delay other flows.
-Starting with an empty token bucket would be safe, but would reject messages within the contract of a flow that reports `protected`. Only state that survives the crash,
-at a write for each burst, would allow an earlier start.
+**Cause.** A restarted ingress accepted nothing for one bound, since the previous boot may have sent a full burst.
+
+**Fix.** It waits only until that boot's token bucket is certainly full again, if that is sooner. The script's flow returns after 0.72 s.
+
+**Wrong guess.** That the refill time alone would do. After a stall, the previous boot sends its backlog at once, with nominal starts up to a bound ahead.
+An ingress now holds such a flow's records until they are at most 500 ms ahead.
+
+**Test.** `long_bound_flow_returns_within_1_s_and_both_boots_together_keep_its_booking`, which fails without either part.
+
+**Cost.** After a stall of over 500 ms, a sender at its peak rate has its messages delayed by the excess, until its bucket refills.
+
+**Open, with no safe fix.** A restarted relay may have an old or empty disk, so it cannot tell a quiet previous boot from one that sent a burst just before its crash.
+
+- If the bucket refills more slowly, a second burst would exceed the booking and delay other flows. Starting with an empty bucket would instead reject
+  messages within the contract of a flow that reports `protected`.
+- A new sender's first message could overtake its predecessor's last one, which is deliverable for a whole bound.

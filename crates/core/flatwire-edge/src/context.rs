@@ -1,12 +1,12 @@
 //! The state that ingress, egress and flow operations share.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use flatwire_flow::api::{Priority, RelayEvent};
 use flatwire_model::{
     AdminState, DirectedLinkId, EndpointId, FlowClass, FlowHealth, FlowId, Grant, NS_PER_S,
-    Network, Path, RelayId, Route, assess_flow,
+    Network, OutboundRecord, Path, RelayId, Route, assess_flow,
 };
 use rustc_hash::FxHashSet;
 
@@ -43,9 +43,20 @@ pub(crate) struct Context {
     pub keys: MessageKeys,
     pub counters: EdgeCounters,
     pub outputs: VecDeque<EdgeOutput>,
+    /// Booked records, by the time at which they may leave.
+    pub held_records: BTreeMap<u64, Vec<OutboundRecord>>,
 }
 
 impl Context {
+    /// Moves the due `held_records` to the outputs.
+    pub(crate) fn release_records(&mut self, now_ns: u64) {
+        while let Some(entry) =
+            self.held_records.first_entry().filter(|entry| *entry.key() <= now_ns)
+        {
+            self.outputs.extend(entry.remove().into_iter().map(EdgeOutput::Record));
+        }
+    }
+
     /// Sends an event that is about no incoming flow.
     pub(crate) fn send_event(&mut self, connection: ConnectionId, event: RelayEvent) {
         use RelayEvent::*;

@@ -55,6 +55,7 @@ impl Edge {
             keys: Default::default(),
             counters: Default::default(),
             outputs: VecDeque::new(),
+            held_records: BTreeMap::new(),
         };
         Self {
             context,
@@ -237,6 +238,7 @@ impl Edge {
     pub fn poll_timeout(&self) -> Option<u64> {
         let timeouts = self.ingress.poll_timeout().into_iter().chain(self.egress.poll_timeout());
         let timeouts = timeouts.chain(self.context.advertised_receivers.poll_timeout());
+        let timeouts = timeouts.chain(self.context.held_records.keys().next().copied());
         Some(timeouts.chain(self.operations.poll_timeout()).min()?.max(self.next_step_ns))
     }
 

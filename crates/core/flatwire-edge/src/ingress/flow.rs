@@ -30,6 +30,10 @@ const HANDOFF_NS: u64 = 250 * NS_PER_US;
 const CLOCK_TOLERANCE_NS: u64 = 5 * NS_PER_MS;
 /// The previous boot may have emptied a circuit's bucket, so a restart waits for its refill, up to this long.
 const MAX_REFILL_WAIT_NS: u64 = 750 * NS_PER_MS;
+/// Most time by which a record leaves ahead of its nominal arrival, if its flow has `is_lead_limited`.
+const MAX_LEAD_NS: u64 = 500 * NS_PER_MS;
+/// Covers the policing tolerance, and a change of the first link's clock mapping at a restart.
+const RESTART_MARGIN_NS: u64 = 50 * NS_PER_MS;
 
 pub(super) struct IngressFlow {
     /// The version that `routes` refers to.
@@ -43,6 +47,10 @@ pub(super) struct IngressFlow {
     pub deletion_ns: Option<u64>,
     /// The time by which the records of this relay's previous boot have drained.
     pub drained_ns: u64,
+    /// The time from which a burst conforms to the booked demand, whatever the previous boot has sent.
+    pub ready_ns: u64,
+    /// Whether `ready_ns` can precede `drained_ns`, which relies on [`MAX_LEAD_NS`] in the previous boot.
+    is_lead_limited: bool,
     /// Polices the sender's own timestamps, so that a stall of this relay rejects nothing.
     pub policer: TokenBucket,
     /// Makes the nominal arrivals conform to the booked demand, whatever the sender claims.
@@ -65,11 +73,20 @@ impl IngressFlow {
         let refill_ns = interval_ns.saturating_mul(grant.spec.burst_messages.into());
         let max_wait_ns = if grant.flow.is_circuit() { MAX_REFILL_WAIT_NS } else { 0 };
         let restart_delay_ns = grant.bound_ns.max(refill_ns.min(max_wait_ns));
+        let conforming_delay_ns = refill_ns.saturating_add(MAX_LEAD_NS + RESTART_MARGIN_NS);
+        // A restart also resets the round robin among the paths of a split route.
+        let path_count = grant.iter_routes().map(|route| route.paths.len()).max().unwrap_or(0);
+        let ready_delay_ns =
+            conforming_delay_ns.saturating_add(interval_ns.saturating_mul(path_count as u64));
+        let add_boot_time =
+            |delay_ns| if context.is_registered { 0 } else { context.boot_ns + delay_ns };
         Self {
             is_enabled: false,
             state: FlowState::Protected,
             deletion_ns: None,
-            drained_ns: if context.is_registered { 0 } else { context.boot_ns + restart_delay_ns },
+            drained_ns: add_boot_time(restart_delay_ns),
+            ready_ns: add_boot_time(restart_delay_ns.min(ready_delay_ns)),
+            is_lead_limited: conforming_delay_ns < restart_delay_ns,
             policer: build_bucket(POLICING_TOLERANCE_NS + CLOCK_TOLERANCE_NS),
             shaper: build_bucket(POLICING_TOLERANCE_NS),
             routes: Vec::new(),
@@ -231,6 +248,10 @@ impl IngressFlow {
         let arrival_ns = self
             .shaper
             .take_token((message.origin_ns + INGRESS_ALLOWANCE_NS).max(now_ns + HANDOFF_NS));
+        let release_ns = Some(arrival_ns.saturating_sub(MAX_LEAD_NS))
+            .filter(|&release_ns| self.is_lead_limited && release_ns > now_ns);
+        // The records of a path stay in order.
+        context.release_records(now_ns);
         let is_carried =
             self.routes.iter().any(|route| route.can_carry_message(context, &self.grant));
         let mut route_mask = 0;
@@ -238,7 +259,14 @@ impl IngressFlow {
             if is_carried
                 && rival_mask & 1 << index == 0
                 && route
-                    .send_message(context, &self.summary, message, arrival_ns, local_fragments)
+                    .send_message(
+                        context,
+                        &self.summary,
+                        message,
+                        arrival_ns,
+                        release_ns,
+                        local_fragments,
+                    )
                     .is_some()
             {
                 route_mask |= 1 << index;
@@ -303,7 +331,7 @@ impl IngressFlow {
             Err(Rejection::AwaitingPlanner)
         } else if !self.is_open() {
             Err(Rejection::NotOpen)
-        } else if now_ns < self.drained_ns {
+        } else if now_ns < self.ready_ns {
             Err(Rejection::Draining)
         } else {
             Ok(())

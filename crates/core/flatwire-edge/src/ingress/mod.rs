@@ -80,8 +80,8 @@ impl Ingress {
             flow.is_enabled = is_enabled;
             flow.deletion_ns = None;
         }
-        if flow.drained_ns > now_ns {
-            self.timeouts.insert((flow.drained_ns, id));
+        if flow.ready_ns > now_ns {
+            self.timeouts.insert((flow.ready_ns, id));
         }
         self.update_flow_state(context, now_ns, id);
     }
@@ -124,6 +124,7 @@ impl Ingress {
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context, now_ns: u64) {
+        context.release_records(now_ns);
         self.advance_scan(context, now_ns);
         let due = self.timeouts.extract_if(..=(now_ns, FlowId(u64::MAX)), |_| true);
         for (_, id) in due.take(MAX_STEP_ITEM_COUNT).collect::<Vec<_>>() {

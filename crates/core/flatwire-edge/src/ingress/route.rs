@@ -105,13 +105,14 @@ impl LocalRoute {
     }
 
     /// Sends `message` on the current path with nominal starts from `arrival_ns` on. Returns `None`
-    /// if the egress cannot get the whole message from this route.
+    /// if the egress cannot get the whole message from this route. The records are held until `release_ns`.
     pub(crate) fn send_message(
         &mut self,
         context: &mut Context,
         grant: &GrantSummary,
         message: &Message,
         arrival_ns: u64,
+        release_ns: Option<u64>,
         local_fragments: &mut Vec<LocalFragment>,
     ) -> Option<()> {
         let state = &mut self.paths[self.path_index];
@@ -143,7 +144,12 @@ impl LocalRoute {
                 nominal_start_ns,
                 body,
             };
-            context.outputs.push_back(EdgeOutput::Record(record));
+            match release_ns {
+                Some(release_ns) => {
+                    context.held_records.entry(release_ns).or_default().push(record)
+                }
+                None => context.outputs.push_back(EdgeOutput::Record(record)),
+            }
         }
         Some(())
     }

@@ -272,6 +272,82 @@ fn restarted_ingress_says_why_it_cannot_accept() {
     assert_eq!(harness.get_states(SENDER), [Down, Protected]);
 }
 
+/// Starts a flow with a bound of 4 s, at 100 messages a second.
+fn start_with_long_bound(burst_messages: u32) -> Harness {
+    let mut grant = build_single_homed_grant();
+    grant.bound_ns = 4_000 * NS_PER_MS;
+    (grant.spec.deadline_ns, grant.spec.burst_messages) = (grant.bound_ns, burst_messages);
+    let mut harness = Harness::start(grant);
+    harness.run_ms(4_000);
+    harness
+}
+
+/// Sends all that the contract allows for `duration_ms`.
+fn send_at_peak_rate(harness: &mut Harness, duration_ms: u64) {
+    for _ in 0..duration_ms {
+        while harness.send(SENDER, "event").is_ok() {}
+        harness.run_ms(1);
+    }
+}
+
+#[test]
+fn long_bound_flow_returns_within_1_s_and_both_boots_together_keep_its_booking() {
+    let take_starts_ns = |harness: &mut Harness| {
+        let (starts_ns, offset_ns) =
+            (harness.get_nominal_starts_ns(&[0, 2]), harness.relays[0].offset_ns);
+        harness.records.clear();
+        starts_ns.into_iter().map(move |start_ns| start_ns - offset_ns)
+    };
+    for pause_ms in [0, 400, 900] {
+        let mut harness = start_with_long_bound(4);
+        harness.pause_relay(0, pause_ms);
+        send_at_peak_rate(&mut harness, pause_ms + 20);
+        let mut starts_ns = Vec::from_iter(take_starts_ns(&mut harness));
+        harness.restart_relay(0);
+        send_at_peak_rate(&mut harness, 1_000);
+        assert!(!harness.records.is_empty());
+        starts_ns.extend(take_starts_ns(&mut harness));
+        starts_ns.sort_unstable();
+        // The burst and the policing tolerance cover 5 messages.
+        assert!(starts_ns.windows(16).all(|window| window[15] - window[0] >= 100 * NS_PER_MS));
+    }
+}
+
+#[test]
+fn messages_that_a_long_pause_postpones_are_all_delivered() {
+    let mut harness = start_with_long_bound(4);
+    harness.pause_relay(0, 900);
+    send_at_peak_rate(&mut harness, 1_000);
+    harness.run_ms(1_000);
+    let outcomes = harness.get_outcomes(SENDER);
+    assert!(outcomes.len() > 100 && outcomes.iter().all(|outcome| *outcome == Confirmed));
+}
+
+#[test]
+fn new_sender_at_a_restarted_ingress_waits_until_earlier_messages_have_expired() {
+    let mut harness = start_with_long_bound(4);
+    harness.crash_client(SENDER);
+    harness.restart_relay(0);
+    harness.run_ms(20);
+    let sender = harness.start_sender();
+    harness.run_ms(3_900);
+    assert!(harness.send(sender, "early").is_err());
+    harness.run_ms(200);
+    assert!(harness.send(sender, "event").is_ok());
+}
+
+#[test]
+#[should_panic(expected = "known issue 2.12")]
+fn long_bound_flow_whose_bucket_refills_slowly_returns_within_1_s() {
+    let mut harness = start_with_long_bound(300);
+    harness.restart_relay(0);
+    harness.run_ms(1_000);
+    let early_states = harness.get_states(SENDER);
+    harness.run_ms(3_100);
+    assert_eq!(harness.get_states(SENDER), [Down, Protected]);
+    assert_eq!(early_states, [Down, Protected], "known issue 2.12");
+}
+
 #[test]
 fn flow_opened_ahead_of_the_link_state_of_its_ingress_starts_protected() {
     for (down_links, delay_ms) in [(&[(0, 2), (1, 3)][..], 300), (&[(0, 2)], 20)] {
