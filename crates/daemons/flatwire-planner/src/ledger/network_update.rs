@@ -8,8 +8,8 @@ use flatwire_control::operator::{
     build_partial_network, build_transitional_network, decompress_network,
 };
 use flatwire_model::{
-    AdminState, CircuitEntry, EndpointId, FlowId, Grant, Network, Refusal, RelayId, Route,
-    is_route_intact, iter_home_relays,
+    AdminState, CircuitEntry, FlowId, Grant, Network, Refusal, RelayId, Route, is_route_intact,
+    iter_home_relays,
 };
 use serde::{Deserialize, Serialize};
 
@@ -282,8 +282,7 @@ impl LedgerState {
                         "would exceed its bound until it has its new routes; use --force to accept that",
                     );
                 }
-            } else if !is_forced
-                && count_intact_routes(next, grant) < count_intact_routes(self.get_network(), grant)
+            } else if !is_forced && loses_needed_route([self.get_network(), next], grant, |_| true)
             {
                 return create_error(
                     "would lose a route; drain the relay or link first, or use --force",
@@ -343,11 +342,23 @@ fn is_permitted(network: &Network, grant: &Grant) -> bool {
         && network.check_policy(&grant.spec, 0).is_ok()
 }
 
-fn count_intact_routes(network: &Network, grant: &Grant) -> usize {
-    let is_intact = |&(destination, route): &(EndpointId, &Route)| {
-        is_route_intact(network, [grant.spec.source, destination], route)
-    };
-    let routes =
-        grant.legs.iter().flat_map(|leg| leg.routes.iter().map(|route| (leg.destination, route)));
-    routes.filter(is_intact).count()
+/// Returns whether `next` breaks a route of `grant`. A drain leaves a route at a draining home, so that
+/// one may break if its destination keeps another that `is_live`.
+pub(crate) fn loses_needed_route(
+    [current, next]: [&Network; 2],
+    grant: &Grant,
+    is_live: impl Fn(&Route) -> bool,
+) -> bool {
+    let is_draining = |relay| current.get_relay(relay).state == AdminState::Draining;
+    grant.legs.iter().any(|leg| {
+        let is_intact =
+            |network, route| is_route_intact(network, [grant.spec.source, leg.destination], route);
+        let has_survivor =
+            || leg.routes.iter().any(|route| is_intact(next, route) && is_live(route));
+        leg.routes.iter().any(|route| {
+            is_intact(current, route)
+                && !is_intact(next, route)
+                && !((is_draining(route.ingress) || is_draining(route.egress)) && has_survivor())
+        })
+    })
 }

@@ -7,12 +7,12 @@ use flatwire_config::SignedNetwork;
 use flatwire_control::ReplyHandle;
 use flatwire_control::messages::{PlannerReply, encode};
 use flatwire_control::operator::OperatorReply;
-use flatwire_model::{Refusal, RelayId};
+use flatwire_model::{Refusal, RelayId, Route};
 
 use super::circuit_rows::check_circuit_rows;
 use crate::leader::Leader;
-use crate::ledger::network_update::{extract_network, format_flow};
-use crate::ledger::{AppliedBatch, Command, LedgerState, Rejection};
+use crate::ledger::network_update::{extract_network, format_flow, loses_needed_route};
+use crate::ledger::{AppliedBatch, Command, FlowPhase, LedgerState, Rejection};
 use crate::raft::Raft;
 use crate::raft::membership::check_quorum_survives;
 use crate::rpc::RpcClient;
@@ -124,6 +124,17 @@ pub(super) fn check_archive(
         .network;
     if !is_forced {
         check_circuit_rows(state, &next).map_err(OperatorReply::Refused)?;
+        let current = state.get_network();
+        let is_live = |route: &Route| outages.is_route_live(current, route);
+        if let Some(record) = state.iter_flows().find(|record| {
+            record.phase != FlowPhase::Stopping
+                && loses_needed_route([current, &next], &record.grant, is_live)
+        }) {
+            let flow = format_flow(current, &record.grant);
+            return Err(OperatorReply::Refused(format!(
+                "flow {flow} would lose its only working route; wait for its other home, or use --force"
+            )));
+        }
         if let Some(excess) = list_cell_rate_excesses(state.get_network(), &next).pop() {
             return Err(OperatorReply::Refused(excess));
         }

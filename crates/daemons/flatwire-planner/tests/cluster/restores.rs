@@ -292,3 +292,35 @@ async fn restart_does_not_wait_for_a_successor_that_has_never_run() {
     let second = cluster.open_flow("b").await;
     cluster.assert_converged([first, second]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn drained_home_is_removed_without_force_unless_the_other_home_is_down() {
+    for is_other_home_down in [false, true] {
+        let ((mut cluster, key), home) = (start_signed_cluster().await, RelayId(7));
+        publish_change(&mut cluster, &key, |network| {
+            network.endpoints[EGRESS.to_index()].home_relays.push(home)
+        })
+        .await;
+        let flow = cluster.open_flow("a").await;
+        publish_change(&mut cluster, &key, |network| {
+            network.relays[home.to_index()].state = AdminState::Draining
+        })
+        .await;
+        let remove_home =
+            |network: &mut Network| network.endpoints[EGRESS.to_index()].home_relays.truncate(1);
+        if is_other_home_down {
+            cluster.crash_relay(EGRESS);
+            // The leader has the link state, and has not yet repaired the flow.
+            cluster.advance_time(8).await;
+            let stage = create_stage(&create_next_version(&cluster, &key, remove_home), false);
+            let reply = call_leader(&mut cluster, stage).await;
+            assert!(
+                matches!(&reply, OperatorReply::Refused(cause) if cause.contains("only working route")),
+                "{reply:?}"
+            );
+        } else {
+            publish_change(&mut cluster, &key, remove_home).await;
+            cluster.assert_converged([flow]).await;
+        }
+    }
+}
