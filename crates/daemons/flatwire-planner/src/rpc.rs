@@ -7,7 +7,9 @@ use std::time::Duration;
 use flatwire_control::{ReplyHandle, RequestError, RequestId, Transport, TransportEvent};
 use flatwire_crypto::PrivateKey;
 use flatwire_model::{ControlDatagram, ControlPriority, Network, NodeId};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::clock::Clock;
 use crate::raft::transfer_timeout::TransferTimeouts;
@@ -36,6 +38,8 @@ enum Action {
 pub(crate) struct RpcClient {
     actions: mpsc::UnboundedSender<Action>,
     pub transfer_timeouts: TransferTimeouts,
+    /// When a follower last acknowledged a chunk of a snapshot.
+    pub last_chunk_time: Arc<Mutex<Option<Instant>>>,
 }
 
 impl RpcClient {
@@ -99,7 +103,11 @@ impl RpcDriver {
     ) -> (Self, RpcClient) {
         let (sender, actions) = mpsc::unbounded_channel();
         let (callbacks, transfer_timeouts) = (BTreeMap::new(), TransferTimeouts::default());
-        let client = RpcClient { actions: sender, transfer_timeouts: transfer_timeouts.clone() };
+        let client = RpcClient {
+            actions: sender,
+            transfer_timeouts: transfer_timeouts.clone(),
+            last_chunk_time: Arc::default(),
+        };
         (Self { transport, network_version, clock, actions, callbacks, transfer_timeouts }, client)
     }
 

@@ -165,6 +165,7 @@ impl PeerClient {
                 data: data.to_vec(),
             };
             response = self.call_peer(PeerRequest::Snapshot(chunk)).await?;
+            *self.rpc.last_chunk_time.lock() = Some(tokio::time::Instant::now());
         }
         response.ok_or(PeerError::Unavailable)
     }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use flatwire_control::activity::Activity;
 use futures_util::{Stream, TryStreamExt};
@@ -26,6 +27,10 @@ use crate::{PlannerError, epoch};
 const ENTRY_WEIGHT: usize = 8;
 /// A snapshot is due once the log weighs this much more than the ledger has flows.
 const MIN_SNAPSHOT_WEIGHT: usize = 20_000;
+/// That weight is this many times larger during a transfer, whose follower needs the log afterwards.
+const TRANSFER_WEIGHT_FACTOR: usize = 32;
+/// A transfer has ended or failed once no chunk was acknowledged for this long.
+const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The ledger of one planner, and its position in the log.
 pub(crate) struct Replica {
@@ -77,8 +82,12 @@ impl Replica {
 
     /// Returns whether a snapshot is due, and if so starts counting toward the next. Tying the
     /// interval to the ledger's size bounds both replay time and snapshot cost per command.
-    pub(crate) fn take_snapshot_request(&mut self) -> bool {
-        let is_due = self.log_weight >= MIN_SNAPSHOT_WEIGHT + self.state.count_open_flows();
+    pub(crate) fn take_snapshot_request(&mut self, last_chunk_time: Option<Instant>) -> bool {
+        let is_transferring =
+            last_chunk_time.is_some_and(|time| time.elapsed() < TRANSFER_IDLE_TIMEOUT);
+        let factor = if is_transferring { TRANSFER_WEIGHT_FACTOR } else { 1 };
+        let is_due =
+            self.log_weight >= factor * (MIN_SNAPSHOT_WEIGHT + self.state.count_open_flows());
         if is_due {
             self.log_weight = 0;
         }

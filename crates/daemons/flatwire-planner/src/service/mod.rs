@@ -131,7 +131,7 @@ impl Service {
             role = role.or_else(subscribe_to_role);
             let is_snapshot_due = replica.run_locked(|replica| {
                 self.process_inputs(replica, event, requests.drain(..));
-                replica.take_snapshot_request()
+                replica.take_snapshot_request(*self.resources.rpc.last_chunk_time.lock())
             });
             if is_snapshot_due && let Some(raft) = self.resources.gate.get_raft() {
                 // A stopped Raft node ends the planner through its own task.

@@ -120,3 +120,29 @@ async fn follower_catches_up_soon_after_its_replies_were_lost() {
         cluster.wait_until(4_000, is_current).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn planner_with_an_empty_disk_catches_up_although_snapshots_are_due_during_the_transfer() {
+    let mut cluster = start_cluster(1).await;
+    let follower = cluster.list_followers()[0];
+    cluster.crash_planner(follower);
+    cluster.disks.remove(&follower);
+    cluster.planner_delays_ms.insert(follower, 100);
+    for index in 0..50_000 {
+        cluster.submit_operation(INGRESS, create_open(&format!("{index:060}")));
+        if index >= 200 {
+            cluster.submit_operation(INGRESS, create_close(&format!("{:060}", index - 200)));
+        }
+        cluster.advance_time(index % 2).await;
+        if index == 16_000 {
+            cluster.start_planner(follower);
+        }
+        let log_indices =
+            cluster.planners.values().map(|planner| planner.handle.get_status().version.log_index);
+        if index > 16_000 && log_indices.clone().max() < log_indices.min().map(|least| least + 500)
+        {
+            return;
+        }
+    }
+    panic!("planner {follower} has not caught up");
+}
