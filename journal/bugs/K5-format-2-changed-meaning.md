@@ -8,5 +8,5 @@
   Each batch carries a summary of the leader's ledger, and a replica that differs copies the ledger again.
 - **Rejected.** Folding the log into a snapshot during the migration: a replica does not know which of its entries are committed.
 - **Tests.** `logs_of_format_version_2_give_the_state_that_their_release_derived`, on ledgers and backups of 74f936a and 66456ca; `stored_format.rs` for
-  388d85d; `replica_that_rejects_a_committed_booking_stops`.
-- **Cost.** About 15 bytes in each entry. The summary holds counts, so it misses a difference in routes alone.
+  388d85d; `replica_that_rejects_a_committed_booking_stops`; `summary_shows_a_difference_in_routes_alone_and_survives_a_snapshot`.
+- **Cost.** About 20 bytes in each entry, and a checksum of the routes for each changed flow.

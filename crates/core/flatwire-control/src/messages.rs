@@ -305,6 +305,12 @@ pub enum RelayRequest {
         /// A flow that an earlier leader has booked.
         flow: FlowId,
     },
+    /// The ledger has dropped closed flows that the relay may still hold, so it must read its flows
+    /// again. Answered at once with [`RelayReply::Applied`].
+    RereadFlows {
+        /// Increases with each dropped flow. The relay ignores a value that it has already seen.
+        sequence: u64,
+    },
 }
 
 /// A relay's answer to a [`RelayRequest`].

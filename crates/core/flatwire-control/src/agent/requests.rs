@@ -21,6 +21,9 @@ pub(crate) struct Registration {
     pub incarnation: Option<u64>,
     last_read_flow: Option<FlowId>,
     timeout_count: u32,
+    /// Whether the latest read of the flows has ended.
+    is_complete: bool,
+    reread_sequence: u64,
 }
 
 impl Registration {
@@ -54,8 +57,18 @@ impl Agent {
         }
     }
 
+    /// Processes [`RelayRequest::RereadFlows`](crate::messages::RelayRequest::RereadFlows).
+    pub(crate) fn reread_flows(&mut self, sequence: u64) {
+        if sequence > self.registration.reread_sequence {
+            self.registration.reread_sequence = sequence;
+            self.registration.is_complete = false;
+            self.registration.last_read_flow = None;
+            self.outstanding.retain(|_, request| !request.is_registration());
+        }
+    }
+
     fn is_registration_due(&self) -> bool {
-        self.registration.incarnation.is_none()
+        !self.registration.is_complete
             && !self.outstanding.values().any(OutstandingRequest::is_registration)
     }
 
@@ -151,6 +164,7 @@ impl Agent {
                 self.circuits.handle_registration(|flow| self.fence.find_installation(flow));
             self.emit_instructions(now_ns, instructions);
             self.registration.incarnation = Some(incarnation);
+            self.registration.is_complete = true;
             self.emit_input(EdgeInput::Registered { incarnation });
         }
     }

@@ -308,6 +308,10 @@ impl RelayControl {
                 let reply = self.agent.check_grant(planner, term, flow);
                 self.agent.transport.send_reply(now_ns, handle, encode(&reply));
             }
+            (Some(RelayRequest::RereadFlows { sequence }), NodeId::Planner(_)) => {
+                self.agent.reread_flows(sequence);
+                self.agent.transport.send_reply(now_ns, handle, encode(&RelayReply::Applied));
+            }
             (Some(RelayRequest::Management(body)), _) => {
                 self.agent.outputs.push_back(ControlOutput::ManagementRequest { handle, body });
             }

@@ -1,6 +1,7 @@
 //! What a planner exposes to its peers before and after it has a clearance.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use openraft::type_config::alias::MembershipStateOf;
 use parking_lot::Mutex;
@@ -32,23 +33,27 @@ pub(super) enum Stage {
 
 /// The boot stage, shared by the boot procedure and the tasks that serve peers.
 #[derive(Clone, Default)]
-pub(crate) struct BootGate(Arc<Mutex<Stage>>);
+pub(crate) struct BootGate {
+    stage: Arc<Mutex<Stage>>,
+    /// Whether another leader has contacted this boot. If none has, every disk may be an old copy.
+    pub has_followed: Arc<AtomicBool>,
+}
 
 impl BootGate {
     pub(super) fn set_stage(&self, stage: Stage) {
-        *self.0.lock() = stage;
+        *self.stage.lock() = stage;
     }
 
     /// Replaces a stopped Raft node. The process has lost no state, so its clearance remains valid.
     pub(super) fn replace_raft(&self, replacement: Raft) {
-        if let Stage::Cleared { raft, .. } = &mut *self.0.lock() {
+        if let Stage::Cleared { raft, .. } = &mut *self.stage.lock() {
             *raft = replacement;
         }
     }
 
     /// Returns the Raft node once the planner has a clearance.
     pub(crate) fn get_raft(&self) -> Option<Raft> {
-        match &*self.0.lock() {
+        match &*self.stage.lock() {
             Stage::Cleared { raft, .. } => Some(raft.clone()),
             _ => None,
         }
@@ -56,13 +61,13 @@ impl BootGate {
 
     /// Returns whether the planner may support a candidate whose log ends at `last_log_id`.
     pub(crate) fn reaches_floor(&self, last_log_id: Option<LogId>) -> bool {
-        matches!(&*self.0.lock(), Stage::Cleared { floor, .. } if last_log_id >= Some(*floor))
+        matches!(&*self.stage.lock(), Stage::Cleared { floor, .. } if last_log_id >= Some(*floor))
     }
 
     /// Returns the current vote and log position, including writes that are not durable yet: a
     /// peer may already have acknowledged those.
     pub(crate) async fn read_report(&self) -> Option<MemberReport> {
-        let stage = self.0.lock().clone();
+        let stage = self.stage.lock().clone();
         match stage {
             Stage::Loading => None,
             Stage::Suspect(report) => Some(report),
@@ -79,7 +84,7 @@ impl BootGate {
     /// On the leader, commits a new entry and reports it. The suspect planner that asks takes no
     /// part in Raft, so a quorum without it holds the entry.
     pub(crate) async fn commit_fence(&self) -> Option<MemberReport> {
-        let Stage::Cleared { raft, ledger_id, .. } = self.0.lock().clone() else { return None };
+        let Stage::Cleared { raft, ledger_id, .. } = self.stage.lock().clone() else { return None };
         let log_id = raft.write_blank().await.ok()?.log_id;
         let voters = raft.voter_ids().collect();
         let report = Report { vote: Some(log_id.leader_id), last_log_id: Some(log_id), voters };

@@ -127,6 +127,14 @@ impl Outbox {
         self.select_queue((relay, priority)).flows.insert((grant.spec.class, grant.flow));
     }
 
+    pub(crate) fn cancel_instruction(&mut self, relay: RelayId, record: &FlowRecord) {
+        for priority in [ControlPriority::Restoration, ControlPriority::Setup] {
+            if let Some(queue) = self.queues.get_mut(&(relay, priority)) {
+                queue.flows.remove(&(record.grant.spec.class, record.grant.flow));
+            }
+        }
+    }
+
     pub(crate) fn queue_result(
         &mut self,
         requester: Requester,

@@ -14,7 +14,8 @@ use crate::ledger::{
     iter_source_relays,
 };
 
-/// A new flow is aborted once one of its egresses has answered nothing for this long.
+/// A new flow is aborted once one of its egresses has answered nothing for this long. A stopping flow
+/// waits as long for a relay that is out of service.
 const SILENCE_TIMEOUT_NS: u64 = 3 * NS_PER_S;
 /// Longest wait of a rerouted flow's grant, and of a confirmation, for the relays that have not
 /// answered.
@@ -182,6 +183,9 @@ impl Progress {
         if matches!(self.admission, Admission::Installing | Admission::Aborting) {
             return false;
         }
+        if record.phase == FlowPhase::Stopping && !record.grant.flow.is_circuit() {
+            self.skip_absent_relays(context, record, outbox, proposals);
+        }
         self.instruct_withheld(context, record, outbox);
         self.answer_waiters(context, record.grant.flow, outbox);
         self.retired_routes.record_stops(&self.acknowledged, self.last_acknowledgement_ns);
@@ -190,6 +194,29 @@ impl Progress {
             proposals.defer_command(context.now_ns, command);
         }
         self.withheld.is_empty() && self.instructed.is_empty() && self.acknowledged.is_empty()
+    }
+
+    /// Ends the wait for the relays that are out of service and cannot send on a booked route.
+    fn skip_absent_relays(
+        &mut self,
+        context: &Context,
+        record: &FlowRecord,
+        outbox: &mut Outbox,
+        proposals: &mut Proposals,
+    ) {
+        let is_skipped = |relay: &RelayId| {
+            context.outages.relays.contains(relay)
+                && record.iter_booked_routes().all(|route| route.ingress != *relay)
+        };
+        if self.instructed.iter().any(is_skipped)
+            && self.check_deadline(context, self.stage_start_ns + SILENCE_TIMEOUT_NS)
+        {
+            let relays = Vec::from_iter(self.instructed.extract_if(.., |relay| is_skipped(relay)));
+            relays.iter().for_each(|&relay| outbox.cancel_instruction(relay, record));
+            let (flow, revision) = (record.grant.flow, self.revision);
+            proposals
+                .defer_command(context.now_ns, Command::SkipRemoval { flow, revision, relays });
+        }
     }
 
     /// Enables the ingresses of a new flow once its egresses have answered, or aborts it. A flow

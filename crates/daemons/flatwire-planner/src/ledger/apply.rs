@@ -6,6 +6,7 @@ use std::sync::Arc;
 use flatwire_admission::Purpose;
 use flatwire_model::{FlowId, Grant, Leg, Refusal, RelayId, Route};
 
+use super::divergence::compute_route_digest;
 use super::record::{collect_relays, subtract_multiset};
 use super::tombstones::Tombstone;
 use super::{
@@ -94,6 +95,14 @@ impl LedgerState {
             }
             Command::Confirm { flow, revision, relays } => {
                 self.confirm_revision(*flow, *revision, relays, &mut released)
+            }
+            Command::SkipRemoval { flow, revision, relays } => {
+                self.confirm_revision(*flow, *revision, relays, &mut released)?;
+                for &relay in relays {
+                    let sequence = self.reread_sequences.entry(relay).or_default();
+                    *sequence = crate::epoch::to_first_value(epoch).max(*sequence) + 1;
+                }
+                Ok(())
             }
             Command::Register { relay, boot_id } => self.register_boot(*relay, *boot_id, epoch),
         };
@@ -255,6 +264,7 @@ impl LedgerState {
         record
             .retired_routes
             .extend(subtract_multiset(old_routes, new_routes).into_iter().cloned());
+        self.route_digest ^= compute_route_digest(&old) ^ compute_route_digest(&grant);
         record.grant = grant;
         record.start_revision(old_relays.into_iter().chain(relays));
         Ok(())

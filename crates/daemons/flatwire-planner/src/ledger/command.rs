@@ -57,6 +57,9 @@ pub(crate) enum Command {
     ReleaseRoutes { flow: FlowId, revision: u32, routes: Vec<Route> },
     /// Like `Book`, and records the client's request, so that no retry of it reopens the name.
     BookRequest { grant: Arc<Grant>, open_id: Option<u64> },
+    /// Like `Confirm`, for silent `relays` at which no booked route of the stopping flow starts. They
+    /// must read their flows again.
+    SkipRemoval { flow: FlowId, revision: u32, relays: Vec<RelayId> },
 }
 
 /// The commands of one log entry. An empty batch serves as a read barrier.

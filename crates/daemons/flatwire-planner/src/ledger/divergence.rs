@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use flatwire_model::FlowId;
+use flatwire_control::messages::encode;
+use flatwire_model::{FlowId, Grant};
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, LedgerState};
@@ -18,6 +19,13 @@ pub(crate) struct LedgerSummary {
     next_flow: FlowId,
     open_flow_count: usize,
     installation_count: usize,
+    route_digest: u32,
+}
+
+/// Returns a checksum of the identifier, version and routes of `grant`.
+pub(super) fn compute_route_digest(grant: &Grant) -> u32 {
+    // A CRC is linear, so without the odd factor the same change of two flows would cancel out.
+    crc32fast::hash(&encode(&(grant.flow, grant.version, &grant.legs))).wrapping_mul(0x9e37_79b1)
 }
 
 impl LedgerState {
@@ -28,6 +36,7 @@ impl LedgerState {
             next_flow: self.next_flow,
             open_flow_count: self.source_flows.len(),
             installation_count: self.relay_flows.len(),
+            route_digest: self.route_digest,
         }
     }
 }

@@ -29,6 +29,7 @@ pub(crate) struct LedgerImage {
 pub(super) struct ImageExtension {
     pub(super) adoption: AdoptionState,
     pub(super) open_requests: Vec<(FlowId, u64)>,
+    pub(super) reread_sequences: BTreeMap<RelayId, u64>,
 }
 
 impl LedgerImage {
@@ -66,6 +67,7 @@ impl LedgerState {
             extension: ImageExtension {
                 adoption: self.adoption.clone(),
                 open_requests: Vec::new(),
+                reread_sequences: self.reread_sequences.clone(),
             },
         };
         let (tombstones, flows) = (self.tombstones.queue.clone(), self.flows.clone());
@@ -86,6 +88,7 @@ impl LedgerState {
             registrations: image.registrations,
             network_update: image.network_update,
             adoption: image.extension.adoption,
+            reread_sequences: image.extension.reread_sequences,
             ..Self::new(image.network)
         };
         for (flow, open_id) in image.extension.open_requests {

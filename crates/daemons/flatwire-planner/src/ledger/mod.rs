@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use apply::{AppliedBatch, Rejection};
 pub(crate) use command::{Batch, Command};
 
+use divergence::compute_route_digest;
 pub(crate) use image::LedgerImage;
 use network_update::NetworkUpdate;
 use paged_map::PagedMap;
@@ -57,6 +58,8 @@ pub struct LedgerState {
     next_flow: FlowId,
     clock_ms: u64,
     registrations: BTreeMap<RelayId, Registration>,
+    /// The relays that may hold a flow without a record, and the sequence number of the latest such flow.
+    pub(crate) reread_sequences: BTreeMap<RelayId, u64>,
     tombstones: Tombstones,
     open_requests: open_requests::OpenRequests,
     request_epochs: BTreeMap<EndpointId, u64>,
@@ -73,6 +76,8 @@ pub struct LedgerState {
     /// The open flows of each source.
     source_flows: BTreeSet<(EndpointId, FlowId)>,
     trip_flows: BTreeSet<FlowId>,
+    /// The exclusive or of [`compute_route_digest`] over the open flows.
+    route_digest: u32,
 }
 
 impl LedgerState {
@@ -83,6 +88,7 @@ impl LedgerState {
             next_flow: FIRST_FLOW,
             clock_ms: 0,
             registrations: BTreeMap::new(),
+            reread_sequences: BTreeMap::new(),
             tombstones: Tombstones::default(),
             open_requests: Default::default(),
             request_epochs: BTreeMap::new(),
@@ -96,6 +102,7 @@ impl LedgerState {
             relay_flows: BTreeSet::new(),
             source_flows: BTreeSet::new(),
             trip_flows: BTreeSet::new(),
+            route_digest: 0,
         }
     }
 
@@ -283,6 +290,7 @@ impl LedgerState {
                 self.open_flows.insert(create_flow_key(grant), grant.flow);
             }
             self.source_flows.insert((grant.spec.source, grant.flow));
+            self.route_digest ^= compute_route_digest(grant);
             *self.open_flow_counts.entry((grant.spec.source, grant.spec.class)).or_default() += 1;
         }
         self.relay_flows.extend(record.relays.iter().map(|&relay| (relay, grant.flow)));
@@ -308,6 +316,7 @@ impl LedgerState {
             replaced.remove();
         }
         self.source_flows.remove(&(grant.spec.source, grant.flow));
+        self.route_digest ^= compute_route_digest(grant);
         let count_key = (grant.spec.source, grant.spec.class);
         self.open_flow_counts.entry(count_key).and_modify(|flow_count| *flow_count -= 1);
     }

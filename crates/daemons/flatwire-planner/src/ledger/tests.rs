@@ -104,3 +104,24 @@ fn listing_reads_the_source_index_from_its_cursor() {
         assert_eq!(list_first_ids(&state, 0, None), [1, 4]);
     }
 }
+
+#[test]
+fn summary_shows_a_difference_in_routes_alone_and_survives_a_snapshot() {
+    let summaries = [0, 1].map(|budget_change| {
+        let mut state = LedgerState::new(create_network(4, Policy::allow_all()));
+        for batch in create_log() {
+            state.apply_batch(Arc::new(batch), 0);
+        }
+        let mut commands = vec![Command::Close { flow: FlowId(3), close_id: None }];
+        for flow in [1, 2].map(FlowId) {
+            let mut legs = state.get_flow(flow).unwrap().grant.legs.clone();
+            legs[0].routes[0].paths[0].hops[0].budget.0 -= budget_change;
+            commands.push(Command::Reroute { flow, version: 1, legs });
+        }
+        state.apply_batch(Arc::new(Batch { commands, ..Batch::default() }), 0);
+        let restored = LedgerState::from_image(state.to_image()).unwrap();
+        assert_eq!(restored.to_summary(), state.to_summary());
+        state.to_summary()
+    });
+    assert_ne!(summaries[0], summaries[1]);
+}

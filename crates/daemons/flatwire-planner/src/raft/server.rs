@@ -1,6 +1,7 @@
 //! Serves the requests of other planners, subject to the boot rule.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use flatwire_control::messages::{decode, encode};
@@ -57,6 +58,7 @@ impl PeerServer {
                 encode(&self.failover.take_over(vote, last_log_id).await)
             }
             (Some(PeerRequest::Append { request, is_pipelined }), Some(raft)) => {
+                self.gate.has_followed.store(true, Ordering::Relaxed);
                 if is_pipelined {
                     self.wait_for_predecessor(&request).await;
                 }

@@ -55,6 +55,15 @@ pub(super) async fn announce_term(rpc: RpcClient, relay: RelayId, term: u64) -> 
     }
 }
 
+/// Repeats [`RelayRequest::RereadFlows`] until `relay` answers.
+pub(super) async fn request_reread(rpc: RpcClient, relay: RelayId, sequence: u64) {
+    let (relay, priority) = (NodeId::Relay(relay), ControlPriority::Restoration);
+    let body = encode(&RelayRequest::RereadFlows { sequence });
+    while rpc.call_node(relay, priority, body.clone(), ANNOUNCEMENT_TIMEOUT).await.is_err() {
+        tokio::time::sleep(MIN_RETRY_INTERVAL).await;
+    }
+}
+
 /// Makes the leader `leader_id` step down and campaign in the term after `term`. openraft has no
 /// call that raises the term, so the leader votes in `term` for a node that does not exist.
 pub(super) async fn campaign_after_term(raft: Raft, leader_id: LeaderId, term: u64) {

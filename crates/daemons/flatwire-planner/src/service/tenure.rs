@@ -1,5 +1,7 @@
 //! One uninterrupted period in which this planner leads, and the I/O of its [`Leader`].
 
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use flatwire_control::activity::Activity;
@@ -10,7 +12,9 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::announcement::{MIN_RETRY_INTERVAL, RelayReport, announce_term, campaign_after_term};
+use super::announcement::{
+    MIN_RETRY_INTERVAL, RelayReport, announce_term, campaign_after_term, request_reread,
+};
 use super::grant_check::check_grant;
 use super::network_update::PendingUpdate;
 use super::proposer::propose_batches;
@@ -23,7 +27,7 @@ use crate::leader::{
 };
 use crate::ledger::network_update::format_flow;
 use crate::ledger::{AppliedBatch, Batch, Command};
-use crate::raft::{LeaderId, Raft, Types, list_members};
+use crate::raft::{LeaderId, Raft, Types};
 use crate::rpc::RpcClient;
 
 const INSTRUCTION_TIMEOUT: Duration = Duration::from_secs(20);
@@ -62,14 +66,16 @@ pub(super) struct Tenure {
     pub leader: Option<Leader>,
     /// Whether that entry is the one that Raft appends after an election, and not an empty batch.
     is_elected: bool,
-    /// Whether this is the first tenure under `leader_id`.
-    is_first: bool,
+    /// Whether this is the first tenure under `leader_id`, and this boot has followed no other leader.
+    may_lack_entries: bool,
     report_wait: ReportWait,
     /// The requests that arrived before `leader` was set.
     pub early_requests: Vec<DecodedRequest>,
     /// The answers to the announcements under `leader_id`.
     pub reports: Reports,
     announced_count: usize,
+    /// The latest sequence number with which each relay was asked to read its flows again.
+    reread_sequences: BTreeMap<RelayId, u64>,
     pub network_update: Option<PendingUpdate>,
     /// The rank and number of the latest version that this tenure has compared with the ledger's.
     pub adopted_version: Option<(u64, u64)>,
@@ -116,11 +122,12 @@ impl Tenure {
             leader_id,
             leader: None,
             is_elected,
-            is_first: is_elected,
+            may_lack_entries: is_elected && !resources.gate.has_followed.load(Ordering::Relaxed),
             report_wait: ReportWait::NotStarted,
             early_requests: Vec::new(),
             reports: Reports::new(),
             announced_count: 0,
+            reread_sequences: BTreeMap::new(),
             network_update: None,
             adopted_version: None,
             next_sequence,
@@ -205,8 +212,7 @@ impl Tenure {
             return self.propose_recovery(context, &commands);
         }
         let leader = Leader::new(context, self.next_sequence, self.recent_results.clone());
-        let is_sole_planner = list_members(context.state.get_network()).len() == 1;
-        self.leader.insert(leader).start_verification(context, self.is_first && is_sole_planner);
+        self.leader.insert(leader).start_verification(context, self.may_lack_entries);
         for relay in Vec::from_iter(self.reports.keys().copied()) {
             self.verify_relay(context, relay);
         }
@@ -291,7 +297,20 @@ impl Tenure {
         }
     }
 
+    /// Notifies each relay that is in service again of the removals that the ledger has skipped.
+    fn request_rereads(&mut self, context: &Context) {
+        for (&relay, &sequence) in &context.state.reread_sequences {
+            if self.leader.as_ref().is_some_and(|leader| leader.is_verified(relay))
+                && !context.outages.relays.contains(&relay)
+                && self.reread_sequences.insert(relay, sequence) != Some(sequence)
+            {
+                self.tasks.spawn(request_reread(self.rpc.clone(), relay, sequence));
+            }
+        }
+    }
+
     pub(crate) fn flush_outputs(&mut self, context: &Context) {
+        self.request_rereads(context);
         let Some(leader) = &mut self.leader else { return };
         for output in leader.poll_outputs(context) {
             match output {

@@ -75,3 +75,26 @@ async fn initializing_with_restarted_relays_keeps_short_identifiers() {
     (0..8).map(RelayId).for_each(|id| cluster.start_relay(id));
     assert_eq!(cluster.open_flow("b").await, FlowId(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn group_whose_disks_are_all_old_reuses_no_flow_identifier() {
+    let mut cluster = start_cluster(1).await;
+    let kept = cluster.open_flow("kept").await;
+    cluster.advance_time(100).await;
+    let old_disks = cluster.disks.iter().map(|(id, disk)| (*id, disk.copy_contents())).collect();
+    let lost = cluster.open_flow("lost").await;
+    cluster.planners.clear();
+    cluster.disks = old_disks;
+    // The relays that know of the lost flow answer later than another submits an open.
+    cluster.partitioned = [INGRESS, EGRESS].map(NodeId::Relay).into();
+    cluster.list_planners().into_iter().for_each(|id| cluster.start_planner(id));
+    cluster.wait_until(2_000, |cluster| cluster.find_leader().is_some()).await;
+    let (source, destinations) = (EndpointId(2), vec![EndpointId(4)]);
+    let spec = FlowSpec { source, destinations, ..create_spec(FlowClass::Trip) };
+    let token = cluster.submit_operation(RelayId(2), create_open_with_spec("new", spec));
+    cluster.advance_time(400).await;
+    cluster.partitioned.clear();
+    let new = expect_grant(cluster.wait_for_result(token).await);
+    assert!(new > lost, "flow {new} does not follow the lost flow {lost}");
+    cluster.wait_until(3_000, |cluster| cluster.relays[&INGRESS].flows.keys().eq([&kept])).await;
+}

@@ -151,7 +151,7 @@ impl Cluster {
         self.report_links(id);
     }
 
-    fn report_links(&mut self, id: RelayId) {
+    pub(crate) fn report_links(&mut self, id: RelayId) {
         let (network, now_ns) = (self.network.clone(), self.get_now_ns());
         for direction in
             network.get_relay(id).ports.iter().flat_map(|port| [*port, port.to_reverse()])

@@ -133,7 +133,6 @@ async fn flow_whose_route_fails_during_the_installation_is_not_granted_on_it() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue E8")]
 async fn closed_flow_leaves_the_ledger_while_a_home_without_a_route_is_down() {
     let (mut network, second_home) = (create_network(3, 64), RelayId(3));
     network.endpoints[INGRESS.to_index()].home_relays.push(second_home);
@@ -145,5 +144,36 @@ async fn closed_flow_leaves_the_ledger_while_a_home_without_a_route_is_down() {
     let result = cluster.run_operation(INGRESS, create_close("a")).await;
     assert_eq!(result, OperationResult::Closed { was_open: true });
     cluster.advance_time(10_000).await;
-    assert!(cluster.read_leader_records().is_empty(), "known issue E8");
+    assert!(cluster.read_leader_records().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn returning_home_drops_the_flows_that_left_the_ledger_in_its_absence() {
+    let (mut network, second_home) = (create_network(3, 64), RelayId(3));
+    network.endpoints[INGRESS.to_index()].home_relays.push(second_home);
+    let mut cluster = Cluster::start(network, 4).await;
+    let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) };
+    let opens = ["a", "b", "c"].map(|name| create_open_with_spec(name, spec.clone()));
+    let results = cluster.run_operations(opens.into_iter()).await;
+    let mut flows = Vec::from_iter(results.into_iter().map(expect_grant));
+    for (name, is_leader_replaced) in [("c", false), ("b", true)] {
+        cluster.advance_time(3_000).await;
+        let closed = flows.pop().unwrap();
+        let ingress = cluster.relays[&INGRESS].flows[&closed].0.legs[0].routes[0].ingress;
+        let absent = if ingress == INGRESS { second_home } else { INGRESS };
+        let paused = cluster.relays.remove(&absent).unwrap();
+        assert!(paused.flows.contains_key(&closed));
+        cluster.report_links(absent);
+        let result = cluster.run_operation(ingress, create_close(name)).await;
+        assert_eq!(result, OperationResult::Closed { was_open: true });
+        cluster.advance_time(30_000).await;
+        assert_eq!(cluster.read_leader_records().len(), flows.len());
+        if is_leader_replaced {
+            cluster.crash_planner(cluster.find_leader().unwrap());
+        }
+        cluster.relays.insert(absent, paused);
+        cluster.report_links(absent);
+        cluster.assert_converged(flows.clone()).await;
+        assert!(cluster.relays[&absent].flows.keys().eq(&flows));
+    }
 }
