@@ -3,9 +3,12 @@
 mod ring;
 
 use std::fs;
+use std::path::Path;
 
-use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
+use flatwire_config::{KeyKind, SecretKey, SignedNetwork, write_deployment};
 use flatwire_model::{AdminState, Network, RelayId};
+use ring::checks::*;
+use ring::traffic::Traffic;
 use ring::updates::*;
 use ring::*;
 
@@ -54,6 +57,16 @@ async fn start_with_planners(planner_count: u16) -> Ring {
         network.add_planner(&format!("p{index}"), RelayId(index)).unwrap();
     }
     Ring::start_with(network, |_, _| {}).await
+}
+
+fn rename_to_successor(ring: &Ring, index: usize) {
+    let planner = &ring.deployment.planners[index];
+    replace_string(&planner.config_file, &planner.config.node.name, "successor");
+}
+
+fn replace_string(toml_file: &Path, old: &str, new: &str) {
+    let text = fs::read_to_string(toml_file).unwrap();
+    fs::write(toml_file, text.replace(&format!("{old:?}"), &format!("{new:?}"))).unwrap();
 }
 
 fn add_endpoint(name: &str) -> impl FnOnce(&mut Network) {
@@ -126,12 +139,7 @@ async fn restore_commits_a_file_that_replaces_lost_planners_and_later_follows_th
         network.planners[successor.to_index()].public_key = key;
     });
     fs::copy(next.await, &ring.deployment.network_file).unwrap();
-    let config_file = &ring.deployment.planners[1].config_file;
-    fs::write(
-        config_file,
-        fs::read_to_string(config_file).unwrap().replace("\"p1\"", "\"successor\""),
-    )
-    .unwrap();
+    rename_to_successor(&ring, 1);
     wipe_planner(&mut ring, 2);
     for is_relay_running in [true, false] {
         (0..2).for_each(|index| wipe_planner(&mut ring, index));
@@ -174,6 +182,14 @@ async fn nodes_that_missed_an_authority_rotation_catch_up() {
     assert_ne!(fetch_network_file(&ring, 0).await.exit_code, 2);
     ring.restart_relay(3);
     wait_for_version(&ring, 3, 3).await;
+
+    ring.relays[3] = None;
+    let relay = &ring.deployment.relays[3];
+    fs::remove_dir_all(&relay.config.node.state_directory).unwrap();
+    let old_key = relay.config.node.authority_keys[0];
+    replace_string(&relay.config_file, &old_key.to_string(), &key.to_string());
+    ring.restart_relay(3);
+    ring.wait_until_ready(3).await;
 }
 
 #[tokio::test]
@@ -194,4 +210,125 @@ async fn restore_with_an_old_file_that_changes_the_planners_keeps_the_later_vers
     ring.restart_planner();
     wait_for_ledger_version(&ring, 3).await;
     wait_for_network(&ring, 2, |network| network.find_endpoint("later").is_some()).await;
+}
+
+#[tokio::test]
+async fn planner_on_a_new_host_replaces_a_lost_one_and_votes() {
+    for is_another_restarted in [false, true] {
+        let mut ring = start_with_planners(3).await;
+        let traffic = Traffic::start(&ring).await;
+        wait_for_voters(&ring, &["planner", "p1", "p2"]).await;
+        wipe_planner(&mut ring, 2);
+        if is_another_restarted {
+            (0..2).for_each(|index| ring.restart_planner_at(index, "--lost-planner p2"));
+        }
+        let node = &ring.deployment.planners[2].config.node;
+        fs::remove_file(node.key_directory.join("node.key")).unwrap();
+        publish_change(&ring, |network| {
+            network.planners[2].state = AdminState::Removed;
+            let successor = network.add_planner("successor", RelayId(2)).unwrap();
+            network.planners[successor.to_index()].public_key = create_key(node);
+        })
+        .await;
+        fs::copy(ring.directory.path().join("next.toml"), &node.network_file).unwrap();
+        rename_to_successor(&ring, 2);
+        ring.restart_planner_at(2, "");
+        wait_for_voters(&ring, &["planner", "p1", "successor"]).await;
+        ring.planners[0] = None;
+        traffic.check_history().await;
+        assert_flow_opens(&ring, "later").await;
+        assert_eq!(list_flow_names(&ring.connect_sender("scada").await).await, ["trip", "later"]);
+    }
+}
+
+/// Waits until each of the planners `names` is trusted, and has exactly them as its voters.
+async fn wait_for_voters(ring: &Ring, names: &[&str]) {
+    let client = ring.create_management_client(0);
+    for name in names {
+        retry_until_ok(async || {
+            let (network, status) =
+                (client.get_network().await?, client.get_planner_status(name).await?);
+            let voters = status.voters.iter().map(|id| &network.planners[id.to_index()].name);
+            anyhow::ensure!(status.is_trusted && voters.eq(names), "{name}: {status:?}");
+            Ok(())
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn sole_planner_moves_by_a_restore_and_then_grows_to_three() {
+    let mut ring = Ring::start_with(create_network(), |_, config| {
+        config.api.planner_socket = Some(config.api.socket.with_file_name("planner.sock"));
+    })
+    .await;
+    let traffic = Traffic::start(&ring).await;
+    run_planner_command(&ring, "backup backup").await;
+    wipe_planner(&mut ring, 0);
+    let install_version = |ring: &mut Ring, network: &Network| {
+        ring.deployment =
+            write_deployment(network, ring.directory.path(), |_, _| {}, |_, _| {}).unwrap();
+    };
+    let mut network = Network::clone(ring.deployment.network.get_network());
+    (network.version, network.planners[0].relay) = (2, RelayId(3));
+    install_version(&mut ring, &network);
+    run_planner_command(&ring, "restore backup").await;
+    ring.restart_planner();
+    wait_for_ledger_version(&ring, 2).await;
+
+    network.version = 3;
+    for index in 1..3 {
+        network.add_planner(&format!("p{index}"), RelayId(index)).unwrap();
+        ring.planners.push(None);
+    }
+    install_version(&mut ring, &network);
+    publish_change(&ring, |network| network.clone_from(ring.deployment.network.get_network()))
+        .await;
+    (1..3).for_each(|index| ring.restart_planner_at(index, ""));
+    wait_for_voters(&ring, &["planner", "p1", "p2"]).await;
+    ring.planners[0] = None;
+    traffic.check_history().await;
+    assert_flow_opens(&ring, "later").await;
+}
+
+#[tokio::test]
+async fn sole_planner_with_a_damaged_ledger_is_restored() {
+    let mut ring = Ring::start().await;
+    let traffic = Traffic::start(&ring).await;
+    run_planner_command(&ring, "backup backup").await;
+    ring.planners[0] = None;
+    let directory = ring.deployment.planners[0].config.node.state_directory.clone();
+    fs::write(directory.join("ledger.redb"), [7; 4_096]).unwrap();
+    ring.restart_planner();
+    retry_until_ok(async || fs::metadata(directory.join("ledger.redb.damaged"))).await;
+    wait_for_status(&ring, 0, &["planner restore"]).await;
+    retry_until_ok(async || fs::metadata(directory.join("ledger.redb"))).await;
+    ring.planners[0] = None;
+    fs::remove_file(directory.join("ledger.redb")).unwrap();
+    run_planner_command(&ring, "restore backup").await;
+    ring.restart_planner();
+    wait_for_ledger_version(&ring, 1).await;
+    traffic.check_history().await;
+    assert_eq!(list_flow_names(&ring.connect_sender("scada").await).await, ["trip"]);
+}
+
+#[tokio::test]
+async fn ledger_without_a_backup_closes_the_flows_and_admits_new_ones() {
+    for arguments in ["restore --empty", "init"] {
+        let mut ring = Ring::start().await;
+        let sender = ring.connect_sender("breaker").await;
+        open_flow(&sender, "lost", create_flow_options(&["scada"])).await;
+        wipe_planner(&mut ring, 0);
+        ring.relays[0] = None;
+        run_planner_command(&ring, arguments).await;
+        ring.restart_relay(0);
+        ring.restart_planner();
+        retry_until_ok(async || match sender.attach_flow("lost").await.map(drop) {
+            Err(flatwire_client::OperationError::NotFound) => Ok(()),
+            result => Err(result),
+        })
+        .await;
+        assert!(list_flow_names(&sender).await.is_empty());
+        assert_flow_opens(&ring, "new").await;
+    }
 }

@@ -20,12 +20,14 @@ fn create_drain_command(ring: &Ring, arguments: &str) -> Command {
 
 #[tokio::test]
 async fn undoing_a_drain_returns_the_relay_to_route_search() {
-    let ring = Ring::start().await;
+    let mut ring = Ring::start().await;
     let sender = ring.connect_sender("scada").await;
     let options = create_flow_options(&["breaker"]);
     let result = run_in_background(create_drain_command(&ring, "drain r1")).await;
     assert_eq!(result.exit_code, 0, "{result:?}");
     assert!(sender.reserve_flow("trip", options.clone()).await.is_err());
+    ring.restart_relay(1);
+    ring.wait_until_ready(1).await;
     let result = run_in_background(create_drain_command(&ring, "drain r1 --undo")).await;
     assert_eq!(result.exit_code, 0, "{result:?}");
     let flow = open_flow(&sender, "trip", options).await;
@@ -222,6 +224,22 @@ async fn a_revoked_relay_loses_its_links_and_blank_hardware_replaces_it() {
     ring.restart_relay(1);
     ring.wait_until_ready(1).await;
     ring.relays[3] = None;
+    traffic.check_history().await;
+}
+
+#[tokio::test]
+async fn new_hardware_takes_the_name_of_a_relay_and_reads_its_flows() {
+    let mut ring = Ring::start().await;
+    let traffic = Traffic::start(&ring).await;
+    ring.relays[2] = None;
+    let node = &ring.deployment.relays[2].config.node;
+    std::fs::remove_dir_all(&node.state_directory).unwrap();
+    std::fs::remove_file(node.key_directory.join("node.key")).unwrap();
+    let file =
+        write_next_version(&ring, |network| network.relays[2].public_key = create_key(node)).await;
+    publish_file(&ring, 0, "publish", &file).await;
+    std::fs::copy(file, &node.network_file).unwrap();
+    ring.restart_relay(2);
     traffic.check_history().await;
 }
 

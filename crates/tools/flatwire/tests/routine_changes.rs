@@ -9,6 +9,7 @@ use flatwire_client::{Client, FlowOptions, OperationError, Protection};
 use flatwire_config::{KeyKind, NodeConfig, SecretKey, SignedNetwork};
 use flatwire_control::monitor::{MonitorReply, MonitorRequest};
 use flatwire_model::{AdminState, FlowClass, Network, RelayId, Schedule};
+use ring::checks::*;
 use ring::updates::*;
 use ring::*;
 
@@ -24,25 +25,6 @@ async fn start_with_three_planners() -> Ring {
     Ring::start_with(network, |_, _| {}).await
 }
 
-/// Opens a protected flow from r0 to r2, and has it deliver a message.
-async fn assert_flow_opens(ring: &Ring, name: &str) {
-    let (sender, receiver) =
-        (ring.connect_sender("scada").await, ring.connect_receiver("breaker").await);
-    collect_deliveries(&receiver);
-    send_until_confirmed(&open_flow(&sender, name, create_flow_options(&["breaker"])).await).await;
-    receiver.close().await;
-}
-
-/// Waits until the output of `flatwire status` at `relay` contains each of `expected`.
-async fn wait_for_status(ring: &Ring, relay: usize, expected: &[&str]) -> CommandResult {
-    retry_until_ok(async || {
-        let result = run_in_background(ring.create_client_command(relay, "status")).await;
-        let text = result.stdout.split_whitespace().collect::<Vec<_>>().join(" ");
-        if expected.iter().all(|part| text.contains(part)) { Ok(result) } else { Err(result) }
-    })
-    .await
-}
-
 async fn wait_for_stored_version(node: &NodeConfig, version: u64) {
     retry_until_ok(async || {
         match SignedNetwork::read(&node.state_directory.join("network.toml")) {
@@ -51,11 +33,6 @@ async fn wait_for_stored_version(node: &NodeConfig, version: u64) {
         }
     })
     .await;
-}
-
-async fn list_flow_names(client: &Client) -> Vec<String> {
-    let flows = retry_until_ok(async || client.list_flows().await).await;
-    flows.into_iter().map(|info| info.name).collect()
 }
 
 /// Opens flows until one is refused for capacity, and returns how many the ledger then holds.

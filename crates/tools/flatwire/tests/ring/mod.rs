@@ -8,6 +8,7 @@
 #![allow(dead_code, reason = "each test binary uses a part of this module")]
 
 pub(crate) mod certificates;
+pub(crate) mod checks;
 pub(crate) mod traffic;
 pub(crate) mod updates;
 

@@ -1,6 +1,6 @@
 //! Signs and publishes the next network version of a [`Ring`].
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
@@ -35,6 +35,18 @@ pub(crate) async fn try_change(
     let mut command = ring.create_client_command(2, command);
     command.arg(write_next_version(ring, apply_change).await);
     run_in_background(command).await
+}
+
+/// Repeats `flatwire ARGUMENTS FILE` at `relay` until it exits 0. During a host stall, links and planners
+/// are out of service, and the version is refused or unanswered.
+pub(crate) async fn publish_file(ring: &Ring, relay: usize, arguments: &str, file: &Path) {
+    retry_until_ok(async || {
+        let mut command = ring.create_client_command(relay, arguments);
+        command.arg(file);
+        let result = run_in_background(command).await;
+        if result.exit_code == 0 { Ok(()) } else { Err(result) }
+    })
+    .await;
 }
 
 pub(crate) async fn publish_change(ring: &Ring, apply_change: impl FnOnce(&mut Network)) {
