@@ -9,9 +9,3 @@
 - **Rejected.** An interval for the worst detour would slow every failover. Stepping down alone never ends if all planners are behind the detour.
 - **Tests.** `leader_whose_links_are_out_of_service_but_pass_records_is_replaced`, `admission_continues_when_round_trips_exceed_the_heartbeat_interval`.
 - **Cost.** About 2 s without admission, and at most one more election when the detour ends.
-
-## K25
-
-A follower now acts on four hints in a row, so a crash soon after a wrong hint needs no election timeout
-(`leader_exit_soon_after_a_reconnect_needs_no_election_timeout`). A wrong hint during a stall still deposes a live leader. The followers see a hint and silence,
-exactly as after a crash, so only a longer wait could tell them apart. That election loses no grant.

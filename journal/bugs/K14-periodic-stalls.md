@@ -6,5 +6,7 @@
   the home stays out of service. `full` protection needs both homes.
 - **Not changed.** The refusal is the true answer, and names the home. A route through it fails for 30% of the time, so a grant would promise protection
   that the flow lacks. A shorter hold-down would only move every flow of that home twice a second. An open with `protection` of `none` is granted.
+- **Attempt.** With the hold-down capped at 100 ms, the same stalls on real processes got 20 of 20 opens granted, and all 20 flows were `degraded` within 0.5 s.
+  That is a grant with weaker guarantees, so it was undone. Unchanged, 65 of 67 opens were refused with the home's name.
 - **The slow return.** The relays that stayed out of service for 40 s were starved for all of those 40 s (see `independent-check.md`). The script starves
   every relay for 15 s, and all links were in service 0.1 s later.
