@@ -237,7 +237,7 @@ async fn new_hardware_takes_the_name_of_a_relay_and_reads_its_flows() {
     std::fs::remove_file(node.key_directory.join("node.key")).unwrap();
     let file =
         write_next_version(&ring, |network| network.relays[2].public_key = create_key(node)).await;
-    publish_file(&ring, 0, "publish", &file).await;
+    publish_file(&ring, 0, &file).await;
     std::fs::copy(file, &node.network_file).unwrap();
     ring.restart_relay(2);
     traffic.check_history().await;

@@ -32,26 +32,27 @@ pub(crate) async fn try_change(
     command: &str,
     apply_change: impl FnOnce(&mut Network),
 ) -> CommandResult {
-    let mut command = ring.create_client_command(2, command);
-    command.arg(write_next_version(ring, apply_change).await);
+    run_with_file(ring, 2, command, &write_next_version(ring, apply_change).await).await
+}
+
+async fn run_with_file(ring: &Ring, relay: usize, arguments: &str, file: &Path) -> CommandResult {
+    let mut command = ring.create_client_command(relay, arguments);
+    command.arg(file);
     run_in_background(command).await
 }
 
-/// Repeats `flatwire ARGUMENTS FILE` at `relay` until it exits 0. During a host stall, links and planners
+/// Repeats `flatwire publish FILE` at `relay` until it exits 0. During a host stall, links and planners
 /// are out of service, and the version is refused or unanswered.
-pub(crate) async fn publish_file(ring: &Ring, relay: usize, arguments: &str, file: &Path) {
+pub(crate) async fn publish_file(ring: &Ring, relay: usize, file: &Path) {
     retry_until_ok(async || {
-        let mut command = ring.create_client_command(relay, arguments);
-        command.arg(file);
-        let result = run_in_background(command).await;
+        let result = run_with_file(ring, relay, "publish", file).await;
         if result.exit_code == 0 { Ok(()) } else { Err(result) }
     })
     .await;
 }
 
 pub(crate) async fn publish_change(ring: &Ring, apply_change: impl FnOnce(&mut Network)) {
-    let result = try_change(ring, "publish", apply_change).await;
-    assert_eq!(result.exit_code, 0, "{result:?}");
+    publish_file(ring, 2, &write_next_version(ring, apply_change).await).await;
 }
 
 pub(crate) async fn assert_refused(
@@ -59,8 +60,14 @@ pub(crate) async fn assert_refused(
     expected: &str,
     apply_change: impl FnOnce(&mut Network),
 ) {
-    let result = try_change(ring, "publish", apply_change).await;
-    assert!(result.exit_code == 2 && result.stderr.contains(expected), "{result:?}");
+    let file = write_next_version(ring, apply_change).await;
+    // A host stall can add an earlier cause.
+    retry_until_ok(async || {
+        let result = run_with_file(ring, 2, "publish", &file).await;
+        assert_eq!(result.exit_code, 2, "{result:?}");
+        result.stderr.contains(expected).then_some(()).ok_or(result)
+    })
+    .await;
 }
 
 pub(crate) async fn wait_for_version(ring: &Ring, relay: usize, version: u64) {
