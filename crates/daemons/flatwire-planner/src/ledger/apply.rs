@@ -72,7 +72,13 @@ impl LedgerState {
             Command::OpenLinks { version, waiting_relays } => {
                 self.open_links(*version, waiting_relays, &mut released)
             }
-            Command::CompleteNetwork { version } => self.complete_network(*version, &mut released),
+            Command::CompleteNetwork { version } => {
+                self.complete_network(*version, &mut released)?;
+                if !batch.is_migrated {
+                    self.add_new_homes();
+                }
+                Ok(())
+            }
             Command::HoldCircuits(flows) => self.hold_circuits(flows),
             Command::ReleaseRoutes { flow, revision, routes } => {
                 self.release_retired_routes(*flow, *revision, routes, &mut released)
@@ -155,6 +161,24 @@ impl LedgerState {
     /// Returns the relays that must hold `grant`.
     pub(super) fn list_holders(&self, grant: &Grant) -> Vec<RelayId> {
         collect_relays(iter_source_relays(self.get_network(), grant).chain(iter_egresses(grant)))
+    }
+
+    /// Makes each home that a version has given a source hold that source's online flows.
+    fn add_new_homes(&mut self) {
+        let mut additions = Vec::new();
+        for &(source, flow) in self.source_flows.iter().filter(|(_, flow)| !flow.is_circuit()) {
+            let homes = self.get_network().get_endpoint(source).home_relays.iter();
+            additions.extend(
+                homes.map(|&home| (home, flow)).filter(|key| !self.relay_flows.contains(key)),
+            );
+        }
+        for (home, flow) in additions {
+            let record = self.flows.get_mut(flow.0).expect("an open flow has a record");
+            for relays in [&mut record.relays, &mut record.unconfirmed_relays] {
+                *relays = collect_relays(relays.drain(..).chain([home]));
+            }
+            self.relay_flows.insert((home, flow));
+        }
     }
 
     fn activate_flow(&mut self, flow: FlowId) -> Result<(), Rejection> {

@@ -2,7 +2,10 @@
 
 use flatwire_config::{KeyKind, SecretKey, SignedNetwork};
 use flatwire_control::operator::{OperatorReply, OperatorRequest};
-use flatwire_model::{AdminState, FlowId, Leg, NS_PER_S, Network, NodeId, PlannerId, RelayId};
+use flatwire_model::{
+    AdminState, FlowClass, FlowId, FlowSpec, Leg, NS_PER_S, Network, NodeId, PlannerId, Protection,
+    RelayId,
+};
 use flatwire_planner::{Backup, PlannerError, Storage};
 use futures_util::FutureExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
@@ -323,4 +326,17 @@ async fn drained_home_is_removed_without_force_unless_the_other_home_is_down() {
             cluster.assert_converged([flow]).await;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn added_home_gets_the_flows_of_its_source_that_keep_their_routes() {
+    let ((mut cluster, key), home) = (start_signed_cluster().await, RelayId(7));
+    let spec = FlowSpec { protection: Protection::None, ..create_spec(FlowClass::Trip) };
+    let flow = expect_grant(cluster.run_operation(INGRESS, create_open_with_spec("a", spec)).await);
+    publish_change(&mut cluster, &key, |network| {
+        network.endpoints[INGRESS.to_index()].home_relays.push(home)
+    })
+    .await;
+    cluster.assert_converged([flow]).await;
+    assert_eq!(cluster.relays[&home].flows, cluster.relays[&INGRESS].flows);
 }
