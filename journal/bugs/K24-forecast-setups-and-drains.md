@@ -16,7 +16,8 @@ what `--full-failure-headroom` buys, at 1.7 to 2.1 times the cover. Neither was 
 
 **Second attempt.** Six storms on 60 relays (seeds 1 to 6) refused 48 of 14,400 setups for capacity, 31 of them on links inside a site. The plan takes the flows of each
 site pair's busiest moment, so the links of a relay whose own peak comes at another time get almost no room. Such links now get twice their rate, up to one full cell a slot.
-The same storms then refused 10, of which 8 were on leased links. The cover inside sites grew by 60% to 94%, and that between sites fell by 1% to 5%. Planning each relay's own peak
+The same storms then refused 10, of which 8 were on leased links. The cover inside sites grew by 60% to 94%, and that between sites fell by 1% to 5%.
+At 400 relays the former grew by 19% to 22%, and now exceeds its target on two of three grids. Planning each relay's own peak
 would remove the cause, but would also add all those peaks on the leased links; it was not built.
 
 `drain` cannot raise schedules, since it has no inventory and so does not know which are fixed. Marking the relay's links `draining` makes `configure` move every circuit.
