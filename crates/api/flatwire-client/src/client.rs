@@ -77,6 +77,7 @@ impl Client {
 
     /// Opens the flow `name` unless it is open, and becomes its sender, which fences the previous one.
     /// Dropping the future does not withdraw the request, but leaves no sender session behind.
+    /// The planners' answer to this client's next open or close of `name` cancels a dropped one.
     pub async fn open_flow(
         &self,
         name: &str,
@@ -206,13 +207,14 @@ impl Client {
         name: &str,
         start: impl FnOnce(&mut EndpointCore, u64) -> RequestId,
     ) -> Result<FlowSender, OperationError> {
-        let mut started_request = None;
-        let receiver = self.start_operation(|state, now_ns| {
+        let (guard, receiver) = self.start_operation(|state, now_ns| {
             let request = start(&mut state.core, now_ns);
             state.references.start_open(request, name);
-            *started_request.insert(request)
+            request
         });
-        let mut pending = PendingSender { client: self, request: started_request, receiver };
+        let mut pending = PendingSender { client: self, receiver };
+        // Dropped before `pending`, so that no later grant starts a session.
+        let _guard = guard;
         let event = (&mut pending.receiver).await.map_err(|_| OperationError::Disconnected)?;
         Ok(FlowSender::new(self.clone(), extract_open_result(event)?))
     }
@@ -221,39 +223,47 @@ impl Client {
         &self,
         start: impl FnOnce(&mut EndpointCore, u64) -> RequestId,
     ) -> Result<EndpointEvent, OperationError> {
-        let receiver = self.start_operation(|state, now_ns| start(&mut state.core, now_ns));
+        let (_guard, receiver) =
+            self.start_operation(|state, now_ns| start(&mut state.core, now_ns));
         receiver.await.map_err(|_| OperationError::Disconnected)
     }
 
     fn start_operation(
         &self,
         start: impl FnOnce(&mut State, u64) -> RequestId,
-    ) -> oneshot::Receiver<EndpointEvent> {
-        let shared = self.get_shared();
+    ) -> (CancelGuard<'_>, oneshot::Receiver<EndpointEvent>) {
         let (sender, receiver) = oneshot::channel();
-        shared.update_state(|state, now_ns| {
-            if !state.is_closed {
-                let request = start(state, now_ns);
-                state.operations.insert(request, sender);
-            }
+        let request = self.get_shared().update_state(|state, now_ns| {
+            let request = (!state.is_closed).then(|| start(state, now_ns))?;
+            state.operations.insert(request, sender);
+            Some(request)
         });
-        receiver
+        (CancelGuard { client: self, request }, receiver)
     }
 }
 
-/// On drop, keeps a late grant from starting a session, and releases the session reference in a
-/// result that arrived but was never taken.
-struct PendingSender<'a> {
+/// On drop, cancels `request` unless it has completed.
+struct CancelGuard<'a> {
     client: &'a Client,
     request: Option<RequestId>,
+}
+
+impl Drop for CancelGuard<'_> {
+    fn drop(&mut self) {
+        if let Some(request) = self.request {
+            self.client.get_shared().lock_state().core.cancel_operation(request);
+        }
+    }
+}
+
+/// On drop, releases the session reference in a result that arrived but was never taken.
+struct PendingSender<'a> {
+    client: &'a Client,
     receiver: oneshot::Receiver<EndpointEvent>,
 }
 
 impl Drop for PendingSender<'_> {
     fn drop(&mut self) {
-        if let Some(request) = self.request {
-            self.client.get_shared().lock_state().core.cancel_session_start(request);
-        }
         self.receiver.close();
         if let Ok(Ok(info)) = self.receiver.try_recv().map(extract_open_result) {
             drop(FlowSender::new(self.client.clone(), info));

@@ -15,6 +15,7 @@ const ATTACH_TIMEOUT: Duration = Duration::from_secs(3);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const REFUSED_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const REFUSED_BACKOFF_DIVISOR: u32 = 16;
 
 /// Most events that one stream handles before the application gets a turn to take its messages.
 const MAX_TURN_EVENT_COUNT: usize = 256;
@@ -26,15 +27,20 @@ pub(crate) async fn maintain_connection(
     channel: RelayChannel,
 ) {
     let reconnect_forever = async {
+        let mut first_refusal = None;
         while !shared.closed.is_cancelled() {
             let start = Instant::now();
             let error = run_connection(&shared, home_index, &channel).await;
-            let interval = shared.update_state(|state, _| {
-                match state.homes[home_index].error.get_or_insert(error) {
-                    ConnectError::Refused { .. } => REFUSED_RETRY_INTERVAL,
-                    _ => RECONNECT_INTERVAL,
-                }
+            let is_refused = shared.update_state(|state, _| {
+                let error = state.homes[home_index].error.get_or_insert(error);
+                matches!(error, ConnectError::Refused { .. })
             });
+            // A restarted relay refuses an endpoint until it has fetched the current network
+            // version, so the interval grows with the duration of the refusals.
+            first_refusal = is_refused.then(|| first_refusal.unwrap_or(start));
+            let refused_duration = start - first_refusal.unwrap_or(start);
+            let interval = (refused_duration / REFUSED_BACKOFF_DIVISOR)
+                .clamp(RECONNECT_INTERVAL, REFUSED_RETRY_INTERVAL);
             // The interval counts from the previous attempt, so an established stream is replaced
             // at once. Jitter spreads the reconnects of a restarted relay's endpoints.
             let delay = sleep_until(start + interval.mul_f64(rand::random_range(0.5..1.5)));

@@ -1,6 +1,7 @@
 //! The ingress and egress of a relay, without I/O.
 
 mod advertised_receivers;
+mod age_error;
 mod context;
 mod describe;
 mod edge;

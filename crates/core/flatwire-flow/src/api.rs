@@ -127,7 +127,7 @@ pub enum RelayEvent {
     ClockPaused { length_ns: u64 },
     /// Answers `Operation`.
     Reply { request: RequestId, reply: OperationReply },
-    /// Answers `Claim`. Earlier sessions' messages may be delivered until `drained_ns`, and the
+    /// Answers `Claim`. A message from `drained_ns` on is ordered after earlier sessions', and the
     /// flow's token bucket is full at `bucket_full_ns`.
     Claimed { flow: FlowId, drained_ns: u64, bucket_full_ns: u64 },
     /// Follows `Claimed`, and each change while the claim lasts.

@@ -5,8 +5,8 @@ mod ring;
 use std::time::Duration;
 
 use flatwire_client::{
-    ConnectOptions, FlowClass, FlowOptions, FlowState, OperationError, Outcome, Protection,
-    REQUEST_QUEUE_CAPACITY, Refusal, Rejection, RelayChannel,
+    Client, ConnectOptions, EndpointEvent, FlowClass, FlowOptions, FlowState, OperationError,
+    Outcome, Protection, REQUEST_QUEUE_CAPACITY, Refusal, Rejection, RelayChannel,
 };
 use flatwire_flow::api::{
     ClientRequest, FlowOperation, PROTOCOL_VERSION, Priority, RelayEvent, RequestId,
@@ -18,6 +18,24 @@ use ring::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
+
+#[tokio::test]
+async fn refused_client_retries_within_1_s() {
+    let ring = Ring::start().await;
+    // A stall of the host fails only one attempt.
+    retry_until_ok(async || {
+        let count_refusals = async {
+            let options = ConnectOptions::new("unknown", [ring.get_socket(0)]).unwrap();
+            let client = Client::start(options).unwrap();
+            for _ in 0..3 {
+                let event = client.next_event().await;
+                assert!(matches!(event, Some(EndpointEvent::Detached { .. })), "{event:?}");
+            }
+        };
+        tokio::time::timeout(Duration::from_millis(1_900), count_refusals).await
+    })
+    .await;
+}
 
 #[tokio::test]
 async fn operation_before_a_half_close_gets_its_reply() {

@@ -8,8 +8,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use flatwire_flow::prefetch_entries;
-use flatwire_model::timing::HopTiming;
-use flatwire_model::{EndpointId, FlowClass, FlowId, Grant, Network, Path, RelayId};
+use flatwire_model::{EndpointId, FlowClass, FlowId, Grant, Network, RelayId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -17,6 +16,7 @@ use super::copies::CopyState;
 use super::finished::FinishedMessages;
 use super::inline_map::InlineMap;
 use super::message::EgressMessage;
+use crate::age_error::compute_age_error_ns;
 use crate::envelope::FlowHint;
 use crate::identity::{FlowIdentity, is_same_flow};
 use crate::{FlowLatency, WaitLimit};
@@ -89,12 +89,6 @@ pub(super) struct FlowTable {
     age_errors_ns: FxHashMap<EndpointId, u64>,
 }
 
-fn compute_age_error_ns(network: &Network, path: &Path) -> u64 {
-    let directions = path.hops.iter().map(|hop| hop.direction);
-    let known = directions.filter(|direction| direction.to_link().to_index() < network.links.len());
-    known.map(|direction| HopTiming::new(network, direction).mapping_ns).sum()
-}
-
 impl FlowTable {
     pub(crate) fn get_age_error_ns(&self, destination: EndpointId) -> u64 {
         self.age_errors_ns.get(&destination).copied().unwrap_or(0)
@@ -108,10 +102,8 @@ impl FlowTable {
         wait_limit: WaitLimit,
     ) {
         let error_ns = self.age_errors_ns.entry(source.destination).or_default();
-        let routes = &grant.legs[usize::from(source.leg_index)].routes;
-        for path in routes.iter().flat_map(|route| &route.paths) {
-            *error_ns = compute_age_error_ns(network, path).max(*error_ns);
-        }
+        let leg = &grant.legs[usize::from(source.leg_index)];
+        *error_ns = compute_age_error_ns(network, leg).max(*error_ns);
         let hinted = self.flows.entry(grant.flow.into()).or_default();
         let index = hinted.iter().position(|flow| flow.id == grant.flow).unwrap_or_else(|| {
             hinted.push(Box::new(EgressFlow::new(network, grant)));

@@ -6,6 +6,7 @@ use flatwire_model::{FlowId, NS_PER_MS, RelayId};
 
 use super::Ingress;
 use super::claim::Claim;
+use crate::age_error::compute_age_error_ns;
 use crate::context::{Client, Context};
 use crate::identity::FlowIdentity;
 use crate::receipt::Receipt;
@@ -72,7 +73,11 @@ impl Ingress {
             .then(|| FlowIdentity::new(&context.network, flow, client.endpoint, names));
         let (mut drained_ns, mut bucket_full_ns) = (claim.drained_ns, 0);
         if let Some(installed) = self.get_owned_flow(key) {
-            drained_ns = drained_ns.max(installed.drained_ns);
+            // A receiver fails a message that looks older than an earlier session's last delivery.
+            let legs = installed.grant.legs.iter();
+            let error_ns = legs.map(|leg| compute_age_error_ns(&context.network, leg)).max();
+            let error_ns = error_ns.filter(|_| drained_ns > 0).unwrap_or(0);
+            drained_ns = installed.drained_ns.max(drained_ns + error_ns);
             bucket_full_ns = installed.policer.get_full_ns();
             context.request_keys(&installed.grant);
         }

@@ -91,6 +91,25 @@ fn new_sender_does_not_overtake_a_message_from_a_crashed_ingress() {
 }
 
 #[test]
+fn unanswered_message_of_a_released_session_is_not_repeated_in_the_next_one() {
+    // The seed decides which session has the higher sequence numbers.
+    for seed in 0..8 {
+        let mut harness = Harness::start_with_seed(build_dual_homed_grant(), seed);
+        harness.conditions[1][3].loss_percent = 100;
+        harness.send(SENDER, "old").unwrap();
+        harness.disconnect(SENDER, 0);
+        harness.clients[SENDER].core.release_flow(100 * NS_PER_MS, FLOW);
+        harness.clients[SENDER].core.attach_flow(100 * NS_PER_MS, "trip".into());
+        harness.run_ms(5);
+        harness.reconnect(SENDER, 0);
+        wait_until_open(&mut harness, SENDER);
+        harness.send(SENDER, "new").unwrap();
+        harness.run_ms(BOUND_MS);
+        assert_eq!(harness.get_payloads(RECEIVER), ["new"], "seed {seed}");
+    }
+}
+
+#[test]
 fn third_sender_does_not_overtake_the_first() {
     let mut harness = Harness::start(build_single_homed_grant());
     harness.conditions[0].iter_mut().for_each(|condition| condition.delay_ms = 35);

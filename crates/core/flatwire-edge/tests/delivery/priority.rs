@@ -57,6 +57,31 @@ fn application_takes_a_trip_before_the_alarms_that_arrived_earlier() {
 }
 
 #[test]
+fn application_takes_messages_by_expiry_across_flows_and_in_order_within_a_flow() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    let (flow, bound_ns) = (FlowId(100), 50 * harness.grant.bound_ns);
+    let grant = Grant { flow, name: "slow".into(), bound_ns, ..(*harness.grant).clone() };
+    let install = Instruction::Install { grant: Arc::new(grant), is_ingress_enabled: true };
+    harness.broadcast_control(EdgeInput::Instruction(install));
+    harness.clients[SENDER].core.attach_flow(0, "slow".into());
+    harness.run_ms(2_000);
+    harness.clients[RECEIVER].is_taking = false;
+    let client = &mut harness.clients[SENDER];
+    client.core.send(harness.now_ns - client.start_ns, flow, "backlog".into()).unwrap();
+    // The second message appears to expire before the first.
+    for (payload, age_error_ms) in [("first", 0), ("second", ADMITTED_AGE_ERROR_MS)] {
+        harness.run_ms(1);
+        harness.conditions[0][2].age_error_ms = age_error_ms;
+        harness.conditions[1][3].age_error_ms = age_error_ms;
+        harness.send(SENDER, payload).unwrap();
+    }
+    harness.run_ms(10);
+    harness.clients[RECEIVER].is_taking = true;
+    harness.run_ms(1);
+    assert_eq!(harness.get_payloads(RECEIVER), ["first", "second", "backlog"]);
+}
+
+#[test]
 fn requests_are_urgent_unless_their_flow_is_known_to_be_no_trip_flow() {
     let harness = start_with_alarm_flows();
     let is_urgent = |flow| {

@@ -39,18 +39,41 @@ fn receiver_that_was_replaced_during_a_pause_takes_no_earlier_message() {
     assert!(harness.get_payloads(RECEIVER).is_empty());
 }
 
-#[test]
-fn ready_receiver_takes_a_message_whose_route_overstates_its_age() {
+/// Starts a flow whose route overstates each age by 50 ms.
+fn start_with_long_route() -> Harness {
     let mut grant = build_grant("source", vec![("sink", vec![build_route(&[&[0, 2]])])]);
     grant.bound_ns = 200 * NS_PER_MS;
     let mut harness = Harness::start(grant);
     let mut network = build_network();
     network.links.iter_mut().for_each(|link| link.latency_ns = 51 * NS_PER_MS);
-    harness.relays[2].edge.handle_network(0, network.into());
+    for relay in &mut harness.relays {
+        relay.edge.handle_network(0, network.clone().into());
+    }
     let install = Instruction::Install { grant: harness.grant.clone(), is_ingress_enabled: true };
     harness.broadcast_control(EdgeInput::Instruction(install));
     harness.conditions[0][2] = Condition { delay_ms: 50, age_error_ms: 50, ..Condition::default() };
     harness.run_ms(1_000);
+    harness
+}
+
+#[test]
+fn first_message_of_a_new_sender_is_delivered_on_a_route_that_overstates_its_age() {
+    let mut harness = start_with_long_route();
+    harness.send(SENDER, "old").unwrap();
+    while harness.get_outcomes(SENDER).is_empty() {
+        harness.run_ms(1);
+    }
+    let successor = harness.start_sender();
+    while harness.send(successor, "new").is_err() {
+        harness.run_ms(1);
+    }
+    harness.run_ms(200);
+    assert_eq!(harness.get_payloads(RECEIVER), ["old", "new"]);
+}
+
+#[test]
+fn ready_receiver_takes_a_message_whose_route_overstates_its_age() {
+    let mut harness = start_with_long_route();
     let successor = harness.start_receiver();
     wait_until_ready(&mut harness, successor);
     harness.send(SENDER, "trip").unwrap();

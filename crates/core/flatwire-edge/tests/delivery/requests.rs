@@ -6,8 +6,8 @@ use flatwire_control::EdgeInput;
 use flatwire_control::messages::{Instruction, Operation, OperationResult};
 use flatwire_edge::describe_grant;
 use flatwire_flow::api::{OperationReply, Rejection, RelayEvent, RequestId};
-use flatwire_flow::{EndpointEvent, OperationError};
-use flatwire_model::Refusal;
+use flatwire_flow::{EndpointCore, EndpointEvent, OperationError};
+use flatwire_model::{NS_PER_MS, Refusal};
 
 use crate::harness::*;
 
@@ -111,6 +111,51 @@ fn refused_or_unanswered_close_leaves_the_sender_running() {
         harness.clients[SENDER].core.close_flow(0, "trip".into());
         harness.run_ms(100);
         assert!(harness.send(SENDER, "trip").is_ok());
+    }
+}
+
+#[test]
+fn cancelled_request_is_not_repeated_after_the_opposite_request() {
+    for is_close_cancelled in [true, false] {
+        let mut harness = Harness::start(build_single_homed_grant());
+        harness.operations.clear();
+        let info = describe_grant(&build_network(), &harness.grant, |_| true);
+        let submit_request = |core: &mut EndpointCore, is_close| match is_close {
+            true => core.close_flow(0, info.name.clone()),
+            false => core.open_flow(0, info.name.clone(), info.spec.clone()),
+        };
+        let core = &mut harness.clients[SENDER].core;
+        let request = submit_request(core, is_close_cancelled);
+        core.cancel_operation(request);
+        submit_request(core, !is_close_cancelled);
+        let result = match is_close_cancelled {
+            true => OperationResult::Granted(FLOW),
+            false => OperationResult::Closed { was_open: true },
+        };
+        harness.scripted_results = vec![result, OperationResult::StaleEpoch { epoch: 2 }];
+        harness.run_ms(200);
+        let attempts = harness.operations.iter().map(|(_, operation)| match operation {
+            Operation::Open { epoch, .. } => (false, *epoch),
+            Operation::Close { epoch, .. } => (true, *epoch),
+            other => panic!("unexpected operation {other:?}"),
+        });
+        assert_eq!(Vec::from_iter(attempts), [(is_close_cancelled, 1), (!is_close_cancelled, 2)]);
+    }
+}
+
+#[test]
+fn concurrent_attaches_each_query_both_homes() {
+    let mut harness = Harness::start(build_dual_homed_grant());
+    let requests = [100, 120].map(|time_ms| {
+        let core = &mut harness.clients[SENDER].core;
+        let request = core.attach_flow(time_ms * NS_PER_MS, format!("unknown-{time_ms}"));
+        harness.run_ms(20);
+        request
+    });
+    harness.run_ms(100);
+    for request in requests {
+        let expected = EndpointEvent::Opened { request, result: Err(OperationError::NotFound) };
+        assert!(harness.iter_events(SENDER).any(|event| *event == expected));
     }
 }
 

@@ -1,13 +1,16 @@
 //! Ordered messages that wait for the application, or for another receiver session to end.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use flatwire_model::timing::EGRESS_ALLOWANCE_NS;
 use flatwire_model::{ClockPauses, FlowClass, FlowId};
+use rustc_hash::FxBuildHasher;
 
 use super::Delivery;
 use super::acknowledger::Acknowledger;
+use super::expiry_queue::ExpiryQueue;
 use super::lease::{LEASE_NS, Lease};
 use crate::api::IncomingFlow;
 use crate::clock::compute_drift_ns;
@@ -23,7 +26,7 @@ type Entry = (Arc<IncomingFlow>, Arrival);
 #[derive(Debug, Default)]
 pub(super) struct Inbox {
     /// The trips, which the application takes first, and the messages of the other classes.
-    queues: [VecDeque<Entry>; 2],
+    queues: [ExpiryQueue<Entry>; 2],
     pub lease: Lease,
     /// Another receiver session may have got the messages that originated before this time.
     fence_ns: Option<i64>,
@@ -59,7 +62,8 @@ impl Inbox {
         if self.fence_ns < Some(fence_ns) {
             self.fence_ns = Some(fence_ns);
             let held = std::mem::take(&mut self.held_messages).into_values().flatten();
-            for entry in std::mem::take(&mut self.queues).into_iter().flatten().chain(held) {
+            let queues = std::mem::take(&mut self.queues).into_iter();
+            for entry in queues.flat_map(ExpiryQueue::into_items).chain(held) {
                 self.insert_message(now_ns, entry);
             }
         }
@@ -75,7 +79,7 @@ impl Inbox {
         }
         self.release_held_messages(now_ns);
         self.expire_messages(now_ns);
-        let (flow, arrival) = self.queues.iter_mut().find_map(VecDeque::pop_front)?;
+        let (flow, arrival) = self.queues.iter_mut().find_map(ExpiryQueue::pop_front)?;
         let age_ns =
             flow.bound_ns.saturating_sub(compute_expiry_ns(&self.clock_pauses, &arrival) - now_ns);
         Some(Delivery { flow, sequence: arrival.sequence, age_ns, payload: arrival.payload })
@@ -152,7 +156,9 @@ impl Inbox {
         if now_ns < release_ns {
             self.held_messages.entry(release_ns).or_default().push((flow, arrival));
         } else {
-            self.queues[get_queue_index(&flow)].push_back((flow, arrival));
+            // The generations of one flow name keep their order. A collision only adds a constraint.
+            let stream = FxBuildHasher.hash_one((&flow.source, &flow.name));
+            self.queues[get_queue_index(&flow)].push(stream, arrival.expiry_ns, (flow, arrival));
         }
     }
 

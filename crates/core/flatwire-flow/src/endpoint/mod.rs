@@ -3,6 +3,7 @@
 mod acknowledger;
 mod driver;
 mod event;
+mod expiry_queue;
 mod home;
 mod inbox;
 mod lease;
@@ -30,8 +31,8 @@ use self::sender::Sender;
 use crate::api::{FlowInfo, FlowOperation, Rejection, RequestId};
 
 /// Ages are overestimated, so a message sent just after a change of session looks older than the
-/// change and is dropped. A session that replaces another is reported ready this much later, and a
-/// receiver also waits for the age error of its routes.
+/// change and is dropped. A session that replaces another is reported ready this much later, and
+/// also waits for the age error of its routes.
 const SESSION_MARGIN_NS: u64 = 20 * NS_PER_MS;
 
 /// One start of an application. After a batch of inputs, drain `poll_output` and `poll_event`.
@@ -104,9 +105,10 @@ impl EndpointCore {
         self.sender.release_session(&mut self.context, flow);
     }
 
-    /// Makes the open or attach `request` start no sender session, unless it has started one.
-    pub fn cancel_session_start(&mut self, request: RequestId) {
-        self.operations.cancel_session_start(request);
+    /// Reports that nobody awaits `request`. It starts no sender session, unless it has started one,
+    /// and the next open or close of its name ends it as `Pending`.
+    pub fn cancel_operation(&mut self, request: RequestId) {
+        self.operations.cancel_operation(request);
     }
 
     /// Closes a flow and frees its reservation. Its sender session ends once the flow is closed.
@@ -231,6 +233,10 @@ impl EndpointCore {
     ) -> RequestId {
         let deadline_ns = now_ns.saturating_add(self.config.operation_timeout_ns);
         self.context.expect_replies(now_ns);
+        if let FlowOperation::Open { name, .. } | FlowOperation::Close { name, .. } = &operation {
+            self.operations.abandon_cancelled_operations(&mut self.context, name);
+            self.finish_closes(now_ns);
+        }
         self.operations.submit(&mut self.context, deadline_ns, operation, starts_session)
     }
 }

@@ -20,6 +20,8 @@ struct Operation {
     operation: FlowOperation,
     starts_session: bool,
     deadline_ns: u64,
+    /// The home that gets the next attempt if it is attached.
+    preferred_home_index: usize,
     /// The home that has the outstanding attempt.
     home_index: Option<usize>,
     was_sent: bool,
@@ -39,6 +41,14 @@ impl Operation {
             FlowOperation::Open { name, spec, .. } => info.name == *name && info.spec == *spec,
             FlowOperation::Find { name } => info.name == *name,
             FlowOperation::Close { .. } | FlowOperation::List { .. } => false,
+        }
+    }
+
+    /// Returns the name that the operation opens or closes.
+    fn get_modified_name(&self) -> Option<&str> {
+        match &self.operation {
+            FlowOperation::Open { name, .. } | FlowOperation::Close { name, .. } => Some(name),
+            FlowOperation::Find { .. } | FlowOperation::List { .. } => None,
         }
     }
 
@@ -80,12 +90,14 @@ pub(super) struct Operations {
     operations: BTreeMap<RequestId, Box<Operation>>,
     /// Deadlines and retry times.
     timeouts: BTreeSet<(u64, RequestId)>,
+    /// The operations whose results the application no longer awaits.
+    cancelled_requests: BTreeSet<RequestId>,
     request_count: u64,
     /// The request epoch of the next attempt.
     epoch: u64,
     /// The request epoch of the latest attempt.
     sent_epoch: u64,
-    /// The home that gets the next attempt if it is attached.
+    /// The initial `preferred_home_index` of the next operation.
     preferred_home_index: usize,
     /// The closes that have just ended, and whether the planners have confirmed each.
     pub finished_closes: Vec<(RequestId, bool)>,
@@ -106,6 +118,7 @@ impl Operations {
             operation,
             starts_session,
             deadline_ns,
+            preferred_home_index: self.preferred_home_index,
             home_index: None,
             was_sent: false,
             attempt: 0,
@@ -123,8 +136,11 @@ impl Operations {
         request
     }
 
-    pub(crate) fn cancel_session_start(&mut self, request: RequestId) {
-        self.operations.entry(request).and_modify(|operation| operation.starts_session = false);
+    pub(crate) fn cancel_operation(&mut self, request: RequestId) {
+        if let Some(operation) = self.operations.get_mut(&request) {
+            operation.starts_session = false;
+            self.cancelled_requests.insert(request);
+        }
     }
 
     /// Resends the operations that were lost with, or were waiting for, a connection to this home.
@@ -266,16 +282,7 @@ impl Operations {
                 Some(operation) if operation.deadline_ns > now_ns => {
                     self.send_attempt(context, request)
                 }
-                Some(operation) if operation.was_sent => {
-                    if let Some(home_index) = operation.home_index {
-                        self.preferred_home_index = 1 - home_index;
-                    }
-                    // The next open or close cancels whatever attempt is still in progress.
-                    if operation.get_epoch_mut().is_some() {
-                        self.epoch = self.epoch.max(self.sent_epoch.saturating_add(1));
-                    }
-                    self.fail(context, request, OperationError::Pending)
-                }
+                Some(operation) if operation.was_sent => self.abandon_operation(context, request),
                 _ => self.fail(context, request, OperationError::Disconnected),
             }
         }
@@ -285,8 +292,32 @@ impl Operations {
         self.timeouts.first().map(|(timeout_ns, _)| *timeout_ns)
     }
 
+    /// Ends the cancelled opens and closes of `name`, whose retries could overtake a later request.
+    pub(crate) fn abandon_cancelled_operations(&mut self, context: &mut Context, name: &str) {
+        let has_name =
+            |request: &RequestId| self.operations[request].get_modified_name() == Some(name);
+        for request in Vec::from_iter(self.cancelled_requests.iter().copied().filter(has_name)) {
+            self.abandon_operation(context, request);
+        }
+    }
+
+    /// Ends `request` as `Pending`. The next open or close cancels an attempt that is still in progress.
+    fn abandon_operation(&mut self, context: &mut Context, request: RequestId) {
+        let operation = &self.operations[&request];
+        if let Some(home_index) = operation.home_index {
+            self.preferred_home_index = 1 - home_index;
+        }
+        if operation.get_modified_name().is_some() {
+            self.epoch = self.epoch.max(self.sent_epoch.saturating_add(1));
+        }
+        self.fail(context, request, OperationError::Pending)
+    }
+
     fn retry_at_other_home(&mut self, now_ns: u64, home_index: usize, request: RequestId) {
         self.preferred_home_index = 1 - home_index;
+        if let Some(operation) = self.operations.get_mut(&request) {
+            operation.preferred_home_index = self.preferred_home_index;
+        }
         self.timeouts.insert((now_ns + RETRY_INTERVAL_NS, request));
     }
 
@@ -296,7 +327,7 @@ impl Operations {
         if let Some(operation) = self.operations.get_mut(&request)
             && operation.home_index.is_none()
             && let Some(home_index) = attached_homes.min_by_key(|&index| {
-                (!context.is_responsive(index), index != self.preferred_home_index)
+                (!context.is_responsive(index), index != operation.preferred_home_index)
             })
         {
             operation.home_index = Some(home_index);
@@ -331,6 +362,7 @@ impl Operations {
     fn remove(&mut self, request: RequestId) -> Option<Box<Operation>> {
         let operation = self.operations.remove(&request)?;
         self.timeouts.remove(&(operation.deadline_ns, request));
+        self.cancelled_requests.remove(&request);
         Some(operation)
     }
 }

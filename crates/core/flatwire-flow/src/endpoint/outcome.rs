@@ -159,18 +159,20 @@ impl Outcomes {
     }
 
     /// Repeats the unexpired messages that a home did not answer before it was disconnected.
+    /// `is_current` selects those of the flow's present session, whose claim the home has.
     pub(crate) fn handle_attached(
         &mut self,
         context: &mut Context,
         now_ns: u64,
         home_index: usize,
         offset: ClockOffset,
+        is_current: impl Fn(MessageKey) -> bool,
     ) {
-        for outstanding in self.messages.values_mut() {
+        for (&key, outstanding) in &mut self.messages {
             let attempt = &mut outstanding.attempts[home_index];
             if attempt.answer == Answer::Awaited {
                 attempt.is_uncertain = true;
-                if outstanding.expiry_ns > now_ns {
+                if outstanding.expiry_ns > now_ns && is_current(key) {
                     outstanding.transmit(context, home_index, offset);
                 }
             }

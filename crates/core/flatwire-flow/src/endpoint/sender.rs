@@ -196,7 +196,12 @@ impl Sender {
         {
             session.send_claim(context, home_index, offset);
         }
-        self.outcomes.handle_attached(context, now_ns, home_index, offset);
+        let is_current = |(flow, sequence)| {
+            self.sessions.get(&flow).is_some_and(|session| {
+                (session.first_sequence..session.next_sequence).contains(&sequence)
+            })
+        };
+        self.outcomes.handle_attached(context, now_ns, home_index, offset, is_current);
     }
 
     pub(crate) fn handle_disconnected(
